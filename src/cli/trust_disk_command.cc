@@ -59,6 +59,8 @@ std::vector<Address> list_replica_addresses(MasterConnection& masters,
 }
 
 Result<RelayMap> list_waiting_servers(MasterConnection& masters, Duration timeout) {
+  // `timeout` starts once the masters have a leader.
+  RETURN_IF_ERROR(masters.run_call(kGetClusterStatusMethod));
   Result<pb::GetClusterStatusResponse> status;
   poll_until(timeout, [&] {
     status = masters.run_call(kGetClusterStatusMethod);

@@ -179,10 +179,7 @@ class MasterServer final : public Server {
                        "newest replicas-* directory that has one, and remove the file `identity`",
                        core_->get_directory().get_path())});
     }
-    if (is_trusted_ && !disk_check_->have_all_masters_accepted()) {
-      environment_.get_loop().start_timer(
-          kPeerContactTime, [this] { core_->get_verifier().handle_trust_request(true); });
-    }
+    if (is_trusted_) schedule_replica_trust(disk_check_->have_all_masters_accepted());
     disk_check_.reset();
     if (!check_start_step(core_->accept_incarnation(cluster_id))) return;
     if (options_.recovery_incarnation && !check_start_step(save_recovery_pending(true))) return;
@@ -196,6 +193,18 @@ class MasterServer final : public Server {
         });
     if (!check_start_step(started)) return;
     creates_cluster ? create_cluster() : start_services();
+  }
+
+  /// Applies the operator's earlier request to the replica. A master with a new disk accepts the
+  /// claim, although the voter at its address is down.
+  void schedule_replica_trust(bool have_all_masters_accepted) {
+    environment_.get_loop().start_timer(kPeerContactTime, [=, this] {
+      DiskVerifier& verifier = core_->get_verifier();
+      if (!have_all_masters_accepted ||
+          verifier.handle_trust_request(false).awaits_only_down_servers()) {
+        verifier.handle_trust_request(true);
+      }
+    });
   }
 
   void force_sole_voter() {
