@@ -11,8 +11,7 @@ from faults.disks import restore_images, save_images
 from faults.network import assign_group_ids, break_link, restore_links
 
 
-@pytest.fixture
-def sole_replica_cluster(create_cluster):
+def create_sole_replica_cluster(create_cluster):
     """Two tablet servers. The first has the only replica of `orders`, with one row."""
     cluster = create_cluster(
         "--master-flag=--balance-delay-seconds=3600",
@@ -26,6 +25,11 @@ def sole_replica_cluster(create_cluster):
         session.execute("INSERT INTO orders VALUES (1)")
     cluster.start_cluster(tservers=2)
     return cluster
+
+
+@pytest.fixture
+def sole_replica_cluster(create_cluster):
+    return create_sole_replica_cluster(create_cluster)
 
 
 def wait_for_log(cluster, name, text):

@@ -20,6 +20,10 @@ def assign_group_ids(cluster, *node_names):
         os.setgid(original_group_id)
 
 
+def get_group_id(cluster, name):
+    return os.stat(f"/proc/{cluster.get_node(name)['pid']}").st_gid
+
+
 def run_nft(script):
     require_private_namespace("net")
     subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
@@ -31,7 +35,7 @@ def drop_packets(cluster, source_name, destination_name, condition="", verdict="
     A server needs assign_group_ids to be a source. All gateways count as one source. Packets are
     dropped on arrival, so that the sender gets no error unless `verdict` rejects them.
     """
-    group_id = os.stat(f"/proc/{cluster.get_node(source_name)['pid']}").st_gid
+    group_id = get_group_id(cluster, source_name)
     port = cluster.get_node(destination_name)["address"].rsplit(":", 1)[1]
     run_nft(f"""
         table ip faults {{
@@ -65,3 +69,16 @@ def limit_bandwidth(rate):
     require_private_namespace("net")
     command = f"tc qdisc add dev lo root tbf rate {rate} burst 256kb latency 20ms"
     subprocess.run(command.split(), check=True)
+
+
+def reject_connections(cluster, name, exempt_names=()):
+    """Resets new connections to the node, except from the servers of `exempt_names`."""
+    port = cluster.get_node(name)["address"].rsplit(":", 1)[1]
+    exemptions = " ".join(f"meta skgid != {get_group_id(cluster, name)}" for name in exempt_names)
+    run_nft(f"""
+        table ip faults {{
+            chain rejection {{
+                type filter hook output priority 0;
+                tcp dport {port} tcp flags == syn {exemptions} reject with tcp reset
+            }}
+        }}""")

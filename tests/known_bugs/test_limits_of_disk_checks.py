@@ -1,6 +1,8 @@
 """Faults that look like harmless ones, and the reverse.
 
-journal/bug-limits-of-disk-checks.md, journal/bug-restored-sole-voter-loses-writes.md and
+journal/bug-limits-of-disk-checks.md, journal/bug-restored-sole-voter-loses-writes.md,
+journal/bug-copy-of-silent-server-takes-identity.md, journal/bug-drop-table-trusts-declared-loss.md,
+journal/bug-former-identity-blocks-masters-after-power-loss.md and
 journal/bug-unreachable-witnesses.md say why.
 """
 
@@ -9,7 +11,10 @@ from contextlib import suppress
 
 import nyala
 from cluster.checked_load import get_cluster_status, wait_until_healthy
+from cluster.test_copied_servers import write_to_dropped_table
+from cluster.test_silent_servers import create_sole_replica_cluster
 from cluster_control import poll_until, wait_until
+from faults.copies import run_copy_at_same_address
 from faults.disks import restore_images, save_images
 from known_bugs.marks import assert_equal, timing_dependent_bug
 
@@ -80,3 +85,61 @@ def test_abandoned_servers_do_not_serve_without_the_masters_and_the_survivor(cre
     cluster.start_nodes("tserver-0", "tserver-1", wait=False)
     with suppress(nyala.Error):
         assert_equal(2, orders.scan().read_all().num_rows)
+
+
+@timing_dependent_bug
+def test_a_copy_with_the_address_of_its_paused_original_loses_no_write(
+    create_cluster, free_addresses
+):
+    cluster = create_sole_replica_cluster(create_cluster)
+    orders = nyala.connect(cluster.directory).open_table("orders")
+    orders.insert({"id": [2]})
+    cluster.pause_nodes("tserver-0")
+    save_images(cluster, "tserver-0")
+    with run_copy_at_same_address(cluster, "tserver-0", free_addresses[0]) as wait_for_copy_log:
+        wait_for_copy_log("serving")
+        cluster.kill_nodes("master-0")
+        cluster.resume_nodes("tserver-0")
+        orders.insert({"id": [3]})
+        cluster.start_nodes("master-0")
+        is_evicted = poll_until(lambda: not cluster.get_node("tserver-0")["pid"], timeout=10)
+    assert_equal(None, is_evicted)
+
+
+@timing_dependent_bug
+def test_a_server_that_rejects_all_new_connections_is_not_declared_lost(
+    network_namespace, create_cluster
+):
+    cluster = create_sole_replica_cluster(create_cluster)
+    assert_equal(False, write_to_dropped_table(cluster, exempt_names=[]))
+
+
+@timing_dependent_bug
+def test_a_restored_master_waits_for_a_tablet_server_that_is_newer_than_its_image(
+    create_cluster, runtime_directory
+):
+    cluster = create_cluster("--master-flag=--replication-factor=1", masters=1, tservers=2)
+    cluster.run_command("server", "decommission", cluster.get_node("tserver-1")["address"])
+    cluster.wipe_node("tserver-1")
+    cluster.kill_nodes("tserver-0", "master-0")
+    save_images(cluster, "master-0")
+    cluster.start_nodes("master-0", "tserver-1")
+    cluster.open_connection().execute("CREATE TABLE orders (id bigint PRIMARY KEY)")
+    cluster.kill_nodes("tserver-1", "gateway-0")
+    restore_images(cluster, "master-0")
+    shutil.rmtree(runtime_directory)
+    cluster.start_nodes("master-0", "tserver-0", wait=False)
+    tables = cluster.run_command("tables", check=False)
+    assert_equal(True, tables.returncode != 0 or "orders" in tables.stdout)
+
+
+@timing_dependent_bug
+def test_the_cluster_resumes_after_a_disk_was_replaced_in_a_power_loss(
+    create_cluster, runtime_directory
+):
+    cluster = create_cluster(masters=1, gateways=0)
+    cluster.stop_cluster()
+    shutil.rmtree(runtime_directory)
+    cluster.wipe_node("tserver-0")
+    cluster.start_nodes(*cluster.list_node_names(), wait=False)
+    assert_equal(0, cluster.run_command("tables", check=False).returncode)

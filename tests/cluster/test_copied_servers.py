@@ -1,0 +1,91 @@
+"""Servers that can still acknowledge writes while they are copied or seem to be dead."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import nyala
+from cluster.checked_load import wait_until_healthy
+from cluster.test_silent_servers import (
+    count_orders,
+    create_sole_replica_cluster,
+    list_lost_tablets,
+    wait_for_log,
+)
+from cluster_control import poll_until, wait_until
+from faults.copies import run_copy_at_same_address
+from faults.disks import save_images
+from faults.network import assign_group_ids, break_link, reject_connections, restore_links
+
+
+def write_to_dropped_table(cluster, exempt_names):
+    """Decommissions tserver-0 behind a firewall, and drops its table.
+
+    Returns whether a write is acknowledged after the drop has finished.
+    """
+    assign_group_ids(cluster, "master-0", "tserver-0", "tserver-1")
+    session = cluster.open_connection()
+    orders = nyala.connect(cluster.directory, timeout_seconds=20).open_table("orders")
+    orders.insert({"id": [2]})
+    reject_connections(cluster, "tserver-0", exempt_names)
+    break_link(cluster, "master-0", "tserver-0", verdict="meta l4proto tcp reject with tcp reset")
+    wait_until(lambda: "no replica survives" in list_lost_tablets(cluster))
+    address = cluster.get_node("tserver-0")["address"]
+    cluster.run_command("server", "decommission", "--no-wait", address)
+    with ThreadPoolExecutor() as executor:
+        drop = executor.submit(session.execute, "DROP TABLE orders")
+        try:
+            if not poll_until(drop.done, timeout=5) or drop.exception():
+                return False
+            return executor.submit(orders.insert, {"id": [3]}).exception() is None
+        finally:
+            restore_links()
+
+
+def test_a_server_that_another_one_reaches_is_not_declared_lost(network_namespace, create_cluster):
+    cluster = create_sole_replica_cluster(create_cluster)
+    assert not write_to_dropped_table(cluster, exempt_names=["tserver-1"])
+
+
+def test_a_copy_with_the_address_of_its_running_original_does_not_evict_it(
+    create_cluster, free_addresses
+):
+    cluster = create_sole_replica_cluster(create_cluster)
+    orders = nyala.connect(cluster.directory, timeout_seconds=120).open_table("orders")
+    cluster.pause_nodes("tserver-0")
+    save_images(cluster, "tserver-0")
+    cluster.resume_nodes("tserver-0")
+    wait_until_healthy(cluster)
+    with run_copy_at_same_address(cluster, "tserver-0", free_addresses[0]) as wait_for_copy_log:
+        wait_for_copy_log("serving", "waiting for the end of another process")
+        orders.insert({"id": [2]})
+        wait_for_copy_log("serving")
+    cluster.restart_nodes("tserver-0")
+    assert count_orders(cluster) == 2
+
+
+def test_one_peer_does_not_admit_the_copies_of_a_majority(create_cluster):
+    cluster = create_cluster("--master-flag=--balance-delay-seconds=3600", masters=1)
+    originals, copies = ("tserver-0", "tserver-1"), ("tserver-3", "tserver-4")
+    cluster.open_connection().execute(
+        "CREATE TABLE orders (id bigint PRIMARY KEY) WITH (tablets = 1)"
+    )
+    cluster.start_cluster(tservers=5)
+    wait_until_healthy(cluster)
+    orders = nyala.connect(cluster.directory, timeout_seconds=120).open_table("orders")
+    orders.insert({"id": [1]})
+    cluster.kill_nodes("master-0", "gateway-0")
+    cluster.pause_nodes(*originals)
+    for original, copy in zip(originals, copies, strict=True):
+        cluster.wipe_node(copy)
+        cluster.save_disk(original, cluster.directory / copy)
+    cluster.start_nodes(*copies, wait=False)
+    for copy in copies:
+        wait_for_log(cluster, copy, "cannot register with the masters")
+    # A copy that has started sends its lineage to tserver-2 within this time.
+    time.sleep(2)
+    cluster.pause_nodes("tserver-2", *copies)
+    cluster.resume_nodes(*originals)
+    orders.insert({"id": [2]})
+    cluster.resume_nodes("tserver-2", *copies)
+    cluster.start_nodes("master-0")
+    assert count_orders(cluster) == 2
