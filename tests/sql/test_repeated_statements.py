@@ -10,6 +10,7 @@ from sql.statements import try_statement
 TAKE_NUMBER = "UPDATE counters SET n = n + 1 WHERE id = 1 RETURNING n"
 ADD_FIRST_INVOICE = f"{TAKE_NUMBER}; INSERT INTO invoices VALUES (1)"
 CONFLICT = f"{TAKE_NUMBER} INTO number; PERFORM {PAUSE};"
+HIDDEN_CONFLICT = f"UPDATE counters SET n = (SELECT n + 1 WHERE {PAUSE}); IF NOT FOUND THEN"
 HANDLERS = [
     "",
     "EXCEPTION WHEN division_by_zero THEN",
@@ -88,6 +89,38 @@ def test_a_function_sees_its_update_or_is_retried(run_body, handler):
 def test_a_conflicting_update_is_not_taken_for_a_missing_row(run_body, handler):
     update = f"UPDATE counters SET n = (SELECT n + 1 WHERE {PAUSE}) RETURNING n INTO STRICT number;"
     assert run_body(f"{update} INSERT INTO invoices VALUES (number); {handler}") == [1, 2]
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        f"{HIDDEN_CONFLICT} RAISE insufficient_privilege; END IF;",
+        f"{HIDDEN_CONFLICT} RAISE SQLSTATE '53000'; END IF;",
+        f"{HIDDEN_CONFLICT} EXECUTE 'TABLE missing_table'; END IF;",
+        f"{CONFLICT} IF number IN (TABLE invoices) THEN RAISE SQLSTATE '55000'; END IF;",
+    ],
+)
+def test_an_error_of_a_conflict_is_retried_in_any_class(run_body, body):
+    assert run_body(body) == [1]
+
+
+@pytest.mark.parametrize(
+    "continuation",
+    [
+        "",
+        "INSERT INTO invoices VALUES (9);",
+        "ROLLBACK; INSERT INTO invoices VALUES (9); COMMIT;",
+        "RAISE 'no row';",
+    ],
+)
+def test_a_conflict_outlasts_the_rollback_of_a_procedure(session, other_session, continuation):
+    statement = f"DO $$BEGIN {HIDDEN_CONFLICT} ROLLBACK; {continuation} END IF; END$$"
+    outcome = run_with_pause(
+        session, lambda: try_statement(session, statement), other_session, TAKE_NUMBER
+    )
+    assert outcome == "40001"
+    assert try_statement(session, "TABLE invoices") == []
+    assert try_statement(session, statement) == "DO"
 
 
 @pytest.mark.parametrize(

@@ -61,7 +61,7 @@ void GatewayTransaction::report_write_read(Timestamp timestamp, bool reveals_val
 }
 
 void GatewayTransaction::begin_attempt(const PlannedStmt* sole_write) {
-  is_retriable_ = true;
+  is_attempt_running_ = is_retriable_ = true;
   attempt_start_time_ = std::chrono::steady_clock::now();
   sole_write_ = sole_write;
   has_conflict_ = must_retry_ = false;
@@ -70,7 +70,7 @@ void GatewayTransaction::begin_attempt(const PlannedStmt* sole_write) {
 }
 
 void GatewayTransaction::end_attempts() {
-  is_retriable_ = false;
+  is_attempt_running_ = is_retriable_ = false;
   sole_write_ = nullptr;
   if (std::exchange(has_reserved_keys_, false)) release_reserved_keys();
 }
@@ -236,7 +236,8 @@ void GatewayTransaction::end_transaction(bool is_committed) {
   row_locks_.clear_locks();
   rolled_back_.clear_writes();
   snapshots_ = {};
-  is_retriable_ = must_retry_ = false;
+  is_retriable_ = false;
+  must_retry_ &= is_attempt_running_;
   conflicts_.clear_writes();
   if (std::exchange(is_guard_extended_, false) && is_committed) {
     guard_.guard_statement();

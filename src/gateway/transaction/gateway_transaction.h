@@ -75,7 +75,8 @@ class GatewayTransaction {
   /// `sole_write` is its plan, if nothing but that plan's own node can write.
   void begin_attempt(const PlannedStmt* sole_write);
   void end_attempts();
-  /// Makes the commit of the attempt a conflict, whatever is rolled back before it.
+  /// Makes the commit of the attempt a conflict, whatever is rolled back before it. After a
+  /// procedure's ROLLBACK, that is the commit of its next transaction.
   void require_retry() { must_retry_ = true; }
   /// The same, and the commit reserves `key` for the next attempt. Requires C++ mode.
   void require_retry(Relation relation, std::string_view key);
@@ -122,6 +123,8 @@ class GatewayTransaction {
   uint64_t value_read_count_ = 0;
   TransactionSnapshots snapshots_;
   std::vector<RunningWrite*> running_writes_;
+  /// From begin_attempt to end_attempts, also if a procedure ends transactions in between.
+  bool is_attempt_running_ = false;
   bool is_retriable_ = false;
   std::chrono::steady_clock::time_point attempt_start_time_;
   const PlannedStmt* sole_write_ = nullptr;

@@ -181,13 +181,10 @@ bool run_until_conflict(absl::FunctionRef<void()> run_statement) {
   {
     GatewayTransaction& transaction = get_transaction();
     if (!transaction.is_retriable() || !transaction.has_changes() ||
-        (!transaction.must_retry() && ++failed_attempt_count == kMaxFailedAttemptCount) ||
-        !can_stem_from_rows(geterrcode())) {
+        (!transaction.must_retry() && ++failed_attempt_count == kMaxFailedAttemptCount)) {
       PG_RE_THROW();
     }
-    MemoryContextSwitchTo(caller_memory);
-    ErrorData* error = CopyErrorData();
-    FlushErrorState();
+    ErrorData* error = catch_data_dependent_error(caller_memory);
     has_conflict = cpp_call([&] {
       return transaction.detect_concurrent_writes(transaction.get_writes().get_operation_count());
     });

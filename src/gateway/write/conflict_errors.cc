@@ -18,8 +18,12 @@ extern "C" {
 namespace nyala {
 namespace {
 
-constexpr std::array<std::string_view, 12> kDataIndependentClasses = {
-    "08", "0A", "25", "2D", "3F", "40", "42", "53", "55", "57", "58", "XX"};
+/// The classes of SQLSTATE for failures, cancellations and conflicts that are reported as such.
+constexpr auto kSystemClasses =
+    std::to_array<std::string_view>({"08", "40", "53", "57", "58", "XX"});
+/// Those for mistakes in a statement, which take a false result to provoke.
+constexpr auto kStatementClasses =
+    std::to_array<std::string_view>({"0A", "25", "2D", "3F", "42", "55"});
 
 ExecutorRun_hook_type next_run_hook = nullptr;
 ProcessUtility_hook_type next_utility_hook = nullptr;
@@ -28,11 +32,14 @@ bool is_statement_running = false;
 /// Requires an error that is being handled.
 bool needs_conflict_prediction(uint64_t previous_read_count) {
   const GatewayTransaction& transaction = get_transaction();
+  if (transaction.is_retriable() || !transaction.has_changes() || transaction.is_committed() ||
+      !IsTransactionState()) {
+    return false;
+  }
   // A prediction reads all written rows. So a statement that has read no values causes none, and
   // neither does a transaction that is too large.
-  return !transaction.is_retriable() && transaction.has_changes() && !transaction.is_committed() &&
-         IsTransactionState() && transaction.get_value_read_count() != previous_read_count &&
-         can_stem_from_rows(geterrcode()) && geterrcode() != ERRCODE_PROGRAM_LIMIT_EXCEEDED;
+  return transaction.must_retry() || (transaction.get_value_read_count() != previous_read_count &&
+                                      geterrcode() != ERRCODE_PROGRAM_LIMIT_EXCEEDED);
 }
 
 void run_reporting_conflict(absl::FunctionRef<void()> run_statement) {
@@ -47,9 +54,7 @@ void run_reporting_conflict(absl::FunctionRef<void()> run_statement) {
   {
     is_statement_running = false;
     if (!needs_conflict_prediction(read_count)) PG_RE_THROW();
-    MemoryContextSwitchTo(caller_memory);
-    ErrorData* error = CopyErrorData();
-    FlushErrorState();
+    ErrorData* error = catch_data_dependent_error(caller_memory);
     cpp_call([&] {
       if (!get_transaction().predict_conflict()) return;
       record_conflict();
@@ -88,9 +93,19 @@ void install_conflict_error_hooks() {
   if (next_utility_hook == nullptr) next_utility_hook = standard_ProcessUtility;
 }
 
-bool can_stem_from_rows(int sqlstate) {
-  return !std::ranges::contains(kDataIndependentClasses,
-                                std::string_view(unpack_sql_state(sqlstate), 2));
+ErrorData* catch_data_dependent_error(MemoryContext memory) {
+  MemoryContextSwitchTo(memory);
+  ErrorData* error = CopyErrorData();
+  const std::string_view error_class(unpack_sql_state(error->sqlerrcode), 2);
+  // PL/pgSQL's RAISE can use any SQLSTATE.
+  const bool is_user_error =
+      error->funcname != nullptr && std::string_view(error->funcname) == "exec_stmt_raise";
+  const bool is_independent =
+      std::ranges::contains(kSystemClasses, error_class) ||
+      (std::ranges::contains(kStatementClasses, error_class) && !get_transaction().must_retry());
+  if (is_independent && !is_user_error) PG_RE_THROW();
+  FlushErrorState();
+  return error;
 }
 
 }  // namespace nyala

@@ -4,11 +4,14 @@
 // would have kept from it, and fail because of them. Requires PostgreSQL mode.
 #pragma once
 
+#include "gateway/postgres.h"
+
 namespace nyala {
 
 void install_conflict_error_hooks();
 
-/// False if the values of rows cannot cause an error with `sqlstate`.
-bool can_stem_from_rows(int sqlstate);
+/// Requires an error that is being handled. If a conflict can cause it, this removes it from the
+/// error stack and returns a copy in `memory`. Otherwise it rethrows it.
+ErrorData* catch_data_dependent_error(MemoryContext memory);
 
 }  // namespace nyala
