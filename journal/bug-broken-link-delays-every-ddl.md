@@ -9,7 +9,7 @@ servers.
 **Cause.** `PositionRecorder` used no relays. Only tablet servers relayed the commands of the masters.
 
 **Fix.** `PositionRecorder` uses the relays of the commands, and repeats a call that a change of the route has closed.
-The other masters relay too. `GatewayRegistry` has no relays either; that was not tried.
+The other masters relay too. [`GatewayRegistry`](bug-fence-has-no-relay.md) had no relays either.
 
 **Cost.** None.
 

@@ -91,6 +91,7 @@ GatewayRegistry::GatewayRegistry(Environment& environment, CatalogReplica& repli
       coordinator_(coordinator),
       rpc_client_(environment),
       tick_time_(loop_.get_monotonic_time()) {
+  rpc_client_.enable_relays(std::bind_front(&Coordinator::list_peer_addresses, &coordinator));
   rpc_client_.set_disconnect_callback([this](const Address& address, bool is_refused) {
     if (is_refused) refusing_addresses_.insert(address);
   });

@@ -5,6 +5,7 @@ from threading import Timer
 
 import psycopg
 import pytest
+from cluster.checked_load import get_cluster_status
 from cluster_control import wait_until
 from faults.network import assign_group_ids, drop_packets, restore_links
 from sql.proxied_gateway import ProxiedGateway
@@ -63,3 +64,21 @@ def test_gateway_with_a_table_releases_its_servers(create_cluster):
     cluster.run_command("server", "maintenance", "--no-wait", address)
     cluster.start_nodes("gateway-0")
     assert try_statement(cluster.open_connection(), "CREATE ROLE analyst") == "CREATE ROLE"
+
+
+def test_another_master_relays_the_fence(network_namespace, create_cluster):
+    cluster = create_cluster(tservers=1, gateways=2)
+    master_names = cluster.list_node_names("master")
+    assign_group_ids(cluster, "tserver-0", *master_names)
+    session = cluster.open_connection("gateway-0")
+    session.execute("CREATE ROLE contractor")
+    cluster.kill_nodes("gateway-1")
+    status = get_cluster_status(cluster)
+    members = [master["member"] for master in status["masters"]]
+    [leader] = (member for member in members if member["server_id"] == status["leader_id"])
+    for name in master_names:
+        if cluster.get_node(name)["address"] == leader["address"]:
+            drop_packets(cluster, name, "tserver-0")
+        drop_packets(cluster, "tserver-0", name)
+    assert try_statement(session, "DROP ROLE contractor") == "DROP ROLE"
+    restore_links()
