@@ -1,4 +1,4 @@
-# A waiting range drop blocked clients without routes (partly open)
+# A waiting range drop blocked clients without routes
 
 **Found by:** the work on [range changes during an outage](bug-added-range-blocks-available-tablets.md).
 
@@ -16,10 +16,12 @@ because its caller concludes from the result that a range does not exist.
 The first test of this bug expected a whole scan to omit the range at once. That would be wrong: the tablet may only be cut off,
 and still serve its rows to others afterwards.
 
-**Cost:** A second copy of the table's record until the fence.
+That fix discarded the old routes if the table was truncated or altered while the drop waited, and new clients waited as before.
+Keeping the routes would give them a definition that is older than committed DDL. Sending the new definition to the tablets would need a
+schema version between two that are in use. The masters now refuse such a change with `UNAVAILABLE`, which clients retry until their timeout.
+The leader checks that before it proposes the change, so one that is proposed during the drop's own Raft commit still passes.
 
-**Still open:** If the table is truncated, or its definition changes, while the drop waits, the
-old routes are discarded, and new clients wait as before. With those routes they would get a definition that is older than committed DDL.
+**Cost:** A second copy of the table's record until the fence. Until then the table can only be dropped, or have its ranges changed.
 
-**Test:** `test_clients_without_routes_use_the_other_ranges` in `tests/sql/test_range_changes_during_outage.py`, and
-`tests/known_bugs/test_range_drop_blocks_new_clients.py`.
+**Test:** `test_clients_without_routes_use_the_other_ranges` and `test_other_changes_wait_for_the_range_drop` in
+`tests/sql/test_range_changes_during_outage.py`.

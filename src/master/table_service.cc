@@ -1,6 +1,7 @@
 #include "master/table_service.h"
 
 #include <algorithm>
+#include <set>
 
 #include "master/cluster_report.h"
 #include "master/placement.h"
@@ -51,6 +52,29 @@ Result<void> check_range_space(const Catalog& catalog, Coordinator& coordinator,
   ClusterLoad load(catalog, coordinator.get_view(), coordinator.get_options(),
                    ClusterLoad::Scope::kServers);
   return check_placement_space(load, (*table)->definition().replication_factor());
+}
+
+/// Until a dropped range is fenced, the table's tablets accept only the definition from before the
+/// drop. Another change would thus leave clients without a usable one.
+Result<void> check_waiting_range_drops(const Catalog& catalog,
+                                       const pb::ChangeCatalogRequest& request) {
+  std::set<std::string> table_names;
+  for (const pb::TableChange& change : request.changes()) {
+    const auto table = catalog.find_table({change.table_id()}, change.table_name());
+    // In a gateway's request, a table without an ID is a new one.
+    const bool is_new = change.has_create_table() || (request.reader_id() != 0 && change.table_id() == 0);
+    if (is_new || !table || !(*table)->has_before_range_drop() || changes_ranges(change)) continue;
+    if (change.has_drop_table()) {
+      table_names.erase((*table)->definition().name());
+    } else {
+      table_names.insert((*table)->definition().name());
+    }
+  }
+  if (table_names.empty()) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "table \"{}\" cannot be changed until its range drop has taken effect, which "
+                    "needs a majority of each dropped tablet's replicas: see `nyala status`",
+                    *table_names.begin());
 }
 
 Duration get_wait_duration(uint32_t wait_ms) {
@@ -141,6 +165,9 @@ void TableService::try_change(const pb::ChangeCatalogRequest& request,
                             max_request_bytes));
   }
   if (const auto checked = check_total_definition_size(replica_.get_catalog(), request); !checked) {
+    return reply(std::unexpected(checked.error()));
+  }
+  if (const auto checked = check_waiting_range_drops(replica_.get_catalog(), request); !checked) {
     return reply(std::unexpected(checked.error()));
   }
   pb::CatalogEntry entry;

@@ -77,3 +77,20 @@ def test_clients_without_routes_use_the_other_ranges(create_cluster):
     session.execute("RESET statement_timeout")
     assert try_statement(session, "SELECT * FROM t ORDER BY id") == [(1, 1), (2, 1)]
     assert table.scan().read_all()["day"].to_pylist() == [1, 1]
+
+
+def test_other_changes_wait_for_the_range_drop(create_cluster):
+    cluster = create_cluster(masters=1)
+    stopped_server = change_ranges_during_outage(cluster, "drop_range_partition('t', 0, 1)")
+    for statement in ["ALTER TABLE t ADD note text", "TRUNCATE t", "ALTER TABLE t RENAME TO u"]:
+        with cluster.open_connection(options="-c statement_timeout=1s") as session:
+            assert try_statement(session, statement) in ("40003", "57014")
+
+    nyala.connect(cluster.directory).open_table("t").insert({"id": [1], "day": [1]})
+    session = cluster.open_connection()
+    assert try_statement(session, "SELECT * FROM t WHERE day = 1") == [(1, 1)]
+    with ThreadPoolExecutor() as executor:
+        outcome = executor.submit(try_statement, session, "ALTER TABLE t ADD count int DEFAULT 7")
+        cluster.start_nodes(stopped_server)
+        assert outcome.result() == "ALTER TABLE"
+    assert try_statement(session, "TABLE t") == [(1, 1, 7)]
