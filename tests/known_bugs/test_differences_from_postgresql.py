@@ -19,12 +19,6 @@ def sessions(create_cluster):
     return session, cluster.open_connection()
 
 
-def test_setval_survives_a_rollback(sessions):
-    sessions[0].execute("CREATE SEQUENCE numbers")
-    sessions[0].execute("BEGIN; SELECT setval('numbers', 50); ROLLBACK")
-    assert_equal([(51,)], try_statement(sessions[0], "SELECT nextval('numbers')"))
-
-
 def test_a_write_that_is_rolled_back_waits_or_conflicts(sessions):
     session, other_session = sessions
     increment = "UPDATE t SET value = value + 1 WHERE id = 1 RETURNING value"

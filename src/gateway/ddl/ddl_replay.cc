@@ -54,7 +54,7 @@ void yield_lock_wait() {
   kill(MyProcPid, SIGINT);
 }
 
-void replay_statements(const pb::DdlEntry& entry) {
+void replay_statements(const pb::DdlEntry& entry, uint64_t applied_position) {
   bool has_skipped_statement = false;
   for (const LoggedStatement& statement : get_or_throw(decode_statements(entry.sql_payload()))) {
     if (!try_replay_step(
@@ -65,16 +65,16 @@ void replay_statements(const pb::DdlEntry& entry) {
     }
     report_replay_step();
   }
-  mark_entry_applied(entry);
+  mark_entry_applied(entry, applied_position);
   if (has_skipped_statement) drop_mismatched_relations(entry);
   discard_ddl(TopSubTransactionId);
 }
 
-void apply_definitions(const pb::DdlEntry& entry) {
-  if (!entry.sql_payload().empty()) return replay_statements(entry);
+void apply_definitions(const pb::DdlEntry& entry, uint64_t applied_position) {
+  if (!entry.sql_payload().empty()) return replay_statements(entry, applied_position);
   run_with_standard_settings([&] { apply_native_changes(entry); });
   discard_ddl(TopSubTransactionId);
-  mark_entry_applied(entry);
+  mark_entry_applied(entry, applied_position);
 }
 
 void apply_entry(const pb::DdlEntry& entry) {
@@ -82,16 +82,18 @@ void apply_entry(const pb::DdlEntry& entry) {
   if (read_applied_position() >= entry.position()) return;
   acquire_ddl_lock();
   if (read_applied_position() >= entry.position()) return;
-  if (entry.restored_entries().empty()) return apply_definitions(entry);
+  if (entry.restored_entries().empty()) return apply_definitions(entry, entry.position());
+  // The restored entries have the positions of another log.
+  const uint64_t preceding_position = entry.position() - 1;
   // The first one drops the staging tables, which sessions can see.
-  apply_definitions(entry.restored_entries(0));
+  apply_definitions(entry.restored_entries(0), preceding_position);
   reset_replay_failures(true);
   RestoredLockReleaser releaser;
   for (const pb::DdlEntry& restored_entry : std::views::drop(entry.restored_entries(), 1)) {
-    apply_definitions(restored_entry);
+    apply_definitions(restored_entry, preceding_position);
     releaser.release_locks();
   }
-  mark_entry_applied(entry);
+  mark_entry_applied(entry, entry.position());
 }
 
 /// Returns the error, or nullptr on success. Requires PostgreSQL mode.

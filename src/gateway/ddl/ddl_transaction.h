@@ -16,6 +16,7 @@ namespace nyala {
 
 namespace pb {
 class DdlEntry;
+class SequenceLock;
 class TableChange;
 }  // namespace pb
 
@@ -36,6 +37,15 @@ void record_statement(LoggedStatement statement);
 void mark_setval_statement();
 /// Takes the pb::SequenceLock of a sequence that this transaction restarts, unless it has done so.
 void acquire_sequence_lock(Oid relation_id, uint64_t cluster_sequence_id);
+/// Raises no error.
+bool holds_restart_lock(Oid relation_id);
+/// Declares that this transaction has set a sequence's counter. `lock` may have no position, and is
+/// otherwise released when the transaction ends.
+void record_setval(Oid relation_id, const pb::SequenceLock& lock);
+/// True if such a lock has that position. Raises no error.
+bool holds_setval_lock(uint64_t lock_position);
+/// True if this transaction has truncated a table or dropped a range. Raises no error.
+bool has_pending_row_removal();
 /// `table_name` is the table's name in the cluster before the change.
 void record_table_change(Oid relation_id, const std::string& table_name, pb::TableChange change);
 
@@ -45,8 +55,9 @@ PendingDefinition get_pending_definition(Oid relation_id);
 /// Returns a value for ChangeCatalogRequest.request_id.
 uint64_t generate_request_id();
 
-/// Records in the local catalog that the recorded DDL is `entry`, and forgets it.
-void mark_entry_applied(const pb::DdlEntry& entry);
+/// Records in the local catalog that the recorded DDL is `entry`, and forgets it. The catalog then
+/// includes `position`, which for a restored entry is not its own.
+void mark_entry_applied(const pb::DdlEntry& entry, uint64_t position);
 /// Forgets what a subtransaction and all later ones recorded. Raises no error.
 void discard_ddl(SubTransactionId subtransaction_id);
 

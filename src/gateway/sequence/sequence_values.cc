@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <expected>
 #include <optional>
 #include <sstream>
 
@@ -18,11 +19,13 @@
 #include "gateway/transaction/commit.h"
 
 extern "C" {
+#include <catalog/pg_authid_d.h>
 #include <catalog/pg_sequence.h>
 #include <commands/seclabel.h>
 #include <commands/sequence.h>
 #include <storage/bufmgr.h>
 #include <storage/lmgr.h>
+#include <utils/fmgrprotos.h>
 #include <utils/inval.h>
 }
 
@@ -87,6 +90,7 @@ class LocalSequenceRow {
   LocalSequenceRow& operator=(const LocalSequenceRow&) = delete;
 
   int64_t get_last_value() const { return row_->last_value; }
+  SequenceState get_state() const { return {row_->last_value, row_->is_called}; }
   /// True also if the block is used up.
   bool has_block(int64_t epoch) const {
     const int64_t remaining_count = row_->log_cnt ^ epoch;
@@ -138,7 +142,7 @@ void write_label(Oid sequence_id, const SequenceLabel& label) {
 }
 
 SequenceState make_state(const SequenceLabel& label, const pb::SequenceValue& reserved) {
-  if (reserved.has_value()) return {reserved.value(), true};
+  if (reserved.has_value()) return {reserved.value(), !reserved.is_unused()};
   return {label.first_value, label.is_first_value_used};
 }
 
@@ -233,15 +237,39 @@ pb::ReadSequencesResponse fetch_reservation(Relation sequence, const SequenceLab
   return response;
 }
 
-/// Returns nothing if the sequence has a pb::SequenceLock.
-std::optional<ValueBlock> reserve_block(Relation sequence, const SequenceLabel& label,
-                                        const FormData_pg_sequence& parameters) {
+/// Why an attempt to take a value must be repeated.
+enum class RetryCause : uint8_t {
+  /// Another transaction has a pb::SequenceLock.
+  kLocked,
+  /// The catalog worker has yet to discard the block for a setval.
+  kUnappliedSetval,
+  kOutdatedEpoch,
+};
+
+std::expected<ValueBlock, RetryCause> reserve_block(Relation sequence, const SequenceLabel& label,
+                                                    const FormData_pg_sequence& parameters,
+                                                    int64_t epoch) {
   while (true) {
     const pb::ReadSequencesResponse reservation = fetch_reservation(sequence, label);
-    if (reservation.lock_position() != 0) return std::nullopt;
-    if (label.preceding_position < reservation.recovery_position()) throw_unconfirmed(sequence);
+    if (reservation.lock_position() != 0 && !holds_setval_lock(reservation.lock_position())) {
+      return std::unexpected(RetryCause::kLocked);
+    }
     pb::UpdateSequenceRequest request;
+    request.set_held_lock_position(reservation.lock_position());
     const pb::SequenceValue& reserved = *request.mutable_expected() = reservation.sequences(0);
+    if (get_shared_state().applied_position < reserved.set_position()) {
+      return std::unexpected(RetryCause::kUnappliedSetval);
+    }
+    if (get_block_epoch(label) != epoch) return std::unexpected(RetryCause::kOutdatedEpoch);
+    if (std::max(label.preceding_position + 1, reserved.set_position()) <=
+        reservation.recovery_position()) {
+      throw_unconfirmed(sequence);
+    }
+    // Other gateways use their previous blocks until they have applied the restart or setval.
+    if ((label.is_restarted || reserved.set_position() != 0) &&
+        !LocalSequenceRow(sequence).has_block(epoch)) {
+      get_or_throw(wait_for_applied_ddl());
+    }
     const SequenceState state = make_state(label, reserved);
     const std::optional<ValueBlock> block = choose_block(
         parameters, Int128{state.last_value} + (state.is_called ? parameters.seqincrement : 0));
@@ -252,31 +280,75 @@ std::optional<ValueBlock> reserve_block(Relation sequence, const SequenceLabel& 
   }
 }
 
-/// Returns nothing if the sequence has a pb::SequenceLock, or `label` has become outdated.
-std::optional<int64_t> try_next_value(Relation sequence, const SequenceLabel& label) {
+std::expected<int64_t, RetryCause> try_next_value(Relation sequence, const SequenceLabel& label) {
   const FormData_pg_sequence parameters = read_parameters(sequence);
   const int64_t epoch = get_block_epoch(label);
   const auto take_local_value = [&] {
     return LocalSequenceRow(sequence).take_value(parameters.seqincrement, epoch);
   };
   if (const std::optional<int64_t> value = take_local_value()) return *value;
-  const auto take_reserved_value = [&]() -> std::optional<int64_t> {
-    if (get_block_epoch(read_latest_label(sequence)) != epoch) return std::nullopt;
+  const auto take_reserved_value = [&]() -> std::expected<int64_t, RetryCause> {
+    if (get_block_epoch(read_latest_label(sequence)) != epoch)
+      return std::unexpected(RetryCause::kOutdatedEpoch);
     if (const std::optional<int64_t> value = take_local_value()) return *value;
-    // After a restart, other gateways use the previous counter until they have applied it.
-    if (label.is_restarted && !LocalSequenceRow(sequence).has_block(epoch)) {
-      get_or_throw(wait_for_applied_ddl());
-    }
-    return reserve_block(sequence, label, parameters).transform([&](const ValueBlock& block) {
-      LocalSequenceRow(sequence).store_position(block.first_value, block.value_count - 1, epoch);
-      return block.first_value;
-    });
+    return reserve_block(sequence, label, parameters, epoch)
+        .transform([&](const ValueBlock& block) {
+          LocalSequenceRow(sequence).store_position(block.first_value, block.value_count - 1,
+                                                    epoch);
+          return block.first_value;
+        });
   };
   // One session reserves the next block while the others wait. An error releases the lock.
   pg_call([&] { LockDatabaseObject(SequenceRelationId, sequence->rd_id, 0, ExclusiveLock); });
-  const std::optional<int64_t> value = take_reserved_value();
+  const auto value = take_reserved_value();
   pg_call([&] { UnlockDatabaseObject(SequenceRelationId, sequence->rd_id, 0, ExclusiveLock); });
   return value;
+}
+
+void check_bounds(Relation sequence, int64_t value) {
+  const FormData_pg_sequence parameters = read_parameters(sequence);
+  if (value >= parameters.seqmin && value <= parameters.seqmax) return;
+  throw SqlError{.sqlstate = ERRCODE_NUMERIC_VALUE_OUT_OF_RANGE,
+                 .message = fmt::format(
+                     "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", value,
+                     RelationGetRelationName(sequence), parameters.seqmin, parameters.seqmax)};
+}
+
+/// Returns false if the sequence has a setval that this gateway has not applied. Without that
+/// condition, an abandoned request could overwrite a later one.
+bool try_set_state(Relation sequence, const SequenceState& state) {
+  const uint64_t cluster_sequence_id = read_latest_label(sequence).cluster_sequence_id;
+  pb::ChangeCatalogRequest request;
+  request.set_request_id(generate_request_id());
+  request.set_reader_id(get_shared_state().reader_id);
+  pb::SequenceValue& value = *request.mutable_set_sequence();
+  value.set_sequence_id(cluster_sequence_id);
+  value.set_value(state.last_value);
+  value.set_is_unused(!state.is_called);
+  value.set_set_position(get_shared_state().applied_position);
+  // No table lock keeps other gateways from inserting the new values beside the removed rows.
+  if (has_pending_row_removal()) request.set_locked_sequence_id(cluster_sequence_id);
+  const Result<pb::ChangeCatalogResponse> response =
+      call_master(get_backend_client(), kChangeCatalogMethod, request, get_commit_timeout());
+  if (!response) {
+    const ErrorCode code = response.error().code;
+    if (code == ErrorCode::kConflict) return false;
+    if (code != ErrorCode::kCancelled && code != ErrorCode::kTimedOut)
+      throw_error(response.error());
+    QueryCancelPending = false;
+    throw SqlError{.sqlstate = ERRCODE_T_R_STATEMENT_COMPLETION_UNKNOWN,
+                   .message = "outcome unknown: setval may or may not have taken effect",
+                   .detail = format_as(response.error())};
+  }
+  // The response does not wait for this gateway's catalog worker.
+  if (get_shared_state().applied_position < response->entry().position()) {
+    ++get_shared_state().get_sequence_lock_count(cluster_sequence_id);
+  }
+  pb::SequenceLock lock;
+  lock.set_sequence_id(cluster_sequence_id);
+  if (request.locked_sequence_id() != 0) lock.set_position(response->entry().position());
+  record_setval(RelationGetRelid(sequence), lock);
+  return true;
 }
 
 }  // namespace
@@ -301,6 +373,10 @@ void mark_first_value_used(Relation sequence) {
 
 bool is_first_value_used(Relation sequence) { return read_label(sequence).is_first_value_used; }
 
+int64_t get_cache_size(Oid sequence_id) {
+  return read_parameters(OpenRelation(sequence_id, AccessShareLock).get_relation()).seqcache;
+}
+
 int64_t get_first_value(Relation sequence) { return read_label(sequence).first_value; }
 
 uint64_t get_cluster_sequence_id(Relation sequence) {
@@ -310,7 +386,7 @@ uint64_t get_cluster_sequence_id(Relation sequence) {
 int64_t take_next_value(Oid sequence_id) {
   while (true) {
     SequenceLabel label;
-    const std::optional<int64_t> value = [&] {
+    const auto value = [&] {
       const OpenRelation sequence(sequence_id, RowExclusiveLock);
       label = read_latest_label(sequence.get_relation());
       return try_next_value(sequence.get_relation(), label);
@@ -318,13 +394,36 @@ int64_t take_next_value(Oid sequence_id) {
     if (value) return *value;
     // The replay of the restart may need the relation.
     pg_call([&] { UnlockRelationOid(sequence_id, RowExclusiveLock); });
-    wait_for_sequence_lock(label.cluster_sequence_id);
+    if (value.error() == RetryCause::kLocked) wait_for_sequence_lock(label.cluster_sequence_id);
+    if (value.error() == RetryCause::kUnappliedSetval) wait_for_committed_ddl();
   }
 }
 
 SequenceState fetch_sequence_state(Relation sequence) {
   const SequenceLabel label = read_latest_label(sequence);
   return make_state(label, fetch_reservation(sequence, label).sequences(0));
+}
+
+void set_sequence_state(Oid sequence_id, const SequenceState& state,
+                        const std::function<void()>& check_privileges) {
+  while (true) {
+    const SequenceLabel label =
+        read_latest_label(OpenRelation(sequence_id, RowExclusiveLock).get_relation());
+    // The replay may need the relation.
+    pg_call([&] { UnlockRelationOid(sequence_id, RowExclusiveLock); });
+    wait_for_sequence_lock(label.cluster_sequence_id);
+    wait_for_committed_ddl();
+    {
+      const OpenRelation sequence(sequence_id, RowExclusiveLock);
+      pg_call([&] {
+        AcceptInvalidationMessages();
+        check_privileges();
+      });
+      check_bounds(sequence.get_relation(), state.last_value);
+      if (try_set_state(sequence.get_relation(), state)) return;
+    }
+    pg_call([&] { UnlockRelationOid(sequence_id, RowExclusiveLock); });
+  }
 }
 
 void skip_first_value(Relation sequence) {
@@ -334,6 +433,28 @@ void skip_first_value(Relation sequence) {
   request.set_new_value(label.first_value);
   // No other session knows the ID, so only a retry of this request can fail the comparison.
   call_master_for_sequence(kUpdateSequenceMethod, request, sequence);
+}
+
+TemporarySequenceState read_temporary_sequence(Oid sequence_id) {
+  const OpenRelation sequence(sequence_id, RowExclusiveLock);
+  return {LocalSequenceRow(sequence.get_relation()).get_state(),
+          sequence.get_relation()->rd_locator.relNumber};
+}
+
+void restore_temporary_sequence(Oid sequence_id, const TemporarySequenceState& saved) {
+  if (pg_call([&] { return get_rel_relkind(sequence_id); }) != RELKIND_SEQUENCE) return;
+  const OpenRelation sequence(sequence_id, RowExclusiveLock);
+  if (sequence.get_relation()->rd_locator.relNumber != saved.file_number) return;
+  pg_call([&] {
+    // The setval may have run in a SECURITY DEFINER function.
+    Oid user_id = InvalidOid;
+    int security_context = 0;
+    GetUserIdAndSecContext(&user_id, &security_context);
+    SetUserIdAndSecContext(BOOTSTRAP_SUPERUSERID, security_context | SECURITY_LOCAL_USERID_CHANGE);
+    DirectFunctionCall3(setval3_oid, ObjectIdGetDatum(sequence_id),
+                        Int64GetDatum(saved.state.last_value), BoolGetDatum(saved.state.is_called));
+    SetUserIdAndSecContext(user_id, security_context);
+  });
 }
 
 }  // namespace nyala

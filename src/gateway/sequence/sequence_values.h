@@ -3,10 +3,12 @@
 // The masters store the last value that any gateway has reserved, under the sequence's ID. A
 // gateway reserves a block of values at a time, and keeps it in the sequence's local relation for
 // all its sessions. Restarting a sequence gives it a new ID, so the restart is transactional and
-// reaches every gateway through the DDL log. Requires C++ mode. See journal/sequences.md.
+// reaches every gateway through the DDL log. setval changes the stored value instead. Requires C++
+// mode. See journal/sequences.md.
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 
 #include "gateway/postgres.h"
@@ -19,6 +21,7 @@ void assign_sequence_id(Oid sequence_id, uint64_t statement_id,
                         std::optional<int64_t> first_value = std::nullopt);
 
 uint64_t get_cluster_sequence_id(Relation sequence);
+int64_t get_cache_size(Oid sequence_id);
 int64_t get_first_value(Relation sequence);
 /// Declares that the first value of a new sequence has been used, without a call to the masters.
 void mark_first_value_used(Relation sequence);
@@ -34,7 +37,21 @@ struct SequenceState {
 };
 SequenceState fetch_sequence_state(Relation sequence);
 
+/// Sets the counter at once, whatever becomes of the transaction. Returns once no gateway uses an
+/// older block. `check_privileges` runs in PostgreSQL mode, under a catalog with all committed DDL.
+void set_sequence_state(Oid sequence_id, const SequenceState& state,
+                        const std::function<void()>& check_privileges);
+
 /// Reserves the first value of a sequence that this transaction has just restarted.
 void skip_first_value(Relation sequence);
+
+struct TemporarySequenceState {
+  SequenceState state;
+  RelFileNumber file_number = InvalidRelFileNumber;
+};
+/// These let a retry undo the setval of a temporary sequence. The second does nothing if the
+/// rollback has removed the sequence, or the file that an ALTER SEQUENCE gave it.
+TemporarySequenceState read_temporary_sequence(Oid sequence_id);
+void restore_temporary_sequence(Oid sequence_id, const TemporarySequenceState& saved);
 
 }  // namespace nyala

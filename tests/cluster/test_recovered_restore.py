@@ -1,0 +1,25 @@
+"""A recovery of the masters treats restored sequences like any others."""
+
+from cluster.test_recovered_catalog import read_survivor_command, recover_masters
+from sql.statements import try_statement
+
+
+def test_restored_sequence_returns_no_value_until_setval(create_cluster):
+    source = create_cluster(masters=1, tservers=1)
+    session = source.open_connection()
+    # The sequence's position in this log is beyond the end of the restored cluster's.
+    for index in range(30):
+        session.execute(f"CREATE ROLE analyst_{index}")
+    session.execute("CREATE SEQUENCE numbers")
+    session.execute("SELECT setval('numbers', 5)")
+    source.run_command("backup", source.scratch_directory / "backup")
+
+    cluster = create_cluster(tservers=1)
+    cluster.stop_nodes("master-0")
+    cluster.run_command("restore", source.scratch_directory / "backup")
+    cluster.start_nodes("master-0")
+    command = read_survivor_command(cluster)
+    cluster.stop_nodes("master-1")
+    assert try_statement(cluster.open_connection(), "SELECT nextval('numbers')") == [(6,)]
+    with recover_masters(cluster, command) as session:
+        assert try_statement(session, "SELECT nextval('numbers')") == "55000"
