@@ -62,7 +62,8 @@ Result<void> check_waiting_range_drops(const Catalog& catalog,
   for (const pb::TableChange& change : request.changes()) {
     const auto table = catalog.find_table({change.table_id()}, change.table_name());
     // In a gateway's request, a table without an ID is a new one.
-    const bool is_new = change.has_create_table() || (request.reader_id() != 0 && change.table_id() == 0);
+    const bool is_new =
+        change.has_create_table() || (request.reader_id() != 0 && change.table_id() == 0);
     if (is_new || !table || !(*table)->has_before_range_drop() || changes_ranges(change)) continue;
     if (change.has_drop_table()) {
       table_names.erase((*table)->definition().name());
