@@ -56,9 +56,12 @@ struct CommitOptions {
   /// that took part in a later one refuses them with kStaleCatalog, which raises
   /// ClientStatistics::catalog_commit_time.
   std::optional<Timestamp> applied_catalog_time;
-  /// For each table whose SQL rules the DDL changes, its next schema version. From the commit on,
-  /// its participating tablets refuse the writes of earlier versions.
+  /// For each table whose SQL rules or row sizes the DDL changes, its next schema version. From the
+  /// commit on, its participating tablets refuse the writes of earlier versions.
   std::map<TableId, uint32_t> min_write_versions;
+  /// For locked tables, the snapshot at which the DDL has checked the sizes of their rows. The
+  /// commit gives kConflict if a later write may have stored a value that counts toward them.
+  std::map<TableId, Timestamp> row_size_check_times;
 };
 
 /// A row whose outcome would not have been among the allowed ones.

@@ -344,6 +344,15 @@ Result<bool> TransactionCoordinator::accept_reply(uint32_t position, Transaction
                       "had read it. Pause its writers, and retry the transaction",
                       tablet.table->routes->table->name);
   }
+  const Table& table = *tablet.table->routes->table;
+  const auto size_check = call_->options.row_size_check_times.find(table.id);
+  if (reply.state == kPrepared && size_check != call_->options.row_size_check_times.end() &&
+      reply.last_row_growth_time > size_check->second) {
+    return make_error(ErrorCode::kConflict,
+                      "could not serialize DDL: a row of table \"{}\" may have grown after the "
+                      "check of its new defaults. Pause its writers, and retry the transaction",
+                      table.name);
+  }
   if (reply.state == expected_state) {
     call_->commit_time = std::max(call_->commit_time, reply.timestamp);
     call_->replies[position] = std::move(reply);

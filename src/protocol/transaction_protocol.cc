@@ -12,7 +12,9 @@ void visit_fields(auto& codec, MessageOf<TransactionResponse> auto& value) {
   codec.code_fields(value.server_clock, value.tablets, value.replies, value.errors,
                     value.is_working);
   codec.require_condition(value.tablets.size() == value.replies.size());
-  for (auto& reply : value.replies) codec.code_fields(reply.last_write_time, reply.is_unforgotten);
+  for (auto& reply : value.replies) {
+    codec.code_fields(reply.last_write_time, reply.last_row_growth_time, reply.is_unforgotten);
+  }
 }
 void visit_fields(auto& codec, MessageOf<Participant> auto& value) {
   codec.code_fields(value.table_id, value.tablet_id, value.replica_indexes);

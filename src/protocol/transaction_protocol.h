@@ -139,6 +139,8 @@ struct TransactionReply {
   /// For a prepare with locks_all_keys: no row has changed after this timestamp. It is not saved,
   /// and may differ between replicas.
   Timestamp last_write_time;
+  /// The same for the writes of TabletStore::get_last_row_growth_time.
+  Timestamp last_row_growth_time;
   /// The tablet still keeps its commit for other participants. It is not saved.
   bool is_unforgotten = false;
 };

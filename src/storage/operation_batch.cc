@@ -55,7 +55,10 @@ bool OperationBatch::read_batch(const ColumnLayout& layout) {
       const bool checks_row_size = plan->size_bound.may_exceed_limit(reader_);
       rows_.push_back({.plan = checks_row_size ? &get_plan(layout, true) : plan,
                        .key = HashedKey(reader_.get_key()),
-                       .negative_zero_mask = reader_.get_negative_zero_mask()});
+                       .negative_zero_mask = reader_.get_negative_zero_mask(),
+                       .may_grow_row = reader_.get_row_size() > kMaxUncountedCellBytes ||
+                                       (plan->program != nullptr &&
+                                        plan->program->get_program().can_grow_row)});
       values_.append_range(reader_.get_values());
     } else if (reader_.advance_run()) {
       plan = nullptr;

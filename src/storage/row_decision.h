@@ -20,6 +20,8 @@ struct RowOperation {
   RowLocation location;
   /// See OperationReader.
   uint32_t negative_zero_mask = 0;
+  /// One of its values, or a result of its program, may count toward the size of the row.
+  bool may_grow_row = false;
 };
 
 /// The outcome of one operation and the values that it stores. Reuse one object for many rows.

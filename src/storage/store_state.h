@@ -85,8 +85,9 @@ struct StoreState final : CacheMember {
   std::unique_ptr<const Error> failure ABSL_GUARDED_BY(mutex);
   MemoryAccounts accounts;
   DeletedRows deleted_rows ABSL_GUARDED_BY(mutex){accounts.metadata};
-  /// Only writer methods use this.
+  /// Only writer methods use these two.
   Slice slice{accounts};
+  Timestamp last_row_growth_time;
   /// See StoreStatus. The writer sets it, and each maintenance operation recomputes it.
   std::atomic<bool> needs_split = false;
   std::shared_ptr<RowsetVersion> live ABSL_GUARDED_BY(mutex);

@@ -77,6 +77,7 @@ class Store final : public TabletStore {
     }
   }
   bool has_slice_ended() const override { return state_->slice.has_ended(); }
+  Timestamp get_last_row_growth_time() const override { return state_->last_row_growth_time; }
 
   Result<bool> apply_slice(Timestamp timestamp, std::string_view operations, size_t first_row_index,
                            bool may_block, std::vector<RowOutcome>& outcomes) override {

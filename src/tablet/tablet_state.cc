@@ -115,6 +115,7 @@ Result<TabletState> TabletState::open_state(StorageContext& context, FileSystem&
   state.applied_index_ = mark.applied_index;
   state.log_time_ = reader.read_fixed<Timestamp>();
   state.last_write_time_ = prefix->last_write_time.value_or(state.log_time_);
+  state.restored_write_time_ = state.last_write_time_;
   state.empty_until_ = reader.read_fixed<Timestamp>();
   state.leases_ = SnapshotLeases::read_leases(reader);
   state.retry_records_ = RetryRecords::read_records(reader);

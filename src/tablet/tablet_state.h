@@ -161,6 +161,7 @@ class TabletState {
             mode,
             catalog_commit_time_,
             last_write_time_,
+            restored_write_time_,
             descriptor_->min_logged_version,
             is_staged_work_allowed_ && mode == ApplyMode::kMayBlock,
             discards_writes()};
@@ -190,6 +191,7 @@ class TabletState {
   Timestamp catalog_commit_time_;
   /// An upper bound after a state of format version 2 was opened, so no vote may depend on it.
   Timestamp last_write_time_;
+  Timestamp restored_write_time_;
   uint64_t applied_row_count_ = 0;
   uint64_t applied_bytes_ = 0;
 };

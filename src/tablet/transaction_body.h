@@ -21,6 +21,8 @@ struct ExecutionContext {
   Timestamp catalog_commit_time;
   /// No row has changed after it.
   Timestamp& last_write_time;
+  /// last_write_time when the store was opened.
+  Timestamp restored_write_time;
   /// See TabletDescriptor.
   uint32_t min_logged_version = 0;
   /// If false, the dry run and the execution of staged chunks stop before they start.

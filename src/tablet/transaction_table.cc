@@ -140,7 +140,11 @@ Result<bool> TransactionTable::apply_step(const ExecutionContext& context,
     result->is_deferred = true;
   } else {
     TransactionReply reply = record.reply;
-    if (command.header.locks_all_keys) reply.last_write_time = context.last_write_time;
+    if (command.header.locks_all_keys) {
+      reply.last_write_time = context.last_write_time;
+      reply.last_row_growth_time =
+          std::max(context.restored_write_time, context.store.get_last_row_growth_time());
+    }
     reply.is_unforgotten = kind == TransactionStep::kFence && reply.state == kCommitted &&
                            record.participants.get_size() != 0;
     result = make_reply(std::move(reply));

@@ -5,15 +5,14 @@ import shutil
 import signal
 import subprocess
 import threading
-import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-import nyala
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from cluster_control import BUILD_DIRECTORY, wait_until
+from compatibility.stored_oversized_rows import restore_oversized_rows
 from interchange.table_helpers import (
     assert_refused,
     create_extreme_table,
@@ -310,39 +309,20 @@ def test_tables_without_rows_or_ranges_are_restored(cluster, connection, tmp_pat
         assert read_rows(connection, table) == []
 
 
-def insert_during_alter(cluster, connection, name, additions, row):
-    """Stores a row that the check of the new defaults misses, so that it can exceed the limit."""
-    table = nyala.connect(cluster.directory).open_table(name)
-    with connection.transaction():
-        connection.execute(f"ALTER TABLE {name} {additions}")
-        table.insert(row)
-
-
-def test_a_row_beyond_the_size_limit_is_restored(cluster, connection, tmp_path):
-    name = create_table(connection, "id int PRIMARY KEY, a text NOT NULL, b bytea, token uuid")
-    connection.execute(f"INSERT INTO {name} VALUES (2, '', NULL, NULL)")
-    row = {"id": [1], "a": ["a" * 16770000], "b": [b"b" * 16770000], "token": [uuid.uuid4()]}
-    insert_during_alter(cluster, connection, name, "ADD c text DEFAULT repeat('c', 50000)", row)
-    query = f"SELECT id, md5(t::text) FROM {name} t ORDER BY id"
-    expected_rows = connection.execute(query).fetchall()
-    cluster.run_command("backup", tmp_path / "backup", name)
-    connection.execute(f"DROP TABLE {name}")
-    cluster.run_command("restore", tmp_path / "backup")
-    wait_until(lambda: list_tables(connection, name))
-    assert connection.execute(query).fetchall() == expected_rows
-
-
-def test_defaults_beyond_the_size_of_one_catalog_change_are_restored(create_cluster, tmp_path):
+@pytest.mark.parametrize(
+    ("backup_name", "long_columns"), [("long_values", "abc"), ("long_defaults", "abcdef")]
+)
+def test_a_row_beyond_the_size_limit_is_restored(
+    create_cluster, tmp_path, backup_name, long_columns
+):
     cluster = create_cluster(masters=1, tservers=1)
-    names = [f"t{index}" for index in range(4)]
-    query = " UNION ALL ".join(f"SELECT md5(t::text) FROM {name} t" for name in names)
-    additions = ", ".join(f"ADD {name} text DEFAULT repeat('x', 600000)" for name in "cdef")
+    names = restore_oversized_rows(cluster, backup_name)
+    row_bytes = " + ".join(f"length({column})" for column in long_columns)
+    query = " UNION ALL ".join(f"SELECT {row_bytes}, md5(t::text) FROM {name} t" for name in names)
+    query += " ORDER BY 1"
     with cluster.open_connection() as connection:
-        for name in names:
-            connection.execute(f"CREATE TABLE {name} (id int PRIMARY KEY, a text, b text)")
-            row = {"id": [1], "a": ["a" * 16000000], "b": ["a" * 16000000]}
-            insert_during_alter(cluster, connection, name, additions, row)
         expected_rows = connection.execute(query).fetchall()
+        assert expected_rows[0][0] > 32 << 20
         cluster.run_command("backup", tmp_path / "backup", *names)
         connection.execute(f"DROP TABLE {', '.join(names)}")
         cluster.run_command("restore", tmp_path / "backup")

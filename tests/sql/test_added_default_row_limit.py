@@ -1,5 +1,10 @@
 """ADD COLUMN with a long default keeps stored rows within the limit of 32 MiB."""
 
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import nyala
 import psycopg
 import pytest
 
@@ -86,3 +91,80 @@ def test_check_of_added_default_runs_no_function_as_superuser(create_cluster):
     session.execute("RESET ROLE")
     session.execute("ALTER TABLE notes ADD d text DEFAULT repeat('d', 20000)")
     assert user_names <= {"analyst"}
+
+
+ADDITION = f"ALTER TABLE notes ADD c text DEFAULT repeat('c', {SPARE_BYTES + 1})"
+
+
+def create_notes(session):
+    """Row 1 has no room for ADDITION once `b` is as long as `a`."""
+    session.execute("DROP TABLE IF EXISTS notes")
+    session.execute("CREATE TABLE notes (id int PRIMARY KEY, a text, b text) WITH (tablets = 2)")
+    session.execute(f"INSERT INTO notes VALUES (1, repeat('a', {VALUE_BYTES}), '')")
+
+
+def test_added_default_conflicts_with_a_row_that_grows_after_its_check(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1, gateways=2, memory_limit="2GiB")
+    session, writer = cluster.open_connection("gateway-0"), cluster.open_connection("gateway-1")
+
+    def insert_row():
+        values = ["x" * VALUE_BYTES]
+        table = nyala.connect(cluster.directory).open_table("notes")
+        table.insert({"id": [2], "a": values, "b": values})
+
+    def copy_value():
+        writer.execute("INSERT INTO notes VALUES (1) ON CONFLICT (id) DO UPDATE SET b = notes.a")
+
+    def insert_row_and_restart():
+        insert_row()
+        cluster.restart_nodes("tserver-0")
+
+    for grow_row in (insert_row, copy_value, insert_row_and_restart):
+        create_notes(session)
+        session.execute(f"BEGIN; {ADDITION}")
+        grow_row()
+        with pytest.raises(psycopg.errors.SerializationFailure, match="may have grown"):
+            session.execute("COMMIT")
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+            session.execute(ADDITION)
+
+    create_notes(session)
+    session.execute(f"BEGIN; CREATE ROLE clerk; SAVEPOINT first; {ADDITION}; ROLLBACK TO first")
+    insert_row()
+    session.execute("COMMIT")
+
+
+def test_added_default_races_with_writers(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1, memory_limit="2GiB")
+    session = cluster.open_connection()
+
+    def insert_short_rows(stop_event):
+        table = nyala.connect(cluster.directory).open_table("notes")
+        row_count = 0
+        while not stop_event.is_set():
+            row_count += 1
+            table.insert({"id": [-row_count], "a": ["short"]})
+        return row_count
+
+    def grow_row(table, delay_seconds):
+        time.sleep(delay_seconds)
+        table.update({"id": [1], "b": ["b" * VALUE_BYTES]})
+
+    for commit_delay_ms in range(0, 100, 10):
+        create_notes(session)
+        table = nyala.connect(cluster.directory).open_table("notes")
+        stop_event = threading.Event()
+        with ThreadPoolExecutor(3) as pool:
+            short_rows = pool.submit(insert_short_rows, stop_event)
+            try:
+                session.execute(f"BEGIN; {ADDITION}")
+                growth = pool.submit(grow_row, table, 0.01)
+                time.sleep(commit_delay_ms / 1000)
+                commit_error = pool.submit(session.execute, "COMMIT").exception()
+                growth.exception()
+            finally:
+                stop_event.set()
+        if commit_error is not None:
+            assert isinstance(commit_error, psycopg.errors.SerializationFailure)
+        expected = (short_rows.result() + 1, VALUE_BYTES if commit_error else 0)
+        assert session.execute("SELECT count(*), max(length(b)) FROM notes").fetchone() == expected

@@ -64,10 +64,12 @@ bool has_matching_row(Oid relation_id, const std::string& condition) {
 
 void check_added_defaults(Oid relation_id, const Schema& before, const Schema& after) {
   size_t added_bytes = 0;
+  size_t default_bytes = 0;
   size_t max_stored_bytes = 0;
   std::string stored_bytes_sql = "0::int8";
   for (const ColumnSchema& column : after.columns) {
     const size_t max_bytes = get_max_counted_bytes(column.type);
+    default_bytes += get_counted_bytes(view_value(column.default_value));
     if (before.find_column(column.id) == nullptr) {
       added_bytes += get_counted_bytes(view_value(column.default_value));
     } else if (max_bytes != 0 && !after.is_key_column(column.id)) {
@@ -79,8 +81,7 @@ void check_added_defaults(Oid relation_id, const Schema& before, const Schema& a
     }
   }
   if (added_bytes == 0 || max_stored_bytes + added_bytes <= kMaxRowBytes) return;
-  // A recorded read would make the DDL fail under a stream of writes.
-  run_without_recording_reads([&] {
+  const auto check_rows = [&] {
     if (!has_matching_row(relation_id, fmt::format("{} + {} > {}", stored_bytes_sql, added_bytes,
                                                    kMaxRowBytes))) {
       return;
@@ -89,7 +90,10 @@ void check_added_defaults(Oid relation_id, const Schema& before, const Schema& a
         {ErrorCode::kLimitExceeded,
          fmt::format("new defaults of {} bytes would take a stored row past the limit of {} MiB",
                      added_bytes, kMaxRowBytes >> 20)});
-  });
+  };
+  // Even an insert without a long value conflicts if the defaults alone exceed the limit.
+  if (default_bytes > kMaxRowBytes) return check_rows();
+  run_row_size_check(relation_id, check_rows);
 }
 
 }  // namespace nyala

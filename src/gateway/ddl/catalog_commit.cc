@@ -163,11 +163,15 @@ DdlCommit CatalogCommit::prepare_commit() {
   }
   for (const Oid relation_id : locked_relation_ids) {
     const TableHandle table = fetch_participant(get_table_id(relation_id));
-    commit.locked_tables.emplace_back(table, get_table_read_times(relation_id).locked_time);
-    const auto changes_rules = [&](const pb::TableChange& change) {
-      return change.table_id() == table->id.value && change.has_set_sql_rules();
+    const TableReadTimes times = get_table_read_times(relation_id);
+    commit.locked_tables.emplace_back(table, times.locked_time);
+    commit.row_size_check_times[table->id] = times.row_size_check_time;
+    const auto refuses_outdated_writes = [&](const pb::TableChange& change) {
+      return change.table_id() == table->id.value &&
+             (change.has_set_sql_rules() ||
+              (change.has_add_column() && times.row_size_check_time != kMaxTimestamp));
     };
-    if (std::ranges::any_of(state_->request.changes(), changes_rules)) {
+    if (std::ranges::any_of(state_->request.changes(), refuses_outdated_writes)) {
       commit.min_write_versions[table->id] = table->schema.version + 1;
     }
   }

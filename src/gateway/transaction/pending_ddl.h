@@ -35,6 +35,7 @@ struct DdlCommit {
   std::vector<std::pair<TableHandle, Timestamp>> locked_tables;
   /// See CommitOptions.
   std::map<TableId, uint32_t> min_write_versions;
+  std::map<TableId, Timestamp> row_size_check_times;
   CatalogDecider decide_in_catalog;
 };
 

@@ -56,15 +56,20 @@ void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snap
   }
 }
 
-void run_without_recording_reads(const std::function<void()>& function) {
+void run_row_size_check(Oid relation_id, const std::function<void()>& function) {
   std::map<Oid, TableRead> reads = get_table_reads();
   function();
+  // The scan of a table that the transaction has created or truncated reads no tablet.
+  if (const auto scan = get_table_reads().extract(relation_id)) {
+    TableReadTimes& times = reads.try_emplace(relation_id, scan.mapped().table).first->second.times;
+    times.row_size_check_time = std::min(times.row_size_check_time, scan.mapped().times.any_time);
+  }
   get_table_reads() = std::move(reads);
 }
 
 void record_table_lock(Oid relation_id, bool removes_rows) {
   const auto entry = get_table_reads().find(relation_id);
-  if (entry == get_table_reads().end()) return;
+  if (entry == get_table_reads().end() || entry->second.times.any_time == kMaxTimestamp) return;
   TableRead& read = entry->second;
   // A query before ADD COLUMN must not make a migration fail under a stream of writes.
   if (read.lock_time != kMaxTimestamp || (!removes_rows && read.times.copy_time == kMaxTimestamp))
@@ -85,7 +90,9 @@ bool has_table_reads() { return !get_table_reads().empty(); }
 std::vector<Oid> list_locked_reads() {
   std::vector<Oid> relation_ids;
   for (const auto& [relation_id, read] : get_table_reads()) {
-    if (read.get_times().locked_time != kMaxTimestamp) relation_ids.push_back(relation_id);
+    if (std::min(read.get_times().locked_time, read.times.row_size_check_time) != kMaxTimestamp) {
+      relation_ids.push_back(relation_id);
+    }
   }
   return relation_ids;
 }

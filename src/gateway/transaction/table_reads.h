@@ -19,11 +19,13 @@ struct TableReadTimes {
   Timestamp locked_time = kMaxTimestamp;
   /// By a statement that writes, and so may have copied the rows.
   Timestamp copy_time = kMaxTimestamp;
+  /// See run_row_size_check.
+  Timestamp row_size_check_time = kMaxTimestamp;
 };
 
 void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snapshot);
-/// Runs `function`, whose scans then take no part in the checks at the commit.
-void run_without_recording_reads(const std::function<void()>& function);
+/// Runs `function`, whose scan of the relation then conflicts only with writes that grow a row.
+void run_row_size_check(Oid relation_id, const std::function<void()>& function);
 /// Declares that DDL has locked the relation. `removes_rows` means that its name loses the rows.
 void record_table_lock(Oid relation_id, bool removes_rows);
 /// Call it before the transaction's only statement is repeated. Raises no error.
@@ -31,7 +33,7 @@ void clear_table_reads();
 /// Raises no error.
 TableReadTimes get_table_read_times(Oid relation_id);
 bool has_table_reads();
-/// Returns the relations that have a locked_time.
+/// Returns the relations that have a locked_time or a row_size_check_time.
 std::vector<Oid> list_locked_reads();
 
 /// True if the transaction holds a lock that would make PostgreSQL's writers wait.
