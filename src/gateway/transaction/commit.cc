@@ -129,7 +129,8 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
                                  .reservation_duration = reservation_duration,
                                  .decide_in_catalog = std::exchange(ddl.decide_in_catalog, nullptr),
                                  .applied_catalog_time = catalog_time,
-                                 .min_write_versions = ddl.min_write_versions});
+                                 .min_write_versions = ddl.min_write_versions,
+                                 .row_size_check_times = ddl.row_size_check_times});
     });
     const bool is_outdated_catalog = !result && result.error().code == ErrorCode::kStaleCatalog &&
                                      catalog_time && has_later_catalog_commit(*catalog_time);
