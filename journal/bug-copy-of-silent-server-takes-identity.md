@@ -13,10 +13,45 @@ unchanged, or if it has only other masters, as in a copy of a whole cluster. Oth
 former addresses, the masters hold its registration until the original refuses it, or until `nyala trust-disk`. `nyala status` lists
 it. A copy with a sole replica does not start without the masters either, since its peers would then refuse the original.
 
-Not covered: a copy with the original's own address, which looks like a [reboot](bug-limits-of-disk-checks.md), and copies of most
-voters of one tablet that start through a peer while no master accepts them.
-
 **Cost.** Moving a sole replica's directory to another machine needs `nyala trust-disk --accept-data-loss`.
 
 **Test.** `the_copy_of_a_paused_sole_voter_waits_and_then_joins_as_a_new_server` and `raft_peers_do_not_admit_the_copy_of_a_sole_voter`
 in `tests/master/silent_witness_test.cc`, and two in `tests/cluster/test_silent_servers.py`.
+
+That fix left three cases, which were later reproduced on real processes.
+
+## Copies of most voters, without the masters (fixed)
+
+**Symptom.** With the masters down, two of a tablet's three servers were paused and copied. The third admitted both copies. The
+originals resumed, acknowledged a write, and were then refused for their lineages, which left the write on no accepted disk.
+
+**Fix.** Without the masters, a possible copy needs the acceptance of every Raft peer at its known address, not of one. A silent peer
+may have a copy too. Never starting without the masters would also stop an honest move while they are down.
+
+**Cost.** A server that moves while the masters and one of its peers are down waits for either. Its tablets with that peer waited already.
+
+**Test.** `one_peer_does_not_admit_the_copies_of_a_majority`, in `tests/master/missing_witness_test.cc` and `tests/cluster/test_copied_servers.py`.
+
+## A copy with the address of its running original (fixed)
+
+**Symptom.** A machine is cloned with its `--advertise`. The masters took the copy for a reboot. The original acknowledged writes until
+its next heartbeat, and then gave up its identity and its sole replica.
+
+**Fix.** A disk without the boot record's proof is not registered while heartbeats with its ID arrive, nor in the first 3 s of a leading
+master. Once the original has written again, the copy is outdated and takes a new identity.
+
+**Cost.** A start after a reboot waits until 3 s after the server's last heartbeat and after the masters' election.
+
+**Test.** `test_a_copy_with_the_address_of_its_running_original_does_not_evict_it` in `tests/cluster/test_copied_servers.py`.
+
+## A copy with the address of its silent original (open)
+
+The original of a sole voter is paused or cut off from the masters for 3 s, and its copy starts with its address. The writes that the
+original acknowledges until its next heartbeat are lost. For the copy and the masters, that equals a reboot, which must resume by itself.
+For the original it equals an outage of the masters, in which it must serve. Two remedies were examined and not built:
+
+- A lease from the masters would stop every sole voter while they are down.
+- An identifier of the machine. `/etc/machine-id` is cloned with the disk, the firmware's UUID is readable only by root, and a
+  container's network address changes at each honest start.
+
+**Test.** The expected failure `test_a_copy_with_the_address_of_its_paused_original_loses_no_write`.

@@ -15,10 +15,26 @@ connection still does, which keeps the documented procedure for a dead process. 
 - Its peers learn that it is lost, and then do not let it start without the masters. Without peers it never can.
 
 What is left needs a false declaration, or a start while the masters are down and no reachable peer has heard them since the
-declaration. That is the case of [abandoned servers](bug-unreachable-witnesses.md). A firewall that rejects the command's connection
-looks like a dead process.
+declaration. That is the case of [abandoned servers](bug-unreachable-witnesses.md).
 
 **Cost.** Dropping the table of a machine that is switched off needs the flag.
 
 **Test.** `test_a_drop_waits_for_a_paused_server_until_its_loss_is_accepted` in `tests/cluster/test_silent_servers.py`, and
 `a_server_that_was_declared_lost_does_not_serve_its_dropped_table` in `tests/master/silent_witness_test.cc`.
+
+## A firewall that rejects connections (narrowed)
+
+**Symptom.** A firewall reset the server's link to the masters and all new connections to it. `decommission` declared it lost,
+`DROP TABLE` succeeded, and a client's open connection still got an insert acknowledged.
+
+**Fix.** After a refusal, `decommission` and `recover` ping the server through every master and tablet server. An answer shows that it
+runs. Silence through a relay that itself answers counts as silence, and needs the flag.
+
+**Open.** A firewall that resets the connections of all of them sends what the kernel of a dead process sends. Demanding the flag after
+a refusal too would end that, but breaks the procedure that 0.3.0 documents for a dead server. Only the dropped table is affected, until
+the server reaches a master.
+
+**Cost.** Up to 3 s more for each dead server, while another one is silent.
+
+**Test.** `test_a_server_that_another_one_reaches_is_not_declared_lost` in `tests/cluster/test_copied_servers.py`, and the expected
+failure `test_a_server_that_rejects_all_new_connections_is_not_declared_lost`.

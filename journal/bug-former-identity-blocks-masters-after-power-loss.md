@@ -13,3 +13,5 @@ empty mount point would then excuse the disk that has the evidence. So a disk th
 **Cost.** None.
 
 **Test.** `a_rebooted_master_does_not_wait_for_the_identity_of_a_mount_point` in `tests/master/silent_witness_test.cc`.
+For a lost disk, `tests/cluster/test_trust_disk.py` shows that the command ends the wait without a loss, and
+`test_the_cluster_resumes_after_a_disk_was_replaced_in_a_power_loss` is an expected failure.

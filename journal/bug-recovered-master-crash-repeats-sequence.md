@@ -10,6 +10,7 @@ flag showed the recovery.
 
 **Fix.** The identity file records the recovery before the membership is forced, until that entry has applied.
 
-**Cost.** A recovery that was interrupted before it had any effect also fences the sequences, once that master leads.
+**Cost.** At first, a recovery that was interrupted before it had any effect [fenced the sequences too](bug-aborted-recovery-fences-later.md).
 
-**Test.** `test_sequences_are_fenced_after_a_crash_during_the_recovery` in `tests/cluster/test_recovered_catalog.py`.
+**Test.** `test_sequences_are_fenced_after_a_crash_during_the_recovery` in `tests/cluster/test_recovered_catalog.py`, which is
+a race. `tests/master/interrupted_recovery_test.cc` cuts the power at each file operation of the recovery.

@@ -16,14 +16,24 @@ Without a proof of its disk, it waits for all of them, unless half of the master
 as first proposed, can be outdated together. `nyala trust-disk` excuses the missing ones, but never one that has objected.
 DDL and sequence reservations are acknowledged only after one of three live tablet servers has stored the masters' positions.
 
-A change is still acknowledged if no tablet server answers within 3 s. Like a change that only servers newer than the image saw,
-it then falls under the [limit for images](bug-limits-of-disk-checks.md).
+At first a change was still acknowledged if no tablet server was live, as just after an election, or if none answered. An image from
+before it then passed the check. The leader now asks every witness if none is live, and otherwise reports an unknown outcome, which the
+client retries. So DDL and new blocks of sequence values fail while all tablet servers are down. Waiting for a heartbeat instead would
+also fail DDL when only the link towards the masters is broken.
+
+Open: a change that only servers newer than the image have witnessed. If every older server was down from the image on, and the newer
+ones are down at the restore, all running disks are those of a power loss at the time of the image. Asking an older server to witness
+each new one would keep a cluster whose servers are all dead from getting new ones. By reading, the same holds for a cluster without
+any tablet server, and for `IF NOT EXISTS` that repeats a change with an unknown outcome while all servers are still down.
 
 **Cost.** After a reboot of a sole master or of most masters, one missing tablet server makes them wait for the operator, unless it
 was decommissioned. Each DDL statement and block of sequence values takes one more round trip and file replacement. On a busy machine,
 in three alternating runs, a block of 1,000 values took 5.7 to 6.6 ms instead of 1.9 to 2.7 ms.
 
-**Test.** The first four in `tests/master/silent_witness_test.cc`, and `tests/cluster/test_silent_servers.py`.
+**Test.** The first four in `tests/master/silent_witness_test.cc`, and `tests/cluster/test_silent_servers.py`;
+`a_reservation_is_not_acknowledged_without_a_tablet_server` in `tests/master/missing_witness_test.cc`; the expected failure
+`test_a_restored_master_waits_for_a_tablet_server_that_is_newer_than_its_image`. The setup of
+`of_a_master_waits_for_the_master_that_has_the_change` expected such an acknowledgement, and now checks that the change has committed.
 
 ## Abandoned servers (narrowed; no complete fix is possible)
 

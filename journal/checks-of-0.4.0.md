@@ -37,7 +37,7 @@ power loss, partitions, packet loss, clock skew, and full, wiped, corrupt and re
 - Seed 9307 [crashed a master](bug-deposed-master-aborts-after-truncate.md). It skipped the final reads, as did 9303 and 9306 after faults of the harness.
 - An autocommit `UPDATE t SET v = s.v + 1 FROM t s` lost concurrent updates. So it does in PostgreSQL, so the check was withdrawn.
 - In 9304, resends after a removal on a full disk had an unknown outcome.
-- In 9310, the first `trust-disk --accept-data-loss` took effect but exited with 1. Not traced.
+- In 9310, the first `trust-disk --accept-data-loss` took effect but exited with 1. [One cause is fixed](bug-trust-disk-fails-after-taking-effect.md).
 
 ## Sanitizers
 
