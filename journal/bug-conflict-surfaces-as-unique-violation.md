@@ -15,6 +15,6 @@ causes the same question. Sending the whole commit with a check that always fail
 is reported.
 
 **Cost.** A failing autocommit statement takes a further request, and runs up to four times if others keep writing its
-rows. In a transaction block, an error that user code raises is reported as it is.
+rows. Transaction blocks [followed later](bug-conflict-shows-as-error-in-block.md).
 
 **Test.** The first, second and fourth of `tests/sql/test_repeated_statements.py`.

@@ -15,7 +15,7 @@ as a function of the log, in its manifest. Ordering them by insertion, and not b
 rows from causing conflicts.
 
 **Cost.** A skipped SQL upsert writes one cell. An inserted row that a query follows becomes a checked row, and that
-query needs its tablet. A key that the store has forgotten [causes no conflict](bug-differences-from-postgresql.md).
+query needs its tablet. A key that the store has forgotten [is looked up in its history](bug-forgotten-key-causes-no-conflict.md).
 
 **Test.** `test_a_lock_without_a_change_is_a_conflict` in `tests/sql/test_written_row_locks.py`, `deleted_rows_test.cc`
 and the storage model.

@@ -6,7 +6,7 @@
 
 **Cause:** The key encoding has one zero, so that equal keys are equal bytes.
 
-**Fix:** The proposed row gets that zero before constraints and `RETURNING` see it. That a key stores -0 as 0 is
-documented and stays.
+**Fix:** The proposed row gets that zero before constraints and `RETURNING` see it. Keys
+[now keep the sign](bug-key-stores-negative-zero-as-zero.md), which replaced this fix.
 
 **Test:** `test_returning_gives_the_stored_zero_of_a_key` in `tests/sql/test_write_planning.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** A forgotten key causes no conflict.
 
-**Cost.** A [narrow part](bug-differences-from-postgresql.md) of the earlier bug remains.
+**Cost.** A narrow part of the earlier bug remained, [until later](bug-forgotten-key-causes-no-conflict.md).
 
 **Test.** `test_an_insert_commits_beside_many_short_lived_rows` in `tests/sql/test_repeated_statements.py`.

@@ -201,6 +201,19 @@ def test_each_temporary_sequence_is_tracked(session, run_body, change):
     assert run_body(body) == "40001"
 
 
+def test_an_open_cursor_causes_no_warning(session, other_session):
+    session.execute("""CREATE FUNCTION open_cursor() RETURNS refcursor LANGUAGE plpgsql AS
+                       $$DECLARE rows refcursor;
+                       BEGIN DELETE FROM counters; OPEN rows FOR SELECT; RETURN rows; END$$""")
+    notices = []
+    session.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    session.execute("SELECT open_cursor()")
+    session.execute("DECLARE held CURSOR WITH HOLD FOR VALUES (1)")
+    session.execute("INSERT INTO invoices VALUES (1)")
+    assert try_statement(session, "FETCH held") == [(1,)]
+    assert notices == []
+
+
 @pytest.mark.parametrize(
     ("command", "expected"),
     [

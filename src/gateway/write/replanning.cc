@@ -4,6 +4,7 @@
 
 #include "gateway/error_bridge.h"
 #include "gateway/visible_ddl.h"
+#include "gateway/write/session_state.h"
 
 extern "C" {
 #include <commands/prepare.h>
@@ -70,7 +71,7 @@ void wait_for_unblocked_ddl() {
 
 bool replan_write(QueryDesc* query) {
   // Another portal may depend on the same locks.
-  if (!ThereAreNoReadyPortals()) return false;
+  if (list_open_cursors() != NIL) return false;
   ExecutorFinish(query);
   ExecutorEnd(query);
   release_statement_locks(query->plannedstmt);

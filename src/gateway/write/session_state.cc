@@ -10,9 +10,8 @@
 
 extern "C" {
 #include <commands/prepare.h>
-#include <executor/spi.h>
+#include <tcop/pquery.h>
 #include <utils/portal.h>
-#include <utils/snapmgr.h>
 }
 
 namespace nyala {
@@ -76,21 +75,19 @@ bool restore_session_state() {
   return true;
 }
 
+// PostgreSQL does not export its table of portals, and ThereAreNoReadyPortals leaks its scan of it.
+// But the memory contexts of all portals are siblings, and carry their names.
 List* list_open_cursors() {
   List* cursors = NIL;
-  if (ThereAreNoReadyPortals()) return cursors;
-  const MemoryContext caller_memory = CurrentMemoryContext;
-  PushActiveSnapshot(GetTransactionSnapshot());
-  SPI_connect();
-  SPI_execute("SELECT name FROM pg_catalog.pg_cursor()", true, 0);
-  const SPITupleTable* names = SPI_tuptable;
-  MemoryContextSwitchTo(caller_memory);
-  for (uint64 row = 0; row < names->numvals; ++row) {
-    const Portal portal = GetPortalByName(SPI_getvalue(names->vals[row], names->tupdesc, 1));
-    if (portal != nullptr && portal->status == PORTAL_READY) cursors = lappend(cursors, portal);
+  for (MemoryContext memory = ActivePortal->portalContext->parent->firstchild; memory != nullptr;
+       memory = memory->nextchild) {
+    for (const char* name : {memory->ident, ""}) {
+      const Portal portal = GetPortalByName(name);
+      if (portal != nullptr && portal->portalContext == memory && portal->status == PORTAL_READY) {
+        cursors = lappend(cursors, portal);
+      }
+    }
   }
-  SPI_finish();
-  PopActiveSnapshot();
   return cursors;
 }
 

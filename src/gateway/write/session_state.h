@@ -16,7 +16,7 @@ void stop_tracking_session_state();
 /// Restores the state from before the first attempt, or returns false if that is not possible.
 bool restore_session_state();
 
-/// Returns the Portal of each open cursor.
+/// Returns the Portal of each open cursor. Requires an active portal.
 List* list_open_cursors();
 
 }  // namespace nyala

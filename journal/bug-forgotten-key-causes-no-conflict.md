@@ -1,0 +1,22 @@
+# A deleted row caused no conflict after 1,024 others
+
+**Found by.** A reading of [the fix of starved inserts](bug-other-keys-starve-insert.md).
+
+**How it showed.** Transaction A inserted a key and ran a query. B inserted and deleted that key, and changed what A had
+read. If 1,024 more rows of the tablet came and went, A committed too.
+
+**Cause.** A commit's checks must give the same result on every replica, so they use only a bounded list of deleted keys.
+
+**Fix.** A check of an absent key fails if the tablet has forgotten a key that was inserted after the query. The gateway
+then looks its keys up with a read, which need not be a function of the log: the inputs of merges stay for the history
+window, with their deleted rows. If none was used, it sends the commit again, with checks from that read's snapshot on.
+A commit with DDL is sent only once, so it reads first. Old log entries lack the new flag and replay as before.
+
+A Bloom filter of forgotten keys was rejected, because a transaction with many keys would always meet a false match. A
+longer list costs memory in each tablet and bytes in each manifest, and only moves the limit.
+
+**Cost.** Beside a busy queue, a read and a second commit. A transaction gets 40001 although its key was unused if the
+history is gone by then, which a longer `history_window` cures, or if the tablet forgets further keys before each of 16
+commits.
+
+**Test.** `tests/sql/test_forgotten_keys.py`, and `check_key_history` in the storage model.
