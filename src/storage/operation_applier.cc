@@ -15,7 +15,6 @@ class EntryApplier {
       : state_(state),
         layout_(*state.get_writer_layout()),
         lock_(lock),
-        timestamp_(time.timestamp),
         operations_(operations),
         first_row_index_(first_row_index.value_or(0)),
         is_sliced_(first_row_index.has_value()),
@@ -62,9 +61,6 @@ class EntryApplier {
       const bool had_location = static_cast<bool>(row->location);
       ASSIGN_OR_RETURN(const RowOutcome outcome, mutator_.apply_operation(*row));
       outcomes.push_back(outcome);
-      if (row->may_grow_row && is_applied(outcome)) {
-        state_.last_row_growth_time = std::max(state_.last_row_growth_time, timestamp_);
-      }
       if (row->plan->program != nullptr) row->plan->program->release_results();
       state_.slice.observe_buffers(state_.accounts);
       if (ends_early) state_.slice.mark_ended();
@@ -99,7 +95,6 @@ class EntryApplier {
   StoreState& state_;
   const ColumnLayout& layout_;
   StoreLock& lock_;
-  const Timestamp timestamp_;
   const std::string_view operations_;
   const size_t first_row_index_;
   const bool is_sliced_;

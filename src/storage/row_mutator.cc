@@ -98,6 +98,13 @@ Result<RowOutcome> RowMutator::apply_operation(RowOperation& operation) {
     state_.deleted_rows.add_row(operation.key.hash, caller_timestamp_, caller_timestamp_);
   }
   if (outcome != RowOutcome::kInserted) return outcome;
+  if (operation.may_grow_row) [[unlikely]] {
+    size_t row_bytes = 0;
+    for (const ColumnInfo& column : layout_.get_columns()) {
+      row_bytes += get_counted_bytes(*decision_.get_inserted_values()[layout_.get_index(column)]);
+    }
+    if (row_bytes > kMaxRowBytes / 2) state_.last_row_growth_time = caller_timestamp_;
+  }
   if (location) {
     reinsert_row(location);
   } else {
@@ -175,7 +182,11 @@ RowOutcome RowMutator::apply_to_live_row(const RowOperation& operation) {
   } else {
     const std::span<const WritePlan::Action> updates = operation.plan->updates;
     for (size_t index = 0; index < updates.size(); ++index) {
-      set_cell(location, *updates[index].column, decision_.get_updated_value(operation, index));
+      const ValueView& value = decision_.get_updated_value(operation, index);
+      if (operation.may_grow_row && get_counted_bytes(value) != 0) [[unlikely]] {
+        state_.last_row_growth_time = caller_timestamp_;
+      }
+      set_cell(location, *updates[index].column, value);
     }
     set_cell(location, layout_.get_last_write_column(), last_write_);
   }

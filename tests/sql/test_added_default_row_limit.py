@@ -150,7 +150,7 @@ def test_added_default_races_with_writers(create_cluster):
         time.sleep(delay_seconds)
         table.update({"id": [1], "b": ["b" * VALUE_BYTES]})
 
-    for commit_delay_ms in range(0, 100, 10):
+    for commit_delay_ms in (0, 10, 20, 40, 80, 160, 320, 640):
         create_notes(session)
         table = nyala.connect(cluster.directory).open_table("notes")
         stop_event = threading.Event()
@@ -168,3 +168,18 @@ def test_added_default_races_with_writers(create_cluster):
             assert isinstance(commit_error, psycopg.errors.SerializationFailure)
         expected = (short_rows.result() + 1, VALUE_BYTES if commit_error else 0)
         assert session.execute("SELECT count(*), max(length(b)) FROM notes").fetchone() == expected
+
+
+def test_added_default_ignores_writes_that_leave_room_for_it(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1, gateways=2, memory_limit="1GiB")
+    session, writer = cluster.open_connection("gateway-0"), cluster.open_connection("gateway-1")
+    session.execute(
+        "CREATE TABLE notes (id int PRIMARY KEY, a text, b text DEFAULT repeat('b', 20000))"
+    )
+    with session.transaction():
+        session.execute(ADDITION)
+        writer.execute("INSERT INTO notes VALUES (1, repeat('a', 1000000)), (2, 'a')")
+        writer.execute(
+            "INSERT INTO notes VALUES (2) ON CONFLICT (id) DO UPDATE SET a = notes.a || 'a'"
+        )
+    assert session.execute("SELECT sum(length(a)), count(c) FROM notes").fetchone() == (1000002, 2)

@@ -91,8 +91,8 @@ void check_added_defaults(Oid relation_id, const Schema& before, const Schema& a
          fmt::format("new defaults of {} bytes would take a stored row past the limit of {} MiB",
                      added_bytes, kMaxRowBytes >> 20)});
   };
-  // Even an insert without a long value conflicts if the defaults alone exceed the limit.
-  if (default_bytes > kMaxRowBytes) return check_rows();
+  // The tablets report only the inserts above half of the limit, so any write must then conflict.
+  if (default_bytes > kMaxRowBytes / 2) return check_rows();
   run_row_size_check(relation_id, check_rows);
 }
 
