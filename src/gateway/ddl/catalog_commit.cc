@@ -11,19 +11,31 @@
 #include "gateway/relation_table.h"
 #include "gateway/shared_state.h"
 #include "gateway/table_cache.h"
+#include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/table_reads.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
+
+extern "C" {
+#include <storage/proc.h>
+#include <utils/timeout.h>
+}
 
 namespace nyala {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kMasterTimeout = 30s;
-constexpr auto kTabletCreationTimeout = 60s;
+using Clock = std::chrono::steady_clock;
+
+/// New tablets get this multiple of the commit's timeout to start.
+constexpr int kTabletCreationFactor = 2;
 constexpr auto kAbandonmentTimeout = 2s;
+
+std::chrono::milliseconds get_remaining_time(Clock::time_point deadline) {
+  return std::max(0ms, std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now()));
+}
 
 pb::ChangeCatalogRequest make_request(uint64_t request_id) {
   pb::ChangeCatalogRequest request;
@@ -46,7 +58,7 @@ pb::DdlEntry append_entry(const pb::ChangeCatalogRequest& request) {
   mark_backend_committing();
   const Result<pb::ChangeCatalogResponse> response =
       call_master(get_backend_client(), kChangeCatalogMethod, request,
-                  kMasterTimeout + estimate_replay_time(request));
+                  get_commit_timeout() + estimate_replay_time(request));
   if (response) return response->entry();
   const ErrorCode code = response.error().code;
   if (code != ErrorCode::kCancelled && code != ErrorCode::kTimedOut) {
@@ -106,8 +118,8 @@ std::vector<Oid> list_locked_relations(const pb::ChangeCatalogRequest& request,
 }
 
 /// A later change of the tablets makes the commit fail, by its expected_position.
-TableHandle fetch_participant(TableId id) {
-  return get_or_throw(fetch_table(id, kMasterTimeout, kTabletCreationTimeout));
+TableHandle fetch_participant(TableId id, Clock::time_point ready_deadline) {
+  return get_or_throw(fetch_table(id, get_commit_timeout(), get_remaining_time(ready_deadline)));
 }
 
 /// A commit with DDL is sent only once, so it cannot follow outdated routes to new tablets.
@@ -116,7 +128,7 @@ void refresh_written_tables() {
   for (const WriteChunk& chunk : get_transaction().get_writes().get_chunks()) {
     if (!relation_ids.insert(chunk.relation_id).second) continue;
     if (const TableId id = get_table_id(chunk.relation_id))
-      refresh_cached_table(id, kMasterTimeout);
+      refresh_cached_table(id, get_commit_timeout());
   }
 }
 
@@ -132,11 +144,18 @@ CatalogCommit::CatalogCommit(std::span<const PendingChange> changes, std::string
     relation_ids_.push_back(pending.relation_id);
     *request.add_changes() = pending.change;
   }
+  // PostgreSQL stops its timer before a commit. Each wait below ends at a cancellation.
+  has_statement_timer_ = has_statement_limit();
+  if (has_statement_timer_) enable_timeout_after(STATEMENT_TIMEOUT, StatementTimeout);
 }
 
 // If a decision is still in flight, the masters order the two requests, and the later has no
 // effect.
 CatalogCommit::~CatalogCommit() {
+  if (has_statement_timer_) {
+    disable_timeout(STATEMENT_TIMEOUT, /*keep_indicator=*/true);
+    if (get_timeout_indicator(STATEMENT_TIMEOUT, true)) QueryCancelPending = false;
+  }
   int own_pid = MyProcPid;
   get_shared_state().committing_pid.compare_exchange_strong(own_pid, 0);
   if (staged_table_ids_.empty() || state_->entry.position() != 0) return;
@@ -161,8 +180,9 @@ DdlCommit CatalogCommit::prepare_commit() {
   for (const TableHandle& staged_table : commit.write_targets | std::views::values) {
     commit.locked_tables.emplace_back(staged_table, kMaxTimestamp);
   }
+  const auto ready_deadline = Clock::now() + get_commit_timeout();
   for (const Oid relation_id : locked_relation_ids) {
-    const TableHandle table = fetch_participant(get_table_id(relation_id));
+    const TableHandle table = fetch_participant(get_table_id(relation_id), ready_deadline);
     const TableReadTimes times = get_table_read_times(relation_id);
     commit.locked_tables.emplace_back(table, times.locked_time);
     commit.row_size_check_times[table->id] = times.row_size_check_time;
@@ -175,7 +195,7 @@ DdlCommit CatalogCommit::prepare_commit() {
       commit.min_write_versions[table->id] = table->schema.version + 1;
     }
   }
-  add_removed_tablets(commit);
+  add_removed_tablets(commit, ready_deadline);
   for (const auto& [table, unchanged_since] : commit.locked_tables) {
     if (unchanged_since >= table->earliest_snapshot) continue;
     throw_error(explain_refusal(
@@ -225,23 +245,24 @@ std::map<Oid, TableHandle> CatalogCommit::stage_tables() {
   if (staged_relation_ids.empty()) return {};
   staging.set_expected_position(state_->request.expected_position());
   *staging.mutable_changes() = state_->request.changes();
-  const pb::ChangeCatalogResponse response =
-      get_or_throw(call_master(get_backend_client(), kChangeCatalogMethod, staging, kMasterTimeout)
-                       .transform_error(explain_refusal));
+  const pb::ChangeCatalogResponse response = get_or_throw(
+      call_master(get_backend_client(), kChangeCatalogMethod, staging, get_commit_timeout())
+          .transform_error(explain_refusal));
   for (const pb::DdlEntry::AppliedChange& staged : response.entry().changes()) {
     staged_table_ids_.push_back({staged.table().table_id()});
   }
   std::map<Oid, TableHandle> targets;
+  const auto ready_deadline = Clock::now() + kTabletCreationFactor * get_commit_timeout();
   for (const auto& [index, id] :
        std::views::zip(staging.staged_change_indexes(), staged_table_ids_)) {
     state_->request.mutable_changes(static_cast<int>(index))->set_staged_table_id(id.value);
-    targets[relation_ids_[index]] =
-        get_or_throw(fetch_uncached_table(id, kMasterTimeout, kTabletCreationTimeout));
+    targets[relation_ids_[index]] = get_or_throw(
+        fetch_uncached_table(id, get_commit_timeout(), get_remaining_time(ready_deadline)));
   }
   return targets;
 }
 
-void CatalogCommit::add_removed_tablets(DdlCommit& commit) const {
+void CatalogCommit::add_removed_tablets(DdlCommit& commit, Clock::time_point ready_deadline) const {
   const bool has_writes = !get_transaction().get_writes().is_empty();
   const auto& changes = state_->request.changes();
   std::map<TableId, std::vector<int>> removal_indexes;
@@ -254,7 +275,7 @@ void CatalogCommit::add_removed_tablets(DdlCommit& commit) const {
     }
   }
   for (const auto& [id, indexes] : removal_indexes) {
-    const auto table = std::make_shared<Table>(*fetch_participant(id));
+    const auto table = std::make_shared<Table>(*fetch_participant(id, ready_deadline));
     std::erase_if(table->tablets, [&](const TabletRoute& tablet) {
       return std::ranges::all_of(indexes, [&](int index) {
         return changes[index].has_drop_range() &&
@@ -274,7 +295,7 @@ CatalogDecider CatalogCommit::make_decider() const {
     *request.mutable_transaction_id() = convert_to_message(id);
     request.set_min_timestamp(std::max<uint64_t>(min_timestamp.value, 1));
     get_backend_client().get_async_client().get_master_client().send_call(
-        kChangeCatalogMethod, request, kMasterTimeout,
+        kChangeCatalogMethod, request, get_commit_timeout(),
         [state, on_done = std::move(on_done)](Result<pb::ChangeCatalogResponse> response) mutable {
           if (response) {
             state->entry = response->entry();
@@ -292,7 +313,7 @@ void CatalogCommit::wait_until_in_force() const {
   if (get_entry().has_transaction_id()) {
     result = call_master(get_backend_client(), kChangeCatalogMethod,
                          make_request(get_entry().request_id()),
-                         kMasterTimeout + estimate_replay_time(state_->request))
+                         get_commit_timeout() + estimate_replay_time(state_->request))
                  .transform([](const auto&) {});
   }
   std::set<TableId> changed_tables;
@@ -301,9 +322,11 @@ void CatalogCommit::wait_until_in_force() const {
     changed_tables.insert(id);
     if (applied.change().has_drop_table()) changed_tables.erase(id);
   }
+  const auto ready_deadline = Clock::now() + kTabletCreationFactor * get_commit_timeout();
   for (const TableId id : changed_tables) {
     if (!result) break;
-    const Result<TableHandle> table = fetch_table(id, kMasterTimeout, kTabletCreationTimeout);
+    const Result<TableHandle> table =
+        fetch_table(id, get_commit_timeout(), get_remaining_time(ready_deadline));
     if (!table && table.error().code != ErrorCode::kNotFound)
       result = std::unexpected(table.error());
   }

@@ -5,6 +5,7 @@
 // See journal/transactional-ddl.md.
 #pragma once
 
+#include <chrono>
 #include <memory>
 #include <span>
 
@@ -56,13 +57,15 @@ class CatalogCommit {
   /// Returns kMaxTimestamp unless the change removes rows that must be as the transaction read
   /// them.
   Timestamp get_removal_read_time(int change_index) const;
-  void add_removed_tablets(DdlCommit& commit) const;
+  void add_removed_tablets(DdlCommit& commit,
+                           std::chrono::steady_clock::time_point ready_deadline) const;
   CatalogDecider make_decider() const;
 
   /// The relation of each change of the request.
   std::vector<Oid> relation_ids_;
   std::shared_ptr<State> state_ = std::make_shared<State>();
   std::vector<TableId> staged_table_ids_;
+  bool has_statement_timer_ = false;
 };
 
 }  // namespace nyala

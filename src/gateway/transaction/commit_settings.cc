@@ -34,8 +34,6 @@ const char* show_last_commit_timestamp() {
 
 const char* show_conflict_count() { return psprintf(UINT64_FORMAT, conflict_count); }
 
-bool has_statement_limit() { return StatementTimeout > 0 && ActivePortal == nullptr; }
-
 }  // namespace
 
 void define_commit_settings() {
@@ -59,6 +57,8 @@ void define_commit_settings() {
                              nullptr, &conflict_count_setting, "0", PGC_INTERNAL, kReadOnlyFlags,
                              nullptr, nullptr, show_conflict_count);
 }
+
+bool has_statement_limit() { return StatementTimeout > 0 && ActivePortal == nullptr; }
 
 Duration get_commit_timeout() {
   return std::chrono::milliseconds(

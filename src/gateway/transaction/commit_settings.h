@@ -11,6 +11,8 @@ namespace nyala {
 /// Requires PostgreSQL mode. The other functions raise no error.
 void define_commit_settings();
 
+/// True if statement_timeout is set, and PostgreSQL no longer applies it to the statement.
+bool has_statement_limit();
 /// Returns how long a request may take: nyala.commit_timeout, or statement_timeout if that is less
 /// and the statement has ended, because PostgreSQL does not apply statement_timeout to a commit.
 Duration get_commit_timeout();
