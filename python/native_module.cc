@@ -18,6 +18,7 @@
 
 #include "common/machine_resources.h"
 #include "interchange/table_names.h"
+#include "interchange/text_conversion.h"
 #include "shared_client.h"
 
 namespace nyala {
@@ -306,7 +307,21 @@ NativeTable create_table(SharedClient& client, const std::string& name,
           })};
 }
 
+/// Returns what a text column stores for each value of the only column of `table`.
+std::vector<std::string> format_values(const nb::object& table) {
+  std::vector<std::string> texts;
+  const auto values = import_table(table)->column(0);
+  for (const auto& chunk : values->chunks()) {
+    const auto column = convert_assigned_values(chunk, {TypeKind::kText});
+    if (!column) throw nb::value_error(column.error().error.message.c_str());
+    for (size_t row = 0; row < column->get_row_count(); ++row)
+      texts.emplace_back(column->get_bytes(row));
+  }
+  return texts;
+}
+
 void define_client(nb::module_& module) {
+  module.def("format_values", &format_values);
   module.def("connect_client", &connect_client, nb::arg().none(), nb::arg(), nb::arg(), nb::arg(),
              nb::arg());
   nb::class_<SharedClient>(module, "Client")

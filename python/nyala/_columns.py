@@ -5,11 +5,13 @@ import decimal
 import math
 import sys
 import uuid
+from collections import defaultdict
 from collections.abc import Mapping
 from typing import Any
 
 import pyarrow as pa
 
+from nyala import _native
 from nyala.errors import Error
 
 type ArrowColumn = pa.Array | pa.ChunkedArray
@@ -73,6 +75,22 @@ def make_exact_type(column_type: pa.DataType | None) -> pa.DataType | None:
     return column_type
 
 
+def _format_separately(values: list[Any]) -> pa.Array:
+    """Returns the text of each value without the scale, zone or unit that the others need."""
+    rows_by_format = defaultdict(list)
+    for row, value in enumerate(values):
+        if value is not None:
+            exponent = value.as_tuple().exponent if isinstance(value, decimal.Decimal) else 0
+            zone_id = id(getattr(value, "tzinfo", None))
+            has_nanoseconds = getattr(value, "nanosecond", 0) != 0
+            rows_by_format[type(value), exponent, zone_id, has_nanoseconds].append(row)
+    texts: dict[int, str] = {}
+    for rows in rows_by_format.values():
+        table = pa.table({"value": [values[row] for row in rows]})
+        texts.update(zip(rows, _native.format_values(table), strict=True))
+    return pa.array(map(texts.get, range(len(values))), pa.string())
+
+
 def _convert_objects(values: list[Any], column_type: pa.DataType | None) -> pa.Array:
     if (pandas := sys.modules.get("pandas")) is not None:
         values = [None if value is pandas.NaT or value is pandas.NA else value for value in values]
@@ -88,6 +106,8 @@ def _convert_objects(values: list[Any], column_type: pa.DataType | None) -> pa.A
         for row, value in enumerate(values):
             if isinstance(value, float) and math.isnan(value):
                 raise ValueError(f"row {row} has the float NaN; pass None for missing text")
+        if types and not any(issubclass(value_type, str | bytes) for value_type in types):
+            return _format_separately(values)
     if not any(issubclass(value_type, datetime.date) for value_type in types):
         return pa.array(values)
     # pyarrow gives all values the type of the first, and truncates a pandas Timestamp.

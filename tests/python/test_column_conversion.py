@@ -76,6 +76,32 @@ def test_keys_and_operands_keep_their_nanoseconds(open_new_table):
         table.scan(filters=[("id", "in", distant_times)])
 
 
+@pytest.mark.parametrize(
+    ("column_type", "values"),
+    [
+        *(
+            (column_type, values)
+            for column_type in ("text", "jsonb")
+            for values in (
+                [decimal.Decimal(text) for text in ("42", "42.5", "0.000000010")] + [None, 7],
+                [10**15, 0.5],
+            )
+        ),
+        ("text", MIXED_DATES),
+        ("text", [datetime.datetime(2024, 3, 5), TIMES[0]]),
+    ],
+)
+def test_text_of_a_value_is_independent_of_other_rows(
+    connection, open_new_table, column_type, values
+):
+    table, name = open_new_table(f"id int PRIMARY KEY, value {column_type}")
+    for row, value in enumerate(values):
+        table.upsert({"id": [row], "value": [value]})
+    expected = read_values(connection, name)
+    table.upsert({"id": range(len(values)), "value": values})
+    assert read_values(connection, name) == expected
+
+
 STORED_COLUMNS = {
     "timestamp": [
         *((values, ROUNDED_TIMES) for values in NANOSECOND_COLUMNS),
@@ -114,7 +140,7 @@ STORED_COLUMNS = {
         (pl.Series(["idle", None], dtype=pl.Categorical), ["idle", None]),
         (pa.chunked_array(pl.Series(["idle"], dtype=pl.Enum(["moving", "idle"]))), ["idle"]),
         (pa.array([bytes(range(65, 81))], pa.uuid()), [str(uuid.UUID(bytes=bytes(range(65, 81))))]),
-        ([decimal.Decimal("-0.00000010"), decimal.Decimal(0)], ["-0.00000010", "0.00000000"]),
+        ([decimal.Decimal("-0.00000010"), decimal.Decimal(0)], ["-0.00000010", "0"]),
     ],
 }
 
