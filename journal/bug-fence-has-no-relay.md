@@ -12,3 +12,4 @@ DDL failed with 40003, although the other masters reached that server.
 **Cost:** None.
 
 **Test:** `test_another_master_relays_the_fence` in `tests/sql/test_probe_servers.py`.
+`ddl_waits_for_a_server_that_a_gateway_without_tablets_asks` needs a server that the fence cannot reach, so it now also cuts that server off from the relays.

@@ -98,6 +98,8 @@ TEST_F(GatewayFenceTest, ddl_waits_for_a_server_that_a_gateway_without_tablets_a
   EXPECT_FALSE(set_probe_server(silent, get_tserver(1), 1));
   silent.is_polling = false;
   set_disconnected(get_tserver(0), cluster_->get_masters(), true);
+  // Otherwise they would relay the fence.
+  set_disconnected(get_tserver(0), cluster_->get_tservers(), true);
   EXPECT_EQ(run_ddl().error_or(Error{}).code, ErrorCode::kTimedOut);
   set_disconnected(get_tserver(0), cluster_->get_masters(), false);
   EXPECT_TRUE(run_ddl());
