@@ -40,7 +40,7 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
   server.has_full_report =
       request.is_full_report() ||
       (server.has_full_report && is_same_incarnation && request.sequence() == server.sequence + 1);
-  server.heartbeat_time = now_;
+  server.previous_heartbeat_time = std::exchange(server.heartbeat_time, now_);
   server.is_disk_full = request.is_disk_full();
   server.refuses_replicas = request.refuses_replicas();
   server.is_slow = request.is_slow();
@@ -103,8 +103,11 @@ std::vector<ServerId> ClusterView::list_unreachable_peers(ServerId server_id,
                                                           Duration min_duration) const {
   std::vector<ServerId> peer_ids;
   for (const auto& [peer_id, link] : get_server(server_id).broken_links) {
-    if (now_ - link.start_time >= min_duration && is_server_live(server_id) &&
-        is_server_live(peer_id)) {
+    // A server that has stopped counts as live for some seconds.
+    const auto is_running = [&](ServerId id) {
+      return is_server_live(id) && get_server(id).heartbeat_time > link.start_time;
+    };
+    if (now_ - link.start_time >= min_duration && is_running(server_id) && is_running(peer_id)) {
       peer_ids.push_back(peer_id);
     }
   }

@@ -61,6 +61,8 @@ struct GatewayView {
 
 struct ServerView {
   std::optional<MonotonicTime> heartbeat_time;
+  /// The last heartbeat was sent after this time, however long it was delayed.
+  std::optional<MonotonicTime> previous_heartbeat_time;
   uint64_t incarnation = 0;
   uint64_t sequence = 0;
   uint64_t wal_position = 0;

@@ -11,10 +11,17 @@ namespace {
 
 /// A running server finds a new leading master within this time.
 constexpr Duration kReportTimeout = std::chrono::seconds(2);
+/// A replica that has failed with a resource error opens its files again within this time.
+constexpr Duration kReopenTimeout = std::chrono::seconds(10);
 
 bool has_dropped_replica(const TabletView& tablet_view) {
   return std::ranges::contains(tablet_view.replicas, pb::REPLICA_STATE_DROPPED,
                                &ReplicaView::state);
+}
+
+/// A creation that failed, as on a full disk, leaves a failed replica without a log.
+bool is_missing(const ReplicaView* replica) {
+  return replica == nullptr || (replica->state == pb::REPLICA_STATE_FAILED && !replica->last_index);
 }
 
 class ReconciliationPass {
@@ -34,6 +41,9 @@ class ReconciliationPass {
     for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) {
       if (tablet.is_dropped()) reconcile_dropped_tablet(tablet);
     }
+    std::erase_if(state_.drop_times, [this](const auto& entry) {
+      return !catalog_.get_tablets().contains(entry.first);
+    });
     drop_orphan_replicas();
     continue_recoveries();
     plan_.needs_next_pass = is_view_complete_ && planner.plan_moves();
@@ -169,10 +179,7 @@ class ReconciliationPass {
     for (const pb::Member& member : tablet.membership().members()) {
       const ServerId server_id{member.server_id()};
       const ReplicaView* replica = tablet_view.find_replica(server_id);
-      // A creation that failed, as on a full disk, leaves a failed replica without a log.
-      const bool is_missing =
-          !replica || (replica->state == pb::REPLICA_STATE_FAILED && !replica->last_index);
-      if (!is_missing || !load_.get_server(server_id).is_live) continue;
+      if (!is_missing(replica) || !load_.get_server(server_id).is_live) continue;
       pb::CreateReplica& command =
           *add_command(server_id, {tablet.tablet_id()}, &initial_table).mutable_create_replica();
       command.mutable_partition()->set_bucket(tablet.tablet_id() - range.first_tablet_id());
@@ -250,7 +257,9 @@ class ReconciliationPass {
     const ServerList voters = load_.list_voters(tablet.membership());
     size_t dropped_count = 0;
     size_t remaining_count = 0;
-    const bool must_drain = can_drain(tablet, tablet_view, voters);
+    const MonotonicTime drop_time =
+        state_.drop_times.try_emplace(tablet_id, view_.get_time()).first->second;
+    const bool must_drain = can_drain(tablet, tablet_view, voters, drop_time);
     // The other participants of its transactions must know this before they find it deleted.
     if (!must_drain && !voters.empty() && !has_dropped_replica(tablet_view) &&
         !catalog_.is_tablet_undrained(tablet_id)) {
@@ -286,28 +295,40 @@ class ReconciliationPass {
   /// True if the group has yet to resolve its transactions and can still get a majority to do so.
   /// A replica drops itself only after that, so one dropped replica speaks for all.
   bool can_drain(const pb::TabletRecord& tablet, const TabletView& tablet_view,
-                 const ServerList& voters) const {
+                 const ServerList& voters, MonotonicTime drop_time) const {
     if (has_dropped_replica(tablet_view)) return false;
+    // Only a table that still exists needs the records of its producers.
+    const bool awaits_failed_replicas = view_.get_time() - drop_time < kReopenTimeout &&
+                                        catalog_.get_tables().contains({tablet.table_id()});
     const auto may_have_data = [&](const ServerLoad* server) {
       if (!server->is_live) return !is_lost(*server, tablet);
+      if (!has_reported_since(*server, drop_time)) return true;
       const ReplicaView* replica = tablet_view.find_replica(server->server_id);
-      return replica != nullptr && replica->state != pb::REPLICA_STATE_FAILED;
+      return !is_missing(replica) &&
+             (replica->state != pb::REPLICA_STATE_FAILED || awaits_failed_replicas);
     };
     return view_.find_leader(tablet_view) != nullptr ||
            (2 * std::ranges::count_if(voters, may_have_data) > std::ssize(voters) &&
-            (tablet.membership().index() > 0 || !is_creation_incomplete(tablet_view, voters)));
+            (tablet.membership().index() > 0 ||
+             !is_creation_incomplete(tablet_view, voters, drop_time)));
+  }
+
+  /// Clients can write to a new tablet before any report of it has arrived.
+  bool has_reported_since(const ServerLoad& server, MonotonicTime time) const {
+    return server.is_live && view_.get_server(server.server_id).previous_heartbeat_time > time;
   }
 
   /// True if a live majority has never had a term, and has too few replicas to start one.
-  static bool is_creation_incomplete(const TabletView& tablet_view, const ServerList& voters) {
+  bool is_creation_incomplete(const TabletView& tablet_view, const ServerList& voters,
+                              MonotonicTime drop_time) const {
     const auto has_term = [](const ReplicaView& replica) { return replica.term.value > 0; };
     if (std::ranges::any_of(tablet_view.replicas, has_term)) return false;
     size_t missing_count = 0;
     size_t unstarted_count = 0;
     for (const ServerLoad* server : voters) {
-      if (!server->is_live) continue;
+      if (!has_reported_since(*server, drop_time)) continue;
       const ReplicaView* replica = tablet_view.find_replica(server->server_id);
-      if (replica == nullptr) {
+      if (is_missing(replica)) {
         ++missing_count;
       } else if (replica->state == pb::REPLICA_STATE_RUNNING) {
         ++unstarted_count;

@@ -32,6 +32,8 @@ struct ReconcilerState {
   std::map<TabletId, PlannedCommand> recoveries;
   /// Each server's counts as of the last full pass, with the placements since.
   std::map<ServerId, ReplicaCounts> server_totals;
+  /// When a pass first saw each dropped tablet. No replica of it is requested afterwards.
+  std::map<TabletId, MonotonicTime> drop_times;
   /// When a pass first saw each server with is_declared_lost.
   std::map<ServerId, MonotonicTime> declaration_times;
 };

@@ -146,6 +146,8 @@ void CommandExecutor::delete_replica(TabletId tablet_id, const pb::DeleteReplica
   const auto status = core_.get_host().get_replica_status(tablet_id);
   const bool is_dropped = status && status->state == ReplicaState::kDropped;
   if (!command.must_drain() || is_dropped) return drop_replica();
+  // A creation in progress has not been reported yet.
+  if (status && status->state == ReplicaState::kOpening) heartbeater_.report_tablet(tablet_id);
   service_.drain_tablet(tablet_id, std::move(drop_replica));
 }
 
