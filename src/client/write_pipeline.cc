@@ -63,6 +63,16 @@ bool is_in_call(const PendingWrite& write, uint64_t call_id) {
          (write.state == WriteState::kInFlight || write.state == WriteState::kFetchingClock);
 }
 
+/// A truncation numbers the tablets by range, so a binding tablet's successor may not be one.
+bool has_successor(const PendingWrite& write) {
+  const RemoteTablet* successor = write.tablet->successor.get();
+  const SessionState& session = *write.submission->session;
+  const TableRoutes& routes = *write.tablet->table->routes;
+  return successor != nullptr &&
+         (!session.is_binding || (!routes.tablets.empty() &&
+                                  successor == &choose_binding_tablet(routes, session.client_id)));
+}
+
 /// A binding has no timeout of its own.
 MonotonicTime get_deadline(const Submission& submission) {
   return submission.timeout_timer.is_pending() ? submission.timeout_timer.get_deadline()
@@ -327,7 +337,7 @@ void WritePipeline::finish_binding(OperationId id, const WriteResult& result) {
     if (!tablet.is_deleted || result.error->code != ErrorCode::kSchemaMismatch) {
       return abandon_held_submission(submission, *result.error);
     }
-    // Its range was dropped. Without another one, no row can apply.
+    // Its range was dropped, or is no longer the oldest. Without any range, no row can apply.
     const RoutesHandle& routes = tablet.table->routes;
     if (!routes->tablets.empty()) return send_binding(submission, routes);
   }
@@ -654,7 +664,7 @@ void WritePipeline::handle_failure(PendingWrite& write, RemoteServer& server,
   write.is_ambiguous |= write.state == WriteState::kInFlight && is_ambiguous(code) &&
                         !write.submission->session->is_binding;
   // A write that may have preceded the truncation must not appear again after it.
-  if (tablet.successor && !write.is_ambiguous) return move_to_successor(write);
+  if (has_successor(write) && !write.is_ambiguous) return move_to_successor(write);
   if (tablet.is_deleted && !tablet.table->is_dropped &&
       write.submission->session->binding_session) {
     return look_up_removed_write(write);

@@ -279,6 +279,24 @@ TEST_F(ProducerTest, a_resend_collects_its_outcomes_from_ranges_that_were_joined
   EXPECT_EQ(read_counts(), (Counts{{15, 1}}));
 }
 
+TEST_F(ProducerTest, a_binding_follows_a_truncation_of_ranges_that_were_added_out_of_order) {
+  CreateTable definition = make_count_table(1);
+  definition.partition_schema.range_key_index = 0;
+  definition.ranges = {make_range(10, 20)};
+  start_cluster(definition);
+  pb::TableChange change;
+  *change.mutable_add_range() = convert_to_message(make_range(0, 10));
+  change_table(change);
+  reopen_table();
+  restart_producer();
+  truncate_table();
+  ASSERT_FALSE(increment_key(15, 1).error);
+  reopen_table();
+  restart_producer();
+  EXPECT_EQ(increment_key(5, 1).error.value_or(Error{}).code, ErrorCode::kInvalidArgument);
+  EXPECT_EQ(read_counts(), (Counts{{15, 1}}));
+}
+
 TEST_F(ProducerTest, bindings_survive_the_drops_of_the_oldest_ranges) {
   CreateTable definition = make_count_table(1);
   definition.partition_schema.range_key_index = 0;
