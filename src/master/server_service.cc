@@ -1,5 +1,6 @@
 #include "master/server_service.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -57,6 +58,20 @@ void describe_waiting_replicas(const Catalog& catalog, const ClusterView& view,
       *response.add_waiting_replicas() = make_waiting_replica(
           catalog, tablet, catalog.get_servers().at(replica.server_id).address());
     }
+  }
+}
+
+void list_tablet_servers(const Catalog& catalog, pb::HeartbeatResponse& response) {
+  absl::flat_hash_set<uint64_t> member_ids;
+  for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
+    for (const pb::Member& member : tablet.membership().members()) {
+      member_ids.insert(member.server_id());
+    }
+  }
+  for (const auto& [server_id, server] : catalog.get_servers()) {
+    if (server.is_replaced()) continue;
+    response.add_server_addresses(server.address());
+    if (member_ids.contains(server_id.value)) response.add_replica_server_ids(server_id.value);
   }
 }
 
@@ -237,9 +252,7 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   if (request.is_full_report() ||
       request.sequence() % std::min(catalog.get_servers().size(), kMaxHeartbeatsPerServerList) ==
           0) {
-    for (const auto& [listed_id, server] : catalog.get_servers()) {
-      if (!server.is_replaced()) response.add_server_addresses(server.address());
-    }
+    list_tablet_servers(catalog, response);
   }
   for (const auto& [other_id, other] : catalog.get_servers()) {
     if (other.is_declared_lost() || other.is_replaced())

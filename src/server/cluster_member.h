@@ -27,8 +27,10 @@ class TabletService {
   /// Called once, after the disk has been verified and just before ReplicaHost::start_replication.
   /// Register the data handlers here. Both arguments live as long as the ClusterMember.
   virtual void start_service(RpcServer& rpc_server, ReplicaHost& host) = 0;
-  /// Takes the masters' list of all tablet servers, after start_service.
-  virtual void set_server_addresses(const std::vector<Address>&) {}
+  /// Takes the masters' lists of all tablet servers and of the masters, after start_service.
+  virtual void set_server_lists(const pb::HeartbeatResponse&) {}
+  /// True if the service knows a tablet server at the address, even without those lists.
+  virtual bool is_tablet_server(const Address&) const { return false; }
   /// Returns the `metadata` argument of StateMachineFactory::create_state, deterministically.
   virtual Result<std::string> encode_replica_metadata(const pb::TableDefinition& table,
                                                       const pb::Partition& partition) = 0;

@@ -43,7 +43,9 @@ Heartbeater::Heartbeater(ServerCore& core, MasterClient& master_client, TabletSe
       service_(service),
       on_needs_registration_(std::move(on_needs_registration)),
       fence_file_(core.get_environment(), core.get_rpc_server(),
-                  core.get_directory().get_path() + "/gateway-fence") {}
+                  core.get_directory().get_path() + "/gateway-fence") {
+  core_.relay_to_tablet_servers(std::bind_front(&TabletService::is_tablet_server, &service));
+}
 
 void Heartbeater::start_heartbeats() {
   needs_full_report_ = true;
@@ -211,12 +213,14 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
       {response->lost_server_ids().begin(), response->lost_server_ids().end()});
   witness.set_master_addresses(
       {response->master_addresses().begin(), response->master_addresses().end()});
-  core_.set_relay_addresses(
-      {response->relay_addresses().begin(), response->relay_addresses().end()});
+  std::vector<Address> relay_addresses(std::from_range, response->relay_addresses());
+  // The two ends of a broken link are the only live tablet servers.
+  if (relay_addresses.size() == 2) relay_addresses.append_range(response->master_addresses());
+  core_.set_relay_addresses(std::move(relay_addresses));
   if (const auto& addresses = response->server_addresses(); !addresses.empty()) {
-    service_.set_server_addresses({addresses.begin(), addresses.end()});
+    service_.set_server_lists(*response);
     core_.relay_to_tablet_servers(
-        [addresses](const Address& target) { return std::ranges::contains(addresses, target); });
+        [&service = service_, addresses](const Address& target) { return std::ranges::contains(addresses, target) || service.is_tablet_server(target); });
   }
   master_client_.add_addresses(witness.get_master_addresses());
   if (retired_id_count_ != response->retired_id_count()) {

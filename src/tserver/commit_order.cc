@@ -1,5 +1,6 @@
 #include "tserver/commit_order.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
@@ -15,16 +16,16 @@ using namespace std::chrono_literals;
 
 constexpr uint32_t kListFormatVersion = 1;
 constexpr RpcMethod kExchangeClocksMethod{120};
-/// A server is unreachable after this many ticks of silence, which is over twice kMaxTickInterval.
-constexpr size_t kUnreachableTickCount = 5;
-constexpr Duration kMaxTickInterval = 2 * CommitOrder::kTickInterval;
+/// The witnesses are asked about a server after this many ticks of silence.
+constexpr size_t kSuspectedTickCount = 2;
+/// This many ticks span at least kWriteLeaseDuration. A server that was paused counts none, and so
+/// hears from all witnesses before it excuses a peer.
+constexpr size_t kUnreachableTickCount = kWriteLeaseDuration / CommitOrder::kTickInterval + 1;
 /// Every running server calls a starting one within this many ticks.
 constexpr size_t kDiscoveryTickCount = 2;
 /// The floor follows the clock of a silent server for this long, so that both sides of a partition
 /// keep the same time.
 constexpr size_t kMaxFollowedTickCount = 10min / CommitOrder::kTickInterval;
-/// The rates of two monotonic clocks are assumed to differ by at most one part in this many.
-constexpr int kDriftDivisor = 5000;
 /// A call would not shorten a wait below this.
 constexpr Duration kMinWaitForCall = 500us;
 constexpr Duration kMinTimerDelay = 20us;
@@ -49,7 +50,7 @@ Timestamp CommitOrder::Peer::get_passed_timestamp(MonotonicTime now) const {
 }
 
 CommitOrder::CommitOrder(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
-                         const TabletRegistry& registry, Address own_address, std::string list_path)
+                         const TabletRegistry& registry, ServerId own_id, Address own_address, std::string list_path)
     : environment_(environment),
       list_path_(std::move(list_path)),
       saved_list_(read_metadata_file(environment.get_file_system(), list_path_, kListFormatVersion)
@@ -57,23 +58,23 @@ CommitOrder::CommitOrder(Environment& environment, RpcServer& rpc_server, Replic
       loop_(environment.get_loop()),
       host_(host),
       registry_(registry),
+      own_id_(own_id),
       own_address_(std::move(own_address)),
       process_id_(environment.get_random().draw_uint64() | 1),
       rpc_client_(environment),
-      last_tick_time_(loop_.get_monotonic_time()) {
+      contact_log_(loop_),
+      grant_change_time_(loop_.get_monotonic_time()) {
   rpc_client_.set_cluster_pin(std::make_shared<ClusterPin>(rpc_server.get_cluster_id()));
-  rpc_client_.enable_relays([this](const Address&) {
-    std::vector<Address> addresses;
-    for (const auto& [address, peer] : peers_) {
-      if (peer.is_reachable && !rpc_client_.is_relayed(address)) addresses.push_back(address);
-    }
-    return addresses;
+  rpc_client_.enable_relays(std::bind_front(&CommitOrder::find_relays, this));
+  load_server_list();
+  // The start counts as a tick.
+  for (Peer& peer : peers_ | std::views::values) peer.silent_tick_count = 1;
+  // Reads need no lease, so a sole voter does not wait for one.
+  host_.set_time_source([this] {
+    const bool has_waited =
+        loop_.get_monotonic_time() < admission_expiry_ || tick_count_ >= kUnreachableTickCount;
+    return has_waited ? std::optional(get_floor()) : std::nullopt;
   });
-  for (const std::string_view address : absl::StrSplit(saved_list_, '\n', absl::SkipEmpty())) {
-    if (address != own_address_) peers_.try_emplace(Address(address));
-  }
-  for (auto& [address, peer] : peers_) send_report(address, peer);
-  host_.set_time_source([this] { return find_floor(); });
   rpc_server.register_handler(kExchangeClocksMethod, PeerRole::kServer,
                               std::bind_front(&CommitOrder::handle_call, this));
   loop_.start_timer(kTickInterval, [this] { handle_tick(); });
@@ -82,14 +83,23 @@ CommitOrder::CommitOrder(Environment& environment, RpcServer& rpc_server, Replic
 void CommitOrder::handle_call(const SharedBytes& bytes, const RpcResponder& responder) {
   const auto report = parse_message<pb::ClockReport>(bytes.get_view());
   if (!report) return responder.send_error(report.error());
-  if (report->address() != own_address_) {
-    Peer& peer = peers_[report->address()];
-    if (!peer.is_reachable) peer.failure_count = 0;
+  if (const Address& address = report->contact_request().address(); address != own_address_) {
+    Peer& peer = peers_[address];
+    const bool has_returned = peer.is_excused || report->process_id() != peer.report.process_id();
     observe_report(peer, *report);
-    if (peer.answered_epoch != epoch_) send_report(report->address(), peer);
+    if (report->echoed_process_id() == process_id_) {
+      const MonotonicTime echoed_time(Duration(report->echoed_monotonic_time_ns()));
+      peer.confirmed_time = std::max(peer.confirmed_time, echoed_time);
+    }
+    if (has_returned) {
+      peer.failure_count = 0;
+      send_report(address, peer);
+    }
   }
-  responder.send_response(make_report().SerializeAsString());
-  release_waiters();
+  pb::ClockReport response = make_report();
+  *response.mutable_contact_response() = contact_log_.record_contact(report->contact_request());
+  responder.send_response(response.SerializeAsString());
+  update_lease();
 }
 
 void CommitOrder::announce_first_floor() {
@@ -98,29 +108,77 @@ void CommitOrder::announce_first_floor() {
   for (auto& [address, peer] : peers_) send_report(address, peer);
 }
 
-void CommitOrder::save_server_list(std::string list) {
+void CommitOrder::load_server_list() {
+  const std::pair<std::string_view, std::string_view> parts = absl::StrSplit(saved_list_, "\n\n");
+  for (const std::string_view line : absl::StrSplit(parts.second, '\n')) {
+    if (uint64_t id = 0; absl::SimpleAtoi(line, &id)) server_witnesses_.add_member(id);
+  }
+  listed_addresses_ = absl::StrSplit(parts.first, '\n', absl::SkipEmpty());
+  add_listed_peers();
+}
+
+void CommitOrder::save_server_list() {
+  // The file may have been unreadable at the start.
+  if (listed_addresses_.empty()) return;
+  std::string list = absl::StrJoin(listed_addresses_, "\n") + "\n\n" +
+                     absl::StrJoin(server_witnesses_.get_members(), "\n");
   if (list == saved_list_ || std::exchange(is_saving_list_, true)) return;
   environment_.get_executor().submit_task(TaskPriority::kWrite, [this, list = std::move(list)] {
     const Result<void> saved =
         write_metadata_file(environment_.get_file_system(), list_path_, kListFormatVersion, list);
     loop_.post_task([this, list, is_saved = saved.has_value()] {
-      // After an error, the next list is saved.
+      // After an error, the next tick tries again.
       if (is_saved) saved_list_ = list;
       is_saving_list_ = false;
     });
   });
 }
 
-void CommitOrder::set_server_addresses(const std::vector<Address>& addresses) {
+void CommitOrder::set_server_lists(const pb::HeartbeatResponse& response) {
   has_server_list_ = true;
-  save_server_list(absl::StrJoin(addresses, "\n"));
+  listed_addresses_.assign_range(response.server_addresses());
   std::erase_if(peers_, [&](const auto& entry) {
     return entry.second.silent_tick_count > kMaxFollowedTickCount &&
-           !std::ranges::contains(addresses, entry.first);
+           !std::ranges::contains(listed_addresses_, entry.first);
   });
-  for (const Address& address : addresses) {
+  add_listed_peers();
+  std::set<uint64_t> server_ids(std::from_range, response.replica_server_ids());
+  // The list may be older than a peer's first replica.
+  for (const Peer& peer : peers_ | std::views::values) {
+    if (!peer.is_excused && peer.report.has_own_offset_ns()) server_ids.insert(peer.report.server_id());
+  }
+  server_ids.erase(own_id_.value);
+  server_witnesses_.set_members(std::move(server_ids));
+  save_server_list();
+  if (!std::ranges::equal(master_addresses_, response.master_addresses())) {
+    master_addresses_.assign_range(response.master_addresses());
+    master_witnesses_.set_members({});
+    for (const Address& address : master_addresses_) {
+      master_witnesses_.add_member(hash_bytes(address));
+      call_master(address);
+    }
+  }
+  update_lease();
+}
+
+void CommitOrder::add_listed_peers() {
+  for (const Address& address : listed_addresses_) {
     if (address != own_address_ && !peers_.contains(address)) send_report(address, peers_[address]);
   }
+}
+
+// A search probes two relays, and only one of the groups may reach `target`.
+std::vector<Address> CommitOrder::find_relays(const Address& target) {
+  std::vector<Address> relays;
+  if (!peers_.contains(target)) return relays;
+  for (const WitnessGroup* group : {&server_witnesses_, &master_witnesses_}) {
+    std::vector<Address> addresses =
+        group->list_witnesses_hearing(target, loop_.get_monotonic_time());
+    std::erase_if(addresses, std::bind_front(&RpcClient::is_relayed, &rpc_client_));
+    if (addresses.empty()) continue;
+    relays.push_back(addresses[environment_.get_random().draw_uint64() % addresses.size()]);
+  }
+  return relays;
 }
 
 std::optional<Duration> CommitOrder::find_own_offset() const {
@@ -133,7 +191,7 @@ std::optional<Duration> CommitOrder::find_own_offset() const {
 pb::ClockReport CommitOrder::make_report() {
   pb::ClockReport report;
   report.set_process_id(process_id_);
-  report.set_address(own_address_);
+  report.set_server_id(own_id_.value);
   report.set_last_timestamp(host_.get_last_timestamp().value);
   const std::optional<Duration> own_offset = find_own_offset();
   floor_offset_ = std::max(floor_offset_, own_offset);
@@ -156,7 +214,10 @@ void CommitOrder::observe_report(Peer& peer, const pb::ClockReport& report) {
     peer.report = report;
   }
   peer.silent_tick_count = 0;
-  peer.is_reachable = true;
+  peer.is_excused = false;
+  if (report.has_own_offset_ns() && report.server_id() != own_id_.value) {
+    server_witnesses_.add_member(report.server_id());
+  }
   host_.observe_server_timestamp({report.last_timestamp()});
   raise_floor(peer);
 }
@@ -171,7 +232,7 @@ void CommitOrder::raise_floor(const Peer& peer) {
 
 void CommitOrder::send_report(const Address& address, Peer& peer) {
   if (peer.failure_count > 1 || std::exchange(peer.has_pending_call, true)) return;
-  auto on_response = [this, address, epoch = epoch_, is_relayed = rpc_client_.is_relayed(address),
+  auto on_response = [this, address,
                       start_time = loop_.get_monotonic_time()](const Result<SharedBytes>& bytes) {
     const auto found = peers_.find(address);
     if (found == peers_.end()) return;
@@ -185,80 +246,129 @@ void CommitOrder::send_report(const Address& address, Peer& peer) {
         called.report.Clear();
       }
       observe_report(called, *report);
-      called.answered_epoch = epoch;
+      called.confirmed_time = std::max(called.confirmed_time, start_time);
+      const MonotonicTime now = loop_.get_monotonic_time();
+      if (server_witnesses_.record_grant(report->server_id(), address, report->contact_response(), start_time, now)) {
+        grant_change_time_ = now;
+        // The witness's floor covers the writes of the servers that it reports as silent.
+        if (!report->contact_response().silent_addresses().empty()) {
+          host_.observe_server_timestamp(called.get_passed_timestamp(now));
+        }
+      }
     } else {
       ++called.failure_count;
-      // Nothing serves there. A server that starts asks this one before it admits a write.
-      // A relay that is down says nothing about its target.
-      if (report.error().code == ErrorCode::kUnavailable && !is_relayed)
-        called.is_reachable = false;
       // TCP backs off for minutes, so a connection across a partition is replaced.
       if (report.error().code == ErrorCode::kTimedOut) rpc_client_.close_connection(address);
     }
     const bool lacks_floor = !called.report.has_floor_offset_ns() && find_own_offset();
-    if (called.is_reachable && (called.answered_epoch != epoch_ || lacks_floor)) {
-      send_report(address, called);
-    }
-    check_answers();
-    release_waiters();
+    if (!called.is_excused && lacks_floor) send_report(address, called);
+    update_lease();
   };
-  rpc_client_.send_call(address, kExchangeClocksMethod, make_report().SerializeAsString(),
-                        (kUnreachableTickCount - 1) * kTickInterval, std::move(on_response));
+  pb::ClockReport request = make_report();
+  *request.mutable_contact_request() = make_contact_request();
+  request.set_echoed_process_id(peer.report.process_id());
+  request.set_echoed_monotonic_time_ns(peer.report.monotonic_time_ns());
+  rpc_client_.send_call(address, kExchangeClocksMethod, request.SerializeAsString(),
+                        kWriteLeaseDuration, std::move(on_response));
 }
 
-bool CommitOrder::has_paused() const {
-  return loop_.get_monotonic_time() - last_tick_time_ > kMaxTickInterval;
+pb::ContactRequest CommitOrder::make_contact_request() const {
+  pb::ContactRequest request;
+  request.set_address(own_address_);
+  for (const auto& [address, peer] : peers_) {
+    if (peer.silent_tick_count >= kSuspectedTickCount) request.add_suspected_addresses(address);
+  }
+  return request;
+}
+
+void CommitOrder::call_master(const Address& address) {
+  if (!called_master_addresses_.insert(address).second) return;
+  auto on_response = [this, address,
+                      start_time = loop_.get_monotonic_time()](const Result<SharedBytes>& bytes) {
+    called_master_addresses_.erase(address);
+    if (!bytes) {
+      if (bytes.error().code == ErrorCode::kTimedOut) rpc_client_.close_connection(address);
+      return;
+    }
+    const auto response = parse_message<pb::ContactResponse>(bytes->get_view());
+    if (!response) return;
+    const MonotonicTime now = loop_.get_monotonic_time();
+    if (master_witnesses_.record_grant(hash_bytes(address), address, *response, start_time, now)) {
+      grant_change_time_ = now;
+    }
+    update_lease();
+  };
+  rpc_client_.send_call(address, kRecordContactMethod, make_contact_request().SerializeAsString(),
+                        kWriteLeaseDuration, std::move(on_response));
 }
 
 void CommitOrder::handle_tick() {
-  ++epoch_tick_count_;
-  if (has_paused()) {
-    ++epoch_;
-    epoch_tick_count_ = 0;
-  }
-  last_tick_time_ = loop_.get_monotonic_time();
+  ++tick_count_;
+  save_server_list();
   earlier_floor_offsets_.push_back(std::exchange(floor_offset_, std::nullopt));
   if (std::ssize(earlier_floor_offsets_) > kFloorDuration / kTickInterval) {
     earlier_floor_offsets_.pop_front();
   }
   for (Peer& peer : peers_ | std::views::values) {
-    if (++peer.silent_tick_count >= kUnreachableTickCount) peer.is_reachable = false;
+    ++peer.silent_tick_count;
     peer.failure_count = 0;
     raise_floor(peer);
   }
   for (auto& [address, peer] : peers_) send_report(address, peer);
-  check_answers();
-  release_waiters();
+  for (const Address& address : master_addresses_) call_master(address);
+  update_lease();
   loop_.start_timer(kTickInterval, [this] { handle_tick(); });
 }
 
-bool CommitOrder::check_answers() {
-  if (admitted_epoch_ == epoch_) return true;
-  const auto has_answered = [this](const Peer& peer) {
-    return !peer.is_reachable || peer.answered_epoch == epoch_;
-  };
-  const bool knows_servers = has_server_list_ || epoch_tick_count_ >= kDiscoveryTickCount;
-  if (epoch_tick_count_ >= kUnreachableTickCount ||
-      (knows_servers && std::ranges::all_of(peers_ | std::views::values, has_answered))) {
-    admitted_epoch_ = epoch_;
-  }
-  return admitted_epoch_ == epoch_;
+MonotonicTime CommitOrder::get_lease_expiry(MonotonicTime start_time) const {
+  if (!has_server_list_ && tick_count_ < kDiscoveryTickCount) return MonotonicTime::min();
+  return std::max(server_witnesses_.get_lease_expiry(start_time),
+                  master_witnesses_.get_lease_expiry(start_time));
 }
 
-std::optional<Timestamp> CommitOrder::find_floor() {
-  if (has_paused() || !check_answers()) return std::nullopt;
+void CommitOrder::update_lease() {
+  const MonotonicTime now = loop_.get_monotonic_time();
+  MonotonicTime confirmed_time = now;
+  for (auto& [address, peer] : peers_) {
+    peer.is_excused = peer.silent_tick_count >= kUnreachableTickCount &&
+                      server_witnesses_.is_reported_silent(address, now) &&
+                      master_witnesses_.is_reported_silent(address, now);
+    if (!peer.is_excused) confirmed_time = std::min(confirmed_time, peer.confirmed_time);
+  }
+  lease_expiry_ = get_lease_expiry(now);
+  // A peer that has heard this server waits for it until every earlier report of its silence has
+  // expired. Witnesses without a gap since then have made no later one.
+  admission_expiry_ = get_lease_expiry(std::max(confirmed_time, min_confirmed_time_));
+  if (now < admission_expiry_) {
+    min_confirmed_time_ = now - kWriteLeaseDuration;
+  } else {
+    for (auto& [address, peer] : peers_) {
+      if (!peer.is_excused && peer.confirmed_time < grant_change_time_) send_report(address, peer);
+    }
+  }
+  release_waiters();
+}
+
+Timestamp CommitOrder::get_floor() const {
   const std::optional<Duration> offset =
       std::ranges::fold_left(earlier_floor_offsets_, floor_offset_, std::ranges::max);
   return compute_floor(loop_.get_monotonic_time().time_since_epoch(), offset);
 }
 
 Result<void> CommitOrder::admit_write() {
-  const std::optional<Timestamp> floor = find_floor();
-  if (!floor) {
+  const MonotonicTime now = loop_.get_monotonic_time();
+  if (now >= lease_expiry_) {
     return make_error(ErrorCode::kReplicaLagging,
-                      "after a start or a pause, the server waits for the other servers' clocks");
+                      "{} admits no write until it reaches a majority of the masters or of the "
+                      "tablet servers",
+                      own_address_);
   }
-  host_.observe_server_timestamp(*floor);
+  if (now >= admission_expiry_) {
+    return make_error(ErrorCode::kReplicaLagging,
+                      "after a start, a pause or a partition, the server waits for the other "
+                      "servers' clocks");
+  }
+  host_.observe_server_timestamp(get_floor());
   return {};
 }
 
@@ -272,9 +382,10 @@ void CommitOrder::release_waiters() {
   if (waiters_.empty()) return;
   const MonotonicTime now = loop_.get_monotonic_time();
   const Timestamp call_bound = add_duration(waiters_.rbegin()->first, -kMinWaitForCall);
+  const auto is_awaited = [&](const Peer& peer) { return !peer.is_excused || now >= lease_expiry_; };
   Timestamp passed_timestamp = kMaxTimestamp;
   for (auto& [address, peer] : peers_) {
-    if (!peer.is_reachable) continue;
+    if (!is_awaited(peer)) continue;
     const Timestamp peer_timestamp = peer.get_passed_timestamp(now);
     passed_timestamp = std::min(passed_timestamp, peer_timestamp);
     // Unlike a floor, the last timestamp does not advance by itself.
@@ -290,7 +401,7 @@ void CommitOrder::release_waiters() {
   if (waiters_.empty()) return;
   Duration delay = kMinTimerDelay;
   for (const Peer& peer : peers_ | std::views::values) {
-    if (!peer.is_reachable || peer.get_passed_timestamp(now) >= waiters_.begin()->first) continue;
+    if (!is_awaited(peer) || peer.get_passed_timestamp(now) >= waiters_.begin()->first) continue;
     const Duration passing_time =
         get_physical_time(waiters_.begin()->first) - Duration(peer.report.floor_offset_ns()) + 1us;
     // Only a report or a tick can end the wait then.

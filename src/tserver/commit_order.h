@@ -4,16 +4,20 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "io/rpc.h"
+#include "protocol/master.pb.h"
 #include "tserver/commit_order.pb.h"
 #include "tserver/tablet_registry.h"
+#include "tserver/witness_group.h"
 
 namespace nyala {
 
 /// Every tablet server stamps its writes above a *floor*, which follows the fastest clock of all
-/// servers. A write is acknowledged only once every reachable server is known to stamp above it:
-/// by its floor, extrapolated with the monotonic clock, or else by its answer to a call.
+/// servers. A write is acknowledged only once every other server is known to stamp above it: by its
+/// floor, extrapolated with the monotonic clock, or else by its answer to a call. A server admits
+/// writes only under a lease (witness_group.h), so nobody waits for one whose lease has expired.
 ///
 /// Thread ownership: the event loop.
 class CommitOrder {
@@ -24,14 +28,15 @@ class CommitOrder {
   /// Registers its handler with `rpc_server`. The file `list_path` keeps the list of servers, for a
   /// start without masters.
   CommitOrder(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
-              const TabletRegistry& registry, Address own_address, std::string list_path);
+              const TabletRegistry& registry, ServerId own_id, Address own_address, std::string list_path);
 
-  /// Takes the masters' list of tablet servers. A server that it lacks is added by its first call.
-  void set_server_addresses(const std::vector<Address>& addresses);
+  /// Takes the masters' lists. A tablet server that they lack is added by its first call.
+  void set_server_lists(const pb::HeartbeatResponse& response);
+  bool is_peer(const Address& address) const { return peers_.contains(address); }
   /// Calls all servers without waiting for a tick, the first time that this one has a clock.
   void announce_first_floor();
-  /// Moves the clock above every write that any server has acknowledged. kReplicaLagging after a
-  /// start or a pause, until the other servers have answered or timed out.
+  /// Moves the clock above every write that any server has acknowledged. kReplicaLagging without
+  /// a lease, and after a gap in the lease until each other server has answered or is excused.
   Result<void> admit_write();
   /// Runs `on_passed`, perhaps inside this call, once no later write can be stamped at or below
   /// `timestamp`.
@@ -50,53 +55,69 @@ class CommitOrder {
     Duration anchor_peer_time{};
     MonotonicTime anchor_time;
     size_t silent_tick_count = 0;
-    bool is_reachable = true;
+    /// The witnesses report it as silent. Valid until CommitOrder::lease_expiry_.
+    bool is_excused = false;
     bool has_pending_call = false;
     /// Since the last tick.
     size_t failure_count = 0;
-    /// The value of CommitOrder::epoch_ at the start of the last call that it answered.
-    uint64_t answered_epoch = 0;
+    /// The peer has heard this server at or after this time, and has reported its clock since.
+    MonotonicTime confirmed_time = MonotonicTime::min();
   };
 
   void handle_call(const SharedBytes& bytes, const RpcResponder& responder);
   pb::ClockReport make_report();
   void observe_report(Peer& peer, const pb::ClockReport& report);
   std::optional<Duration> find_own_offset() const;
-  /// Returns nothing while admit_write would fail, and zero if no server has a time.
-  std::optional<Timestamp> find_floor();
+  /// Returns zero if no server has a time.
+  Timestamp get_floor() const;
   void raise_floor(const Peer& peer);
   void send_report(const Address& address, Peer& peer);
-  void save_server_list(std::string list);
+  pb::ContactRequest make_contact_request() const;
+  void call_master(const Address& address);
+  std::vector<Address> find_relays(const Address& target);
+  void add_listed_peers();
+  void load_server_list();
+  void save_server_list();
   void handle_tick();
-  bool has_paused() const;
-  /// True once every server has answered or timed out in this epoch.
-  bool check_answers();
+  MonotonicTime get_lease_expiry(MonotonicTime start_time) const;
+  /// Computes Peer::is_excused, lease_expiry_ and admission_expiry_.
+  void update_lease();
   void release_waiters();
 
   Environment& environment_;
   const std::string list_path_;
   std::string saved_list_;
+  std::vector<Address> listed_addresses_;
   bool is_saving_list_ = false;
   EventLoop& loop_;
   ReplicaHost& host_;
   const TabletRegistry& registry_;
+  const ServerId own_id_;
   const Address own_address_;
   const uint64_t process_id_;
   RpcClient rpc_client_;
   std::map<Address, Peer> peers_;
   bool has_server_list_ = false;
+  size_t tick_count_ = 0;
+  std::vector<Address> master_addresses_;
+  /// The masters with a pending call.
+  std::set<Address> called_master_addresses_;
 
   bool has_announced_floor_ = false;
   std::optional<Duration> floor_offset_;
   /// The values of floor_offset_ at the ticks of the last kFloorDuration.
   std::deque<std::optional<Duration>> earlier_floor_offsets_;
 
-  /// Increases at the start and after each pause, when the others may have stopped waiting for this
-  /// server.
-  uint64_t epoch_ = 1;
-  size_t epoch_tick_count_ = 0;
-  uint64_t admitted_epoch_ = 0;
-  MonotonicTime last_tick_time_;
+  ContactLog contact_log_;
+  WitnessGroup server_witnesses_{/*includes_self=*/true};
+  WitnessGroup master_witnesses_{/*includes_self=*/false};
+  /// When WitnessGroup::record_grant last returned true.
+  MonotonicTime grant_change_time_;
+  MonotonicTime lease_expiry_ = MonotonicTime::min();
+  /// No other server can excuse this one before then.
+  MonotonicTime admission_expiry_ = MonotonicTime::min();
+  /// Grants without a gap since then extend admission_expiry_, whichever peers have confirmed.
+  MonotonicTime min_confirmed_time_ = MonotonicTime::min();
 
   std::multimap<Timestamp, Task> waiters_;
   TimerId release_timer_;

@@ -108,7 +108,7 @@ class TabletServer final : public Server, public TabletService {
 
   void start_service(RpcServer& rpc_server, ReplicaHost& host) override {
     host_ = &host;
-    commit_order_.emplace(environment_, rpc_server, host, registry_, own_address_,
+    commit_order_.emplace(environment_, rpc_server, host, registry_, member_->get_server_id(), own_address_,
                           data_directory_ + "/tablet-servers");
     write_service_.emplace(environment_, rpc_server, host, registry_, scheduler_, budget_, metrics_,
                            *commit_order_);
@@ -124,8 +124,12 @@ class TabletServer final : public Server, public TabletService {
     poll_tablets();
   }
 
-  void set_server_addresses(const std::vector<Address>& addresses) override {
-    commit_order_->set_server_addresses(addresses);
+  void set_server_lists(const pb::HeartbeatResponse& response) override {
+    commit_order_->set_server_lists(response);
+  }
+
+  bool is_tablet_server(const Address& address) const override {
+    return commit_order_ && commit_order_->is_peer(address);
   }
 
   void drain_tablet(TabletId tablet_id, Task on_drained) override {

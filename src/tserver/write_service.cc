@@ -105,12 +105,19 @@ void WriteService::reject_write(const ReceivedWrite& write, const Error& error) 
   std::vector<TabletError> failures;
   for (size_t index = 0; index < write.get_command_count(); ++index) {
     const TabletId tablet_id = write.get_tablet_id(index);
-    // With the hint, a client leaves this server as soon as it no longer leads the tablet.
     const Tablet* tablet = registry_.find_tablet(tablet_id);
-    failures.push_back(
-        tablet == nullptr
-            ? make_absent_tablet_error(host_, tablet_id)
-            : make_tablet_error(tablet_id, error, tablet->get_replica().get_leader_hint()));
+    if (tablet == nullptr) {
+      failures.push_back(make_absent_tablet_error(host_, tablet_id));
+      continue;
+    }
+    // With the hint, a client leaves this server as soon as it no longer leads the tablet. An
+    // isolated server has no hint.
+    const bool is_misdirected =
+        error.code == ErrorCode::kReplicaLagging && !tablet->get_replica().is_leader();
+    failures.push_back(make_tablet_error(
+        tablet_id,
+        is_misdirected ? Error{ErrorCode::kNotLeader, fmt::format("not the leader of tablet {}", tablet_id)} : error,
+        tablet->get_replica().get_leader_hint()));
   }
   if (std::holds_alternative<TransactionRequest>(write.request)) {
     return write.responder.send_response(encode_message(

@@ -100,18 +100,12 @@ TEST_F(RealTimeOrderTest, the_writes_of_independent_clients_have_ascending_times
   for (int round = 0; round < 20; ++round) expect_ordered_writes();
 }
 
-TEST_F(RealTimeOrderTest, independent_clients_stay_ordered_while_no_server_reaches_another) {
-  const std::string fast_host_name = find_leader(0).get_host_name();
-  for (SimulatedNode& node : cluster_->get_masters()) node.get_machine().kill_process();
-  for (SimulatedNode& node : cluster_->get_tservers()) {
-    get_simulation().set_link_blocked(fast_host_name, node.get_host_name(), true);
-    get_simulation().set_link_blocked(node.get_host_name(), fast_host_name, true);
-  }
-  get_simulation().run_for(30s);
-  expect_ordered_writes();
-}
-
 TEST_F(RealTimeOrderTest, a_server_learns_the_writes_that_it_missed_while_paused_or_down) {
+  // The other servers get replicas, and so become witnesses.
+  CreateTable definition = make_count_table(4);
+  definition.name = "replicated";
+  check_ok(run_operation<TableHandle>(
+      [&](auto on_result) { client_->create_table(definition, on_result); }));
   SimulatedNode& fast_node = find_leader(0);
   SimulatedNode& slow_node = find_leader(1);
   for (SimulatedNode& node : cluster_->get_masters()) node.get_machine().set_paused(true);

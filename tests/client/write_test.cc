@@ -109,8 +109,19 @@ TEST_F(ClientWriteTest, fails_over_quickly_after_a_crash_without_the_master) {
   cluster_->get_masters()[0].get_machine().kill_process();
   table_ = check_ok(decode_table(encode_table(*table_)));
   restart_client();
+  // The promises of the client's first calls expire. The next test has current ones.
+  run_pipelined_increments(0, 50, 1s);
   schedule_fault([&] { leader.get_machine().kill_process(); });
   EXPECT_LT(run_pipelined_increments(0, 50, 1s), 100ms);
+  EXPECT_EQ(read_counts(), make_counts(0, 50, submission_count_));
+}
+
+TEST_F(ClientWriteTest, a_failover_after_a_read_waits_only_for_the_promised_time) {
+  start_cluster();
+  get_simulation().run_for(1s);
+  EXPECT_EQ(read_counts(), Counts{});
+  find_leader(0).get_machine().kill_process();
+  EXPECT_LT(run_pipelined_increments(0, 50, 1s), 250ms);
   EXPECT_EQ(read_counts(), make_counts(0, 50, submission_count_));
 }
 

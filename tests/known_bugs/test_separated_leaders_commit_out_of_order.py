@@ -1,14 +1,16 @@
-"""Leaders that cannot reach each other stamp the writes of independent clients by their own clocks.
+"""Both sides admit writes if one has most masters and the other most tablet servers.
 
-journal/bug-independent-clients-commit-out-of-order.md has the cause.
+journal/bug-separated-leaders-commit-out-of-order.md has the cause.
 """
 
-import os
-
-import nyala
 import pytest
-from faults.network import FIRST_GROUP_ID, assign_group_ids, break_link
-from faults.placement import get_server_names
+from cluster.test_partitioned_commit_order import (
+    count_reversed_pairs,
+    create_sole_voter_tables,
+    open_with_own_clients,
+    use_group_id,
+)
+from faults.network import break_link
 from faults.preload import restart_with_clock_offset
 from known_bugs.marks import assert_equal, timing_dependent_bug
 
@@ -16,23 +18,11 @@ from known_bugs.marks import assert_equal, timing_dependent_bug
 @timing_dependent_bug
 @pytest.mark.usefixtures("network_namespace")
 def test_separated_leaders_commit_out_of_order(create_cluster):
-    cluster = create_cluster(tservers=2, masters=1)
-    names = ("fast", "slow")
-    for name in names:
-        cluster.open_connection().execute(
-            f"CREATE TABLE {name} (id int PRIMARY KEY) WITH (tablets = 1, replication_factor = 1)"
-        )
-    server_names = [get_server_names(cluster, name)[0] for name in names]
-    assign_group_ids(cluster, *server_names)
-    break_link(cluster, *server_names)
-    original_group_id = os.getgid()
-    try:
-        os.setgid(FIRST_GROUP_ID)
-        restart_with_clock_offset(cluster, server_names[0], 400)
-    finally:
-        os.setgid(original_group_id)
-    fast, slow = (nyala.connect(cluster.directory).open_table(name) for name in names)
-    for row_count in range(1, 50):
-        fast.insert({"id": [row_count]})
-        timestamp = slow.insert({"id": [row_count]}).commit_timestamp
-        assert_equal(row_count, fast.scan(timestamp=timestamp).read_all().num_rows)
+    cluster = create_cluster(tservers=3, masters=1)
+    fast, slow = open_with_own_clients(cluster, create_sole_voter_tables(cluster))
+    for first_name in ("tserver-0", "master-0"):
+        for second_name in ("tserver-1", "tserver-2"):
+            break_link(cluster, first_name, second_name)
+    with use_group_id(0):
+        restart_with_clock_offset(cluster, "tserver-0", 400)
+    assert_equal(0, count_reversed_pairs(fast, slow))

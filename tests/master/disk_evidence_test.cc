@@ -122,6 +122,8 @@ TEST_F(DiskEvidenceTest, an_old_copy_is_refused_by_voters_that_joined_after_the_
   options_.master.repair_grace_period = 1h;
   start_cluster(1, 5);
   table_ = create_replicated_table("events", 5);
+  // A majority can commit before server 2 has created the replica that its copy needs.
+  ASSERT_TRUE(wait_until_healthy());
   add_rows();
   SimulatedNode& node = get_tserver(2);
   kill_masters();

@@ -144,8 +144,9 @@ TEST_F(SilentWitnessTest, raft_peers_do_not_admit_the_copy_of_a_sole_voter) {
   start_copy_of_paused_server();
   set_disconnected(get_tserver(0), cluster_->get_tservers(), true);
   get_tserver(0).get_machine().set_paused(false);
-  add_rows();
+  EXPECT_FALSE(insert_rows(table_, row_count_, 1));
   cluster_->get_simulation().unblock_links();
+  add_rows();
   check_ok(get_master(0).start_server());
   run_for(20s);
   EXPECT_EQ(count_rows(open_table("events")), row_count_);

@@ -1,0 +1,157 @@
+// Which side of a partition admits writes, and their order with those of the other side.
+#include <set>
+
+#include "client/client_fixture.h"
+
+namespace nyala {
+namespace {
+
+using NodeList = std::vector<SimulatedNode*>;
+
+/// Each tablet server is the sole voter of one tablet, so that Raft alone would let all commit.
+class WriteLeaseTest : public ClientTest {
+ protected:
+  void start_servers(uint32_t tserver_count, uint32_t master_count) {
+    cluster_options_.tserver_count = tserver_count;
+    cluster_options_.master_count = master_count;
+    CreateTable definition = make_count_table(tserver_count);
+    definition.replication_factor = 1;
+    start_cluster(definition);
+    for (size_t index = 0; index < tserver_count; ++index) servers_.push_back(&find_leader(index));
+    ASSERT_EQ(std::set(servers_.begin(), servers_.end()).size(), tserver_count);
+    for (SimulatedNode& node : cluster_->get_masters()) masters_.push_back(&node);
+    get_simulation().run_for(10s);
+  }
+
+  void block_links(const NodeList& first_nodes, const NodeList& second_nodes) {
+    for (SimulatedNode* first : first_nodes) {
+      for (SimulatedNode* second : second_nodes) {
+        get_simulation().set_link_blocked(first->get_host_name(), second->get_host_name(), true);
+        get_simulation().set_link_blocked(second->get_host_name(), first->get_host_name(), true);
+      }
+    }
+  }
+
+  /// Writes to each server in turn, with new clients, and expects ascending commit timestamps.
+  /// Returns the indexes of the servers that have acknowledged a write.
+  std::set<size_t> write_in_order(Duration duration) {
+    std::set<size_t> writable_indexes;
+    for (const MonotonicTime end_time = get_time() + duration; get_time() < end_time;) {
+      for (size_t index = 0; index < servers_.size(); ++index) {
+        restart_client();
+        const int64_t key = find_key(index);
+        const WriteResult result =
+            write_batches({make_increments(key, key + 1)}, {.timeout = 500ms});
+        if (result.error || HasFailure()) continue;
+        EXPECT_GT(result.max_commit_timestamp, last_timestamp_) << "index=" << index;
+        last_timestamp_ = result.max_commit_timestamp;
+        writable_indexes.insert(index);
+      }
+      get_simulation().run_for(20ms);
+    }
+    return writable_indexes;
+  }
+
+  /// Advances the first server's clock during the current partition, and then ends the partition.
+  void expect_writable_servers(const std::set<size_t>& expected_indexes) {
+    write_in_order(1s);
+    servers_[0]->get_machine().set_wall_clock_offset(5h);
+    write_in_order(10s);
+    EXPECT_EQ(write_in_order(10s), expected_indexes);
+    get_simulation().unblock_links();
+    EXPECT_EQ(write_in_order(5s).size(), servers_.size());
+  }
+
+  NodeList servers_;
+  NodeList masters_;
+  Timestamp last_timestamp_;
+};
+
+TEST_F(WriteLeaseTest, an_isolated_server_with_the_lower_clock_admits_no_write) {
+  start_servers(2, 1);
+  block_links({servers_[1]}, {servers_[0], masters_[0]});
+  expect_writable_servers({0});
+}
+
+TEST_F(WriteLeaseTest, an_isolated_server_with_the_higher_clock_admits_no_write) {
+  start_servers(2, 1);
+  block_links({servers_[0]}, {servers_[1], masters_[0]});
+  expect_writable_servers({1});
+}
+
+TEST_F(WriteLeaseTest, servers_that_reach_only_the_masters_are_ordered_through_them) {
+  start_servers(6, 3);
+  block_links(servers_, servers_);
+  expect_writable_servers({0, 1, 2, 3, 4, 5});
+}
+
+TEST_F(WriteLeaseTest, the_half_with_a_minority_of_the_masters_admits_no_write) {
+  start_servers(4, 3);
+  block_links({servers_[0], servers_[1], masters_[0]},
+              {servers_[2], servers_[3], masters_[1], masters_[2]});
+  expect_writable_servers({2, 3});
+}
+
+TEST_F(WriteLeaseTest, a_majority_of_the_tablet_servers_needs_no_master) {
+  start_servers(3, 1);
+  block_links(masters_, servers_);
+  block_links({servers_[2]}, servers_);
+  expect_writable_servers({0, 1});
+}
+
+TEST_F(WriteLeaseTest, majorities_with_one_common_server_are_ordered_through_it) {
+  start_servers(7, 1);
+  block_links(masters_, servers_);
+  block_links({servers_[0], servers_[1], servers_[2]}, {servers_[3], servers_[4], servers_[5]});
+  expect_writable_servers({0, 1, 2, 3, 4, 5, 6});
+}
+
+TEST_F(WriteLeaseTest, servers_that_reach_nobody_serve_only_reads) {
+  start_servers(2, 1);
+  block_links(masters_, servers_);
+  block_links(servers_, servers_);
+  get_simulation().run_for(5s);
+  EXPECT_EQ(read_counts(), Counts{});
+  expect_writable_servers({});
+}
+
+TEST_F(WriteLeaseTest, the_last_running_server_keeps_its_lease_from_the_masters) {
+  start_servers(3, 3);
+  for (SimulatedNode* node : {servers_[1], masters_[0]}) node->get_machine().kill_process();
+  servers_[2]->get_machine().set_paused(true);
+  for (int index = 0; index < 200; ++index) {
+    const MonotonicTime start_time = get_time();
+    increment_rows(find_key(0), find_key(0) + 1);
+    ASSERT_LT(get_time() - start_time, 10ms);
+    get_simulation().run_for(50ms);
+  }
+}
+
+TEST_F(WriteLeaseTest, a_client_leaves_an_isolated_former_leader) {
+  start_cluster(make_count_table(1));
+  SimulatedNode& leader = find_leader(0);
+  increment_rows(0, 1);
+  cluster_->get_masters()[0].get_machine().kill_process();
+  for (SimulatedNode& node : cluster_->get_tservers()) servers_.push_back(&node);
+  block_links({&leader}, servers_);
+  get_simulation().run_for(5s);
+  EXPECT_FALSE(write_batches({make_increments(0, 1)}, {.timeout = 1s}).error);
+}
+
+TEST_F(WriteLeaseTest, writes_stay_ordered_while_random_links_fail_and_recover) {
+  start_servers(5, 1);
+  Random random(1);
+  for (int round = 0; round < 100; ++round) {
+    get_simulation().unblock_links();
+    block_links(masters_, servers_);
+    const auto draw_server = [&] { return servers_[random.draw_uint64() % servers_.size()]; };
+    for (int index = 0; index < 12; ++index) block_links({draw_server()}, {draw_server()});
+    draw_server()->get_machine().set_wall_clock_offset(round * 50ms);
+    write_in_order(1ms * (random.draw_uint64() % 6000));
+  }
+  get_simulation().unblock_links();
+  EXPECT_EQ(write_in_order(10s).size(), servers_.size());
+}
+
+}  // namespace
+}  // namespace nyala
