@@ -167,6 +167,10 @@ Result<void> decommission_server(MasterConnection& masters, const AdminArguments
     return is_blocked ? 0 : count;
   }));
   if (!is_blocked) {
+    RETURN_IF_ERROR(
+        wait_for_status(masters, "records of removed tablets to move", [&](const auto& status) {
+          return sum_at_address(status, address, &pb::ServerStatus::uncopied_archive_count);
+        }));
     fmt::println("{} holds no replicas and can be stopped.", address);
     return {};
   }

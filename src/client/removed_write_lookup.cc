@@ -102,10 +102,7 @@ void RemovedWriteLookup::handle_response(const Result<SharedBytes>& bytes) {
     return parse_message<pb::FindArchivedWriteResponse>(body.get_view());
   });
   if (answer) return record_answer(*answer);
-  const ErrorCode code = answer.error().code;
-  if (code != ErrorCode::kNotFound && code != ErrorCode::kCorruption) {
-    transient_error_ = answer.error();
-  }
+  if (!is_archive_lost(answer.error())) transient_error_ = answer.error();
   if (++failure_count_ < calls_.size()) return;
   if (transient_error_) return finish_lookup(std::unexpected(*transient_error_));
   removed_.set_is_incomplete(true);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "master/archive_repair.h"
 #include "master/cluster_load.h"
 #include "master/removed_producers.h"
 #include "master/table_change.h"
@@ -213,6 +214,12 @@ void describe_servers(const Catalog& catalog, const ClusterView& view, const Mas
     status.set_peer_count(server.peer_ids.size());
     if (!server.is_live) continue;
     const ServerView& server_view = view.get_server(server.server_id);
+    if (record.mode() == pb::SERVER_MODE_DECOMMISSIONING) {
+      status.set_uncopied_archive_count(std::ranges::count_if(
+          plan_archive_copies(catalog, view, options), [&](const ArchiveCopy& copy) {
+            return std::ranges::contains(copy.source_addresses, record.address());
+          }));
+    }
     status.set_heartbeat_sequence(server_view.sequence);
     status.set_relayed_connection_count(server_view.relayed_connection_count);
     if (includes_metrics) *status.mutable_metrics() = server_view.metrics;

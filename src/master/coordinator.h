@@ -22,6 +22,7 @@ class Coordinator {
   /// Call it after the catalog or a report has changed.
   void schedule_pass();
 
+  Environment& get_environment() { return environment_; }
   const MasterOptions& get_options() const { return options_; }
   const Catalog& get_catalog() const { return replica_.get_catalog(); }
   /// Returns the view at the current time.

@@ -6,7 +6,9 @@ namespace nyala {
 
 ProducerService::ProducerService(LeaderGate& gate, CatalogReplica& replica,
                                  Coordinator& coordinator)
-    : replica_(replica), coordinator_(coordinator) {
+    : replica_(replica),
+      coordinator_(coordinator),
+      archive_repair_(coordinator.get_environment(), replica, coordinator) {
   gate.register_handler(kSaveRemovedProducersMethod, Admission::kLeader, *this,
                         &ProducerService::save_producers);
   gate.register_handler(kGetRemovedProducerMethod, Admission::kConfirmedLeader, *this,
@@ -41,19 +43,13 @@ void ProducerService::get_producer(const pb::GetRemovedProducerRequest& request,
                                    Reply<pb::GetRemovedProducerResponse> reply) {
   pb::GetRemovedProducerResponse response = find_removed_producer(replica_.get_catalog(), request);
   const ClusterView& view = coordinator_.get_view();
-  // A producer would otherwise time out on such a server for ever.
-  const auto has_left = [&](ServerId id, const pb::ServerRecord& server) {
-    return server.is_replaced() ||
-           (!view.is_server_live(id) && view.get_silence_duration(id) >=
-                                            (server.mode() == pb::SERVER_MODE_DECOMMISSIONING
-                                                 ? coordinator_.get_options().liveness_timeout
-                                                 : coordinator_.get_options().repair_grace_period));
-  };
   const auto& servers = replica_.get_catalog().get_servers();
   for (pb::RemovedTablet& tablet : *response.mutable_tablets()) {
     for (const uint64_t server_id : tablet.server_ids()) {
       const auto server = servers.find({server_id});
-      if (server != servers.end() && !has_left(server->first, server->second)) {
+      // A producer would otherwise time out on such a server for ever.
+      if (server != servers.end() &&
+          !has_server_left(server->first, server->second, view, coordinator_.get_options())) {
         tablet.add_addresses(server->second.address());
       }
     }

@@ -1,7 +1,7 @@
 // The masters' methods for removed_producers.h.
 #pragma once
 
-#include "master/coordinator.h"
+#include "master/archive_repair.h"
 #include "master/leader_gate.h"
 
 namespace nyala {
@@ -20,6 +20,7 @@ class ProducerService {
 
   CatalogReplica& replica_;
   Coordinator& coordinator_;
+  ArchiveRepair archive_repair_;
 };
 
 }  // namespace nyala

@@ -219,8 +219,9 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
   core_.set_relay_addresses(std::move(relay_addresses));
   if (const auto& addresses = response->server_addresses(); !addresses.empty()) {
     service_.set_server_lists(*response);
-    core_.relay_to_tablet_servers(
-        [&service = service_, addresses](const Address& target) { return std::ranges::contains(addresses, target) || service.is_tablet_server(target); });
+    core_.relay_to_tablet_servers([&service = service_, addresses](const Address& target) {
+      return std::ranges::contains(addresses, target) || service.is_tablet_server(target);
+    });
   }
   master_client_.add_addresses(witness.get_master_addresses());
   if (retired_id_count_ != response->retired_id_count()) {

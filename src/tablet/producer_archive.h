@@ -14,6 +14,8 @@ struct ProducerCapture {
   std::vector<RecordFile> files;
   std::string directory;
   std::string encoded_schema;
+  /// One for each of `files`, after open_captured_files.
+  std::vector<std::shared_ptr<File>> open_files;
 };
 
 struct ArchivedWrite {
@@ -26,14 +28,27 @@ struct ArchivedWrite {
 /// Blocks.
 class ProducerArchive {
  public:
-  /// Does nothing if `directory` has a complete archive. Links the files instead of copying them.
+  /// Does nothing if `directory` has a complete archive. Requires open_captured_files. Links
+  /// the files, and copies only those that have been removed since.
   static Result<void> create_archive(FileSystem& file_system, const std::string& directory,
                                      ProducerCapture& capture);
+  /// kNotFound or kCorruption unless `directory` has a complete archive. Also syncs `directory`.
+  static Result<void> verify_archive(FileSystem& file_system, const std::string& directory);
   /// kNotFound unless `directory` has a complete archive. `operations` may be empty.
   static Result<ArchivedWrite> find_write(FileSystem& file_system, const std::string& directory,
                                           WriteIdentity identity, Timestamp close_time,
                                           std::string_view operations);
+
+ private:
+  static Result<void> write_archive(FileSystem& file_system, const std::string& directory,
+                                    ProducerCapture& capture);
 };
+
+std::string get_archive_path(const std::string& parent_directory, TabletId tablet_id,
+                             Timestamp close_time);
+
+/// Keeps the capture's files readable after a merge or the replica's deletion. Blocks.
+Result<void> open_captured_files(FileSystem& file_system, ProducerCapture& capture);
 
 /// True if no stored row and no earlier schema can have made the tablet reject one of the rows.
 bool is_never_rejected(const Schema& schema, std::string_view operations);

@@ -50,7 +50,8 @@ Timestamp CommitOrder::Peer::get_passed_timestamp(MonotonicTime now) const {
 }
 
 CommitOrder::CommitOrder(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
-                         const TabletRegistry& registry, ServerId own_id, Address own_address, std::string list_path)
+                         const TabletRegistry& registry, ServerId own_id, Address own_address,
+                         std::string list_path)
     : environment_(environment),
       list_path_(std::move(list_path)),
       saved_list_(read_metadata_file(environment.get_file_system(), list_path_, kListFormatVersion)
@@ -145,7 +146,8 @@ void CommitOrder::set_server_lists(const pb::HeartbeatResponse& response) {
   std::set<uint64_t> server_ids(std::from_range, response.replica_server_ids());
   // The list may be older than a peer's first replica.
   for (const Peer& peer : peers_ | std::views::values) {
-    if (!peer.is_excused && peer.report.has_own_offset_ns()) server_ids.insert(peer.report.server_id());
+    if (!peer.is_excused && peer.report.has_own_offset_ns())
+      server_ids.insert(peer.report.server_id());
   }
   server_ids.erase(own_id_.value);
   server_witnesses_.set_members(std::move(server_ids));
@@ -248,7 +250,8 @@ void CommitOrder::send_report(const Address& address, Peer& peer) {
       observe_report(called, *report);
       called.confirmed_time = std::max(called.confirmed_time, start_time);
       const MonotonicTime now = loop_.get_monotonic_time();
-      if (server_witnesses_.record_grant(report->server_id(), address, report->contact_response(), start_time, now)) {
+      if (server_witnesses_.record_grant(report->server_id(), address, report->contact_response(),
+                                         start_time, now)) {
         grant_change_time_ = now;
         // The witness's floor covers the writes of the servers that it reports as silent.
         if (!report->contact_response().silent_addresses().empty()) {
@@ -382,7 +385,9 @@ void CommitOrder::release_waiters() {
   if (waiters_.empty()) return;
   const MonotonicTime now = loop_.get_monotonic_time();
   const Timestamp call_bound = add_duration(waiters_.rbegin()->first, -kMinWaitForCall);
-  const auto is_awaited = [&](const Peer& peer) { return !peer.is_excused || now >= lease_expiry_; };
+  const auto is_awaited = [&](const Peer& peer) {
+    return !peer.is_excused || now >= lease_expiry_;
+  };
   Timestamp passed_timestamp = kMaxTimestamp;
   for (auto& [address, peer] : peers_) {
     if (!is_awaited(peer)) continue;

@@ -28,7 +28,8 @@ class CommitOrder {
   /// Registers its handler with `rpc_server`. The file `list_path` keeps the list of servers, for a
   /// start without masters.
   CommitOrder(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
-              const TabletRegistry& registry, ServerId own_id, Address own_address, std::string list_path);
+              const TabletRegistry& registry, ServerId own_id, Address own_address,
+              std::string list_path);
 
   /// Takes the masters' lists. A tablet server that they lack is added by its first call.
   void set_server_lists(const pb::HeartbeatResponse& response);

@@ -4,6 +4,8 @@
 #include <map>
 
 #include "protocol/master_client.h"
+#include "tablet/producer_archive.h"
+#include "tserver/archive_copier.h"
 #include "tserver/tablet_registry.h"
 
 namespace nyala {
@@ -22,13 +24,33 @@ class ProducerHandover {
   void save_producers(TabletId tablet_id, Task on_saved);
 
  private:
-  std::string get_archive_path(TabletId tablet_id, Timestamp close_time) const;
+  /// It is written again until that succeeds or finds damage, also after the replica's deletion.
+  struct UnwrittenArchive {
+    ProducerCapture capture;
+    std::string path;
+    /// Of the last attempt.
+    std::optional<Error> error;
+    bool is_table_dropped = false;
+  };
+
+  struct Registration {
+    pb::SaveRemovedProducersRequest request;
+    size_t required_count = 0;
+    MonotonicTime start_time;
+    /// The masters have applied `request`.
+    bool is_current = false;
+  };
+
   void create_archive(TabletId tablet_id);
-  /// Repeats `request` until the masters know `required_count` archives, or until `deadline`.
-  void register_archive(pb::SaveRemovedProducersRequest request, size_t required_count,
-                        MonotonicTime deadline);
+  /// Writes the tablet's UnwrittenArchive. `on_attempt` runs after the first attempt.
+  void write_archive(TabletId tablet_id, Task on_attempt);
+  /// Calls the masters until they know `required_count` archives, or until may_delete_replica.
+  void register_archive(Registration registration);
+  bool may_delete_replica(const Registration& registration, size_t archive_count) const;
+  void remove_archive(std::string path);
   void finish_saving(TabletId tablet_id);
   void handle_lookup(const SharedBytes& bytes, RpcResponder responder);
+  void handle_copy(const SharedBytes& bytes, RpcResponder responder);
   void remove_expired_archives();
 
   Environment& environment_;
@@ -40,6 +62,8 @@ class ProducerHandover {
   const MonotonicTime start_time_;
   /// The callbacks of the tablets that are being saved.
   std::map<TabletId, std::vector<Task>> pending_saves_;
+  std::map<TabletId, UnwrittenArchive> unwritten_archives_;
+  ArchiveCopier copier_;
 };
 
 }  // namespace nyala

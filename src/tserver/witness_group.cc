@@ -5,16 +5,17 @@
 
 namespace nyala {
 
-bool WitnessGroup::record_grant(uint64_t witness_id, const Address& address, const pb::ContactResponse& response,
-                                MonotonicTime call_time, MonotonicTime now) {
+bool WitnessGroup::record_grant(uint64_t witness_id, const Address& address,
+                                const pb::ContactResponse& response, MonotonicTime call_time,
+                                MonotonicTime now) {
   Grant& grant = grants_[witness_id];
   grant.address = address;
   const bool has_gap = now >= grant.expiry_time;
   if (has_gap) grant.start_time = now;
   grant.expiry_time = call_time + kWriteLeaseDuration - kWriteLeaseDuration / kDriftDivisor;
-  const std::set<Address> earlier_addresses = std::exchange(
-      grant.silent_addresses,
-      {response.silent_addresses().begin(), response.silent_addresses().end()});
+  const std::set<Address> earlier_addresses =
+      std::exchange(grant.silent_addresses,
+                    {response.silent_addresses().begin(), response.silent_addresses().end()});
   return has_gap || earlier_addresses != grant.silent_addresses;
 }
 
@@ -23,7 +24,9 @@ MonotonicTime WitnessGroup::get_lease_expiry(MonotonicTime start_time) const {
   if (required_count == 0) return MonotonicTime::max();
   std::vector<MonotonicTime> expiry_times;
   for (const auto& [witness_id, grant] : grants_) {
-    if (member_ids_.contains(witness_id) && grant.start_time <= start_time) { expiry_times.push_back(grant.expiry_time); }
+    if (member_ids_.contains(witness_id) && grant.start_time <= start_time) {
+      expiry_times.push_back(grant.expiry_time);
+    }
   }
   if (expiry_times.size() < required_count) return MonotonicTime::min();
   std::ranges::sort(expiry_times, std::greater());
@@ -34,7 +37,8 @@ std::vector<Address> WitnessGroup::list_witnesses_hearing(const Address& target,
                                                           MonotonicTime now) const {
   std::vector<Address> addresses;
   for (const Grant& grant : grants_ | std::views::values) {
-    if (grant.address != target && now < grant.expiry_time && !grant.silent_addresses.contains(target)) {
+    if (grant.address != target && now < grant.expiry_time &&
+        !grant.silent_addresses.contains(target)) {
       addresses.push_back(grant.address);
     }
   }
@@ -42,11 +46,11 @@ std::vector<Address> WitnessGroup::list_witnesses_hearing(const Address& target,
 }
 
 bool WitnessGroup::is_reported_silent(const Address& target, MonotonicTime now) const {
-  const auto silent_count =
-      std::ranges::count_if(grants_, [&](const auto& entry) {
-        const auto& [witness_id, grant] = entry;
-        return member_ids_.contains(witness_id) && now < grant.expiry_time && grant.silent_addresses.contains(target);
-      });
+  const auto silent_count = std::ranges::count_if(grants_, [&](const auto& entry) {
+    const auto& [witness_id, grant] = entry;
+    return member_ids_.contains(witness_id) && now < grant.expiry_time &&
+           grant.silent_addresses.contains(target);
+  });
   return std::cmp_greater_equal(silent_count, get_required_count()) ||
          list_witnesses_hearing(target, now).empty();
 }

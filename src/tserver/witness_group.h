@@ -9,9 +9,9 @@
 
 namespace nyala {
 
-/// Either the tablet servers that have replicas, or the masters. Each answer of a *witness* is a *grant* that lasts for
-/// kWriteLeaseDuration, and the grants of a majority are a *lease*. While its grant to a server
-/// lasts, a witness does not report that server as silent.
+/// Either the tablet servers that have replicas, or the masters. Each answer of a *witness* is a
+/// *grant* that lasts for kWriteLeaseDuration, and the grants of a majority are a *lease*. While
+/// its grant to a server lasts, a witness does not report that server as silent.
 ///
 /// It reads no clock and sends nothing. Not thread-safe.
 class WitnessGroup {
@@ -25,8 +25,9 @@ class WitnessGroup {
   const std::set<uint64_t>& get_members() const { return member_ids_; }
   /// Takes the answer to a call that began at `call_time`. Returns true if it follows a gap in the
   /// witness's grants, or changes the servers that the witness reports as silent.
-  bool record_grant(uint64_t witness_id, const Address& address, const pb::ContactResponse& response,
-                    MonotonicTime call_time, MonotonicTime now);
+  bool record_grant(uint64_t witness_id, const Address& address,
+                    const pb::ContactResponse& response, MonotonicTime call_time,
+                    MonotonicTime now);
 
   /// Returns the end of the lease from the witnesses whose grants have had no gap since
   /// `start_time`. It may be in the past.

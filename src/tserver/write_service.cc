@@ -116,7 +116,9 @@ void WriteService::reject_write(const ReceivedWrite& write, const Error& error) 
         error.code == ErrorCode::kReplicaLagging && !tablet->get_replica().is_leader();
     failures.push_back(make_tablet_error(
         tablet_id,
-        is_misdirected ? Error{ErrorCode::kNotLeader, fmt::format("not the leader of tablet {}", tablet_id)} : error,
+        is_misdirected
+            ? Error{ErrorCode::kNotLeader, fmt::format("not the leader of tablet {}", tablet_id)}
+            : error,
         tablet->get_replica().get_leader_hint()));
   }
   if (std::holds_alternative<TransactionRequest>(write.request)) {

@@ -118,7 +118,8 @@ TEST_F(BrokenLinkTest, the_status_shows_tablets_without_a_connected_majority) {
   set_link_broken("tserver0", "tserver1", true);
   // No master reaches both, so none can relay.
   for (const SimulatedNode& master : cluster_->get_masters()) {
-    set_link_broken(master.get_host_name(), &master == &get_master(0) ? "tserver0" : "tserver1", true);
+    set_link_broken(master.get_host_name(), &master == &get_master(0) ? "tserver0" : "tserver1",
+                    true);
   }
   ASSERT_TRUE(wait_for_problem("is broken"));
   get_tserver(2).get_machine().kill_process();
