@@ -259,6 +259,11 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
       response.add_lost_server_ids(other_id.value);
   }
   describe_masters(response);
+  if (!response.relay_addresses().empty() &&
+      std::ranges::count_if(catalog.get_servers() | std::views::values, is_master_witness) <= 2) {
+    // The cluster has no third tablet server.
+    response.mutable_relay_addresses()->MergeFrom(response.master_addresses());
+  }
   reply(response);
 }
 

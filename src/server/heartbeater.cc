@@ -213,10 +213,8 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
       {response->lost_server_ids().begin(), response->lost_server_ids().end()});
   witness.set_master_addresses(
       {response->master_addresses().begin(), response->master_addresses().end()});
-  std::vector<Address> relay_addresses(std::from_range, response->relay_addresses());
-  // The two ends of a broken link are the only live tablet servers.
-  if (relay_addresses.size() == 2) relay_addresses.append_range(response->master_addresses());
-  core_.set_relay_addresses(std::move(relay_addresses));
+  core_.set_relay_addresses(
+      {response->relay_addresses().begin(), response->relay_addresses().end()});
   if (const auto& addresses = response->server_addresses(); !addresses.empty()) {
     service_.set_server_lists(*response);
     core_.relay_to_tablet_servers([&service = service_, addresses](const Address& target) {

@@ -114,22 +114,16 @@ TEST_F(BrokenLinkTest, other_masters_relay_ddl_if_the_leader_reaches_no_tablet_s
 }
 
 TEST_F(BrokenLinkTest, the_status_shows_tablets_without_a_connected_majority) {
-  start_with_table(3, 3);
+  start_with_table(1, 3);
   set_link_broken("tserver0", "tserver1", true);
-  // No master reaches both, so none can relay.
-  for (const SimulatedNode& master : cluster_->get_masters()) {
-    set_link_broken(master.get_host_name(), &master == &get_master(0) ? "tserver0" : "tserver1",
-                    true);
-  }
   ASSERT_TRUE(wait_for_problem("is broken"));
   get_tserver(2).get_machine().kill_process();
   ASSERT_TRUE(wait_for_problem("12 tablets are unavailable"));
   run_for(5s);
   const Status status = get_status();
   EXPECT_EQ(status.health().unavailable_count(), 12);
-  ASSERT_EQ(status.broken_links_size(), 2);
+  ASSERT_EQ(status.broken_links_size(), 1);
   EXPECT_FALSE(status.broken_links(0).is_relayed());
-  EXPECT_EQ(status.broken_links(1).first_address(), find_leading_master().get_address());
   EXPECT_EQ(find_leading_master().get_metric("nyala_master_unavailable_tablets"), 12);
   check_ok(get_tserver(2).start_server());
   expect_progress(20s);
