@@ -60,6 +60,8 @@ inline constexpr ProtobufMethod<pb::LocateTabletsRequest, pb::LocateTabletsRespo
     kLocateTabletsMethod{{224}, PeerRole::kServer};
 inline constexpr ProtobufMethod<pb::SetProbeServersRequest, pb::SetProbeServersResponse>
     kSetProbeServersMethod{{225}, PeerRole::kAdmin};
+inline constexpr ProtobufMethod<pb::MarkRedundantDdlRequest, pb::MarkRedundantDdlResponse>
+    kMarkRedundantDdlMethod{{226}, PeerRole::kAdmin};
 inline constexpr ProtobufMethod<pb::SaveRemovedProducersRequest, pb::SaveRemovedProducersResponse>
     kSaveRemovedProducersMethod{{230}, PeerRole::kServer};
 inline constexpr ProtobufMethod<pb::GetRemovedProducerRequest, pb::GetRemovedProducerResponse>
