@@ -3,8 +3,8 @@
 #include "gateway/primary_claim.h"
 
 #include <chrono>
-#include <csignal>
 
+#include "gateway/ddl/catalog_worker.h"
 #include "gateway/error_bridge.h"
 #include "gateway/local_features.h"
 #include "gateway/shared_state.h"
@@ -27,12 +27,8 @@ void add_primary_claim(pb::ReadDdlLogRequest& request) {
 void handle_primary_response(const pb::ReadDdlLogResponse& response) {
   if (response.is_primary()) get_registration().is_primary = true;
   if (!response.has_other_primary()) return;
-  get_shared_state().is_serving = false;
-  pg_call([] {
-    kill(PostmasterPid, SIGINT);
-    ereport(FATAL, errmsg("another gateway is the primary: stop that one first, or start this one "
-                          "without --primary"));
-  });
+  stop_gateway(
+      "another gateway is the primary: stop that one first, or start this one without --primary");
 }
 
 bool wait_for_primary_decision() {

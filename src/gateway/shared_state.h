@@ -38,6 +38,8 @@ struct Registration {
   std::atomic<uint64_t> generation;
   /// The latest definitions that were committed locally. A crash can lose them.
   std::atomic<uint64_t> definition_position;
+  /// See pb::ReadDdlLogRequest.
+  std::atomic<uint64_t> applied_request_id;
   AppliedCommits applied_commits;
   /// The masters have made this gateway the primary.
   std::atomic<bool> is_primary;

@@ -78,6 +78,13 @@ Result<void> check_waiting_range_drops(const Catalog& catalog,
                     *table_names.begin());
 }
 
+Result<void> check_applied_entry(const Catalog& catalog, const auto& request) {
+  const uint64_t request_id = request.applied_request_id();
+  if (request_id == 0 || catalog.find_ddl_entry(request_id) != nullptr) return {};
+  return make_error(ErrorCode::kStaleCatalog,
+                    "this gateway has DDL that the recovery of the masters has lost: restart it");
+}
+
 Duration get_wait_duration(uint32_t wait_ms) {
   return std::min<Duration>(std::chrono::milliseconds(wait_ms), kMaxWait);
 }
@@ -155,6 +162,10 @@ void TableService::try_change(const pb::ChangeCatalogRequest& request,
                               Reply<pb::ChangeCatalogResponse> reply) {
   if (replica_.get_catalog().find_ddl_entry(request.request_id()) != nullptr) {
     return reply_to_change(request, std::move(reply));
+  }
+  if (const auto checked = check_applied_entry(replica_.get_catalog(), request); !checked) {
+    // This master may be deposed, and its successor may have committed the request.
+    return reply(make_error(ErrorCode::kUnavailable, "{}", checked.error().message));
   }
   const size_t max_request_bytes =
       request.sql_payload().empty() ? kMaxRestoreRequestBytes : kMaxChangeRequestBytes;
@@ -381,6 +392,9 @@ void TableService::list_tables(const pb::ListTablesRequest& request,
 
 void TableService::read_ddl_log(const pb::ReadDdlLogRequest& request,
                                 Reply<pb::ReadDdlLogResponse> reply) {
+  if (const auto checked = check_applied_entry(replica_.get_catalog(), request); !checked) {
+    return reply(std::unexpected(checked.error()));
+  }
   gateways_.handle_poll(request, [this, request, reply](const Result<void>& recorded) {
     if (!recorded) return reply(std::unexpected(recorded.error()));
     if (request.reader_id() != 0) coordinator_.check_waiters();
@@ -432,6 +446,9 @@ void TableService::update_sequence(const pb::UpdateSequenceRequest& request,
 
 void TableService::read_sequences(const pb::ReadSequencesRequest& request,
                                   Reply<pb::ReadSequencesResponse> reply) {
+  if (const auto checked = check_applied_entry(replica_.get_catalog(), request); !checked) {
+    return reply(std::unexpected(checked.error()));
+  }
   const Catalog& catalog = replica_.get_catalog();
   pb::ReadSequencesResponse response;
   response.set_recovery_position(catalog.get_recovery_position());

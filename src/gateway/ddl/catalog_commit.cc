@@ -41,6 +41,7 @@ pb::ChangeCatalogRequest make_request(uint64_t request_id) {
   pb::ChangeCatalogRequest request;
   request.set_request_id(request_id);
   request.set_reader_id(get_shared_state().reader_id);
+  request.set_applied_request_id(get_registration().applied_request_id);
   return request;
 }
 

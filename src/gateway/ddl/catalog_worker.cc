@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <fstream>
 #include <map>
 #include <sstream>
@@ -245,6 +246,14 @@ void check_gateway_ready(Port* port, int status) {
 void register_catalog_worker() {
   register_background_worker("nyala catalog worker", "nyala_run_catalog_worker", 1);
   previous_authentication_hook = std::exchange(ClientAuthentication_hook, check_gateway_ready);
+}
+
+void stop_gateway(const char* reason) {
+  get_shared_state().is_serving = false;
+  pg_call([&] {
+    kill(PostmasterPid, SIGINT);
+    ereport(FATAL, errmsg("%s", reason));
+  });
 }
 
 bool is_gateway_ready() { return access(gateway_files::kReadyMarker, F_OK) == 0; }

@@ -13,4 +13,7 @@ bool is_catalog_worker();
 /// True while the worker creates the extension's own objects, which are not in the DDL log.
 bool is_bootstrapping();
 
+/// Shuts the gateway down, and logs `reason`. For the catalog worker, in C++ mode.
+void stop_gateway(const char* reason);
+
 }  // namespace nyala

@@ -76,6 +76,7 @@ ObjectAddress get_catalog_address() {
 uint64_t fetch_last_position() {
   pb::ReadDdlLogRequest request;
   request.set_after_position(kEndOfDdlLog);
+  request.set_applied_request_id(get_registration().applied_request_id);
   return get_or_throw(call_master(get_backend_client(), kReadDdlLogMethod, request, kMasterTimeout))
       .last_position();
 }
@@ -158,6 +159,7 @@ class RecordedDdl final : public PendingDdl {
   void finish_commit() override {
     const pb::DdlEntry& entry = running_commit->get_entry();
     sequence_locks.clear();
+    get_registration().applied_request_id = entry.request_id();
     if (changes_definitions(entry)) {
       get_registration().record_definitions(entry.position());
       mark_entry_applied(entry, entry.position());

@@ -7,6 +7,7 @@
 
 #include "common/bytes.h"
 #include "gateway/backend_client.h"
+#include "gateway/ddl/catalog_worker.h"
 #include "gateway/ddl/ddl_replay.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/primary_claim.h"
@@ -79,9 +80,12 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
   request.set_gateway_generation(received_generation_);
   request.set_wait_ms(wait_time.count());
   add_primary_claim(request);
-  ASSIGN_OR_RETURN(
-      const pb::ReadDdlLogResponse response,
-      call_master(get_backend_client(), kReadDdlLogMethod, request, kMasterTimeout + wait_time));
+  request.set_applied_request_id(get_registration().applied_request_id);
+  auto result =
+      call_master(get_backend_client(), kReadDdlLogMethod, request, kMasterTimeout + wait_time);
+  if (!result && result.error().code == ErrorCode::kStaleCatalog)
+    stop_gateway(result.error().message.c_str());
+  ASSIGN_OR_RETURN(const pb::ReadDdlLogResponse response, std::move(result));
   handle_primary_response(response);
   received_generation_ = response.gateway_generation();
   if (last_outcome_ == ReplayOutcome::kApplied) {
@@ -107,6 +111,7 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
     if (entry.has_replaced_sequence()) {
       ++shared_state.get_sequence_lock_count(entry.replaced_sequence().sequence_id());
     }
+    if (entry.request_id() != 0) get_registration().applied_request_id = entry.request_id();
     get_registration().applied_commits.add_commit({entry.commit_timestamp()});
     shared_state.applied_position = entry.position();
   }

@@ -229,6 +229,7 @@ Response call_master_for_sequence(ProtobufMethod<Request, Response> method, cons
 /// The response has exactly one sequence, which may have no value.
 pb::ReadSequencesResponse fetch_reservation(Relation sequence, const SequenceLabel& label) {
   pb::ReadSequencesRequest request;
+  request.set_applied_request_id(get_registration().applied_request_id);
   request.set_sequence_id(label.cluster_sequence_id);
   pb::ReadSequencesResponse response =
       call_master_for_sequence(kReadSequencesMethod, request, sequence);
@@ -321,6 +322,7 @@ bool try_set_state(Relation sequence, const SequenceState& state) {
   pb::ChangeCatalogRequest request;
   request.set_request_id(generate_request_id());
   request.set_reader_id(get_shared_state().reader_id);
+  request.set_applied_request_id(get_registration().applied_request_id);
   pb::SequenceValue& value = *request.mutable_set_sequence();
   value.set_sequence_id(cluster_sequence_id);
   value.set_value(state.last_value);
