@@ -20,6 +20,8 @@ constexpr Duration kStallTimeout = 15s;
 /// The silence of a gateway after which its staged tables are dropped.
 constexpr Duration kStagingTimeout = 10s;
 constexpr Duration kFenceCallTimeout = 2s;
+/// A firewall refuses connections too. This many calls, one per tick, outlast a search for a relay.
+constexpr size_t kMinRefusalCount = 12;
 constexpr int kMaxGatewayCount = 4096;
 
 /// A majority with the fence passes it to every later leader with its votes, and to an earlier one
@@ -93,7 +95,7 @@ GatewayRegistry::GatewayRegistry(Environment& environment, CatalogReplica& repli
       tick_time_(loop_.get_monotonic_time()) {
   rpc_client_.enable_relays(std::bind_front(&Coordinator::list_peer_addresses, &coordinator));
   rpc_client_.set_disconnect_callback([this](const Address& address, bool is_refused) {
-    if (is_refused) refusing_addresses_.insert(address);
+    refusal_counts_[address] = is_refused ? refusal_counts_[address] + 1 : 0;
   });
   loop_.start_timer(kTickInterval, [this] { handle_tick(); });
 }
@@ -109,6 +111,7 @@ void GatewayRegistry::check_term() {
   const Term term = replica_.get_replica().get_status().term;
   if (std::exchange(term_, term) == term) return;
   progress_.clear();
+  refusal_counts_.clear();
   required_position_ = 0;
 }
 
@@ -311,12 +314,19 @@ void GatewayRegistry::advance_fence(pb::UpdateGateways& update) {
     }
   }
   if (get_records().fenced_eviction_count() == get_records().eviction_count()) {
-    return refusing_addresses_.clear();
+    return refusal_counts_.clear();
   }
   // An earlier fence would refuse the gateways that are still registered.
   if (!is_generation_acknowledged()) return;
   view.set_gateway_fence(get_generation());
-  if (is_fence_in_force(catalog, view, get_generation(), std::exchange(refusing_addresses_, {}))) {
+  std::set<Address> refusing_addresses;
+  for (const auto& [server_id, server] : catalog.get_servers()) {
+    if (view.is_server_live(server_id)) refusal_counts_.erase(server.address());
+  }
+  for (const auto& [address, count] : refusal_counts_) {
+    if (count >= kMinRefusalCount) refusing_addresses.insert(address);
+  }
+  if (is_fence_in_force(catalog, view, get_generation(), refusing_addresses)) {
     return update.set_fenced_eviction_count(get_records().eviction_count());
   }
   for (const auto& [server_id, server] : catalog.get_servers()) {

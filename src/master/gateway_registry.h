@@ -79,8 +79,8 @@ class GatewayRegistry {
   RpcClient rpc_client_;
   /// The servers with a pending call of send_fence.
   std::set<ServerId> called_server_ids_;
-  /// The addresses that have refused such a call since the last tick.
-  std::set<Address> refusing_addresses_;
+  /// The number of such calls in a row that each address has refused.
+  std::map<Address, size_t> refusal_counts_;
   MonotonicTime tick_time_;
   Term term_;
   std::map<uint64_t, Progress> progress_;

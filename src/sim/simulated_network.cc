@@ -143,6 +143,7 @@ void NetworkFabric::set_link_blocked(const std::string& source, const std::strin
 
 void NetworkFabric::unblock_links() {
   blocked_links_.clear();
+  rejecting_links_.clear();
   resume_deliveries();
 }
 
@@ -176,7 +177,8 @@ void NetworkFabric::attempt_connect(const EndpointPointer& client, MonotonicTime
   if (is_silent && scheduler_.get_time() < deadline) {
     scheduler_.schedule_event(client->process, scheduler_.draw_delay(kConnectRetryDelay),
                               [this, client, deadline] { attempt_connect(client, deadline); });
-  } else if (is_silent || !listeners_.contains(client->peer_address) || !target.process->is_alive) {
+  } else if (is_silent || !listeners_.contains(client->peer_address) || !target.process->is_alive ||
+             rejecting_links_.contains({client->host_name, client->peer_host_name})) {
     client->is_refused = !is_silent;
     close_endpoint(client);
     client->callbacks.on_close(

@@ -21,6 +21,9 @@ class NetworkFabric {
   void detach_process(const std::string& host_name, bool is_power_loss);
 
   void set_link_blocked(const std::string& source, const std::string& target, bool is_blocked);
+  void reject_connections(const std::string& first, const std::string& second) {
+    rejecting_links_.insert({{first, second}, {second, first}});
+  }
   void unblock_links();
   void set_send_delay(const std::string& host_name, Duration delay, double probability);
   void reset_connections(const std::string& host_name);
@@ -58,6 +61,7 @@ class NetworkFabric {
   std::map<std::string, Host> hosts_;
   std::map<Address, Network::AcceptCallback> listeners_;
   std::set<std::pair<std::string, std::string>> blocked_links_;
+  std::set<std::pair<std::string, std::string>> rejecting_links_;
   std::vector<EndpointPointer> blocked_receivers_;
   uint64_t last_endpoint_id_ = 0;
 };

@@ -248,6 +248,9 @@ class SimulationImpl final : public Simulation {
                         bool is_blocked) override {
     world_.fabric.set_link_blocked(source, target, is_blocked);
   }
+  void reject_connections(const std::string& first, const std::string& second) override {
+    world_.fabric.reject_connections(first, second);
+  }
   void unblock_links() override { world_.fabric.unblock_links(); }
   void set_send_delay(const std::string& host_name, Duration delay, double probability) override {
     world_.fabric.set_send_delay(host_name, delay, probability);

@@ -79,6 +79,15 @@ TEST_F(WriteLeaseTest, an_isolated_server_with_the_higher_clock_admits_no_write)
   expect_writable_servers({1});
 }
 
+TEST_F(WriteLeaseTest, a_server_behind_rejecting_links_is_awaited_until_its_lease_ends) {
+  start_servers(3, 1);
+  for (const SimulatedNode* node : {servers_[0], servers_[2], masters_[0]}) {
+    get_simulation().reject_connections(node->get_host_name(), servers_[1]->get_host_name());
+  }
+  get_simulation().reset_connections(servers_[1]->get_host_name());
+  expect_writable_servers({0, 2});
+}
+
 TEST_F(WriteLeaseTest, servers_that_reach_only_the_masters_are_ordered_through_them) {
   start_servers(6, 3);
   block_links(servers_, servers_);

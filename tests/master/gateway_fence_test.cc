@@ -1,6 +1,7 @@
 // Acknowledged DDL is in force on every gateway: the masters wait for one, or have it refused.
 #include "master/master_fixture.h"
 #include "protocol/ddl_entry.h"
+#include "protocol/tserver_protocol.h"
 
 namespace nyala {
 namespace {
@@ -148,6 +149,26 @@ TEST_F(GatewayFenceTest, ddl_does_not_wait_for_a_decommissioned_server_that_has_
     }
     EXPECT_TRUE(run_ddl(20s));
   }
+}
+
+TEST_F(GatewayFenceTest, a_decommissioned_server_behind_a_rejecting_link_gets_the_fence) {
+  start_cluster(1, 3);
+  SimulatedNode& server = get_tserver(0);
+  Gateway& silent = start_gateway();
+  ASSERT_TRUE(set_probe_server(silent, server, 1));
+  silent.is_polling = false;
+  set_server_mode(server, pb::SERVER_MODE_DECOMMISSIONING);
+  Simulation& simulation = cluster_->get_simulation();
+  simulation.reject_connections(server.get_host_name(), get_master(0).get_host_name());
+  simulation.reset_connections(server.get_host_name());
+  ASSERT_TRUE(run_ddl(20s));
+  RpcClient rpc_client(cluster_->create_client_environment("evicted"));
+  std::optional<ErrorCode> code;
+  rpc_client.send_call(server.get_address(), kLatestSnapshotMethod, {}, 1s,
+                       [&](const auto& response) { code = response.error_or(Error{}).code; },
+                       {.generation = silent.request.gateway_generation()});
+  ASSERT_TRUE(wait_until([&] { return code.has_value(); }));
+  EXPECT_EQ(code, ErrorCode::kStaleCatalog);
 }
 
 TEST_F(GatewayFenceTest, a_pause_of_the_master_evicts_no_gateway) {

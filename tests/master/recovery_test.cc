@@ -188,13 +188,14 @@ TEST_F(RecoveryTest, a_truncation_drops_tablets_that_only_one_server_has_created
 TEST_F(RecoveryTest, a_drop_does_not_wait_for_a_replica_whose_creation_has_failed) {
   start_cluster(1, 3);
   get_tserver(2).get_machine().kill_process();
-  get_tserver(1).get_machine().set_file_errors(ErrorCode::kIoError, 1);
+  get_tserver(1).get_machine().set_disk_full(true);
   ASSERT_TRUE(change_table(make_create_table("events", 2)));
+  ASSERT_EQ(get_server_status(get_tserver(1)).replica_count(), 2);
   pb::TableChange truncation;
   truncation.set_table_name("events");
   truncation.mutable_truncate_table();
   ASSERT_FALSE(change_table(truncation, 500ms));
-  get_tserver(1).get_machine().set_file_errors(ErrorCode::kIoError, 0);
+  get_tserver(1).get_machine().set_disk_full(false);
   restart_with_disk(get_tserver(2), nullptr);
   ASSERT_TRUE(wait_until_healthy());
   EXPECT_TRUE(insert_rows(open_table("events"), 0, 10));
