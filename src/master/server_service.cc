@@ -260,7 +260,8 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   }
   describe_masters(response);
   if (!response.relay_addresses().empty() &&
-      std::ranges::count_if(catalog.get_servers() | std::views::values, is_master_witness) <= 2) {
+      std::ranges::count(catalog.get_servers() | std::views::values, false,
+                         &pb::ServerRecord::is_replaced) <= 2) {
     // The cluster has no third tablet server.
     response.mutable_relay_addresses()->MergeFrom(response.master_addresses());
   }
