@@ -68,11 +68,17 @@ void list_tablet_servers(const Catalog& catalog, pb::HeartbeatResponse& response
       member_ids.insert(member.server_id());
     }
   }
+  std::vector<Address> other_addresses;
   for (const auto& [server_id, server] : catalog.get_servers()) {
     if (server.is_replaced()) continue;
-    response.add_server_addresses(server.address());
-    if (member_ids.contains(server_id.value)) response.add_replica_server_ids(server_id.value);
+    if (member_ids.contains(server_id.value) && !server.is_declared_lost()) {
+      response.add_replica_server_ids(server_id.value);
+      response.add_server_addresses(server.address());
+    } else {
+      other_addresses.push_back(server.address());
+    }
   }
+  response.mutable_server_addresses()->Add(other_addresses.begin(), other_addresses.end());
 }
 
 }  // namespace

@@ -67,6 +67,11 @@ CommitOrder::CommitOrder(Environment& environment, RpcServer& rpc_server, Replic
       grant_change_time_(loop_.get_monotonic_time()) {
   rpc_client_.set_cluster_pin(std::make_shared<ClusterPin>(rpc_server.get_cluster_id()));
   rpc_client_.enable_relays(std::bind_front(&CommitOrder::find_relays, this));
+  rpc_client_.set_disconnect_callback([this](const Address& address, bool is_refused) {
+    if (const auto peer = peers_.find(address); peer != peers_.end()) {
+      peer->second.has_lost_connection = !is_refused;
+    }
+  });
   load_server_list();
   // The start counts as a tick.
   for (Peer& peer : peers_ | std::views::values) peer.silent_tick_count = 1;
@@ -138,6 +143,7 @@ void CommitOrder::save_server_list() {
 void CommitOrder::set_server_lists(const pb::HeartbeatResponse& response) {
   has_server_list_ = true;
   listed_addresses_.assign_range(response.server_addresses());
+  listed_witness_count_ = response.replica_server_ids().size();
   std::erase_if(peers_, [&](const auto& entry) {
     return entry.second.silent_tick_count > kMaxFollowedTickCount &&
            !std::ranges::contains(listed_addresses_, entry.first);
@@ -242,6 +248,8 @@ void CommitOrder::send_report(const Address& address, Peer& peer) {
     called.has_pending_call = false;
     const auto report = bytes.and_then(
         [](const SharedBytes& body) { return parse_message<pb::ClockReport>(body.get_view()); });
+    called.appears_stopped =
+        !report && report.error().code == ErrorCode::kUnavailable && !called.has_lost_connection;
     if (report) {
       // The peer's clock has run slower than assumed, as that of a suspended machine does.
       if (called.get_monotonic_time(start_time) > Duration(report->monotonic_time_ns())) {
@@ -267,6 +275,7 @@ void CommitOrder::send_report(const Address& address, Peer& peer) {
     if (!called.is_excused && lacks_floor) send_report(address, called);
     update_lease();
   };
+  peer.has_lost_connection = false;
   pb::ClockReport request = make_report();
   *request.mutable_contact_request() = make_contact_request();
   request.set_echoed_process_id(peer.report.process_id());
@@ -325,8 +334,15 @@ void CommitOrder::handle_tick() {
 
 MonotonicTime CommitOrder::get_lease_expiry(MonotonicTime start_time) const {
   if (!has_server_list_ && tick_count_ < kDiscoveryTickCount) return MonotonicTime::min();
-  return std::max(server_witnesses_.get_lease_expiry(start_time),
-                  master_witnesses_.get_lease_expiry(start_time));
+  const size_t stopped_count = std::ranges::count_if(
+      listed_addresses_ | std::views::take(listed_witness_count_), [this](const Address& address) {
+        const auto peer = peers_.find(address);
+        return peer != peers_.end() && peer->second.appears_stopped;
+      });
+  // The masters' grants count only if the unreachable servers cannot be a majority.
+  return std::max(server_witnesses_.get_majority_expiry(start_time),
+                  std::min(master_witnesses_.get_majority_expiry(start_time),
+                           server_witnesses_.get_half_expiry(start_time, stopped_count)));
 }
 
 void CommitOrder::update_lease() {
@@ -362,8 +378,8 @@ Result<void> CommitOrder::admit_write() {
   const MonotonicTime now = loop_.get_monotonic_time();
   if (now >= lease_expiry_) {
     return make_error(ErrorCode::kReplicaLagging,
-                      "{} admits no write until it reaches a majority of the masters or of the "
-                      "tablet servers",
+                      "{} admits no write while it reaches too few masters and tablet servers. If "
+                      "the others are lost, see `nyala server decommission --accept-data-loss`",
                       own_address_);
   }
   if (now >= admission_expiry_) {

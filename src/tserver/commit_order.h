@@ -59,6 +59,11 @@ class CommitOrder {
     /// The witnesses report it as silent. Valid until CommitOrder::lease_expiry_.
     bool is_excused = false;
     bool has_pending_call = false;
+    /// The connection of the last call ended for another reason than a refusal.
+    bool has_lost_connection = false;
+    /// Its machine has refused the last call. This excuses nobody, since a firewall can do that
+    /// too.
+    bool appears_stopped = false;
     /// Since the last tick.
     size_t failure_count = 0;
     /// The peer has heard this server at or after this time, and has reported its clock since.
@@ -89,6 +94,8 @@ class CommitOrder {
   const std::string list_path_;
   std::string saved_list_;
   std::vector<Address> listed_addresses_;
+  /// The masters list this many witnesses, before the other servers.
+  size_t listed_witness_count_ = 0;
   bool is_saving_list_ = false;
   EventLoop& loop_;
   ReplicaHost& host_;

@@ -19,8 +19,14 @@ bool WitnessGroup::record_grant(uint64_t witness_id, const Address& address,
   return has_gap || earlier_addresses != grant.silent_addresses;
 }
 
-MonotonicTime WitnessGroup::get_lease_expiry(MonotonicTime start_time) const {
-  const size_t required_count = get_required_count();
+MonotonicTime WitnessGroup::get_half_expiry(MonotonicTime start_time, size_t stopped_count) const {
+  const size_t half_count = (member_ids_.size() + own_vote_count_ + 1) / 2;
+  return get_quorum_expiry(half_count - std::min(half_count, own_vote_count_ + stopped_count),
+                           start_time);
+}
+
+MonotonicTime WitnessGroup::get_quorum_expiry(size_t required_count,
+                                              MonotonicTime start_time) const {
   if (required_count == 0) return MonotonicTime::max();
   std::vector<MonotonicTime> expiry_times;
   for (const auto& [witness_id, grant] : grants_) {

@@ -10,7 +10,7 @@
 namespace nyala {
 
 /// Either the tablet servers that have replicas, or the masters. Each answer of a *witness* is a
-/// *grant* that lasts for kWriteLeaseDuration, and the grants of a majority are a *lease*. While
+/// *grant* that lasts for kWriteLeaseDuration, and enough grants are a *lease*. While
 /// its grant to a server lasts, a witness does not report that server as silent.
 ///
 /// It reads no clock and sends nothing. Not thread-safe.
@@ -29,9 +29,13 @@ class WitnessGroup {
                     const pb::ContactResponse& response, MonotonicTime call_time,
                     MonotonicTime now);
 
-  /// Returns the end of the lease from the witnesses whose grants have had no gap since
-  /// `start_time`. It may be in the past.
-  MonotonicTime get_lease_expiry(MonotonicTime start_time) const;
+  /// Returns until when a majority has grants without a gap since `start_time`. It may be in the
+  /// past.
+  MonotonicTime get_majority_expiry(MonotonicTime start_time) const {
+    return get_quorum_expiry(get_required_count(), start_time);
+  }
+  /// The same for half of the members, towards which `stopped_count` need no grant.
+  MonotonicTime get_half_expiry(MonotonicTime start_time, size_t stopped_count) const;
   /// Returns the witnesses with a current grant that have not reported `target` as silent.
   std::vector<Address> list_witnesses_hearing(const Address& target, MonotonicTime now) const;
   /// True if a majority, or else every witness with a current grant, reports `target` as silent.
@@ -51,6 +55,8 @@ class WitnessGroup {
   size_t get_required_count() const {
     return (member_ids_.size() + own_vote_count_) / 2 + 1 - own_vote_count_;
   }
+
+  MonotonicTime get_quorum_expiry(size_t required_count, MonotonicTime start_time) const;
 
   const size_t own_vote_count_;
   std::set<uint64_t> member_ids_;

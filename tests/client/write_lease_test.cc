@@ -101,6 +101,25 @@ TEST_F(WriteLeaseTest, the_half_with_a_minority_of_the_masters_admits_no_write) 
   expect_writable_servers({2, 3});
 }
 
+TEST_F(WriteLeaseTest, the_masters_grant_no_lease_against_a_majority_of_the_tablet_servers) {
+  start_servers(3, 1);
+  block_links({servers_[0], masters_[0]}, {servers_[1], servers_[2]});
+  expect_writable_servers({1, 2});
+}
+
+TEST_F(WriteLeaseTest, the_last_server_admits_writes_once_a_silent_one_is_declared_lost) {
+  start_servers(3, 1);
+  for (const size_t index : {1, 2}) servers_[index]->get_machine().cut_power();
+  get_simulation().run_for(5s);
+  EXPECT_TRUE(write_in_order(1s).empty());
+  pb::SetServerModeRequest request;
+  request.set_address(servers_[1]->get_address());
+  request.set_mode(pb::SERVER_MODE_DECOMMISSIONING);
+  request.set_is_unreachable(true);
+  check_ok(client_->get_master_client().run_call(kSetServerModeMethod, request, 1min));
+  EXPECT_EQ(write_in_order(5s), std::set<size_t>{0});
+}
+
 TEST_F(WriteLeaseTest, a_majority_of_the_tablet_servers_needs_no_master) {
   start_servers(3, 1);
   block_links(masters_, servers_);

@@ -78,3 +78,29 @@ def test_isolated_server_admits_no_write(create_cluster, verdict):
         isolated.insert({"id": [0]})
     restore_links()
     assert count_reversed_pairs(fast, slow) == 0
+
+
+def test_minority_with_the_master_admits_no_write(create_cluster):
+    cluster = create_cluster(tservers=3, masters=1)
+    table_names = create_sole_voter_tables(cluster)
+    minority, majority = open_with_own_clients(cluster, table_names)
+    refused = nyala.connect(cluster.directory, timeout_seconds=5).open_table(table_names[0])
+    for first_name in ("tserver-0", "master-0"):
+        for second_name in ("tserver-1", "tserver-2"):
+            break_link(cluster, first_name, second_name)
+    with use_group_id(0):
+        restart_with_clock_offset(cluster, "tserver-0", 400)
+    majority.insert({"id": [0]})
+    with pytest.raises(nyala.WriteError):
+        refused.insert({"id": [0]})
+    restore_links()
+    assert count_reversed_pairs(minority, majority) == 0
+
+
+def test_last_server_admits_writes_after_the_others_were_killed(create_cluster):
+    cluster = create_cluster(tservers=3, masters=1)
+    table, _ = open_with_own_clients(cluster, create_sole_voter_tables(cluster))
+    cluster.kill_nodes(*cluster.list_node_names("tserver"))
+    cluster.start_nodes("tserver-0", wait=False)
+    table.insert({"id": [0]})
+    assert table.scan().read_all().num_rows == 1

@@ -1,10 +1,11 @@
-"""Both sides admit writes if one has most masters and the other most tablet servers.
+"""Both sides write if a firewall rejects the connections from the masters' side to most servers.
 
 journal/bug-separated-leaders-commit-out-of-order.md has the cause.
 """
 
 import pytest
 from cluster.test_partitioned_commit_order import (
+    RESET,
     count_reversed_pairs,
     create_sole_voter_tables,
     open_with_own_clients,
@@ -22,7 +23,7 @@ def test_separated_leaders_commit_out_of_order(create_cluster):
     fast, slow = open_with_own_clients(cluster, create_sole_voter_tables(cluster))
     for first_name in ("tserver-0", "master-0"):
         for second_name in ("tserver-1", "tserver-2"):
-            break_link(cluster, first_name, second_name)
+            break_link(cluster, first_name, second_name, verdict=RESET)
     with use_group_id(0):
         restart_with_clock_offset(cluster, "tserver-0", 400)
     assert_equal(0, count_reversed_pairs(fast, slow))
