@@ -20,9 +20,8 @@ floor is known to have passed it ([replication.md](../docs/replication.md#commit
 The first version stalled writes for 2.5 s when a server was paused just after the cluster's first table was created, before any floor had
 been reported. Three failover tests showed that. A server now reports its first floor before it reports its first leader.
 
-**Not covered.** Two servers that cannot reach each other for over 2 s keep committing, each with its own majority. No protocol can order
-those writes without clocks. Both floors keep following the clocks that they last saw, which holds until a clock drifts, slews or is moved
-by an election. The extrapolation also needs monotonic clocks whose rates differ by at most 200 ppm.
+**Not covered.** Two servers that could not reach each other for over 2 s kept committing, each with its own majority.
+[Write leases](bug-separated-leaders-commit-out-of-order.md) followed. The extrapolation also needs monotonic clocks whose rates differ by at most 200 ppm.
 
 **Cost.** Single inserts on 6 servers of a busy machine had medians of 1.54, 1.50 and 1.36 ms, against 1.53, 1.38 and 1.35 ms on 4fd9896,
 in alternating runs. The rest is counted. Two calls a second and two connections for each pair of tablet servers. One more round trip for the writes
@@ -31,4 +30,4 @@ masters are down, and for up to 2.5 s if a server is silent.
 
 **Test.** Four tests in `tests/client/real_time_order_test.cc`, and `tests/python/test_commit_order.py`. The new calls changed the random
 delays under which `stops_the_work_of_the_servers_when_a_scanner_is_destroyed` had passed. Its executors now have a fixed delay. The
-simulator checks the order of all writes. `tests/known_bugs/test_separated_leaders_commit_out_of_order.py` shows what is not covered.
+simulator checks the order of all writes.

@@ -9,6 +9,7 @@ the healthy server then timed out every read.
 may have voted no. The others see the same messages in both cases, so either decision could split the transaction.
 
 **Fix.** **Open**. Any protocol has a group that logs the decision first, and blocks when that group and the coordinator are lost. Logging it
-at the home first would narrow the wait to the loss of the home, for one more round trip in each commit. That was not built.
+at the home first would narrow the wait to the loss of the home, for one more round trip in each commit. That was not built: it changes the recovery of
+every transaction, also of those in stored logs, and a mistake there would split one in order to shorten an outage.
 
 **Test.** `tests/known_bugs/test_prepared_work_waits_for_lost_participant.py`.

@@ -24,15 +24,14 @@ the bound, and for an attempt whose tablet was deleted before it answered. The m
 The first version took every tablet that the masters had marked as undrained for one without records. Seed 125 showed that they also mark a
 tablet whose replicas all drop themselves at once.
 
-**Not covered.** Archives are not repaired or moved. The outcome is unknown once all servers that had the tablet are gone, or if their disks
-were full. A tablet that is deleted without a majority passes on nothing.
+**Not covered.** At first, archives were neither [moved](bug-decommission-loses-removed-records.md) nor
+[written again](bug-file-errors-lose-removed-records.md) after an error. A tablet that is deleted without a majority passes on nothing.
 
 **Cost.** Counted, not measured. Removing a tablet that had producers waits for a majority of its archives: up to 0.5 s, and 3 s if one
 fails. They take disk space for 8 days, or up to 90 on a server that restarts more often. A new producer session of such a table needs the
 masters once. Reloading a truncated table needs new sequence numbers or a new client ID.
 
 **Test.** Six tests in `tests/client/producer_test.cc`. The simulator no longer accepts an unknown outcome after a truncation.
-`tests/known_bugs/test_decommission_loses_removed_records.py` shows what is not covered.
 
 The independent history checker expected the behavior of 0.3.0: the rows of a successful resend had to appear after a truncation. That
 contradicts exactly-once, so it then failed on stale reads. A copy that instead forbids those rows passed seeds 9401 and 9502.

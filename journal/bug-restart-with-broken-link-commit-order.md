@@ -5,11 +5,16 @@
 **How it showed.** One server was 80 ms ahead, and its link to a second rejected connections. For 0.4 s after the second
 had restarted, its writes committed below acknowledged ones of the first. A link that drops packets is not affected.
 
-**Cause.** `CommitOrder::send_report` takes a refused direct call as proof that the peer is down, so `check_answers`
-admits writes before the search for a relay has ended.
+**Cause.** `CommitOrder::send_report` took a refused direct call as proof that the peer is down, so `check_answers`
+admitted writes before the search for a relay had ended.
 
-**Fix.** Open, and not attempted. Before its first write, a server should excuse a refusing peer only after that search.
+**Fix.** A refusal excuses no peer any more. Only the witnesses of the [write lease](bug-separated-leaders-commit-out-of-order.md) do.
+The first proposal, to wait for one search after a start, would have missed
+[a running server whose relay stops](bug-stopped-relay-of-rejecting-link-reverses-commits.md).
 
-**Cost.** That fix would add up to 1 s to a start while a peer is down.
+Two other places trusted a refusal. `nyala server decommission` now probes through every other server. The
+[fence of an evicted gateway](bug-decommissioned-probe-servers-block-ddl.md) now outlasts the search for a relay.
 
-**Test.** `tests/known_bugs/test_restart_with_broken_link_commit_order.py`.
+**Cost.** While a peer is down, a server admits no write for 2 to 2.5 s after its start.
+
+**Test.** `tests/cluster/test_partitioned_commit_order.py`.

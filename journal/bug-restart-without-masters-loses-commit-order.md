@@ -9,3 +9,6 @@
 **Fix.** Each server saves the list of all in its data directory.
 
 **Test.** `servers_that_start_without_masters_order_their_writes` in `tests/client/real_time_order_test.cc`.
+
+Simulator seed 94000663 at 36199fa had the same cause. After a power loss of all machines, the servers started without masters. A trace of its
+replay shows that both leaders knew no peer when they acknowledged the two writes.

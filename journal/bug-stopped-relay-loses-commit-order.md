@@ -8,7 +8,7 @@ below one that had been acknowledged before it began.
 **Cause.** `CommitOrder` took a refused connection as proof that the peer was down, and stopped waiting for it. The
 refusal came from the relay.
 
-**Fix.** Only a direct call gives that proof.
+**Fix.** Only a direct call gives that proof. [That was not enough](bug-stopped-relay-of-rejecting-link-reverses-commits.md).
 
 **Cost.** When a relay or a relayed server stops, writes wait for another route, for at most 2.5 s.
 

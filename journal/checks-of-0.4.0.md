@@ -27,7 +27,7 @@ At dde9854, 7 of 20,000 seeds from 83,000,000 failed. A later run found 84000730
 | 83010840 | [A deposed master aborted](bug-deposed-master-aborts-after-truncate.md). Fixed |
 | 83018271 | [A truncated table stayed unavailable](bug-truncate-waits-for-uncreated-tablet.md). Fixed |
 | 84000730 | [Two writes committed out of order](bug-stopped-relay-loses-commit-order.md). Fixed |
-| 83009043 | With file errors on every server and a `TRUNCATE`, a producer's resend had an unknown outcome. Open and not traced. It fails at efa2830; later commits change the seed's schedule |
+| 83009043 | With file errors on every server and a `TRUNCATE`, a producer's resend had an unknown outcome. [Since fixed](bug-file-errors-lose-removed-records.md). It fails at efa2830; later commits change the seed's schedule |
 
 ## Recorded histories
 
