@@ -1,6 +1,7 @@
 // The entry point of the extension, which the postmaster preloads.
 #include "gateway/backend_client.h"
 #include "gateway/catalog_check.h"
+#include "gateway/connection_limit.h"
 #include "gateway/ddl/catalog_worker.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay_conflict.h"
@@ -38,6 +39,7 @@ void _PG_init() {
   nyala::install_transaction_callbacks(nyala::get_pending_ddl());
   nyala::register_catalog_worker();
   nyala::install_catalog_check_hooks();
+  nyala::install_connection_limit_hook();
   nyala::install_autocommit_hooks();
   nyala::install_replay_conflict_hooks();
   nyala::register_replay_watchdog();

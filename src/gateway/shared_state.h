@@ -83,6 +83,9 @@ struct SharedState {
   std::atomic<Timestamp> min_write_timestamp;
   std::array<TableSlot, 16384> table_slots;
   std::array<std::atomic<uint64_t>, 16384> sequence_lock_counts;
+  /// By ProcNumber. See pb::SessionCounts.
+  std::array<std::atomic<uint64_t>, 16384> session_role_hashes;
+  std::atomic<uint64_t> session_count_sequence;
 };
 
 void install_shared_state_hooks();

@@ -126,7 +126,10 @@ std::function<bool()> make_heartbeat_condition(Coordinator& coordinator) {
 
 TableService::TableService(Environment& environment, LeaderGate& gate, CatalogReplica& replica,
                            Coordinator& coordinator)
-    : replica_(replica), coordinator_(coordinator), gateways_(environment, replica, coordinator) {
+    : loop_(environment.get_loop()),
+      replica_(replica),
+      coordinator_(coordinator),
+      gateways_(environment, replica, coordinator) {
   using enum Admission;
   gate.register_handler(kChangeCatalogMethod, kLeader, *this, &TableService::change_catalog);
   gate.register_handler(kWaitForDdlMethod, kConfirmedLeader, *this, &TableService::wait_for_ddl);
@@ -395,6 +398,10 @@ void TableService::read_ddl_log(const pb::ReadDdlLogRequest& request,
   if (const auto checked = check_applied_entry(replica_.get_catalog(), request); !checked) {
     return reply(std::unexpected(checked.error()));
   }
+  if (request.is_leaving()) sessions_.remove_gateway(request.reader_id());
+  if (request.has_session_counts()) {
+    sessions_.record_counts(request.session_counts(), loop_.get_monotonic_time());
+  }
   gateways_.handle_poll(request, [this, request, reply](const Result<void>& recorded) {
     if (!recorded) return reply(std::unexpected(recorded.error()));
     if (request.reader_id() != 0) coordinator_.check_waiters();
@@ -417,6 +424,8 @@ void TableService::reply_with_entries(const pb::ReadDdlLogRequest& request,
   response.set_last_position(ddl_log.size());
   gateways_.describe_registration(request.reader_id(), response);
   gateways_.describe_primary(request, response);
+  response.set_other_session_count(sessions_.count_other_sessions(
+      request.counted_role_hash(), request.session_counts().reader_id()));
   size_t size_bytes = 0;
   for (uint64_t index = request.after_position();
        index < ddl_log.size() && size_bytes < kMaxDdlResponseBytes; ++index) {

@@ -5,6 +5,7 @@
 #include "master/ddl_requirements.h"
 #include "master/gateway_registry.h"
 #include "master/leader_gate.h"
+#include "master/session_counter.h"
 
 namespace nyala {
 
@@ -47,9 +48,11 @@ class TableService {
   void reply_with_entries(const pb::ReadDdlLogRequest& request,
                           const Reply<pb::ReadDdlLogResponse>& reply);
 
+  EventLoop& loop_;
   CatalogReplica& replica_;
   Coordinator& coordinator_;
   GatewayRegistry gateways_;
+  SessionCounter sessions_;
 };
 
 }  // namespace nyala

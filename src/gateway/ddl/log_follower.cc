@@ -7,6 +7,7 @@
 
 #include "common/bytes.h"
 #include "gateway/backend_client.h"
+#include "gateway/connection_limit.h"
 #include "gateway/ddl/catalog_worker.h"
 #include "gateway/ddl/ddl_replay.h"
 #include "gateway/ddl/ddl_transaction.h"
@@ -80,6 +81,7 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
   request.set_gateway_generation(received_generation_);
   request.set_wait_ms(wait_time.count());
   add_primary_claim(request);
+  *request.mutable_session_counts() = count_sessions();
   request.set_applied_request_id(get_registration().applied_request_id);
   auto result =
       call_master(get_backend_client(), kReadDdlLogMethod, request, kMasterTimeout + wait_time);
