@@ -259,6 +259,7 @@ Catalog::Catalog(const pb::CatalogState& state)
       next_id_(state.next_id()),
       is_bootstrapped_(state.is_bootstrapped()),
       recovery_position_(state.recovery_position()),
+      recovery_count_(state.recovery_count()),
       gateways_(state.gateways()),
       undrained_tablet_ids_(std::from_range, state.undrained_tablet_ids()) {
   sql_objects_ = state.sql_objects();
@@ -308,6 +309,7 @@ pb::CatalogState Catalog::make_state() const {
   state.set_next_id(next_id_);
   state.set_is_bootstrapped(is_bootstrapped_);
   state.set_recovery_position(recovery_position_);
+  state.set_recovery_count(recovery_count_);
   *state.mutable_gateways() = gateways_;
   state.mutable_undrained_tablet_ids()->Add(undrained_tablet_ids_.begin(),
                                             undrained_tablet_ids_.end());
@@ -363,8 +365,7 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
       }
       return {};
     case pb::CatalogEntry::kRecordRecovery:
-      recovery_position_ = get_version();
-      for (auto& [table_id, table] : tables_) reserve_lost_versions(table);
+      record_recovery(entry.skipped_id_count());
       return {};
     case pb::CatalogEntry::kFinishBootstrap:
       is_bootstrapped_ = true;
@@ -844,6 +845,18 @@ void Catalog::abandon_servers(const pb::CatalogEntry::AbandonServers& entry) {
     if (const auto tablet = tablets_.find({update.tablet_id()}); tablet != tablets_.end()) {
       pb::Membership& membership = *tablet->second.mutable_membership();
       membership.set_index(std::min(membership.index(), update.membership().index()));
+    }
+  }
+}
+
+void Catalog::record_recovery(uint64_t skipped_id_count) {
+  recovery_position_ = get_version();
+  ++recovery_count_;
+  next_id_ += skipped_id_count;
+  for (auto& [table_id, table] : tables_) {
+    reserve_lost_versions(table);
+    for (pb::RangeRecord& range : *table.mutable_ranges()) {
+      range.set_may_have_lost_placement(!range.has_initial_table_index());
     }
   }
 }

@@ -60,6 +60,7 @@ class Catalog {
   }
   /// See pb::ReadSequencesResponse.
   uint64_t get_recovery_position() const { return recovery_position_; }
+  uint64_t get_recovery_count() const { return recovery_count_; }
   /// See pb::CatalogEntry::UpdateCluster::undrained_tablet_ids.
   bool is_tablet_undrained(TabletId id) const { return undrained_tablet_ids_.contains(id.value); }
   const pb::GatewayRecords& get_gateways() const { return gateways_; }
@@ -110,12 +111,14 @@ class Catalog {
   Result<void> register_server(const pb::RegisterServerRequest& request);
   Result<void> set_server_mode(const pb::SetServerModeRequest& request);
   void abandon_servers(const pb::CatalogEntry::AbandonServers& entry);
+  void record_recovery(uint64_t skipped_id_count);
   void skip_to_version(uint64_t version);
 
   ClusterId cluster_id_;
   uint64_t next_id_;
   bool is_bootstrapped_;
   uint64_t recovery_position_;
+  uint64_t recovery_count_;
   std::map<TableId, pb::TableRecord> tables_;
   std::map<TabletId, pb::TabletRecord> tablets_;
   std::map<ServerId, pb::ServerRecord> servers_;

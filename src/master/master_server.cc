@@ -26,6 +26,8 @@ constexpr Duration kResignTimeout = 3s;
 constexpr Duration kPeerContactTime = 3s;
 constexpr uint64_t kMaxSegmentBytes = 4 << 20;
 constexpr uint64_t kWalTargetBytes = 32 << 20;
+/// A recovery skips up to twice as many, at random, since the lost changes may include a recovery.
+constexpr uint64_t kMinSkippedIdCount = 1ULL << 40;
 
 /// Starts in three steps: it has its disk checked, starts its replica once that is
 /// accepted, and then asks the leader to make it a voter until it is one.
@@ -266,6 +268,8 @@ class MasterServer final : public Server {
     if (!replica_.is_leader()) return schedule_retry();
     pb::CatalogEntry entry;
     entry.set_record_recovery(true);
+    entry.set_skipped_id_count(kMinSkippedIdCount +
+                               environment_.get_random().draw_below(kMinSkippedIdCount));
     replica_.propose_entry(entry, [=, this](const Result<void>& applied) {
       applied ? finish_recovery() : schedule_retry();
     });
