@@ -8,6 +8,8 @@
 #include <charconv>
 #include <cmath>
 
+#include "interchange/arrow_conversion.h"
+#include "interchange/datetime_text.h"
 #include "interchange/number_text.h"
 
 namespace nyala {
@@ -63,13 +65,54 @@ ArrayResult format_zoned_timestamps(const arrow::Array& array, const arrow::Time
   });
 }
 
+/// Returns the text of the only value of `array`, which is outside the range of Arrow's cast.
+arrow::Result<std::string> format_extreme_time(const std::shared_ptr<arrow::Array>& array) {
+  if (arrow::is_time(array->type_id())) {
+    ARROW_ASSIGN_OR_RAISE(const auto times,
+                          arrow::compute::Cast(*array, arrow::time64(arrow::TimeUnit::NANO)));
+    const std::chrono::nanoseconds time(static_cast<const arrow::Time64Array&>(*times).Value(0));
+    if (time == std::chrono::days(1)) return "24:00:00";
+  } else if (const Result<Type> type = get_column_type(*array->type())) {
+    if (const auto column = convert_from_arrow(array, *type))
+      return format_datetime(column->get_int64(0), *type);
+  }
+  return arrow::Status::Invalid("a value of type ", array->type()->ToString(), " is out of range");
+}
+
+/// True for an infinite timestamp, and one about 30,000 years from 1970.
+bool is_extreme_timestamp(const arrow::Array& array, int64_t row) {
+  const auto* type = dynamic_cast<const arrow::TimestampType*>(array.type().get());
+  if (type == nullptr) return false;
+  constexpr int64_t kMaxSeconds = 950'000'000'000;
+  const Int128 limit =
+      std::min<Int128>(INT64_MAX, kMaxSeconds * get_power_of_ten(3 * type->unit()));
+  const int64_t value = static_cast<const arrow::TimestampArray&>(array).Value(row);
+  return value >= limit || value <= -limit;
+}
+
+/// For the time 24:00 and for years beyond 32767, Arrow's cast gives a placeholder or another year.
+ArrayResult cast_to_text(const arrow::Array& array) {
+  ARROW_ASSIGN_OR_RAISE(auto texts, arrow::compute::Cast(array, arrow::utf8()));
+  if (!arrow::is_temporal(array.type_id())) return texts;
+  arrow::StringBuilder builder;
+  for (const auto text : static_cast<const arrow::StringArray&>(*texts)) {
+    if (text && (text->starts_with('<') || is_extreme_timestamp(array, builder.length()))) {
+      ARROW_ASSIGN_OR_RAISE(const auto time, format_extreme_time(array.Slice(builder.length(), 1)));
+      ARROW_RETURN_NOT_OK(builder.Append(time));
+    } else {
+      ARROW_RETURN_NOT_OK(text ? builder.Append(*text) : builder.AppendNull());
+    }
+  }
+  return builder.Finish();
+}
+
 }  // namespace
 
 ArrayResult format_array(const arrow::Array& array) {
   const auto* type = dynamic_cast<const arrow::TimestampType*>(array.type().get());
   const std::string_view zone_name = type == nullptr ? std::string_view() : type->timezone();
   if (zone_name.empty() || zone_name == "UTC" || zone_name[0] == '+' || zone_name[0] == '-')
-    return arrow::compute::Cast(array, arrow::utf8());
+    return cast_to_text(array);
   return format_zoned_timestamps(array, *type);
 }
 

@@ -8,8 +8,8 @@
 
 namespace nyala {
 
-/// Casts `array` to utf8. Unlike Arrow's cast, it keeps the seconds of a UTC offset, and applies
-/// daylight saving time after the last transition that a zone file lists.
+/// Casts `array` to utf8. Unlike Arrow's cast, it keeps infinities, 24:00 and the seconds of a UTC
+/// offset, and applies daylight saving time after the last transition that a zone file lists.
 arrow::Result<std::shared_ptr<arrow::Array>> format_array(const arrow::Array& array);
 
 /// As format_array, with PostgreSQL's notation of floats and decimals.

@@ -3,11 +3,11 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <arrow/api.h>
-#include <arrow/compute/cast.h>
 
 #include <nlohmann/json.hpp>
 
 #include "interchange/arrow_text.h"
+#include "interchange/text_conversion.h"
 
 namespace nyala {
 namespace {
@@ -21,11 +21,19 @@ arrow::Status append_json_string(const std::string& text, std::string& output) {
   }
 }
 
+bool is_uuid(const arrow::DataType& type) { return type.Equals(get_arrow_type({TypeKind::kUuid})); }
+
 /// Requires a valid scalar that is not nested.
 arrow::Result<std::string> format_scalar(const std::shared_ptr<arrow::Scalar>& scalar) {
   const arrow::Type::type id = scalar->type->id();
   if (id == arrow::Type::DURATION)
     return arrow::Status::Invalid("Arrow type ", scalar->type->ToString(), " has no column type");
+  if (const auto* extension = dynamic_cast<const arrow::ExtensionScalar*>(scalar.get())) {
+    if (!is_uuid(*scalar->type)) return format_scalar(extension->value);
+    Column column({TypeKind::kUuid});
+    column.append_bytes(static_cast<const arrow::BaseBinaryScalar&>(*extension->value).view());
+    return format_cell(column, 0);
+  }
   if (const auto* bytes = dynamic_cast<const arrow::BaseBinaryScalar*>(scalar.get())) {
     const bool is_text = arrow::is_string(id) || id == arrow::Type::STRING_VIEW;
     return is_text ? std::string(bytes->view()) : "\\x" + absl::BytesToHexString(bytes->view());
@@ -63,8 +71,16 @@ arrow::Status append_json(const std::shared_ptr<arrow::Scalar>& scalar, std::str
   }
   if (const auto* list = dynamic_cast<const arrow::BaseListScalar*>(scalar.get()))
     return append_json_elements(*list, output);
-  if (const auto* extension = dynamic_cast<const arrow::ExtensionScalar*>(scalar.get()))
-    return append_json(extension->value, output);
+  if (const auto* extension = dynamic_cast<const arrow::ExtensionScalar*>(scalar.get());
+      extension != nullptr && !is_uuid(*scalar->type)) {
+    if (static_cast<const arrow::ExtensionType&>(*scalar->type).extension_name() != "arrow.json")
+      return append_json(extension->value, output);
+    ARROW_ASSIGN_OR_RAISE(const std::string json, format_scalar(scalar));
+    if (!nlohmann::json::accept(json))
+      return arrow::Status::Invalid("a nested value of type JSON is malformed");
+    output += json;
+    return arrow::Status::OK();
+  }
   if (const auto* entry = dynamic_cast<const arrow::DictionaryScalar*>(scalar.get())) {
     ARROW_ASSIGN_OR_RAISE(const auto value, entry->GetEncodedValue());
     return append_json(value, output);
@@ -108,14 +124,14 @@ arrow::Result<std::shared_ptr<arrow::Array>> flatten_array(std::shared_ptr<arrow
   ARROW_ASSIGN_OR_RAISE(array, decode_array(std::move(array)));
   const auto type = array->type();
   if (const auto* extension = dynamic_cast<const arrow::ExtensionArray*>(array.get());
-      extension != nullptr && !type->Equals(get_arrow_type({TypeKind::kUuid}))) {
+      extension != nullptr && !is_uuid(*type)) {
     return flatten_array(extension->storage());
   }
   if (arrow::is_nested(type->id())) return format_json_array(*array);
   const auto* decimal = dynamic_cast<const arrow::DecimalType*>(type.get());
   if (arrow::is_time(type->id()) ||
       (decimal != nullptr && decimal->precision() > kMaxDecimalPrecision)) {
-    return arrow::compute::Cast(*array, arrow::utf8());
+    return format_array(*array);
   }
   return array;
 }

@@ -194,7 +194,12 @@ class ParquetBlockReader {
   }
 
   arrow::Result<std::shared_ptr<arrow::Schema>> make_fields() const {
-    ARROW_ASSIGN_OR_RAISE(const auto no_rows, arrow::RecordBatch::MakeEmpty(batches_->schema()));
+    // RecordBatch::MakeEmpty fails for a nested extension type.
+    arrow::ArrayVector columns;
+    for (const auto& field : batches_->schema()->fields()) {
+      ARROW_ASSIGN_OR_RAISE(columns.emplace_back(), arrow::MakeArrayOfNull(field->type(), 0));
+    }
+    const auto no_rows = arrow::RecordBatch::Make(batches_->schema(), 0, std::move(columns));
     ARROW_ASSIGN_OR_RAISE(const auto flat_rows, flatten_batch(*no_rows));
     return flat_rows->schema();
   }

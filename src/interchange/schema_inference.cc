@@ -1,10 +1,10 @@
 #include "interchange/schema_inference.h"
 
 #include <arrow/api.h>
-#include <arrow/compute/cast.h>
 
 #include <ranges>
 
+#include "interchange/arrow_text.h"
 #include "interchange/type_evidence.h"
 
 namespace nyala {
@@ -62,7 +62,7 @@ TextConventions get_conventions(const InputFile& file, int field_index,
 Result<ColumnEvidence> examine_values(const InputFile& file, const InputBatch& batch,
                                       int field_index, const ConversionOptions& options) {
   const auto& array = batch.rows->column(field_index);
-  ASSIGN_OR_RETURN(const auto text, convert_result(arrow::compute::Cast(*array, arrow::utf8())));
+  ASSIGN_OR_RETURN(const auto text, convert_result(format_array(*array)));
   const auto& strings = static_cast<const arrow::StringArray&>(*text);
   const TextConventions conventions = get_conventions(file, field_index, options);
   ColumnEvidence evidence;

@@ -219,6 +219,27 @@ def test_nested_and_time_parquet_columns_are_text(cluster, connection, tmp_path)
     assert read_column(connection, table, "clock")[1] == ["08:15:00.5", None]
 
 
+def test_extreme_times_and_nested_extension_types_keep_their_text(cluster, connection, tmp_path):
+    token = "d6223818-2474-49e8-9157-0085b55c108f"
+    texts = {
+        "TIME '24:00'": "24:00:00",
+        "DATE '-infinity'": "-infinity",
+        "TIMESTAMP '40000-01-02 03:04:05'": "40000-01-02 03:04:05",
+        "{'until': DATE 'infinity'}": '{"until":"infinity"}',
+        "[TIMESTAMPTZ '-infinity', NULL]": '["-infinity",null]',
+        f"[UUID '{token}']": f'["{token}"]',
+        f"MAP {{UUID '{token}': JSON '[1]'}}": f'{{"{token}":[1]}}',
+    }
+    table = create_table(connection, "id int PRIMARY KEY, value text")
+    path = tmp_path / "rows.parquet"
+    for index, expression in enumerate(texts):
+        duckdb.sql(f"SELECT {index} AS id, {expression} AS value").write_parquet(str(path))
+        cluster.run_command("import", table, path)
+    assert read_column(connection, table, "value")[1] == list(texts.values())
+    pq.write_table(pa.table({"id": [1], "value": pa.array([10**11], pa.time64("us"))}), path)
+    assert_refused(cluster, ["import", table, path], "out of range")
+
+
 @pytest.mark.parametrize(
     ("first", "second", "expected"),
     [
