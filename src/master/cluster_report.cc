@@ -32,7 +32,7 @@ uint32_t count_connected_voters(const ClusterView& view, const TabletView& table
   absl::InlinedVector<ServerId, 5> healthy_ids;
   for (const pb::Member& member : membership.members()) {
     const ServerId server_id{member.server_id()};
-    if (!member.is_learner() && view.is_replica_healthy(tablet, server_id) &&
+    if (!member.is_learner() && view.is_replica_current(tablet, server_id) &&
         !tablet.find_replica(server_id)->is_waiting && !view.is_server_stalled(server_id)) {
       healthy_ids.push_back(server_id);
     }

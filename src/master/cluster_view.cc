@@ -144,6 +144,7 @@ void ClusterView::apply_report(ServerId server_id, const pb::TabletReport& repor
                       .is_leader = report.is_leader(),
                       .schema_version = report.schema_version(),
                       .is_waiting = report.is_waiting(),
+                      .is_catching_up = report.is_catching_up(),
                       .is_closed = report.is_closed()};
   for (const uint64_t id : report.caught_up_ids()) replica.caught_up_ids.push_back({id});
   TabletView& tablet = tablets_[tablet_id];

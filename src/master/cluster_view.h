@@ -25,6 +25,7 @@ struct ReplicaView {
   uint32_t schema_version = 0;
   std::vector<ServerId> caught_up_ids;
   bool is_waiting = false;
+  bool is_catching_up = false;
   bool is_closed = false;
 };
 
@@ -159,6 +160,10 @@ class ClusterView {
   const ReplicaView* find_leader(const TabletView& tablet) const;
   /// True if the server is live and its replica is running.
   bool is_replica_healthy(const TabletView& tablet, ServerId server_id) const;
+  /// True if the replica is healthy and is not catching up.
+  bool is_replica_current(const TabletView& tablet, ServerId server_id) const {
+    return is_replica_healthy(tablet, server_id) && !tablet.find_replica(server_id)->is_catching_up;
+  }
   /// The highest clock value in any heartbeat. The master's own clock is never given to tablet
   /// servers or clients, so that it cannot drag cluster time along.
   Timestamp get_timestamp() const { return timestamp_; }

@@ -182,10 +182,10 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_removal(const pb::Ta
                       server->total.replica_count);
   });
   const ServerList remaining = exclude_server(voters, removed);
-  if (view_.is_replica_healthy(tablet_view, removed.server_id) &&
-      count_healthy_replicas(tablet, remaining) < remaining.size()) {
-    return std::nullopt;
-  }
+  const auto is_current = [&](const ServerLoad* server) {
+    return view_.is_replica_current(tablet_view, server->server_id);
+  };
+  if (is_current(&removed) && !std::ranges::all_of(remaining, is_current)) return std::nullopt;
   return make_removal(removed.server_id);
 }
 

@@ -104,6 +104,9 @@ struct Progress {
   LogIndex marked_index;
 };
 
+/// A member that has more entries than this left to receive is not caught up.
+inline constexpr uint64_t kMaxCaughtUpLagEntries = 1000;
+
 struct RaftOptions {
   size_t max_append_bytes = 1 << 20;
   /// Per follower.

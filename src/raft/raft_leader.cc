@@ -10,9 +10,6 @@ namespace {
 
 using enum MessageKind;
 
-/// A member that has more entries than this left to receive is not caught up.
-constexpr uint64_t kMaxCaughtUpLagEntries = 1000;
-
 /// Returns the highest value of `field` that a majority of the voters has reached.
 template <class Value>
 Value get_majority_value(std::span<const Progress> members, Value Progress::* field) {

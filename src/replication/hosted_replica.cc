@@ -101,7 +101,8 @@ ReplicaStatus HostedReplica::get_status() const {
       .commit_index = group_.get_commit_index(),
       .applied_index = get_applier() ? get_applier()->get_applied_index() : LogIndex{},
       .is_waiting = group_.is_waiting(),
-      .awaits_down_member = group_.awaits_down_member()};
+      .awaits_down_member = group_.awaits_down_member(),
+      .is_catching_up = is_catching_up()};
   if (group_.has_data()) {
     status.configuration = group_.get_log().get_configuration_at(status.commit_index);
     status.has_pending_configuration = group_.get_configuration().index > status.commit_index;
@@ -265,11 +266,27 @@ bool HostedReplica::admit_append(ServerId sender, const RaftMessage& append) {
   return false;
 }
 
+void HostedReplica::track_catch_up(const RaftMessage& append) {
+  const LogIndex last_index = group_.get_log().get_last_index();
+  if (append.id.index > last_index ||
+      (catch_up_target_.index && append.index > last_index + kMaxCaughtUpLagEntries)) {
+    catch_up_target_ = {append.term, append.index};
+  } else if (!is_catching_up()) {
+    catch_up_target_ = {};
+  }
+}
+
+bool HostedReplica::is_catching_up() const {
+  return is_copying_ || (catch_up_target_.term == get_term() &&
+                         catch_up_target_.index > group_.get_log().get_last_index());
+}
+
 void HostedReplica::handle_message(ServerId sender, const RaftMessage& message) {
   if (phase_.is_in<phase::Dropped>()) return;
   if (!message.entries.empty() && !admit_append(sender, message)) return;
   group_.handle_message(sender, message);
   context_.schedule_worker(*this);
+  if (message.kind == MessageKind::kAppend && message.term == get_term()) track_catch_up(message);
   if (group_.is_unverified()) return;
   switch (message.kind) {
     case MessageKind::kCopyOffer:
@@ -358,7 +375,8 @@ void HostedReplica::evict_entries() {
 void HostedReplica::report_status_change() {
   if (std::exchange(reported_leader_epoch_, group_.get_leader_epoch()) ==
           group_.get_leader_epoch() &&
-      is_membership_settled_ && get_state() == reported_status_.state) {
+      is_membership_settled_ && get_state() == reported_status_.state &&
+      is_catching_up() == reported_status_.is_catching_up) {
     return;
   }
   const auto is_caught_up_learner = [&](const Progress& progress) {
@@ -371,7 +389,8 @@ void HostedReplica::report_status_change() {
       group_.get_log().get_configuration_at(group_.get_commit_index()).index,
       group_.get_configuration().index,
       is_leader() && std::ranges::any_of(group_.get_progress(), is_caught_up_learner),
-      group_.is_waiting()};
+      group_.is_waiting(),
+      is_catching_up()};
   is_membership_settled_ =
       !status.is_waiting && !group_.is_unverified() &&
       status.committed_configuration_index == status.latest_configuration_index &&

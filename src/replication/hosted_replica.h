@@ -112,6 +112,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
     LogIndex latest_configuration_index;
     bool has_caught_up_learner = false;
     bool is_waiting = false;
+    bool is_catching_up = false;
 
     bool operator==(const StatusSummary&) const = default;
   };
@@ -165,6 +166,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void update_durable_index();
   bool is_apply_due() const;
   void evict_entries();
+  void track_catch_up(const RaftMessage& append);
+  bool is_catching_up() const;
   void report_status_change();
   LogIndex find_committed_index_before(WalPosition position) const;
   /// Returns the index after which other replicas need this one's entries.
@@ -235,6 +238,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   /// Of the current files, since they last ran for some minutes.
   size_t failure_count_ = 0;
   bool is_copying_ = false;
+  /// A leader's term and commit index, from a gap before its entries until the log is near its end.
+  EntryId catch_up_target_;
   size_t copy_count_ = 0;
   SlidingVector<Task> operations_;
   /// Counts removals, each of which cancels a copy.

@@ -67,6 +67,8 @@ struct ReplicaStatus {
   /// See RaftGroup for these two.
   bool is_waiting = false;
   bool awaits_down_member = false;
+  /// It has missed committed entries, and is receiving them or a copy.
+  bool is_catching_up = false;
 };
 
 enum class ProposalClass : uint8_t {

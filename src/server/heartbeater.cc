@@ -136,6 +136,7 @@ void Heartbeater::add_report(pb::HeartbeatRequest& request, const ReplicaStatus&
   report.set_term(status.term.value);
   report.set_is_leader(status.is_leader);
   report.set_is_waiting(status.is_waiting);
+  report.set_is_catching_up(status.is_catching_up);
   report.set_last_index(status.last_index.value);
   report.set_last_term(status.last_term.value);
   *report.mutable_membership() = convert_to_message(status.configuration);

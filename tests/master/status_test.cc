@@ -21,6 +21,22 @@ class StatusTest : public DiskTest {
     check_ok(run_call(kReportGatewayMethod, request));
   }
 
+  /// Returns 5 s after the start of a tablet server that has missed writes of about 800 KB each.
+  void restart_after_writes(int write_count, Duration send_delay = 0s) {
+    options_.master.repair_grace_period = 1h;
+    start_cluster(1, 3);
+    table_ = create_table("events", 1);
+    ASSERT_TRUE(wait_until_healthy());
+    SimulatedNode& node = get_tserver(2);
+    node.get_machine().kill_process();
+    for (int count = 0; count < write_count; ++count) ASSERT_TRUE(insert_random_rows(100'000));
+    run_for(30s);
+    cluster_->get_simulation().set_send_delay(node.get_host_name(), send_delay, 1.0);
+    check_ok(node.start_server());
+    run_for(5s);
+    EXPECT_TRUE(get_server_status(node).is_live());
+  }
+
   void restart_leading_master() {
     SimulatedNode& leader = find_leading_master();
     leader.get_machine().kill_process();
@@ -65,6 +81,27 @@ TEST_F(StatusTest, a_server_that_has_started_once_without_its_disk_is_not_down) 
   run_for(20s);
   EXPECT_EQ(list_problems(), Problems());
   EXPECT_EQ(get_status().servers_size(), 3);
+}
+
+TEST_F(StatusTest, a_voter_counts_only_after_its_copy) {
+  options_.replication.max_segment_bytes = 64 << 10;
+  options_.replication.wal_target_bytes = 256 << 10;
+  options_.replication.min_copy_bytes_per_second = 16 << 10;
+  options_.replication.max_copy_bytes_per_second = 16 << 10;
+  restart_after_writes(/*write_count=*/40);
+  EXPECT_GT(get_tserver(0).get_metric("nyala_copy_sent_bytes_total") +
+                get_tserver(1).get_metric("nyala_copy_sent_bytes_total"),
+            0);
+  EXPECT_EQ(get_status().health().under_replicated_count(), 1);
+  EXPECT_TRUE(wait_until_healthy(10min));
+}
+
+TEST_F(StatusTest, a_voter_counts_only_after_it_has_received_the_log) {
+  // Each round trip carries 8 MiB.
+  restart_after_writes(/*write_count=*/200, /*send_delay=*/400ms);
+  EXPECT_GT(get_tserver(2).get_metric("nyala_wal_written_bytes_total"), 1 << 20);
+  EXPECT_EQ(get_status().health().under_replicated_count(), 1);
+  EXPECT_TRUE(wait_until_healthy());
 }
 
 TEST_F(StatusTest, lists_the_masters_whose_disks_are_full) {
