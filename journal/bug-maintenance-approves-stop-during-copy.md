@@ -17,3 +17,5 @@ it changes with every burst of writes, and would need a report each time.
 
 **Test.** `a_voter_counts_only_after_its_copy` and `a_voter_counts_only_after_it_has_received_the_log` in
 `tests/master/status_test.cc`.
+`replaces_a_server_whose_disk_hangs_and_avoids_one_whose_disk_is_full` took a healthy status as the end of a repair, while the
+full server lacked committed entries. It now makes the same assertions when the hung server is empty, and then awaits that status.
