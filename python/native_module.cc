@@ -308,14 +308,14 @@ NativeTable create_table(SharedClient& client, const std::string& name,
 }
 
 /// Returns what a text column stores for each value of the only column of `table`.
-std::vector<std::string> format_values(const nb::object& table) {
-  std::vector<std::string> texts;
+std::vector<std::optional<std::string>> format_values(const nb::object& table) {
+  std::vector<std::optional<std::string>> texts;
   const auto values = import_table(table)->column(0);
   for (const auto& chunk : values->chunks()) {
     const auto column = convert_assigned_values(chunk, {TypeKind::kText});
     if (!column) throw nb::value_error(column.error().error.message.c_str());
     for (size_t row = 0; row < column->get_row_count(); ++row)
-      texts.emplace_back(column->get_bytes(row));
+      column->is_null(row) ? texts.emplace_back() : texts.emplace_back(column->get_bytes(row));
   }
   return texts;
 }

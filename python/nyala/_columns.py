@@ -2,7 +2,7 @@
 
 import datetime
 import decimal
-import math
+import numbers
 import sys
 import uuid
 from collections import defaultdict
@@ -83,10 +83,11 @@ def _format_separately(values: list[Any]) -> pa.Array:
             exponent = value.as_tuple().exponent if isinstance(value, decimal.Decimal) else 0
             zone_id = id(getattr(value, "tzinfo", None))
             has_nanoseconds = getattr(value, "nanosecond", 0) != 0
-            rows_by_format[type(value), exponent, zone_id, has_nanoseconds].append(row)
-    texts: dict[int, str] = {}
+            unit = getattr(value, "dtype", None), getattr(value, "type", None)
+            rows_by_format[type(value), unit, exponent, zone_id, has_nanoseconds].append(row)
+    texts: dict[int, str | None] = {}
     for rows in rows_by_format.values():
-        table = pa.table({"value": [values[row] for row in rows]})
+        table = pa.table({"value": _infer_array([values[row] for row in rows], pa.string())})
         texts.update(zip(rows, _native.format_values(table), strict=True))
     return pa.array(map(texts.get, range(len(values))), pa.string())
 
@@ -95,6 +96,18 @@ def _convert_objects(values: list[Any], column_type: pa.DataType | None) -> pa.A
     if (pandas := sys.modules.get("pandas")) is not None:
         values = [None if value is pandas.NaT or value is pandas.NA else value for value in values]
     types = set(map(type, values)) - {type(None)}
+    if column_type != pa.string() or types <= {str}:
+        return _infer_array(values, column_type)
+    for row, value in enumerate(values):
+        if isinstance(value, numbers.Real) and value != value:
+            raise ValueError(f"row {row} has the float NaN; pass None for missing text")
+    if any(issubclass(value_type, str | bytes) for value_type in types):
+        return _infer_array(values, column_type)
+    return _format_separately(values)
+
+
+def _infer_array(values: list[Any], column_type: pa.DataType | None) -> pa.Array:
+    types = set(map(type, values)) - {type(None)}
     first_value = next((value for value in values if value is not None), None)
     is_uniform_numpy = len(types) == 1 and any(
         is_instance_of(first_value, "numpy", name) for name in ("floating", "unsignedinteger")
@@ -102,12 +115,6 @@ def _convert_objects(values: list[Any], column_type: pa.DataType | None) -> pa.A
     if not (types <= _PLAIN_TYPES or types == {bytes} or is_uniform_numpy):
         values = [_convert_object(value, column_type) for value in values]
         types = set(map(type, values)) - {type(None)}
-    if column_type == pa.string() and types != {str}:
-        for row, value in enumerate(values):
-            if isinstance(value, float) and math.isnan(value):
-                raise ValueError(f"row {row} has the float NaN; pass None for missing text")
-        if types and not any(issubclass(value_type, str | bytes) for value_type in types):
-            return _format_separately(values)
     if not any(issubclass(value_type, datetime.date) for value_type in types):
         return pa.array(values)
     # pyarrow gives all values the type of the first, and truncates a pandas Timestamp.

@@ -88,6 +88,7 @@ def test_keys_and_operands_keep_their_nanoseconds(open_new_table):
             )
         ),
         ("text", MIXED_DATES),
+        ("text", [np.float32(0.1), 5]),
         ("text", [datetime.datetime(2024, 3, 5), TIMES[0]]),
     ],
 )
@@ -137,6 +138,8 @@ STORED_COLUMNS = {
         ([np.float16(0.5)], ["0.5"]),
     ],
     "text": [
+        (list(pa.array(["x", None])), ["x", None]),
+        ([np.datetime64("NaT", "s")], [None]),
         (pl.Series(["idle", None], dtype=pl.Categorical), ["idle", None]),
         (pa.chunked_array(pl.Series(["idle"], dtype=pl.Enum(["moving", "idle"]))), ["idle"]),
         (pa.array([bytes(range(65, 81))], pa.uuid()), [str(uuid.UUID(bytes=bytes(range(65, 81))))]),
