@@ -1,11 +1,15 @@
 #include "cli/commands.h"
 
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 #include <exception>
 
 namespace nyala {
 namespace {
+
+std::vector<char*> cleanup_arguments;
 
 /// Any thread, Arrow's too, can be refused a thread, memory or a descriptor. Unwinding would free
 /// what the others still use, and every command tolerates an abrupt end.
@@ -16,12 +20,18 @@ namespace {
   } catch (const std::exception& error) {
     std::fprintf(stderr, "nyala: %s; check the limits on threads, memory and open files\n",
                  error.what());
+    if (!cleanup_arguments.empty()) execv("/proc/self/exe", cleanup_arguments.data());
     std::_Exit(1);
   }
   std::abort();
 }
 
 }  // namespace
+
+void set_cleanup_command(std::vector<char*> arguments) {
+  cleanup_arguments = std::move(arguments);
+  cleanup_arguments.push_back(nullptr);
+}
 
 void set_command_action(CLI::App& command, std::function<Result<void>()> action) {
   command.callback([action = std::move(action)] {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "common/result.h"
 
@@ -15,6 +16,9 @@ namespace nyala {
 
 /// Runs `action` when `command` is selected. An error is printed, and the exit code is 1.
 void set_command_action(CLI::App& command, std::function<Result<void>()> action);
+/// If an exception ends the action, the process replaces itself by this program with `arguments`,
+/// which frees its threads, memory and descriptors. That command must exit with 1.
+void set_cleanup_command(std::vector<char*> arguments);
 
 void add_cluster_command(CLI::App& app);
 void add_admin_commands(CLI::App& app);

@@ -207,9 +207,13 @@ void add_backup_command(CLI::App& app) {
   add_tables_only_flag(command, *options);
 }
 
-void add_restore_command(CLI::App& app) {
+void add_restore_command(CLI::App& app, std::vector<char*> arguments) {
+  static char cleanup_flag[] = "--only-drop-staging-tables";
+  // The flag follows the name of the subcommand.
+  arguments.insert(arguments.begin() + std::min<ptrdiff_t>(2, std::ssize(arguments)), cleanup_flag);
   const auto options = std::make_shared<RestoreOptions>();
-  CLI::App& command = add_command(app, "restore", [options](const CommandContext& context) {
+  CLI::App& command = add_command(app, "restore", [=](const CommandContext& context) {
+    if (!options->is_cleanup) set_cleanup_command(arguments);
     return restore_tables(context.client, context.file_system, *options, context.observer)
         .transform(std::bind_front(describe_backup, "Restored"));
   });
@@ -218,6 +222,7 @@ void add_restore_command(CLI::App& app) {
   add_tables_only_flag(command, *options);
   command.add_option("--replication-factor", options->replication_factor,
                      "The replicas of each tablet (default: the cluster's)");
+  command.add_flag(cleanup_flag, options->is_cleanup)->group("");
 }
 
 }  // namespace
@@ -231,7 +236,7 @@ int main(int argc, char** argv) {
   nyala::add_import_command(app);
   nyala::add_export_command(app);
   nyala::add_backup_command(app);
-  nyala::add_restore_command(app);
+  nyala::add_restore_command(app, {argv, argv + argc});
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

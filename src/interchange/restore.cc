@@ -59,7 +59,10 @@ class Restoration {
         }
         return open_parquet_file(path);
       };
-      ASSIGN_OR_RETURN(InputFile file, open_with_change_check(path, open_file));
+      InputFile file;
+      if (!options_.is_cleanup) {
+        ASSIGN_OR_RETURN(file, open_with_change_check(path, open_file));
+      }
       // Every attempt uses the same name, so that it finds the leftovers of one that was killed.
       tables_.push_back({source, std::move(file),
                          fmt::format("nyala_restore_{:x}_{}", manifest_.snapshot_timestamp(),
@@ -323,8 +326,10 @@ Result<BackupSummary> restore_tables(BlockingClient& client, FileSystem& file_sy
   ASSIGN_OR_RETURN(pb::BackupManifest manifest, read_manifest(file_system, options.directory));
   Restoration restoration(client, options, std::move(manifest), observer);
   RETURN_IF_ERROR(restoration.verify_backup(file_system));
-  RETURN_IF_ERROR(restoration.inspect_cluster());
+  if (!options.is_cleanup) RETURN_IF_ERROR(restoration.inspect_cluster());
   RETURN_IF_ERROR(restoration.drop_leftover_tables());
+  if (options.is_cleanup)
+    return make_error(ErrorCode::kCancelled, "the restore has ended, and left no staging table");
   const Result<BackupSummary> summary = restoration.load_and_publish();
   if (!summary && !restoration.drop_leftover_tables()) {
     observer.report_notice(

@@ -80,6 +80,23 @@ def test_commands_without_threads_report_an_error(create_cluster, tmp_path):
         cluster.run_command("cluster", "stop")
 
 
+def test_restore_without_descriptors_leaves_no_staging_table(create_cluster, tmp_path):
+    cluster = create_cluster(masters=1, tservers=1)
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE notes (id int PRIMARY KEY); INSERT INTO notes VALUES (1)")
+        cluster.run_command("backup", tmp_path / "backup", "notes")
+        connection.execute("DROP TABLE notes")
+    program = BUILD_DIRECTORY / "bin" / "nyala"
+    command = [program, "restore", tmp_path / "backup", "--dir", cluster.directory]
+    for limit in range(8, 1024, 2):
+        result = subprocess.run(["prlimit", f"--nofile={limit}", *command], check=False)
+        assert "nyala_restore" not in cluster.run_command("tables").stdout
+        if result.returncode == 0:
+            break
+    assert limit > 8
+    assert "notes" in cluster.run_command("tables").stdout
+
+
 def test_clients_are_refused_before_storage_and_peers_lack_descriptors(create_cluster):
     cluster = create_cluster(masters=1, tservers=3)
     create_counters(cluster)
