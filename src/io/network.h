@@ -40,6 +40,10 @@ class Connection {
 
   /// Queues the concatenation as one frame. The frames of one loop iteration share a system call.
   virtual void send_frame(std::string_view header, std::string_view body) = 0;
+  /// The same, but it may keep `body` instead of a copy while the frame is queued.
+  virtual void send_shared_frame(std::string_view header, const SharedBytes& body) {
+    send_frame(header, body.get_view());
+  }
   virtual size_t get_queued_bytes() const = 0;
   /// Valid once a frame has arrived.
   virtual PeerRole get_peer_role() const = 0;

@@ -88,6 +88,13 @@ class RpcClient::Impl {
                    message);
   }
 
+  void send_shared_message(const Address& address, RpcMethod method, std::string_view prefix,
+                           const SharedBytes& suffix) {
+    std::string header;
+    ByteWriter(header).write_fixed(FrameHeader{FrameKind::kRequest, method.value, 0});
+    get_channel(address).connection->send_shared_frame(header.append(prefix), suffix);
+  }
+
   size_t get_queued_bytes(const Address& address) const {
     const auto found = channels_.find(address);
     return found == channels_.end() ? 0 : found->second->connection->get_queued_bytes();
@@ -250,6 +257,11 @@ void RpcClient::cancel_call(const Address& address, RpcCallId call_id) {
 
 void RpcClient::send_message(const Address& address, RpcMethod method, std::string_view message) {
   impl_->send_message(address, method, message);
+}
+
+void RpcClient::send_shared_message(const Address& address, RpcMethod method,
+                                    std::string_view prefix, const SharedBytes& suffix) {
+  impl_->send_shared_message(address, method, prefix, suffix);
 }
 
 size_t RpcClient::get_queued_bytes(const Address& address) const {

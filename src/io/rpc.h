@@ -50,6 +50,9 @@ class RpcClient {
   void cancel_call(const Address& address, RpcCallId call_id);
   /// Messages arrive in order, but any may be lost when a connection fails.
   void send_message(const Address& address, RpcMethod method, std::string_view message);
+  /// Sends the concatenation. See Connection::send_shared_frame.
+  void send_shared_message(const Address& address, RpcMethod method, std::string_view prefix,
+                           const SharedBytes& suffix);
   /// Returns the bytes that `address` has not yet accepted, for flow control.
   size_t get_queued_bytes(const Address& address) const;
   /// Fails the pending calls with kConnectionLost. The next send reconnects.

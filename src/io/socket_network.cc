@@ -24,6 +24,9 @@ class SocketConnection final : public Connection {
   void send_frame(std::string_view header, std::string_view body) override {
     stream_->send_frame(header, body);
   }
+  void send_shared_frame(std::string_view header, const SharedBytes& body) override {
+    stream_->send_frame(header, {}, body);
+  }
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
   bool exceeds_client_limit() const override { return exceeds_client_limit_; }
   void exempt_from_limits() override { stream_->exempt_from_limits(); }

@@ -283,7 +283,8 @@ void SocketStream::deliver_frame() {
   callbacks_.on_oversized_frame(std::move(frame), error);
 }
 
-void SocketStream::send_frame(std::string_view header, std::string_view body) {
+void SocketStream::send_frame(std::string_view header, std::string_view body,
+                              SharedBytes shared_suffix) {
   if (state_ == State::kClosed) return;
   if (get_queued_bytes() > kMaxQueuedBytes) {
     return loop_.post_task([self = shared_from_this()] {
@@ -292,18 +293,23 @@ void SocketStream::send_frame(std::string_view header, std::string_view body) {
   }
   const size_t frame_bytes = sizeof(FrameLength) + header.size() + body.size();
   if (!queued_output_.empty() && queued_output_.size() + frame_bytes > kMaxRetainedOutputBytes) {
-    full_output_capacity_ += queued_output_.capacity();
-    full_outputs_.push_back(std::exchange(queued_output_, {}));
+    finish_queued_output({});
   }
   if (queued_output_.empty()) queued_output_.reserve(frame_bytes);
   ByteWriter writer(queued_output_);
-  writer.write_fixed<FrameLength>(header.size() + body.size());
+  writer.write_fixed<FrameLength>(header.size() + body.size() + shared_suffix.get_size());
   writer.write_raw(header);
   writer.write_raw(body);
   if (charge_.response_bytes == 0) has_output_progress_ = true;
-  queued_bytes_ += frame_bytes;
+  queued_bytes_ += frame_bytes + shared_suffix.get_size();
+  if (shared_suffix.get_size() != 0) finish_queued_output(std::move(shared_suffix));
   update_charge();
   schedule_write();
+}
+
+void SocketStream::finish_queued_output(SharedBytes shared_suffix) {
+  full_outputs_.push_back({std::exchange(queued_output_, {}), std::move(shared_suffix)});
+  full_output_capacity_ += full_outputs_.back().get_capacity();
 }
 
 void SocketStream::schedule_write() {
@@ -327,8 +333,9 @@ void SocketStream::write_output() {
       active_output_.clear();
       active_output_.swap(queued_output_);
     } else {
-      full_output_capacity_ -= full_outputs_.front().capacity();
-      active_output_.swap(full_outputs_.front());
+      full_output_capacity_ -= full_outputs_.front().get_capacity();
+      active_output_.swap(full_outputs_.front().bytes);
+      active_output_ += full_outputs_.front().shared_suffix.get_view();
       full_outputs_.pop_front();
     }
     unwritten_output_ = active_output_;

@@ -32,7 +32,8 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   /// Closes the stream and runs on_close.
   void fail_stream(Error error);
 
-  void send_frame(std::string_view header, std::string_view body);
+  /// `shared_suffix` ends the frame, and is copied only when the frame is next to be written.
+  void send_frame(std::string_view header, std::string_view body, SharedBytes shared_suffix = {});
   size_t get_queued_bytes() const { return queued_bytes_; }
   PeerRole get_peer_role() const { return secure_socket_.peer_role; }
   /// See SecureSocket. Call it before start_stream.
@@ -63,6 +64,8 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   bool allocate_frame();
   void deliver_frame();
   void update_charge();
+  /// Moves queued_output_ to full_outputs_.
+  void finish_queued_output(SharedBytes shared_suffix);
   void advance_output(size_t size);
   void schedule_write();
   void write_output();
@@ -75,6 +78,13 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   }
 
   enum class State : uint8_t { kConnecting, kOpen, kClosed };
+
+  struct FullOutput {
+    size_t get_capacity() const { return bytes.capacity() + shared_suffix.get_size(); }
+
+    std::string bytes;
+    SharedBytes shared_suffix;
+  };
 
   AsioEventLoop& loop_;
   const std::shared_ptr<SocketMemory> memory_;
@@ -112,7 +122,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
 
   /// The output is unwritten_output_, then full_outputs_, then queued_output_. It has several
   /// buffers so that a long queue is never copied to grow, and shrinks as it is written.
-  std::deque<std::string> full_outputs_;
+  std::deque<FullOutput> full_outputs_;
   size_t full_output_capacity_ = 0;
   size_t queued_bytes_ = 0;
   std::string queued_output_;

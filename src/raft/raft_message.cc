@@ -10,6 +10,7 @@ namespace {
 
 /// Bounds terms and indexes from the network, so that arithmetic on them cannot overflow.
 constexpr uint64_t kMaxCounterValue = uint64_t{1} << 62;
+constexpr size_t kMaxCopiedPayloadBytes = 1 << 20;
 
 uint64_t read_counter(ByteReader& reader) {
   const uint64_t value = reader.read_varint();
@@ -46,7 +47,8 @@ std::string_view get_kind_name(MessageKind kind) {
   return kNames[std::to_underlying(kind) - 1];
 }
 
-void encode_message(const RaftMessage& message, std::string& output) {
+void encode_message(const RaftMessage& message, std::string& output,
+                    std::vector<OmittedPayload>* omitted_payloads) {
   ByteWriter writer(output);
   writer.write_fixed(message.kind);
   writer.write_varint(message.term.value);
@@ -70,7 +72,12 @@ void encode_message(const RaftMessage& message, std::string& output) {
     writer.write_varint(entry.term.value);
     writer.write_fixed(entry.timestamp);
     writer.write_fixed(entry.kind);
-    writer.write_string(entry.payload.get_view());
+    if (omitted_payloads != nullptr && entry.payload.get_size() > kMaxCopiedPayloadBytes) {
+      writer.write_varint(entry.payload.get_size());
+      omitted_payloads->push_back({output.size(), entry.payload});
+    } else {
+      writer.write_string(entry.payload.get_view());
+    }
   }
 }
 

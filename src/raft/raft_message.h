@@ -64,8 +64,15 @@ struct RaftMessage {
 
 std::string_view get_kind_name(MessageKind kind);
 
-/// Appends `message` to `output`.
-void encode_message(const RaftMessage& message, std::string& output);
+/// Bytes that belong before the byte at `offset` of an encoder's output.
+struct OmittedPayload {
+  size_t offset = 0;
+  SharedBytes bytes;
+};
+
+/// Appends `message` to `output`. Payloads above 1 MiB go to `omitted_payloads`, unless it is null.
+void encode_message(const RaftMessage& message, std::string& output,
+                    std::vector<OmittedPayload>* omitted_payloads = nullptr);
 
 /// Reads one message, or marks `reader` as failed. `reader` must read from `buffer`, which the
 /// payloads then share. The message's entries are stored in `entry_storage`.

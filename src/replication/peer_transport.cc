@@ -168,7 +168,13 @@ void PeerTransport::send_message(ServerId target, TabletId tablet_id, const Raft
   if (peer == nullptr || !peer->is_up) return;
   open_frame(*peer);
   ByteWriter(peer->frame).write_varint(tablet_id.value);
-  encode_message(message, peer->frame);
+  encode_message(message, peer->frame, &peer->omitted_payloads);
+}
+
+size_t PeerTransport::Peer::get_frame_bytes() const {
+  size_t size_bytes = frame.size();
+  for (const OmittedPayload& payload : omitted_payloads) size_bytes += payload.bytes.get_size();
+  return size_bytes;
 }
 
 void PeerTransport::send_frames() {
@@ -203,18 +209,35 @@ void PeerTransport::send_frame(Peer& peer) {
       .timestamp = clock_.get_shared_timestamp(now).value,
       .gateway_fence = rpc_server_->get_fence(),
       .clock_sample = peer.clock.make_sample(now, boot_id_),
-      .body_bytes = static_cast<uint32_t>(peer.frame.size() - sizeof(FrameHeader))};
-  // Each header overwrites the end of the part that was sent before it.
-  for (; header.part_offset < header.body_bytes; header.part_offset += kMaxPartBytes) {
-    std::memcpy(peer.frame.data() + header.part_offset, &header, sizeof header);
-    rpc_client_.send_message(
-        peer.address, kPeerFrameMethod,
-        std::string_view(peer.frame).substr(header.part_offset, sizeof header + kMaxPartBytes));
+      .body_bytes = static_cast<uint32_t>(peer.get_frame_bytes() - sizeof(FrameHeader))};
+  size_t frame_offset = sizeof header;
+  const auto send_copied_parts = [&](size_t end_offset) {
+    while (frame_offset < end_offset) {
+      const size_t size_bytes = std::min(end_offset - frame_offset, kMaxPartBytes);
+      // Each header overwrites bytes that were sent before it.
+      char* const part = peer.frame.data() + frame_offset - sizeof header;
+      std::memcpy(part, &header, sizeof header);
+      rpc_client_.send_message(peer.address, kPeerFrameMethod, {part, sizeof header + size_bytes});
+      frame_offset += size_bytes;
+      header.part_offset += size_bytes;
+    }
+  };
+  for (const auto& [offset, bytes] : peer.omitted_payloads) {
+    send_copied_parts(offset);
+    for (size_t position = 0; position < bytes.get_size(); position += kMaxPartBytes) {
+      const std::string_view part = bytes.get_view().substr(position, kMaxPartBytes);
+      rpc_client_.send_shared_message(peer.address, kPeerFrameMethod,
+                                      {reinterpret_cast<const char*>(&header), sizeof header},
+                                      bytes.make_slice(part));
+      header.part_offset += part.size();
+    }
   }
-  peer.queued_bytes += peer.frame.size();
+  send_copied_parts(peer.frame.size());
+  peer.queued_bytes += peer.get_frame_bytes();
   peer.ticks_since_send = 0;
   sent_frames_.Increment();
   peer.frame.clear();
+  peer.omitted_payloads.clear();
   if (is_ping || peer.frame.capacity() > 2 * options_.max_peer_queue_bytes)
     peer.frame.shrink_to_fit();
 }
@@ -354,6 +377,7 @@ void PeerTransport::update_peer_state(Peer& peer) {
     handler_.handle_peer_up(peer.server_id);
   } else {
     if (!peer.frame.empty()) peer.frame.resize(sizeof(FrameHeader));
+    peer.omitted_payloads.clear();
     std::string().swap(peer.received_body);
     if (!is_expected_silence) peer_failures_.Increment();
     handler_.handle_peer_down(peer.server_id);
@@ -504,10 +528,10 @@ bool PeerTransport::is_peer_up(ServerId server_id) const {
 bool PeerTransport::has_send_capacity(ServerId server_id) {
   Peer* peer = find_peer(server_id);
   if (peer == nullptr || !peer->is_up || peer->health.is_congested) return false;
-  if (peer->queued_bytes + peer->frame.size() >= options_.max_peer_queue_bytes) {
+  if (peer->queued_bytes + peer->get_frame_bytes() >= options_.max_peer_queue_bytes) {
     peer->queued_bytes = rpc_client_.get_queued_bytes(peer->address);
   }
-  return peer->queued_bytes + peer->frame.size() < options_.max_peer_queue_bytes;
+  return peer->queued_bytes + peer->get_frame_bytes() < options_.max_peer_queue_bytes;
 }
 
 bool PeerTransport::is_peer_disk_full(ServerId server_id) const {

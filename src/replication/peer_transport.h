@@ -113,6 +113,8 @@ class PeerTransport {
   struct Peer {
     /// A broken link stays monitored after its repair, so that the masters keep avoiding it.
     bool is_monitored() const { return shares_group || is_relayed; }
+    /// Includes omitted_payloads.
+    size_t get_frame_bytes() const;
 
     ServerId server_id;
     Address address;
@@ -150,6 +152,8 @@ class PeerTransport {
     uint32_t outgoing_session = 0;
     /// Empty, or space for a header and then the queued messages.
     std::string frame;
+    /// The rest of `frame`, which all followers share.
+    std::vector<OmittedPayload> omitted_payloads;
     /// The parts so far of a frame from the peer.
     std::string received_body;
     size_t ticks_since_send = 0;

@@ -262,8 +262,8 @@ class TabletStore {
   virtual bool has_slice_ended() const = 0;
   /// Ends the slice if it has run for 100 ms. apply_slice does that by itself.
   virtual void observe_slice_time() = 0;
-  /// Returns the greatest timestamp, since the store was opened, of an operation that may have
-  /// stored a value above kMaxUncountedCellBytes other than a default.
+  /// Returns the greatest timestamp, since the store was opened, of an update that has stored a
+  /// value above kMaxUncountedCellBytes, or an insert with one of a row above kMaxRowBytes / 2.
   virtual Timestamp get_last_row_growth_time() const = 0;
   /// As apply_operations, or as try_apply_operations unless `may_block`, for the rows from
   /// `first_row_index` on. Also returns false if the slice ends before

@@ -41,3 +41,17 @@ def test_rows_of_many_tablets_grow_at_once(create_cluster, key_count, write_coun
     rows = session.execute("SELECT id, length(body) FROM files WHERE body IS NOT NULL").fetchall()
     assert dict(rows) == dict.fromkeys(keys, value_bytes)
     assert_nodes_within(cluster, LIMIT_MIB)
+
+
+def test_followers_share_the_leaders_copy_of_a_large_row(create_cluster):
+    cluster = create_cluster(tservers=5, masters=1, memory_limit=f"{LIMIT_MIB}MiB")
+    cluster.open_connection().execute(
+        "CREATE TABLE scans (id bigint PRIMARY KEY, front bytea, back bytea) "
+        "WITH (tablets = 1, replication_factor = 5)"
+    )
+    table = nyala.connect(cluster.directory, timeout_seconds=TIMEOUT_SECONDS).open_table("scans")
+    sides = {name: [os.urandom(16_500_000)] for name in ("front", "back")}
+    table.upsert({"id": [1], **sides})
+    # The request, the entry and the WAL's batch take 32 MiB each.
+    assert_nodes_within(cluster, 176, *cluster.list_node_names("tserver"))
+    cluster.run_command("check", "scans")
