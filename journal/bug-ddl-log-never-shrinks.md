@@ -1,4 +1,4 @@
-# The DDL log never shrinks (open)
+# The DDL log never shrinks (partly open)
 
 **Found by:** a review of the limits in the manual.
 
@@ -10,8 +10,22 @@ beyond 100 MiB only `--tables-only` backups work.
 **Fixed before:** [A master joins](bug-unprivileged-role-grows-ddl-log.md) with a log of any size, and a role without rights
 cannot fill it.
 
-**Not fixed:** It needs a checkpoint of a gateway's catalog that keeps dropped columns' numbers, the IDs of sequences and
-the values of `'now'`, or [a way to remove statements](gateway-process.md). A mistake in either would silently change definitions and
-privileges, whereas the limit gives an error. No code was tried.
+**Fix:** [`setval`](bug-rollback-undoes-setval.md) no longer logs a statement. And after DDL, the catalog worker takes a SHA-256 digest of the rows of
+all system catalogs. If it has seen that digest before, the entries in between together change nothing, and the masters mark them. Starting gateways
+and backups skip marked runs. That covers objects that are created and dropped again, repeated grants, and `OR REPLACE` with the same definition.
 
-**Test:** `tests/known_bugs/test_ddl_log_never_shrinks.py`.
+The rows include OIDs and are not interpreted, so an irrelevant difference costs only a missed run. A gateway that has skipped a statement marks nothing.
+
+| Option | Result |
+|---|---|
+| A checkpoint of the catalog | It must keep dropped columns' numbers, the IDs of sequences and the values of `'now'`. An omission silently changes definitions |
+| Remove the statements of a dropped object | They can have lasting effects, as through `LIKE` or `ON ALL TABLES` |
+| Delete the marked entries | A gateway that is cut off in the middle of a run would keep its objects |
+
+**Cost:** The digests take at most 5% of the worker's time, and the next DDL can wait for one. Catalogs above 64 MiB get none.
+
+**Still open:** The masters keep all entries. Statements are still replayed if their run includes any lasting change: a new password, a restart of a
+sequence, a table that replaces another, or a temporary table that exists at only one end. So are the runs that begin before a
+gateway's start, or at a state that lasted too briefly for a digest.
+
+**Test:** `tests/sql/test_redundant_ddl.py`. For the remainder, `tests/known_bugs/test_ddl_log_never_shrinks.py` is expected to fail.

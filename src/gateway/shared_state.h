@@ -40,6 +40,8 @@ struct Registration {
   std::atomic<uint64_t> definition_position;
   /// See pb::ReadDdlLogRequest.
   std::atomic<uint64_t> applied_request_id;
+  /// The replay has skipped a statement, or could not define an object as it was logged.
+  std::atomic<bool> has_failed_definition;
   AppliedCommits applied_commits;
   /// The masters have made this gateway the primary.
   std::atomic<bool> is_primary;

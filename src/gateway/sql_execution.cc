@@ -5,6 +5,8 @@
 
 #include "gateway/error_bridge.h"
 
+#include "gateway/shared_state.h"
+
 extern "C" {
 #include <executor/spi.h>
 #include <utils/resowner.h>
@@ -71,6 +73,7 @@ std::optional<SqlError> catch_permanent_error(const std::function<void()>& chang
 }
 
 void log_error(const std::string& consequence, const SqlError& error) {
+  get_registration().has_failed_definition = true;
   pg_call([&] { ereport(LOG, errmsg("%s: %s", consequence.c_str(), error.message.c_str())); });
 }
 

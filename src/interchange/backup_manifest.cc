@@ -60,9 +60,11 @@ Result<std::string> hash_file(FileSystem& file_system, const std::string& path,
   return absl::BytesToHexString(digest);
 }
 
-Result<std::vector<pb::DdlEntry>> read_ddl_log(BlockingClient& client, uint64_t last_position) {
+Result<std::vector<pb::DdlEntry>> read_ddl_log(BlockingClient& client, uint64_t last_position,
+                                               bool skips_redundant_entries) {
   std::vector<pb::DdlEntry> entries;
   pb::ReadDdlLogRequest request;
+  if (skips_redundant_entries) request.set_max_skipped_position(last_position);
   while (request.after_position() < last_position) {
     ASSIGN_OR_RETURN(const pb::ReadDdlLogResponse response,
                      call_master(client, kReadDdlLogMethod, request, kCatalogTimeout));

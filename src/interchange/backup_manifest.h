@@ -29,7 +29,8 @@ Result<std::string> hash_file(FileSystem& file_system, const std::string& path,
                               const ProgressObserver& observer);
 
 /// Returns the DDL log through `last_position`, with each restore replaced by its nested entries.
-Result<std::vector<pb::DdlEntry>> read_ddl_log(BlockingClient& client, uint64_t last_position);
+Result<std::vector<pb::DdlEntry>> read_ddl_log(BlockingClient& client, uint64_t last_position,
+                                               bool skips_redundant_entries = false);
 
 inline bool has_sql_statements(const auto& entries) {
   return std::ranges::any_of(

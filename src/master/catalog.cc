@@ -35,6 +35,16 @@ bool is_staging_request(const pb::ChangeCatalogRequest& request) {
          request.locked_sequence_id() != 0 || request.has_set_sequence();
 }
 
+void mark_redundant_entries(const pb::MarkRedundantDdlRequest& request,
+                            std::deque<pb::DdlEntry>& ddl_log) {
+  if (request.after_position() >= request.last_position() ||
+      request.last_position() > ddl_log.size())
+    return;
+  pb::DdlEntry& first_entry = ddl_log[request.after_position()];
+  first_entry.set_last_redundant_position(
+      std::max(first_entry.last_redundant_position(), request.last_position()));
+}
+
 /// Gateways could not show a table that has the name of a view or sequence. PostgreSQL has already
 /// checked the names in a gateway's own request, which may also have released one.
 Result<void> check_native_table_names(const pb::ChangeCatalogRequest& request,
@@ -363,6 +373,9 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
         add_removed_producers(*table->second.mutable_removed_producers(),
                               entry.save_removed_producers());
       }
+      return {};
+    case pb::CatalogEntry::kMarkRedundantDdl:
+      mark_redundant_entries(entry.mark_redundant_ddl(), ddl_log_);
       return {};
     case pb::CatalogEntry::kRecordRecovery:
       record_recovery(entry.skipped_id_count());

@@ -106,6 +106,22 @@ const pb::TableChange* find_last_change(const Catalog& catalog, const std::strin
   return nullptr;
 }
 
+/// Returns the entry after `position`, or a placeholder for the redundant ones that begin there.
+pb::DdlEntry make_next_entry(const std::deque<pb::DdlEntry>& ddl_log, uint64_t position,
+                             uint64_t max_skipped_position) {
+  const uint64_t last_position = ddl_log[position].last_redundant_position();
+  if (last_position == 0 || last_position > max_skipped_position) return ddl_log[position];
+  pb::DdlEntry placeholder;
+  placeholder.set_is_placeholder(true);
+  placeholder.set_position(last_position);
+  for (; position < last_position; ++position) {
+    const pb::DdlEntry& entry = ddl_log[position];
+    if (entry.request_id() != 0) placeholder.set_request_id(entry.request_id());
+    if (entry.commit_timestamp() != 0) placeholder.set_commit_timestamp(entry.commit_timestamp());
+  }
+  return placeholder;
+}
+
 /// Returns a condition that holds once every live server has sent a heartbeat after this call.
 std::function<bool()> make_heartbeat_condition(Coordinator& coordinator) {
   std::map<ServerId, uint64_t> sequences;
@@ -141,6 +157,7 @@ TableService::TableService(Environment& environment, LeaderGate& gate, CatalogRe
   gate.register_handler(kGetTableMethod, kConfirmedLeader, *this, &TableService::get_table);
   gate.register_handler(kListTablesMethod, kConfirmedLeader, *this, &TableService::list_tables);
   gate.register_handler(kReadDdlLogMethod, kConfirmedLeader, *this, &TableService::read_ddl_log);
+  gate.register_handler(kMarkRedundantDdlMethod, kLeader, *this, &TableService::mark_redundant_ddl);
   gate.register_handler(kUpdateSequenceMethod, kLeader, *this, &TableService::update_sequence);
   gate.register_handler(kReadSequencesMethod, kConfirmedLeader, *this,
                         &TableService::read_sequences);
@@ -428,10 +445,25 @@ void TableService::reply_with_entries(const pb::ReadDdlLogRequest& request,
       request.counted_role_hash(), request.session_counts().reader_id()));
   size_t size_bytes = 0;
   for (uint64_t index = request.after_position();
-       index < ddl_log.size() && size_bytes < kMaxDdlResponseBytes; ++index) {
-    size_bytes += (*response.add_entries() = ddl_log[index]).ByteSizeLong();
+       index < ddl_log.size() && size_bytes < kMaxDdlResponseBytes;) {
+    const pb::DdlEntry& entry = *response.add_entries() =
+        make_next_entry(ddl_log, index, request.max_skipped_position());
+    size_bytes += entry.ByteSizeLong();
+    index = entry.position();
   }
   reply(response);
+}
+
+void TableService::mark_redundant_ddl(const pb::MarkRedundantDdlRequest& request,
+                                      Reply<pb::MarkRedundantDdlResponse> reply) {
+  if (const auto checked = check_applied_entry(replica_.get_catalog(), request); !checked) {
+    return reply(std::unexpected(checked.error()));
+  }
+  pb::CatalogEntry entry;
+  *entry.mutable_mark_redundant_ddl() = request;
+  replica_.propose_entry(entry, [reply](const Result<void>& applied) {
+    reply(applied.transform([] { return pb::MarkRedundantDdlResponse(); }));
+  });
 }
 
 void TableService::update_sequence(const pb::UpdateSequenceRequest& request,

@@ -1,4 +1,4 @@
-"""Statements that no longer have any effect keep a whole backup from being taken.
+"""Statements that later ones have superseded keep a whole backup from being taken.
 
 journal/bug-ddl-log-never-shrinks.md has the cause.
 """
@@ -10,7 +10,7 @@ from known_bugs.marks import assert_equal, deterministic_bug
 def test_ddl_log_never_shrinks(create_cluster):
     cluster = create_cluster(masters=1, tservers=1)
     session = cluster.open_connection()
-    for _ in range(15):
-        session.execute(f"CREATE ROLE /* {'x' * (7 << 20)} */ analyst; DROP ROLE analyst")
+    for index in range(15):
+        session.execute(f"ALTER ROLE /* {'x' * (7 << 20)} */ postgres CONNECTION LIMIT {index}")
     backup = cluster.run_command("backup", cluster.scratch_directory / "backup", check=False)
     assert_equal(0, backup.returncode)

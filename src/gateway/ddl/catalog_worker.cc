@@ -16,6 +16,7 @@
 #include "gateway/ddl/ddl_replay.h"
 #include "gateway/ddl/log_follower.h"
 #include "gateway/ddl/machine_locales.h"
+#include "gateway/ddl/redundant_entries.h"
 #include "gateway/ddl/sql_objects.h"
 #include "gateway/ddl/sql_rules.h"
 #include "gateway/primary_claim.h"
@@ -198,16 +199,24 @@ void leave_cluster(int, Datum) {
   get_backend_client();
   pg_call([] { before_shmem_exit(leave_cluster, 0); });
   TableCacheRefresher refresher(follower);
+  RedundancyDetector detector;
   bool are_sql_rules_reconciled = false;
   bool are_sql_objects_reconciled = false;
   for (bool has_logged_failure = false;;) {
     const bool is_ready = is_gateway_ready();
-    const Result<LogProgress> progress = follower.follow_log(is_ready ? kPollInterval : 0s);
+    const uint64_t acknowledged_position = get_shared_state().applied_position;
+    const Result<LogProgress> progress =
+        follower.follow_log(is_ready && !detector.is_check_due() ? kPollInterval : 0s);
+    if (progress && progress->has_changed_definitions) detector.record_change();
     if (progress && progress->has_restored_entries) are_sql_rules_reconciled = false;
     if (progress && (progress->has_restored_entries || progress->has_native_drop))
       are_sql_objects_reconciled = false;
     if (progress && is_ready) refresher.refresh_changed_tables(progress->changed_tables);
     if (progress && progress->is_current) {
+      if (detector.is_check_due() &&
+          (!is_ready || acknowledged_position == get_shared_state().applied_position)) {
+        detector.check_catalog();
+      }
       if (!are_sql_objects_reconciled) {
         are_sql_objects_reconciled = reconcile_sql_objects(kMasterTimeout).has_value();
       }

@@ -18,6 +18,7 @@ class ReadDdlLogResponse;
 struct LogProgress {
   /// No more entries exist.
   bool is_current = false;
+  bool has_changed_definitions = false;
   bool has_restored_entries = false;
   /// A native client has dropped a table or column, and with it any dependent view and sequence.
   bool has_native_drop = false;
