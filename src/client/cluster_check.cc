@@ -19,9 +19,14 @@ using namespace std::chrono_literals;
 
 /// A schema change between two replicas' checksums makes them incomparable.
 constexpr int kMaxAttemptCount = 3;
+constexpr Duration kReportDelay = 100ms;
 
 using ReplicaChecksums = std::map<Address, TabletChecksum>;
 using ReplicaSet = std::set<std::pair<TabletId, Address>>;
+
+const std::string& get_table_name(const pb::ListTablesResponse::Entry& entry) {
+  return entry.table().name();
+}
 
 ReplicaSet list_replicas(const Table& table) {
   ReplicaSet replicas;
@@ -124,15 +129,21 @@ class TableChecker {
     return snapshot->transform([](const Snapshot& latest) { return latest.timestamp; });
   }
 
-  Result<TableHandle> fetch_table() {
+  Result<TableHandle> fetch_table(Duration wait = {}) {
     pb::GetTableRequest request;
     request.set_table_id(entry_.table().table_id());
-    return context_.master.run_call(kGetTableMethod, request, context_.options.default_timeout)
+    request.set_wait_ms(wait / 1ms);
+    return context_.master
+        .run_call(kGetTableMethod, request, wait + context_.options.default_timeout)
         .and_then(convert_table);
   }
 
   Result<void> read_checksums() {
-    ASSIGN_OR_RETURN(const TableHandle table, fetch_table());
+    Result<TableHandle> fetched = fetch_table();
+    // The table has no routes until a truncation or creation has finished.
+    if (!fetched && fetched.error().code == ErrorCode::kUnavailable)
+      fetched = fetch_table(context_.options.default_timeout);
+    ASSIGN_OR_RETURN(const TableHandle table, fetched);
     listed_tablet_count_ = table->tablets.size();
     ReplicaSet members = list_replicas(*table);
     const RoutesHandle routes = context_.router.resolve_table(table);
@@ -193,13 +204,29 @@ class TableChecker {
   std::map<TabletId, ReplicaChecksums> checksums_;
 };
 
-TableCheck check_table(Environment& environment, const ClientOptions& options,
-                       const pb::ListTablesResponse::Entry& entry) {
+/// Returns nothing if the table has been dropped or renamed since it was listed as `entry`.
+std::optional<TableCheck> check_table(Environment& environment, const ClientOptions& options,
+                                      pb::ListTablesResponse::Entry entry) {
   for (int attempt = 1;; ++attempt) {
     // A new context has no routes other than the master's.
     Context context(environment, options);
     TableChecker checker(context, entry);
-    if (checker.check_table() || attempt == kMaxAttemptCount) return checker.get_check();
+    const bool is_comparable = checker.check_table();
+    const TableCheck& check = checker.get_check();
+    if (check.problems.empty() || check.has_divergent_replicas || attempt == kMaxAttemptCount)
+      return check;
+    // New replicas serve before the masters have their reports.
+    environment.get_loop().run_until([] { return false; }, kReportDelay);
+    const auto catalog = context.master.run_call(kListTablesMethod, {}, options.default_timeout);
+    if (!catalog) return check;
+    const auto current = std::ranges::find(catalog->tables(), check.name, get_table_name);
+    if (current == catalog->tables().end()) return std::nullopt;
+    if (is_comparable &&
+        current->table().SerializeAsString() == entry.table().SerializeAsString() &&
+        current->health().SerializeAsString() == entry.health().SerializeAsString()) {
+      return check;
+    }
+    entry = *current;
   }
 }
 
@@ -216,17 +243,18 @@ Result<std::vector<TableCheck>> check_cluster(Environment& environment,
   RETURN_IF_ERROR(master.run_call(kGetClusterStatusMethod, {}, options.default_timeout));
   ASSIGN_OR_RETURN(const pb::ListTablesResponse catalog,
                    master.run_call(kListTablesMethod, {}, options.default_timeout));
-  const auto get_name = [](const auto& entry) { return entry.table().name(); };
+  using client_internal::get_table_name;
   for (const std::string& name : table_names) {
-    if (!std::ranges::contains(catalog.tables(), name, get_name)) {
+    if (!std::ranges::contains(catalog.tables(), name, get_table_name)) {
       return make_error(ErrorCode::kNotFound, "table \"{}\" does not exist: see `nyala tables`",
                         name);
     }
   }
   std::vector<TableCheck> checks;
   for (const auto& entry : catalog.tables()) {
-    if (table_names.empty() || std::ranges::contains(table_names, get_name(entry))) {
-      checks.push_back(client_internal::check_table(environment, options, entry));
+    if (table_names.empty() || std::ranges::contains(table_names, get_table_name(entry))) {
+      if (auto check = client_internal::check_table(environment, options, entry))
+        checks.push_back(*std::move(check));
     }
   }
   return checks;

@@ -21,7 +21,7 @@ struct TableCheck {
 
 /// Checks the named tables, or all, while writes continue. Runs the environment's loop until it
 /// has finished. A replica fails once it has been unavailable for options.default_timeout.
-/// An error means that the catalog could not be read.
+/// A table that is dropped meanwhile is omitted. An error means that the catalog could not be read.
 Result<std::vector<TableCheck>> check_cluster(Environment& environment,
                                               const ClientOptions& options,
                                               const std::vector<std::string>& table_names = {});

@@ -1,4 +1,5 @@
 // The problems that the cluster status lists.
+#include "client/cluster_check.h"
 #include "disk_fixture.h"
 #include "protocol/console_methods.h"
 
@@ -102,6 +103,31 @@ TEST_F(StatusTest, a_voter_counts_only_after_it_has_received_the_log) {
   EXPECT_GT(get_tserver(2).get_metric("nyala_wal_written_bytes_total"), 1 << 20);
   EXPECT_EQ(get_status().health().under_replicated_count(), 1);
   EXPECT_TRUE(wait_until_healthy());
+}
+
+TEST_F(StatusTest, a_check_follows_concurrent_truncations_and_drops) {
+  start_with_rows(1);
+  Environment& environment = cluster_->create_client_environment("operator");
+  for (Duration delay = 100us; delay < 1s; delay = delay * 3 / 2) {
+    create_table("staging", 1);
+    ASSERT_TRUE(wait_until_healthy());
+    pb::ChangeCatalogRequest request;
+    request.set_request_id(++last_request_id_);
+    request.add_changes()->set_table_name("events");
+    request.mutable_changes(0)->mutable_truncate_table();
+    request.add_changes()->set_table_name("staging");
+    request.mutable_changes(1)->mutable_drop_table();
+    bool is_changed = false;
+    client_->get_master_client().send_call(
+        kChangeCatalogMethod, request, 60s,
+        [&](const auto& response) { is_changed = response.has_value(); });
+    run_for(delay);
+    for (const TableCheck& check : check_ok(
+             check_cluster(environment, {.master_addresses = cluster_->get_master_addresses()}))) {
+      EXPECT_EQ(check.problems, Problems()) << check.name;
+    }
+    ASSERT_TRUE(wait_until([&] { return is_changed; }));
+  }
 }
 
 TEST_F(StatusTest, lists_the_masters_whose_disks_are_full) {
