@@ -39,7 +39,17 @@ ScanRequest ReadFanOut::make_request(std::span<const uint32_t> positions, Durati
 }
 
 Result<void> ReadFanOut::accept_timestamp(Timestamp timestamp) {
-  if (settings_.snapshot_mode == SnapshotMode::kLatest) settings_.timestamp = timestamp;
+  if (settings_.snapshot_mode == SnapshotMode::kLatest) {
+    // A leader reads just below its first uncommitted entry, which may precede a range drop.
+    const Timestamp earliest_snapshot = settings_.plan->get_routes()->table->earliest_snapshot;
+    if (timestamp < earliest_snapshot) {
+      return make_error(
+          ErrorCode::kSnapshotNotConfirmed,
+          "the leader's snapshot precedes the routes: snapshot={} earliest_snapshot={}", timestamp,
+          earliest_snapshot);
+    }
+    settings_.timestamp = timestamp;
+  }
   context_.clock.raise_min_timestamp(timestamp);
   if (timestamp == settings_.timestamp) return {};
   return make_error(ErrorCode::kInternal, "the server read another snapshot: expected={} actual={}",
