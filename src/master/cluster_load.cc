@@ -50,8 +50,7 @@ pb::Member ServerLoad::make_member() const {
 }
 
 ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
-                         const MasterOptions& options, Scope scope)
-    : unknown_server_{.record = &pb::ServerRecord::default_instance(), .has_failed = true} {
+                         const MasterOptions& options, Scope scope) {
   std::map<std::string, uint32_t> rack_indexes;
   std::map<std::string, uint32_t> host_indexes;
   const std::map<std::string_view, ServerId> address_owners = find_address_owners(catalog, view);
@@ -120,7 +119,10 @@ void ClusterLoad::mark_provisional_servers(const Catalog& catalog) {
 
 ServerLoad& ClusterLoad::get_server(ServerId server_id) {
   const auto index = indexes_.find(server_id);
-  return index == indexes_.end() ? unknown_server_ : servers_[index->second];
+  if (index != indexes_.end()) return servers_[index->second];
+  ServerLoad unknown_server{
+      .server_id = server_id, .record = &pb::ServerRecord::default_instance(), .has_failed = true};
+  return unknown_servers_.try_emplace(server_id, std::move(unknown_server)).first->second;
 }
 
 ServerList ClusterLoad::list_voters(const pb::Membership& membership) {

@@ -99,7 +99,7 @@ class ClusterLoad {
 
   std::vector<ServerLoad> servers_;
   absl::flat_hash_map<ServerId, size_t> indexes_;
-  ServerLoad unknown_server_;
+  std::map<ServerId, ServerLoad> unknown_servers_;
 };
 
 /// Returns 0 if `candidate` shares no failure domain with `members`. A shared machine counts for

@@ -150,7 +150,8 @@ void ClusterView::apply_report(ServerId server_id, const pb::TabletReport& repor
   TabletView& tablet = tablets_[tablet_id];
   if (!report.membership().members().empty()) {
     replica.membership_index = LogIndex{report.membership().index()};
-    if (report.membership().index() > tablet.newest_membership.index()) {
+    if (report.membership().index() > tablet.newest_membership.index() ||
+        tablet.newest_membership.members().empty()) {
       tablet.newest_membership = report.membership();
     }
   }

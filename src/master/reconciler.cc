@@ -4,6 +4,7 @@
 
 #include "master/membership_planner.h"
 #include "master/placement.h"
+#include "master/position_recorder.h"
 #include "master/table_change.h"
 
 namespace nyala {
@@ -231,14 +232,38 @@ class ReconciliationPass {
     }
   }
 
+  bool is_membership_reported(TabletId tablet_id) const {
+    return !view_.get_tablet(tablet_id).newest_membership.members().empty();
+  }
+
+  /// A second placement of a tablet would start a second group with its ID.
+  bool may_have_unreported_tablets(const pb::TableRecord& table,
+                                   const pb::RangeRecord& range) const {
+    if (!range.may_have_lost_placement() ||
+        std::ranges::all_of(list_tablet_ids(table, range),
+                            [this](TabletId id) { return is_membership_reported(id); })) {
+      return false;
+    }
+    // Servers that the catalog does not know need time to register.
+    return view_.is_new() || std::ranges::any_of(catalog_.get_servers(), [this](const auto& entry) {
+             return is_master_witness(entry.second) && !view_.is_server_live(entry.first);
+           });
+  }
+
   void place_new_ranges(const pb::TableRecord& table) {
     if (std::ranges::all_of(table.ranges(), &pb::RangeRecord::has_initial_table_index)) return;
     if (!planner_) add_table_counts(table);
     for (const pb::RangeRecord& range : table.ranges()) {
-      if (range.has_initial_table_index()) continue;
-      const auto memberships = place_tablets(load_, table.definition(), {range.first_tablet_id()},
-                                             options_.copyset_width);
+      if (range.has_initial_table_index() || may_have_unreported_tablets(table, range)) continue;
+      auto memberships = place_tablets(load_, table.definition(), {range.first_tablet_id()},
+                                       options_.copyset_width);
       if (!memberships) return;
+      for (auto [tablet_id, membership] :
+           std::views::zip(list_tablet_ids(table, range), *memberships)) {
+        if (is_membership_reported(tablet_id)) {
+          membership = view_.get_tablet(tablet_id).newest_membership;
+        }
+      }
       pb::CatalogEntry::PlaceRange& placement = *plan_.update.add_placements();
       placement.set_table_id(table.definition().table_id());
       placement.set_first_tablet_id(range.first_tablet_id());
@@ -318,11 +343,14 @@ class ReconciliationPass {
     return server.is_live && view_.get_server(server.server_id).previous_heartbeat_time > time;
   }
 
-  /// True if a live majority has never had a term, and has too few replicas to start one.
+  /// True if a live majority has never had an entry, and has too few replicas to elect a leader.
   bool is_creation_incomplete(const TabletView& tablet_view, const ServerList& voters,
                               MonotonicTime drop_time) const {
-    const auto has_term = [](const ReplicaView& replica) { return replica.term.value > 0; };
-    if (std::ranges::any_of(tablet_view.replicas, has_term)) return false;
+    // A candidate has a term without an entry. A replica that does not run may have lost its log.
+    const auto may_have_had_entry = [](const ReplicaView& replica) {
+      return replica.last_index || (replica.term && replica.state != pb::REPLICA_STATE_RUNNING);
+    };
+    if (std::ranges::any_of(tablet_view.replicas, may_have_had_entry)) return false;
     size_t missing_count = 0;
     size_t unstarted_count = 0;
     for (const ServerLoad* server : voters) {

@@ -101,7 +101,8 @@ ServerService::ServerService(ServerCore& core, LeaderGate& gate, CatalogReplica&
                         &ServerService::recover_tablets);
 }
 
-Result<void> ServerService::check_server_history(ClusterId cluster_id, uint64_t catalog_version) {
+Result<void> ServerService::check_server_history(ClusterId cluster_id, uint64_t catalog_version,
+                                                 uint64_t recovery_count) {
   const Catalog& catalog = replica_.get_catalog();
   if (cluster_id && cluster_id != catalog.get_cluster_id()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -111,16 +112,18 @@ Result<void> ServerService::check_server_history(ClusterId cluster_id, uint64_t 
                       format_hex_id(catalog.get_cluster_id().value));
   }
   if (catalog_version <= catalog.get_version()) return {};
-  handle_later_catalog_version(catalog_version);
+  handle_later_catalog_version(catalog_version, recovery_count);
   return make_error(ErrorCode::kNotLeader, "the catalog is outdated: expected={} actual={}",
                     catalog_version, catalog.get_version());
 }
 
-void ServerService::handle_later_catalog_version(uint64_t catalog_version) {
+void ServerService::handle_later_catalog_version(uint64_t catalog_version,
+                                                 uint64_t recovery_count) {
   // A deposed leader is behind too, but cannot confirm its leadership.
   gate_.confirm_leadership([=, this](const Result<void>& confirmed) {
     if (!confirmed || catalog_version <= replica_.get_catalog().get_version()) return;
-    if (coordinator_.get_options().recovery_incarnation) {
+    if (coordinator_.get_options().recovery_incarnation ||
+        recovery_count < replica_.get_catalog().get_recovery_count()) {
       spdlog::error("giving up the lost catalog changes through version {}", catalog_version);
       pb::CatalogEntry entry;
       entry.set_skip_to_version(catalog_version);
@@ -136,7 +139,8 @@ void ServerService::handle_later_catalog_version(uint64_t catalog_version) {
 
 void ServerService::register_server(const pb::RegisterServerRequest& request,
                                     Reply<pb::RegisterServerResponse> reply) {
-  if (auto valid = check_server_history({request.cluster_id()}, request.catalog_version());
+  if (auto valid = check_server_history({request.cluster_id()}, request.catalog_version(),
+                                        request.recovery_count());
       !valid) {
     return reply(std::unexpected(valid.error()));
   }
@@ -219,7 +223,8 @@ bool ServerService::hold_possible_copy(const pb::RegisterServerRequest& request,
 
 void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
                                       Reply<pb::HeartbeatResponse> reply) {
-  if (auto valid = check_server_history({request.cluster_id()}, request.catalog_version());
+  if (auto valid = check_server_history({request.cluster_id()}, request.catalog_version(),
+                                        request.recovery_count());
       !valid) {
     return reply(std::unexpected(valid.error()));
   }
@@ -241,6 +246,7 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   }
   response.set_needs_full_report(!view.get_server(server_id).has_full_report);
   response.set_catalog_version(catalog.get_version());
+  response.set_recovery_count(catalog.get_recovery_count());
   response.set_gateway_fence(get_gateway_fence());
   response.set_timestamp(view.get_timestamp().value);
   // By then a pass has seen this server's predecessor as replaced.

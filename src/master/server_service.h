@@ -41,9 +41,11 @@ class ServerService {
   uint64_t get_gateway_fence();
   void describe_masters(pb::HeartbeatResponse& response);
   /// Fails for a server of another cluster, and for one that has seen a later catalog version.
-  Result<void> check_server_history(ClusterId cluster_id, uint64_t catalog_version);
-  /// Stops the process if the catalog has lost changes, unless the operator is recovering it.
-  void handle_later_catalog_version(uint64_t catalog_version);
+  Result<void> check_server_history(ClusterId cluster_id, uint64_t catalog_version,
+                                    uint64_t recovery_count);
+  /// Stops the process if the catalog has lost changes, unless the operator is recovering it, or
+  /// has done so since the server saw `recovery_count`.
+  void handle_later_catalog_version(uint64_t catalog_version, uint64_t recovery_count);
 
   ServerCore& core_;
   LeaderGate& gate_;

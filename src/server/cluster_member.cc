@@ -131,6 +131,7 @@ class ClusterMemberImpl final : public ClusterMember {
     request.set_is_disk_unproven(poll_ && !core_->get_verifier().is_disk_current());
     request.set_predecessor_id(core_->get_directory().get_identity().predecessor_id());
     request.set_catalog_version(core_->get_witness().get_catalog_version());
+    request.set_recovery_count(core_->get_witness().get_recovery_count());
     *request.mutable_master_positions() = core_->get_witness().get_master_positions();
     master_client_.send_call(
         kRegisterServerMethod, request, registration_timeout_,

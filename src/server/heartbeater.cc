@@ -85,6 +85,7 @@ void Heartbeater::send_heartbeat() {
   request.set_durable_wal_position(host.get_wal_position().value);
   request.set_timestamp(host.get_last_timestamp().value);
   request.set_catalog_version(core_.get_witness().get_catalog_version());
+  request.set_recovery_count(core_.get_witness().get_recovery_count());
   *request.mutable_master_positions() = core_.get_witness().get_master_positions();
   request.set_gateway_fence(fence_file_.get_durable_fence());
   request.set_is_full_report(std::exchange(needs_full_report_, false));
@@ -209,6 +210,7 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
   fence_file_.raise_fence(response->gateway_fence());
   Witness& witness = core_.get_witness();
   witness.observe_catalog_version(response->catalog_version());
+  witness.set_recovery_count(response->recovery_count());
   witness.observe_master_positions(response->master_positions());
   witness.set_lost_server_ids(
       {response->lost_server_ids().begin(), response->lost_server_ids().end()});

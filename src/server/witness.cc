@@ -48,6 +48,7 @@ Witness::Witness(Environment& environment, RpcServer& rpc_server, std::string pa
     has_loaded_state_ = true;
     record_durable_lineages(*state);
     catalog_version_ = state->catalog_version();
+    recovery_count_ = state->recovery_count();
     master_positions_ = state->master_positions();
     master_addresses_.assign(state->master_addresses().begin(), state->master_addresses().end());
     for (const pb::Member& server : state->tablet_servers()) {
@@ -143,6 +144,10 @@ void Witness::observe_catalog_version(uint64_t catalog_version) {
   if (catalog_version <= catalog_version_) return;
   catalog_version_ = catalog_version;
   is_dirty_ = true;
+}
+
+void Witness::set_recovery_count(uint64_t recovery_count) {
+  is_dirty_ |= std::exchange(recovery_count_, recovery_count) != recovery_count;
 }
 
 void Witness::set_master_addresses(std::vector<Address> addresses) {
@@ -257,6 +262,7 @@ void Witness::start_save() {
   pb::WitnessState state;
   for (const auto& [server_id, claim] : claims_) *state.add_claims() = claim;
   state.set_catalog_version(catalog_version_);
+  state.set_recovery_count(recovery_count_);
   *state.mutable_master_positions() = master_positions_;
   state.mutable_master_addresses()->Add(master_addresses_.begin(), master_addresses_.end());
   for (const auto& [server_id, address] : tablet_servers_) {

@@ -59,6 +59,9 @@ class Witness {
   /// The highest catalog version seen, by which a master detects that its catalog is outdated.
   uint64_t get_catalog_version() const { return catalog_version_; }
   void observe_catalog_version(uint64_t catalog_version);
+  /// See pb::HeartbeatResponse.
+  uint64_t get_recovery_count() const { return recovery_count_; }
+  void set_recovery_count(uint64_t recovery_count);
   /// The masters as last reported, which may differ from the configured ones.
   const std::vector<Address>& get_master_addresses() const { return master_addresses_; }
   void set_master_addresses(std::vector<Address> addresses);
@@ -87,6 +90,7 @@ class Witness {
   std::map<ServerId, pb::IncarnationClaim> claims_;
   std::map<ServerId, uint64_t> durable_lineages_;
   uint64_t catalog_version_ = 0;
+  uint64_t recovery_count_ = 0;
   std::vector<Address> master_addresses_;
   ClaimList master_positions_;
   std::map<ServerId, Address> tablet_servers_;

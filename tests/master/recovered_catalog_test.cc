@@ -1,0 +1,113 @@
+// Tablet servers that return after a recovery of the masters, with changes that the survivor
+// missed.
+#include "master_fixture.h"
+
+namespace nyala {
+namespace {
+
+class RecoveredCatalogTest : public MasterTest {
+ protected:
+  /// Each site has three tablet servers.
+  void set_site_running(size_t site_index, bool is_running) {
+    for (size_t index = 3 * site_index; index < 3 * site_index + 3; ++index) {
+      SimulatedNode& node = get_tserver(index);
+      is_running ? check_ok(node.start_server()) : node.get_machine().kill_process();
+    }
+    run_for(5s);
+  }
+
+  /// Writes 30 rows on site 0, and raises the membership indexes of their tablets.
+  void write_missed_rows(const TableHandle& table) {
+    check_ok(insert_rows(table, 0, 30));
+    for (const pb::ServerMode mode : {pb::SERVER_MODE_MAINTENANCE, pb::SERVER_MODE_ACTIVE}) {
+      set_server_mode(get_tserver(0), mode);
+      run_for(5s);
+    }
+  }
+
+  void start_recovery() {
+    for (const size_t index : {0, 2}) get_master(index).get_machine().kill_process();
+    cluster_->get_master_options().recovery_incarnation = 2;
+    check_ok(get_master(1).start_server());
+    cluster_->get_master_options().recovery_incarnation.reset();
+  }
+
+  /// Recovers from master 1 and site 1.
+  void recover_masters() {
+    set_site_running(0, false);
+    start_recovery();
+    set_site_running(1, true);
+  }
+
+  void expect_rows_after_return(const TableHandle& table) {
+    check_ok(insert_rows(table, 100, 1000));
+    set_site_running(0, true);
+    ASSERT_TRUE(wait_until_healthy());
+    client_.emplace(cluster_->create_client_environment("reader"),
+                    ClientOptions{.master_addresses = cluster_->get_master_addresses()});
+    EXPECT_EQ(count_rows(open_table(table->name)), 1000);
+  }
+
+  void start_without_second_site() {
+    start_cluster(3, 6);
+    run_for(1s);
+    set_site_running(1, false);
+  }
+};
+
+TEST_F(RecoveredCatalogTest, a_new_table_gets_no_id_of_a_missed_one) {
+  start_without_second_site();
+  get_master(1).get_machine().kill_process();
+  write_missed_rows(create_table("missed", 3));
+  recover_masters();
+  expect_rows_after_return(create_table("events", 3));
+}
+
+TEST_F(RecoveredCatalogTest, tablets_whose_placement_was_missed_keep_their_rows) {
+  start_without_second_site();
+  create_table("events", 12);
+  // The new tablets of a truncation are placed once the old ones are dropped.
+  set_site_running(0, false);
+  pb::TableChange truncation;
+  truncation.set_table_name("events");
+  truncation.mutable_truncate_table();
+  ASSERT_FALSE(change_table(truncation, 2s));
+  get_master(1).get_machine().kill_process();
+  set_site_running(0, true);
+  write_missed_rows(open_table("events"));
+  recover_masters();
+  set_site_running(0, true);
+  ASSERT_TRUE(wait_until_healthy());
+  run_for(30s);
+  EXPECT_EQ(count_rows(open_table("events")), 30);
+}
+
+TEST_F(RecoveredCatalogTest, a_dead_voter_that_the_survivor_never_knew_is_removed) {
+  start_cluster(3, 3);
+  const TableHandle table = create_table("events", 8);
+  get_master(1).get_machine().kill_process();
+  SimulatedNode& unknown_node = cluster_->add_tserver();
+  run_for(30s);
+  ASSERT_GT(get_server_status(unknown_node).replica_count(), 0);
+  unknown_node.get_machine().kill_process();
+  start_recovery();
+  ASSERT_TRUE(wait_until_healthy());
+  get_tserver(0).get_machine().kill_process();
+  EXPECT_TRUE(insert_rows(table, 0, 100));
+}
+
+TEST_F(RecoveredCatalogTest, a_server_that_returns_after_the_flag_is_removed_stops_no_master) {
+  start_without_second_site();
+  get_master(1).get_machine().kill_process();
+  for (const char* name : {"first", "second", "third"}) create_table(name, 1);
+  recover_masters();
+  for (const size_t index : {0, 2}) restart_with_disk(get_master(index), nullptr);
+  ASSERT_TRUE(cluster_->wait_until_ready());
+  get_master(1).get_machine().kill_process();
+  check_ok(get_master(1).start_server());
+  expect_rows_after_return(create_table("events", 3));
+  for (const SimulatedNode& master : cluster_->get_masters()) EXPECT_TRUE(master.get_server());
+}
+
+}  // namespace
+}  // namespace nyala
