@@ -48,6 +48,8 @@ struct CommitOptions {
   /// commit, for 0.7 s. Other writers of those keys then wait, so that a
   /// read-modify-write of a contended row succeeds at its next attempt.
   bool reserves_rejected_keys = false;
+  /// Extends that reservation to all keys of the tablets with checked rows.
+  bool reserves_all_keys = false;
   /// If this is longer, the client renews that reservation for so long while it runs.
   Duration reservation_duration{};
   /// For a transaction with DDL. Its votes lock all keys of their tablets.

@@ -28,10 +28,11 @@ SharedBytes BufferedTablet::get_last_chunk() const {
   return chunks.empty() ? SharedBytes() : SharedBytes(nullptr, chunks.front());
 }
 
-std::string BufferedTablet::encode_footprint() const {
+std::string BufferedTablet::encode_footprint(bool reserves_all_keys) const {
   KeyFootprint footprint;
-  if (locks_all_keys() || staged_chunk_count != 0) {
-    footprint.add_all_keys(locks_all_keys());
+  const bool checks_all_keys = locks_all_keys() || (reserves_all_keys && has_checked_rows);
+  if (checks_all_keys || staged_chunk_count != 0) {
+    footprint.add_all_keys(checks_all_keys);
   } else {
     footprint.add_groups(get_last_chunk().get_view());
   }

@@ -37,7 +37,7 @@ struct BufferedTablet {
   /// Requires at most one chunk.
   SharedBytes get_last_chunk() const;
   /// Returns the KeyFootprint to reserve for another attempt. Requires at most one chunk.
-  std::string encode_footprint() const;
+  std::string encode_footprint(bool reserves_all_keys) const;
 };
 
 class TransactionBuffer {

@@ -598,8 +598,10 @@ void TransactionCoordinator::send_abort(bool reserves_keys, bool keeps_staged_ch
   StepOptions options{.header = make_header(TransactionStep::kAbort)};
   options.header.keeps_staged_chunks = keeps_staged_chunks;
   if (reserves_keys) {
-    options.fill_step = [this](uint32_t position, TabletStep& step) {
-      step.operations = SharedBytes(buffer_.get_tablets()[position].encode_footprint());
+    options.fill_step = [this, reserves_all_keys = call_->options.reserves_all_keys](
+                            uint32_t position, TabletStep& step) {
+      step.operations =
+          SharedBytes(buffer_.get_tablets()[position].encode_footprint(reserves_all_keys));
     };
     options.accept_reply = [](uint32_t, TransactionReply& reply) -> Result<bool> {
       return !reply.is_contended;

@@ -57,6 +57,7 @@ Result<ScanPlan> read_plan(ByteReader& reader, ReadKeys read_keys, ReadTree read
   plan.copy_count = read_uint32(reader);
   plan.allows_scan_cache = read_flag(reader);
   plan.absent_since = {reader.read_varint()};
+  plan.checks_all_writes = read_flag(reader);
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "decode_scan_plan: the plan is malformed or nested more than {} levels deep: "
@@ -130,6 +131,7 @@ std::string encode_scan_plan(const ScanPlan& plan) {
   writer.write_varint(plan.copy_count);
   writer.write_fixed<uint8_t>(plan.allows_scan_cache);
   writer.write_varint(plan.absent_since.value);
+  writer.write_fixed<uint8_t>(plan.checks_all_writes);
   return encoded;
 }
 

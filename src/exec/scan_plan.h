@@ -70,6 +70,8 @@ struct ScanPlan {
   /// timestamp and the snapshot, even if it was deleted again, or if that history is discarded.
   /// Requires `keys` and is_aggregation.
   Timestamp absent_since;
+  /// With absent_since, any write or lock of such a row counts as an insertion.
+  bool checks_all_writes = false;
 };
 
 }  // namespace nyala

@@ -24,8 +24,9 @@ Result<RowsetList> list_rowsets_since(const Snapshot& snapshot, Timestamp timest
 }
 
 /// Returns when the row of `rowset` with `key`, deleted or not, was last inserted, or 0.
-Result<Timestamp> read_insertion_time(const Snapshot& snapshot, Rowset& rowset,
-                                      const HashedKey& key) {
+/// With `checks_all_writes`, an update or a lock counts too.
+Result<Timestamp> read_write_time(const Snapshot& snapshot, Rowset& rowset, const HashedKey& key,
+                                  bool checks_all_writes) {
   StoreState& state = *snapshot.state;
   const ColumnLayout& layout = *snapshot.layout;
   StoreLock lock(state.mutex);
@@ -39,26 +40,31 @@ Result<Timestamp> read_insertion_time(const Snapshot& snapshot, Rowset& rowset,
   ASSIGN_OR_RETURN(const size_t row_count, reader.open_block(lock, *location.block));
   lock.unlock();
   if (location.row >= row_count) return Timestamp();
-  ASSIGN_OR_RETURN(const Page page, reader.read_page(layout.get_insertion_column()));
-  return convert_to_timestamp(page.get_value(location.row));
+  Timestamp write_time;
+  for (const ColumnInfo* column : {&layout.get_insertion_column(), &layout.get_last_write_column(),
+                                   &layout.get_last_lock_column()}) {
+    ASSIGN_OR_RETURN(const Page page, reader.read_page(*column));
+    write_time = std::max(write_time, convert_to_timestamp(page.get_value(location.row)));
+    if (!checks_all_writes) break;
+  }
+  return write_time;
 }
 
 }  // namespace
 
 Result<void> check_absent_keys(const Snapshot& snapshot, std::span<const std::string> keys,
-                               Timestamp absent_since) {
+                               Timestamp absent_since, bool checks_all_writes) {
   // A merge omits deleted rows, but its inputs stay for the history window.
   ASSIGN_OR_RETURN(const RowsetList rowsets, list_rowsets_since(snapshot, absent_since));
   for (const std::string& key : keys) {
     const HashedKey hashed_key(key);
     for (const std::shared_ptr<Rowset>& rowset : rowsets) {
-      ASSIGN_OR_RETURN(const Timestamp insertion_time,
-                       read_insertion_time(snapshot, *rowset, hashed_key));
-      if (insertion_time <= absent_since) continue;
-      return make_error(
-          ErrorCode::kConflict,
-          "a row with one of the keys was inserted: absent_since={} insertion_time={}",
-          absent_since, insertion_time);
+      ASSIGN_OR_RETURN(const Timestamp write_time,
+                       read_write_time(snapshot, *rowset, hashed_key, checks_all_writes));
+      if (write_time <= absent_since) continue;
+      return make_error(ErrorCode::kConflict,
+                        "a row with one of the keys was written: absent_since={} write_time={}",
+                        absent_since, write_time);
     }
     // The lock of an absent row leaves no row.
     const StoreLock lock(snapshot.state->mutex);

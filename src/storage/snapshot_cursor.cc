@@ -201,7 +201,7 @@ Result<void> SnapshotCursor::locate_keys(StoreLock& lock) {
     if (selection_.is_cached_only) return make_not_cached_error();
     RETURN_IF_ERROR(run_unlocked(lock, [&] {
       return check_absent_keys(*snapshot_, selection_.keys.subspan(begin, end - begin),
-                               selection_.absent_since);
+                               selection_.absent_since, selection_.checks_all_writes);
     }));
   }
   std::vector<KeySegment> segments;

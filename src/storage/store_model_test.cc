@@ -273,16 +273,20 @@ class ModelRun {
   void check_key_history(const OpenSnapshot& open, const std::string& key) {
     const Timestamp absent_since = std::min(draw_timestamp(), open.timestamp);
     if (!absent_since) return;
-    const RowSelection selection{.keys = {&key, 1}, .absent_since = absent_since};
+    const RowSelection selection{.keys = {&key, 1},
+                                 .absent_since = absent_since,
+                                 .checks_all_writes = random_.draw_bool(0.5)};
     const Result<size_t> result = open.snapshot->open_cursor(selection)->advance_block();
     ASSERT_TRUE(result || result.error().code == ErrorCode::kConflict);
-    const bool has_insertion = model_.has_insertion(key, absent_since, open.timestamp);
+    const bool has_write = selection.checks_all_writes
+                               ? model_.has_write(key, absent_since, open.timestamp)
+                               : model_.has_insertion(key, absent_since, open.timestamp);
     if (!result && result.error().message.contains("was locked")) {
       // The store has not forgotten the key, but its rowsets alone must show an insertion.
-      ASSERT_FALSE(has_insertion);
+      ASSERT_FALSE(has_write);
       ASSERT_GT(model_.get_last_use_time(key), absent_since);
-    } else if (has_insertion || absent_since >= get_horizon()) {
-      ASSERT_EQ(has_insertion, !result);
+    } else if (has_write || absent_since >= get_horizon()) {
+      ASSERT_EQ(has_write, !result);
     }
   }
 

@@ -90,8 +90,9 @@ struct RowSelection {
   bool is_descending = false;
   /// With `keys`: the cursor returns kUnavailable instead of reading a file, for the event loop.
   bool is_cached_only = false;
-  /// With `keys`: see ScanPlan::absent_since.
+  /// With `keys`: see these two in ScanPlan.
   Timestamp absent_since;
+  bool checks_all_writes = false;
 };
 
 /// A tablet's rows at one timestamp, under the schema that was current when it was opened.

@@ -61,8 +61,11 @@ class TableModel {
       if (stored == nullptr && outcomes.back() == RowOutcome::kNotFound &&
           batch.spec.locks_skipped_row)
         absent_lock_times_[key] = timestamp;
-      if (outcomes.back() == RowOutcome::kSkipped && batch.spec.locks_skipped_row)
+      if (outcomes.back() == RowOutcome::kSkipped && batch.spec.locks_skipped_row) {
         lock_times_[key] = timestamp;
+        writes_.emplace(key, timestamp);
+      }
+      if (outcomes.back() <= RowOutcome::kUpdated) writes_.emplace(key, timestamp);
       if (!is_applied(outcomes.back())) continue;
       (*row)[kLastWriteColumnId] = static_cast<int64_t>(timestamp.value);
       if (outcomes.back() == RowOutcome::kDeleted) row.reset();
@@ -81,6 +84,11 @@ class TableModel {
   /// True if a row with `key` was inserted in (begin, end].
   bool has_insertion(const std::string& key, Timestamp begin, Timestamp end) const {
     return insertions_.upper_bound({key, begin}) != insertions_.upper_bound({key, end});
+  }
+
+  /// The same for any insert, update or lock.
+  bool has_write(const std::string& key, Timestamp begin, Timestamp end) const {
+    return writes_.upper_bound({key, begin}) != writes_.upper_bound({key, end});
   }
 
   /// Returns when `key` was last inserted, or locked without a row.
@@ -109,6 +117,7 @@ class TableModel {
  private:
   std::map<std::string, Timestamp> insertion_times_;
   std::set<std::pair<std::string, Timestamp>> insertions_;
+  std::set<std::pair<std::string, Timestamp>> writes_;
   std::map<std::string, Timestamp> lock_times_;
   std::map<std::string, Timestamp> absent_lock_times_;
 

@@ -179,7 +179,8 @@ void ScanJob::add_morsels() {
                          [&](const auto& key) { return target.descriptor->contains_key(key); });
     const RowSelection selection{.keys = keys,
                                  .is_cached_only = input.runs_on_event_loop,
-                                 .absent_since = get_scan_plan(*plan_).absent_since};
+                                 .absent_since = get_scan_plan(*plan_).absent_since,
+                                 .checks_all_writes = get_scan_plan(*plan_).checks_all_writes};
     const size_t part_count = divide_rounding_up(keys.size(), kMorselKeyCount);
     for (size_t part_index = 0; part_index < part_count; ++part_index) {
       morsels_.push_back({&target, selection, part_index, part_count});

@@ -59,3 +59,37 @@ def test_inserts_commit_while_the_tablet_keeps_forgetting(session, other_session
             other_session.execute(f"{USE_OTHER_KEYS} WHERE id > 0")
         result.result()
     assert fetch_rows(session, "SELECT count(*) FROM queue") == [(10,)]
+
+
+@pytest.mark.parametrize("insertion", [*INSERTIONS, f"{INSERTIONS[1]} RETURNING id"])
+def test_a_key_that_another_row_had_at_the_query_conflicts(session, other_session, insertion):
+    session.execute(f"BEGIN; {insertion}")
+    other_session.execute(insertion)
+    session.execute("INSERT INTO queue VALUES (4); TABLE log")
+    other_session.execute("INSERT INTO log VALUES (1); DELETE FROM queue")
+    assert try_statement(session, "COMMIT") == "40001"
+    session.execute("BEGIN; INSERT INTO queue VALUES (4)")
+    other_session.execute(f"{insertion}; DELETE FROM queue")
+    session.execute(f"{insertion}; TABLE log")
+    assert try_statement(session, "COMMIT") == "COMMIT"
+
+
+@pytest.mark.parametrize(
+    ("row_count", "last_statement"),
+    [(30000, "SELECT"), (200000, "SELECT"), (100000, "CREATE SCHEMA added")],
+)
+def test_a_load_commits_while_the_tablet_keeps_forgetting(
+    create_cluster, row_count, last_statement
+):
+    cluster = create_cluster(masters=1, tservers=1)
+    session, other_session = cluster.open_connection(), cluster.open_connection()
+    session.execute("""CREATE TABLE queue (id int PRIMARY KEY)
+                       WITH (tablets = 1, history_window = '10min')""")
+    session.execute(f"BEGIN; INSERT INTO queue SELECT -generate_series(1, {row_count})")
+    session.execute(f"SELECT FROM queue WHERE id = 0; {last_statement}")
+    with ThreadPoolExecutor(1) as pool:
+        other_session.execute(USE_OTHER_KEYS)
+        result = pool.submit(try_statement, session, "COMMIT")
+        while not result.done():
+            other_session.execute(f"{USE_OTHER_KEYS} WHERE id > 0")
+    assert result.result() == "COMMIT"

@@ -70,6 +70,10 @@ def test_a_rolled_back_write_does_not_fail_its_own_commit(session, other_session
         (f"{undone}; ALTER TABLE t ADD extra int", "SELECT"),
         (f"{undone}; ALTER TABLE t DROP extra", "SELECT"),
         (roll_back(INCREMENT), "TRUNCATE t"),
+        (roll_back("INSERT INTO t SELECT 5, count(*) FROM t"), "TRUNCATE t"),
+        (undone, f"{INCREMENT}; {INSERTION}"),
+        (undone, "DELETE FROM t"),
+        (f"{undone}; SET LOCAL nyala.max_transaction_rows = 1; {WRITE_LOG}", "SELECT"),
         (
             f"SET LOCAL nyala.max_transaction_rows = 2; {roll_back('DELETE FROM t')}; {INSERTION}",
             "SELECT",

@@ -11,7 +11,7 @@
 namespace nyala {
 namespace {
 
-/// A renewed check fails again only if the tablet forgets keys within one round trip.
+/// A check that was renewed under a reservation fails again only if that is lost.
 constexpr int kMaxFailureCount = 16;
 constexpr size_t kMaxRequestBytes = 1 << 20;
 
@@ -56,7 +56,7 @@ Result<void> AbsenceChecks::renew_checks(Oid relation_id) {
   for (const WriteChunk& check : buffer_.get_checks()) {
     if (!check.checks_forgotten_keys || check.relation_id != relation_id) continue;
     if (size_bytes >= kMaxRequestBytes) RETURN_IF_ERROR(confirm_keys());
-    const std::shared_ptr<const WriteBatch> batch = buffer_.load_batch(check);
+    const std::shared_ptr<const WriteBatch> batch = load_batch(check);
     keys.append_range(encode_keys(batch->rows, check.key_column_count));
     size_bytes += check.size_bytes;
     absent_since = std::min(absent_since, batch->spec.unchanged_since);

@@ -21,6 +21,7 @@ class AbsenceChecks {
   /// Returns true if the commit, in which `chunk` gave kConflict, may succeed if it is sent again.
   /// Unless the caller `can_retry`, a conflict in the history is thrown with its cause.
   bool renew_failed_check(const WriteChunk& chunk, bool can_retry);
+  bool has_failed_check() const { return failure_count_ != 0; }
   /// For a commit that can be sent only once.
   void renew_all_checks();
 

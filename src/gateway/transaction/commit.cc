@@ -29,6 +29,8 @@ constexpr int kReservationFactor = 3;
 /// to get the minimum factor, since it could otherwise never commit.
 constexpr Duration kMaxReservationDuration = 20s;
 constexpr int kMinReservationFactor = 2;
+/// So many absence checks are renewed and sent within milliseconds.
+constexpr size_t kMaxUnreservedCheckCount = 1024;
 
 /// Reused by all commits of the backend, which lets a retry use the keys that it reserved.
 Transaction* cluster_transaction = nullptr;
@@ -97,6 +99,48 @@ CommitResult get_commit_result(Result<CommitResult> result) {
                  .hint = "Repeating an upsert is safe; repeating an increment is not."};
 }
 
+Duration get_reservation_duration(Duration attempt_duration) {
+  return std::clamp(kMaxReservationDuration, kMinReservationFactor * attempt_duration,
+                    kReservationFactor * attempt_duration);
+}
+
+/// Keeps the tablets from forgetting keys while many absence checks are renewed and sent.
+void reserve_loaded_tablets(WriteBuffer& buffer) {
+  SpillVector<WriteChunk> checks;
+  size_t row_count = 0;
+  for (const WriteChunk& check : buffer.get_checks()) {
+    if (!check.checks_forgotten_keys) continue;
+    // Only a commit that is rejected reserves keys.
+    checks.emplace_back(check).options.allowed_outcomes = {};
+    row_count += check.row_count;
+  }
+  if (row_count <= kMaxUnreservedCheckCount) return;
+  SpillVector<const WriteChunk*> chunks;
+  for (const WriteChunk& check : checks) chunks.push_back(&check);
+  std::map<Oid, TableHandle> tables;
+  // The commit itself reports why it cannot be sent.
+  if (!add_chunks(buffer, chunks, AbsenceChecks(buffer), tables).value_or(false))
+    return release_reserved_keys();
+  const Result<CommitResult> result = get_backend_client().commit_writes(
+      *cluster_transaction, {.timeout = get_commit_timeout(),
+                             .reserves_rejected_keys = true,
+                             .reserves_all_keys = true,
+                             .reservation_duration = kMaxReservationDuration});
+  if (!result) release_reserved_keys();
+}
+
+/// Removes those of `tables` that have only the locks and checks of rolled-back writes.
+std::map<Oid, TableHandle> omit_rolled_back_tables(std::span<const WriteChunk* const> chunks,
+                                                   std::map<Oid, TableHandle> tables) {
+  std::map<Oid, bool> is_written;
+  for (const WriteChunk* chunk : chunks)
+    is_written[chunk->relation_id] |= !chunk->options.is_rolled_back;
+  for (const auto& [relation_id, has_writes] : is_written) {
+    if (!has_writes) tables.erase(relation_id);
+  }
+  return tables;
+}
+
 /// Follows the tables to new tablets, where the checks apply just as well. DDL is sent only once.
 /// Returns nothing if the writes may stem from truncated or dropped rows.
 std::optional<CommitResult> send_commit(WriteBuffer& buffer,
@@ -105,27 +149,36 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
   if (cluster_transaction == nullptr) {
     cluster_transaction = get_backend_client().create_transaction().release();
   }
-  const Duration reservation_duration =
-      std::clamp(kMaxReservationDuration, kMinReservationFactor * attempt_duration.value_or(0s),
-                 kReservationFactor * attempt_duration.value_or(0s));
   const bool has_ddl = ddl.decide_in_catalog != nullptr;
+  if (has_ddl) reserve_loaded_tablets(buffer);
   for (const TableHandle& table : ddl.participants) cluster_transaction->remove_tablets(table);
   for (const auto& [table, unchanged_since] : ddl.locked_tables) {
     cluster_transaction->lock_tablets(table, unchanged_since);
   }
-  const auto deadline = std::chrono::steady_clock::now() + get_commit_timeout();
+  const auto start_time = std::chrono::steady_clock::now();
+  const auto deadline = start_time + get_commit_timeout();
   AbsenceChecks absence_checks(buffer);
   if (has_ddl) absence_checks.renew_all_checks();
   for (int attempt_count = 0;;) {
     const Result<bool> added = add_chunks(buffer, chunks, absence_checks, ddl.write_targets);
-    if (added && (!*added || has_read_truncated_rows(ddl.write_targets))) return std::nullopt;
+    if (added &&
+        (!*added || has_read_truncated_rows(omit_rolled_back_tables(chunks, ddl.write_targets)))) {
+      return std::nullopt;
+    }
     // The masters refuse DDL that lacks an earlier entry.
     const auto catalog_time = has_ddl ? std::nullopt : std::optional(check_write_catalog());
+    // If other writers outpace one renewal, they wait during the next.
+    const bool reserves_all_keys = absence_checks.has_failed_check();
+    const auto renewal_duration =
+        std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start_time);
+    const Duration reservation_duration = get_reservation_duration(
+        attempt_duration.value_or(0s) + (reserves_all_keys ? renewal_duration : 0s));
     Result<CommitResult> result = added.and_then([&](bool) {
       return get_backend_client().commit_writes(
           *cluster_transaction, {.timeout = get_commit_timeout(),
                                  .max_timeout_extension = get_max_timeout_extension(),
-                                 .reserves_rejected_keys = attempt_duration.has_value(),
+                                 .reserves_rejected_keys = attempt_duration || reserves_all_keys,
+                                 .reserves_all_keys = reserves_all_keys,
                                  .reservation_duration = reservation_duration,
                                  .decide_in_catalog = std::exchange(ddl.decide_in_catalog, nullptr),
                                  .applied_catalog_time = catalog_time,
@@ -142,6 +195,7 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
       continue;
     }
     if (has_ddl || !is_outdated_route(result) || ++attempt_count == kMaxRouteAttemptCount) {
+      if (reserves_all_keys && !attempt_duration) release_reserved_keys();
       return get_commit_result(std::move(result));
     }
     cluster_transaction->clear_writes();

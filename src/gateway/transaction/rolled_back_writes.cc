@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "gateway/backend_client.h"
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
 #include "gateway/transaction/column_rows.h"
@@ -68,7 +69,8 @@ RolledBackWrites::Requirement RolledBackWrites::merge_reads(SubTransactionId sub
   // One read cannot disagree with itself.
   if (!locked.value_times.last || locked.all_times.first == locked.all_times.last) return {};
   const bool has_several_value_reads = locked.value_times.first < locked.value_times.last;
-  return {locked.all_times.first, has_several_value_reads ? locked.value_times.first : Timestamp()};
+  return {locked.all_times.first, has_several_value_reads ? locked.value_times.first : Timestamp(),
+          locked.all_times.last};
 }
 
 void RolledBackWrites::add_subtransaction(SubTransactionId subtransaction_id) {
@@ -138,6 +140,31 @@ void RolledBackWrites::visit_keys(bool needs_requirement,
   for (auto& [relation_id, group] : groups) flush_group(group);
 }
 
+bool RolledBackWrites::is_confirmed_by_history(const KeyGroup& group, size_t stored_row_count) {
+  const Requirement& requirement = group.requirement;
+  for (const bool checks_all_writes : {false, true}) {
+    ScanPlan plan{.keys = group.keys,
+                  .aggregates = {{.kind = AggregateKind::kCount}},
+                  .is_aggregation = true,
+                  .absent_since =
+                      checks_all_writes ? requirement.unchanged_since : requirement.existence_time,
+                  .checks_all_writes = checks_all_writes};
+    if (!plan.absent_since) continue;
+    const Result<ScanResult> result = get_backend_client().collect_rows(
+        group.table, std::move(plan), {.snapshot = Snapshot{requirement.last_read_time}});
+    if (!result) {
+      const ErrorCode code = result.error().code;
+      if (code != ErrorCode::kConflict && code != ErrorCode::kSnapshotTooOld)
+        throw_error(result.error());
+      return false;
+    }
+    // Without an insertion, only a deletion changes the count.
+    if (std::cmp_not_equal(result->batches.at(0).columns[0].get_int64(0), stored_row_count))
+      return false;
+  }
+  return true;
+}
+
 void RolledBackWrites::append_checks(WriteBuffer& checks) {
   visit_keys(/*needs_requirement=*/true, [&](const KeyGroup& group) {
     const auto append_check = [&](std::span<const std::string> keys, Timestamp unchanged_since,
@@ -148,21 +175,25 @@ void RolledBackWrites::append_checks(WriteBuffer& checks) {
                      .checks_locks = true,
                      .checks_forgotten_keys = !outcomes.has_outcome(RowOutcome::kSkipped)};
       checks.set_stored_table(group.relation_id, group.table);
-      checks.append_check(group.relation_id, ChunkRole::kLockCheck,
-                          {std::move(spec), decode_keys(group.table->schema, keys)}, outcomes, 0);
+      checks
+          .append_check(group.relation_id, ChunkRole::kLockCheck,
+                        {std::move(spec), decode_keys(group.table->schema, keys)}, outcomes, 0)
+          .options.is_rolled_back = true;
     };
-    const auto [existence_time, unchanged_since] = group.requirement;
+    const Timestamp existence_time = group.requirement.existence_time;
     const auto stored_keys = try_find_existing_keys(group.table, group.keys, existence_time);
     if (!stored_keys) {
       return append_check(group.keys, existence_time,
                           {RowOutcome::kSkipped, RowOutcome::kNotFound});
     }
+    if (is_confirmed_by_history(group, stored_keys->size())) return;
+    // These fail after any such change, and reserve the keys for a retry.
     std::vector<std::string> existing_keys;
     std::vector<std::string> absent_keys;
     for (const std::string& key : group.keys) {
       (stored_keys->contains(key) ? existing_keys : absent_keys).push_back(key);
     }
-    append_check(existing_keys, unchanged_since, {RowOutcome::kSkipped});
+    append_check(existing_keys, existence_time, {RowOutcome::kSkipped});
     append_check(absent_keys, existence_time, {RowOutcome::kNotFound});
   });
 }
@@ -173,8 +204,10 @@ void RolledBackWrites::append_locks() {
                      decode_keys(group.table->schema, group.keys)};
     // A rollback must let a transaction commit after a statement has exceeded the limits.
     if (!buffer_.has_capacity(locks)) return;
-    buffer_.append_check(group.relation_id, ChunkRole::kLockCheck, std::move(locks),
-                         {RowOutcome::kSkipped, RowOutcome::kNotFound}, 0);
+    buffer_
+        .append_check(group.relation_id, ChunkRole::kLockCheck, std::move(locks),
+                      {RowOutcome::kSkipped, RowOutcome::kNotFound}, 0)
+        .options.is_rolled_back = true;
   });
 }
 

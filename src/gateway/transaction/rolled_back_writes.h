@@ -55,6 +55,8 @@ class RolledBackWrites {
     Timestamp existence_time;
     /// If set, the row was not written or locked after this timestamp.
     Timestamp unchanged_since;
+    /// Both need to hold only until this timestamp, if the history can show that.
+    Timestamp last_read_time;
   };
 
   struct Write {
@@ -75,6 +77,7 @@ class RolledBackWrites {
   /// Merges the reads of a subtransaction, after whose rollback `operation_count` operations
   /// remain, and returns what they require of the rows of the others.
   Requirement merge_reads(SubTransactionId subtransaction_id, OperationIndex operation_count);
+  static bool is_confirmed_by_history(const KeyGroup& group, size_t stored_row_count);
   std::vector<std::string> list_keys(const Write& write);
   void visit_keys(bool needs_requirement, absl::FunctionRef<void(const KeyGroup&)> visit_group);
 

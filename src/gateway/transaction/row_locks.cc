@@ -27,6 +27,8 @@ struct LockGroup {
   /// Of plain inserts, and of those for which an existing row is a conflict.
   std::vector<std::string> inserted_keys;
   std::vector<std::string> absent_keys;
+  /// When those two were known to be absent. Another row may have one by the time of a later read.
+  std::optional<Timestamp> absence_time;
   size_t size_bytes = 0;
 };
 
@@ -38,9 +40,9 @@ void append_lock_checks(WriteBuffer& buffer, LockGroup group, Timestamp timestam
   if (!timestamp) group.upserted_keys.clear();
   // A deleted row has no version, so the deletion of an upserted row shows only by its absence.
   const auto stored_keys = find_existing_keys(table, group.upserted_keys, timestamp);
-  std::vector<std::string>& absent_keys = group.absent_keys;
+  std::vector<std::string> new_keys;
   for (std::string& key : group.upserted_keys) {
-    (stored_keys.contains(key) ? group.existing_keys : absent_keys).push_back(std::move(key));
+    (stored_keys.contains(key) ? group.existing_keys : new_keys).push_back(std::move(key));
   }
   const auto append_check = [&](WriteBatch batch, OutcomeSet allowed_outcomes) {
     if (batch.rows.row_count == 0) return;
@@ -54,9 +56,12 @@ void append_lock_checks(WriteBuffer& buffer, LockGroup group, Timestamp timestam
   append_check({version_check, decode_keys(table->schema, group.existing_keys)},
                {RowOutcome::kSkipped});
   version_check.checks_forgotten_keys = static_cast<bool>(timestamp);
-  append_check({version_check, decode_keys(table->schema, absent_keys)}, {RowOutcome::kNotFound});
+  append_check({version_check, decode_keys(table->schema, new_keys)}, {RowOutcome::kNotFound});
+  version_check.unchanged_since = group.absence_time.value_or(timestamp);
+  append_check({version_check, decode_keys(table->schema, group.absent_keys)},
+               {RowOutcome::kNotFound});
   // The insert itself reports a row that still exists, as a duplicate key.
-  version_check.inserted_by = timestamp;
+  version_check.inserted_by = version_check.unchanged_since;
   append_check({version_check, decode_keys(table->schema, group.inserted_keys)},
                {RowOutcome::kNotFound, RowOutcome::kSkipped});
 }
@@ -119,11 +124,16 @@ void RowLocks::append_checks(OperationIndex operation, OperationIndex operation_
     if (!chunk.options.has_stored_table) continue;
     checks.set_stored_table(chunk.relation_id, buffer_.get_stored_table(chunk.relation_id));
     LockGroup& group = groups[chunk.relation_id];
-    if (group.chunk != nullptr && (group.chunk->subtransaction_id != chunk.subtransaction_id ||
-                                   group.size_bytes >= kMaxGroupBytes)) {
+    const bool is_insert = chunk.kind == OperationKind::kInsert;
+    const Timestamp absence_time = std::min(timestamp, chunk.options.read_timestamp);
+    if (group.chunk != nullptr &&
+        (group.chunk->subtransaction_id != chunk.subtransaction_id ||
+         (is_insert && group.absence_time.value_or(absence_time) != absence_time) ||
+         group.size_bytes >= kMaxGroupBytes)) {
       append_lock_checks(checks, std::exchange(group, {}), timestamp);
     }
     if (group.chunk == nullptr) group.chunk = &chunk;
+    if (is_insert) group.absence_time = absence_time;
     const bool may_insert = chunk.kind == OperationKind::kUpsert && !chunk.options.is_lock_only;
     std::vector<std::string>& keys = chunk.options.is_plain_insert          ? group.inserted_keys
                                      : chunk.kind == OperationKind::kInsert ? group.absent_keys

@@ -31,8 +31,12 @@ struct ChunkOptions {
   bool is_lock_only = false;
   /// False if the transaction had created or truncated the relation before.
   bool has_stored_table = true;
+  /// The checks or locks stem from RolledBackWrites.
+  bool is_rolled_back = false;
   /// The transaction commits only if every row has one of these outcomes.
   OutcomeSet allowed_outcomes = kSuccessfulOutcomes;
+  /// Of the read from which the outcomes were computed.
+  Timestamp read_timestamp = kMaxTimestamp;
 };
 
 /// The statement that buffers an operation.

@@ -327,7 +327,8 @@ void EvaluatedWriter::buffer_evaluated_rows() {
   checks_->written.flush_checks();
   checks_->skipped.flush_checks();
   writes_.buffer_locked_rows(locked_rows_);
-  for (BatchBuilder& builder : builders_) writes_.buffer_evaluated_rows(builder);
+  for (BatchBuilder& builder : builders_)
+    writes_.buffer_evaluated_rows(builder, checks_->read_timestamp);
 }
 
 std::vector<std::string> EvaluatedWriter::list_queued_keys() const {

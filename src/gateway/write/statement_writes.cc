@@ -208,7 +208,7 @@ bool StatementWrites::is_duplicate_of_conflict(const std::string& key, Timestamp
   return false;
 }
 
-std::vector<bool> StatementWrites::predict_outcomes(const BatchBuilder& builder) {
+std::vector<bool> StatementWrites::predict_outcomes(BatchBuilder& builder) {
   const WriteBatch& batch = builder.batch;
   const bool is_insert = batch.spec.kind == OperationKind::kInsert;
   // The keys that a statement inserts are distinct, unless a function deletes one in between.
@@ -223,7 +223,7 @@ std::vector<bool> StatementWrites::predict_outcomes(const BatchBuilder& builder)
                      .check_subtransaction_id = origin_.subtransaction_id,
                      .reveals_values = has_condition(batch.spec)};
   if (builder.options.is_plain_insert && has_distinct_keys) check_distinct_keys(request.keys);
-  Timestamp read_timestamp;
+  Timestamp& read_timestamp = builder.options.read_timestamp;
   auto pending_rows = read_pending_rows(relation_, std::move(request), &read_timestamp);
   get_transaction().report_write_read(read_timestamp, has_condition(batch.spec));
   std::vector<bool> is_row_applied(batch.rows.row_count, true);
@@ -332,7 +332,7 @@ void StatementWrites::buffer_blind_rows(BatchBuilder& builder) {
   append_operations(std::move(full.batch), full.options);
 }
 
-void StatementWrites::buffer_evaluated_rows(BatchBuilder& builder) {
+void StatementWrites::buffer_evaluated_rows(BatchBuilder& builder, Timestamp read_timestamp) {
   if (builder.batch.rows.row_count == 0) return;
   WriteBatch batch = std::exchange(builder, {get_schema(), builder.batch.spec, {}}).batch;
   validate_rows(batch);
@@ -340,7 +340,9 @@ void StatementWrites::buffer_evaluated_rows(BatchBuilder& builder) {
   batch.spec.is_rewrite =
       batch.spec.kind == OperationKind::kUpdate && batch.spec.assignments.empty();
   const OutcomeSet outcomes = get_applied_outcomes(batch.spec.kind);
-  append_operations(std::move(batch), {.is_predicted = true, .allowed_outcomes = outcomes});
+  append_operations(
+      std::move(batch),
+      {.is_predicted = true, .allowed_outcomes = outcomes, .read_timestamp = read_timestamp});
 }
 
 void StatementWrites::buffer_locked_rows(BatchBuilder& builder) {

@@ -70,7 +70,7 @@ class StatementWrites {
   /// predicted duplicate key or overflow. Requires distinct keys, except in a plain insert.
   void buffer_blind_rows(BatchBuilder& builder);
   /// The same for rows whose outcome is known because they were read.
-  void buffer_evaluated_rows(BatchBuilder& builder);
+  void buffer_evaluated_rows(BatchBuilder& builder, Timestamp read_timestamp);
   /// The same for existing rows that an upsert skips, which PostgreSQL locks nevertheless.
   /// `builder` holds updates without assignments.
   void buffer_locked_rows(BatchBuilder& builder);
@@ -90,8 +90,8 @@ class StatementWrites {
   /// True if the stored row with `key` may stem from a transaction that PostgreSQL would have made
   /// wait for this one.
   bool is_duplicate_of_conflict(const std::string& key, Timestamp read_timestamp);
-  /// Returns for each row whether it would be applied now.
-  std::vector<bool> predict_outcomes(const BatchBuilder& builder);
+  /// Returns for each row whether it would be applied now, and sets the builder's read_timestamp.
+  std::vector<bool> predict_outcomes(BatchBuilder& builder);
   void remove_skipped_rows(WriteBatch& batch, const std::vector<bool>& is_row_applied);
   void append_operations(WriteBatch batch, ChunkOptions options);
   void append_chunk(WriteBatch batch, ChunkOptions options);
