@@ -1,9 +1,4 @@
-# The rest of the extension needs a PostgreSQL server, and is tested in tests/sql.
-add_executable(gateway_test ddl/ddl_payload.cc ddl/ddl_payload_test.cc)
-target_link_libraries(gateway_test PRIVATE nyala_common GTest::gtest_main)
-gtest_discover_tests(gateway_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_PREFIX gateway.)
-add_dependencies(unit_tests gateway_test)
-
+# The extension needs a PostgreSQL server, and is tested in tests/sql.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
 add_library(nyala_gateway MODULE ${sources})

@@ -40,6 +40,21 @@ NAMING_STATEMENTS = {
         'ALTER TABLE "tolls.2027" SET SCHEMA sales',
     ],
     ("sales", "notes"): ['CREATE TABLE /* "sales.notes" */ sales.notes {}'],
+    ("sales", "bids"): [
+        """CREATE TABLE sales.bids {}; COMMENT ON TABLE sales.bids IS 'The table "sales.bids".'"""
+    ],
+    ("sales", "deals"): [
+        'CREATE TABLE "sales.deals" {}; ALTER TABLE "sales.deals" RENAME TO deals;'
+        " ALTER TABLE deals SET SCHEMA sales"
+    ],
+    ("public", "fuel.2027"): [
+        'CREATE TABLE "fuel.2027" {}',
+        'DROP TABLE "fuel.2027"; CREATE TABLE /* a /* nested */ comment */ "fuel.2027" {}',
+    ],
+    ("public", "tax.2027"): [
+        'CREATE TABLE "tax.2027" {}',
+        'CREATE TABLE tax {}; DROP TABLE "tax.2027"; ALTER TABLE tax RENAME TO --\n"tax.2027"',
+    ],
     ("sales", "leads"): [
         'CREATE TABLE "sales.leads" {}',
         'ALTER TABLE "sales.leads" RENAME TO leads; ALTER TABLE leads SET SCHEMA sales',

@@ -2,7 +2,7 @@
 // or a temporary function can leave the role with objects that it did not have on its own gateway.
 #pragma once
 
-#include "gateway/ddl/ddl_payload.h"
+#include "protocol/ddl_payload.h"
 
 namespace nyala {
 

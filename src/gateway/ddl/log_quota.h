@@ -2,7 +2,7 @@
 // change its own password, settings and default privileges. Requires C++ mode and the DDL lock.
 #pragma once
 
-#include "gateway/ddl/ddl_payload.h"
+#include "protocol/ddl_payload.h"
 
 namespace nyala {
 

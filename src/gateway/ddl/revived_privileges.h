@@ -6,8 +6,8 @@
 
 #include <functional>
 
-#include "gateway/ddl/ddl_payload.h"
 #include "gateway/postgres.h"
+#include "protocol/ddl_payload.h"
 
 namespace nyala {
 

@@ -1,4 +1,4 @@
-#include "gateway/ddl/ddl_payload.h"
+#include "protocol/ddl_payload.h"
 
 #include <gtest/gtest.h>
 
