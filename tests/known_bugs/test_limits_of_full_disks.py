@@ -1,12 +1,42 @@
-"""Full disks that still block reads. See journal/bug-limits-of-full-disks.md."""
+"""Full disks that still block reads or drops.
+
+See journal/bug-limits-of-full-disks.md, journal/bug-new-tablets-on-full-disks-block-reads.md,
+journal/bug-full-copy-on-write-disk-stops-reads.md and journal/bug-executing-commit-blocks-drop.md.
+"""
+
+import shutil
+from contextlib import suppress
 
 import nyala
 import pytest
+from cluster_control import poll_until
 from faults.disks import fill_disk, mount_small_disks
+from faults.preload import start_with_library
 from known_bugs.marks import assert_equal, timing_dependent_bug
-from python.test_full_disks import create_single_server_cluster
+from python.test_full_disks import create_single_server_cluster, fill_disk_during_commit
+from sql.statements import try_statement
 
 pytestmark = pytest.mark.usefixtures("mount_namespace")
+
+COPY_ON_WRITE_SOURCE = """
+#include <errno.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
+  if (access(FILLER_PATH, F_OK) != 0) return syscall(SYS_pwrite64, descriptor, bytes, size, offset);
+  errno = ENOSPC;
+  return -1;
+}
+"""
+
+
+def count_rows(table):
+    """Returns the error if the scan fails."""
+    try:
+        return table.scan().read_all().num_rows
+    except nyala.Error as error:
+        return error
 
 
 @timing_dependent_bug
@@ -23,8 +53,52 @@ def test_restarts_on_a_full_disk_do_not_exhaust_the_wal_reserve(create_cluster):
             cluster.kill_nodes("tserver-0")
             fill_disk(cluster.directory / "tserver-0")
             cluster.start_nodes("tserver-0", wait=False)
-            try:
-                row_count = files.scan().read_all().num_rows
-            except nyala.Error as error:
-                row_count = f"restart_count={restart_count}: {error}"
-            assert_equal(1, row_count)
+            assert_equal((restart_count, 1), (restart_count, count_rows(files)))
+
+
+@timing_dependent_bug
+def test_a_table_that_is_created_as_the_disk_fills_blocks_no_read(create_cluster):
+    cluster = create_single_server_cluster(create_cluster)
+    with mount_small_disks(cluster, "50m", "tserver-0"):
+        session = cluster.open_connection(options="-c statement_timeout=5s")
+        session.execute("INSERT INTO files VALUES (1)")
+        # The pause stands for the time until the next heartbeat.
+        cluster.pause_nodes("tserver-0")
+        fill_disk(cluster.directory / "tserver-0")
+        try_statement(session, "CREATE TABLE late (id int PRIMARY KEY)")
+        cluster.resume_nodes("tserver-0")
+        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert_equal([(1,)], try_statement(session, "SELECT id FROM files"))
+
+
+@timing_dependent_bug
+def test_full_copy_on_write_disks_serve_reads(create_cluster):
+    cluster = create_cluster(masters=1)
+    filler_path = cluster.scratch_directory / "filler"
+    definition = f'#define FILLER_PATH "{filler_path}"'
+    for name in cluster.list_node_names("tserver"):
+        cluster.stop_nodes(name)
+        start_with_library(cluster, name, definition + COPY_ON_WRITE_SOURCE)
+    cluster.open_connection().execute("CREATE TABLE files (id bigint PRIMARY KEY)")
+    files = nyala.connect(cluster.directory, timeout_seconds=5).open_table("files")
+    files.upsert({"id": [1]})
+    filler_path.touch()
+    with suppress(nyala.Error):
+        files.upsert({"id": [1]})
+    # Reads continue for some seconds.
+    poll_until(lambda: count_rows(files) != 1, timeout=20)
+    row_count = count_rows(files)
+    filler_path.unlink()
+    assert_equal(1, row_count)
+
+
+@timing_dependent_bug
+def test_a_drop_frees_space_while_a_commit_on_two_tables_is_stalled(create_cluster):
+    cluster = create_single_server_cluster(create_cluster)
+    session = cluster.open_connection(options="-c statement_timeout=10s")
+    session.execute("CREATE TABLE images (id bigint PRIMARY KEY, contents bytea)")
+    with fill_disk_during_commit(cluster, "files", *3 * ["images"]) as filler_path:
+        result = try_statement(session, "DROP TABLE files")
+        has_space = poll_until(lambda: shutil.disk_usage(filler_path).free > 50 << 20, timeout=5)
+        filler_path.unlink()
+    assert_equal(("DROP TABLE", True), (result, has_space))

@@ -2,7 +2,8 @@
 
 import os
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
+from itertools import cycle
 
 import nyala
 import pytest
@@ -40,39 +41,49 @@ def test_a_transaction_that_does_not_fit_leaves_the_disk_usable(create_cluster, 
         assert session.execute("SELECT count(*) FROM files").fetchone() == (1,)
 
 
+def has_large_file(cluster, pattern):
+    while True:
+        with suppress(FileNotFoundError):
+            paths = (cluster.directory / "tserver-0").rglob(pattern)
+            return any(path.stat().st_size > 1 << 20 for path in paths)
+
+
+@contextmanager
+def fill_disk_during_commit(cluster, *table_names):
+    """Fills the disk while a commit of 300 MB, which the tables share, is executing."""
+    filler_path = cluster.directory / "tserver-0" / "filler"
+
+    def commit_rows():
+        client = nyala.connect(cluster.directory)
+        tables = cycle([client.open_table(name) for name in table_names])
+        with suppress(nyala.Error), client.create_transaction() as transaction:
+            for first_id, table in zip(range(0, 300_000, 1000), tables, strict=False):
+                ids = range(first_id, first_id + 1000)
+                transaction.upsert(table, {"id": ids, "contents": [os.urandom(1000) for _ in ids]})
+
+    with mount_small_disks(cluster, "1400m", "tserver-0"), ThreadPoolExecutor() as executor:
+        commit = executor.submit(commit_rows)
+        wait_until(lambda: has_large_file(cluster, "*.flush"))
+        cluster.pause_nodes("tserver-0")
+        with open(filler_path, "wb") as filler, suppress(OSError):
+            for offset in range(0, 1400 << 20, 1 << 20):
+                os.posix_fallocate(filler.fileno(), offset, 1 << 20)
+        cluster.resume_nodes("tserver-0")
+        yield filler_path
+        commit.result()
+
+
 def test_a_drop_frees_a_disk_that_filled_while_a_commit_was_executing(create_cluster):
     cluster = create_single_server_cluster(create_cluster)
     session = cluster.open_connection(options="-c statement_timeout=90s")
     session.execute("CREATE TABLE owners (id int PRIMARY KEY)")
-    data_directory = cluster.directory / "tserver-0"
-
-    def commit_rows():
-        client = nyala.connect(cluster.directory)
-        files = client.open_table("files")
-        with suppress(nyala.Error), client.create_transaction() as transaction:
-            for first_id in range(0, 300_000, 1000):
-                ids = range(first_id, first_id + 1000)
-                transaction.upsert(files, {"id": ids, "contents": [os.urandom(1000) for _ in ids]})
-
-    def has_large_file(pattern):
-        while True:
-            with suppress(FileNotFoundError):
-                return any(path.stat().st_size > 1 << 20 for path in data_directory.rglob(pattern))
-
-    with mount_small_disks(cluster, "1400m", "tserver-0"), ThreadPoolExecutor() as executor:
-        commit = executor.submit(commit_rows)
-        wait_until(lambda: has_large_file("*.flush"))
-        cluster.pause_nodes("tserver-0")
-        with open(data_directory / "filler", "wb") as filler, suppress(OSError):
-            for offset in range(0, 1400 << 20, 1 << 20):
-                os.posix_fallocate(filler.fileno(), offset, 1 << 20)
-        cluster.resume_nodes("tserver-0")
-
+    with fill_disk_during_commit(cluster, "files"):
         assert session.execute("SELECT count(*) FROM owners").fetchone() == (0,)
         session.execute("DROP TABLE files")
-        wait_until(lambda: not has_large_file("*.flush") and not has_large_file("staged-*"))
+        wait_until(
+            lambda: not any(has_large_file(cluster, pattern) for pattern in ("*.flush", "staged-*"))
+        )
         session.execute("INSERT INTO owners SELECT generate_series(1, 100)")
-        commit.result()
 
 
 def test_a_backup_reads_from_a_full_disk(create_cluster):
