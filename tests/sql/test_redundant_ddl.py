@@ -63,11 +63,11 @@ def test_repeated_job_is_not_replayed(own_cluster, create_cluster):
         )
     wait_until_skipped(own_cluster)
     expected_state = session.execute(STATE_QUERY).fetchall()
+    session.execute("CREATE ROLE auditor")
     own_cluster.restart_nodes("master-0")
     session = restart_gateway(own_cluster)
     assert try_statement(session, STATE_QUERY) == expected_state
     # The replay of the job would have used OIDs.
-    session.execute("CREATE ROLE auditor")
     query = "SELECT 'auditor'::regrole::bigint - 'get_rate'::regproc::bigint"
     assert try_statement(session, query) == [(1,)]
     restored_cluster = create_cluster(masters=1, tservers=1)
