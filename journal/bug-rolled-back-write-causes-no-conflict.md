@@ -11,8 +11,10 @@ back, and the `EXCEPTION` handler committed its own rows.
 
 **Fix.** The rollback keeps the keys, or the file positions of spilled batches. If that fails, the commit gives 40001. The
 commit locks those rows; the lock of an absent row counts as an insertion and a deletion. If the subtransaction read at
-several timestamps after a write, the commit also requires that nobody has written the rows since. Requiring that after a
-single read was rejected: it would fail transactions whose row was written after the rollback had released it.
+several timestamps after a write, the commit also confirms from the tablets' history that nobody wrote the rows in between.
+Without that history, it requires that nobody has written them since. The first version always required that. The
+independent check of storage showed that it failed a block which waits for another's write and tries again, and that its
+checks could exceed the row limit. It also took a later `TRUNCATE` of a table with only rolled-back writes for a conflict.
 
 **Cost.** A commit sends its rolled-back keys, 0.65 s for a million, and needs their tablets. Both sides get 40001 more
 often. Locks beyond the transaction's size limit are left out, and so are tables that DDL is changing.

@@ -8,12 +8,13 @@ fell short. PostgreSQL's `READ COMMITTED` does the same, but the manual says tha
 **Cause.** An autocommit statement wrote blindly. A block compared the replaced values only from its own read of the row
 on, which is later than the snapshot of the join.
 
-**Fix.** Once a statement has read its table under its own snapshot, other than to find its rows, it uses compare-and-set.
-A replaced value must equal that of the snapshot, and a deleted row must not have been written since. That covers
-subqueries, `WITH`, `STABLE` functions and upserts.
+**Fix.** Once a statement whose assigned values can stem from a read has read its table under its own snapshot, it uses
+compare-and-set. A replaced value must equal that of the snapshot. That covers subqueries, `WITH`, `STABLE` functions and
+upserts. The first version also covered constants and `DELETE`. The independent check of storage starved it with a slow
+subquery that picked another hot row in each attempt, so those now write as PostgreSQL does.
 
 **Cost.** Such an update of 500,000 rows took 3.6 s instead of 0.5 s in autocommit, and 3.8 s instead of 2.6 s in a
 block, which also gets 40001 more often. Such an upsert needs all tablets of its table. `nyala.atomic_commit = off`
-keeps the blind write.
+keeps the blind write. One that computes its values and also picks a newly written row in each attempt can get 55P03.
 
 **Test.** `tests/sql/test_self_reading_writes.py`.

@@ -19,6 +19,18 @@ def sessions(create_cluster):
     return session, cluster.open_connection()
 
 
+def test_an_error_of_a_conflict_is_40001_after_many_errors(sessions):
+    session, other_session = sessions
+    session.execute("BEGIN; UPDATE t SET value = 1; INSERT INTO t SELECT generate_series(9, 9999)")
+    statement = "DO 'BEGIN ASSERT (SELECT count(*) FROM t WHERE id < 9) = {}; END'"
+    session.execute("SAVEPOINT s")
+    for _ in range(10):
+        try_statement(session, statement.format(0))
+        session.execute("ROLLBACK TO s")
+    other_session.execute("UPDATE t SET value = 2; INSERT INTO t VALUES (3)")
+    assert_equal("40001", try_statement(session, statement.format(2)))
+
+
 def test_a_write_that_is_rolled_back_waits_or_conflicts(sessions):
     session, other_session = sessions
     increment = "UPDATE t SET value = value + 1 WHERE id = 1 RETURNING value"

@@ -49,9 +49,11 @@ def test_an_update_during_the_statement_is_kept(session, other_session, incremen
     assert fetch_rows(session, "TABLE t") == [(1, 71, 1)]
 
 
-def test_a_row_that_stops_matching_is_not_deleted(session, other_session):
-    deletion = f"DELETE FROM t WHERE id IN (SELECT id FROM t WHERE value = 0 AND {PAUSE_AT_ROW})"
-    assert run_paused(session, other_session, deletion, "UPDATE t SET value = 1") == "DELETE 0"
+@pytest.mark.parametrize("command", ["UPDATE t SET value = 7", "DELETE FROM t"])
+def test_a_subquery_that_only_selects_rows_causes_no_retry(session, other_session, command):
+    statement = f"{command} WHERE id IN (SELECT id FROM t WHERE value = 0 AND {PAUSE_AT_ROW})"
+    outcome = run_paused(session, other_session, statement, "UPDATE t SET value = 1")
+    assert outcome == f"{command.split()[0]} 1"
 
 
 def test_concurrent_increments_add_up(session, other_session, open_session):

@@ -92,7 +92,8 @@ class GatewayTransaction {
   /// `operation_count` operations. The transaction's reads may then disagree with each other. An
   /// attempt reserves those keys. Requires C++ mode.
   bool detect_concurrent_writes(OperationIndex operation_count);
-  /// True if concurrent writes would make the commit fail now. Requires C++ mode.
+  /// True if concurrent writes would make the commit fail now. In a savepoint, it gives false
+  /// once the transaction's predictions have read too many rows. Requires C++ mode.
   bool predict_conflict();
 
   /// Commits the writes of an attempt before its statement ends. Returns the number of operations
@@ -121,6 +122,7 @@ class GatewayTransaction {
   RowLocks row_locks_{writes_};
   RolledBackWrites rolled_back_{writes_};
   uint64_t value_read_count_ = 0;
+  uint64_t predicted_row_count_ = 0;
   TransactionSnapshots snapshots_;
   std::vector<RunningWrite*> running_writes_;
   /// From begin_attempt to end_attempts, also if a procedure ends transactions in between.

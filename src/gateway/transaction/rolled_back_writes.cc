@@ -18,6 +18,8 @@ namespace nyala {
 namespace {
 
 constexpr size_t kMaxGroupBytes = 1 << 20;
+/// The reads of one group's history take about as long as those of this many rows.
+constexpr uint64_t kRequestCost = 100;
 
 /// The rollback has released the relation's lock. Returns null if DDL has dropped the relation, or
 /// is changing it.
@@ -94,6 +96,7 @@ void RolledBackWrites::add_subtransaction(SubTransactionId subtransaction_id) {
       encoded_keys_.append_range(encoded);
     }
     writes_.push_back({chunk, key_offset, requirement});
+    if (requirement.existence_time) check_cost_ += kRequestCost + chunk.row_count;
   }
 }
 
@@ -215,6 +218,7 @@ void RolledBackWrites::clear_writes() {
   reads_ = SpillVector<Reads>();
   writes_ = SpillVector<Write>();
   encoded_keys_ = SpillVector<char>();
+  check_cost_ = 0;
 }
 
 }  // namespace nyala

@@ -259,9 +259,6 @@ void EvaluatedWriter::check_written_row(const std::string& key, const PendingRow
     return;
   }
   if (checks.has_columns()) checks.check_values(key, pending.row);
-  if (writes_.has_self_read() && plan_.command == WriteCommand::kDelete) {
-    return checks.check_version(key, writes_.get_source_timestamp());
-  }
   if (!writes_.has_nested_read()) {
     if (checks_later_writes_ && plan_.command == WriteCommand::kDelete) {
       checks.check_version(key, checks_->read_timestamp);
@@ -276,7 +273,7 @@ void EvaluatedWriter::check_written_row(const std::string& key, const PendingRow
 }
 
 bool EvaluatedWriter::replaces_unseen_value(const std::string& key, const PendingRow& pending) {
-  if (!writes_.has_self_read() || plan_.assignments == NIL || !pending.row ||
+  if (!writes_.has_self_read() || !pending.row ||
       pending.last_operation >= checks_->operation_count) {
     return false;
   }

@@ -217,6 +217,10 @@ class StatementSplitter {
     } else {
       split_update_or_delete();
     }
+    plan_.assigns_read_values = calls_query_function(plan_.assignments);
+    foreach_node(Var, variable, pull_var_clause(reinterpret_cast<Node*>(plan_.assignments), 0)) {
+      plan_.assigns_read_values |= variable->varno != kTargetVarno;
+    }
     List* sublinks = list_sublinks(query_->returningList);
     if (find_target_attributes(sublinks) != nullptr ||
         has_returning_expression(reinterpret_cast<Node*>(sublinks))) {

@@ -47,8 +47,7 @@ class StatementWrites {
   /// True if, from `first_operation` on, such a function wrote the row before the statement did.
   bool is_written_by_function(std::string_view key, OperationIndex first_operation) const;
 
-  /// Records a scan. `is_self_read` means that it reads the written table, other than to find the
-  /// rows to write.
+  /// Records a scan. `is_self_read` means that it reads the written table for the assigned values.
   void report_read(CommandId command_id, Timestamp timestamp, bool is_self_read);
   /// True if such a scan has used the statement's own snapshot. A write that stems from it must not
   /// replace a later value.

@@ -37,7 +37,7 @@ WriteExecutor::WriteExecutor(const WritePlan& plan, Relation relation, EState* e
     may_overwrite_later_write_ = plan.has_unchecked_reads && replaces_values(plan);
   }
   // The snapshot must cover the written rows too, which may be on other tablets than the read ones.
-  if (plan.has_self_reference && accepts_existing_rows && writes_.get_table() != nullptr) {
+  if (plan.has_self_reference && plan.assigns_read_values && writes_.get_table() != nullptr) {
     register_scan(executor, writes_.get_table(), /*is_parameterized=*/true);
   }
   get_transaction().add_running_write(*this);
@@ -91,7 +91,7 @@ void WriteExecutor::flush_rows_in_function() {
 }
 
 void WriteExecutor::report_read(const StoredRead& read) {
-  const bool is_self_read = read.relation_id == plan_.relation_id &&
+  const bool is_self_read = plan_.assigns_read_values && read.relation_id == plan_.relation_id &&
                             (plan_.has_self_reference || read.statement != executor_);
   writes_.report_read(read.statement->es_snapshot->curcid, read.timestamp, is_self_read);
 }

@@ -60,7 +60,7 @@ List* encode_write_plan(const WritePlan& plan) {
   for (List* element :
        {make_integer_list(plan.relation_id, plan.command, plan.is_blind, plan.has_volatile_source,
                           plan.can_queue_rows, plan.has_unchecked_reads, plan.has_self_reference,
-                          plan.scans_target),
+                          plan.assigns_read_values, plan.scans_target),
         plan.source_attributes, plan.assignments, plan.conditions, plan.assumed_values,
         plan.returning, plan.blind_values, plan.program, plan.program_inputs}) {
     encoded = lappend(encoded, element);
@@ -86,7 +86,8 @@ WritePlan decode_write_plan(const List* encoded) {
           .can_queue_rows = get_integer(4) != 0,
           .has_unchecked_reads = get_integer(5) != 0,
           .has_self_reference = get_integer(6) != 0,
-          .scans_target = get_integer(7) != 0};
+          .assigns_read_values = get_integer(7) != 0,
+          .scans_target = get_integer(8) != 0};
 }
 
 void append_blind_value(WritePlan& plan, const BlindValue& value) {

@@ -69,6 +69,8 @@ struct WritePlan {
   bool has_unchecked_reads = false;
   /// A join or a subquery reads the written table.
   bool has_self_reference = false;
+  /// An assigned value can stem from such a read, or from that of a function.
+  bool assigns_read_values = false;
   /// The source query finds the rows of an UPDATE or DELETE in its snapshot.
   bool scans_target = false;
 };
