@@ -30,7 +30,7 @@ tells the other side of it.
 
 - A firewall refuses the calls of the masters' side. That looks like the crash of those servers. Not counting refusals would close it, and is one
   argument of `get_half_expiry`. But the crash of most tablet servers would then stop the writes of every healthy tablet. That was a choice.
-- The masters' side changes the witnesses during the partition, as by placing replicas on empty servers. Closing that needs the old witnesses to agree on
+- The masters' side changes the witnesses during the partition, as by placing replicas on servers that were added meanwhile. Closing that needs the old witnesses to agree on
   each change, which was not built.
 
 **Cost.** All counted or simulated.
@@ -39,7 +39,7 @@ tells the other side of it.
   a majority of the tablet servers, and if most of them fall silent, the others refuse writes until an operator declares enough of them lost.
 - After a crash that follows a query, writes wait out the promised time, at most 200 ms. A simulated failover took 133 ms instead of under 100.
 - While a peer is down, a starting server admits no write for 2 to 2.5 s.
-- A server that the witnesses hear, and that a peer cannot reach for 4 s through any of them, delays that peer's acknowledgements.
+- A server that the witnesses hear, and that a peer cannot reach for 4 s through any of them, [delays that peer's acknowledgements](bug-server-behind-two-relays-stops-writes.md) if it leads a tablet.
 - Two calls a second from each tablet server to each master.
 
 **Test.** `tests/client/write_lease_test.cc` and `tests/cluster/test_partitioned_commit_order.py`.

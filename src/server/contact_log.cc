@@ -4,12 +4,20 @@ namespace nyala {
 
 pb::ContactResponse ContactLog::record_contact(const pb::ContactRequest& request) {
   const MonotonicTime now = loop_.get_monotonic_time();
-  contact_times_[request.address()] = now;
+  if (!request.is_probe()) {
+    Contact& contact = contacts_[request.address()];
+    contact = {now, std::max(contact.timestamp, request.timestamp())};
+  }
   pb::ContactResponse response;
   for (const Address& address : request.suspected_addresses()) {
-    const auto found = contact_times_.find(address);
-    const MonotonicTime contact_time = found == contact_times_.end() ? start_time_ : found->second;
-    if (now - contact_time >= kWriteLeaseDuration) response.add_silent_addresses(address);
+    const auto found = contacts_.find(address);
+    const Contact contact = found == contacts_.end() ? Contact{start_time_} : found->second;
+    if (now - contact.time >= kWriteLeaseDuration) {
+      response.add_silent_addresses(address);
+      response.set_silent_timestamp(std::max(response.silent_timestamp(), contact.timestamp));
+    } else if (found == contacts_.end()) {
+      response.set_abstains(true);
+    }
   }
   return response;
 }

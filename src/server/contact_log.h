@@ -22,10 +22,15 @@ class ContactLog {
   pb::ContactResponse record_contact(const pb::ContactRequest& request);
 
  private:
+  struct Contact {
+    MonotonicTime time;
+    uint64_t timestamp = 0;
+  };
+
   EventLoop& loop_;
   /// Any server may have called the previous process until then.
   const MonotonicTime start_time_;
-  std::map<Address, MonotonicTime> contact_times_;
+  std::map<Address, Contact> contacts_;
 };
 
 /// Serves kRecordContactMethod from a new ContactLog.

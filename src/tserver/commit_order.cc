@@ -26,6 +26,9 @@ constexpr size_t kDiscoveryTickCount = 2;
 /// The floor follows the clock of a silent server for this long, so that both sides of a partition
 /// keep the same time.
 constexpr size_t kMaxFollowedTickCount = 10min / CommitOrder::kTickInterval;
+/// How far a write may be above the last timestamp that its server has told a witness. A report of
+/// silence comes later than this, so adding it moves no clock that is right.
+constexpr Duration kMaxUnwitnessedLead = kWriteLeaseDuration / 2;
 /// A call would not shorten a wait below this.
 constexpr Duration kMinWaitForCall = 500us;
 constexpr Duration kMinTimerDelay = 20us;
@@ -151,7 +154,8 @@ void CommitOrder::set_server_lists(const pb::HeartbeatResponse& response) {
   add_listed_peers();
   std::set<uint64_t> server_ids(std::from_range, response.replica_server_ids());
   // The list may be older than a peer's first replica.
-  for (const Peer& peer : peers_ | std::views::values) {
+  for (Peer& peer : peers_ | std::views::values) {
+    peer.may_get_replicas = !peer.is_excused && peer.report.process_id() != 0;
     if (!peer.is_excused && peer.report.has_own_offset_ns())
       server_ids.insert(peer.report.server_id());
   }
@@ -223,6 +227,7 @@ void CommitOrder::observe_report(Peer& peer, const pb::ClockReport& report) {
   }
   peer.silent_tick_count = 0;
   peer.is_excused = false;
+  peer.may_get_replicas = true;
   if (report.has_own_offset_ns() && report.server_id() != own_id_.value) {
     server_witnesses_.add_member(report.server_id());
   }
@@ -240,7 +245,8 @@ void CommitOrder::raise_floor(const Peer& peer) {
 
 void CommitOrder::send_report(const Address& address, Peer& peer) {
   if (peer.failure_count > 1 || std::exchange(peer.has_pending_call, true)) return;
-  auto on_response = [this, address,
+  const pb::ContactRequest contact = make_contact_request();
+  auto on_response = [this, address, contact,
                       start_time = loop_.get_monotonic_time()](const Result<SharedBytes>& bytes) {
     const auto found = peers_.find(address);
     if (found == peers_.end()) return;
@@ -256,10 +262,11 @@ void CommitOrder::send_report(const Address& address, Peer& peer) {
         called.report.Clear();
       }
       observe_report(called, *report);
+      observe_silent_timestamp(report->contact_response());
       called.confirmed_time = std::max(called.confirmed_time, start_time);
       const MonotonicTime now = loop_.get_monotonic_time();
-      if (server_witnesses_.record_grant(report->server_id(), address, report->contact_response(),
-                                         start_time, now)) {
+      if (server_witnesses_.record_grant(report->server_id(), address, contact,
+                                         report->contact_response(), start_time, now)) {
         grant_change_time_ = now;
         // The witness's floor covers the writes of the servers that it reports as silent.
         if (!report->contact_response().silent_addresses().empty()) {
@@ -277,7 +284,7 @@ void CommitOrder::send_report(const Address& address, Peer& peer) {
   };
   peer.has_lost_connection = false;
   pb::ClockReport request = make_report();
-  *request.mutable_contact_request() = make_contact_request();
+  *request.mutable_contact_request() = contact;
   request.set_echoed_process_id(peer.report.process_id());
   request.set_echoed_monotonic_time_ns(peer.report.monotonic_time_ns());
   rpc_client_.send_call(address, kExchangeClocksMethod, request.SerializeAsString(),
@@ -287,15 +294,26 @@ void CommitOrder::send_report(const Address& address, Peer& peer) {
 pb::ContactRequest CommitOrder::make_contact_request() const {
   pb::ContactRequest request;
   request.set_address(own_address_);
+  request.set_is_probe(is_releasing_lease_);
+  request.set_timestamp(std::max(host_.get_last_timestamp(), get_floor()).value);
   for (const auto& [address, peer] : peers_) {
     if (peer.silent_tick_count >= kSuspectedTickCount) request.add_suspected_addresses(address);
   }
   return request;
 }
 
+void CommitOrder::observe_silent_timestamp(const pb::ContactResponse& response) {
+  if (const Timestamp timestamp{response.silent_timestamp()};
+      timestamp && timestamp < kMaxTimestamp) {
+    host_.observe_server_timestamp(add_duration(timestamp, kMaxUnwitnessedLead));
+  }
+}
+
 void CommitOrder::call_master(const Address& address) {
   if (!called_master_addresses_.insert(address).second) return;
-  auto on_response = [this, address,
+  const pb::ContactRequest request = make_contact_request();
+  announced_timestamp_ = {request.timestamp()};
+  auto on_response = [this, address, request,
                       start_time = loop_.get_monotonic_time()](const Result<SharedBytes>& bytes) {
     called_master_addresses_.erase(address);
     if (!bytes) {
@@ -304,18 +322,32 @@ void CommitOrder::call_master(const Address& address) {
     }
     const auto response = parse_message<pb::ContactResponse>(bytes->get_view());
     if (!response) return;
+    observe_silent_timestamp(*response);
     const MonotonicTime now = loop_.get_monotonic_time();
-    if (master_witnesses_.record_grant(hash_bytes(address), address, *response, start_time, now)) {
+    if (master_witnesses_.record_grant(hash_bytes(address), address, request, *response, start_time,
+                                       now)) {
       grant_change_time_ = now;
     }
     update_lease();
   };
-  rpc_client_.send_call(address, kRecordContactMethod, make_contact_request().SerializeAsString(),
+  rpc_client_.send_call(address, kRecordContactMethod, request.SerializeAsString(),
                         kWriteLeaseDuration, std::move(on_response));
+}
+
+bool CommitOrder::should_release_lease() const {
+  const MonotonicTime min_confirmed_time = loop_.get_monotonic_time() - kTickInterval * 5 / 2;
+  const auto is_unreachable = [&](const Peer& peer) {
+    return !peer.is_excused && peer.confirmed_time < min_confirmed_time;
+  };
+  return tick_count_ > kSuspectedTickCount &&
+         std::ranges::any_of(peers_ | std::views::values, is_unreachable) &&
+         std::ranges::none_of(registry_.get_tablets() | std::views::values,
+                              [](const auto& tablet) { return tablet->get_replica().is_leader(); });
 }
 
 void CommitOrder::handle_tick() {
   ++tick_count_;
+  is_releasing_lease_ = should_release_lease();
   save_server_list();
   earlier_floor_offsets_.push_back(std::exchange(floor_offset_, std::nullopt));
   if (std::ssize(earlier_floor_offsets_) > kFloorDuration / kTickInterval) {
@@ -332,6 +364,23 @@ void CommitOrder::handle_tick() {
   loop_.start_timer(kTickInterval, [this] { handle_tick(); });
 }
 
+MonotonicTime CommitOrder::get_reach_expiry() const {
+  std::vector<MonotonicTime> expiry_times{MonotonicTime::max()};
+  for (const Peer& peer : peers_ | std::views::values) {
+    if (!peer.may_get_replicas) continue;
+    expiry_times.push_back(peer.appears_stopped ? MonotonicTime::max()
+                                                : peer.confirmed_time + kWriteLeaseDuration);
+  }
+  std::ranges::sort(expiry_times, std::greater());
+  return expiry_times[expiry_times.size() / 2];
+}
+
+Timestamp CommitOrder::get_witnessed_timestamp() const {
+  // The floors of those tablet servers are awaited.
+  if (loop_.get_monotonic_time() < server_majority_expiry_) return kMaxTimestamp;
+  return add_duration(master_witnesses_.get_recorded_timestamp(), kMaxUnwitnessedLead);
+}
+
 MonotonicTime CommitOrder::get_lease_expiry(MonotonicTime start_time) const {
   if (!has_server_list_ && tick_count_ < kDiscoveryTickCount) return MonotonicTime::min();
   const size_t stopped_count = std::ranges::count_if(
@@ -340,7 +389,7 @@ MonotonicTime CommitOrder::get_lease_expiry(MonotonicTime start_time) const {
         return peer != peers_.end() && peer->second.appears_stopped;
       });
   // The masters' grants count only if the unreachable servers cannot be a majority.
-  return std::max(server_witnesses_.get_majority_expiry(start_time),
+  return std::max(std::min(server_witnesses_.get_majority_expiry(start_time), get_reach_expiry()),
                   std::min(master_witnesses_.get_majority_expiry(start_time),
                            server_witnesses_.get_half_expiry(start_time, stopped_count)));
 }
@@ -354,6 +403,7 @@ void CommitOrder::update_lease() {
                       master_witnesses_.is_reported_silent(address, now);
     if (!peer.is_excused) confirmed_time = std::min(confirmed_time, peer.confirmed_time);
   }
+  server_majority_expiry_ = server_witnesses_.get_majority_expiry(now);
   lease_expiry_ = get_lease_expiry(now);
   // A peer that has heard this server waits for it until every earlier report of its silence has
   // expired. Witnesses without a gap since then have made no later one.
@@ -393,6 +443,9 @@ Result<void> CommitOrder::admit_write() {
 
 void CommitOrder::wait_until_passed(Timestamp timestamp, Task on_passed) {
   host_.observe_server_timestamp(timestamp);
+  if (timestamp > add_duration(announced_timestamp_, kMaxUnwitnessedLead)) {
+    for (const Address& address : master_addresses_) call_master(address);
+  }
   waiters_.emplace(timestamp, std::move(on_passed));
   release_waiters();
 }
@@ -404,7 +457,10 @@ void CommitOrder::release_waiters() {
   const auto is_awaited = [&](const Peer& peer) {
     return !peer.is_excused || now >= lease_expiry_;
   };
-  Timestamp passed_timestamp = kMaxTimestamp;
+  Timestamp passed_timestamp = std::ranges::all_of(peers_ | std::views::values, is_awaited)
+                                   ? kMaxTimestamp
+                                   : get_witnessed_timestamp();
+  const Timestamp witnessed_timestamp = passed_timestamp;
   for (auto& [address, peer] : peers_) {
     if (!is_awaited(peer)) continue;
     const Timestamp peer_timestamp = peer.get_passed_timestamp(now);
@@ -419,7 +475,7 @@ void CommitOrder::release_waiters() {
     waiters_.extract(waiters_.begin()).mapped()();
   }
   if (release_timer_) loop_.cancel_timer(std::exchange(release_timer_, {}));
-  if (waiters_.empty()) return;
+  if (waiters_.empty() || waiters_.begin()->first > witnessed_timestamp) return;
   Duration delay = kMinTimerDelay;
   for (const Peer& peer : peers_ | std::views::values) {
     if (!is_awaited(peer) || peer.get_passed_timestamp(now) >= waiters_.begin()->first) continue;

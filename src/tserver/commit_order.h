@@ -58,6 +58,8 @@ class CommitOrder {
     size_t silent_tick_count = 0;
     /// The witnesses report it as silent. Valid until CommitOrder::lease_expiry_.
     bool is_excused = false;
+    /// It was not excused when the last list arrived, so the masters may have given it replicas.
+    bool may_get_replicas = false;
     bool has_pending_call = false;
     /// The connection of the last call ended for another reason than a refusal.
     bool has_lost_connection = false;
@@ -85,6 +87,15 @@ class CommitOrder {
   void load_server_list();
   void save_server_list();
   void handle_tick();
+  /// A server that leads nothing gives up its lease while it cannot reach a peer that the witnesses
+  /// hear. That peer then need not wait for it.
+  bool should_release_lease() const;
+  /// Returns until when those that may get replicas and are unreachable are fewer than half.
+  MonotonicTime get_reach_expiry() const;
+  /// Returns the greatest timestamp that a peer learns from a witness that reports this server as
+  /// silent.
+  Timestamp get_witnessed_timestamp() const;
+  void observe_silent_timestamp(const pb::ContactResponse& response);
   MonotonicTime get_lease_expiry(MonotonicTime start_time) const;
   /// Computes Peer::is_excused, lease_expiry_ and admission_expiry_.
   void update_lease();
@@ -121,6 +132,11 @@ class CommitOrder {
   WitnessGroup master_witnesses_{/*includes_self=*/false};
   /// When WitnessGroup::record_grant last returned true.
   MonotonicTime grant_change_time_;
+  bool is_releasing_lease_ = false;
+  /// In the last call to a master.
+  Timestamp announced_timestamp_;
+  /// Of the grants of a majority of the tablet servers.
+  MonotonicTime server_majority_expiry_ = MonotonicTime::min();
   MonotonicTime lease_expiry_ = MonotonicTime::min();
   /// No other server can excuse this one before then.
   MonotonicTime admission_expiry_ = MonotonicTime::min();

@@ -6,17 +6,31 @@
 namespace nyala {
 
 bool WitnessGroup::record_grant(uint64_t witness_id, const Address& address,
+                                const pb::ContactRequest& request,
                                 const pb::ContactResponse& response, MonotonicTime call_time,
                                 MonotonicTime now) {
   Grant& grant = grants_[witness_id];
   grant.address = address;
-  const bool has_gap = now >= grant.expiry_time;
+  if (!request.is_probe()) grant.recorded_timestamp = {request.timestamp()};
+  if (response.abstains()) return false;
+  const bool has_gap = !request.is_probe() && now >= grant.expiry_time;
   if (has_gap) grant.start_time = now;
-  grant.expiry_time = call_time + kWriteLeaseDuration - kWriteLeaseDuration / kDriftDivisor;
+  grant.report_expiry_time = call_time + kWriteLeaseDuration - kWriteLeaseDuration / kDriftDivisor;
+  if (!request.is_probe()) grant.expiry_time = grant.report_expiry_time;
   const std::set<Address> earlier_addresses =
       std::exchange(grant.silent_addresses,
                     {response.silent_addresses().begin(), response.silent_addresses().end()});
   return has_gap || earlier_addresses != grant.silent_addresses;
+}
+
+Timestamp WitnessGroup::get_recorded_timestamp() const {
+  std::vector<Timestamp> timestamps;
+  for (const uint64_t witness_id : member_ids_) {
+    const auto grant = grants_.find(witness_id);
+    timestamps.push_back(grant == grants_.end() ? Timestamp{} : grant->second.recorded_timestamp);
+  }
+  std::ranges::sort(timestamps, std::greater());
+  return timestamps.empty() ? Timestamp{} : timestamps[timestamps.size() / 2];
 }
 
 MonotonicTime WitnessGroup::get_half_expiry(MonotonicTime start_time, size_t stopped_count) const {
@@ -43,7 +57,7 @@ std::vector<Address> WitnessGroup::list_witnesses_hearing(const Address& target,
                                                           MonotonicTime now) const {
   std::vector<Address> addresses;
   for (const Grant& grant : grants_ | std::views::values) {
-    if (grant.address != target && now < grant.expiry_time &&
+    if (grant.address != target && now < grant.report_expiry_time &&
         !grant.silent_addresses.contains(target)) {
       addresses.push_back(grant.address);
     }

@@ -25,9 +25,11 @@ class WitnessGroup {
   const std::set<uint64_t>& get_members() const { return member_ids_; }
   /// Takes the answer to a call that began at `call_time`. Returns true if it follows a gap in the
   /// witness's grants, or changes the servers that the witness reports as silent.
-  bool record_grant(uint64_t witness_id, const Address& address,
+  bool record_grant(uint64_t witness_id, const Address& address, const pb::ContactRequest& request,
                     const pb::ContactResponse& response, MonotonicTime call_time,
                     MonotonicTime now);
+  /// Returns a timestamp that a majority of the other members have received.
+  Timestamp get_recorded_timestamp() const;
 
   /// Returns until when a majority has grants without a gap since `start_time`. It may be in the
   /// past.
@@ -49,6 +51,9 @@ class WitnessGroup {
     MonotonicTime start_time;
     MonotonicTime expiry_time = MonotonicTime::min();
     std::set<Address> silent_addresses;
+    /// Of silent_addresses, which a probe renews too.
+    MonotonicTime report_expiry_time = MonotonicTime::min();
+    Timestamp recorded_timestamp;
   };
 
   /// Returns the number of other members that make a majority.

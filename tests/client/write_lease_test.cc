@@ -62,6 +62,15 @@ class WriteLeaseTest : public ClientTest {
     EXPECT_EQ(write_in_order(5s).size(), servers_.size());
   }
 
+  void expect_latency_below(Duration max_latency, Duration duration) {
+    for (const MonotonicTime end_time = get_time() + duration; get_time() < end_time;) {
+      const MonotonicTime start_time = get_time();
+      increment_rows(find_key(0), find_key(0) + 1);
+      ASSERT_LT(get_time() - start_time, max_latency);
+      get_simulation().run_for(50ms);
+    }
+  }
+
   NodeList servers_;
   NodeList masters_;
   Timestamp last_timestamp_;
@@ -147,12 +156,51 @@ TEST_F(WriteLeaseTest, the_last_running_server_keeps_its_lease_from_the_masters)
   start_servers(3, 3);
   for (SimulatedNode* node : {servers_[1], masters_[0]}) node->get_machine().kill_process();
   servers_[2]->get_machine().set_paused(true);
-  for (int index = 0; index < 200; ++index) {
-    const MonotonicTime start_time = get_time();
-    increment_rows(find_key(0), find_key(0) + 1);
-    ASSERT_LT(get_time() - start_time, 10ms);
-    get_simulation().run_for(50ms);
+  expect_latency_below(10ms, 10s);
+}
+
+TEST_F(WriteLeaseTest, the_only_server_with_a_replica_has_no_lease_in_isolation) {
+  start_servers(1, 1);
+  const NodeList others{masters_[0], &cluster_->add_tserver()};
+  get_simulation().run_for(3s);
+  block_links(servers_, others);
+  expect_writable_servers({});
+}
+
+TEST_F(WriteLeaseTest, the_masters_order_servers_that_never_run_together) {
+  start_servers(2, 3);
+  for (SimulatedNode* node : servers_) node->get_machine().kill_process();
+  get_simulation().run_for(5s);
+  servers_[0]->get_machine().set_wall_clock_offset(20s);
+  for (const size_t index : {0, 1}) {
+    check_ok(servers_[index]->start_server());
+    restart_client();
+    for (int count = 0; count < 3; ++count) {
+      get_simulation().run_for(70ms);
+      const Timestamp timestamp = increment_rows(find_key(index), find_key(index) + 1);
+      EXPECT_GT(timestamp, std::exchange(last_timestamp_, timestamp));
+    }
+    servers_[index]->get_machine().kill_process();
   }
+}
+
+TEST_F(WriteLeaseTest, restarting_masters_do_not_revive_a_dead_server) {
+  start_servers(3, 1);
+  servers_[2]->get_machine().kill_process();
+  for (int round = 0; round < 8; ++round) {
+    masters_[0]->get_machine().kill_process();
+    check_ok(masters_[0]->start_server());
+    expect_latency_below(10ms, 1200ms);
+  }
+}
+
+TEST_F(WriteLeaseTest, a_server_without_leaders_behind_two_relays_stops_no_write) {
+  start_servers(3, 1);
+  SimulatedNode& spare = cluster_->add_tserver();
+  get_simulation().run_for(3s);
+  block_links({&spare}, {masters_[0], servers_[0], servers_[1]});
+  block_links({servers_[0]}, {servers_[2]});
+  expect_latency_below(1s, 60s);
 }
 
 TEST_F(WriteLeaseTest, a_client_leaves_an_isolated_former_leader) {

@@ -141,7 +141,7 @@ TEST_F(SilentWitnessTest, the_copy_of_a_paused_sole_voter_waits_and_then_joins_a
 TEST_F(SilentWitnessTest, raft_peers_do_not_admit_the_copy_of_a_sole_voter) {
   start_with_sole_replica(3);
   kill_masters();
-  start_copy_of_paused_server();
+  EXPECT_FALSE(start_copy_of_paused_server().get_server()->is_ready());
   set_disconnected(get_tserver(0), cluster_->get_tservers(), true);
   get_tserver(0).get_machine().set_paused(false);
   EXPECT_FALSE(insert_rows(table_, row_count_, 1));
