@@ -48,9 +48,11 @@ master. Once the original has written again, the copy is outdated and takes a ne
 
 The original of a sole voter is paused or cut off from the masters for 3 s, and its copy starts with its address. The writes that the
 original acknowledges until its next heartbeat are lost. For the copy and the masters, that equals a reboot, which must resume by itself.
-For the original it equals an outage of the masters, in which it must serve. Two remedies were examined and not built:
+For the original it equals an outage of the masters, in which it must serve. Three remedies were examined and not built:
 
 - A lease from the masters would stop every sole voter while they are down.
+- The witnesses of the write lease could refuse an earlier incarnation, and the copy could wait for that. This is worth trying, but
+  does not cover a server that is the only one with replicas, and so its own witness.
 - An identifier of the machine. `/etc/machine-id` is cloned with the disk, the firmware's UUID is readable only by root, and a
   container's network address changes at each honest start.
 

@@ -18,8 +18,9 @@ recovery gets true answers. Everything that does is withheld:
 
 A placeholder file would not reserve the space. It must shrink before each flush, and the other program then takes what it frees.
 
-**Limits.** By reading, the drop still waits for space if such a vote or write entered the log just before the execution began, or if the commit also
-has stalled rows in a table that is not dropped.
+**Limits.** By reading, the drop still waits for space if such a vote or write entered the log just before the execution began. If the commit also
+has stalled rows in a table that is not dropped, `DROP TABLE` returns but can free nothing, as the expected failure
+`test_a_drop_frees_space_while_a_commit_on_two_tables_is_stalled` shows. No fix was built.
 
 **Test.** `test_a_drop_frees_a_disk_that_filled_while_a_commit_was_executing` in `tests/python/test_full_disks.py`;
 `reports_only_decisions_after_it_has_discarded_writes` in `src/tablet/tablet_state_test.cc`.

@@ -13,3 +13,4 @@ A file that is deleted to make room does not help: snapshots keep its blocks, an
 the data set, or a quota on its neighbors, avoids the state.
 
 **Test.** The simulator's full disks include such file systems, and it checks that nothing is lost and that the cluster resumes with space.
+The expected failure `test_full_copy_on_write_disks_serve_reads` makes every `pwrite` of three servers fail. A running sole voter kept serving reads.

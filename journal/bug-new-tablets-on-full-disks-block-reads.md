@@ -11,9 +11,11 @@ such a tablet in reads would be wrong, because it may start and take writes at a
 An immediate error also hit changes just after space had returned (simulator seed 93000087). A retryable one, tried next, held the
 gateway's DDL lock for 30 s, and so delayed `DROP TABLE`, as a tester found.
 
-A disk that fills within the 2.5 s before the change is not yet reported, and `TRUNCATE` is never refused, since it frees space. Reads then
-wait until space returns, or the new table or range is dropped.
+A disk that fills within the 0.5 s before the change is not yet reported, and `TRUNCATE` is never refused, since it frees space. Reads then
+wait until space returns, or the new table or range is dropped. Waiting for fresh heartbeats before every such change would only shorten that time.
+A complete fix needs a replica that runs without a file, which was not built.
 
 **Cost.** None.
 
-**Test.** `a_table_or_range_whose_tablets_cannot_be_created_is_refused` in `tests/master/full_disk_test.cc`.
+**Test.** `a_table_or_range_whose_tablets_cannot_be_created_is_refused` in `tests/master/full_disk_test.cc`, and the expected failure
+`test_a_table_that_is_created_as_the_disk_fills_blocks_no_read`.

@@ -90,8 +90,16 @@ TEST_F(InterruptedRecoveryTest, a_recovery_that_forced_no_membership_fences_noth
 
 TEST_F(InterruptedRecoveryTest, a_recovery_on_a_full_disk_fences_the_sequences) {
   start_new_cluster();
-  for (SimulatedNode& master : cluster_->get_masters()) master.get_machine().kill_process();
   get_master(1).get_machine().set_disk_full(true);
+  // The master notices that only once it needs another WAL segment.
+  for (int64_t value = 1; get_master(1).get_metric("nyala_disk_full") == 0; ++value) {
+    ASSERT_LT(value, 10'000);
+    pb::UpdateSequenceRequest request;
+    request.mutable_expected()->set_sequence_id(value);
+    request.set_new_value(value);
+    check_ok(run_call(kUpdateSequenceMethod, request));
+  }
+  for (SimulatedNode& master : cluster_->get_masters()) master.get_machine().kill_process();
   start_recovery(get_master(1));
   for (const size_t index : {0, 2}) restart_with_disk(get_master(index), nullptr);
   EXPECT_EQ(are_sequences_fenced(), true);

@@ -50,12 +50,16 @@ TEST_F(MissingWitnessTest, a_reservation_is_not_acknowledged_without_a_tablet_se
 }
 
 TEST_F(MissingWitnessTest, a_server_stores_its_first_gateway_fence_before_it_serves) {
-  start_cluster(1, 2);
-  SimulatedNode& node = cluster_->add_tserver();
-  ASSERT_TRUE(cluster_->wait_until_ready());
-  node.get_machine().cut_power();
-  FileSystem& files = node.get_machine().start_process([] {}).get_file_system();
-  EXPECT_TRUE(files.open_file("/data/gateway-fence", OpenMode::kRead));
+  // A save in the background is late only in some schedules.
+  options_.simulation.max_executor_delay = 50ms;
+  start_cluster(1, 1);
+  for (int server_count = 0; server_count < 20; ++server_count) {
+    SimulatedNode& node = cluster_->add_tserver();
+    ASSERT_TRUE(cluster_->wait_until_ready());
+    node.get_machine().cut_power();
+    FileSystem& files = node.get_machine().start_process([] {}).get_file_system();
+    EXPECT_TRUE(files.open_file("/data/gateway-fence", OpenMode::kRead));
+  }
 }
 
 }  // namespace
