@@ -1,4 +1,6 @@
 // A recovery of the masters that is interrupted at each of its steps.
+#include <algorithm>
+
 #include "master_fixture.h"
 
 namespace nyala {
@@ -91,8 +93,12 @@ TEST_F(InterruptedRecoveryTest, a_recovery_that_forced_no_membership_fences_noth
 TEST_F(InterruptedRecoveryTest, a_recovery_on_a_full_disk_fences_the_sequences) {
   start_new_cluster();
   get_master(1).get_machine().set_disk_full(true);
+  const auto has_full_master = [this] {
+    return std::ranges::any_of(get_status().masters(),
+                               &pb::GetClusterStatusResponse::Master::is_disk_full);
+  };
   // The master notices that only once it needs another WAL segment.
-  for (int64_t value = 1; get_master(1).get_metric("nyala_disk_full") == 0; ++value) {
+  for (int64_t value = 1; !has_full_master(); ++value) {
     ASSERT_LT(value, 10'000);
     pb::UpdateSequenceRequest request;
     request.mutable_expected()->set_sequence_id(value);
