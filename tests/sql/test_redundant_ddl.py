@@ -1,4 +1,4 @@
-"""Starting gateways and backups skip the runs of DDL that together change nothing, and no others."""
+"""Starting gateways and backups skip the runs of DDL that together change nothing."""
 
 import uuid
 
