@@ -10,7 +10,7 @@ beyond 100 MiB only `--tables-only` backups work.
 **Fixed before:** [A master joins](bug-unprivileged-role-grows-ddl-log.md) with a log of any size, and a role without rights
 cannot fill it.
 
-**Fix:** [`setval`](bug-rollback-undoes-setval.md) no longer logs a statement. And after DDL, the catalog worker takes a SHA-256 digest of the rows of
+**Fix:** After DDL, the catalog worker takes a SHA-256 digest of the rows of
 all system catalogs. If it has seen that digest before, the entries in between together change nothing, and the masters mark them. Starting gateways
 and backups skip marked runs. That covers objects that are created and dropped again, repeated grants, and `OR REPLACE` with the same definition.
 
@@ -24,7 +24,7 @@ The rows include OIDs and are not interpreted, so an irrelevant difference costs
 
 **Cost:** The digests take at most 5% of the worker's time, and the next DDL can wait for one. Catalogs above 64 MiB get none.
 
-**Still open:** The masters keep all entries. Statements are still replayed if their run includes any lasting change: a new password, a restart of a
+**Still open:** The masters keep all entries. Statements are still replayed if their run includes any lasting change: a new password, a `setval` or restart of a
 sequence, a table that replaces another, or a temporary table that exists at only one end. So are the runs that begin before a
 gateway's start, or at a state that lasted too briefly for a digest.
 

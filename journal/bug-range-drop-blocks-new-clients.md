@@ -20,8 +20,9 @@ That fix discarded the old routes if the table was truncated or altered while th
 Keeping the routes would give them a definition that is older than committed DDL. Sending the new definition to the tablets would need a
 schema version between two that are in use. The masters now refuse such a change with `UNAVAILABLE`, which clients retry until their timeout.
 The leader checks that before it proposes the change, so one that is proposed during the drop's own Raft commit still passes.
+A review showed that a range change in a transaction with writes discarded the routes too. It now waits as well.
 
-**Cost:** A second copy of the table's record until the fence. Until then the table can only be dropped, or have its ranges changed.
+**Cost:** A second copy of the table's record until the fence. Until then the table can only be dropped, or have its ranges changed without a write.
 
 **Test:** `test_clients_without_routes_use_the_other_ranges` and `test_other_changes_wait_for_the_range_drop` in
 `tests/sql/test_range_changes_during_outage.py`.

@@ -1,36 +1,26 @@
-# `ROLLBACK` undid `setval`
+# `ROLLBACK` undoes `setval` (open)
 
 **Found by:** the [review of the promises](review-of-the-promises.md).
 
-**Symptom:** After `BEGIN; SELECT setval('numbers', 50); ROLLBACK`, `nextval` returned 1, and in PostgreSQL 51. Conversely, a retried
-statement added to the `setval` of its aborted attempt on a temporary sequence.
+**Symptom:** After `BEGIN; SELECT setval('numbers', 50); ROLLBACK`, `nextval` returns 1, and in PostgreSQL 51.
 
-**Cause:** `setval` ran `ALTER SEQUENCE ... RESTART`, so that no gateway kept an older block.
+**Cause:** `setval` runs `ALTER SEQUENCE ... RESTART`, so that no gateway keeps an older block.
 
-**Fix:** The masters set the counter in place, and append an entry that makes each gateway discard its block. Like that of a
-[sequence's lock](bug-uncommitted-restart-repeats-values.md), it conflicts with no DDL, including the transaction's own. The counter
-records the entry's position, which has these uses:
+**Failed fix:** In commit 245c499, the masters set the counter in place, and an entry that conflicts with no DDL made each gateway discard its
+block. After `TRUNCATE`, the transaction also held the sequence's lock. Seventeen scripts of one session gave PostgreSQL's results. A review
+then found these, all without a fault, and the change was undone:
 
-| Hazard | Prevention |
+| Case | Result |
 |---|---|
-| One gateway returns new values while another uses its old block | A gateway's first reservation waits until the entry is in force |
-| A reservation from before the `setval` finds the same value afterwards | The comparison includes the position |
-| A cancelled request arrives after a later `setval` | It is refused unless its gateway had applied the stored position |
-| A recovery of the masters has lost reservations | A position after the recovery confirms the sequence |
-| A backup has rows from before a backward `setval`, and the counter from after it | The entry keeps the replaced value, which the backup takes |
+| `RENAME; CREATE TABLE; setval(1)` beside an insert on another gateway | A repeated value in the renamed table |
+| `TRUNCATE; setval(1)` stays open beyond the lock's 3 s | Another gateway inserts the new values beside the old rows |
+| A backup during that transaction | The old rows with the new counter |
+| A statement with `setval` is retried after a conflict | It sets the counter back over values that others have used |
+| `setval` beside `ALTER TABLE` on another gateway | They wait for each other for 3 s, and `setval` gives 40003 |
 
-After `TRUNCATE`, PostgreSQL's table lock keeps inserts away from the new values. Here the transaction takes the sequence's lock instead,
-and its commit logs an `ALTER SEQUENCE` without effect, whose replay fails the open inserts that have old values.
+An immediate `setval` is safe in PostgreSQL because table locks keep other sessions out, and no statement is repeated. Here a lock
+excludes only its own gateway's sessions, and transactions fail more often. A fix needs table locks for the whole cluster first.
 
-After `ALTER SEQUENCE` in the same transaction, PostgreSQL rolls `setval` back too, so that one is still a restart. Unlike in
-PostgreSQL, a rollback to a savepoint between the two also undoes it, unless the `ALTER` was a `RESTART`.
+Repeating the `setval` after a rollback was not built: the abort callback can neither resolve a name nor report a failure.
 
-A retry restores a temporary sequence to its state before the first `setval`. Others may have used a permanent one meanwhile, so a
-statement that has read its counter and then set it fails with 40001 instead.
-
-Repeating the `setval` after a rollback was rejected: the abort callback can neither resolve a name nor report a failure.
-
-**Cost:** A program that relied on the rollback must use `ALTER SEQUENCE ... RESTART`. A value out of bounds gives PostgreSQL's 22003
-instead of 22023. In return, a starting gateway replays no `setval`, and backups omit them.
-
-**Test:** `tests/sql/test_setval.py`. `test_sequence_restarts.py` now runs its `setval` after an `ALTER SEQUENCE`, with the same assertions.
+**Test:** `tests/known_bugs/test_rollback_undoes_setval.py` is expected to fail. `tests/sql/test_setval.py` has the first four cases.

@@ -15,7 +15,7 @@ with 40001. A transaction that ends with the client's request is atomic anyway, 
 | Option | Result |
 |---|---|
 | Refuse the commit if the two counters' blocks overlap | Refuses nearly every `TRUNCATE ... RESTART IDENTITY; INSERT` |
-| Make `setval` take effect at once, as in PostgreSQL | Leaves `RESTART`, and breaks the documented rollback. It was [done later](bug-rollback-undoes-setval.md) |
+| Make `setval` take effect at once, as in PostgreSQL | Leaves `RESTART`, and breaks the documented rollback |
 | Discard the blocks, and refuse the commit if the old counter has moved | No restart commits while another gateway inserts |
 | Wait until the owner ends | A lost release stops the sequence for good |
 | Also lock in a message with several statements | Built first. A blind insert beside such a migration got 40001 instead of a new plan |

@@ -23,7 +23,6 @@ masters. The ID first derived from the transaction's start time, but a restart a
 have found the state of the one that was rolled back. Each logged statement now has a random ID.
 Later, [the replay of `setval`](bug-sequence-restart-repeats-values.md) stopped waiting for transactions, and
 [an open restart](bug-uncommitted-restart-repeats-values.md) got a lock on all gateways.
-In the end, [`setval` stopped being a restart](bug-rollback-undoes-setval.md).
 
 ## Replacing nextval
 

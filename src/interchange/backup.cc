@@ -82,7 +82,7 @@ Result<void> check_later_definitions(BlockingClient& client, const BackupSource&
   for (uint64_t position = listed_position; position < source.selection.catalog_version;) {
     ASSIGN_OR_RETURN(const pb::ReadDdlLogResponse response, fetch_ddl_entries(client, position));
     const auto is_conflicting = [&](const pb::DdlEntry& entry) {
-      if (!changes_definitions(entry) && !entry.has_replaced_sequence()) return false;
+      if (!changes_definitions(entry)) return false;
       // Both listings miss a table that exists only between them.
       if (entry.position() <= source.ddl_position) return !entry.changes().empty();
       return (entry.has_transaction_id()
@@ -172,25 +172,6 @@ Result<void> add_sequence_values(BlockingClient& client, pb::BackupManifest& man
   return {};
 }
 
-/// Gives each sequence that was set after `ddl_position` its value from before, since the
-/// snapshot's rows may have values beyond the new one.
-Result<void> undo_later_setvals(BlockingClient& client, uint64_t ddl_position,
-                                pb::BackupManifest& manifest) {
-  for (pb::SequenceValue& sequence : std::exchange(*manifest.mutable_sequences(), {})) {
-    while (sequence.set_position() > ddl_position) {
-      ASSIGN_OR_RETURN(const pb::ReadDdlLogResponse response,
-                       fetch_ddl_entries(client, sequence.set_position() - 1));
-      if (response.entries().empty()) {
-        return make_error(ErrorCode::kConflict, "the DDL log lacks position {}",
-                          sequence.set_position());
-      }
-      sequence = response.entries(0).replaced_sequence();
-    }
-    if (sequence.has_value()) *manifest.add_sequences() = std::move(sequence);
-  }
-  return {};
-}
-
 Result<void> prepare_directory(FileSystem& file_system, const std::string& directory) {
   RETURN_IF_ERROR(file_system.create_directories(directory));
   RETURN_IF_ERROR(file_system.lock_directory(directory));
@@ -216,9 +197,6 @@ Result<BackupSummary> back_up_tables(BlockingClient& client, FileSystem& file_sy
     observer.report_notice(fmt::format("a backup of tables alone omits {}", kSqlDefinitions));
   }
   RETURN_IF_ERROR(add_sequence_values(client, manifest));
-  if (options.includes_ddl_log()) {
-    RETURN_IF_ERROR(undo_later_setvals(client, source.ddl_position, manifest));
-  }
 
   std::vector<std::string> paths;
   absl::Cleanup remove_files = [&] {

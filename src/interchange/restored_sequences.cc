@@ -146,9 +146,8 @@ Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const 
       // ALTER SEQUENCE may have moved a bound past the reserved value.
       const int64_t value =
           std::clamp(reserved.value(), sequence.min_value(), sequence.max_value());
-      sequence.set_next_value(value);
-      sequence.set_is_exhausted(false);
-      if (!reserved.is_unused()) skip_used_value(value, sequence);
+      if (sequence.cycles()) sequence.set_next_value(value);
+      skip_used_value(value, sequence);
     }
     sequence.set_sequence_id(std::uniform_int_distribution<uint64_t>(1)(random));
   }

@@ -32,7 +32,7 @@ std::set<TabletId> collect_tablet_ids(const pb::TableRecord& table) {
 
 bool is_staging_request(const pb::ChangeCatalogRequest& request) {
   return !request.staged_change_indexes().empty() || !request.abandoned_table_ids().empty() ||
-         request.locked_sequence_id() != 0 || request.has_set_sequence();
+         request.locked_sequence_id() != 0;
 }
 
 void mark_redundant_entries(const pb::MarkRedundantDdlRequest& request,
@@ -300,7 +300,7 @@ Catalog::Catalog(const pb::CatalogState& state)
     aborted_transactions_.insert(convert_from_message(id));
   }
   for (const pb::SequenceValue& sequence : state.sequences()) {
-    sequence_values_[sequence.sequence_id()] = sequence;
+    sequence_values_[sequence.sequence_id()] = sequence.value();
   }
   for (const pb::SequenceLock& lock : state.sequence_locks()) {
     sequence_lock_positions_[lock.sequence_id()] = lock.position();
@@ -405,7 +405,8 @@ pb::SequenceValue Catalog::find_sequence(uint64_t sequence_id) const {
   pb::SequenceValue sequence;
   sequence.set_sequence_id(sequence_id);
   const auto stored = sequence_values_.find(sequence_id);
-  return stored == sequence_values_.end() ? sequence : stored->second;
+  if (stored != sequence_values_.end()) sequence.set_value(stored->second);
+  return sequence;
 }
 
 uint64_t Catalog::find_sequence_lock(uint64_t sequence_id) const {
@@ -422,15 +423,12 @@ Result<void> Catalog::update_sequence(const pb::UpdateSequenceRequest& request) 
     }
     return {};
   }
-  pb::SequenceValue actual = find_sequence(expected.sequence_id());
-  if (lock_position != request.held_lock_position() || actual.has_value() != expected.has_value() ||
-      actual.value() != expected.value() || actual.is_unused() != expected.is_unused() ||
-      actual.set_position() != expected.set_position()) {
+  const pb::SequenceValue actual = find_sequence(expected.sequence_id());
+  if (lock_position != 0 || actual.has_value() != expected.has_value() ||
+      actual.value() != expected.value()) {
     return make_error(ErrorCode::kConflict, "sequence {} has changed", expected.sequence_id());
   }
-  actual.set_value(request.new_value());
-  actual.set_is_unused(request.is_unused());
-  sequence_values_[expected.sequence_id()] = std::move(actual);
+  sequence_values_[expected.sequence_id()] = request.new_value();
   return {};
 }
 
@@ -531,18 +529,8 @@ Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry)
   for (const pb::SequenceLock& lock : request.sequence_locks()) {
     sequence_lock_positions_[lock.sequence_id()] = kEndOfDdlLog;
   }
-  if (request.has_set_sequence()) {
-    const uint64_t sequence_id = request.set_sequence().sequence_id();
-    *ddl_entry.mutable_replaced_sequence() = find_sequence(sequence_id);
-    (sequence_values_[sequence_id] = request.set_sequence()).set_set_position(get_version() + 1);
-  }
   if (request.locked_sequence_id() != 0) {
-    uint64_t& position = sequence_lock_positions_[request.locked_sequence_id()];
-    // The transaction that has set a sequence can reserve values, so its lock cannot be shared.
-    if (position == 0 ||
-        (position != kEndOfDdlLog && ddl_log_[position - 1].has_replaced_sequence())) {
-      position = get_version() + 1;
-    }
+    sequence_lock_positions_.try_emplace(request.locked_sequence_id(), get_version() + 1);
     ddl_entry.set_locked_sequence_id(request.locked_sequence_id());
     ddl_entry.set_locking_reader_id(request.reader_id());
   }
@@ -569,10 +557,6 @@ Result<void> Catalog::check_preconditions(const pb::ChangeCatalogRequest& reques
       (request.expected_position() > get_version() || has_conflicting_entry(request))) {
     return make_error(ErrorCode::kConflict, "the DDL log has advanced: expected={} actual={}",
                       request.expected_position(), get_version());
-  }
-  if (const pb::SequenceValue& sequence = request.set_sequence();
-      find_sequence(sequence.sequence_id()).set_position() > sequence.set_position()) {
-    return make_error(ErrorCode::kConflict, "sequence {} has been set", sequence.sequence_id());
   }
   for (const pb::SequenceLock& lock : request.sequence_locks()) {
     const uint64_t position = find_sequence_lock(lock.sequence_id());
@@ -623,8 +607,7 @@ void Catalog::append_ddl_entry(pb::DdlEntry entry) {
 void Catalog::index_ddl_entry(const pb::DdlEntry& entry) {
   if (entry.request_id() != 0) ddl_indexes_by_request_[entry.request_id()] = entry.position() - 1;
   if (!entry.is_staging()) last_change_position_ = entry.position();
-  if (changes_definitions(entry) || entry.has_replaced_sequence())
-    definition_position_ = entry.position();
+  if (changes_definitions(entry)) definition_position_ = entry.position();
   if (entry.has_transaction_id()) {
     commit_timestamps_[convert_from_message(entry.transaction_id())] = {entry.commit_timestamp()};
     last_commit_timestamp_ = {entry.commit_timestamp()};

@@ -47,7 +47,7 @@ class Catalog {
   uint64_t count_retired_ids() const { return next_id_ - kFirstId - tablets_.size(); }
   std::vector<pb::IdRange> list_retired_ids() const;
   uint64_t get_version() const { return ddl_log_.size(); }
-  /// Returns the position of the last entry that changes definitions or sets a sequence, or 0.
+  /// Returns the position of the last entry for which changes_definitions is true, or 0.
   uint64_t get_definition_position() const { return definition_position_; }
 
   const std::map<TableId, pb::TableRecord>& get_tables() const { return tables_; }
@@ -55,9 +55,7 @@ class Catalog {
   const std::map<TabletId, pb::TabletRecord>& get_tablets() const { return tablets_; }
   const std::map<ServerId, pb::ServerRecord>& get_servers() const { return servers_; }
   const pb::SqlObjectNames& get_sql_objects() const { return sql_objects_; }
-  const std::map<uint64_t, pb::SequenceValue>& get_sequence_values() const {
-    return sequence_values_;
-  }
+  const std::map<uint64_t, int64_t>& get_sequence_values() const { return sequence_values_; }
   /// See pb::ReadSequencesResponse.
   uint64_t get_recovery_position() const { return recovery_position_; }
   uint64_t get_recovery_count() const { return recovery_count_; }
@@ -124,7 +122,7 @@ class Catalog {
   std::map<ServerId, pb::ServerRecord> servers_;
   std::deque<pb::DdlEntry> ddl_log_;
   /// Never removed, because a gateway that is late could otherwise start a sequence again.
-  std::map<uint64_t, pb::SequenceValue> sequence_values_;
+  std::map<uint64_t, int64_t> sequence_values_;
   std::map<uint64_t, uint64_t> sequence_lock_positions_;
   pb::SqlObjectNames sql_objects_;
   std::set<TransactionId> aborted_transactions_;

@@ -64,7 +64,8 @@ Result<void> check_waiting_range_drops(const Catalog& catalog,
     // In a gateway's request, a table without an ID is a new one.
     const bool is_new =
         change.has_create_table() || (request.reader_id() != 0 && change.table_id() == 0);
-    if (is_new || !table || !(*table)->has_before_range_drop() || changes_ranges(change)) continue;
+    const bool keeps_routes = changes_ranges(change) && !request.has_transaction_id();
+    if (is_new || !table || !(*table)->has_before_range_drop() || keeps_routes) continue;
     if (change.has_drop_table()) {
       table_names.erase((*table)->definition().name());
     } else {

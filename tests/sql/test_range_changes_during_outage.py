@@ -11,7 +11,8 @@ from sql.statements import try_statement
 
 
 def count_tablets(cluster):
-    [table] = json.loads(cluster.run_command("tables", "--json").stdout)["tables"]
+    tables = json.loads(cluster.run_command("tables", "--json").stdout)["tables"]
+    [table] = (table for table in tables if table["table"]["name"] == "t")
     return table["health"]["tablet_count"]
 
 
@@ -81,10 +82,16 @@ def test_clients_without_routes_use_the_other_ranges(create_cluster):
 
 def test_other_changes_wait_for_the_range_drop(create_cluster):
     cluster = create_cluster(masters=1)
+    cluster.open_connection().execute("CREATE TABLE audit (id int PRIMARY KEY) WITH (tablets = 1)")
     stopped_server = change_ranges_during_outage(cluster, "drop_range_partition('t', 0, 1)")
-    for statement in ["ALTER TABLE t ADD note text", "TRUNCATE t", "ALTER TABLE t RENAME TO u"]:
+    for statement in [
+        "ALTER TABLE t ADD note text",
+        "TRUNCATE t",
+        "ALTER TABLE t RENAME TO u",
+        "SELECT nyala.add_range_partition('t', 3, 4); INSERT INTO audit VALUES (1)",
+    ]:
         with cluster.open_connection(options="-c statement_timeout=1s") as session:
-            assert try_statement(session, statement) in ("40003", "57014")
+            assert try_statement(session, statement) in ("40003", "57014", "58000")
 
     nyala.connect(cluster.directory).open_table("t").insert({"id": [1], "day": [1]})
     session = cluster.open_connection()

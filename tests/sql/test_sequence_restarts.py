@@ -10,8 +10,8 @@ from sql.statements import execute_statements, try_statement
 
 NEXTVAL = "SELECT nextval('t_id_seq')"
 RESTARTS = [
+    "SELECT setval('t_id_seq', 100)",
     "ALTER SEQUENCE t_id_seq RESTART 101",
-    "ALTER SEQUENCE t_id_seq CACHE 2; SELECT setval('t_id_seq', 100)",
     "ALTER TABLE t ALTER id RESTART 101",
     "ALTER SEQUENCE t_id_seq START 101; TRUNCATE t RESTART IDENTITY",
 ]

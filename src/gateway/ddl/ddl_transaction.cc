@@ -4,16 +4,13 @@
 
 #include <algorithm>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "gateway/backend_client.h"
 #include "gateway/ddl/catalog_commit.h"
 #include "gateway/relation_table.h"
 #include "gateway/sequence/sequence_lock.h"
-#include "gateway/sequence/sequence_values.h"
 #include "gateway/shared_state.h"
-#include "gateway/sql_execution.h"
 #include "gateway/table_access_method.h"
 #include "gateway/transaction/table_reads.h"
 #include "gateway/visible_ddl.h"
@@ -22,7 +19,6 @@
 
 extern "C" {
 #include <catalog/pg_am_d.h>
-#include <catalog/pg_authid_d.h>
 #include <commands/defrem.h>
 #include <commands/seclabel.h>
 #include <storage/lmgr.h>
@@ -60,9 +56,6 @@ struct PendingSequenceLock {
 };
 
 std::vector<PendingSequenceLock> sequence_locks;
-/// See record_setval. No rollback to a savepoint undoes these.
-std::set<Oid> setval_relation_ids;
-std::vector<pb::SequenceLock> setval_locks;
 TransactionalList<LoggedStatement> pending_statements;
 TransactionalList<PendingChange> pending_changes;
 /// From PendingDdl::prepare_commit until the transaction ends.
@@ -100,19 +93,6 @@ void wait_for_replay(uint64_t position, bool fails_if_blocking = false) {
   }
 }
 
-/// Records statements that change nothing, but whose replay waits for the users of each sequence.
-void record_setval_barriers() {
-  for (const Oid relation_id : setval_relation_ids) {
-    if (pg_call([&] { return get_rel_relkind(relation_id); }) != RELKIND_SEQUENCE) continue;
-    const char* role = pg_call([] { return GetUserNameFromId(BOOTSTRAP_SUPERUSERID, false); });
-    record_statement(
-        {.text = fmt::format("ALTER SEQUENCE {} CACHE {}", get_relation_sql(relation_id),
-                             get_cache_size(relation_id)),
-         .current_role = role,
-         .session_role = role});
-  }
-}
-
 class RecordedDdl final : public PendingDdl {
  public:
   bool has_changes() const override { return has_pending_ddl(); }
@@ -146,7 +126,6 @@ class RecordedDdl final : public PendingDdl {
     for (LoggedStatement& statement : statements) {
       statement.is_nonblocking_restart &= changes_only_rules;
     }
-    if (has_pending_row_removal()) record_setval_barriers();
     running_commit.emplace(pending_changes.elements,
                            statements.empty() ? "" : encode_statements(statements),
                            read_applied_position());
@@ -232,27 +211,10 @@ void mark_setval_statement() {
     pending_statements.elements.back().is_nonblocking_restart = true;
 }
 
-bool holds_restart_lock(Oid relation_id) {
-  return std::ranges::contains(sequence_locks, relation_id, &PendingSequenceLock::relation_id);
-}
-
 void acquire_sequence_lock(Oid relation_id, uint64_t cluster_sequence_id) {
-  if (holds_restart_lock(relation_id)) return;
+  if (std::ranges::contains(sequence_locks, relation_id, &PendingSequenceLock::relation_id)) return;
   sequence_locks.push_back(
       {relation_id, GetCurrentSubTransactionId(), lock_sequence(cluster_sequence_id)});
-}
-
-void record_setval(Oid relation_id, const pb::SequenceLock& lock) {
-  setval_relation_ids.insert(relation_id);
-  if (lock.position() != 0) setval_locks.push_back(lock);
-}
-
-bool holds_setval_lock(uint64_t lock_position) {
-  return std::ranges::contains(setval_locks, lock_position, &pb::SequenceLock::position);
-}
-
-bool has_pending_row_removal() {
-  return std::ranges::any_of(pending_changes.elements, removes_tablets, &PendingChange::change);
 }
 
 void record_table_change(Oid relation_id, const std::string& table_name, pb::TableChange change) {
@@ -319,11 +281,6 @@ void discard_ddl(SubTransactionId subtransaction_id) {
     const pb::SequenceLock& lock = sequence_locks.back().lock;
     release_sequence_lock(lock.sequence_id(), lock.position());
     sequence_locks.pop_back();
-  }
-  if (subtransaction_id != TopSubTransactionId) return;
-  setval_relation_ids.clear();
-  for (const pb::SequenceLock& lock : std::exchange(setval_locks, {})) {
-    release_sequence_lock(lock.sequence_id(), lock.position());
   }
 }
 

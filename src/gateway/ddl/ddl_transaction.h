@@ -16,7 +16,6 @@ namespace nyala {
 
 namespace pb {
 class DdlEntry;
-class SequenceLock;
 class TableChange;
 }  // namespace pb
 
@@ -37,15 +36,6 @@ void record_statement(LoggedStatement statement);
 void mark_setval_statement();
 /// Takes the pb::SequenceLock of a sequence that this transaction restarts, unless it has done so.
 void acquire_sequence_lock(Oid relation_id, uint64_t cluster_sequence_id);
-/// Raises no error.
-bool holds_restart_lock(Oid relation_id);
-/// Declares that this transaction has set a sequence's counter. `lock` may have no position, and is
-/// otherwise released when the transaction ends.
-void record_setval(Oid relation_id, const pb::SequenceLock& lock);
-/// True if such a lock has that position. Raises no error.
-bool holds_setval_lock(uint64_t lock_position);
-/// True if this transaction has truncated a table or dropped a range. Raises no error.
-bool has_pending_row_removal();
 /// `table_name` is the table's name in the cluster before the change.
 void record_table_change(Oid relation_id, const std::string& table_name, pb::TableChange change);
 

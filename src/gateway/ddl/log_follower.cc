@@ -113,9 +113,6 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
     if (entry.locked_sequence_id() != 0 && entry.locking_reader_id() != shared_state.reader_id) {
       ++shared_state.get_sequence_lock_count(entry.locked_sequence_id());
     }
-    if (entry.has_replaced_sequence()) {
-      ++shared_state.get_sequence_lock_count(entry.replaced_sequence().sequence_id());
-    }
     if (entry.request_id() != 0) get_registration().applied_request_id = entry.request_id();
     get_registration().applied_commits.add_commit({entry.commit_timestamp()});
     shared_state.applied_position = entry.position();

@@ -75,6 +75,8 @@ void alter_sequence(AlterSeqStmt* statement, const RunStatement& run_statement) 
   }
   const bool is_restart = has_option(statement, "restart");
   if (!is_restart) {
+    const Oid id = pg_call([&] { return RangeVarGetRelid(statement->sequence, NoLock, true); });
+    if (OidIsValid(id) && !is_catalog_worker()) record_committed_direction(id);
     // PostgreSQL would compare the new bounds with this gateway's last value, so the statement
     // could fail on some gateways only. A restart that keeps the ID just discards the block.
     statement->options = pg_call(

@@ -331,8 +331,6 @@ bool check_permissions(List* range_table, List* permissions, bool reports_error)
 
 }  // namespace
 
-bool is_cluster_statement_running() { return cluster_statement != nullptr; }
-
 void install_utility_hooks() {
   previous_permission_hook = std::exchange(ExecutorCheckPerms_hook, check_permissions);
   next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);

@@ -5,7 +5,4 @@ namespace nyala {
 
 void install_utility_hooks();
 
-/// True inside a statement that the DDL log will have. Raises no error.
-bool is_cluster_statement_running();
-
 }  // namespace nyala

@@ -5,9 +5,7 @@
 
 #include <array>
 
-#include "gateway/ddl/catalog_worker.h"
 #include "gateway/ddl/ddl_transaction.h"
-#include "gateway/ddl/utility_hook.h"
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
 #include "gateway/sequence/sequence_values.h"
@@ -64,10 +62,6 @@ struct SavedValues {
   absl::flat_hash_set<Oid> read_ids;
   /// Of each temporary sequence, from before its first setval.
   absl::flat_hash_map<Oid, TemporarySequenceState> temporary_states;
-  /// The permanent sequences whose counters were read.
-  absl::flat_hash_set<Oid> read_counter_ids;
-  /// One of those was set afterwards, so a retry would read another value.
-  bool has_overwritten_counter = false;
 } saved_values;
 
 /// These two require PostgreSQL mode.
@@ -87,20 +81,6 @@ void restart_sequence(Oid sequence_id, int64_t value) {
   execute_sql_as(owner_id,
                  fmt::format("ALTER SEQUENCE {} RESTART {}", get_relation_sql(sequence_id), value));
   mark_setval_statement();
-}
-
-/// True if a setval must be a part of the transaction's DDL. As in PostgreSQL, the rollback of an
-/// earlier ALTER SEQUENCE then undoes it. Requires C++ mode.
-bool is_setval_transactional(Oid sequence_id) {
-  if (is_catalog_worker() || is_cluster_statement_running()) return true;
-  // Otherwise the lock below could block the replay, for which setval waits.
-  if (!has_pending_ddl()) return false;
-  const OpenRelation sequence(sequence_id, AccessShareLock);
-  const SubTransactionId creation_id = sequence.get_relation()->rd_createSubid;
-  if (creation_id != InvalidSubTransactionId) return creation_id == GetCurrentSubTransactionId();
-  // The counter of a restart is discarded with the restart anyway.
-  return sequence.get_relation()->rd_firstRelfilelocatorSubid != InvalidSubTransactionId &&
-         !holds_restart_lock(sequence_id);
 }
 
 // All of the following require PostgreSQL mode.
@@ -144,7 +124,6 @@ int64_t advance_sequence(Oid sequence_id) {
   PreventCommandIfReadOnly("nextval()");
   return cpp_call([&] {
     const int64_t value = take_next_value(sequence_id);
-    saved_values.read_counter_ids.insert(sequence_id);
     last_sequence_id = sequence_id;
     return current_values[sequence_id] = value;
   });
@@ -163,7 +142,6 @@ int64_t get_current_value(Oid sequence_id) {
 
 SequenceState fetch_state(Oid sequence_id) {
   return cpp_call([&] {
-    saved_values.read_counter_ids.insert(sequence_id);
     return fetch_sequence_state(OpenRelation(sequence_id, AccessShareLock).get_relation());
   });
 }
@@ -200,7 +178,6 @@ void discard_sequence_state() {
 void save_current_values() { saved_values = {current_values, last_sequence_id}; }
 
 bool restore_current_values() {
-  if (saved_values.has_overwritten_counter) return false;
   for (const Oid id : saved_values.changed_ids) {
     if (saved_values.read_ids.contains(id) || saved_values.read_ids.contains(InvalidOid))
       return false;
@@ -208,7 +185,6 @@ bool restore_current_values() {
   for (const auto& [id, state] : std::exchange(saved_values.temporary_states, {})) {
     restore_temporary_sequence(id, state);
   }
-  saved_values.read_counter_ids.clear();
   current_values = saved_values.current_values;
   last_sequence_id = saved_values.last_sequence_id;
   return true;
@@ -269,18 +245,11 @@ Datum nyala_setval(PG_FUNCTION_ARGS) {
   }
   require_any_privilege(sequence_id, ACL_UPDATE);
   const bool is_called = !has_flag || PG_GETARG_BOOL(2);
-  PreventCommandIfReadOnly("setval()");
-  PreventCommandIfParallelMode("setval()");
   cpp_call([&] {
-    if (is_setval_transactional(sequence_id)) {
-      restart_sequence(sequence_id, value);
-      if (is_called) skip_first_value(OpenRelation(sequence_id, NoLock).get_relation());
-    } else {
-      saved_values.has_overwritten_counter |= saved_values.read_counter_ids.contains(sequence_id);
-      set_sequence_state(sequence_id, {value, is_called},
-                         [&] { require_any_privilege(sequence_id, ACL_UPDATE); });
-    }
-    if (is_called) current_values[sequence_id] = value;
+    restart_sequence(sequence_id, value);
+    if (!is_called) return;
+    skip_first_value(OpenRelation(sequence_id, NoLock).get_relation());
+    current_values[sequence_id] = value;
   });
   PG_RETURN_INT64(value);
 }

@@ -20,8 +20,7 @@ Node* replace_identity_defaults(Node* expression, void* unused_context = nullptr
 void discard_sequence_state();
 
 /// These let a repeated statement begin with the currval and lastval of its first attempt. The
-/// second returns false if it has read those of a temporary sequence, and changed them afterwards,
-/// or has set a permanent sequence whose counter it had read.
+/// second returns false if it has read those of a temporary sequence, and changed them afterwards.
 /// They require C++ mode.
 void save_current_values();
 bool restore_current_values();

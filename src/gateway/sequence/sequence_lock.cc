@@ -58,7 +58,6 @@ void wait_for_sequence_lock(uint64_t cluster_sequence_id) {
   uint64_t previous_position = 0;
   std::chrono::steady_clock::time_point deadline;
   while (const uint64_t position = fetch_lock_position(cluster_sequence_id)) {
-    if (holds_setval_lock(position)) return;
     if (position == kEndOfDdlLog) return wait_for_committed_ddl();
     if (std::exchange(previous_position, position) != position) {
       deadline = std::chrono::steady_clock::now() + kLockTimeout;

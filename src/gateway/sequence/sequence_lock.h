@@ -17,9 +17,8 @@ pb::SequenceLock lock_sequence(uint64_t cluster_sequence_id);
 /// After a failure, wait_for_sequence_lock releases the lock. Raises no error.
 void release_sequence_lock(uint64_t cluster_sequence_id, uint64_t lock_position);
 
-/// Returns once no other transaction locks the sequence, or this gateway has applied the restart.
-/// Releases a lock that lasts too long. Throws SQLSTATE 40001 if the restart needs a lock of this
-/// transaction.
+/// Returns once the sequence has no lock, or this gateway has applied the restart. Releases a lock
+/// that lasts too long. Throws SQLSTATE 40001 if the restart needs a lock of this transaction.
 void wait_for_sequence_lock(uint64_t cluster_sequence_id);
 
 }  // namespace nyala

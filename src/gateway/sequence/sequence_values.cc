@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <array>
-#include <expected>
 #include <optional>
 #include <sstream>
 
@@ -57,6 +56,8 @@ struct ValueBlock {
 /// The labels that nextval has read, until their relations are invalidated.
 absl::flat_hash_map<Oid, SequenceLabel> cached_labels;
 uint64_t invalidation_count = 0;
+/// By the sequence's ID. See record_committed_direction.
+absl::flat_hash_map<uint64_t, int64_t> committed_increments;
 
 /// A block is valid only under the epoch in which its reservation began. It is not logged, so after
 /// a backend's crash it may be older than the values that were returned. The reader ID changes
@@ -142,7 +143,7 @@ void write_label(Oid sequence_id, const SequenceLabel& label) {
 }
 
 SequenceState make_state(const SequenceLabel& label, const pb::SequenceValue& reserved) {
-  if (reserved.has_value()) return {reserved.value(), !reserved.is_unused()};
+  if (reserved.has_value()) return {reserved.value(), true};
   return {label.first_value, label.is_first_value_used};
 }
 
@@ -215,6 +216,24 @@ std::optional<ValueBlock> choose_block(const FormData_pg_sequence& parameters, I
                              RelationGetRelationName(sequence))};
 }
 
+/// True after an ALTER SEQUENCE of this transaction.
+bool is_altered(Relation sequence) {
+  return sequence->rd_firstRelfilelocatorSubid != InvalidSubTransactionId;
+}
+
+void check_direction(Relation sequence, const SequenceLabel& label, Int128 distance) {
+  const auto increment = committed_increments.find(label.cluster_sequence_id);
+  if (!is_altered(sequence) || increment == committed_increments.end() ||
+      (increment->second > 0 ? distance >= 0 : distance <= 0)) {
+    return;
+  }
+  throw_unsupported(
+      fmt::format(
+          "nextval cannot move sequence \"{}\" backward before its ALTER SEQUENCE has committed",
+          RelationGetRelationName(sequence)),
+      "Commit first, or add RESTART.");
+}
+
 template <class Request, class Response>
 Response call_master_for_sequence(ProtobufMethod<Request, Response> method, const Request& request,
                                   Relation sequence) {
@@ -238,119 +257,51 @@ pb::ReadSequencesResponse fetch_reservation(Relation sequence, const SequenceLab
   return response;
 }
 
-/// Why an attempt to take a value must be repeated.
-enum class RetryCause : uint8_t {
-  /// Another transaction has a pb::SequenceLock.
-  kLocked,
-  /// The catalog worker has yet to discard the block for a setval.
-  kUnappliedSetval,
-  kOutdatedEpoch,
-};
-
-std::expected<ValueBlock, RetryCause> reserve_block(Relation sequence, const SequenceLabel& label,
-                                                    const FormData_pg_sequence& parameters,
-                                                    int64_t epoch) {
+/// Returns nothing if the sequence has a pb::SequenceLock.
+std::optional<ValueBlock> reserve_block(Relation sequence, const SequenceLabel& label,
+                                        const FormData_pg_sequence& parameters) {
   while (true) {
     const pb::ReadSequencesResponse reservation = fetch_reservation(sequence, label);
-    if (reservation.lock_position() != 0 && !holds_setval_lock(reservation.lock_position())) {
-      return std::unexpected(RetryCause::kLocked);
-    }
+    if (reservation.lock_position() != 0) return std::nullopt;
+    if (label.preceding_position < reservation.recovery_position()) throw_unconfirmed(sequence);
     pb::UpdateSequenceRequest request;
-    request.set_held_lock_position(reservation.lock_position());
     const pb::SequenceValue& reserved = *request.mutable_expected() = reservation.sequences(0);
-    if (get_shared_state().applied_position < reserved.set_position()) {
-      return std::unexpected(RetryCause::kUnappliedSetval);
-    }
-    if (get_block_epoch(label) != epoch) return std::unexpected(RetryCause::kOutdatedEpoch);
-    if (std::max(label.preceding_position + 1, reserved.set_position()) <=
-        reservation.recovery_position()) {
-      throw_unconfirmed(sequence);
-    }
-    // Other gateways use their previous blocks until they have applied the restart or setval.
-    if ((label.is_restarted || reserved.set_position() != 0) &&
-        !LocalSequenceRow(sequence).has_block(epoch)) {
-      get_or_throw(wait_for_applied_ddl());
-    }
     const SequenceState state = make_state(label, reserved);
     const std::optional<ValueBlock> block = choose_block(
         parameters, Int128{state.last_value} + (state.is_called ? parameters.seqincrement : 0));
     if (!block) throw_exhausted(sequence, parameters);
     request.set_new_value(block->first_value + (block->value_count - 1) * parameters.seqincrement);
+    check_direction(sequence, label, Int128{request.new_value()} - state.last_value);
     if (call_master_for_sequence(kUpdateSequenceMethod, request, sequence).is_updated())
       return *block;
   }
 }
 
-std::expected<int64_t, RetryCause> try_next_value(Relation sequence, const SequenceLabel& label) {
+/// Returns nothing if the sequence has a pb::SequenceLock, or `label` has become outdated.
+std::optional<int64_t> try_next_value(Relation sequence, const SequenceLabel& label) {
   const FormData_pg_sequence parameters = read_parameters(sequence);
   const int64_t epoch = get_block_epoch(label);
   const auto take_local_value = [&] {
     return LocalSequenceRow(sequence).take_value(parameters.seqincrement, epoch);
   };
   if (const std::optional<int64_t> value = take_local_value()) return *value;
-  const auto take_reserved_value = [&]() -> std::expected<int64_t, RetryCause> {
-    if (get_block_epoch(read_latest_label(sequence)) != epoch)
-      return std::unexpected(RetryCause::kOutdatedEpoch);
+  const auto take_reserved_value = [&]() -> std::optional<int64_t> {
+    if (get_block_epoch(read_latest_label(sequence)) != epoch) return std::nullopt;
     if (const std::optional<int64_t> value = take_local_value()) return *value;
-    return reserve_block(sequence, label, parameters, epoch)
-        .transform([&](const ValueBlock& block) {
-          LocalSequenceRow(sequence).store_position(block.first_value, block.value_count - 1,
-                                                    epoch);
-          return block.first_value;
-        });
+    // After a restart, other gateways use the previous counter until they have applied it.
+    if (label.is_restarted && !LocalSequenceRow(sequence).has_block(epoch)) {
+      get_or_throw(wait_for_applied_ddl());
+    }
+    return reserve_block(sequence, label, parameters).transform([&](const ValueBlock& block) {
+      LocalSequenceRow(sequence).store_position(block.first_value, block.value_count - 1, epoch);
+      return block.first_value;
+    });
   };
   // One session reserves the next block while the others wait. An error releases the lock.
   pg_call([&] { LockDatabaseObject(SequenceRelationId, sequence->rd_id, 0, ExclusiveLock); });
-  const auto value = take_reserved_value();
+  const std::optional<int64_t> value = take_reserved_value();
   pg_call([&] { UnlockDatabaseObject(SequenceRelationId, sequence->rd_id, 0, ExclusiveLock); });
   return value;
-}
-
-void check_bounds(Relation sequence, int64_t value) {
-  const FormData_pg_sequence parameters = read_parameters(sequence);
-  if (value >= parameters.seqmin && value <= parameters.seqmax) return;
-  throw SqlError{.sqlstate = ERRCODE_NUMERIC_VALUE_OUT_OF_RANGE,
-                 .message = fmt::format(
-                     "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", value,
-                     RelationGetRelationName(sequence), parameters.seqmin, parameters.seqmax)};
-}
-
-/// Returns false if the sequence has a setval that this gateway has not applied. Without that
-/// condition, an abandoned request could overwrite a later one.
-bool try_set_state(Relation sequence, const SequenceState& state) {
-  const uint64_t cluster_sequence_id = read_latest_label(sequence).cluster_sequence_id;
-  pb::ChangeCatalogRequest request;
-  request.set_request_id(generate_request_id());
-  request.set_reader_id(get_shared_state().reader_id);
-  request.set_applied_request_id(get_registration().applied_request_id);
-  pb::SequenceValue& value = *request.mutable_set_sequence();
-  value.set_sequence_id(cluster_sequence_id);
-  value.set_value(state.last_value);
-  value.set_is_unused(!state.is_called);
-  value.set_set_position(get_shared_state().applied_position);
-  // No table lock keeps other gateways from inserting the new values beside the removed rows.
-  if (has_pending_row_removal()) request.set_locked_sequence_id(cluster_sequence_id);
-  const Result<pb::ChangeCatalogResponse> response =
-      call_master(get_backend_client(), kChangeCatalogMethod, request, get_commit_timeout());
-  if (!response) {
-    const ErrorCode code = response.error().code;
-    if (code == ErrorCode::kConflict) return false;
-    if (code != ErrorCode::kCancelled && code != ErrorCode::kTimedOut)
-      throw_error(response.error());
-    QueryCancelPending = false;
-    throw SqlError{.sqlstate = ERRCODE_T_R_STATEMENT_COMPLETION_UNKNOWN,
-                   .message = "outcome unknown: setval may or may not have taken effect",
-                   .detail = format_as(response.error())};
-  }
-  // The response does not wait for this gateway's catalog worker.
-  if (get_shared_state().applied_position < response->entry().position()) {
-    ++get_shared_state().get_sequence_lock_count(cluster_sequence_id);
-  }
-  pb::SequenceLock lock;
-  lock.set_sequence_id(cluster_sequence_id);
-  if (request.locked_sequence_id() != 0) lock.set_position(response->entry().position());
-  record_setval(RelationGetRelid(sequence), lock);
-  return true;
 }
 
 }  // namespace
@@ -375,10 +326,6 @@ void mark_first_value_used(Relation sequence) {
 
 bool is_first_value_used(Relation sequence) { return read_label(sequence).is_first_value_used; }
 
-int64_t get_cache_size(Oid sequence_id) {
-  return read_parameters(OpenRelation(sequence_id, AccessShareLock).get_relation()).seqcache;
-}
-
 int64_t get_first_value(Relation sequence) { return read_label(sequence).first_value; }
 
 uint64_t get_cluster_sequence_id(Relation sequence) {
@@ -388,7 +335,7 @@ uint64_t get_cluster_sequence_id(Relation sequence) {
 int64_t take_next_value(Oid sequence_id) {
   while (true) {
     SequenceLabel label;
-    const auto value = [&] {
+    const std::optional<int64_t> value = [&] {
       const OpenRelation sequence(sequence_id, RowExclusiveLock);
       label = read_latest_label(sequence.get_relation());
       return try_next_value(sequence.get_relation(), label);
@@ -396,36 +343,13 @@ int64_t take_next_value(Oid sequence_id) {
     if (value) return *value;
     // The replay of the restart may need the relation.
     pg_call([&] { UnlockRelationOid(sequence_id, RowExclusiveLock); });
-    if (value.error() == RetryCause::kLocked) wait_for_sequence_lock(label.cluster_sequence_id);
-    if (value.error() == RetryCause::kUnappliedSetval) wait_for_committed_ddl();
+    wait_for_sequence_lock(label.cluster_sequence_id);
   }
 }
 
 SequenceState fetch_sequence_state(Relation sequence) {
   const SequenceLabel label = read_latest_label(sequence);
   return make_state(label, fetch_reservation(sequence, label).sequences(0));
-}
-
-void set_sequence_state(Oid sequence_id, const SequenceState& state,
-                        const std::function<void()>& check_privileges) {
-  while (true) {
-    const SequenceLabel label =
-        read_latest_label(OpenRelation(sequence_id, RowExclusiveLock).get_relation());
-    // The replay may need the relation.
-    pg_call([&] { UnlockRelationOid(sequence_id, RowExclusiveLock); });
-    wait_for_sequence_lock(label.cluster_sequence_id);
-    wait_for_committed_ddl();
-    {
-      const OpenRelation sequence(sequence_id, RowExclusiveLock);
-      pg_call([&] {
-        AcceptInvalidationMessages();
-        check_privileges();
-      });
-      check_bounds(sequence.get_relation(), state.last_value);
-      if (try_set_state(sequence.get_relation(), state)) return;
-    }
-    pg_call([&] { UnlockRelationOid(sequence_id, RowExclusiveLock); });
-  }
 }
 
 void skip_first_value(Relation sequence) {
@@ -435,6 +359,16 @@ void skip_first_value(Relation sequence) {
   request.set_new_value(label.first_value);
   // No other session knows the ID, so only a retry of this request can fail the comparison.
   call_master_for_sequence(kUpdateSequenceMethod, request, sequence);
+}
+
+void record_committed_direction(Oid sequence_id) {
+  const OpenRelation sequence(sequence_id, AccessShareLock);
+  const Relation relation = sequence.get_relation();
+  if (relation->rd_rel->relkind != RELKIND_SEQUENCE || is_altered(relation) ||
+      relation->rd_createSubid != InvalidSubTransactionId) {
+    return;
+  }
+  committed_increments[get_cluster_sequence_id(relation)] = read_parameters(relation).seqincrement;
 }
 
 TemporarySequenceState read_temporary_sequence(Oid sequence_id) {

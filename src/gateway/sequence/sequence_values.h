@@ -3,12 +3,10 @@
 // The masters store the last value that any gateway has reserved, under the sequence's ID. A
 // gateway reserves a block of values at a time, and keeps it in the sequence's local relation for
 // all its sessions. Restarting a sequence gives it a new ID, so the restart is transactional and
-// reaches every gateway through the DDL log. setval changes the stored value instead. Requires C++
-// mode. See journal/sequences.md.
+// reaches every gateway through the DDL log. Requires C++ mode. See journal/sequences.md.
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <optional>
 
 #include "gateway/postgres.h"
@@ -21,7 +19,6 @@ void assign_sequence_id(Oid sequence_id, uint64_t statement_id,
                         std::optional<int64_t> first_value = std::nullopt);
 
 uint64_t get_cluster_sequence_id(Relation sequence);
-int64_t get_cache_size(Oid sequence_id);
 int64_t get_first_value(Relation sequence);
 /// Declares that the first value of a new sequence has been used, without a call to the masters.
 void mark_first_value_used(Relation sequence);
@@ -37,13 +34,12 @@ struct SequenceState {
 };
 SequenceState fetch_sequence_state(Relation sequence);
 
-/// Sets the counter at once, whatever becomes of the transaction. Returns once no gateway uses an
-/// older block. `check_privileges` runs in PostgreSQL mode, under a catalog with all committed DDL.
-void set_sequence_state(Oid sequence_id, const SequenceState& state,
-                        const std::function<void()>& check_privileges);
-
 /// Reserves the first value of a sequence that this transaction has just restarted.
 void skip_first_value(Relation sequence);
+
+/// Call it before an ALTER SEQUENCE that keeps the ID. Until the commit, take_next_value then
+/// refuses to move the counter backward, which no rollback would undo.
+void record_committed_direction(Oid sequence_id);
 
 struct TemporarySequenceState {
   SequenceState state;
