@@ -23,6 +23,7 @@ The rows include OIDs and are not interpreted, so an irrelevant difference costs
 | Delete the marked entries | A gateway that is cut off in the middle of a run would keep its objects |
 
 **Cost:** The digests take at most 5% of the worker's time, and the next DDL can wait for one. Catalogs above 64 MiB get none.
+A review found that this limit omitted TOAST tables, so that 1 GiB of comments on temporary tables stopped the worker. It now counts them.
 
 **Still open:** The masters keep all entries. Statements are still replayed if their run includes any lasting change: a new password, a `setval` or restart of a
 sequence, a table that replaces another, or a temporary table that exists at only one end. So are the runs that begin before a

@@ -10,6 +10,8 @@ process ID of another gateway's session returns false with a warning.
 **Fix:** Each gateway reports its sessions per role with its polls of the DDL log, and the leading master keeps the counts in memory. A login
 of a role with a limit reports itself and reads the other gateways' count in one request, so two logins cannot both miss each other.
 The end of a session is reported up to a second late, so a refused login asks again for 2 s.
+A review found sessions uncounted after a rename of their role, and during a blocked replay. The worker now refreshes the names after DDL,
+and its reports of progress carry the counts too.
 
 Logins must work while the masters are down, and then count only their own gateway, as they may in a new leading master's first second. Durable counts would
 keep a role out for as long as a failed gateway stays away.

@@ -2,6 +2,7 @@
 
 #include "gateway/connection_limit.h"
 
+#include <ranges>
 #include <utility>
 
 #include "common/bytes.h"
@@ -14,6 +15,7 @@ extern "C" {
 #include <catalog/pg_authid.h>
 #include <libpq/auth.h>
 #include <storage/ipc.h>
+#include <utils/acl.h>
 }
 
 namespace nyala {
@@ -28,10 +30,14 @@ constexpr int kPollMicroseconds = 100'000;
 
 ClientAuthentication_hook_type previous_authentication_hook = nullptr;
 
+uint64_t hash_role_name(const char* name) { return hash_bytes(name) | 1; }
+
 /// 0 removes the session from the counts.
-void set_session_role(uint64_t role_hash) {
+void set_session_role(uint64_t role_hash, Oid role_id = InvalidOid) {
   auto& hashes = get_shared_state().session_role_hashes;
-  if (std::cmp_less(MyProcNumber, hashes.size())) hashes[MyProcNumber] = role_hash;
+  if (std::cmp_greater_equal(MyProcNumber, hashes.size())) return;
+  get_shared_state().session_role_ids[MyProcNumber] = role_id;
+  hashes[MyProcNumber] = role_hash;
 }
 
 /// Returns -1 if there is none. Requires PostgreSQL mode.
@@ -59,13 +65,13 @@ bool exceeds_cluster_limit(uint64_t role_hash, uint32_t limit) {
 void check_connection_limit(Port* port, int status) {
   if (previous_authentication_hook != nullptr) previous_authentication_hook(port, status);
   if (status != STATUS_OK) return;
-  const uint64_t role_hash = hash_bytes(port->user_name) | 1;
+  const uint64_t role_hash = hash_role_name(port->user_name);
   const int limit = read_connection_limit(port->user_name);
   before_shmem_exit([](int, Datum) { set_session_role(0); }, 0);
   const auto deadline = std::chrono::steady_clock::now() + kReportDelay;
   while (true) {
     const bool is_last_attempt = std::chrono::steady_clock::now() > deadline;
-    set_session_role(role_hash);
+    set_session_role(role_hash, get_role_oid(port->user_name, true));
     if (limit <= 0 || !cpp_call([&] { return exceeds_cluster_limit(role_hash, limit); })) return;
     // Waiting logins must not keep each other out, so this one withdraws its report.
     set_session_role(0);
@@ -83,6 +89,17 @@ void check_connection_limit(Port* port, int status) {
 
 void install_connection_limit_hook() {
   previous_authentication_hook = std::exchange(ClientAuthentication_hook, check_connection_limit);
+}
+
+void refresh_session_roles() {
+  SharedState& shared_state = get_shared_state();
+  for (auto&& [role_hash, role_id] :
+       std::views::zip(shared_state.session_role_hashes, shared_state.session_role_ids)) {
+    uint64_t old_hash = role_hash;
+    if (old_hash == 0) continue;
+    const char* name = pg_call([&] { return GetUserNameFromId(role_id, true); });
+    role_hash.compare_exchange_strong(old_hash, name == nullptr ? 0 : hash_role_name(name));
+  }
 }
 
 pb::SessionCounts count_sessions() {

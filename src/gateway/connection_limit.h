@@ -12,5 +12,7 @@ void install_connection_limit_hook();
 
 /// Requires C++ mode.
 pb::SessionCounts count_sessions();
+/// Follows the renames and drops of roles. Requires C++ mode and a transaction.
+void refresh_session_roles();
 
 }  // namespace nyala

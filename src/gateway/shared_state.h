@@ -87,6 +87,7 @@ struct SharedState {
   std::array<std::atomic<uint64_t>, 16384> sequence_lock_counts;
   /// By ProcNumber. See pb::SessionCounts.
   std::array<std::atomic<uint64_t>, 16384> session_role_hashes;
+  std::array<std::atomic<Oid>, 16384> session_role_ids;
   std::atomic<uint64_t> session_count_sequence;
 };
 

@@ -53,3 +53,29 @@ def test_failures_do_not_keep_a_role_out(limited_cluster):
     cluster.kill_nodes("master-0")
     sessions = [try_login(cluster, 0) for _ in range(3)]
     assert list(map(bool, sessions)) == [True, True, False]
+
+
+def test_counts_follow_renames_and_drops(limited_cluster):
+    cluster = limited_cluster
+    session = try_login(cluster, 1, "clerk")
+    assert session
+    administrator = cluster.open_connection("gateway-0")
+    administrator.execute("ALTER ROLE clerk RENAME TO auditor")
+    assert try_login(cluster, 0, "auditor") is None
+    administrator.execute("DROP ROLE auditor")
+    administrator.execute("CREATE USER auditor PASSWORD 'secret' CONNECTION LIMIT 1")
+    assert try_login(cluster, 0, "auditor")
+
+
+def test_sessions_count_while_their_gateway_delays_ddl(limited_cluster):
+    cluster = limited_cluster
+    session = try_login(cluster, 1, "clerk")
+    assert session
+    administrator, blocker = (cluster.open_connection(f"gateway-{index}") for index in range(2))
+    administrator.execute("CREATE TABLE t (id int PRIMARY KEY) WITH (tablets = 1)")
+    blocker.execute("BEGIN; TABLE t; SAVEPOINT s")
+    with ThreadPoolExecutor() as executor:
+        executor.submit(blocker.execute, "SELECT pg_sleep(8)")
+        ddl = executor.submit(administrator.execute, "ALTER TABLE t ADD note text")
+        while not ddl.done():
+            assert try_login(cluster, 0, "clerk") is None

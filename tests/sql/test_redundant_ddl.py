@@ -1,6 +1,9 @@
 """Starting gateways and backups skip the runs of DDL that together change nothing."""
 
+import os
+import re
 import uuid
+from pathlib import Path
 
 import pytest
 from cluster_control import wait_until
@@ -102,3 +105,18 @@ def test_backup_of_a_log_beyond_its_limit(own_cluster):
     wait_until(
         lambda: own_cluster.run_command("backup", directory, check=False).returncode == 0, 60
     )
+
+
+def test_worker_does_not_load_large_values(own_cluster):
+    session = own_cluster.open_connection()
+    [(worker_pid,)] = session.execute(
+        "SELECT pid FROM pg_stat_activity WHERE backend_type = 'nyala catalog worker'"
+    )
+    comment = os.urandom(5 << 20).hex()
+    for index in range(16):
+        session.execute(f"CREATE TEMP TABLE t{index} (); COMMENT ON TABLE t{index} IS '{comment}'")
+    for index in range(20):
+        session.execute(f"CREATE ROLE clerk_{index}")
+        session.execute("SELECT pg_sleep(0.1)")
+    status = Path(f"/proc/{worker_pid}/status").read_text()
+    assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) < 300 << 10

@@ -58,6 +58,7 @@ void report_replay_progress() {
   pb::ReadDdlLogRequest request;
   request.set_reader_id(get_shared_state().reader_id);
   request.set_instance_id(get_instance_id());
+  *request.mutable_session_counts() = count_sessions();
   request.set_after_position(kEndOfDdlLog);
   std::ignore = call_master(get_backend_client(), kReadDdlLogMethod, request, kReportTimeout);
 }
@@ -117,6 +118,7 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
     get_registration().applied_commits.add_commit({entry.commit_timestamp()});
     shared_state.applied_position = entry.position();
   }
+  if (progress.has_changed_definitions) run_transaction(refresh_session_roles);
   if (last_outcome_ != ReplayOutcome::kFailed) publish_generation(response);
   progress.is_current = shared_state.applied_position >= response.last_position();
   return progress;

@@ -12,6 +12,7 @@
 #include "gateway/ddl/ddl_replay.h"
 #include "gateway/relation_table.h"
 #include "gateway/shared_state.h"
+#include "gateway/sql_execution.h"
 #include "gateway/table_access_method.h"
 
 extern "C" {
@@ -113,14 +114,17 @@ std::optional<CatalogDigest> compute_digest() {
   CatalogDigest digest;
   uint64_t total_bytes = 0;
   for (const FormData_pg_class& row : catalogs) {
-    if (!pg_call([&] { return ConditionalLockRelationOid(row.oid, AccessShareLock); })) {
-      return std::nullopt;
+    for (const Oid id : {row.oid, row.reltoastrelid}) {
+      if (!OidIsValid(id)) continue;
+      if (!pg_call([&] { return ConditionalLockRelationOid(id, AccessShareLock); })) {
+        return std::nullopt;
+      }
+      const OpenRelation relation(id, NoLock);
+      total_bytes += uint64_t{BLCKSZ} *
+                     pg_call([&] { return RelationGetNumberOfBlocks(relation.get_relation()); });
     }
-    const OpenRelation catalog(row.oid, NoLock);
-    total_bytes += uint64_t{BLCKSZ} *
-                   pg_call([&] { return RelationGetNumberOfBlocks(catalog.get_relation()); });
     if (total_bytes > kMaxCatalogBytes) return std::nullopt;
-    add_catalog_rows(catalog.get_relation(), digest);
+    add_catalog_rows(OpenRelation(row.oid, NoLock).get_relation(), digest);
   }
   return digest;
 }
@@ -138,7 +142,7 @@ void RedundancyDetector::check_catalog() {
   std::optional<CatalogDigest> digest;
   run_transaction([&] {
     pg_call([] { PushActiveSnapshot(GetTransactionSnapshot()); });
-    digest = compute_digest();
+    catch_permanent_error([&] { digest = compute_digest(); });
     pg_call([] { PopActiveSnapshot(); });
   });
   next_check_time_ = std::max(next_check_time_, start_time - kMaxSavedTime) +
