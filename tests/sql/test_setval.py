@@ -15,7 +15,10 @@ REPEATED_COUNT = "SELECT count(*) - count(DISTINCT number) FROM invoices"
 @pytest.mark.parametrize(
     "script",
     [
-        "ALTER TABLE invoices RENAME TO archive; CREATE TABLE invoices (LIKE archive INCLUDING ALL)",
+        (
+            "ALTER TABLE invoices RENAME TO archive;"
+            " CREATE TABLE invoices (LIKE archive INCLUDING ALL)"
+        ),
         "TRUNCATE invoices",
     ],
 )
