@@ -29,7 +29,9 @@ tells the other side of it.
 **Open.** Most tablet servers are cut off from most masters, a clock moves, and one of these holds:
 
 - A firewall refuses the calls of the masters' side. That looks like the crash of those servers. Not counting refusals would close it, and is one
-  argument of `get_half_expiry`. But the crash of most tablet servers would then stop the writes of every healthy tablet. That was a choice.
+  argument of `get_half_expiry`. But the crash of most tablet servers would then stop the writes of every healthy tablet. That breaks the promise of
+  [operations.md](../docs/operations.md) that after every process is killed, a majority of the masters and of each tablet's replicas is enough to resume: two servers of five can
+  hold all of those majorities. The four reproduction scripts that were tried with that change passed, so this promise is the only known obstacle.
 - The masters' side changes the witnesses during the partition, as by placing replicas on servers that were added meanwhile. Closing that needs the old witnesses to agree on
   each change, which was not built.
 
@@ -52,6 +54,6 @@ Four tests assumed what these costs remove:
 | `independent_clients_stay_ordered_while_no_server_reaches_another` | Replaced by `servers_that_reach_nobody_serve_only_reads` |
 | `raft_peers_do_not_admit_the_copy_of_a_sole_voter` | The isolated original must refuse its write, and takes it once it reaches its peers |
 | `a_server_learns_the_writes_that_it_missed_while_paused_or_down` | The two idle servers get replicas, so that a majority of the witnesses runs |
-| `fails_over_quickly_after_a_crash_without_the_master` | It keeps its 100 ms, but first lets the promises expire. A new test allows 250 ms with current ones |
+| `fails_over_quickly_after_a_crash_without_the_master` | It keeps its 100 ms, but first lets the promises expire. The original schedule no longer meets that limit. It remains as `a_failover_without_the_master_waits_for_the_rest_of_a_promise`, with 200 ms |
 
 `an_old_copy_is_refused_by_voters_that_joined_after_the_move` had passed by its random delays: it could copy a disk before the replica existed. It now waits for that.

@@ -109,10 +109,22 @@ TEST_F(ClientWriteTest, fails_over_quickly_after_a_crash_without_the_master) {
   cluster_->get_masters()[0].get_machine().kill_process();
   table_ = check_ok(decode_table(encode_table(*table_)));
   restart_client();
-  // The promises of the client's first calls expire. The next test has current ones.
+  // The promises of the client's first calls expire. The next tests have current ones.
   run_pipelined_increments(0, 50, 1s);
   schedule_fault([&] { leader.get_machine().kill_process(); });
   EXPECT_LT(run_pipelined_increments(0, 50, 1s), 100ms);
+  EXPECT_EQ(read_counts(), make_counts(0, 50, submission_count_));
+}
+
+// The crash comes 100 ms into a promise of 200 ms, whose rest adds to the 100 ms of the last test.
+TEST_F(ClientWriteTest, a_failover_without_the_master_waits_for_the_rest_of_a_promise) {
+  start_cluster();
+  SimulatedNode& leader = find_leader(0);
+  cluster_->get_masters()[0].get_machine().kill_process();
+  table_ = check_ok(decode_table(encode_table(*table_)));
+  restart_client();
+  schedule_fault([&] { leader.get_machine().kill_process(); });
+  EXPECT_LT(run_pipelined_increments(0, 50, 1s), 200ms);
   EXPECT_EQ(read_counts(), make_counts(0, 50, submission_count_));
 }
 
