@@ -15,6 +15,7 @@ all system catalogs. If it has seen that digest before, the entries in between t
 and backups skip marked runs. That covers objects that are created and dropped again, repeated grants, and `OR REPLACE` with the same definition.
 
 The rows include OIDs and are not interpreted, so an irrelevant difference costs only a missed run. A gateway that has skipped a statement marks nothing.
+A review found one row that differs between gateways, the superuser's initial password. The first logged one therefore also writes a label.
 
 | Option | Result |
 |---|---|

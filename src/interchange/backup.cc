@@ -152,8 +152,12 @@ Result<BackupSource> open_source(BlockingClient& client, const BackupOptions& op
 
 Result<void> add_ddl_log(BlockingClient& client, uint64_t catalog_version,
                          pb::BackupManifest& manifest) {
+  ASSIGN_OR_RETURN(
+      const pb::ReadSequencesResponse sequences,
+      call_master(client, kReadSequencesMethod, pb::ReadSequencesRequest(), kCatalogTimeout));
   ASSIGN_OR_RETURN(const auto entries,
-                   read_ddl_log(client, catalog_version, /*skips_redundant_entries=*/true));
+                   read_ddl_log(client, catalog_version, /*skips_redundant_entries=*/true,
+                                sequences.recovery_position()));
   manifest.mutable_ddl_log()->Assign(entries.begin(), entries.end());
   if (manifest.ByteSizeLong() <= kMaxDefinitionBytes) return {};
   return make_error(ErrorCode::kLimitExceeded,

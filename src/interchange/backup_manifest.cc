@@ -61,8 +61,10 @@ Result<std::string> hash_file(FileSystem& file_system, const std::string& path,
 }
 
 Result<std::vector<pb::DdlEntry>> read_ddl_log(BlockingClient& client, uint64_t last_position,
-                                               bool skips_redundant_entries) {
+                                               bool skips_redundant_entries,
+                                               uint64_t recovery_position) {
   std::vector<pb::DdlEntry> entries;
+  size_t recovered_count = 0;
   pb::ReadDdlLogRequest request;
   if (skips_redundant_entries) request.set_max_skipped_position(last_position);
   while (request.after_position() < last_position) {
@@ -77,8 +79,11 @@ Result<std::vector<pb::DdlEntry>> read_ddl_log(BlockingClient& client, uint64_t 
       if (entry.position() > last_position) break;
       if (entry.restored_entries().empty() && changes_definitions(entry)) entries.push_back(entry);
       entries.append_range(entry.restored_entries());
+      if (entry.position() <= recovery_position) recovered_count = entries.size();
     }
   }
+  for (pb::DdlEntry& entry : std::span(entries).first(recovered_count))
+    entry.set_precedes_recovery(true);
   return entries;
 }
 

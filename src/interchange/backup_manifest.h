@@ -29,8 +29,10 @@ Result<std::string> hash_file(FileSystem& file_system, const std::string& path,
                               const ProgressObserver& observer);
 
 /// Returns the DDL log through `last_position`, with each restore replaced by its nested entries.
+/// Those through `recovery_position` get precedes_recovery.
 Result<std::vector<pb::DdlEntry>> read_ddl_log(BlockingClient& client, uint64_t last_position,
-                                               bool skips_redundant_entries = false);
+                                               bool skips_redundant_entries = false,
+                                               uint64_t recovery_position = 0);
 
 inline bool has_sql_statements(const auto& entries) {
   return std::ranges::any_of(

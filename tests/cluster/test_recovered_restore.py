@@ -23,3 +23,29 @@ def test_restored_sequence_returns_no_value_until_setval(create_cluster):
     assert try_statement(cluster.open_connection(), "SELECT nextval('numbers')") == [(6,)]
     with recover_masters(cluster, command) as session:
         assert try_statement(session, "SELECT nextval('numbers')") == "55000"
+
+
+def test_backup_after_a_recovery_keeps_sequences_stopped(create_cluster):
+    source = create_cluster(tservers=1)
+    session = source.open_connection()
+    source.stop_nodes("master-0")
+    session.execute("CREATE SEQUENCE numbers; CREATE SEQUENCE confirmed")
+    source.start_nodes("master-0")
+    command = read_survivor_command(source)
+    source.stop_nodes("master-1")
+    session.execute("SELECT nextval('numbers')")
+    with recover_masters(source, command) as session:
+        session.execute("SELECT setval('confirmed', 5)")
+        source.run_command("backup", source.scratch_directory / "backup")
+
+    # The second round restores a backup of the restored cluster.
+    for expected_value in (6, 1006):
+        cluster = create_cluster(masters=1, tservers=1)
+        cluster.run_command("restore", source.scratch_directory / "backup")
+        session = cluster.open_connection()
+        assert try_statement(session, "SELECT nextval('numbers')") == "55000"
+        assert try_statement(session, "SELECT nextval('confirmed')") == [(expected_value,)]
+        cluster.run_command("backup", cluster.scratch_directory / "backup")
+        session.execute("SELECT setval('numbers', 1)")
+        assert try_statement(session, "SELECT nextval('numbers')") == [(2,)]
+        source = cluster

@@ -91,7 +91,7 @@ def test_other_changes_wait_for_the_range_drop(create_cluster):
         "SELECT nyala.add_range_partition('t', 3, 4); INSERT INTO audit VALUES (1)",
     ]:
         with cluster.open_connection(options="-c statement_timeout=1s") as session:
-            assert try_statement(session, statement) in ("40003", "57014", "58000")
+            assert try_statement(session, statement) in ("40003", "57014")
 
     nyala.connect(cluster.directory).open_table("t").insert({"id": [1], "day": [1]})
     session = cluster.open_connection()

@@ -120,3 +120,13 @@ def test_worker_does_not_load_large_values(own_cluster):
         session.execute("SELECT pg_sleep(0.1)")
     status = Path(f"/proc/{worker_pid}/status").read_text()
     assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) < 300 << 10
+
+
+def test_initial_password_verifier_is_not_redundant(own_cluster):
+    session = restart_gateway(own_cluster)
+    query = "SELECT rolpassword FROM pg_authid WHERE rolname = 'postgres'"
+    [(verifier,)] = session.execute(query)
+    session.execute(f"ALTER ROLE postgres PASSWORD '{verifier}'")
+    # The catalog worker examines the catalog meanwhile.
+    session.execute("SELECT pg_sleep(2)")
+    assert try_statement(restart_gateway(own_cluster), query) == [(verifier,)]

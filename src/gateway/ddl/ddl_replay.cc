@@ -14,6 +14,7 @@
 #include "gateway/ddl/replay_failure.h"
 #include "gateway/ddl/restored_locks.h"
 #include "gateway/error_bridge.h"
+#include "gateway/sequence/sequence_values.h"
 #include "gateway/shared_state.h"
 #include "gateway/sql_execution.h"
 
@@ -71,6 +72,7 @@ void replay_statements(const pb::DdlEntry& entry, uint64_t applied_position) {
 }
 
 void apply_definitions(const pb::DdlEntry& entry, uint64_t applied_position) {
+  set_new_sequences_unconfirmed(entry.precedes_recovery());
   if (!entry.sql_payload().empty()) return replay_statements(entry, applied_position);
   run_with_standard_settings([&] { apply_native_changes(entry); });
   discard_ddl(TopSubTransactionId);

@@ -18,11 +18,14 @@
 extern "C" {
 #include <access/heaptoast.h>
 #include <catalog/pg_am_d.h>
+#include <catalog/pg_authid_d.h>
 #include <catalog/pg_namespace_d.h>
 #include <catalog/pg_seclabel.h>
 #include <catalog/pg_statistic_d.h>
+#include <commands/seclabel.h>
 #include <storage/bufmgr.h>
 #include <storage/lmgr.h>
+#include <utils/acl.h>
 #include <utils/fmgrprotos.h>
 #include <utils/snapmgr.h>
 }
@@ -130,6 +133,17 @@ std::optional<CatalogDigest> compute_digest() {
 }
 
 }  // namespace
+
+void record_password_change(const AlterRoleStmt* statement) {
+  pg_call([&] {
+    if (get_rolespec_oid(statement->role, true) != BOOTSTRAP_SUPERUSERID) return;
+    foreach_node(DefElem, option, statement->options) {
+      if (strcmp(option->defname, "password") != 0) continue;
+      const ObjectAddress address = {NamespaceRelationId, PG_CATALOG_NAMESPACE, 0};
+      SetSecurityLabel(&address, "nyala password", "logged");
+    }
+  });
+}
 
 bool RedundancyDetector::is_check_due() const {
   // An entry that changes nothing here could otherwise change the catalog of another gateway.

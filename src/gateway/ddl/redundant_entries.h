@@ -9,7 +9,14 @@
 #include <deque>
 #include <string>
 
+#include "gateway/postgres.h"
+
 namespace nyala {
+
+/// Call it in the statement's transaction, in any process. Each gateway starts with its own
+/// password for the superuser, so the first logged one must change the catalog even where it is the
+/// same.
+void record_password_change(const AlterRoleStmt* statement);
 
 struct CatalogDigest {
   /// Of the last entry that the catalog includes.

@@ -11,6 +11,7 @@
 #include "gateway/ddl/dependent_rules.h"
 #include "gateway/ddl/log_quota.h"
 #include "gateway/ddl/machine_locales.h"
+#include "gateway/ddl/redundant_entries.h"
 #include "gateway/ddl/replay_checks.h"
 #include "gateway/ddl/revived_objects.h"
 #include "gateway/ddl/revived_privileges.h"
@@ -100,6 +101,9 @@ void run_cluster_statement(Node* statement, const RunStatement& run_statement) {
       return create_sequence(castNode(CreateSeqStmt, statement), run_statement);
     case T_AlterSeqStmt:
       return alter_sequence(castNode(AlterSeqStmt, statement), run_statement);
+    case T_AlterRoleStmt:
+      run_statement();
+      return record_password_change(castNode(AlterRoleStmt, statement));
     case T_TruncateStmt:
       return truncate_tables(castNode(TruncateStmt, statement), run_statement);
     case T_AlterObjectSchemaStmt:

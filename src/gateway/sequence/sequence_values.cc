@@ -46,6 +46,8 @@ struct SequenceLabel {
   /// The position of the DDL log before the entry that assigned the ID.
   uint64_t preceding_position = 0;
   bool is_first_value_used = false;
+  /// See pb::DdlEntry::precedes_recovery.
+  bool is_unconfirmed = false;
 };
 
 struct ValueBlock {
@@ -56,6 +58,7 @@ struct ValueBlock {
 /// The labels that nextval has read, until their relations are invalidated.
 absl::flat_hash_map<Oid, SequenceLabel> cached_labels;
 uint64_t invalidation_count = 0;
+bool are_new_sequences_unconfirmed = false;
 /// By the sequence's ID. See record_committed_direction.
 absl::flat_hash_map<uint64_t, int64_t> committed_increments;
 
@@ -119,9 +122,9 @@ SequenceLabel read_label(Relation sequence) {
   const ObjectAddress address{RelationRelationId, RelationGetRelid(sequence), 0};
   const char* text = pg_call([&] { return GetSecurityLabel(&address, kAccessMethodName); });
   SequenceLabel label;
-  if (text == nullptr ||
-      !(std::istringstream(text) >> label.cluster_sequence_id >> label.first_value >>
-        label.is_restarted >> label.preceding_position >> label.is_first_value_used)) {
+  if (text == nullptr || !(std::istringstream(text) >> label.cluster_sequence_id >>
+                           label.first_value >> label.is_restarted >> label.preceding_position >>
+                           label.is_first_value_used >> label.is_unconfirmed)) {
     throw SqlError{.message =
                        fmt::format("sequence \"{}\" has no ID", RelationGetRelationName(sequence))};
   }
@@ -130,9 +133,9 @@ SequenceLabel read_label(Relation sequence) {
 
 void write_label(Oid sequence_id, const SequenceLabel& label) {
   const ObjectAddress address{RelationRelationId, sequence_id, 0};
-  const std::string text =
-      fmt::format("{} {} {:d} {} {:d}", label.cluster_sequence_id, label.first_value,
-                  label.is_restarted, label.preceding_position, label.is_first_value_used);
+  const std::string text = fmt::format(
+      "{} {} {:d} {} {:d} {:d}", label.cluster_sequence_id, label.first_value, label.is_restarted,
+      label.preceding_position, label.is_first_value_used, label.is_unconfirmed);
   pg_call([&] {
     // No session reserves a block under the new ID before all have been sent the invalidation.
     LockDatabaseObject(SequenceRelationId, sequence_id, 0, ExclusiveLock);
@@ -263,7 +266,8 @@ std::optional<ValueBlock> reserve_block(Relation sequence, const SequenceLabel& 
   while (true) {
     const pb::ReadSequencesResponse reservation = fetch_reservation(sequence, label);
     if (reservation.lock_position() != 0) return std::nullopt;
-    if (label.preceding_position < reservation.recovery_position()) throw_unconfirmed(sequence);
+    if (label.is_unconfirmed || label.preceding_position < reservation.recovery_position())
+      throw_unconfirmed(sequence);
     pb::UpdateSequenceRequest request;
     const pb::SequenceValue& reserved = *request.mutable_expected() = reservation.sequences(0);
     const SequenceState state = make_state(label, reserved);
@@ -313,9 +317,14 @@ void assign_sequence_id(Oid sequence_id, uint64_t statement_id,
   const bool is_restarted =
       pg_call([&] { return GetSecurityLabel(&address, kAccessMethodName); }) != nullptr;
   if (!first_value) first_value = LocalSequenceRow(sequence.get_relation()).get_last_value();
-  write_label(sequence_id,
-              {hash_bytes(RelationGetRelationName(sequence.get_relation()), statement_id),
-               *first_value, is_restarted, read_applied_position()});
+  write_label(
+      sequence_id,
+      {hash_bytes(RelationGetRelationName(sequence.get_relation()), statement_id), *first_value,
+       is_restarted, read_applied_position(), false, are_new_sequences_unconfirmed});
+}
+
+void set_new_sequences_unconfirmed(bool is_unconfirmed) {
+  are_new_sequences_unconfirmed = is_unconfirmed;
 }
 
 void mark_first_value_used(Relation sequence) {
