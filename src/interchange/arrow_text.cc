@@ -49,8 +49,11 @@ std::string remove_exponent(std::string_view text, int64_t scale) {
 
 ArrayResult format_zoned_timestamps(const arrow::Array& array, const arrow::TimestampType& type) {
   absl::TimeZone zone;
-  if (!absl::LoadTimeZone(type.timezone(), &zone))
+  if (absl::Time epoch; absl::ParseTime("%Ez", type.timezone(), &epoch, nullptr)) {
+    zone = absl::FixedTimeZone(static_cast<int>(-absl::ToUnixSeconds(epoch)));
+  } else if (!absl::LoadTimeZone(type.timezone(), &zone)) {
     return arrow::Status::Invalid("unknown time zone ", type.timezone());
+  }
   const int digit_count = 3 * type.unit();
   const auto units_per_second = static_cast<int64_t>(get_power_of_ten(digit_count));
   return format_values<arrow::TimestampArray>(array, [&](int64_t value) -> std::string {
@@ -111,8 +114,7 @@ ArrayResult cast_to_text(const arrow::Array& array) {
 ArrayResult format_array(const arrow::Array& array) {
   const auto* type = dynamic_cast<const arrow::TimestampType*>(array.type().get());
   const std::string_view zone_name = type == nullptr ? std::string_view() : type->timezone();
-  if (zone_name.empty() || zone_name == "UTC" || zone_name[0] == '+' || zone_name[0] == '-')
-    return cast_to_text(array);
+  if (zone_name.empty() || zone_name == "UTC") return cast_to_text(array);
   return format_zoned_timestamps(array, *type);
 }
 

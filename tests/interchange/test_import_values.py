@@ -236,6 +236,10 @@ def test_extreme_times_and_nested_extension_types_keep_their_text(cluster, conne
         duckdb.sql(f"SELECT {index} AS id, {expression} AS value").write_parquet(str(path))
         cluster.run_command("import", table, path)
     assert read_column(connection, table, "value")[1] == list(texts.values())
+    times = pa.array([2**63 - 2], pa.timestamp("ns", "+05:30"))
+    pq.write_table(pa.table({"id": [0], "value": times}), path)
+    cluster.run_command("import", table, path)
+    assert read_column(connection, table, "value")[1][0] == "2262-04-12 05:17:16.854775806+0530"
     pq.write_table(pa.table({"id": [1], "value": pa.array([10**11], pa.time64("us"))}), path)
     assert_refused(cluster, ["import", table, path], "out of range")
 
