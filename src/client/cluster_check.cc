@@ -204,7 +204,7 @@ class TableChecker {
   std::map<TabletId, ReplicaChecksums> checksums_;
 };
 
-/// Returns nothing if the table has been dropped or renamed since it was listed as `entry`.
+/// Returns nothing if the table has been dropped since it was listed as `entry`.
 std::optional<TableCheck> check_table(Environment& environment, const ClientOptions& options,
                                       pb::ListTablesResponse::Entry entry) {
   for (int attempt = 1;; ++attempt) {
@@ -219,7 +219,9 @@ std::optional<TableCheck> check_table(Environment& environment, const ClientOpti
     environment.get_loop().run_until([] { return false; }, kReportDelay);
     const auto catalog = context.master.run_call(kListTablesMethod, {}, options.default_timeout);
     if (!catalog) return check;
-    const auto current = std::ranges::find(catalog->tables(), check.name, get_table_name);
+    const auto current =
+        std::ranges::find(catalog->tables(), entry.table().table_id(),
+                          [](const auto& listed) { return listed.table().table_id(); });
     if (current == catalog->tables().end()) return std::nullopt;
     if (is_comparable &&
         current->table().SerializeAsString() == entry.table().SerializeAsString() &&

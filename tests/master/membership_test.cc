@@ -70,9 +70,12 @@ TEST_F(MembershipTest, replaces_a_server_whose_disk_hangs_and_avoids_one_whose_d
   ASSERT_TRUE(insert_rows(table_, kRowCount, kRowCount));
   run_for(options_.replication.disk_hang_timeout + 1s);
   ASSERT_TRUE(wait_for_status([&](const pb::GetClusterStatusResponse& status) {
-    return std::ranges::find(status.servers(), get_tserver(0).get_address(),
-                             &pb::ServerStatus::address)
-               ->replica_count() == 0;
+    const bool is_empty = std::ranges::find(status.servers(), get_tserver(0).get_address(),
+                                            &pb::ServerStatus::address)
+                              ->replica_count() == 0;
+    EXPECT_TRUE(is_empty ||
+                status.health().under_replicated_count() + status.health().moving_count() > 0);
+    return is_empty;
   }));
   EXPECT_EQ(get_server_status(get_tserver(1)).replica_count(), 12);
   ASSERT_TRUE(wait_until_healthy());

@@ -130,6 +130,25 @@ TEST_F(StatusTest, a_check_follows_concurrent_truncations_and_drops) {
   }
 }
 
+TEST_F(StatusTest, a_check_reports_a_table_that_is_renamed_meanwhile) {
+  start_with_rows(1);
+  get_tserver(2).get_machine().kill_process();
+  Environment& environment = cluster_->create_client_environment("operator");
+  MasterClient master(environment, cluster_->get_master_addresses());
+  environment.get_loop().start_timer(2s, [&] {
+    pb::ChangeCatalogRequest request;
+    request.set_request_id(++last_request_id_);
+    request.add_changes()->set_table_name("events");
+    request.mutable_changes(0)->set_rename_table("renamed");
+    master.send_call(kChangeCatalogMethod, request, 60s, [](const auto&) {});
+  });
+  const auto checks =
+      check_ok(check_cluster(environment, {.master_addresses = cluster_->get_master_addresses()}));
+  ASSERT_EQ(checks.size(), 1);
+  EXPECT_EQ(checks[0].name, "renamed");
+  EXPECT_NE(checks[0].problems, Problems());
+}
+
 TEST_F(StatusTest, lists_the_masters_whose_disks_are_full) {
   start_with_rows(3);
   for (SimulatedNode& master : cluster_->get_masters()) master.get_machine().set_disk_full(true);
