@@ -12,6 +12,7 @@ on, which is later than the snapshot of the join.
 compare-and-set. A replaced value must equal that of the snapshot. That covers subqueries, `WITH`, `STABLE` functions and
 upserts. The first version also covered constants and `DELETE`. The independent check of storage starved it with a slow
 subquery that picked another hot row in each attempt, so those now write as PostgreSQL does.
+So does a statement that reads none of the columns which it assigns, after the check of that repair starved it too.
 
 **Cost.** Such an update of 500,000 rows took 3.6 s instead of 0.5 s in autocommit, and 3.8 s instead of 2.6 s in a
 block, which also gets 40001 more often. Such an upsert needs all tablets of its table. `nyala.atomic_commit = off`

@@ -68,7 +68,9 @@ Result<void> check_absent_keys(const Snapshot& snapshot, std::span<const std::st
     }
     // The lock of an absent row leaves no row.
     const StoreLock lock(snapshot.state->mutex);
-    if (snapshot.state->deleted_rows.was_inserted_after(hashed_key.hash, absent_since)) {
+    const DeletedRows& deleted_rows = snapshot.state->deleted_rows;
+    if (deleted_rows.was_inserted_after(hashed_key.hash, absent_since) &&
+        !deleted_rows.was_inserted_after(hashed_key.hash, snapshot.timestamp)) {
       return make_error(ErrorCode::kConflict, "one of the keys was locked: absent_since={}",
                         absent_since);
     }

@@ -31,6 +31,15 @@ def test_an_error_of_a_conflict_is_40001_after_many_errors(sessions):
     assert_equal("40001", try_statement(session, statement.format(2)))
 
 
+def test_a_truncation_after_a_rolled_back_write_is_no_conflict(sessions):
+    session, other_session = sessions
+    session.execute("BEGIN; SAVEPOINT s; UPDATE t SET value = 1 WHERE id = 1")
+    other_session.execute("INSERT INTO t VALUES (3)")
+    session.execute("TABLE t; ROLLBACK TO s")
+    other_session.execute("TRUNCATE t")
+    assert_equal("COMMIT", try_statement(session, "COMMIT"))
+
+
 def test_a_write_that_is_rolled_back_waits_or_conflicts(sessions):
     session, other_session = sessions
     increment = "UPDATE t SET value = value + 1 WHERE id = 1 RETURNING value"

@@ -73,6 +73,7 @@ def test_a_rolled_back_write_does_not_fail_its_own_commit(session, other_session
         (roll_back("INSERT INTO t SELECT 5, count(*) FROM t"), "TRUNCATE t"),
         (undone, f"{INCREMENT}; {INSERTION}"),
         (undone, "DELETE FROM t"),
+        (undone, f"{INSERTION}; DELETE FROM t"),
         (f"{undone}; SET LOCAL nyala.max_transaction_rows = 1; {WRITE_LOG}", "SELECT"),
         (
             f"SET LOCAL nyala.max_transaction_rows = 2; {roll_back('DELETE FROM t')}; {INSERTION}",
@@ -82,6 +83,20 @@ def test_a_rolled_back_write_does_not_fail_its_own_commit(session, other_session
     ]:
         outcome = run_interleaved(session, other_session, first, concurrent, "COMMIT")
         assert outcome == "COMMIT", first
+
+
+def test_a_rolled_back_lock_does_not_cover_earlier_reads(session, other_session):
+    first = f"SAVEPOINT s; {INSERTION}; {READ_LOG}"
+    last = f"{INCREMENT} RETURNING value; ROLLBACK TO s; COMMIT"
+    assert run_interleaved(session, other_session, first, INCREMENT, last) == [(2,)]
+
+
+def test_a_truncation_does_not_hide_a_rolled_back_conflict(session, other_session):
+    session.execute(f"BEGIN; SAVEPOINT s; {INCREMENT}; {READ_LOG}")
+    other_session.execute(f"{INCREMENT}; {WRITE_LOG}")
+    session.execute(f"{READ_LOG}; ROLLBACK TO s")
+    other_session.execute("TRUNCATE t")
+    assert try_statement(session, "COMMIT") == "40001"
 
 
 STALE_READS = [

@@ -56,6 +56,15 @@ def test_a_subquery_that_only_selects_rows_causes_no_retry(session, other_sessio
     assert outcome == f"{command.split()[0]} 1"
 
 
+def test_a_value_of_another_origin_causes_no_conflict(session, other_session):
+    statement = (
+        f"UPDATE t SET value = (SELECT 7) WHERE id IN (SELECT id FROM t WHERE {PAUSE_AT_ROW})"
+    )
+    session.execute("BEGIN")
+    assert run_paused(session, other_session, statement, "UPDATE t SET value = 1") == "UPDATE 1"
+    session.execute("COMMIT")
+
+
 def test_concurrent_increments_add_up(session, other_session, open_session):
     def run_increments(increment):
         with open_session() as connection:

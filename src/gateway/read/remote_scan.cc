@@ -125,6 +125,7 @@ void RemoteScan::start_scan(ScanPlan plan) {
   stop_scan();
   ++request_count_;
   timestamp_ = {};
+  read_columns_ = get_referenced_columns(plan);
   list_length_ = plan.filter ? get_max_list_length(*plan.filter) : 0;
   EState* const statement = node_.ss.ps.state;
   ScanOptions options{.snapshot = table_ ? get_scan_snapshot(statement) : std::nullopt};
@@ -153,8 +154,9 @@ void RemoteScan::report_read(Timestamp timestamp) {
   timestamp_ = timestamp;
   if (!timestamp || has_requested_timestamp()) return;
   record_table_read(RelationGetRelid(relation_), table_, timestamp);
-  get_transaction().report_read({RelationGetRelid(relation_), node_.ss.ps.state, timestamp},
-                                pending_scan_ && pending_scan_->reads_only_written_rows());
+  get_transaction().report_read(
+      {RelationGetRelid(relation_), node_.ss.ps.state, timestamp, read_columns_},
+      pending_scan_ && pending_scan_->reads_only_written_rows());
 }
 
 void RemoteScan::stop_scan() {

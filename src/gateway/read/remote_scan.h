@@ -76,6 +76,7 @@ class RemoteScan {
   bool is_choosing_snapshot_ = false;
   /// Of the current scan, once it is known.
   Timestamp timestamp_;
+  std::vector<ColumnId> read_columns_;
   bool is_incremental_ = false;
   uint64_t request_count_ = 0;
   uint64_t received_row_count_ = 0;

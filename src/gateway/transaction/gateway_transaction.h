@@ -31,6 +31,7 @@ struct StoredRead {
   Oid relation_id = InvalidOid;
   const EState* statement = nullptr;
   Timestamp timestamp;
+  std::span<const ColumnId> columns;
 };
 
 /// A write statement that is executing, and so may hold rows that are not yet in the buffer.

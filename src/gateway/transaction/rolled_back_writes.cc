@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "gateway/backend_client.h"
 #include "gateway/error_bridge.h"
@@ -54,25 +55,34 @@ void RolledBackWrites::record_read(OperationIndex operation_count, Timestamp tim
   if (reveals_values) reads_.back().value_times.add_span({timestamp, timestamp});
 }
 
-RolledBackWrites::Requirement RolledBackWrites::merge_reads(SubTransactionId subtransaction_id,
-                                                            OperationIndex operation_count) {
-  Reads merged{subtransaction_id, operation_count};
-  Reads locked;
-  for (; !reads_.empty() && reads_.back().subtransaction_id >= subtransaction_id;
-       reads_.pop_back()) {
-    for (Reads* reads : {&merged, &locked}) {
-      if (reads == &locked && reads_.back().operation_count <= operation_count) continue;
-      reads->all_times.add_span(reads_.back().all_times);
-      reads->value_times.add_span(reads_.back().value_times);
-    }
+RolledBackWrites::Requirement RolledBackWrites::make_requirement(const WriteChunk& chunk,
+                                                                 Reads reads) {
+  const ChunkOptions& options = chunk.options;
+  if (const Timestamp timestamp = options.read_timestamp;
+      timestamp != kMaxTimestamp && are_row_locks_checked()) {
+    reads.all_times.add_span({timestamp, timestamp});
+    if (options.is_evaluated || options.has_condition)
+      reads.value_times.add_span({timestamp, timestamp});
   }
-  // They also follow the writes of the enclosing subtransactions.
-  if (merged.all_times.last) reads_.push_back(merged);
   // One read cannot disagree with itself.
-  if (!locked.value_times.last || locked.all_times.first == locked.all_times.last) return {};
-  const bool has_several_value_reads = locked.value_times.first < locked.value_times.last;
-  return {locked.all_times.first, has_several_value_reads ? locked.value_times.first : Timestamp(),
-          locked.all_times.last};
+  if (!reads.value_times.last || reads.all_times.first == reads.all_times.last) return {};
+  const bool has_several_value_reads = reads.value_times.first < reads.value_times.last;
+  return {reads.all_times.first, has_several_value_reads ? reads.value_times.first : Timestamp(),
+          reads.all_times.last};
+}
+
+void RolledBackWrites::add_write(const WriteChunk& chunk, Requirement requirement) {
+  const size_t key_offset = encoded_keys_.size();
+  if (chunk.spill_size_bytes == 0) {
+    std::string encoded;
+    for (const std::string& key :
+         encode_keys(buffer_.load_batch(chunk)->rows, chunk.key_column_count)) {
+      ByteWriter(encoded).write_string(key);
+    }
+    encoded_keys_.append_range(encoded);
+  }
+  writes_.push_back({chunk, key_offset, requirement});
+  if (requirement.existence_time) check_cost_ += kRequestCost + chunk.row_count;
 }
 
 void RolledBackWrites::add_subtransaction(SubTransactionId subtransaction_id) {
@@ -83,21 +93,27 @@ void RolledBackWrites::add_subtransaction(SubTransactionId subtransaction_id) {
   const std::span undone(std::find_if(chunks.rbegin(), chunks.rend(), is_kept).base(),
                          chunks.end());
   if (undone.empty() || !is_atomic_commit_enabled()) return;
-  const Requirement requirement = merge_reads(subtransaction_id, undone.front().first_operation);
-  for (const WriteChunk& chunk : undone) {
-    if (!chunk.options.has_stored_table) continue;
-    const size_t key_offset = encoded_keys_.size();
-    if (chunk.spill_size_bytes == 0) {
-      std::string encoded;
-      for (const std::string& key :
-           encode_keys(buffer_.load_batch(chunk)->rows, chunk.key_column_count)) {
-        ByteWriter(encoded).write_string(key);
-      }
-      encoded_keys_.append_range(encoded);
+  const auto is_earlier = [&](const Reads& reads) {
+    return reads.subtransaction_id < subtransaction_id;
+  };
+  const auto first_read = std::find_if(reads_.rbegin(), reads_.rend(), is_earlier).base();
+  const size_t earlier_count = first_read - reads_.begin();
+  std::ranges::sort(first_read, reads_.end(), {}, &Reads::operation_count);
+  Reads merged{subtransaction_id, undone.front().first_operation};
+  const auto merge_reads = [&](OperationIndex min_operation_count) {
+    for (; reads_.size() > earlier_count && reads_.back().operation_count >= min_operation_count;
+         reads_.pop_back()) {
+      merged.all_times.add_span(reads_.back().all_times);
+      merged.value_times.add_span(reads_.back().value_times);
     }
-    writes_.push_back({chunk, key_offset, requirement});
-    if (requirement.existence_time) check_cost_ += kRequestCost + chunk.row_count;
+  };
+  for (const WriteChunk& chunk : undone | std::views::reverse) {
+    merge_reads(chunk.first_operation + 1);
+    if (chunk.options.has_stored_table) add_write(chunk, make_requirement(chunk, merged));
   }
+  // The reads also follow the writes of the enclosing subtransactions.
+  merge_reads(0);
+  if (merged.all_times.last) reads_.push_back(merged);
 }
 
 std::vector<std::string> RolledBackWrites::list_keys(const Write& write) {
@@ -169,6 +185,13 @@ bool RolledBackWrites::is_confirmed_by_history(const KeyGroup& group, size_t sto
 }
 
 void RolledBackWrites::append_checks(WriteBuffer& checks) {
+  if (check_cost_ == 0) return;
+  absl::flat_hash_set<Oid> inserted_relation_ids;
+  const auto record_insert = [&](const WriteChunk& chunk) {
+    if (chunk.kind <= OperationKind::kUpsert) inserted_relation_ids.insert(chunk.relation_id);
+  };
+  std::ranges::for_each(buffer_.get_chunks(), record_insert);
+  std::ranges::for_each(writes_, record_insert, &Write::chunk);
   visit_keys(/*needs_requirement=*/true, [&](const KeyGroup& group) {
     const auto append_check = [&](std::span<const std::string> keys, Timestamp unchanged_since,
                                   OutcomeSet outcomes) {
@@ -186,8 +209,11 @@ void RolledBackWrites::append_checks(WriteBuffer& checks) {
     const Timestamp existence_time = group.requirement.existence_time;
     const auto stored_keys = try_find_existing_keys(group.table, group.keys, existence_time);
     if (!stored_keys) {
-      return append_check(group.keys, existence_time,
-                          {RowOutcome::kSkipped, RowOutcome::kNotFound});
+      // Unless the transaction has inserted any itself, its rows were stored ones.
+      OutcomeSet outcomes{RowOutcome::kSkipped};
+      if (inserted_relation_ids.contains(group.relation_id))
+        outcomes.add_outcome(RowOutcome::kNotFound);
+      return append_check(group.keys, existence_time, outcomes);
     }
     if (is_confirmed_by_history(group, stored_keys->size())) return;
     // These fail after any such change, and reserve the keys for a retry.

@@ -76,9 +76,9 @@ class RolledBackWrites {
     size_t size_bytes = 0;
   };
 
-  /// Merges the reads of a subtransaction, after whose rollback `operation_count` operations
-  /// remain, and returns what they require of the rows of the others.
-  Requirement merge_reads(SubTransactionId subtransaction_id, OperationIndex operation_count);
+  /// `reads` are those that followed `chunk`.
+  static Requirement make_requirement(const WriteChunk& chunk, Reads reads);
+  void add_write(const WriteChunk& chunk, Requirement requirement);
   static bool is_confirmed_by_history(const KeyGroup& group, size_t stored_row_count);
   std::vector<std::string> list_keys(const Write& write);
   void visit_keys(bool needs_requirement, absl::FunctionRef<void(const KeyGroup&)> visit_group);

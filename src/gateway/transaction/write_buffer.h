@@ -31,6 +31,8 @@ struct ChunkOptions {
   bool is_lock_only = false;
   /// False if the transaction had created or truncated the relation before.
   bool has_stored_table = true;
+  /// The gateway has evaluated the statement on the stored rows.
+  bool is_evaluated = false;
   /// The checks or locks stem from RolledBackWrites.
   bool is_rolled_back = false;
   /// The transaction commits only if every row has one of these outcomes.

@@ -340,9 +340,10 @@ void StatementWrites::buffer_evaluated_rows(BatchBuilder& builder, Timestamp rea
   batch.spec.is_rewrite =
       batch.spec.kind == OperationKind::kUpdate && batch.spec.assignments.empty();
   const OutcomeSet outcomes = get_applied_outcomes(batch.spec.kind);
-  append_operations(
-      std::move(batch),
-      {.is_predicted = true, .allowed_outcomes = outcomes, .read_timestamp = read_timestamp});
+  append_operations(std::move(batch), {.is_predicted = true,
+                                       .is_evaluated = true,
+                                       .allowed_outcomes = outcomes,
+                                       .read_timestamp = read_timestamp});
 }
 
 void StatementWrites::buffer_locked_rows(BatchBuilder& builder) {

@@ -91,7 +91,13 @@ void WriteExecutor::flush_rows_in_function() {
 }
 
 void WriteExecutor::report_read(const StoredRead& read) {
-  const bool is_self_read = plan_.assigns_read_values && read.relation_id == plan_.relation_id &&
+  bool reads_assigned_column = false;
+  foreach_node(TargetEntry, entry, plan_.assignments) {
+    const ColumnId id = get_column_id(entry->resno);
+    reads_assigned_column |= std::ranges::contains(read.columns, id);
+  }
+  const bool is_self_read = reads_assigned_column && plan_.assigns_read_values &&
+                            read.relation_id == plan_.relation_id &&
                             (plan_.has_self_reference || read.statement != executor_);
   writes_.report_read(read.statement->es_snapshot->curcid, read.timestamp, is_self_read);
 }
