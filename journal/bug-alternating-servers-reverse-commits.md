@@ -7,7 +7,7 @@
 **Cause.** The masters were their only common witnesses, and knew only the timestamp of the last heartbeat.
 
 **Fix.** Each call tells the witness the caller's clock, and a report of silence passes it on. The receiver moves its clock 1 s above that. A server without a majority of the tablet
-servers acknowledges nothing beyond that bound. Witnesses keep this only in memory, so it does not cover a restart of all of them between the two writes.
+servers acknowledges nothing beyond that bound. At first, witnesses kept this [only in memory](bug-restart-forgets-clock-of-stopped-server.md).
 
 **Cost.** One round trip to the masters after a step of such a server's clock.
 

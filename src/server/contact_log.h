@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "common/ids.h"
 #include "io/rpc.h"
 #include "server/contact_log.pb.h"
 
@@ -17,7 +18,9 @@ inline constexpr RpcMethod kRecordContactMethod{270};
 /// Records when each tablet server has last called. Thread ownership: the event loop.
 class ContactLog {
  public:
-  explicit ContactLog(EventLoop& loop) : loop_(loop), start_time_(loop.get_monotonic_time()) {}
+  /// `earlier_timestamp` bounds those that the previous process has received.
+  explicit ContactLog(EventLoop& loop, Timestamp earlier_timestamp = {})
+      : loop_(loop), earlier_contact_{loop.get_monotonic_time(), earlier_timestamp.value} {}
 
   pb::ContactResponse record_contact(const pb::ContactRequest& request);
 
@@ -29,11 +32,12 @@ class ContactLog {
 
   EventLoop& loop_;
   /// Any server may have called the previous process until then.
-  const MonotonicTime start_time_;
+  const Contact earlier_contact_;
   std::map<Address, Contact> contacts_;
 };
 
-/// Serves kRecordContactMethod from a new ContactLog.
-void register_contact_handler(EventLoop& loop, RpcServer& rpc_server);
+/// Serves kRecordContactMethod from a new ContactLog, whose greatest timestamp is saved at `path`.
+/// Blocks.
+void register_contact_handler(Environment& environment, RpcServer& rpc_server, std::string path);
 
 }  // namespace nyala

@@ -30,7 +30,8 @@ Result<std::unique_ptr<ServerCore>> ServerCore::open_core(
            std::ranges::contains(server.list_peer_addresses(), target);
   });
   if (role == pb::ServerIdentity::ROLE_MASTER) {
-    register_contact_handler(environment.get_loop(), core->rpc_server_);
+    register_contact_handler(environment, core->rpc_server_,
+                             options.data_directory + "/witnessed-time");
   }
   RETURN_IF_ERROR(core->rpc_server_.start_listening(options.listen_address));
   spdlog::info("listening: address={} server_id={} incarnation={} wal_position={}",

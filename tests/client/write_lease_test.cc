@@ -184,6 +184,22 @@ TEST_F(WriteLeaseTest, the_masters_order_servers_that_never_run_together) {
   }
 }
 
+TEST_F(WriteLeaseTest, restarted_masters_remember_the_clock_of_stopped_servers) {
+  start_servers(3, 3);
+  for (SimulatedNode* node : servers_) node->get_machine().kill_process();
+  for (const size_t index : {0, 1}) {
+    servers_[index]->get_machine().set_wall_clock_offset(20s);
+    check_ok(servers_[index]->start_server());
+  }
+  const Timestamp timestamp = increment_rows(find_key(0), find_key(0) + 1);
+  for (const size_t index : {0, 1}) servers_[index]->get_machine().kill_process();
+  for (SimulatedNode* node : masters_) node->get_machine().kill_process();
+  for (SimulatedNode* node : masters_) check_ok(node->start_server());
+  check_ok(servers_[2]->start_server());
+  restart_client();
+  EXPECT_GT(increment_rows(find_key(2), find_key(2) + 1), timestamp);
+}
+
 TEST_F(WriteLeaseTest, restarting_masters_do_not_revive_a_dead_server) {
   start_servers(3, 1);
   servers_[2]->get_machine().kill_process();
