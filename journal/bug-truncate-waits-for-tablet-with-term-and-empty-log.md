@@ -6,7 +6,8 @@
 
 **Cause.** Any term counted as a sign that the tablet had run, although a candidate has one too.
 
-**Fix.** For a running replica, only a log entry counts. A replica whose creation failed on a full disk did not cause that wait:
+**Fix.** For a running replica, only a log entry counts, and only on a live server: the last report of a dead leader caused the same wait.
+A replica whose creation failed on a full disk did not cause that wait:
 it votes, and is then copied.
 
 **Cost.** None.

@@ -831,6 +831,12 @@ Result<void> Catalog::set_server_mode(const pb::SetServerModeRequest& request) {
 }
 
 void Catalog::abandon_servers(const pb::CatalogEntry::AbandonServers& entry) {
+  for (const pb::Member& member : entry.unknown_servers()) {
+    if (const auto [server, is_new] = servers_.try_emplace({member.server_id()}); is_new) {
+      server->second.mutable_claim()->set_server_id(member.server_id());
+      server->second.set_address(member.address());
+    }
+  }
   for (const uint64_t server_id : entry.server_ids()) {
     if (const auto server = servers_.find({server_id}); server != servers_.end()) {
       server->second.set_is_replaced(true);
@@ -839,6 +845,7 @@ void Catalog::abandon_servers(const pb::CatalogEntry::AbandonServers& entry) {
   }
   for (const pb::TabletRecord& update : entry.tablets()) {
     if (const auto tablet = tablets_.find({update.tablet_id()}); tablet != tablets_.end()) {
+      tablet->second.set_is_recovered(true);
       pb::Membership& membership = *tablet->second.mutable_membership();
       membership.set_index(std::min(membership.index(), update.membership().index()));
     }
@@ -849,6 +856,7 @@ void Catalog::record_recovery(uint64_t skipped_id_count) {
   recovery_position_ = get_version();
   ++recovery_count_;
   next_id_ += skipped_id_count;
+  for (auto& [tablet_id, tablet] : tablets_) tablet.clear_is_recovered();
   for (auto& [table_id, table] : tables_) {
     reserve_lost_versions(table);
     for (pb::RangeRecord& range : *table.mutable_ranges()) {

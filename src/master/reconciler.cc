@@ -202,7 +202,10 @@ class ReconciliationPass {
         continue;
       }
       // Without a working group, a removed replica may be the last copy of the data.
-      if (view_.find_leader(tablet_view) == nullptr) continue;
+      const ReplicaView* leader = view_.find_leader(tablet_view);
+      if (leader == nullptr) continue;
+      // Recovered masters can have missed a `nyala recover`, which lowers the membership index.
+      if (leader->membership_index < LogIndex{tablet.membership().index()}) continue;
       add_command(replica.server_id, tablet_id)
           .mutable_delete_replica()
           ->set_membership_index(tablet.membership().index());
@@ -347,7 +350,9 @@ class ReconciliationPass {
   bool is_creation_incomplete(const TabletView& tablet_view, const ServerList& voters,
                               MonotonicTime drop_time) const {
     // A candidate has a term without an entry. A replica that does not run may have lost its log.
-    const auto may_have_had_entry = [](const ReplicaView& replica) {
+    const auto may_have_had_entry = [this](const ReplicaView& replica) {
+      // The entries of a dead leader cannot have committed without the majority that is counted.
+      if (!view_.is_server_live(replica.server_id)) return false;
       return replica.last_index || (replica.term && replica.state != pb::REPLICA_STATE_RUNNING);
     };
     if (std::ranges::any_of(tablet_view.replicas, may_have_had_entry)) return false;

@@ -49,6 +49,19 @@ std::vector<pb::WaitingReplica> list_unfenced_replicas(const Catalog& catalog, S
   return replicas;
 }
 
+/// True if the server may be a member of a group that `nyala recover` has given up. Recovered
+/// masters can have missed that membership, and then did not abandon the server.
+bool has_abandoned_replica(const Catalog& catalog, const pb::RegisterServerRequest& request) {
+  return request.recovery_count() < catalog.get_recovery_count() &&
+         std::ranges::any_of(
+             request.tablet_ids(),
+             [&](uint64_t tablet_id) {
+               const auto tablet = catalog.get_tablets().find({tablet_id});
+               return tablet != catalog.get_tablets().end() && tablet->second.is_recovered() &&
+                      !find_member(tablet->second.membership(), {request.claim().server_id()});
+             });
+}
+
 void describe_waiting_replicas(const Catalog& catalog, const ClusterView& view,
                                pb::GetClusterStatusResponse& response) {
   for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
@@ -155,7 +168,8 @@ void ServerService::register_server(const pb::RegisterServerRequest& request,
   response.set_gateway_fence(
       std::max(get_gateway_fence(), coordinator_.get_view().get_server(server_id).gateway_fence));
   // The view has positions that are not yet in the catalog.
-  if (request.claim().wal_position() < coordinator_.get_view().get_server(server_id).wal_position) {
+  if (request.claim().wal_position() < coordinator_.get_view().get_server(server_id).wal_position ||
+      has_abandoned_replica(replica_.get_catalog(), request)) {
     response.set_is_disk_outdated(true);
     return reply(response);
   }
@@ -188,6 +202,7 @@ void ServerService::register_server(const pb::RegisterServerRequest& request,
   }
   pb::CatalogEntry entry;
   *entry.mutable_register_server() = request;
+  entry.mutable_register_server()->clear_tablet_ids();
   replica_.propose_entry(entry, [=, this](const Result<void>& applied) mutable {
     if (!applied && applied.error().code != ErrorCode::kConflict) {
       return reply(std::unexpected(applied.error()));

@@ -36,6 +36,7 @@ RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
   RecoveryPlan plan;
   std::set<uint64_t> lost_ids;
   std::set<ServerId> described_ids;
+  std::vector<const pb::Member*> unknown_servers;
   for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
     const ServerList voters = load.list_voters(tablet.membership());
     const size_t failed_count = std::ranges::count_if(voters, &ServerLoad::has_failed);
@@ -49,7 +50,15 @@ RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
       if (!voter->has_failed || !described_ids.insert(voter->server_id).second) continue;
       pb::RecoverTabletsResponse::LostServer& server = *plan.description.add_lost_servers();
       server.set_address(voter->record->address());
-      server.set_has_successor(voter->has_successor());
+      if (!catalog.get_servers().contains(voter->server_id)) {
+        unknown_servers.push_back(find_member(tablet.membership(), voter->server_id));
+        server.set_address(unknown_servers.back()->address());
+      }
+      server.set_has_successor(
+          voter->has_successor() ||
+          std::ranges::any_of(load.get_servers(), [&](const ServerLoad& other) {
+            return other.is_live && other.record->address() == server.address();
+          }));
     }
     pb::RecoverTabletsResponse::Tablet& entry = *plan.description.add_tablets();
     entry.set_tablet_id(tablet_id.value);
@@ -86,6 +95,9 @@ RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
     lost_ids.insert_range(command.abandoned_server_ids());
   }
   plan.abandonment.mutable_server_ids()->Add(lost_ids.begin(), lost_ids.end());
+  for (const pb::Member* member : unknown_servers) {
+    if (lost_ids.contains(member->server_id())) *plan.abandonment.add_unknown_servers() = *member;
+  }
   return plan;
 }
 

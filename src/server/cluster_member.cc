@@ -128,6 +128,9 @@ class ClusterMemberImpl final : public ClusterMember {
     request.set_http_address(options.http_address);
     request.set_rack(options.rack);
     request.set_may_be_copy(may_be_copy_);
+    for (const ReplicaStatus& status : core_->get_host().get_replica_statuses()) {
+      if (!status.configuration.members.empty()) request.add_tablet_ids(status.tablet_id.value);
+    }
     request.set_is_disk_unproven(poll_ && !core_->get_verifier().is_disk_current());
     request.set_predecessor_id(core_->get_directory().get_identity().predecessor_id());
     request.set_catalog_version(core_->get_witness().get_catalog_version());

@@ -147,7 +147,9 @@ void Witness::observe_catalog_version(uint64_t catalog_version) {
 }
 
 void Witness::set_recovery_count(uint64_t recovery_count) {
-  is_dirty_ |= std::exchange(recovery_count_, recovery_count) != recovery_count;
+  if (std::exchange(recovery_count_, recovery_count) == recovery_count) return;
+  is_dirty_ = is_save_urgent_ = true;
+  start_save();
 }
 
 void Witness::set_master_addresses(std::vector<Address> addresses) {

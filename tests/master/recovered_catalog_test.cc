@@ -85,6 +85,8 @@ TEST_F(RecoveredCatalogTest, tablets_whose_placement_was_missed_keep_their_rows)
 TEST_F(RecoveredCatalogTest, a_dead_voter_that_the_survivor_never_knew_is_removed) {
   start_cluster(3, 3);
   const TableHandle table = create_table("events", 8);
+  // The survivor need not be in the majority for the table.
+  run_for(1s);
   get_master(1).get_machine().kill_process();
   SimulatedNode& unknown_node = cluster_->add_tserver();
   run_for(30s);
@@ -94,6 +96,79 @@ TEST_F(RecoveredCatalogTest, a_dead_voter_that_the_survivor_never_knew_is_remove
   ASSERT_TRUE(wait_until_healthy());
   get_tserver(0).get_machine().kill_process();
   EXPECT_TRUE(insert_rows(table, 0, 100));
+}
+
+/// The parameter restarts the surviving replica, which then reports only its first membership.
+class AbandonedServersTest : public RecoveredCatalogTest,
+                             public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Restarts, AbandonedServersTest, testing::Bool());
+
+TEST_P(AbandonedServersTest, that_the_surviving_master_never_knew_are_refused) {
+  start_cluster(3, 3);
+  const TableHandle table = create_table("events", 1);
+  run_for(1s);
+  get_master(1).get_machine().kill_process();
+  for (const size_t index : {1, 2}) {
+    restart_with_disk(get_tserver(index), nullptr);
+    run_for(30s);
+  }
+  const uint64_t lost_id = get_server_status(get_tserver(1)).server_id();
+  for (const size_t index : {1, 2}) get_tserver(index).get_machine().kill_process();
+  if (GetParam()) {
+    get_tserver(0).get_machine().kill_process();
+    check_ok(get_tserver(0).start_server());
+  }
+  start_recovery();
+  run_for(40s);
+  pb::RecoverTabletsRequest request;
+  request.set_accepts_data_loss(true);
+  const pb::RecoverTabletsResponse response = check_ok(run_call(kRecoverTabletsMethod, request));
+  ASSERT_EQ(response.lost_servers_size(), 2);
+  EXPECT_NE(response.lost_servers(0).address(), "");
+  check_ok(insert_rows(table, 0, 100));
+
+  get_tserver(0).get_machine().kill_process();
+  for (const size_t index : {1, 2}) check_ok(get_tserver(index).start_server());
+  run_for(10s);
+  EXPECT_NE(get_server_status(get_tserver(1)).server_id(), lost_id);
+  check_ok(get_tserver(0).start_server());
+  ASSERT_TRUE(wait_until_healthy());
+  EXPECT_EQ(count_rows(table), 100);
+}
+
+TEST_F(RecoveredCatalogTest, no_replica_is_deleted_after_a_missed_recovery_of_its_tablet) {
+  start_without_second_site();
+  const TableHandle table = create_table("events", 1);
+  run_for(1s);
+  set_server_mode(get_tserver(0), pb::SERVER_MODE_MAINTENANCE);
+  get_tserver(0).get_machine().kill_process();
+  for (int64_t key = -100; key < 0; ++key) check_ok(insert_rows(table, key, 1));
+  // The recorded membership index passes the end of the surviving replica's log.
+  for (const size_t index : {1, 2, 0}) {
+    for (const pb::ServerMode mode : {pb::SERVER_MODE_MAINTENANCE, pb::SERVER_MODE_ACTIVE}) {
+      set_server_mode(get_tserver(index), mode);
+      run_for(5s);
+    }
+  }
+  get_master(1).get_machine().kill_process();
+  for (const size_t index : {1, 2}) get_tserver(index).get_machine().kill_process();
+  check_ok(get_tserver(0).start_server());
+  run_for(40s);
+  pb::RecoverTabletsRequest request;
+  request.set_accepts_data_loss(true);
+  ASSERT_EQ(check_ok(run_call(kRecoverTabletsMethod, request)).tablets_size(), 1);
+  set_site_running(1, true);
+  ASSERT_TRUE(wait_until_healthy());
+  check_ok(insert_rows(table, 0, 100));
+
+  start_recovery();
+  run_for(60s);
+  double replica_count = 0;
+  for (const SimulatedNode& node : cluster_->get_tservers()) {
+    replica_count += node.get_metric("nyala_tablet_replicas");
+  }
+  EXPECT_EQ(replica_count, 3);
 }
 
 TEST_F(RecoveredCatalogTest, a_server_that_returns_after_the_flag_is_removed_stops_no_master) {

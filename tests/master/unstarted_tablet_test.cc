@@ -22,9 +22,10 @@ class UnstartedTabletTest : public MasterTest {
   }
 };
 
-// With some of the delays, the second server dies between its pre-vote and its vote.
+// With some of the delays, the second server dies between its pre-vote and its vote, or as a leader
+// whose first entry has reached nobody.
 TEST_F(UnstartedTabletTest, a_truncation_drops_tablets_whose_only_replica_has_campaigned) {
-  for (Duration delay = 1ms; delay < 30ms && !HasFailure(); delay += 1ms) {
+  for (Duration delay = 1ms; delay < 30ms && !HasFailure(); delay += 250us) {
     SCOPED_TRACE(delay);
     client_.reset();
     start_cluster(1, 3);
