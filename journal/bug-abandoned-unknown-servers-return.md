@@ -8,14 +8,15 @@ while the surviving tablet server was down. The masters adopted their old group,
 **Cause.** The abandonment marks a server's record, and skipped those without one. They then registered as new.
 
 **Fix.** The entry creates their records, with the addresses from the memberships. The command now probes those addresses too.
-That alone did not fix the tester's case: a restarted replica reports only its first membership, so the masters abandoned former members.
+That alone did not fix the tester's case: a restarted replica reports an earlier membership, so the masters abandoned former members.
 They now also refuse a server that has not heard them since their recovery, and has a replica of a recovered tablet without being its member.
 
 By reading, that misses a server which the masters know and which never restarted, since it does not register.
 
 The reverse order was harmful too. Masters that missed a `nyala recover` keep the old group's higher membership index, and deleted the
 new group's replicas. They now delete none while the leader reports a lower index. Their record stays outdated until the group's
-membership index passes it, so the tablet's routes are wrong and it is not repaired.
+membership index passes it, so the tablet counts as unavailable and is not repaired. That is open, with an expected failure in
+`tests/known_bugs/test_masters_miss_tablet_recovery.py`.
 
 **Cost.** Such a server is rebuilt, like an abandoned one, even if its replica was only a leftover.
 

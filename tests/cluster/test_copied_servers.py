@@ -83,9 +83,12 @@ def test_one_peer_does_not_admit_the_copies_of_a_majority(create_cluster):
         wait_for_log(cluster, copy, "cannot register with the masters")
     # A copy that has started sends its lineage to tserver-2 within this time.
     time.sleep(2)
-    cluster.pause_nodes("tserver-2", *copies)
+    # With three of five servers silent, the originals would get no write lease.
+    cluster.kill_nodes(*copies)
+    cluster.pause_nodes("tserver-2")
     cluster.resume_nodes(*originals)
     orders.insert({"id": [2]})
-    cluster.resume_nodes("tserver-2", *copies)
+    cluster.resume_nodes("tserver-2")
+    cluster.start_nodes(*copies, wait=False)
     cluster.start_nodes("master-0")
     assert count_orders(cluster) == 2
