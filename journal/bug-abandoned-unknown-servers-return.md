@@ -9,7 +9,7 @@ while the surviving tablet server was down. The masters adopted their old group,
 
 **Fix.** The entry creates their records, with the addresses from the memberships. The command now probes those addresses too.
 That alone did not fix the tester's case: a restarted replica reports an earlier membership, so the masters abandoned former members.
-They now also refuse a server that has not heard them since their recovery, and has a replica of a recovered tablet without being its member.
+They now also refuse a server that has not heard them since their recovery, and has a replica of a recovered tablet without being its voter.
 
 By reading, that misses a server which the masters know and which never restarted, since it does not register.
 

@@ -57,8 +57,11 @@ bool has_abandoned_replica(const Catalog& catalog, const pb::RegisterServerReque
              request.tablet_ids(),
              [&](uint64_t tablet_id) {
                const auto tablet = catalog.get_tablets().find({tablet_id});
-               return tablet != catalog.get_tablets().end() && tablet->second.is_recovered() &&
-                      !find_member(tablet->second.membership(), {request.claim().server_id()});
+               if (tablet == catalog.get_tablets().end() || !tablet->second.is_recovered())
+                 return false;
+               const pb::Member* member =
+                   find_member(tablet->second.membership(), {request.claim().server_id()});
+               return member == nullptr || member->is_learner();
              });
 }
 
