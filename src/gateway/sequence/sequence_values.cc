@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <set>
 #include <sstream>
 
 #include "gateway/backend_client.h"
@@ -60,7 +61,7 @@ absl::flat_hash_map<Oid, SequenceLabel> cached_labels;
 uint64_t invalidation_count = 0;
 bool are_new_sequences_unconfirmed = false;
 /// By the sequence's ID. See record_committed_direction.
-absl::flat_hash_map<uint64_t, int64_t> committed_increments;
+absl::flat_hash_map<uint64_t, std::set<int64_t>> restorable_increments;
 
 /// A block is valid only under the epoch in which its reservation began. It is not logged, so after
 /// a backend's crash it may be older than the values that were returned. The reader ID changes
@@ -225,16 +226,18 @@ bool is_altered(Relation sequence) {
 }
 
 void check_direction(Relation sequence, const SequenceLabel& label, Int128 distance) {
-  const auto increment = committed_increments.find(label.cluster_sequence_id);
-  if (!is_altered(sequence) || increment == committed_increments.end() ||
-      (increment->second > 0 ? distance >= 0 : distance <= 0)) {
+  const auto increments = restorable_increments.find(label.cluster_sequence_id);
+  const auto is_whole_step_count = [&](int64_t increment) {
+    return distance % increment == 0 && distance / increment >= 0;
+  };
+  if (!is_altered(sequence) || increments == restorable_increments.end() ||
+      std::ranges::all_of(increments->second, is_whole_step_count)) {
     return;
   }
-  throw_unsupported(
-      fmt::format(
-          "nextval cannot move sequence \"{}\" backward before its ALTER SEQUENCE has committed",
-          RelationGetRelationName(sequence)),
-      "Commit first, or add RESTART.");
+  throw_unsupported(fmt::format("nextval cannot move sequence \"{}\" backward or off its former "
+                                "series before its ALTER SEQUENCE has committed",
+                                RelationGetRelationName(sequence)),
+                    "Commit first, or add RESTART.");
 }
 
 template <class Request, class Response>
@@ -373,11 +376,13 @@ void skip_first_value(Relation sequence) {
 void record_committed_direction(Oid sequence_id) {
   const OpenRelation sequence(sequence_id, AccessShareLock);
   const Relation relation = sequence.get_relation();
-  if (relation->rd_rel->relkind != RELKIND_SEQUENCE || is_altered(relation) ||
-      relation->rd_createSubid != InvalidSubTransactionId) {
-    return;
-  }
-  committed_increments[get_cluster_sequence_id(relation)] = read_parameters(relation).seqincrement;
+  if (relation->rd_rel->relkind != RELKIND_SEQUENCE) return;
+  const bool is_committed =
+      !is_altered(relation) && relation->rd_createSubid == InvalidSubTransactionId;
+  if (!is_committed && !IsSubTransaction()) return;
+  std::set<int64_t>& increments = restorable_increments[get_cluster_sequence_id(relation)];
+  if (is_committed) increments.clear();
+  increments.insert(read_parameters(relation).seqincrement);
 }
 
 TemporarySequenceState read_temporary_sequence(Oid sequence_id) {

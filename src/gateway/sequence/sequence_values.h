@@ -41,7 +41,8 @@ SequenceState fetch_sequence_state(Relation sequence);
 void skip_first_value(Relation sequence);
 
 /// Call it before an ALTER SEQUENCE that keeps the ID. Until the commit, take_next_value then
-/// refuses to move the counter backward, which no rollback would undo.
+/// refuses to move the counter backward or by part of a former increment, which no rollback would
+/// undo.
 void record_committed_direction(Oid sequence_id);
 
 struct TemporarySequenceState {
