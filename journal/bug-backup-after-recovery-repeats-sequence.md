@@ -8,7 +8,7 @@ returned used values.
 **Cause:** Only the source's masters knew the position of the recovery.
 
 **Fix:** A backup marks the entries through that position, and the sequence IDs that they assign return no value until `setval`. The marks
-pass into later backups. A restore of tables alone already continues after the stored values.
+pass into later backups. A restore of tables alone continues after the stored values, [if they are integers](bug-tables-only-backup-after-recovery-repeats-sequence.md).
 
 **Cost:** None.
 

@@ -173,6 +173,18 @@ Result<void> add_sequence_values(BlockingClient& client, pb::BackupManifest& man
   if (!response && response.error().code == ErrorCode::kPermissionDenied) return {};
   RETURN_IF_ERROR(response);
   *manifest.mutable_sequences() = response->sequences();
+  const uint64_t position = response->recovery_position();
+  ASSIGN_OR_RETURN(auto entries, read_ddl_log(client, position, /*skips_redundant_entries=*/true));
+  std::ranges::copy_if(manifest.ddl_log(), std::back_inserter(entries),
+                       &pb::DdlEntry::precedes_recovery);
+  std::set<uint64_t> ids;
+  for (const pb::DdlEntry& entry : entries) {
+    for (const pb::DdlEntry::AppliedChange& applied : entry.changes()) {
+      for (const auto& sequence : applied.table().sql_rules().sequences())
+        ids.insert(sequence.sequence_id());
+    }
+  }
+  manifest.mutable_unconfirmed_sequence_ids()->Assign(ids.begin(), ids.end());
   return {};
 }
 

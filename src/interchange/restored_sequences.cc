@@ -149,6 +149,17 @@ Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const 
       if (sequence.cycles()) sequence.set_next_value(value);
       skip_used_value(value, sequence);
     }
+    const ColumnSchema* column = schema.find_column(ColumnId{sequence.column_id()});
+    if (column != nullptr && !is_integer(column->type) && !sequence.cycles() &&
+        std::ranges::contains(manifest.unconfirmed_sequence_ids(), sequence.sequence_id())) {
+      // Neither the masters nor the column tell which values are in use.
+      skip_used_value(sequence.increment() > 0 ? sequence.max_value() : sequence.min_value(),
+                      sequence);
+      observer.report_notice(
+          fmt::format("sequence {} counts as exhausted, because a recovery of the masters may have "
+                      "lost its values: call setval with the last value in use",
+                      sequence.name()));
+    }
     sequence.set_sequence_id(std::uniform_int_distribution<uint64_t>(1)(random));
   }
   const auto skip_stored_values = [&](const InputBatch& batch) -> Result<void> {

@@ -30,6 +30,7 @@ def test_backup_after_a_recovery_keeps_sequences_stopped(create_cluster):
     session = source.open_connection()
     source.stop_nodes("master-0")
     session.execute("CREATE SEQUENCE numbers; CREATE SEQUENCE confirmed")
+    session.execute("CREATE TABLE invoices (code text PRIMARY KEY DEFAULT nextval('numbers'))")
     source.start_nodes("master-0")
     command = read_survivor_command(source)
     source.stop_nodes("master-1")
@@ -37,6 +38,15 @@ def test_backup_after_a_recovery_keeps_sequences_stopped(create_cluster):
     with recover_masters(source, command) as session:
         session.execute("SELECT setval('confirmed', 5)")
         source.run_command("backup", source.scratch_directory / "backup")
+        source.run_command("backup", source.scratch_directory / "tables", "invoices")
+
+    cluster = create_cluster(masters=1, tservers=1)
+    assert "setval" in cluster.run_command("restore", source.scratch_directory / "tables").stderr
+    session = cluster.open_connection()
+    insert = "INSERT INTO invoices DEFAULT VALUES RETURNING code"
+    assert try_statement(session, insert) == "2200H"
+    session.execute("SELECT setval('numbers', 1)")
+    assert try_statement(session, insert) == [("2",)]
 
     # The second round restores a backup of the restored cluster.
     for expected_value in (6, 1006):
