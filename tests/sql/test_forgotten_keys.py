@@ -37,6 +37,19 @@ def test_a_block_conflicts_only_on_its_own_key(session, other_session, last_stat
             assert try_statement(session, "COMMIT") == expected, insertion
 
 
+def test_inserts_into_many_forgetting_tables_commit(session, other_session):
+    tables = [f"queue_{index}" for index in range(17)]
+    for table in tables:
+        session.execute(f"CREATE TABLE {table} (id int PRIMARY KEY) WITH (tablets = 1)")
+    session.execute("BEGIN")
+    for table in tables:
+        session.execute(f"INSERT INTO {table} VALUES (3)")
+    for table in tables:
+        other_session.execute(USE_OTHER_KEYS.replace("queue", table))
+    session.execute("TABLE log")
+    assert try_statement(session, "COMMIT") == "COMMIT"
+
+
 def test_an_autocommit_statement_is_retried(session, other_session):
     statement = f"""DO $$BEGIN {INSERTIONS[0]};
                     UPDATE queue SET value = (SELECT count(*) FROM log); PERFORM {PAUSE}; END$$"""

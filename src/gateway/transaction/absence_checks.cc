@@ -11,7 +11,7 @@
 namespace nyala {
 namespace {
 
-/// A check that was renewed under a reservation fails again only if that is lost.
+/// Per table. A check that was renewed under a reservation fails again only if that is lost.
 constexpr int kMaxFailureCount = 16;
 constexpr size_t kMaxRequestBytes = 1 << 20;
 
@@ -67,7 +67,8 @@ Result<void> AbsenceChecks::renew_checks(Oid relation_id) {
 }
 
 bool AbsenceChecks::renew_failed_check(const WriteChunk& chunk, bool can_retry) {
-  if (!chunk.checks_forgotten_keys || ++failure_count_ > kMaxFailureCount) return false;
+  if (!chunk.checks_forgotten_keys || ++failure_counts_[chunk.relation_id] > kMaxFailureCount)
+    return false;
   const Result<void> renewed = renew_checks(chunk.relation_id);
   if (renewed || can_retry) return renewed.has_value();
   record_conflict();

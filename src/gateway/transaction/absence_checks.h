@@ -21,7 +21,7 @@ class AbsenceChecks {
   /// Returns true if the commit, in which `chunk` gave kConflict, may succeed if it is sent again.
   /// Unless the caller `can_retry`, a conflict in the history is thrown with its cause.
   bool renew_failed_check(const WriteChunk& chunk, bool can_retry);
-  bool has_failed_check() const { return failure_count_ != 0; }
+  bool has_failed_check() const { return !failure_counts_.empty(); }
   /// For a commit that can be sent only once.
   void renew_all_checks();
 
@@ -31,7 +31,7 @@ class AbsenceChecks {
   WriteBuffer& buffer_;
   /// By relation: the timestamp until which its checked keys are known to have been absent.
   std::map<Oid, Timestamp> renewal_times_;
-  int failure_count_ = 0;
+  std::map<Oid, int> failure_counts_;
 };
 
 }  // namespace nyala
