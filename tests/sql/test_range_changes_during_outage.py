@@ -80,6 +80,23 @@ def test_clients_without_routes_use_the_other_ranges(create_cluster):
     assert table.scan().read_all()["day"].to_pylist() == [1, 1]
 
 
+def test_a_waiting_change_does_not_block_the_tables_that_it_writes(create_cluster):
+    cluster = create_cluster(masters=1)
+    reader = cluster.open_connection()
+    reader.execute("CREATE TABLE audit (id int PRIMARY KEY) WITH (tablets = 1)")
+    stopped_server = change_ranges_during_outage(cluster, "drop_range_partition('t', 0, 1)")
+    session = cluster.open_connection(options="-c nyala.commit_timeout=120s")
+    migration = "ALTER TABLE t ADD note text; INSERT INTO audit VALUES (1)"
+    with ThreadPoolExecutor() as executor:
+        outcome = executor.submit(session.execute, migration)
+        for _ in range(10):
+            reader.execute("SELECT pg_sleep(0.2)")
+            assert try_statement(reader, "TABLE audit") == []
+        cluster.start_nodes(stopped_server)
+        outcome.result()
+    assert try_statement(reader, "TABLE audit") == [(1,)]
+
+
 def test_other_changes_wait_for_the_range_drop(create_cluster):
     cluster = create_cluster(masters=1)
     cluster.open_connection().execute("CREATE TABLE audit (id int PRIMARY KEY) WITH (tablets = 1)")

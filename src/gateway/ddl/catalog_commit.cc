@@ -177,14 +177,16 @@ DdlCommit CatalogCommit::prepare_commit() {
     return {};
   }
   refresh_written_tables();
-  std::set<uint64_t> extended_ids;
+  std::set<uint64_t> changed_ids;
   for (const pb::TableChange& change : state_->request.changes()) {
-    // The masters would make the decision wait for a range drop, while the tablets are prepared.
-    if (change.has_add_range() && change.table_id() != 0 &&
-        extended_ids.insert(change.table_id()).second) {
-      get_or_throw(fetch_table({change.table_id()}, get_commit_timeout()));
+    if (change.has_drop_table()) {
+      changed_ids.erase(change.table_id());
+    } else if (change.table_id() != 0 && !change.has_create_table()) {
+      changed_ids.insert(change.table_id());
     }
   }
+  // The masters would make the decision wait for a range drop, while the tablets are prepared.
+  for (const uint64_t id : changed_ids) get_or_throw(fetch_table({id}, get_commit_timeout()));
   DdlCommit commit{.write_targets = stage_tables(), .decide_in_catalog = make_decider()};
   for (const TableHandle& staged_table : commit.write_targets | std::views::values) {
     commit.locked_tables.emplace_back(staged_table, kMaxTimestamp);
