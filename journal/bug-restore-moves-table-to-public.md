@@ -12,6 +12,7 @@ naming. No release has it.
 **Fix.** Each statement is decoded, and counts only if it is a `CREATE TABLE` or `RENAME TO` of that identifier. The
 decoder moved to `src/protocol` for this. If one transaction gives the same text both as a dotted name and as a schema
 and name, the first dot still ends the schema.
+A table `s."s.w"` that was renamed to `w` is still restored as `public."s.w"`.
 
 **Cost.** None.
 

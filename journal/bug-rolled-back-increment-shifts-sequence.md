@@ -12,3 +12,6 @@ ones. After `setval`, a negative increment in a rolled-back savepoint still repe
 **Cost.** A transaction that lowers an increment and then calls `nextval` can get 0A000.
 
 **Test.** `tests/sql/test_rolled_back_increments.py`.
+
+**Still open.** A `nextval` under rolled-back bounds can exhaust the sequence until `setval`
+(`tests/known_bugs/test_rolled_back_bounds_exhaust_sequence.py`). Refusing it would also refuse a migration that widens an exhausted sequence and uses it.

@@ -24,3 +24,15 @@ def test_values_stay_odd_and_ascending(cluster, increment, is_restarted):
         values = [row[0] for row in session.execute(f"{next_value} FROM generate_series(1, 2000)")]
     assert {value % 2 for value in values} == {1}
     assert [last_value, *values] == sorted({last_value, *values})
+
+
+def test_only_a_new_sequence_may_reverse_before_the_commit(session):
+    reversal = "ALTER SEQUENCE numbers INCREMENT -1"
+    session.execute(f"BEGIN; CREATE SEQUENCE numbers START 50; {reversal}")
+    assert try_statement(session, "SELECT nextval('numbers')") == [(50,)]
+    session.execute("ROLLBACK")
+    session.execute("CREATE SEQUENCE numbers START 50")
+    session.execute("SELECT nextval('numbers')")
+    session.execute(f"BEGIN; ALTER SEQUENCE numbers SET UNLOGGED; {reversal}")
+    assert try_statement(session, "SELECT nextval('numbers')") == "0A000"
+    session.execute("ROLLBACK")

@@ -60,8 +60,20 @@ struct ValueBlock {
 absl::flat_hash_map<Oid, SequenceLabel> cached_labels;
 uint64_t invalidation_count = 0;
 bool are_new_sequences_unconfirmed = false;
-/// By the sequence's ID. See record_committed_direction.
-absl::flat_hash_map<uint64_t, std::set<int64_t>> restorable_increments;
+
+/// By the sequences' IDs. See record_committed_direction.
+struct UncommittedChanges {
+  FullTransactionId transaction_id = {};
+  std::set<uint64_t> assigned_ids;
+  absl::flat_hash_map<uint64_t, std::set<int64_t>> restorable_increments;
+};
+
+UncommittedChanges& get_uncommitted_changes() {
+  static UncommittedChanges changes;
+  const FullTransactionId transaction_id = GetTopFullTransactionIdIfAny();
+  if (changes.transaction_id.value != transaction_id.value) changes = {transaction_id};
+  return changes;
+}
 
 /// A block is valid only under the epoch in which its reservation began. It is not logged, so after
 /// a backend's crash it may be older than the values that were returned. The reader ID changes
@@ -226,6 +238,7 @@ bool is_altered(Relation sequence) {
 }
 
 void check_direction(Relation sequence, const SequenceLabel& label, Int128 distance) {
+  const auto& restorable_increments = get_uncommitted_changes().restorable_increments;
   const auto increments = restorable_increments.find(label.cluster_sequence_id);
   const auto is_whole_step_count = [&](int64_t increment) {
     return distance % increment == 0 && distance / increment >= 0;
@@ -320,10 +333,10 @@ void assign_sequence_id(Oid sequence_id, uint64_t statement_id,
   const bool is_restarted =
       pg_call([&] { return GetSecurityLabel(&address, kAccessMethodName); }) != nullptr;
   if (!first_value) first_value = LocalSequenceRow(sequence.get_relation()).get_last_value();
-  write_label(
-      sequence_id,
-      {hash_bytes(RelationGetRelationName(sequence.get_relation()), statement_id), *first_value,
-       is_restarted, read_applied_position(), false, are_new_sequences_unconfirmed});
+  const uint64_t id = hash_bytes(RelationGetRelationName(sequence.get_relation()), statement_id);
+  write_label(sequence_id, {id, *first_value, is_restarted, read_applied_position(), false,
+                            are_new_sequences_unconfirmed});
+  get_uncommitted_changes().assigned_ids.insert(id);
 }
 
 void set_new_sequences_unconfirmed(bool is_unconfirmed) {
@@ -377,12 +390,11 @@ void record_committed_direction(Oid sequence_id) {
   const OpenRelation sequence(sequence_id, AccessShareLock);
   const Relation relation = sequence.get_relation();
   if (relation->rd_rel->relkind != RELKIND_SEQUENCE) return;
-  const bool is_committed =
-      !is_altered(relation) && relation->rd_createSubid == InvalidSubTransactionId;
-  if (!is_committed && !IsSubTransaction()) return;
-  std::set<int64_t>& increments = restorable_increments[get_cluster_sequence_id(relation)];
-  if (is_committed) increments.clear();
-  increments.insert(read_parameters(relation).seqincrement);
+  pg_call([] { GetTopFullTransactionId(); });
+  UncommittedChanges& changes = get_uncommitted_changes();
+  const uint64_t id = get_cluster_sequence_id(relation);
+  if (changes.assigned_ids.contains(id) && !IsSubTransaction()) return;
+  changes.restorable_increments[id].insert(read_parameters(relation).seqincrement);
 }
 
 TemporarySequenceState read_temporary_sequence(Oid sequence_id) {
