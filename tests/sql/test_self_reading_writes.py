@@ -65,6 +65,23 @@ def test_a_value_of_another_origin_causes_no_conflict(session, other_session):
     session.execute("COMMIT")
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE t SET value = u.value + 1 FROM (SELECT * {}) u WHERE u.id = t.id",
+        (
+            "INSERT INTO t SELECT id, value + 1 {}"
+            " ON CONFLICT (id) DO UPDATE SET value = excluded.value"
+        ),
+    ],
+)
+def test_an_inlined_function_loses_no_update(session, other_session, statement):
+    session.execute("CREATE FUNCTION get_rows() RETURNS SETOF t STABLE LANGUAGE sql AS 'TABLE t'")
+    statement = statement.format(f"FROM get_rows() WHERE id = 1 AND {PAUSE_AT_ROW}")
+    run_paused(session, other_session, statement, "UPDATE t SET value = 10")
+    assert try_statement(session, "SELECT value FROM t WHERE id = 1") == [(11,)]
+
+
 def test_concurrent_increments_add_up(session, other_session, open_session):
     def run_increments(increment):
         with open_session() as connection:

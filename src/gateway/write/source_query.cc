@@ -164,6 +164,16 @@ bool collect_nyala_tables(Node* node, void* relation_ids) {
                            QTW_EXAMINE_RTES_BEFORE);
 }
 
+/// True if the planner may replace a function in a FROM clause by scans of tables.
+bool has_function_source(Node* node, void* context) {
+  if (node == nullptr) return false;
+  if (IsA(node, RangeTblEntry))
+    return calls_query_function(castNode(RangeTblEntry, node)->functions);
+  if (!IsA(node, Query)) return expression_tree_walker(node, has_function_source, context);
+  return query_tree_walker(castNode(Query, node), has_function_source, context,
+                           QTW_EXAMINE_RTES_BEFORE);
+}
+
 /// True if PostgreSQL too would compute all columns of `entry` before it joins them to the target.
 /// `statement` is the write that `entry` belongs to, or null for an entry of a subquery.
 bool is_computed_before_join(const RangeTblEntry* entry, const Query* statement) {
@@ -211,7 +221,8 @@ class StatementSplitter {
     // This removes one element, for the target's own entry.
     read_tables = list_delete_oid(read_tables, plan_.relation_id);
     plan_.has_unchecked_reads = calls_query_function(query_) || read_tables != NIL;
-    plan_.has_self_reference = list_member_oid(read_tables, plan_.relation_id);
+    plan_.has_self_reference = list_member_oid(read_tables, plan_.relation_id) ||
+                               has_function_source(reinterpret_cast<Node*>(query_), nullptr);
     if (query_->commandType == CMD_INSERT) {
       split_insert();
     } else {
