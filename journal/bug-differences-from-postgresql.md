@@ -5,7 +5,7 @@
 | Difference | Cause | What was considered |
 |---|---|---|
 | A write that is later rolled back shows a row's earlier value, where PostgreSQL would have waited for the row's uncommitted writer | No tablet knows of uncommitted writes | A savepoint's writes [became locks of their commit](bug-rolled-back-write-causes-no-conflict.md). That leaves a `ROLLBACK` of the whole transaction, a holder that commits first, and the lock of an absent key that its tablet has forgotten. Reads that disagreed under such a write go unnoticed if DDL changes or drops its table, or if the transaction also inserts there and both the row and its history are gone. The first has no step left that could fail. It needs a lock from each statement on, which an idle client would then hold |
-| A savepoint with a write and a query is rolled back, another session truncates the table, and the commit gives 40001 | The truncation removes the history that [confirms the reads](bug-rolled-back-write-causes-no-conflict.md) | Accepting such a commit let a wrong total be stored |
+| A savepoint with a write and a query is rolled back, another session truncates the table or [uses the inserted key](bug-later-use-hides-lock-of-absent-key.md), and the commit gives 40001 | The truncation removes the history that [confirms the reads](bug-rolled-back-write-causes-no-conflict.md) | Accepting such a commit let a wrong total be stored |
 | After many errors in the savepoints of a large transaction, a conflict can show as a function's own error. The commit still gives 40001 | [Predictions](bug-conflict-shows-as-error-in-block.md) stop after 50,000 rows | Without that limit, 1,000 errors among 5,000 updates took 32 s instead of 2.5 s |
 
 **Test.** `tests/known_bugs/test_differences_from_postgresql.py`, as expected failures.

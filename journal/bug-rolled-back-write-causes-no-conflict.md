@@ -16,8 +16,8 @@ Without that history, it requires that nobody has written them since. The first 
 independent check of storage showed that it failed a block which waits for another's write and tries again, and that its
 checks could exceed the row limit. It also took a later `TRUNCATE` of a table with only rolled-back writes for a conflict.
 
-The check of that repair found more: each write now counts only from its own read on, a later use of an absent key is
-ignored, and without history a row that the transaction cannot have inserted must still exist. So a concurrent `TRUNCATE`
+The check of that repair found more: each write now counts only from its own read on,
+and without history a row that the transaction cannot have inserted must still exist. So a concurrent `TRUNCATE`
 gives 40001 after several such reads, whether or not they disagreed.
 
 **Cost.** A commit sends its rolled-back keys, 0.65 s for a million, and needs their tablets. Both sides get 40001 more

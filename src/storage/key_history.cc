@@ -66,11 +66,9 @@ Result<void> check_absent_keys(const Snapshot& snapshot, std::span<const std::st
                         "a row with one of the keys was written: absent_since={} write_time={}",
                         absent_since, write_time);
     }
-    // The lock of an absent row leaves no row.
+    // The lock of an absent row leaves no row. A use after the snapshot may have replaced it.
     const StoreLock lock(snapshot.state->mutex);
-    const DeletedRows& deleted_rows = snapshot.state->deleted_rows;
-    if (deleted_rows.was_inserted_after(hashed_key.hash, absent_since) &&
-        !deleted_rows.was_inserted_after(hashed_key.hash, snapshot.timestamp)) {
+    if (snapshot.state->deleted_rows.was_inserted_after(hashed_key.hash, absent_since)) {
       return make_error(ErrorCode::kConflict, "one of the keys was locked: absent_since={}",
                         absent_since);
     }

@@ -40,6 +40,15 @@ def test_a_truncation_after_a_rolled_back_write_is_no_conflict(sessions):
     assert_equal("COMMIT", try_statement(session, "COMMIT"))
 
 
+def test_a_later_use_of_a_rolled_back_key_is_no_conflict(sessions):
+    session, other_session = sessions
+    session.execute("BEGIN; SAVEPOINT s; INSERT INTO t VALUES (-1); TABLE t")
+    other_session.execute("INSERT INTO t VALUES (-2)")
+    session.execute("TABLE t; ROLLBACK TO s")
+    other_session.execute("INSERT INTO t VALUES (-1); DELETE FROM t")
+    assert_equal("COMMIT", try_statement(session, "COMMIT"))
+
+
 def test_a_write_that_is_rolled_back_waits_or_conflicts(sessions):
     session, other_session = sessions
     increment = "UPDATE t SET value = value + 1 WHERE id = 1 RETURNING value"

@@ -73,7 +73,6 @@ def test_a_rolled_back_write_does_not_fail_its_own_commit(session, other_session
         (roll_back("INSERT INTO t SELECT 5, count(*) FROM t"), "TRUNCATE t"),
         (undone, f"{INCREMENT}; {INSERTION}"),
         (undone, "DELETE FROM t"),
-        (undone, f"{INSERTION}; DELETE FROM t"),
         (f"{undone}; SET LOCAL nyala.max_transaction_rows = 1; {WRITE_LOG}", "SELECT"),
         (
             f"SET LOCAL nyala.max_transaction_rows = 2; {roll_back('DELETE FROM t')}; {INSERTION}",
@@ -96,6 +95,14 @@ def test_a_truncation_does_not_hide_a_rolled_back_conflict(session, other_sessio
     other_session.execute(f"{INCREMENT}; {WRITE_LOG}")
     session.execute(f"{READ_LOG}; ROLLBACK TO s")
     other_session.execute("TRUNCATE t")
+    assert try_statement(session, "COMMIT") == "40001"
+
+
+def test_a_later_lock_does_not_hide_a_rolled_back_conflict(session, other_session):
+    session.execute(f"BEGIN; SAVEPOINT s; {INSERTION}; {READ_LOG}")
+    other_session.execute(f"BEGIN; {roll_back(INSERTION)}; {WRITE_LOG}; COMMIT")
+    session.execute(f"{READ_LOG}; ROLLBACK TO s")
+    other_session.execute(f"BEGIN; {roll_back(INSERTION)}; COMMIT")
     assert try_statement(session, "COMMIT") == "40001"
 
 
