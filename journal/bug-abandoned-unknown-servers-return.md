@@ -18,6 +18,7 @@ new group's replicas. They now delete none while the leader reports a lower inde
 membership index passes it, so the tablet counts as unavailable and is not repaired. That is open, with an expected failure in
 `tests/known_bugs/test_masters_miss_tablet_recovery.py`.
 
-**Cost.** Such a server is rebuilt, like an abandoned one, even if its replica was only a leftover.
+**Cost.** Such a server is rebuilt, like an abandoned one. One that has other replicas too deletes only those of recovered tablets:
+see [bug-leftover-replica-discards-sole-copy.md](bug-leftover-replica-discards-sole-copy.md).
 
 **Test.** `AbandonedServersTest` and `no_replica_is_deleted_after_a_missed_recovery_of_its_tablet` in `tests/master/recovered_catalog_test.cc`.

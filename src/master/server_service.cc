@@ -49,20 +49,20 @@ std::vector<pb::WaitingReplica> list_unfenced_replicas(const Catalog& catalog, S
   return replicas;
 }
 
-/// True if the server may be a member of a group that `nyala recover` has given up. Recovered
-/// masters can have missed that membership, and then did not abandon the server.
-bool has_abandoned_replica(const Catalog& catalog, const pb::RegisterServerRequest& request) {
-  return request.recovery_count() < catalog.get_recovery_count() &&
-         std::ranges::any_of(
-             request.tablet_ids(),
-             [&](uint64_t tablet_id) {
-               const auto tablet = catalog.get_tablets().find({tablet_id});
-               if (tablet == catalog.get_tablets().end() || !tablet->second.is_recovered())
-                 return false;
-               const pb::Member* member =
-                   find_member(tablet->second.membership(), {request.claim().server_id()});
-               return member == nullptr || member->is_learner();
-             });
+/// Returns the server's replicas that may belong to a group that `nyala recover` has given up.
+/// Recovered masters can have missed that membership, and then did not abandon the server.
+std::vector<uint64_t> list_abandoned_tablet_ids(const Catalog& catalog,
+                                                const pb::RegisterServerRequest& request) {
+  std::vector<uint64_t> tablet_ids;
+  if (request.recovery_count() >= catalog.get_recovery_count()) return tablet_ids;
+  for (const uint64_t tablet_id : request.tablet_ids()) {
+    const auto tablet = catalog.get_tablets().find({tablet_id});
+    if (tablet == catalog.get_tablets().end() || !tablet->second.is_recovered()) continue;
+    const pb::Member* member =
+        find_member(tablet->second.membership(), {request.claim().server_id()});
+    if (member == nullptr || member->is_learner()) tablet_ids.push_back(tablet_id);
+  }
+  return tablet_ids;
 }
 
 void describe_waiting_replicas(const Catalog& catalog, const ClusterView& view,
@@ -170,9 +170,15 @@ void ServerService::register_server(const pb::RegisterServerRequest& request,
   // The server may have lost the fence that it has reported.
   response.set_gateway_fence(
       std::max(get_gateway_fence(), coordinator_.get_view().get_server(server_id).gateway_fence));
+  const std::vector<uint64_t> abandoned_ids =
+      list_abandoned_tablet_ids(replica_.get_catalog(), request);
+  response.mutable_abandoned_tablet_ids()->Add(abandoned_ids.begin(), abandoned_ids.end());
+  // A new identity then costs no replica, and keeps the files as suspect data.
+  const bool has_only_abandoned_replicas =
+      !abandoned_ids.empty() && std::ssize(abandoned_ids) == request.tablet_ids_size();
   // The view has positions that are not yet in the catalog.
   if (request.claim().wal_position() < coordinator_.get_view().get_server(server_id).wal_position ||
-      has_abandoned_replica(replica_.get_catalog(), request)) {
+      has_only_abandoned_replicas) {
     response.set_is_disk_outdated(true);
     return reply(response);
   }

@@ -100,6 +100,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void create_replica(Configuration configuration, std::string metadata,
                       CompletionCallback on_done);
   void remove_replica(LogIndex configuration_index, CompletionCallback on_done);
+  void discard_replica(CompletionCallback on_done);
   void drop_replica(CompletionCallback on_done);
 
  private:

@@ -132,6 +132,10 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     get_or_add_replica(tablet_id).remove_replica(configuration_index, std::move(on_done));
   }
 
+  void discard_replica(TabletId tablet_id, CompletionCallback on_done) override {
+    get_or_add_replica(tablet_id).discard_replica(std::move(on_done));
+  }
+
   void drop_replica(TabletId tablet_id, CompletionCallback on_done) override {
     get_or_add_replica(tablet_id).drop_replica(std::move(on_done));
   }

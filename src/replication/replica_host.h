@@ -298,6 +298,9 @@ class ReplicaHost {
   /// since.
   virtual void remove_replica(TabletId tablet_id, LogIndex configuration_index,
                               CompletionCallback on_done) = 0;
+  /// Like remove_replica, for a replica whose group was restarted by force_sole_voter elsewhere, so
+  /// that its configuration indexes are not comparable with the group's.
+  virtual void discard_replica(TabletId tablet_id, CompletionCallback on_done) = 0;
   /// Deletes the data because the whole group is deleted. The replica is never created again.
   virtual void drop_replica(TabletId tablet_id, CompletionCallback on_done) = 0;
 

@@ -271,6 +271,15 @@ void HostedReplica::remove_replica(LogIndex configuration_index, CompletionCallb
       std::move(on_done));
 }
 
+void HostedReplica::discard_replica(CompletionCallback on_done) {
+  enqueue_request(
+      [this](CompletionCallback on_done) {
+        membership_index_ = {};
+        delete_data(StoredState::kTombstone, std::move(on_done));
+      },
+      std::move(on_done));
+}
+
 void HostedReplica::drop_replica(CompletionCallback on_done) {
   enqueue_request(std::bind_front(&HostedReplica::delete_data, this, StoredState::kDropped),
                   std::move(on_done));

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "server/command_executor.h"
 #include "server/trust_disk.h"
@@ -162,6 +163,7 @@ class ClusterMemberImpl final : public ClusterMember {
     heartbeater_->get_fence_file().raise_fence(response->gateway_fence());
     cluster_id_ = {response->cluster_id()};
     next_tablet_id_ = {response->next_tablet_id()};
+    abandoned_tablet_ids_.insert_range(response->abandoned_tablet_ids());
     retired_ids_ = response->retired_ids();
     if (poll_) return evaluate_claim();
     if (command_executor_) start_heartbeats();
@@ -245,7 +247,22 @@ class ClusterMemberImpl final : public ClusterMember {
     if (!started) environment_.abort_process(started.error());
   }
 
+  /// The first heartbeat's response ends the masters' check for these replicas, so their deletion
+  /// must be durable by then.
+  void discard_abandoned_replicas() {
+    for (const uint64_t tablet_id : abandoned_tablet_ids_) {
+      spdlog::warn("discarding a replica that `nyala recover` has given up: tablet_id={}",
+                   tablet_id);
+      core_->get_host().discard_replica({tablet_id}, [this, tablet_id](Result<void> discarded) {
+        if (!discarded) return environment_.abort_process(discarded.error());
+        abandoned_tablet_ids_.erase(tablet_id);
+        if (abandoned_tablet_ids_.empty()) start_heartbeats();
+      });
+    }
+  }
+
   void start_heartbeats() {
+    if (!abandoned_tablet_ids_.empty()) return discard_abandoned_replicas();
     core_->get_verifier().lower_horizon(next_tablet_id_);
     heartbeater_->start_heartbeats();
   }
@@ -284,6 +301,7 @@ class ClusterMemberImpl final : public ClusterMember {
   TabletId next_tablet_id_;
   google::protobuf::RepeatedPtrField<pb::IdRange> retired_ids_;
   /// See pb::RegisterServerRequest and pb::RegisterServerResponse.
+  std::set<uint64_t> abandoned_tablet_ids_;
   bool may_be_copy_ = false;
   bool awaits_operator_ = false;
   bool has_repeated_claim_ = false;

@@ -39,6 +39,20 @@ class RecoveredCatalogTest : public MasterTest {
     set_site_running(1, true);
   }
 
+  void recover_tablets() {
+    run_for(40s);
+    pb::RecoverTabletsRequest request;
+    request.set_accepts_data_loss(true);
+    ASSERT_GT(check_ok(run_call(kRecoverTabletsMethod, request)).tablets_size(), 0);
+  }
+
+  TableHandle create_unreplicated_table(const std::string& name, uint32_t bucket_count) {
+    pb::TableChange change = make_create_table(name, bucket_count);
+    change.mutable_create_table()->set_replication_factor(1);
+    check_ok(change_table(change));
+    return open_table(name);
+  }
+
   void expect_rows_after_return(const TableHandle& table) {
     check_ok(insert_rows(table, 100, 1000));
     set_site_running(0, true);
@@ -135,6 +149,69 @@ TEST_P(AbandonedServersTest, that_the_surviving_master_never_knew_are_refused) {
   check_ok(get_tserver(0).start_server());
   ASSERT_TRUE(wait_until_healthy());
   EXPECT_EQ(count_rows(table), 100);
+}
+
+TEST_F(RecoveredCatalogTest, a_leftover_replica_of_a_recovered_tablet_costs_no_other_replica) {
+  start_cluster(3, 4);
+  const TableHandle notes = create_unreplicated_table("notes", 4);
+  check_ok(insert_rows(notes, 0, 100));
+  const TableHandle events = create_table("events", 4);
+  run_for(1s);
+  const uint64_t server_id = get_server_status(get_tserver(0)).server_id();
+  get_tserver(0).get_machine().kill_process();
+  run_for(60s);
+  get_master(1).get_machine().kill_process();
+  for (const size_t index : {1, 2}) get_tserver(index).get_machine().kill_process();
+  start_recovery();
+  recover_tablets();
+  check_ok(insert_rows(events, 0, 100));
+
+  check_ok(get_tserver(0).start_server());
+  run_for(30s);
+  EXPECT_EQ(get_server_status(get_tserver(0)).server_id(), server_id);
+  EXPECT_EQ(count_rows(events), 100);
+}
+
+TEST_F(RecoveredCatalogTest, missed_members_of_a_recovered_tablet_keep_their_other_replicas) {
+  start_cluster(3, 5);
+  const auto set_modes = [&](std::initializer_list<size_t> indexes, pb::ServerMode mode) {
+    for (const size_t index : indexes) set_server_mode(get_tserver(index), mode);
+    run_for(5s);
+  };
+  set_modes({0, 1, 2}, pb::SERVER_MODE_MAINTENANCE);
+  const TableHandle notes = create_unreplicated_table("notes", 2);
+  check_ok(insert_rows(notes, 0, 100));
+  for (const size_t index : {3, 4}) get_tserver(index).get_machine().kill_process();
+  set_modes({0, 1, 2}, pb::SERVER_MODE_ACTIVE);
+  const TableHandle events = create_table("events", 1);
+  run_for(1s);
+
+  // Master 1 and server 0 miss that servers 3 and 4 become a majority of the group.
+  get_master(1).get_machine().kill_process();
+  get_tserver(0).get_machine().kill_process();
+  for (int64_t key = -100; key < 0; ++key) check_ok(insert_rows(events, key, 1));
+  for (const size_t index : {3, 4}) check_ok(get_tserver(index).start_server());
+  run_for(60s);
+  get_tserver(1).get_machine().kill_process();
+  run_for(60s);
+  for (const size_t index : {3, 4}) {
+    ASSERT_EQ(get_tserver(index).get_metric("nyala_tablet_replicas"), 2);
+  }
+  for (const size_t index : {2, 3, 4}) get_tserver(index).get_machine().kill_process();
+  check_ok(get_tserver(0).start_server());
+  start_recovery();
+  recover_tablets();
+  client_.emplace(cluster_->create_client_environment("writer"),
+                  ClientOptions{.master_addresses = cluster_->get_master_addresses()});
+  check_ok(insert_rows(open_table("events"), 0, 30));
+
+  get_tserver(0).get_machine().kill_process();
+  for (const size_t index : {3, 4}) check_ok(get_tserver(index).start_server());
+  run_for(10s);
+  EXPECT_EQ(count_rows(open_table("notes")), 100);
+  check_ok(get_tserver(0).start_server());
+  ASSERT_TRUE(wait_until_healthy());
+  EXPECT_EQ(count_rows(open_table("events")), 30);
 }
 
 TEST_F(RecoveredCatalogTest, no_replica_is_deleted_after_a_missed_recovery_of_its_tablet) {
