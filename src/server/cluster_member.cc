@@ -250,7 +250,8 @@ class ClusterMemberImpl final : public ClusterMember {
   /// The first heartbeat's response ends the masters' check for these replicas, so their deletion
   /// must be durable by then.
   void discard_abandoned_replicas() {
-    for (const uint64_t tablet_id : abandoned_tablet_ids_) {
+    // A callback may run inside its call.
+    for (const uint64_t tablet_id : std::set(abandoned_tablet_ids_)) {
       spdlog::warn("discarding a replica that `nyala recover` has given up: tablet_id={}",
                    tablet_id);
       core_->get_host().discard_replica({tablet_id}, [this, tablet_id](Result<void> discarded) {
