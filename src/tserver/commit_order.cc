@@ -299,10 +299,7 @@ pb::ContactRequest CommitOrder::make_contact_request() const {
   for (const auto& [address, peer] : peers_) {
     if (peer.silent_tick_count >= kSuspectedTickCount) request.add_suspected_addresses(address);
   }
-  const auto witness_addresses = listed_addresses_ | std::views::take(listed_witness_count_);
-  request.set_needs_durable_timestamp(
-      std::ranges::find_first_of(witness_addresses, request.suspected_addresses()) !=
-      witness_addresses.end());
+  request.set_needs_durable_timestamp(!server_witnesses_.get_members().empty());
   return request;
 }
 

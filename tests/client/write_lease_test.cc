@@ -200,6 +200,19 @@ TEST_F(WriteLeaseTest, restarted_masters_remember_the_clock_of_stopped_servers) 
   EXPECT_GT(increment_rows(find_key(2), find_key(2) + 1), timestamp);
 }
 
+TEST_F(WriteLeaseTest, an_idle_server_with_a_slow_clock_keeps_the_order_after_all_have_crashed) {
+  start_servers(3, 3);
+  servers_[2]->get_machine().set_wall_clock_offset(-50s);
+  get_simulation().run_for(30s);
+  const Timestamp timestamp = increment_rows(find_key(0), find_key(0) + 1);
+  for (SimulatedNode* node : servers_) node->get_machine().kill_process();
+  for (SimulatedNode* node : masters_) node->get_machine().kill_process();
+  for (SimulatedNode* node : masters_) check_ok(node->start_server());
+  check_ok(servers_[2]->start_server());
+  restart_client();
+  EXPECT_GT(increment_rows(find_key(2), find_key(2) + 1), timestamp);
+}
+
 TEST_F(WriteLeaseTest, restarting_masters_do_not_revive_a_dead_server) {
   start_servers(3, 1);
   servers_[2]->get_machine().kill_process();
