@@ -9,6 +9,8 @@
 **Fix:** The spec spills with the rows, and a chunk has 56 bytes. The arrays and maps that grow with the number of
 statements are mapped from files above 16 MiB. Merging chunks was rejected, because alternating tables or savepoints
 defeat it.
+A later fix added a timestamp, which made it 72 bytes and raised the peak from 728 to 853 MiB. The flags are now bit fields, and a
+`static_assert` keeps the size.
 
 **Cost:** Disk space in the gateway's directory.
 

@@ -17,7 +17,7 @@ class OutcomeSet {
   }
   static constexpr OutcomeSet from_bits(uint32_t bits) {
     OutcomeSet set;
-    set.bits_ = bits;
+    set.bits_ = static_cast<uint16_t>(bits);
     return set;
   }
 
@@ -30,7 +30,8 @@ class OutcomeSet {
   friend bool operator==(OutcomeSet, OutcomeSet) = default;
 
  private:
-  uint32_t bits_ = 0;
+  static_assert(static_cast<int>(RowOutcome::kDatetimeOverflow) < 16);
+  uint16_t bits_ = 0;
 };
 
 /// The number of rows with each outcome.

@@ -64,16 +64,16 @@ bool WriteBuffer::has_capacity(const WriteBatch& batch) const {
 
 WriteChunk WriteBuffer::store_batch(Oid relation_id, WriteBatch batch) {
   if (!has_capacity(batch)) throw_size_limit_error();
-  WriteChunk chunk{.relation_id = relation_id,
-                   .kind = batch.spec.kind,
+  WriteChunk chunk{.kind = batch.spec.kind,
                    .is_version_check = static_cast<bool>(batch.spec.unchanged_since),
                    .checks_forgotten_keys = batch.spec.checks_forgotten_keys,
-                   .key_column_count = static_cast<uint8_t>(batch.rows.columns.size() -
-                                                            batch.spec.get_value_count()),
+                   .relation_id = relation_id,
                    .first_operation = get_operation_count(),
                    .row_count = static_cast<uint32_t>(batch.rows.row_count),
                    .size_bytes = measure_batch(batch),
-                   .subtransaction_id = GetCurrentSubTransactionId()};
+                   .subtransaction_id = GetCurrentSubTransactionId(),
+                   .key_column_count = static_cast<uint8_t>(batch.rows.columns.size() -
+                                                            batch.spec.get_value_count())};
   if (memory_bytes_ + chunk.size_bytes <= kMaxMemoryBytes) {
     memory_bytes_ += chunk.size_bytes;
     chunk.batch_location = next_batch_key_++;

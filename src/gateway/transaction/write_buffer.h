@@ -21,24 +21,24 @@
 namespace nyala {
 
 struct ChunkOptions {
-  /// An existing row is a constraint violation. For other inserts it is a concurrency conflict.
-  bool is_plain_insert = false;
-  /// The outcomes were computed from a read, so only a concurrent write can cause another.
-  bool is_predicted = false;
-  /// Those outcomes depend on stored values, which no check covers.
-  bool has_condition = false;
-  /// The operations change nothing, but their rows count as written. See RowLocks.
-  bool is_lock_only = false;
-  /// False if the transaction had created or truncated the relation before.
-  bool has_stored_table = true;
-  /// The gateway has evaluated the statement on the stored rows.
-  bool is_evaluated = false;
-  /// The checks or locks stem from RolledBackWrites.
-  bool is_rolled_back = false;
-  /// The transaction commits only if every row has one of these outcomes.
-  OutcomeSet allowed_outcomes = kSuccessfulOutcomes;
   /// Of the read from which the outcomes were computed.
   Timestamp read_timestamp = kMaxTimestamp;
+  /// The transaction commits only if every row has one of these outcomes.
+  OutcomeSet allowed_outcomes = kSuccessfulOutcomes;
+  /// An existing row is a constraint violation. For other inserts it is a concurrency conflict.
+  bool is_plain_insert : 1 = false;
+  /// The outcomes were computed from a read, so only a concurrent write can cause another.
+  bool is_predicted : 1 = false;
+  /// Those outcomes depend on stored values, which no check covers.
+  bool has_condition : 1 = false;
+  /// The operations change nothing, but their rows count as written. See RowLocks.
+  bool is_lock_only : 1 = false;
+  /// False if the transaction had created or truncated the relation before.
+  bool has_stored_table : 1 = true;
+  /// The gateway has evaluated the statement on the stored rows.
+  bool is_evaluated : 1 = false;
+  /// The checks or locks stem from RolledBackWrites.
+  bool is_rolled_back : 1 = false;
 };
 
 /// The statement that buffers an operation.
@@ -59,14 +59,13 @@ enum class ChunkRole : uint8_t {
 
 /// One batch of operations or checks on one relation. A transaction can have one for each row.
 struct WriteChunk {
-  Oid relation_id = InvalidOid;
-  ChunkRole role = ChunkRole::kOperation;
+  [[no_unique_address]] ChunkOptions options;
+  ChunkRole role : 2 = ChunkRole::kOperation;
   /// These three repeat the batch's WriteSpec, which may be in the spill file.
-  OperationKind kind{};
-  bool is_version_check = false;
-  bool checks_forgotten_keys = false;
-  uint8_t key_column_count = 0;
-  ChunkOptions options;
+  OperationKind kind : 3 {};
+  bool is_version_check : 1 = false;
+  bool checks_forgotten_keys : 1 = false;
+  Oid relation_id = InvalidOid;
   /// Checks are not numbered. They precede the operation with this index.
   OperationIndex first_operation = 0;
   uint32_t row_count = 0;
@@ -78,9 +77,11 @@ struct WriteChunk {
   SubTransactionId discarded_by = InvalidSubTransactionId;
   /// Zero if the batch is in memory.
   uint32_t spill_size_bytes = 0;
+  uint8_t key_column_count = 0;
   /// The batch's offset in the spill file, or its key among the batches in memory.
-  uint64_t batch_location = 0;
+  uint64_t batch_location : 56 = 0;
 };
+static_assert(sizeof(WriteChunk) == 56);
 
 /// Holds 64 MB of rows in memory and the rest in a file. Methods require C++ mode, except that
 /// the const methods, clear_writes and the discard methods raise no error.

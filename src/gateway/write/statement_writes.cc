@@ -266,7 +266,7 @@ void StatementWrites::remove_skipped_rows(WriteBatch& batch,
     const OutcomeSet outcomes = get_skipped_outcomes(batch.spec.kind);
     if (batch.spec.kind == OperationKind::kUpsert) {
       append_operations(std::move(skipped),
-                        {.is_predicted = true, .is_lock_only = true, .allowed_outcomes = outcomes});
+                        {.allowed_outcomes = outcomes, .is_predicted = true, .is_lock_only = true});
     } else {
       append_checks(std::move(skipped), outcomes);
     }
@@ -340,10 +340,10 @@ void StatementWrites::buffer_evaluated_rows(BatchBuilder& builder, Timestamp rea
   batch.spec.is_rewrite =
       batch.spec.kind == OperationKind::kUpdate && batch.spec.assignments.empty();
   const OutcomeSet outcomes = get_applied_outcomes(batch.spec.kind);
-  append_operations(std::move(batch), {.is_predicted = true,
-                                       .is_evaluated = true,
+  append_operations(std::move(batch), {.read_timestamp = read_timestamp,
                                        .allowed_outcomes = outcomes,
-                                       .read_timestamp = read_timestamp});
+                                       .is_predicted = true,
+                                       .is_evaluated = true});
 }
 
 void StatementWrites::buffer_locked_rows(BatchBuilder& builder) {
@@ -353,7 +353,7 @@ void StatementWrites::buffer_locked_rows(BatchBuilder& builder) {
   if (is_immediate_ || table_ == nullptr || !are_row_locks_checked()) return;
   append_operations(
       std::move(batch),
-      {.is_predicted = true, .is_lock_only = true, .allowed_outcomes = {RowOutcome::kSkipped}});
+      {.allowed_outcomes = {RowOutcome::kSkipped}, .is_predicted = true, .is_lock_only = true});
 }
 
 RowChecks StatementWrites::create_checks(std::span<const ColumnId> columns) {
