@@ -166,23 +166,31 @@ Result<void> add_ddl_log(BlockingClient& client, uint64_t catalog_version,
                     manifest.ByteSizeLong(), kMaxDefinitionBytes);
 }
 
-/// Without admin credentials, a restore continues each sequence after the values of its column.
-Result<void> add_sequence_values(BlockingClient& client, pb::BackupManifest& manifest) {
-  const auto response =
-      call_master(client, kReadSequencesMethod, pb::ReadSequencesRequest(), kCatalogTimeout);
-  if (!response && response.error().code == ErrorCode::kPermissionDenied) return {};
-  RETURN_IF_ERROR(response);
-  *manifest.mutable_sequences() = response->sequences();
-  const uint64_t position = response->recovery_position();
-  ASSIGN_OR_RETURN(auto entries, read_ddl_log(client, position, /*skips_redundant_entries=*/true));
-  std::ranges::copy_if(manifest.ddl_log(), std::back_inserter(entries),
-                       &pb::DdlEntry::precedes_recovery);
+Result<void> add_sequence_values(BlockingClient& client, const TableSelection& selection,
+                                 pb::BackupManifest& manifest) {
+  ASSIGN_OR_RETURN(
+      const pb::ReadSequencesResponse response,
+      call_master(client, kReadSequencesMethod, pb::ReadSequencesRequest(), kCatalogTimeout));
+  *manifest.mutable_sequences() = response.sequences();
   std::set<uint64_t> ids;
-  for (const pb::DdlEntry& entry : entries) {
-    for (const pb::DdlEntry::AppliedChange& applied : entry.changes()) {
-      for (const auto& sequence : applied.table().sql_rules().sequences())
+  const auto add_ids = [&](const auto& entries) {
+    for (const auto& entry : entries) {
+      for (const auto& sequence : entry.table().sql_rules().sequences())
         ids.insert(sequence.sequence_id());
     }
+  };
+  const auto entries =
+      read_ddl_log(client, response.recovery_position(), /*skips_redundant_entries=*/true);
+  if (entries) {
+    for (const pb::DdlEntry& entry : *entries) add_ids(entry.changes());
+  } else if (entries.error().code == ErrorCode::kPermissionDenied) {
+    // Only the DDL log tells which sequences are newer than the recovery.
+    add_ids(selection.entries);
+  } else {
+    return std::unexpected(entries.error());
+  }
+  for (const pb::DdlEntry& entry : manifest.ddl_log()) {
+    if (entry.precedes_recovery()) add_ids(entry.changes());
   }
   manifest.mutable_unconfirmed_sequence_ids()->Assign(ids.begin(), ids.end());
   return {};
@@ -212,7 +220,7 @@ Result<BackupSummary> back_up_tables(BlockingClient& client, FileSystem& file_sy
   } else {
     observer.report_notice(fmt::format("a backup of tables alone omits {}", kSqlDefinitions));
   }
-  RETURN_IF_ERROR(add_sequence_values(client, manifest));
+  RETURN_IF_ERROR(add_sequence_values(client, source.selection, manifest));
 
   std::vector<std::string> paths;
   absl::Cleanup remove_files = [&] {

@@ -1,6 +1,7 @@
 """A recovery of the masters treats restored sequences like any others."""
 
 from cluster.test_recovered_catalog import read_survivor_command, recover_masters
+from cluster_control import run_nyala
 from sql.statements import try_statement
 
 
@@ -39,14 +40,20 @@ def test_backup_after_a_recovery_keeps_sequences_stopped(create_cluster):
         session.execute("SELECT setval('confirmed', 5)")
         source.run_command("backup", source.scratch_directory / "backup")
         source.run_command("backup", source.scratch_directory / "tables", "invoices")
+        reader = source.scratch_directory / "reader"
+        authority = source.directory / "credentials"
+        run_nyala("credentials", "issue", authority, "--role", "read-only", "--output", reader)
+        flags = ["--masters", ",".join(source.get_status()["masters"]), "--credentials", reader]
+        run_nyala("backup", *flags, source.scratch_directory / "reader-tables", "invoices")
 
-    cluster = create_cluster(masters=1, tservers=1)
-    assert "setval" in cluster.run_command("restore", source.scratch_directory / "tables").stderr
-    session = cluster.open_connection()
-    insert = "INSERT INTO invoices DEFAULT VALUES RETURNING code"
-    assert try_statement(session, insert) == "2200H"
-    session.execute("SELECT setval('numbers', 1)")
-    assert try_statement(session, insert) == [("2",)]
+    for name in ("tables", "reader-tables"):
+        cluster = create_cluster(masters=1, tservers=1)
+        assert "setval" in cluster.run_command("restore", source.scratch_directory / name).stderr
+        session = cluster.open_connection()
+        insert = "INSERT INTO invoices DEFAULT VALUES RETURNING code"
+        assert try_statement(session, insert) == "2200H"
+        session.execute("SELECT setval('numbers', 1)")
+        assert try_statement(session, insert) == [("2",)]
 
     # The second round restores a backup of the restored cluster.
     for expected_value in (6, 1006):
