@@ -39,7 +39,15 @@ power loss, partitions, packet loss, clock skew, and full, wiped, corrupt and re
 - In 9304, resends after a removal on a full disk had an unknown outcome.
 - In 9310, the first `trust-disk --accept-data-loss` took effect but exited with 1. [One cause is fixed](bug-trust-disk-fails-after-taking-effect.md).
 
+At 76cc836, nine histories (seeds 9402 to 9410) with 627,103 operations and 131 faults had no violation. Seed 9401 restored an old
+image of one of two replicas, which loses the majority, and skipped its final reads. At 4808d0c, twelve (14401 to 14410, 14412 and
+14420) with 696,215 operations and 216 faults had none, and all did their final reads. Both sets had 1, 2, 3 and 5 replicas. They do
+not cover import, export, backups, upgrades or credentials. Reading the code found bugs at both commits that no history showed.
+
 ## Sanitizers
+
+At 76cc836, the C++ tests gave no report under ASan, UBSan and TSan. `gives_the_same_aggregates_with_a_scan_cache` reached its
+limit of 900 s in both builds, at the lowest priority on a machine with a load of 70 to 100.
 
 At 17531cd, the 785 unit tests passed under TSan.
 
