@@ -48,3 +48,45 @@ machine's CPUs waited 330 to 700 s in total for their host, against at most 17 s
 
 With SQL writers, one disturbed run of each commit fell behind: 230,000 rows/s for 7fde4f1, and 192,000 for a5c4025. Only the first
 pair of runs was undisturbed on both sides. It shows no cost for native writers, and 13% on the median SQL write.
+
+## `dense` and a failover at 27f3cd1
+
+The same method, with a third command in each run: `nyala bench --profile wide --duration 36 --fault kill --checked-answers 2 --no-table-check`.
+The CPUs waited for their host for 367, 16 and 24 s in the runs of 7fde4f1, and for 16, 81 and 12 s in those of 27f3cd1. The
+measurement's overall time limit interrupted the third `kill` run of 27f3cd1 after second 30, so it has no figures. No completed run
+had a wrong answer or a failed query, and no `dense` run a wrong row. Fixes after 27f3cd1 are not measured.
+
+| Writers | | 7fde4f1, p50 | 27f3cd1, p50 | 7fde4f1, p99 | 27f3cd1, p99 |
+|---|---|---|---|---|---|
+| Native | Write batch | 5.5, 3.6, 3.5 | 3.4, 3.4, 3.6 | 18, 12, 11 | 9.5, 10, 11 |
+| | `status_board` | 7.5, 5.9, 5.6 | 5.7, 5.4, 5.7 | 23, 14, 11 | 11, 11, 14 |
+| | `track` | 2.1, 1.5, 1.5 | 1.4, 1.5, 1.6 | 7.7, 3.5, 3.9 | 3.4, 4.0, 4.4 |
+| SQL | Write batch | 1,556, 33, 32 | 34, 37, 32 | 3,315, 56, 57 | 57, 113, 54 |
+| | `status_board` | 24, 11.8, 11.8 | 12.0, 12.8, 11.1 | 60, 25, 23 | 22, 50, 23 |
+| | `track` | 10, 4.2, 4.2 | 4.7, 5.4, 4.4 | 27, 11, 13 | 11, 27, 12 |
+| Native, `wide` with `kill` | Write batch | 28, 25, 22 | 31, 47 | 223, 497, 64 | 406, 488 |
+| | `status_board` | 29, 27, 23 | 33, 48 | 230, 476, 126 | 175, 397 |
+| | `track` | 3.4, 3.1, 2.8 | 5.5, 6.7 | 27, 33, 14 | 56, 71 |
+
+| `wide` with `kill` | 7fde4f1 | 27f3cd1 |
+|---|---|---|
+| Longest write stall | 542, 1,240, 337 | 756, 752 |
+| The same for tablets without a replica on the killed server | 44, 55, 34 | 215, 213 |
+| Write p99 before the fault | 53, 49, 43 | 68, 94 |
+| Query p99 before the fault | 44, 46, 34 | 57, 74 |
+| Query p99 in the 10 s after it | 102, 87, 251 | 159, 289 |
+| Tablet server cores | 19.3, 20.2, 20.2 | 21.9, 21.9 |
+| Restart, s | 2.4, 0.7, 0.9 | 0.8, 1.1 |
+
+The first SQL run of 7fde4f1 fell behind, at 239,000 rows/s. All others held 250,000 within 0.2%.
+
+On `dense`, native writers show no cost. With SQL writers, the median run's p50 is 4% higher for writes and 11% higher for `track`
+than in the two undisturbed runs of 7fde4f1.
+
+On `wide`, both runs of 27f3cd1 have higher medians than any run of 7fde4f1, and a higher p99 before the fault. The undisturbed one
+has a p50 that is 27% above the median of 7fde4f1 for writes, 24% for `status_board` and 79% for `track`. Neither commit meets the
+target of 300 ms for the longest stall, and the range of 7fde4f1 is too wide to show a change. Tablets without a replica on the killed
+server now stall about five times as long. That fits the [wait of up to 200 ms for a promised time](bug-separated-leaders-commit-out-of-order.md),
+but the cause was not traced.
+
+For comparison, three `kill` runs of 0.2.0 stalled for 262, 405 and 1,503 ms, and for 42, 48 and 55 ms on the other tablets.
