@@ -29,6 +29,8 @@ At dde9854, 7 of 20,000 seeds from 83,000,000 failed. A later run found 84000730
 | 84000730 | [Two writes committed out of order](bug-stopped-relay-loses-commit-order.md). Fixed |
 | 83009043 | With file errors on every server and a `TRUNCATE`, a producer's resend had an unknown outcome. [Since fixed](bug-file-errors-lose-removed-records.md). It fails at efa2830; later commits change the seed's schedule |
 
+At 7bb454c, none of 20,000 seeds from 86,000,000 failed.
+
 ## Recorded histories
 
 An independent check ran 13 histories at dde9854 (seeds 9301 to 9313), with about 890,000 operations and 156 faults: kills,
@@ -43,6 +45,7 @@ At 76cc836, nine histories (seeds 9402 to 9410) with 627,103 operations and 131 
 image of one of two replicas, which loses the majority, and skipped its final reads. At 4808d0c, twelve (14401 to 14410, 14412 and
 14420) with 696,215 operations and 216 faults had none, and all did their final reads. Both sets had 1, 2, 3 and 5 replicas. They do
 not cover import, export, backups, upgrades or credentials. Reading the code found bugs at both commits that no history showed.
+At 173a208, the same checker found no violation in seeds 14501 and 14502, with 168,920 operations and 43 faults.
 
 ## Sanitizers
 
