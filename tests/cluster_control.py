@@ -11,6 +11,7 @@ import time
 import urllib.error
 import urllib.request
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 import psycopg
@@ -109,7 +110,18 @@ class Cluster:
             shutil.rmtree(node["data_directory"], ignore_errors=True)
         (self.directory / "cluster.json").unlink()
         shutil.rmtree(self.scratch_directory, ignore_errors=True)
+        # They would last as long as the logs.
+        for link in self.list_port_reservations():
+            link.unlink(missing_ok=True)
         self._check_sanitizer_reports()
+
+    def list_port_reservations(self) -> list[Path]:
+        reservations = []
+        for link in Path(f"/tmp/nyala-ports-{os.geteuid()}").glob("*"):
+            with suppress(OSError):
+                if link.samefile(self.directory):
+                    reservations.append(link)
+        return reservations
 
     def get_status(self) -> dict:
         return json.loads(self.run_command("cluster", "status", "--json").stdout)
