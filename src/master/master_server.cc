@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "master/console.h"
+#include "master/durable_contact_log.h"
 #include "master/master_disk_check.h"
 #include "master/master_group.h"
 #include "master/producer_service.h"
@@ -71,13 +72,16 @@ class MasterServer final : public Server {
                return !entry.second.is_replaced() && entry.second.address() == target;
              });
     });
+    contact_log_.emplace(*core_);
     register_trust_handler(core_->get_rpc_server(),
                            std::bind_front(&MasterServer::handle_trust_request, this));
     start_disk_check();
     return {};
   }
 
-  bool is_ready() const override { return is_voter_ && core_->get_verifier().has_finished(); }
+  bool is_ready() const override {
+    return is_voter_ && !contact_log_->is_fetch_pending() && core_->get_verifier().has_finished();
+  }
   Result<void> check_health() const override { return core_->get_host().check_health(); }
 
   void prepare_shutdown(Task on_done) override {
@@ -146,7 +150,9 @@ class MasterServer final : public Server {
     } else if (verdict == kAccepted || options_.recovery_incarnation) {
       start_replica(disk_check_->get_cluster_id());
     } else if (verdict == kOutdated) {
-      if (!std::exchange(is_disk_outdated_, true)) replace_outdated_disk();
+      if (std::exchange(is_disk_outdated_, true)) return;
+      contact_log_->mark_incomplete();
+      replace_outdated_disk();
     } else if (const std::string wait = disk_check_->describe_wait(); !wait.empty()) {
       if (std::exchange(logged_wait_, wait) != wait) spdlog::warn("{}", wait);
     }
@@ -310,6 +316,7 @@ class MasterServer final : public Server {
                    format_hex_id(core_->get_server_id().value),
                    format_hex_id(core_->get_cluster_id().value));
       is_voter_ = true;
+      contact_log_->fetch_bound();
       core_->get_directory().remove_suspect_data();
       return;
     }
@@ -330,6 +337,8 @@ class MasterServer final : public Server {
   CatalogReplica replica_;
   Coordinator coordinator_;
   std::unique_ptr<ServerCore> core_;
+  /// Present with core_.
+  std::optional<DurableContactLog> contact_log_;
   /// Present until the claim is accepted.
   std::optional<MasterDiskCheck> disk_check_;
   std::string logged_wait_;

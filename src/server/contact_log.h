@@ -18,11 +18,13 @@ inline constexpr RpcMethod kRecordContactMethod{270};
 /// Records when each tablet server has last called. Thread ownership: the event loop.
 class ContactLog {
  public:
-  /// `earlier_timestamp` bounds those that the previous process has received.
-  explicit ContactLog(EventLoop& loop, Timestamp earlier_timestamp = {})
-      : loop_(loop), earlier_contact_{loop.get_monotonic_time(), earlier_timestamp.value} {}
+  explicit ContactLog(EventLoop& loop) : loop_(loop), earlier_contact_{loop.get_monotonic_time()} {}
 
-  pb::ContactResponse record_contact(const pb::ContactRequest& request);
+  /// `is_incomplete`: the timestamps that previous processes have received are unknown.
+  pb::ContactResponse record_contact(const pb::ContactRequest& request, bool is_incomplete = false);
+  /// Takes a bound on the timestamps that previous processes have received.
+  void raise_earlier_timestamp(Timestamp timestamp);
+  Timestamp get_max_timestamp() const;
 
  private:
   struct Contact {
@@ -32,12 +34,8 @@ class ContactLog {
 
   EventLoop& loop_;
   /// Any server may have called the previous process until then.
-  const Contact earlier_contact_;
+  Contact earlier_contact_;
   std::map<Address, Contact> contacts_;
 };
-
-/// Serves kRecordContactMethod from a new ContactLog, whose greatest timestamp is saved at `path`.
-/// Blocks.
-void register_contact_handler(Environment& environment, RpcServer& rpc_server, std::string path);
 
 }  // namespace nyala

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <set>
 
-#include "server/contact_log.h"
-
 namespace nyala {
 
 Result<std::unique_ptr<ServerCore>> ServerCore::open_core(
@@ -29,10 +27,6 @@ Result<std::unique_ptr<ServerCore>> ServerCore::open_core(
            (server.is_tablet_server_ && server.is_tablet_server_(target)) ||
            std::ranges::contains(server.list_peer_addresses(), target);
   });
-  if (role == pb::ServerIdentity::ROLE_MASTER) {
-    register_contact_handler(environment, core->rpc_server_,
-                             options.data_directory + "/witnessed-time");
-  }
   RETURN_IF_ERROR(core->rpc_server_.start_listening(options.listen_address));
   spdlog::info("listening: address={} server_id={} incarnation={} wal_position={}",
                options.listen_address, format_hex_id(core->get_server_id().value),

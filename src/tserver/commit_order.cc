@@ -29,6 +29,9 @@ constexpr size_t kMaxFollowedTickCount = 10min / CommitOrder::kTickInterval;
 /// How far a write may be above the last timestamp that its server has told a witness. A report of
 /// silence comes later than this, so adding it moves no clock that is right.
 constexpr Duration kMaxUnwitnessedLead = kWriteLeaseDuration / 2;
+/// After a greater step of its clock, a server that does not depend on the masters waits this long
+/// for them to save it.
+constexpr Duration kStepRecordTimeout = 1s;
 /// A call would not shorten a wait below this.
 constexpr Duration kMinWaitForCall = 500us;
 constexpr Duration kMinTimerDelay = 20us;
@@ -165,6 +168,7 @@ void CommitOrder::set_server_lists(const pb::HeartbeatResponse& response) {
   if (!std::ranges::equal(master_addresses_, response.master_addresses())) {
     master_addresses_.assign_range(response.master_addresses());
     master_witnesses_.set_members({});
+    failed_master_addresses_.clear();
     for (const Address& address : master_addresses_) {
       master_witnesses_.add_member(hash_bytes(address));
       call_master(address);
@@ -310,17 +314,26 @@ void CommitOrder::observe_silent_timestamp(const pb::ContactResponse& response) 
   }
 }
 
+bool CommitOrder::is_clock_step(Timestamp timestamp) const {
+  return timestamp > add_duration(announced_timestamp_, kMaxUnwitnessedLead);
+}
+
 void CommitOrder::call_master(const Address& address) {
-  if (!called_master_addresses_.insert(address).second) return;
   const pb::ContactRequest request = make_contact_request();
+  if (is_clock_step({request.timestamp()})) {
+    step_wait_deadline_ = loop_.get_monotonic_time() + kStepRecordTimeout;
+  }
   announced_timestamp_ = {request.timestamp()};
+  if (!called_master_addresses_.insert(address).second) return;
   auto on_response = [this, address, request,
                       start_time = loop_.get_monotonic_time()](const Result<SharedBytes>& bytes) {
     called_master_addresses_.erase(address);
     if (!bytes) {
       if (bytes.error().code == ErrorCode::kTimedOut) rpc_client_.close_connection(address);
-      return;
+      failed_master_addresses_.insert(address);
+      return release_waiters();
     }
+    failed_master_addresses_.erase(address);
     const auto response = parse_message<pb::ContactResponse>(bytes->get_view());
     if (!response) return;
     observe_silent_timestamp(*response);
@@ -376,9 +389,17 @@ MonotonicTime CommitOrder::get_reach_expiry() const {
   return expiry_times[expiry_times.size() / 2];
 }
 
-Timestamp CommitOrder::get_witnessed_timestamp() const {
-  // The floors of those tablet servers are awaited.
-  if (loop_.get_monotonic_time() < server_majority_expiry_) return kMaxTimestamp;
+bool CommitOrder::is_recording_step(MonotonicTime now) const {
+  return now < step_wait_deadline_ && !server_witnesses_.get_members().empty() &&
+         now < master_witnesses_.get_majority_expiry(now) &&
+         2 * failed_master_addresses_.size() < master_addresses_.size();
+}
+
+Timestamp CommitOrder::get_witnessed_timestamp(bool are_all_peers_awaited) const {
+  const MonotonicTime now = loop_.get_monotonic_time();
+  // The floors of the other tablet servers are awaited, but do not survive their crash.
+  const bool has_enough_floors = are_all_peers_awaited || now < server_majority_expiry_;
+  if (has_enough_floors && !is_recording_step(now)) return kMaxTimestamp;
   return add_duration(master_witnesses_.get_recorded_timestamp(), kMaxUnwitnessedLead);
 }
 
@@ -444,7 +465,7 @@ Result<void> CommitOrder::admit_write() {
 
 void CommitOrder::wait_until_passed(Timestamp timestamp, Task on_passed) {
   host_.observe_server_timestamp(timestamp);
-  if (timestamp > add_duration(announced_timestamp_, kMaxUnwitnessedLead)) {
+  if (is_clock_step(timestamp)) {
     for (const Address& address : master_addresses_) call_master(address);
   }
   waiters_.emplace(timestamp, std::move(on_passed));
@@ -458,10 +479,9 @@ void CommitOrder::release_waiters() {
   const auto is_awaited = [&](const Peer& peer) {
     return !peer.is_excused || now >= lease_expiry_;
   };
-  Timestamp passed_timestamp = std::ranges::all_of(peers_ | std::views::values, is_awaited)
-                                   ? kMaxTimestamp
-                                   : get_witnessed_timestamp();
-  const Timestamp witnessed_timestamp = passed_timestamp;
+  const Timestamp witnessed_timestamp =
+      get_witnessed_timestamp(std::ranges::all_of(peers_ | std::views::values, is_awaited));
+  Timestamp passed_timestamp = witnessed_timestamp;
   for (auto& [address, peer] : peers_) {
     if (!is_awaited(peer)) continue;
     const Timestamp peer_timestamp = peer.get_passed_timestamp(now);

@@ -81,6 +81,9 @@ class CommitOrder {
   void raise_floor(const Peer& peer);
   void send_report(const Address& address, Peer& peer);
   pb::ContactRequest make_contact_request() const;
+  bool is_clock_step(Timestamp timestamp) const;
+  /// True while acknowledgements wait for reachable masters to save the last step of the clock.
+  bool is_recording_step(MonotonicTime now) const;
   void call_master(const Address& address);
   std::vector<Address> find_relays(const Address& target);
   void add_listed_peers();
@@ -94,7 +97,7 @@ class CommitOrder {
   MonotonicTime get_reach_expiry() const;
   /// Returns the greatest timestamp that a peer learns from a witness that reports this server as
   /// silent.
-  Timestamp get_witnessed_timestamp() const;
+  Timestamp get_witnessed_timestamp(bool are_all_peers_awaited) const;
   void observe_silent_timestamp(const pb::ContactResponse& response);
   MonotonicTime get_lease_expiry(MonotonicTime start_time) const;
   /// Computes Peer::is_excused, lease_expiry_ and admission_expiry_.
@@ -121,6 +124,8 @@ class CommitOrder {
   std::vector<Address> master_addresses_;
   /// The masters with a pending call.
   std::set<Address> called_master_addresses_;
+  /// The masters whose last call has failed.
+  std::set<Address> failed_master_addresses_;
 
   bool has_announced_floor_ = false;
   std::optional<Duration> floor_offset_;
@@ -133,8 +138,9 @@ class CommitOrder {
   /// When WitnessGroup::record_grant last returned true.
   MonotonicTime grant_change_time_;
   bool is_releasing_lease_ = false;
-  /// In the last call to a master.
+  /// At the last attempt to call a master.
   Timestamp announced_timestamp_;
+  MonotonicTime step_wait_deadline_ = MonotonicTime::min();
   /// Of the grants of a majority of the tablet servers.
   MonotonicTime server_majority_expiry_ = MonotonicTime::min();
   MonotonicTime lease_expiry_ = MonotonicTime::min();

@@ -11,7 +11,10 @@ bool WitnessGroup::record_grant(uint64_t witness_id, const Address& address,
                                 MonotonicTime now) {
   Grant& grant = grants_[witness_id];
   grant.address = address;
-  if (!request.is_probe()) grant.recorded_timestamp = {request.timestamp()};
+  if (!request.is_probe()) {
+    grant.recorded_timestamp = {response.has_saved_timestamp() ? response.saved_timestamp()
+                                                               : request.timestamp()};
+  }
   if (response.abstains()) return false;
   const bool has_gap = !request.is_probe() && now >= grant.expiry_time;
   if (has_gap) grant.start_time = now;

@@ -28,7 +28,7 @@ class WitnessGroup {
   bool record_grant(uint64_t witness_id, const Address& address, const pb::ContactRequest& request,
                     const pb::ContactResponse& response, MonotonicTime call_time,
                     MonotonicTime now);
-  /// Returns a timestamp that a majority of the other members have received.
+  /// Returns a timestamp that a majority of the other members have recorded.
   Timestamp get_recorded_timestamp() const;
 
   /// Returns until when a majority has grants without a gap since `start_time`. It may be in the

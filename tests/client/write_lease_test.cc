@@ -71,6 +71,25 @@ class WriteLeaseTest : public ClientTest {
     }
   }
 
+  /// Only the first two servers and the masters learn the returned timestamp.
+  Timestamp commit_with_fast_clocks_and_stop(bool stops_last_server = true) {
+    for (const size_t index : {0, 1}) servers_[index]->get_machine().kill_process();
+    if (stops_last_server) servers_[2]->get_machine().kill_process();
+    for (const size_t index : {0, 1}) {
+      servers_[index]->get_machine().set_wall_clock_offset(20s);
+      check_ok(servers_[index]->start_server());
+    }
+    const Timestamp timestamp = increment_rows(find_key(0), find_key(0) + 1);
+    for (const size_t index : {0, 1}) servers_[index]->get_machine().kill_process();
+    return timestamp;
+  }
+
+  Timestamp start_last_server_and_commit() {
+    check_ok(servers_[2]->start_server());
+    restart_client();
+    return increment_rows(find_key(2), find_key(2) + 1);
+  }
+
   NodeList servers_;
   NodeList masters_;
   Timestamp last_timestamp_;
@@ -186,18 +205,62 @@ TEST_F(WriteLeaseTest, the_masters_order_servers_that_never_run_together) {
 
 TEST_F(WriteLeaseTest, restarted_masters_remember_the_clock_of_stopped_servers) {
   start_servers(3, 3);
-  for (SimulatedNode* node : servers_) node->get_machine().kill_process();
-  for (const size_t index : {0, 1}) {
-    servers_[index]->get_machine().set_wall_clock_offset(20s);
-    check_ok(servers_[index]->start_server());
-  }
-  const Timestamp timestamp = increment_rows(find_key(0), find_key(0) + 1);
-  for (const size_t index : {0, 1}) servers_[index]->get_machine().kill_process();
+  const Timestamp timestamp = commit_with_fast_clocks_and_stop();
   for (SimulatedNode* node : masters_) node->get_machine().kill_process();
   for (SimulatedNode* node : masters_) check_ok(node->start_server());
-  check_ok(servers_[2]->start_server());
+  EXPECT_GT(start_last_server_and_commit(), timestamp);
+}
+
+class ClockStepTest : public WriteLeaseTest, public testing::WithParamInterface<int> {};
+
+// The seed varies the order of the step, the commit and the periodic call to the masters.
+TEST_P(ClockStepTest, the_masters_save_a_step_before_its_first_write_is_acknowledged) {
+  cluster_options_.simulation.seed = GetParam();
+  start_servers(3, 3);
+  for (SimulatedNode* node : masters_) node->get_machine().set_executor_delay(100ms);
+  const Timestamp timestamp = commit_with_fast_clocks_and_stop();
+  for (SimulatedNode* node : masters_) node->get_machine().kill_process();
+  for (SimulatedNode* node : masters_) check_ok(node->start_server());
+  EXPECT_GT(start_last_server_and_commit(), timestamp);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ClockStepTest, testing::Range(1, 31));
+
+TEST_F(WriteLeaseTest, rebuilt_masters_learn_the_clock_of_stopped_servers) {
+  start_servers(3, 3);
+  const Timestamp timestamp = commit_with_fast_clocks_and_stop();
+  for (SimulatedNode* node : masters_) {
+    node->get_machine().kill_process();
+    node->get_machine().restore_disk(nullptr);
+    check_ok(node->start_server());
+    ASSERT_TRUE(get_simulation().run_until([&] { return node->get_server()->is_ready(); }, 1min));
+  }
+  EXPECT_GT(start_last_server_and_commit(), timestamp);
+}
+
+TEST_F(WriteLeaseTest, a_rebuilt_master_grants_no_lease_with_one_that_missed_a_clock) {
+  start_servers(3, 3);
+  block_links({masters_[1]}, {servers_[0], servers_[1]});
+  servers_[2]->get_machine().set_paused(true);
+  const Timestamp timestamp = commit_with_fast_clocks_and_stop(/*stops_last_server=*/false);
+  for (const size_t index : {0, 2}) masters_[index]->get_machine().kill_process();
+  masters_[0]->get_machine().restore_disk(nullptr);
+  check_ok(masters_[0]->start_server());
+  get_simulation().reset_connections(servers_[2]->get_host_name());
+  servers_[2]->get_machine().set_paused(false);
   restart_client();
-  EXPECT_GT(increment_rows(find_key(2), find_key(2) + 1), timestamp);
+  const int64_t key = find_key(2);
+  EXPECT_TRUE(write_batches({make_increments(key, key + 1)}, {.timeout = 8s}).error);
+  check_ok(masters_[2]->start_server());
+  EXPECT_GT(increment_rows(key, key + 1), timestamp);
+}
+
+TEST_F(WriteLeaseTest, masters_with_slow_disks_grant_leases) {
+  start_servers(2, 3);
+  increment_rows(find_key(0), find_key(0) + 1);
+  for (SimulatedNode* node : masters_) node->get_machine().set_executor_delay(2s);
+  servers_[1]->get_machine().set_paused(true);
+  expect_latency_below(15s, 60s);
 }
 
 TEST_F(WriteLeaseTest, an_idle_server_with_a_slow_clock_keeps_the_order_after_all_have_crashed) {

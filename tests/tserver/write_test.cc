@@ -16,6 +16,8 @@ TEST_F(WriteTest, returns_the_outcome_of_each_row) {
 
 TEST_F(WriteTest, gives_each_tablet_of_a_request_its_own_result) {
   start_cluster(3);
+  // A table is ready before its last follower has opened.
+  ASSERT_TRUE(wait_until([&] { return sum_metric("nyala_tablet_replicas") == 9; }));
   const SimulatedNode& server = find_leader(0);
   WriteRequest request{kRequestTimeout, {make_write(0, 30), make_write(0, 30, 4, 1)}};
   request.writes.push_back(request.writes[1]);
