@@ -8,8 +8,8 @@
 **Cause.** [The list of stopped sequences](bug-tables-only-backup-after-recovery-repeats-sequence.md) came from the DDL
 log. No release has it.
 
-**Fix.** Without that log, all sequences of the tables count as stopped.
+**Fix.** The list comes from the tables' rules, which all credentials can read.
 
-**Cost.** After a restore of such a backup, a sequence that feeds no integer column needs `setval`.
+**Cost.** None.
 
 **Test.** `test_backup_after_a_recovery_keeps_sequences_stopped` in `tests/cluster/test_recovered_restore.py`.

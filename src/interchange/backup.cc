@@ -173,24 +173,11 @@ Result<void> add_sequence_values(BlockingClient& client, const TableSelection& s
       call_master(client, kReadSequencesMethod, pb::ReadSequencesRequest(), kCatalogTimeout));
   *manifest.mutable_sequences() = response.sequences();
   std::set<uint64_t> ids;
-  const auto add_ids = [&](const auto& entries) {
-    for (const auto& entry : entries) {
-      for (const auto& sequence : entry.table().sql_rules().sequences())
+  for (const TableEntry& entry : selection.entries) {
+    for (const pb::SqlRules::Sequence& sequence : entry.table().sql_rules().sequences()) {
+      if (sequence.is_unconfirmed() || sequence.preceding_position() < response.recovery_position())
         ids.insert(sequence.sequence_id());
     }
-  };
-  const auto entries =
-      read_ddl_log(client, response.recovery_position(), /*skips_redundant_entries=*/true);
-  if (entries) {
-    for (const pb::DdlEntry& entry : *entries) add_ids(entry.changes());
-  } else if (entries.error().code == ErrorCode::kPermissionDenied) {
-    // Only the DDL log tells which sequences are newer than the recovery.
-    add_ids(selection.entries);
-  } else {
-    return std::unexpected(entries.error());
-  }
-  for (const pb::DdlEntry& entry : manifest.ddl_log()) {
-    if (entry.precedes_recovery()) add_ids(entry.changes());
   }
   manifest.mutable_unconfirmed_sequence_ids()->Assign(ids.begin(), ids.end());
   return {};

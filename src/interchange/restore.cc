@@ -239,10 +239,14 @@ class Restoration {
 
   /// The rules that the masters hold until a gateway corrects them. A backup may come first.
   pb::SqlRules make_stored_rules(const RestoredTable& table) const {
-    if (restores_ddl_log_) return table.source.definition().sql_rules();
-    pb::SqlRules rules = table.standalone_rules;
-    for (pb::SqlRules::Sequence& sequence : *rules.mutable_sequences())
-      sequence.set_first_value(sequence.next_value());
+    pb::SqlRules rules =
+        restores_ddl_log_ ? table.source.definition().sql_rules() : table.standalone_rules;
+    for (pb::SqlRules::Sequence& sequence : *rules.mutable_sequences()) {
+      if (!restores_ddl_log_) sequence.set_first_value(sequence.next_value());
+      sequence.clear_preceding_position();
+      sequence.set_is_unconfirmed(
+          std::ranges::contains(manifest_.unconfirmed_sequence_ids(), sequence.sequence_id()));
+    }
     return rules;
   }
 

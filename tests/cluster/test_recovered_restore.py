@@ -1,5 +1,7 @@
 """A recovery of the masters treats restored sequences like any others."""
 
+import subprocess
+
 from cluster.test_recovered_catalog import read_survivor_command, recover_masters
 from cluster_control import run_nyala
 from sql.statements import try_statement
@@ -66,3 +68,58 @@ def test_backup_after_a_recovery_keeps_sequences_stopped(create_cluster):
         session.execute("SELECT setval('numbers', 1)")
         assert try_statement(session, "SELECT nextval('numbers')") == [(2,)]
         source = cluster
+
+
+def lose_reservation(cluster):
+    """Returns the command of a stopped master that missed the first value of `numbers`."""
+    session = cluster.open_connection()
+    cluster.stop_nodes("master-0")
+    session.execute("CREATE SEQUENCE numbers")
+    session.execute("CREATE TABLE invoices (code text PRIMARY KEY) WITH (tablets = 1)")
+    cluster.start_nodes("master-0")
+    command = read_survivor_command(cluster)
+    cluster.stop_nodes("master-1")
+    session.execute("INSERT INTO invoices VALUES (nextval('numbers'))")
+    return command
+
+
+def test_outdated_counter_cannot_be_read(create_cluster):
+    cluster = create_cluster(tservers=1)
+    with recover_masters(cluster, lose_reservation(cluster)) as session:
+        warnings = []
+        session.add_notice_handler(lambda notice: warnings.append(notice.sqlstate))
+        dump_command = ["pg_dump", cluster.get_dsn()]
+        dump = subprocess.run(dump_command, capture_output=True, text=True)
+        assert dump.returncode != 0, dump.stdout
+        assert "call setval" in dump.stderr
+        subprocess.check_output([*dump_command, "--schema-only"])
+        assert try_statement(session, "SELECT * FROM pg_get_sequence_data('numbers')") == "55000"
+        listing = "SELECT sequencename, last_value FROM pg_sequences"
+        assert try_statement(session, listing) == [("numbers", None)]
+        session.execute("SELECT setval('numbers', 1)")
+        assert try_statement(session, listing) == [("numbers", 1)]
+        assert warnings == ["55000"]
+        assert b"setval('public.numbers', 1, true)" in subprocess.check_output(dump_command)
+
+
+def test_backup_of_tables_stops_a_sequence_that_became_a_default_later(create_cluster):
+    source = create_cluster(tservers=1)
+    directory = source.scratch_directory
+    with recover_masters(source, lose_reservation(source)) as session:
+        session.execute("CREATE SEQUENCE later_numbers")
+        session.execute(
+            "CREATE TABLE quotes (code text PRIMARY KEY DEFAULT nextval('later_numbers'))"
+        )
+        session.execute("ALTER TABLE invoices ALTER code SET DEFAULT nextval('numbers')")
+        source.run_command("backup", directory / "whole")
+        source.run_command("backup", directory / "tables", "--tables-only")
+    copy = create_cluster(masters=1, tservers=1)
+    copy.run_command("restore", directory / "whole")
+    copy.run_command("backup", directory / "copied-tables", "--tables-only")
+
+    for name in ("tables", "copied-tables", "whole"):
+        cluster = create_cluster(masters=1, tservers=1)
+        cluster.run_command("restore", directory / name, "--tables-only")
+        session = cluster.open_connection()
+        assert try_statement(session, "SELECT nextval('numbers')") == "2200H", name
+        assert try_statement(session, "SELECT nextval('later_numbers')") == [(1,)], name

@@ -45,6 +45,8 @@ void describe_sequence(Oid sequence_id, pb::SqlRules::Sequence& rule) {
   rule.set_start_value(parameters.seqstart);
   rule.set_first_value(get_first_value(sequence.get_relation()));
   rule.set_is_exhausted(is_first_value_used(sequence.get_relation()));
+  rule.set_preceding_position(get_preceding_position(sequence.get_relation()));
+  rule.set_is_unconfirmed(is_marked_unconfirmed(sequence.get_relation()));
   rule.set_increment(parameters.seqincrement);
   rule.set_min_value(parameters.seqmin);
   rule.set_max_value(parameters.seqmax);

@@ -160,6 +160,16 @@ pb::SqlRules read_rule_expressions(Relation relation) {
   return rules;
 }
 
+/// The preceding_position of one sequence ID can differ between gateways, and needs no correction.
+void copy_sequence_positions(const pb::SqlRules& stored_rules, pb::SqlRules& rules) {
+  for (pb::SqlRules::Sequence& sequence : *rules.mutable_sequences()) {
+    for (const pb::SqlRules::Sequence& stored : stored_rules.sequences()) {
+      if (stored.sequence_id() == sequence.sequence_id() && stored.has_preceding_position())
+        sequence.set_preceding_position(stored.preceding_position());
+    }
+  }
+}
+
 /// Returns false if a transaction is changing the relation.
 bool add_rule_correction(Oid relation_id, const pb::TableDefinition& table,
                          pb::ChangeCatalogRequest& request) {
@@ -169,6 +179,7 @@ bool add_rule_correction(Oid relation_id, const pb::TableDefinition& table,
     const OpenRelation relation(relation_id, NoLock);
     pb::SqlRules rules = remove_shared_defaults(read_relation_rules(relation.get_relation()),
                                                 get_or_throw(decode_schema(table.schema())));
+    copy_sequence_positions(table.sql_rules(), rules);
     if (rules.SerializeAsString() == table.sql_rules().SerializeAsString()) return;
     pb::TableChange& change = *request.add_changes();
     change.set_table_id(table.table_id());

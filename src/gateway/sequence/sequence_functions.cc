@@ -140,10 +140,13 @@ int64_t get_current_value(Oid sequence_id) {
   return current->second;
 }
 
-SequenceState fetch_state(Oid sequence_id) {
-  return cpp_call([&] {
+/// Reports an unknown state at `level`, which is ERROR or WARNING.
+SequenceState fetch_state(Oid sequence_id, int level) {
+  const std::optional<SequenceState> state = cpp_call([&] {
     return fetch_sequence_state(OpenRelation(sequence_id, AccessShareLock).get_relation());
   });
+  if (!state) report_unconfirmed_sequence(level, sequence_id);
+  return state.value_or(SequenceState{});
 }
 
 }  // namespace
@@ -261,7 +264,8 @@ Datum nyala_pg_sequence_last_value(PG_FUNCTION_ARGS) {
       !has_any_privilege(sequence_id, ACL_SELECT | ACL_USAGE)) {
     return pg_sequence_last_value(fcinfo);
   }
-  const SequenceState state = fetch_state(sequence_id);
+  // An error would keep pg_sequences from listing the sequences that need setval.
+  const SequenceState state = fetch_state(sequence_id, WARNING);
   fcinfo->isnull = !state.is_called;
   PG_RETURN_INT64(state.last_value);
 }
@@ -272,7 +276,7 @@ Datum nyala_pg_get_sequence_data(PG_FUNCTION_ARGS) {
   if (!is_permanent_sequence(sequence_id) || !has_any_privilege(sequence_id, ACL_SELECT)) {
     return pg_get_sequence_data(fcinfo);
   }
-  const SequenceState state = fetch_state(sequence_id);
+  const SequenceState state = fetch_state(sequence_id, ERROR);
   TupleDesc descriptor = nullptr;
   get_call_result_type(fcinfo, nullptr, &descriptor);
   const std::array values = {Int64GetDatum(state.last_value), BoolGetDatum(state.is_called)};

@@ -224,12 +224,8 @@ std::optional<ValueBlock> choose_block(const FormData_pg_sequence& parameters, I
                                         is_ascending ? parameters.seqmax : parameters.seqmin)};
 }
 
-[[noreturn]] void throw_unconfirmed(Relation sequence) {
-  throw SqlError{
-      .sqlstate = ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE,
-      .message = fmt::format("nextval: the recovery of the masters may have lost values of "
-                             "sequence \"{}\": call setval with the last value in use",
-                             RelationGetRelationName(sequence))};
+bool is_unconfirmed(const SequenceLabel& label, const pb::ReadSequencesResponse& reservation) {
+  return label.is_unconfirmed || label.preceding_position < reservation.recovery_position();
 }
 
 /// True after an ALTER SEQUENCE of this transaction.
@@ -282,8 +278,8 @@ std::optional<ValueBlock> reserve_block(Relation sequence, const SequenceLabel& 
   while (true) {
     const pb::ReadSequencesResponse reservation = fetch_reservation(sequence, label);
     if (reservation.lock_position() != 0) return std::nullopt;
-    if (label.is_unconfirmed || label.preceding_position < reservation.recovery_position())
-      throw_unconfirmed(sequence);
+    if (is_unconfirmed(label, reservation))
+      pg_call([&] { report_unconfirmed_sequence(ERROR, sequence->rd_id); });
     pb::UpdateSequenceRequest request;
     const pb::SequenceValue& reserved = *request.mutable_expected() = reservation.sequences(0);
     const SequenceState state = make_state(label, reserved);
@@ -353,6 +349,12 @@ bool is_first_value_used(Relation sequence) { return read_label(sequence).is_fir
 
 int64_t get_first_value(Relation sequence) { return read_label(sequence).first_value; }
 
+uint64_t get_preceding_position(Relation sequence) {
+  return read_label(sequence).preceding_position;
+}
+
+bool is_marked_unconfirmed(Relation sequence) { return read_label(sequence).is_unconfirmed; }
+
 uint64_t get_cluster_sequence_id(Relation sequence) {
   return read_label(sequence).cluster_sequence_id;
 }
@@ -372,9 +374,18 @@ int64_t take_next_value(Oid sequence_id) {
   }
 }
 
-SequenceState fetch_sequence_state(Relation sequence) {
+std::optional<SequenceState> fetch_sequence_state(Relation sequence) {
   const SequenceLabel label = read_latest_label(sequence);
-  return make_state(label, fetch_reservation(sequence, label).sequences(0));
+  const pb::ReadSequencesResponse reservation = fetch_reservation(sequence, label);
+  if (is_unconfirmed(label, reservation)) return std::nullopt;
+  return make_state(label, reservation.sequences(0));
+}
+
+void report_unconfirmed_sequence(int level, Oid sequence_id) {
+  ereport(level, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+          errmsg("the recovery of the masters may have lost values of sequence \"%s\": call setval "
+                 "with the last value in use",
+                 get_rel_name(sequence_id)));
 }
 
 void skip_first_value(Relation sequence) {

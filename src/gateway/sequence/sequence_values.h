@@ -23,6 +23,9 @@ void set_new_sequences_unconfirmed(bool is_unconfirmed);
 
 uint64_t get_cluster_sequence_id(Relation sequence);
 int64_t get_first_value(Relation sequence);
+/// These two return the fields of pb::SqlRules::Sequence.
+uint64_t get_preceding_position(Relation sequence);
+bool is_marked_unconfirmed(Relation sequence);
 /// Declares that the first value of a new sequence has been used, without a call to the masters.
 void mark_first_value_used(Relation sequence);
 bool is_first_value_used(Relation sequence);
@@ -35,7 +38,10 @@ struct SequenceState {
   int64_t last_value = 0;
   bool is_called = false;
 };
-SequenceState fetch_sequence_state(Relation sequence);
+/// Returns nothing if a recovery of the masters may have lost reservations of the sequence.
+std::optional<SequenceState> fetch_sequence_state(Relation sequence);
+/// Reports that with SQLSTATE 55000. `level` is ERROR or WARNING. Requires PostgreSQL mode.
+void report_unconfirmed_sequence(int level, Oid sequence_id);
 
 /// Reserves the first value of a sequence that this transaction has just restarted.
 void skip_first_value(Relation sequence);
