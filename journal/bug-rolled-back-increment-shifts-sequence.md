@@ -13,5 +13,10 @@ ones. After `setval`, a negative increment in a rolled-back savepoint still repe
 
 **Test.** `tests/sql/test_rolled_back_increments.py`.
 
-**Still open.** A `nextval` under rolled-back bounds can exhaust the sequence until `setval`
-(`tests/known_bugs/test_rolled_back_bounds_exhaust_sequence.py`). Refusing it would also refuse a migration that widens an exhausted sequence and uses it.
+**Bounds.** A reading of that fix found that a `nextval` under rolled-back bounds exhausted the sequence: a raised
+`MINVALUE` made it jump past the former maximum, and after a raised `MAXVALUE` its block of 1,000 did. A block now ends
+within the former bounds while those have values left, and a jump past them gives 0A000. A migration can still widen a
+sequence and use it beyond its former bounds. Near those bounds it reserves smaller blocks until its commit.
+
+**A needless refusal.** A sequence that was created or restarted in the savepoint that altered it also gave 0A000,
+although every rollback discards its counter. The check now compares the subtransactions.

@@ -36,3 +36,48 @@ def test_only_a_new_sequence_may_reverse_before_the_commit(session):
     session.execute(f"BEGIN; ALTER SEQUENCE numbers SET UNLOGGED; {reversal}")
     assert try_statement(session, "SELECT nextval('numbers')") == "0A000"
     session.execute("ROLLBACK")
+
+
+@pytest.mark.parametrize(
+    ("statements", "expected"),
+    [
+        ("SAVEPOINT a; {create}; {alter}", [(50,)]),
+        ("SAVEPOINT a; SAVEPOINT b; {create}; RELEASE b; {alter}; SAVEPOINT c", [(50,)]),
+        ("{create}; SAVEPOINT a; {alter}; RELEASE a", [(50,)]),
+        ("SAVEPOINT a; {create}; SAVEPOINT b; {alter}", "0A000"),
+    ],
+)
+def test_reversal_is_refused_only_if_a_rollback_keeps_the_counter(session, statements, expected):
+    create = "CREATE SEQUENCE numbers MINVALUE -1000 START 50"
+    session.execute("BEGIN")
+    session.execute(statements.format(create=create, alter="ALTER SEQUENCE numbers INCREMENT -1"))
+    outcome = try_statement(session, "SELECT nextval('numbers')")
+    session.execute("ROLLBACK")
+    assert outcome == expected
+
+
+@pytest.mark.parametrize(
+    ("options", "change", "expected"),
+    [
+        ("AS int", "AS bigint MINVALUE 3000000000 START 3000000000", "0A000"),
+        ("MAXVALUE 100", "NO MAXVALUE", [(1,)]),
+        ("INCREMENT -1 MINVALUE -100", "NO MINVALUE", [(-1,)]),
+    ],
+)
+def test_rolled_back_bounds_do_not_exhaust_the_sequence(session, options, change, expected):
+    session.execute(f"CREATE SEQUENCE numbers {options}")
+    session.execute(f"BEGIN; ALTER SEQUENCE numbers {change}")
+    outcome = try_statement(session, "SELECT nextval('numbers')")
+    session.execute("ROLLBACK")
+    assert try_statement(session, "SELECT abs(nextval('numbers')) < 10") == [(True,)]
+    assert outcome == expected
+
+
+@pytest.mark.parametrize("used_count", [5, 100])
+def test_widened_sequence_passes_its_former_bound_before_the_commit(session, used_count):
+    query = "SELECT max(nextval('numbers')) FROM generate_series(1, {})"
+    session.execute("CREATE SEQUENCE numbers MAXVALUE 100")
+    session.execute(query.format(used_count))
+    with session.transaction():
+        session.execute("ALTER SEQUENCE numbers NO MAXVALUE")
+        assert session.execute(query.format(200)).fetchone()[0] >= used_count + 200

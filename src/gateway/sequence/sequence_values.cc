@@ -7,8 +7,8 @@
 #include <algorithm>
 #include <array>
 #include <optional>
-#include <set>
 #include <sstream>
+#include <vector>
 
 #include "gateway/backend_client.h"
 #include "gateway/ddl/ddl_transaction.h"
@@ -64,8 +64,15 @@ bool are_new_sequences_unconfirmed = false;
 /// By the sequences' IDs. See record_committed_direction.
 struct UncommittedChanges {
   FullTransactionId transaction_id = {};
-  std::set<uint64_t> assigned_ids;
-  absl::flat_hash_map<uint64_t, std::set<int64_t>> restorable_increments;
+  absl::flat_hash_map<uint64_t, SubTransactionId> assigning_subtransactions;
+  absl::flat_hash_map<uint64_t, std::vector<FormData_pg_sequence>> restorable_parameters;
+
+  /// True if every rollback that is possible now also discards the counter of `id`.
+  bool is_discarded_by_rollback(uint64_t id) const {
+    const auto entry = assigning_subtransactions.find(id);
+    return entry != assigning_subtransactions.end() &&
+           entry->second >= GetCurrentSubTransactionId();
+  }
 };
 
 UncommittedChanges& get_uncommitted_changes() {
@@ -215,6 +222,12 @@ std::optional<ValueBlock> choose_block(const FormData_pg_sequence& parameters, I
   return ValueBlock{static_cast<int64_t>(next_value), static_cast<int64_t>(value_count)};
 }
 
+std::optional<ValueBlock> choose_next_block(const FormData_pg_sequence& parameters,
+                                            const SequenceState& state) {
+  return choose_block(parameters,
+                      Int128{state.last_value} + (state.is_called ? parameters.seqincrement : 0));
+}
+
 [[noreturn]] void throw_exhausted(Relation sequence, const FormData_pg_sequence& parameters) {
   const bool is_ascending = parameters.seqincrement > 0;
   throw SqlError{.sqlstate = ERRCODE_SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
@@ -233,20 +246,40 @@ bool is_altered(Relation sequence) {
   return sequence->rd_firstRelfilelocatorSubid != InvalidSubTransactionId;
 }
 
-void check_direction(Relation sequence, const SequenceLabel& label, Int128 distance) {
-  const auto& restorable_increments = get_uncommitted_changes().restorable_increments;
-  const auto increments = restorable_increments.find(label.cluster_sequence_id);
-  const auto is_whole_step_count = [&](int64_t increment) {
-    return distance % increment == 0 && distance / increment >= 0;
-  };
-  if (!is_altered(sequence) || increments == restorable_increments.end() ||
-      std::ranges::all_of(increments->second, is_whole_step_count)) {
-    return;
+/// Returns the parameters that a rollback could combine with the current counter.
+std::vector<FormData_pg_sequence> list_restorable_parameters(Relation sequence,
+                                                             const SequenceLabel& label) {
+  const UncommittedChanges& changes = get_uncommitted_changes();
+  const auto entry = changes.restorable_parameters.find(label.cluster_sequence_id);
+  if (!is_altered(sequence) || entry == changes.restorable_parameters.end() ||
+      changes.is_discarded_by_rollback(label.cluster_sequence_id)) {
+    return {};
   }
+  return entry->second;
+}
+
+[[noreturn]] void throw_off_series(Relation sequence) {
   throw_unsupported(fmt::format("nextval cannot move sequence \"{}\" backward or off its former "
                                 "series before its ALTER SEQUENCE has committed",
                                 RelationGetRelationName(sequence)),
                     "Commit first, or add RESTART.");
+}
+
+/// Shortens `block` to the bounds of `former`, unless those have no value left. Throws if it starts
+/// beyond them.
+ValueBlock restrict_block(Relation sequence, FormData_pg_sequence parameters,
+                          FormData_pg_sequence former, const SequenceState& state,
+                          ValueBlock block) {
+  parameters.seqcycle = former.seqcycle = false;
+  if (!choose_next_block(former, state)) return block;
+  if (parameters.seqincrement > 0) {
+    parameters.seqmax = std::min(parameters.seqmax, former.seqmax);
+  } else {
+    parameters.seqmin = std::max(parameters.seqmin, former.seqmin);
+  }
+  const std::optional<ValueBlock> bounded = choose_block(parameters, block.first_value);
+  if (!bounded) throw_off_series(sequence);
+  return {block.first_value, std::min(block.value_count, bounded->value_count)};
 }
 
 template <class Request, class Response>
@@ -283,11 +316,17 @@ std::optional<ValueBlock> reserve_block(Relation sequence, const SequenceLabel& 
     pb::UpdateSequenceRequest request;
     const pb::SequenceValue& reserved = *request.mutable_expected() = reservation.sequences(0);
     const SequenceState state = make_state(label, reserved);
-    const std::optional<ValueBlock> block = choose_block(
-        parameters, Int128{state.last_value} + (state.is_called ? parameters.seqincrement : 0));
+    std::optional<ValueBlock> block = choose_next_block(parameters, state);
     if (!block) throw_exhausted(sequence, parameters);
+    const auto restorable_parameters = list_restorable_parameters(sequence, label);
+    for (const FormData_pg_sequence& former : restorable_parameters)
+      block = restrict_block(sequence, parameters, former, state, *block);
     request.set_new_value(block->first_value + (block->value_count - 1) * parameters.seqincrement);
-    check_direction(sequence, label, Int128{request.new_value()} - state.last_value);
+    const Int128 distance = Int128{request.new_value()} - state.last_value;
+    for (const FormData_pg_sequence& former : restorable_parameters) {
+      if (distance % former.seqincrement != 0 || distance / former.seqincrement < 0)
+        throw_off_series(sequence);
+    }
     if (call_master_for_sequence(kUpdateSequenceMethod, request, sequence).is_updated())
       return *block;
   }
@@ -332,7 +371,7 @@ void assign_sequence_id(Oid sequence_id, uint64_t statement_id,
   const uint64_t id = hash_bytes(RelationGetRelationName(sequence.get_relation()), statement_id);
   write_label(sequence_id, {id, *first_value, is_restarted, read_applied_position(), false,
                             are_new_sequences_unconfirmed});
-  get_uncommitted_changes().assigned_ids.insert(id);
+  get_uncommitted_changes().assigning_subtransactions.try_emplace(id, GetCurrentSubTransactionId());
 }
 
 void set_new_sequences_unconfirmed(bool is_unconfirmed) {
@@ -404,8 +443,8 @@ void record_committed_direction(Oid sequence_id) {
   pg_call([] { GetTopFullTransactionId(); });
   UncommittedChanges& changes = get_uncommitted_changes();
   const uint64_t id = get_cluster_sequence_id(relation);
-  if (changes.assigned_ids.contains(id) && !IsSubTransaction()) return;
-  changes.restorable_increments[id].insert(read_parameters(relation).seqincrement);
+  if (!changes.is_discarded_by_rollback(id))
+    changes.restorable_parameters[id].push_back(read_parameters(relation));
 }
 
 TemporarySequenceState read_temporary_sequence(Oid sequence_id) {

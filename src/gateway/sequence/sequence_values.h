@@ -47,8 +47,8 @@ void report_unconfirmed_sequence(int level, Oid sequence_id);
 void skip_first_value(Relation sequence);
 
 /// Call it before an ALTER SEQUENCE that keeps the ID. Until the commit, take_next_value then
-/// refuses to move the counter backward or by part of a former increment, which no rollback would
-/// undo.
+/// refuses to move the counter backward, by part of a former increment, or past all values that the
+/// former bounds have left, which no rollback would undo.
 void record_committed_direction(Oid sequence_id);
 
 struct TemporarySequenceState {
