@@ -7,7 +7,9 @@
 **Cause:** Export quoted such names as it quotes values.
 
 **Fix:** A name is quoted only if it has a delimiter, a quote, a backslash, a line break or surrounding spaces. If every
-name has one, such a row is still refused: telling it apart would need text that is not standard CSV.
+name has one, such a row is still refused. Standard CSV has one spelling for it, so the export is byte for byte the
+concatenation of the exports of the rows before it and after it. An import that accepted the one would store the other's
+header as a row. Parquet has no such ambiguity.
 
 **Cost:** None.
 

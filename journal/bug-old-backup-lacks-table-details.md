@@ -15,10 +15,22 @@ A whole backup also has the statement that named each table, in which an identif
 finds that statement through the log's table changes. A search of the whole log for the quoted name was wrong for a table that
 was created as `"sales.leads"` by mistake and then moved to `sales.leads`, and for a name in a comment.
 
-**Still open:** A backup of chosen tables has neither that statement nor, from 0.2.0, any option of a sequence, so no fix is
-possible for it. A sequence from a whole backup of 0.2.0 also loses its options and `ALWAYS`, although it continues beyond its
-column's values. The approach that gives names does not extend to it: `CREATE SEQUENCE` and `ALTER SEQUENCE` have no table
-change, so that only a replay with their `search_path` and all renames says which sequence they mean. Restoring the backup whole
-into a new cluster is that replay, and a backup taken there keeps everything.
+A whole backup of 0.2.0 has a sequence's options in the text of its statements. These have no table change, and only a replay
+could resolve their `search_path`. So the restore takes every clause with a name that renames connect with the sequence, in any
+schema. If one clause creates it, the later ones apply in order. If several do, they must agree, and none may be altered.
+Otherwise the restore fails before it writes anything. So it does for `CYCLE`, where the column does not show the next value,
+and for an identity column that `LIKE` copied if the log sets any option. A test compares the result with a replay's.
+
+**Cost:** Those tables need a whole restore into a new cluster, and a backup there, which keeps everything.
+
+**Still open:** No fix is possible for a backup of chosen tables, because different databases give the same backup:
+
+- It has no DDL log. `public."rates.2027"` and `rates."2027"` both have the name `rates.2027`, and without a sequence nothing
+  else in a definition names the schema.
+- 0.2.0 records an identity column as a default without an expression, whatever its options, and other sequences only by
+  their names in `nextval`.
+
+A refusal would lose data: it would have to cover every table outside `public`, and from 0.2.0 every `serial` and identity
+column, and such a backup has no other way to be restored. `ALTER TABLE` and `ALTER SEQUENCE` correct the result.
 
 **Test:** `tests/compatibility/test_stored_backups.py`, and `tests/known_bugs/test_old_backup_lacks_table_details.py`.

@@ -12,7 +12,10 @@ naming. No release has it.
 **Fix.** Each statement is decoded, and counts only if it is a `CREATE TABLE` or `RENAME TO` of that identifier. The
 decoder moved to `src/protocol` for this. If one transaction gives the same text both as a dotted name and as a schema
 and name, the first dot still ends the schema.
-A table `s."s.w"` that was renamed to `w` is still restored as `public."s.w"`.
+
+That fix still restored a table `s."s.w"` that was renamed to `w` as `public."s.w"`, and split `"new.a.b"` that was renamed
+to `"a.b"`: it passed over a change whose old name ends with the new one, as after `SET SCHEMA`. Such a change now counts
+if a `RENAME TO` in its transaction has both names.
 
 **Cost.** None.
 

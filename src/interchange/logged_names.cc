@@ -1,12 +1,12 @@
 #include "interchange/logged_names.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <ranges>
 
+#include "interchange/sql_tokens.h"
 #include "protocol/ddl_payload.h"
 
 namespace nyala {
@@ -22,54 +22,59 @@ std::string quote_identifier(std::string_view name) {
   return '"' + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + '"';
 }
 
-void skip_spaces_and_comments(std::string_view& text) {
-  for (int depth = 0; !text.empty();) {
-    if (absl::ConsumePrefix(&text, "/*")) {
-      ++depth;
-    } else if (depth > 0 && absl::ConsumePrefix(&text, "*/")) {
-      --depth;
-    } else if (depth > 0 || absl::ascii_isspace(text[0])) {
-      text.remove_prefix(1);
-    } else if (text.starts_with("--")) {
-      text.remove_prefix(std::min(text.find_first_of("\r\n"), text.size()));
-    } else {
-      return;
-    }
-  }
-}
-
 /// Returns the words, in upper case, and the quoted identifiers, with their quotes, that precede
 /// the first parenthesis, literal or operator of a statement.
 std::vector<std::string> list_leading_tokens(std::string_view text) {
-  const auto is_word_byte = [](char byte) {
-    return absl::ascii_isalnum(byte) || !absl::ascii_isascii(byte) || byte == '_' || byte == '$';
-  };
-  std::vector<std::string> tokens;
-  while (true) {
-    skip_spaces_and_comments(text);
-    if (absl::ConsumePrefix(&text, ".")) continue;
-    size_t size = std::ranges::find_if_not(text, is_word_byte) - text.begin();
-    const bool is_word = size > 0;
-    while (!is_word && text.substr(size).starts_with('"'))
-      size = std::min(text.find('"', size + 1), text.size() - 1) + 1;
-    if (size == 0) return tokens;
-    std::string& token = tokens.emplace_back(text.substr(0, size));
-    if (is_word) absl::AsciiStrToUpper(&token);
-    text.remove_prefix(size);
+  std::vector<std::string> tokens = split_sql_tokens(text);
+  std::erase(tokens, ".");
+  tokens.erase(std::ranges::find_if_not(tokens, is_word_token), tokens.end());
+  return tokens;
+}
+
+/// Returns the old and the new name of an ALTER TABLE ... RENAME TO, without their schema.
+std::optional<std::pair<std::string, std::string>> parse_rename(const LoggedStatement& statement) {
+  const std::vector<std::string> tokens = list_leading_tokens(statement.text);
+  if (tokens.size() < 6 || tokens[1] != "TABLE" || tokens.end()[-3] != "RENAME")
+    return std::nullopt;
+  return std::pair(decode_identifier(tokens.end()[-4]), decode_identifier(tokens.back()));
+}
+
+/// Returns the name that `applied` assigns, if a RENAME TO made that change. A change of the schema
+/// can have the same two table names.
+std::optional<std::string> find_new_relation_name(const pb::DdlEntry& entry,
+                                                  const AppliedChange& applied) {
+  if (!applied.change().has_rename_table()) return std::nullopt;
+  const auto statements = decode_statements(entry.sql_payload());
+  if (!statements) return std::nullopt;
+  for (const LoggedStatement& statement : *statements) {
+    const auto names = parse_rename(statement);
+    const auto is_result = [&](const AppliedChange& candidate) {
+      std::string_view prefix = candidate.change().table_name();
+      return names && absl::ConsumeSuffix(&prefix, names->first) &&
+             (prefix.empty() || prefix.ends_with('.')) &&
+             candidate.table().name() == std::string(prefix) + names->second;
+    };
+    if (names && is_result(applied) &&
+        std::ranges::count_if(entry.changes(), is_result) ==
+            std::ranges::count(*statements, names, parse_rename)) {
+      return names->second;
+    }
   }
+  return std::nullopt;
 }
 
 /// True for a CREATE TABLE, or else an ALTER ... RENAME TO, that gives `relation_name`.
 bool assigns_name(const LoggedStatement& statement, const std::string& relation_name,
                   bool is_creation) {
+  if (!statement.text.contains(quote_identifier(relation_name))) return false;
   const std::vector<std::string> tokens = list_leading_tokens(statement.text);
   if (tokens.size() < 3 || tokens.back() != quote_identifier(relation_name)) return false;
   return is_creation ? tokens[0] == "CREATE" && std::ranges::contains(tokens, "TABLE")
                      : tokens[1] == "TABLE" && tokens.end()[-3] == "RENAME";
 }
 
-/// True if the last change that made `relation_name`, which has a dot, a suffix of the table's name
-/// gave it as one identifier.
+/// True if `relation_name`, which has a dot, is one identifier in the last change that renamed the
+/// table, or made that text a suffix of its name.
 bool is_one_identifier(const pb::BackupManifest& manifest, uint64_t table_id,
                        const std::string& relation_name) {
   const auto is_naming = [&](const AppliedChange& applied) {
@@ -79,10 +84,12 @@ bool is_one_identifier(const pb::BackupManifest& manifest, uint64_t table_id,
   };
   for (const pb::DdlEntry& entry : std::views::reverse(manifest.ddl_log())) {
     const auto later_changes = std::ranges::find_last_if(entry.changes(), [&](const auto& applied) {
-      return applied.table().table_id() == table_id && is_naming(applied);
+      return applied.table().table_id() == table_id &&
+             (is_naming(applied) || find_new_relation_name(entry, applied));
     });
     if (later_changes.empty()) continue;
     const AppliedChange& naming = later_changes.front();
+    if (const auto name = find_new_relation_name(entry, naming)) return *name == relation_name;
     if (entry.sql_payload().empty()) {
       const std::string& name = naming.table().name();
       return naming.table().sql_rules().details().schema_name().empty() &&

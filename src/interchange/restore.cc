@@ -5,6 +5,7 @@
 
 #include "interchange/backup.h"
 #include "interchange/backup_manifest.h"
+#include "interchange/logged_sequences.h"
 #include "interchange/restored_sequences.h"
 #include "interchange/rule_dependencies.h"
 #include "interchange/table_import.h"
@@ -35,6 +36,7 @@ class Restoration {
       : client_(client),
         options_(options),
         manifest_(std::move(manifest)),
+        logged_clauses_(parse_sequence_clauses(manifest_)),
         observer_(observer),
         restores_ddl_log_(options.includes_ddl_log() && has_sql_statements(manifest_.ddl_log())) {}
 
@@ -116,9 +118,9 @@ class Restoration {
     for (RestoredTable& table : tables_) {
       RETURN_IF_ERROR(load_table(table));
       if (!restores_ddl_log_) {
-        ASSIGN_OR_RETURN(
-            table.standalone_rules,
-            position_sequences(table.source.definition(), table.file, manifest_, observer_));
+        ASSIGN_OR_RETURN(table.standalone_rules,
+                         position_sequences(table.source.definition(), table.file, manifest_,
+                                            logged_clauses_, observer_));
       }
       summary.row_count += table.source.row_count();
     }
@@ -156,7 +158,8 @@ class Restoration {
                           "a view or sequence is named \"{}\"; drop or rename it",
                           definition.name());
       }
-      ASSIGN_OR_RETURN(*definition.mutable_sql_rules(), complete_sequences(definition, manifest_));
+      ASSIGN_OR_RETURN(*definition.mutable_sql_rules(),
+                       complete_sequences(definition, manifest_, logged_clauses_));
       RETURN_IF_ERROR(check_rule_dependencies(definition, cluster.sql_objects(), table_names));
     }
     return {};
@@ -315,6 +318,7 @@ class Restoration {
   BlockingClient& client_;
   const RestoreOptions& options_;
   const pb::BackupManifest manifest_;
+  const SequenceClauses logged_clauses_;
   const ProgressObserver& observer_;
   std::vector<RestoredTable> tables_;
   std::vector<SnapshotTarget> loaded_tables_;

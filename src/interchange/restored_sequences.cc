@@ -8,6 +8,7 @@
 #include <random>
 
 #include "interchange/logged_names.h"
+#include "interchange/logged_sequences.h"
 #include "interchange/rule_dependencies.h"
 
 namespace nyala {
@@ -115,11 +116,18 @@ std::pair<Int128, bool> get_progress(const pb::SqlRules::Sequence& sequence, int
 }  // namespace
 
 Result<pb::SqlRules> complete_sequences(const pb::TableDefinition& table,
-                                        const pb::BackupManifest& manifest) {
+                                        const pb::BackupManifest& manifest,
+                                        const SequenceClauses& logged_clauses) {
   ASSIGN_OR_RETURN(const Schema schema, decode_schema(table.schema()));
   pb::SqlRules rules = table.sql_rules();
   const bool has_no_sequences = rules.sequences().empty();
-  if (has_no_sequences) add_unrecorded_sequences(schema, rules);
+  if (has_no_sequences) {
+    add_unrecorded_sequences(schema, rules);
+    for (pb::SqlRules::Sequence& sequence : *rules.mutable_sequences()) {
+      const std::string& column_name = schema.find_column(ColumnId{sequence.column_id()})->name;
+      RETURN_IF_ERROR(apply_logged_options(manifest, logged_clauses, table, column_name, sequence));
+    }
+  }
   if (rules.details().schema_name().empty()) {
     if (const auto schema_name = find_logged_schema_name(manifest, table))
       rules.mutable_details()->set_schema_name(*schema_name);
@@ -130,9 +138,10 @@ Result<pb::SqlRules> complete_sequences(const pb::TableDefinition& table,
 
 Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const InputFile& file,
                                         const pb::BackupManifest& manifest,
+                                        const SequenceClauses& logged_clauses,
                                         const ProgressObserver& observer) {
   ASSIGN_OR_RETURN(const Schema schema, decode_schema(table.schema()));
-  ASSIGN_OR_RETURN(pb::SqlRules rules, complete_sequences(table, manifest));
+  ASSIGN_OR_RETURN(pb::SqlRules rules, complete_sequences(table, manifest, logged_clauses));
   if (rules.sequences().empty()) return rules;
   std::random_device random;
   for (pb::SqlRules::Sequence& sequence : *rules.mutable_sequences()) {

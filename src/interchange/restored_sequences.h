@@ -3,17 +3,20 @@
 
 #include "interchange/backup_manifest.h"
 #include "interchange/input_file.h"
+#include "interchange/sequence_clauses.h"
 
 namespace nyala {
 
 /// Returns the rules of `table`, with the sequences and schema that older ones do not record.
 Result<pb::SqlRules> complete_sequences(const pb::TableDefinition& table,
-                                        const pb::BackupManifest& manifest);
+                                        const pb::BackupManifest& manifest,
+                                        const SequenceClauses& logged_clauses);
 
 /// Returns the rules of `table`, in which each sequence has a new ID, and a next_value beyond both
 /// its value in `manifest` and the values of its column in `file`.
 Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const InputFile& file,
                                         const pb::BackupManifest& manifest,
+                                        const SequenceClauses& logged_clauses,
                                         const ProgressObserver& observer);
 
 /// Gives all uses of one sequence the furthest next_value among them.

@@ -2,8 +2,10 @@
 
 import pytest
 from compatibility.stored_backups import (
+    AMBIGUOUS_SEQUENCE_STATEMENTS,
     COLUMNS,
     NAMING_STATEMENTS,
+    SEQUENCE_STATEMENTS,
     VERSIONS,
     restore_backup,
     restore_tables,
@@ -36,6 +38,44 @@ def test_sequence_without_a_recorded_owner_stays_shared(create_cluster, tables):
     cluster = restore_backup(create_cluster, "0.2.0", tables[0])
     cluster.run_command("restore", cluster.scratch_directory / "0.2.0", tables[1])
     assert try_statement(cluster.open_connection(), "SELECT count(*) FROM pg_sequences") == [(1,)]
+
+
+def test_sequence_keeps_its_options(create_cluster):
+    query = "SELECT increment_by FROM pg_sequences WHERE sequencename = 'tickets_id_seq'"
+    assert try_statement(restore_tables(create_cluster, "0.2.0"), query) == [(10,)]
+
+
+def read_sequence_options(cluster, tables):
+    query = """
+        SELECT attidentity, seqtypid, seqstart, seqincrement, seqmin, seqmax, seqcache, seqcycle
+        FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum), pg_sequence
+        WHERE attrelid = %(table)s::text::regclass AND attname = 'id' AND seqrelid = coalesce(
+            split_part(pg_get_expr(adbin, adrelid), chr(39), 2),
+            pg_get_serial_sequence(%(table)s, 'id'))::regclass"""
+    session = cluster.open_connection()
+    options = {table: session.execute(query, {"table": table}).fetchone() for table in tables}
+    assert all(options.values())
+    return options
+
+
+def test_logged_sequence_options_equal_those_of_a_replay(create_cluster):
+    whole = restore_backup(create_cluster, "0.2.0-sequences")
+    cluster = restore_backup(create_cluster, "0.2.0-sequences", *SEQUENCE_STATEMENTS)
+    session = cluster.open_connection()
+    insert = "INSERT INTO {} DEFAULT VALUES RETURNING id"
+    values = [session.execute(insert.format(table)).fetchone()[0] for table in SEQUENCE_STATEMENTS]
+    assert values == [-4, 8, 53, 13, 2, 101]
+
+    directory = cluster.scratch_directory
+    for table in AMBIGUOUS_SEQUENCE_STATEMENTS:
+        refusal = cluster.run_command("restore", directory / "0.2.0-sequences", table, check=False)
+        assert "restore the whole backup" in refusal.stderr, table
+    # A gateway that has started has also corrected the rules at the masters.
+    whole.restart_nodes("gateway-0")
+    whole.run_command("backup", directory / "replayed", *AMBIGUOUS_SEQUENCE_STATEMENTS)
+    cluster.run_command("restore", directory / "replayed")
+    tables = SEQUENCE_STATEMENTS | AMBIGUOUS_SEQUENCE_STATEMENTS
+    assert read_sequence_options(cluster, tables) == read_sequence_options(whole, tables)
 
 
 def test_existing_sequence_is_used_unless_another_table_owns_it(create_cluster):

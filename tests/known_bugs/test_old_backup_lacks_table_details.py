@@ -9,9 +9,9 @@ from sql.statements import try_statement
 
 
 @deterministic_bug
-def test_sequence_keeps_its_options(create_cluster):
+def test_sequence_keeps_its_options_without_the_ddl_log(create_cluster):
     query = "SELECT increment_by FROM pg_sequences WHERE sequencename = 'tickets_id_seq'"
-    assert_equal([(10,)], try_statement(restore_tables(create_cluster, "0.2.0"), query))
+    assert_equal([(10,)], try_statement(restore_tables(create_cluster, "0.2.0-tables"), query))
 
 
 @deterministic_bug
