@@ -44,16 +44,36 @@ master. Once the original has written again, the copy is outdated and takes a ne
 
 **Test.** `test_a_copy_with_the_address_of_its_running_original_does_not_evict_it` in `tests/cluster/test_copied_servers.py`.
 
-## A copy with the address of its silent original (open)
+## A copy with the address of its silent original (narrowed)
 
-The original of a sole voter is paused or cut off from the masters for 3 s, and its copy starts with its address. The writes that the
+**Symptom.** The original of a sole voter is paused or cut off from the masters for 3 s, and its copy starts with its address. The writes that the
 original acknowledges until its next heartbeat are lost. For the copy and the masters, that equals a reboot, which must resume by itself.
-For the original it equals an outage of the masters, in which it must serve. Three remedies were examined and not built:
+For the original it equals an outage of the masters, in which it must serve.
+
+**Fix.** The witnesses of the write lease tell the cases apart.
+
+- Before the masters register a disk without the boot record's proof, they ask the live tablet servers. While one has had a call from that
+  address in the last 2 s, the copy waits.
+- Each call names the caller's incarnation. A witness that has heard a later one, which the masters have registered, refuses the earlier one.
+  One refusal ends that process's lease. Unregistered incarnations do not count, since the masters may still refuse them.
+- A write is acknowledged only under a lease, so the writes that were in flight at the pause are not.
+
+**Open.** Two cases remain.
+
+- The original reaches no server that has heard the copy, and needs none: it is the only tablet server, or the only one with replicas while the others are stopped.
+  The witnesses keep incarnations only in memory, so one that restarts knows the copy only from its next call.
+- The original acknowledged writes after it was copied, no heartbeat reported them, and it then fell silent for everyone. That is the
+  [restore of a recent image](bug-limits-of-disk-checks.md).
+
+Two more remedies were examined and not built:
 
 - A lease from the masters would stop every sole voter while they are down.
-- The witnesses of the write lease could refuse an earlier incarnation, and the copy could wait for that. This is worth trying, but
-  does not cover a server that is the only one with replicas, and so its own witness.
 - An identifier of the machine. `/etc/machine-id` is cloned with the disk, the firmware's UUID is readable only by root, and a
   container's network address changes at each honest start.
 
-**Test.** The expected failure `test_a_copy_with_the_address_of_its_paused_original_loses_no_write`.
+**Cost.** A registration after a reboot takes two more round trips, and up to 0.5 s more just after another server has fallen silent. A write that commits
+after its server's lease has ended waits for the next lease, and can time out with an unknown outcome.
+
+**Test.** `test_a_paused_original_admits_no_write_after_its_copy_has_registered` and `test_a_copy_waits_while_its_original_has_a_lease_without_the_masters` in
+`tests/cluster/test_copied_servers.py`, and `a_write_that_commits_after_the_lease_has_ended_is_not_acknowledged` in `tests/client/write_lease_test.cc`.
+The expected failure `test_a_copy_with_the_address_of_its_paused_original_loses_no_write` shows the first open case.

@@ -104,29 +104,12 @@ void DurableContactLog::fetch_bound() {
     environment_.get_loop().start_timer(kMembershipPollInterval, [this] { fetch_bound(); });
     return;
   }
-  const std::vector<Address> addresses = list_other_voter_addresses(core_);
-  if (addresses.empty()) return finish_fetch({});
   rpc_client_.set_cluster_pin(std::make_shared<ClusterPin>(core_.get_cluster_id().value));
-  pb::ContactRequest request;
-  request.set_is_probe(true);
-  const auto responses = std::make_shared<std::vector<Result<pb::ContactResponse>>>();
-  for (const Address& address : addresses) {
-    auto on_response = [=, this, call_count = addresses.size()](const Result<SharedBytes>& bytes) {
-      // TCP backs off for minutes, so a connection across a partition is replaced.
-      if (!bytes && bytes.error().code == ErrorCode::kTimedOut) {
-        rpc_client_.close_connection(address);
-      }
-      responses->push_back(bytes.and_then([](const SharedBytes& body) {
-        return parse_message<pb::ContactResponse>(body.get_view());
-      }));
-      if (responses->size() == call_count) finish_fetch(*responses);
-    };
-    rpc_client_.send_call(address, kRecordContactMethod, request.SerializeAsString(), kFetchTimeout,
-                          std::move(on_response));
-  }
+  send_contact_probes(rpc_client_, {}, list_other_voter_addresses(core_), kFetchTimeout,
+                      std::bind_front(&DurableContactLog::finish_fetch, this));
 }
 
-void DurableContactLog::finish_fetch(const std::vector<Result<pb::ContactResponse>>& responses) {
+void DurableContactLog::finish_fetch(const ProbeResponses& responses) {
   size_t answer_count = 0;
   size_t complete_count = 0;
   for (const Result<pb::ContactResponse>& response : responses) {

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "server/contact_log.h"
+#include "master/lease_probe.h"
 #include "server/server_core.h"
 
 namespace nyala {
@@ -34,7 +34,7 @@ class DurableContactLog {
 
   void load_state();
   void handle_call(const SharedBytes& bytes, const RpcResponder& responder);
-  void finish_fetch(const std::vector<Result<pb::ContactResponse>>& responses);
+  void finish_fetch(const ProbeResponses& responses);
   /// Runs `on_saved` once the file has the current state_, or the attempt has failed.
   void save_state(Task on_saved);
   void start_next_save();

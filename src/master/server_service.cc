@@ -7,6 +7,7 @@
 
 #include "master/cluster_report.h"
 #include "master/cluster_status.h"
+#include "master/lease_probe.h"
 #include "master/master_group.h"
 #include "master/table_description.h"
 #include "master/tablet_recovery.h"
@@ -101,7 +102,11 @@ void list_tablet_servers(const Catalog& catalog, pb::HeartbeatResponse& response
 
 ServerService::ServerService(ServerCore& core, LeaderGate& gate, CatalogReplica& replica,
                              Coordinator& coordinator)
-    : core_(core), gate_(gate), replica_(replica), coordinator_(coordinator) {
+    : core_(core),
+      gate_(gate),
+      replica_(replica),
+      coordinator_(coordinator),
+      rpc_client_(core.get_environment()) {
   using enum Admission;
   gate.register_handler(kRegisterServerMethod, kUnverified, *this, &ServerService::register_server);
   gate.register_handler(kHeartbeatMethod, kUnverified, *this, &ServerService::process_heartbeat);
@@ -155,6 +160,26 @@ void ServerService::handle_later_catalog_version(uint64_t catalog_version,
 
 void ServerService::register_server(const pb::RegisterServerRequest& request,
                                     Reply<pb::RegisterServerResponse> reply) {
+  process_registration(request, reply, std::nullopt);
+}
+
+void ServerService::probe_original(const pb::RegisterServerRequest& request,
+                                   const Reply<pb::RegisterServerResponse>& reply) {
+  std::vector<Address> addresses;
+  for (const auto& [server_id, server] : replica_.get_catalog().get_servers()) {
+    if (coordinator_.get_view().is_server_live(server_id)) addresses.push_back(server.address());
+  }
+  probe_write_lease(rpc_client_, request.address(), addresses, [=, this](bool is_heard) {
+    gate_.confirm_leadership([=, this](const Result<void>& confirmed) {
+      if (!confirmed) return reply(std::unexpected(confirmed.error()));
+      process_registration(request, reply, is_heard);
+    });
+  });
+}
+
+void ServerService::process_registration(const pb::RegisterServerRequest& request,
+                                         const Reply<pb::RegisterServerResponse>& reply,
+                                         std::optional<bool> is_lease_renewed) {
   if (auto valid = check_server_history({request.cluster_id()}, request.catalog_version(),
                                         request.recovery_count());
       !valid) {
@@ -190,7 +215,8 @@ void ServerService::register_server(const pb::RegisterServerRequest& request,
     const bool may_original_run =
         has_moved
             ? view.get_silence_duration(server_id) < coordinator_.get_options().liveness_timeout
-            : request.is_disk_unproven() && (view.is_server_live(server_id) || view.is_new());
+            : request.is_disk_unproven() && (view.is_server_live(server_id) || view.is_new() ||
+                                             is_lease_renewed.value_or(false));
     if (may_original_run) {
       if (has_moved && !view.is_server_live(server_id)) {
         return reply(make_error(ErrorCode::kUnavailable,
@@ -199,6 +225,10 @@ void ServerService::register_server(const pb::RegisterServerRequest& request,
       }
       response.set_live_address(record->second.address());
       return reply(response);
+    }
+    // An original that is cut off from the masters gets its lease from tablet servers.
+    if (!has_moved && request.is_disk_unproven() && !is_lease_renewed.has_value()) {
+      return probe_original(request, reply);
     }
     if (hold_possible_copy(request, record->second)) {
       response.set_live_address(record->second.address());

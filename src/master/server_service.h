@@ -35,6 +35,14 @@ class ServerService {
   void recover_tablets(const pb::RecoverTabletsRequest& request,
                        Reply<pb::RecoverTabletsResponse> reply);
 
+  /// `is_lease_renewed` is the result of probe_write_lease for the request's address, if it has
+  /// run.
+  void process_registration(const pb::RegisterServerRequest& request,
+                            const Reply<pb::RegisterServerResponse>& reply,
+                            std::optional<bool> is_lease_renewed);
+  /// Calls process_registration again, with the answers of the live tablet servers.
+  void probe_original(const pb::RegisterServerRequest& request,
+                      const Reply<pb::RegisterServerResponse>& reply);
   /// Returns true if the registration must wait for `nyala trust-disk` or for the original's
   /// answer.
   bool hold_possible_copy(const pb::RegisterServerRequest& request, const pb::ServerRecord& record);
@@ -51,6 +59,7 @@ class ServerService {
   LeaderGate& gate_;
   CatalogReplica& replica_;
   Coordinator& coordinator_;
+  RpcClient rpc_client_;
   std::map<ServerId, HeldCopy> held_copies_;
 };
 

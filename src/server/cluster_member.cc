@@ -86,6 +86,15 @@ class ClusterMemberImpl final : public ClusterMember {
   ServerId get_server_id() const override { return core_->get_server_id(); }
   void report_tablet(TabletId tablet_id) override { heartbeater_->report_tablet(tablet_id); }
 
+  pb::ProcessIdentity get_process_identity() const override {
+    pb::ProcessIdentity identity;
+    identity.set_server_id(claim_.claim().server_id());
+    identity.set_incarnation(claim_.claim().incarnation());
+    identity.set_recovery_count(core_->get_witness().get_recovery_count());
+    identity.set_is_registered(registration_ == Registration::kAccepted);
+    return identity;
+  }
+
   void prepare_shutdown(Task on_done) override {
     if (poll_) return on_done();
     core_->get_host().resign_leaderships(kResignTimeout, std::move(on_done));

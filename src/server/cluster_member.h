@@ -6,6 +6,7 @@
 #include <string>
 
 #include "protocol/master.pb.h"
+#include "server/contact_log.pb.h"
 #include "server/server.h"
 
 namespace nyala {
@@ -64,6 +65,7 @@ class ClusterMember : public Server {
   virtual MasterClient& get_master_client() = 0;
   /// Final once start_service has been called.
   virtual ServerId get_server_id() const = 0;
+  virtual pb::ProcessIdentity get_process_identity() const = 0;
 };
 
 }  // namespace nyala

@@ -8,11 +8,17 @@ namespace nyala {
 pb::ContactResponse ContactLog::record_contact(const pb::ContactRequest& request,
                                                bool is_incomplete) {
   const MonotonicTime now = loop_.get_monotonic_time();
+  pb::ContactResponse response;
+  if (is_superseded(request)) {
+    response.set_is_superseded(true);
+    response.set_abstains(true);
+    return response;
+  }
+  if (request.caller().is_registered()) registered_processes_[request.address()] = request.caller();
   if (!request.is_probe()) {
     Contact& contact = contacts_.try_emplace(request.address(), earlier_contact_).first->second;
     contact = {now, std::max(contact.timestamp, request.timestamp())};
   }
-  pb::ContactResponse response;
   for (const Address& address : request.suspected_addresses()) {
     const auto found = contacts_.find(address);
     const Contact contact = found == contacts_.end() ? earlier_contact_ : found->second;
@@ -24,6 +30,14 @@ pb::ContactResponse ContactLog::record_contact(const pb::ContactRequest& request
     if (found == contacts_.end() && (!is_silent || is_incomplete)) response.set_abstains(true);
   }
   return response;
+}
+
+bool ContactLog::is_superseded(const pb::ContactRequest& request) const {
+  const auto found = registered_processes_.find(request.address());
+  const pb::ProcessIdentity& caller = request.caller();
+  return found != registered_processes_.end() && caller.server_id() == found->second.server_id() &&
+         caller.incarnation() < found->second.incarnation() &&
+         caller.recovery_count() <= found->second.recovery_count();
 }
 
 void ContactLog::raise_earlier_timestamp(Timestamp timestamp) {

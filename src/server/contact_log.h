@@ -32,10 +32,14 @@ class ContactLog {
     uint64_t timestamp = 0;
   };
 
+  bool is_superseded(const pb::ContactRequest& request) const;
+
   EventLoop& loop_;
   /// Any server may have called the previous process until then.
   Contact earlier_contact_;
   std::map<Address, Contact> contacts_;
+  /// The latest registered process that has called with each address.
+  std::map<Address, pb::ProcessIdentity> registered_processes_;
 };
 
 }  // namespace nyala

@@ -56,8 +56,8 @@ Timestamp CommitOrder::Peer::get_passed_timestamp(MonotonicTime now) const {
 }
 
 CommitOrder::CommitOrder(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
-                         const TabletRegistry& registry, ServerId own_id, Address own_address,
-                         std::string list_path)
+                         const TabletRegistry& registry, const ClusterMember& member,
+                         Address own_address, std::string list_path)
     : environment_(environment),
       list_path_(std::move(list_path)),
       saved_list_(read_metadata_file(environment.get_file_system(), list_path_, kListFormatVersion)
@@ -65,7 +65,8 @@ CommitOrder::CommitOrder(Environment& environment, RpcServer& rpc_server, Replic
       loop_(environment.get_loop()),
       host_(host),
       registry_(registry),
-      own_id_(own_id),
+      member_(member),
+      own_id_(member.get_server_id()),
       own_address_(std::move(own_address)),
       process_id_(environment.get_random().draw_uint64() | 1),
       rpc_client_(environment),
@@ -89,13 +90,17 @@ CommitOrder::CommitOrder(Environment& environment, RpcServer& rpc_server, Replic
   });
   rpc_server.register_handler(kExchangeClocksMethod, PeerRole::kServer,
                               std::bind_front(&CommitOrder::handle_call, this));
+  rpc_server.register_handler(kRecordContactMethod, PeerRole::kServer,
+                              std::bind_front(&CommitOrder::handle_probe, this));
   loop_.start_timer(kTickInterval, [this] { handle_tick(); });
 }
 
 void CommitOrder::handle_call(const SharedBytes& bytes, const RpcResponder& responder) {
   const auto report = parse_message<pb::ClockReport>(bytes.get_view());
   if (!report) return responder.send_error(report.error());
-  if (const Address& address = report->contact_request().address(); address != own_address_) {
+  const pb::ContactResponse contact = contact_log_.record_contact(report->contact_request());
+  if (const Address& address = report->contact_request().address();
+      address != own_address_ && !contact.is_superseded()) {
     Peer& peer = peers_[address];
     const bool has_returned = peer.is_excused || report->process_id() != peer.report.process_id();
     observe_report(peer, *report);
@@ -109,9 +114,15 @@ void CommitOrder::handle_call(const SharedBytes& bytes, const RpcResponder& resp
     }
   }
   pb::ClockReport response = make_report();
-  *response.mutable_contact_response() = contact_log_.record_contact(report->contact_request());
+  *response.mutable_contact_response() = contact;
   responder.send_response(response.SerializeAsString());
   update_lease();
+}
+
+void CommitOrder::handle_probe(const SharedBytes& bytes, const RpcResponder& responder) {
+  const auto request = parse_message<pb::ContactRequest>(bytes.get_view());
+  if (!request) return responder.send_error(request.error());
+  responder.send_response(contact_log_.record_contact(*request).SerializeAsString());
 }
 
 void CommitOrder::announce_first_floor() {
@@ -148,6 +159,7 @@ void CommitOrder::save_server_list() {
 
 void CommitOrder::set_server_lists(const pb::HeartbeatResponse& response) {
   has_server_list_ = true;
+  is_superseded_ = false;
   listed_addresses_.assign_range(response.server_addresses());
   listed_witness_count_ = response.replica_server_ids().size();
   std::erase_if(peers_, [&](const auto& entry) {
@@ -267,6 +279,7 @@ void CommitOrder::send_report(const Address& address, Peer& peer) {
       }
       observe_report(called, *report);
       observe_silent_timestamp(report->contact_response());
+      is_superseded_ |= report->contact_response().is_superseded();
       called.confirmed_time = std::max(called.confirmed_time, start_time);
       const MonotonicTime now = loop_.get_monotonic_time();
       if (server_witnesses_.record_grant(report->server_id(), address, contact,
@@ -298,6 +311,7 @@ void CommitOrder::send_report(const Address& address, Peer& peer) {
 pb::ContactRequest CommitOrder::make_contact_request() const {
   pb::ContactRequest request;
   request.set_address(own_address_);
+  *request.mutable_caller() = member_.get_process_identity();
   request.set_is_probe(is_releasing_lease_);
   request.set_timestamp(std::max(host_.get_last_timestamp(), get_floor()).value);
   for (const auto& [address, peer] : peers_) {
@@ -337,6 +351,7 @@ void CommitOrder::call_master(const Address& address) {
     const auto response = parse_message<pb::ContactResponse>(bytes->get_view());
     if (!response) return;
     observe_silent_timestamp(*response);
+    is_superseded_ |= response->is_superseded();
     const MonotonicTime now = loop_.get_monotonic_time();
     if (master_witnesses_.record_grant(hash_bytes(address), address, request, *response, start_time,
                                        now)) {
@@ -404,6 +419,7 @@ Timestamp CommitOrder::get_witnessed_timestamp(bool are_all_peers_awaited) const
 }
 
 MonotonicTime CommitOrder::get_lease_expiry(MonotonicTime start_time) const {
+  if (is_superseded_) return MonotonicTime::min();
   if (!has_server_list_ && tick_count_ < kDiscoveryTickCount) return MonotonicTime::min();
   const size_t stopped_count = std::ranges::count_if(
       listed_addresses_ | std::views::take(listed_witness_count_), [this](const Address& address) {
@@ -473,12 +489,11 @@ void CommitOrder::wait_until_passed(Timestamp timestamp, Task on_passed) {
 }
 
 void CommitOrder::release_waiters() {
-  if (waiters_.empty()) return;
   const MonotonicTime now = loop_.get_monotonic_time();
+  // A copy of this server may have taken its place since the write was admitted.
+  if (waiters_.empty() || now >= lease_expiry_) return;
   const Timestamp call_bound = add_duration(waiters_.rbegin()->first, -kMinWaitForCall);
-  const auto is_awaited = [&](const Peer& peer) {
-    return !peer.is_excused || now >= lease_expiry_;
-  };
+  const auto is_awaited = [](const Peer& peer) { return !peer.is_excused; };
   const Timestamp witnessed_timestamp =
       get_witnessed_timestamp(std::ranges::all_of(peers_ | std::views::values, is_awaited));
   Timestamp passed_timestamp = witnessed_timestamp;

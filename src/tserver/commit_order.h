@@ -8,6 +8,7 @@
 
 #include "io/rpc.h"
 #include "protocol/master.pb.h"
+#include "server/cluster_member.h"
 #include "tserver/commit_order.pb.h"
 #include "tserver/tablet_registry.h"
 #include "tserver/witness_group.h"
@@ -28,7 +29,7 @@ class CommitOrder {
   /// Registers its handler with `rpc_server`. The file `list_path` keeps the list of servers, for a
   /// start without masters.
   CommitOrder(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
-              const TabletRegistry& registry, ServerId own_id, Address own_address,
+              const TabletRegistry& registry, const ClusterMember& member, Address own_address,
               std::string list_path);
 
   /// Takes the masters' lists. A tablet server that they lack is added by its first call.
@@ -40,7 +41,7 @@ class CommitOrder {
   /// a lease, and after a gap in the lease until each other server has answered or is excused.
   Result<void> admit_write();
   /// Runs `on_passed`, perhaps inside this call, once no later write can be stamped at or below
-  /// `timestamp`.
+  /// `timestamp`, and this server has a lease.
   void wait_until_passed(Timestamp timestamp, Task on_passed);
 
  private:
@@ -73,6 +74,7 @@ class CommitOrder {
   };
 
   void handle_call(const SharedBytes& bytes, const RpcResponder& responder);
+  void handle_probe(const SharedBytes& bytes, const RpcResponder& responder);
   pb::ClockReport make_report();
   void observe_report(Peer& peer, const pb::ClockReport& report);
   std::optional<Duration> find_own_offset() const;
@@ -114,6 +116,7 @@ class CommitOrder {
   EventLoop& loop_;
   ReplicaHost& host_;
   const TabletRegistry& registry_;
+  const ClusterMember& member_;
   const ServerId own_id_;
   const Address own_address_;
   const uint64_t process_id_;
@@ -138,6 +141,8 @@ class CommitOrder {
   /// When WitnessGroup::record_grant last returned true.
   MonotonicTime grant_change_time_;
   bool is_releasing_lease_ = false;
+  /// A witness knows a later incarnation of this server, and no list has arrived since.
+  bool is_superseded_ = false;
   /// At the last attempt to call a master.
   Timestamp announced_timestamp_;
   MonotonicTime step_wait_deadline_ = MonotonicTime::min();

@@ -108,8 +108,8 @@ class TabletServer final : public Server, public TabletService {
 
   void start_service(RpcServer& rpc_server, ReplicaHost& host) override {
     host_ = &host;
-    commit_order_.emplace(environment_, rpc_server, host, registry_, member_->get_server_id(),
-                          own_address_, data_directory_ + "/tablet-servers");
+    commit_order_.emplace(environment_, rpc_server, host, registry_, *member_, own_address_,
+                          data_directory_ + "/tablet-servers");
     write_service_.emplace(environment_, rpc_server, host, registry_, scheduler_, budget_, metrics_,
                            *commit_order_);
     read_service_.emplace(environment_, rpc_server, host, registry_, read_memory_,

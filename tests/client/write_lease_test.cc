@@ -171,6 +171,19 @@ TEST_F(WriteLeaseTest, servers_that_reach_nobody_serve_only_reads) {
   expect_writable_servers({});
 }
 
+TEST_F(WriteLeaseTest, a_write_that_commits_after_the_lease_has_ended_is_not_acknowledged) {
+  start_servers(2, 1);
+  const int64_t key = find_key(0);
+  increment_rows(key, key + 1);
+  servers_[0]->get_machine().set_disk_delay(2500ms);
+  block_links({servers_[0]}, {servers_[1], masters_[0]});
+  EXPECT_TRUE(write_batches({make_increments(key, key + 1)}, {.timeout = 20s}).error);
+  servers_[0]->get_machine().set_disk_delay({});
+  get_simulation().unblock_links();
+  increment_rows(key, key + 1);
+  EXPECT_EQ(read_counts(), make_counts(key, key + 1, 3));
+}
+
 TEST_F(WriteLeaseTest, the_last_running_server_keeps_its_lease_from_the_masters) {
   start_servers(3, 3);
   for (SimulatedNode* node : {servers_[1], masters_[0]}) node->get_machine().kill_process();

@@ -2,9 +2,11 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import nyala
-from cluster.checked_load import wait_until_healthy
+import pytest
+from cluster.checked_load import get_cluster_status, wait_until_healthy
 from cluster.test_silent_servers import (
     count_orders,
     create_sole_replica_cluster,
@@ -61,6 +63,52 @@ def test_a_copy_with_the_address_of_its_running_original_does_not_evict_it(
         wait_for_copy_log("serving")
     cluster.restart_nodes("tserver-0")
     assert count_orders(cluster) == 2
+
+
+@contextmanager
+def resume_original_beside_copy(cluster, listen_address):
+    """Lets a copy register while tserver-0 is paused, and resumes that without the master."""
+    cluster.pause_nodes("tserver-0")
+    save_images(cluster, "tserver-0")
+    with run_copy_at_same_address(cluster, "tserver-0", listen_address) as wait_for_copy_log:
+        wait_for_copy_log("serving")
+        wait_until_healthy(cluster)
+        cluster.kill_nodes("master-0")
+        cluster.resume_nodes("tserver-0")
+        yield
+
+
+def test_a_paused_original_admits_no_write_after_its_copy_has_registered(
+    create_cluster, free_addresses
+):
+    cluster = create_sole_replica_cluster(create_cluster)
+    orders = nyala.connect(cluster.directory, timeout_seconds=15).open_table("orders")
+    witness_address = cluster.get_node("tserver-1")["address"].encode()
+    list_path = cluster.directory / "tserver-0" / "tablet-servers"
+    wait_until(lambda: list_path.exists() and witness_address in list_path.read_bytes())
+    orders.insert({"id": [2]})
+    with resume_original_beside_copy(cluster, free_addresses[0]), pytest.raises(nyala.WriteError):
+        orders.insert({"id": [3]})
+
+
+def test_a_copy_waits_while_its_original_has_a_lease_without_the_masters(
+    network_namespace, create_cluster, free_addresses
+):
+    cluster = create_sole_replica_cluster(create_cluster)
+    assign_group_ids(cluster, "master-0", "tserver-0", "tserver-1")
+    orders = nyala.connect(cluster.directory, timeout_seconds=120).open_table("orders")
+    orders.insert({"id": [2]})
+    break_link(cluster, "master-0", "tserver-0")
+    cluster.pause_nodes("tserver-0")
+    save_images(cluster, "tserver-0")
+    cluster.resume_nodes("tserver-0")
+    orders.insert({"id": [3]})
+    wait_until(lambda: get_cluster_status(cluster)["health"]["unavailable_count"])
+    with run_copy_at_same_address(cluster, "tserver-0", free_addresses[0]) as wait_for_copy_log:
+        wait_for_copy_log("serving", "waiting for the end of another process")
+    restore_links()
+    cluster.restart_nodes("tserver-0")
+    assert count_orders(cluster) == 3
 
 
 def test_one_peer_does_not_admit_the_copies_of_a_majority(create_cluster):

@@ -11,10 +11,9 @@ from contextlib import suppress
 
 import nyala
 from cluster.checked_load import get_cluster_status, wait_until_healthy
-from cluster.test_copied_servers import write_to_dropped_table
+from cluster.test_copied_servers import resume_original_beside_copy, write_to_dropped_table
 from cluster.test_silent_servers import create_sole_replica_cluster
 from cluster_control import poll_until, wait_until
-from faults.copies import run_copy_at_same_address
 from faults.disks import restore_images, save_images
 from known_bugs.marks import assert_equal, timing_dependent_bug
 
@@ -94,12 +93,9 @@ def test_a_copy_with_the_address_of_its_paused_original_loses_no_write(
     cluster = create_sole_replica_cluster(create_cluster)
     orders = nyala.connect(cluster.directory).open_table("orders")
     orders.insert({"id": [2]})
-    cluster.pause_nodes("tserver-0")
-    save_images(cluster, "tserver-0")
-    with run_copy_at_same_address(cluster, "tserver-0", free_addresses[0]) as wait_for_copy_log:
-        wait_for_copy_log("serving")
-        cluster.kill_nodes("master-0")
-        cluster.resume_nodes("tserver-0")
+    # No witness of the write lease remains that could refuse the original.
+    cluster.kill_nodes("tserver-1")
+    with resume_original_beside_copy(cluster, free_addresses[0]):
         orders.insert({"id": [3]})
         cluster.start_nodes("master-0")
         is_evicted = poll_until(lambda: not cluster.get_node("tserver-0")["pid"], timeout=10)
