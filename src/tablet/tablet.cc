@@ -15,6 +15,7 @@ constexpr size_t kMaxLeaderInlineBytes = 8 << 10;
 constexpr size_t kMaxTaskBytes = 256 << 10;
 /// A tablet that discards writes cannot flush, so it keeps its buffers for at most this long.
 constexpr Duration kDiscardTimeout = std::chrono::seconds(10);
+constexpr Duration kChunkWriteDelay = std::chrono::milliseconds(200);
 /// The cost of an entry apart from its payload.
 constexpr size_t kEntryOverheadBytes = 32;
 
@@ -217,12 +218,26 @@ void Tablet::discard_waiting_writes() {
 
 bool Tablet::admit_slice() {
   if (!discard_deadline_) {
+    if (chunk_delay_token_ && summary_.has_unwritten_chunk) return false;
     if ((store_->needs_split() && owner_.request_split()) || !owner_.admit_apply()) return false;
     if (has_long_work_ && !owner_.admit_long_slice(*this)) return false;
   }
   state_.set_staged_work_allowed(has_long_work_);
+  const bool may_hold_chunk = summary_.has_unwritten_chunk && owner_.admit_unwritten_chunk();
+  state_.set_unwritten_chunks_allowed(may_hold_chunk);
+  if (summary_.has_unwritten_chunk && !may_hold_chunk) delay_chunk_write();
   store_->start_slice();
   return true;
+}
+
+void Tablet::delay_chunk_write() {
+  chunk_delay_token_ = std::make_shared<bool>();
+  environment_.get_loop().start_timer(kChunkWriteDelay,
+                                      [this, token = std::weak_ptr(chunk_delay_token_)] {
+                                        if (token.expired()) return;
+                                        chunk_delay_token_.reset();
+                                        run_next_writer_task();
+                                      });
 }
 
 void Tablet::update_long_work() {

@@ -35,6 +35,8 @@ class TabletOwner {
   /// These two enclose an apply on the executor, which may grow the buffers by about `size_bytes`.
   virtual void reserve_apply_memory(size_t size_bytes) = 0;
   virtual void release_apply_memory(size_t size_bytes) = 0;
+  /// Returns whether a staged chunk that could not be written may stay in memory.
+  virtual bool admit_unwritten_chunk() = 0;
   /// Called when Tablet::has_long_work has changed.
   virtual void handle_long_work_change(Tablet& tablet) = 0;
   /// Called before each slice of long work. After false, the owner must call Tablet::resume_apply.
@@ -135,6 +137,8 @@ class Tablet final : public StateMachine {
 
   bool is_active() const { return !has_failed_ && !on_stopped_; }
   bool admit_slice();
+  /// Makes admit_slice fail until the next attempt to write a staged chunk is due.
+  void delay_chunk_write();
   /// Requires !is_writer_busy_, and that queued_entries_ has every delivered entry that is not
   /// applied.
   void update_long_work();
@@ -172,6 +176,8 @@ class Tablet final : public StateMachine {
   /// The previous summary had the same running_work.
   bool is_work_repeated_ = false;
   bool has_long_work_ = false;
+  /// Set during delay_chunk_write's delay. The timer holds a weak reference.
+  std::shared_ptr<bool> chunk_delay_token_;
   /// Set by discard_waiting_writes.
   std::optional<MonotonicTime> discard_deadline_;
 

@@ -448,6 +448,7 @@ StateSummary TabletState::get_summary() const {
       .unforgotten_count = transactions_.get_unforgotten_count(),
       .has_open_transactions = !queue.is_empty() || transactions_.has_staged_chunks(),
       .has_executable_work = queue.has_executable_work(),
+      .has_unwritten_chunk = transactions_.has_unwritten_chunk(),
       .running_work = transactions_.find_running_work(),
       .abort_search_index = transactions_.get_abort_search_index()};
 }

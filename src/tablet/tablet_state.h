@@ -53,6 +53,8 @@ struct StateSummary {
   /// A prepare, a reservation or staged chunks wait for a coordinator.
   bool has_open_transactions = false;
   bool has_executable_work = false;
+  /// See TransactionTable::has_unwritten_chunk.
+  bool has_unwritten_chunk = false;
   std::optional<RunningWork> running_work;
   /// See TransactionTable::get_abort_search_index.
   LogIndex abort_search_index;
@@ -109,6 +111,8 @@ class TabletState {
   }
   /// While false, the work on staged chunks stops before it takes memory.
   void set_staged_work_allowed(bool is_allowed) { is_staged_work_allowed_ = is_allowed; }
+  /// While false, an entry whose staged chunk cannot be written stays unapplied.
+  void set_unwritten_chunks_allowed(bool is_allowed) { may_hold_unwritten_chunks_ = is_allowed; }
   /// Lets a dropped tablet resolve its transactions without memory or disk space. No further row is
   /// written. Snapshots that would include one never become complete, and results that may depend
   /// on one are kOutcomeUnknown. A producer's write and a vote on checked rows give kDiskFull. No
@@ -164,7 +168,8 @@ class TabletState {
             restored_write_time_,
             descriptor_->min_logged_version,
             is_staged_work_allowed_ && mode == ApplyMode::kMayBlock,
-            discards_writes()};
+            discards_writes(),
+            may_hold_unwritten_chunks_};
   }
   Result<void> apply_lease(const LeaseCommand& command, Timestamp timestamp);
   void update_history_policy();
@@ -183,6 +188,7 @@ class TabletState {
   std::optional<TabletDescriptor> pending_descriptor_;
   bool has_staged_files_ = false;
   bool is_staged_work_allowed_ = true;
+  bool may_hold_unwritten_chunks_ = true;
   uint64_t staged_bytes_ = 0;
   LogIndex applied_index_;
   Timestamp log_time_;

@@ -32,18 +32,23 @@ Result<bool> apply_to_store(const ExecutionContext& context, Timestamp timestamp
   return is_done;
 }
 
-void TransactionBody::stage_chunk(const StagingDirectory& staging, LogIndex index,
+bool TransactionBody::stage_chunk(const ExecutionContext& context, LogIndex index,
                                   const TabletStep& step) {
   // A running flush may remove the files of earlier entries that it does not list.
   if (file.size_bytes == 0) file.index = index;
-  has_checked_rows |= has_checked_group(step.operations.get_view());
-  ++staged_chunk_count;
-  if (const auto location = staging.append_chunk(file, step.operations.get_view())) {
+  if (const auto location = context.staging.append_chunk(file, step.operations.get_view())) {
     chunks.push_back({.schema_version = step.schema_version, .location = *location});
-  } else {
+  } else if (context.may_hold_unwritten_chunks) {
     spdlog::info("a staged chunk stays in memory: {}", location.error());
     chunks.push_back(copy_chunk(step));
+  } else if (context.discards_writes) {
+    chunks.push_back({.schema_version = step.schema_version, .is_discarded = true});
+  } else {
+    return false;
   }
+  has_checked_rows |= has_checked_group(step.operations.get_view());
+  ++staged_chunk_count;
+  return true;
 }
 
 void TransactionBody::add_last_chunk(const TabletStep& step) {
@@ -83,6 +88,10 @@ uint64_t TransactionBody::get_size_bytes() const {
 Result<SharedBytes> TransactionBody::load_groups(const StagingDirectory& staging,
                                                  size_t chunk_index) const {
   const Chunk& chunk = chunks[chunk_index];
+  if (chunk.is_discarded) {
+    return make_error(ErrorCode::kDiskFull, "the dropped tablet has discarded chunk_index={}",
+                      chunk_index);
+  }
   if (!chunk.location) return chunk.groups;
   return staging.read_chunk(file, *chunk.location);
 }

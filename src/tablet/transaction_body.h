@@ -29,6 +29,8 @@ struct ExecutionContext {
   bool may_read_staged_chunks = true;
   /// See TabletState::discard_later_writes.
   bool discards_writes = false;
+  /// If false, a chunk that cannot be written to its file is not staged.
+  bool may_hold_unwritten_chunks = true;
 };
 
 /// The error of a logged write whose `schema_version` is below min_logged_version.
@@ -48,12 +50,14 @@ struct TransactionBody {
     uint32_t schema_version = 0;
     SharedBytes groups;
     std::optional<ChunkLocation> location;
+    /// Stored nowhere. Only in a state that discards writes, which is never saved.
+    bool is_discarded = false;
 
     size_t get_size() const { return location ? location->size_bytes : groups.get_size(); }
   };
 
-  /// Blocks. A chunk that cannot be written stays in memory.
-  void stage_chunk(const StagingDirectory& staging, LogIndex index, const TabletStep& step);
+  /// Blocks. Returns false if the chunk can neither be written nor stay in memory.
+  bool stage_chunk(const ExecutionContext& context, LogIndex index, const TabletStep& step);
   /// Adds the operations of a kPrepare or kExecute step.
   void add_last_chunk(const TabletStep& step);
   /// Undoes add_last_chunk, for another attempt.

@@ -194,7 +194,8 @@ bool TransactionTable::stage_chunk(const Step& step) {
   }
   const uint32_t chunk_index = step.tablet_step.staged_chunk_count;
   if (chunk_index == body.staged_chunk_count) {
-    body.stage_chunk(step.context.staging, step.index, step.tablet_step);
+    has_unwritten_chunk_ = !body.stage_chunk(step.context, step.index, step.tablet_step);
+    if (has_unwritten_chunk_) return false;
   } else if (chunk_index > body.staged_chunk_count) {
     refuse_attempt(step.record, make_lost_chunk_error(chunk_index, body.staged_chunk_count));
   }

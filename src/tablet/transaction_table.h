@@ -91,6 +91,8 @@ class TransactionTable {
   /// The number of commits that other participants may still ask about.
   size_t get_unforgotten_count() const { return unforgotten_count_; }
   bool has_staged_chunks() const { return !staged_bodies_.empty(); }
+  /// The next entry stages a chunk, and its last write failed.
+  bool has_unwritten_chunk() const { return has_unwritten_chunk_; }
   bool has_records() const { return !records_.empty(); }
   /// Excludes the queue.
   size_t get_memory_bytes() const;
@@ -124,6 +126,7 @@ class TransactionTable {
   std::map<ClientId, TransactionRecord> records_;
   /// The chunks that no work in the queue owns.
   std::map<ClientId, TransactionBody> staged_bodies_;
+  bool has_unwritten_chunk_ = false;
   WorkQueue queue_;
   /// Set between its slices. It belongs to the next entry, or to the executable work.
   std::unique_ptr<DryRun> dry_run_;

@@ -104,6 +104,11 @@ void TabletRegistry::release_apply_memory(size_t size_bytes) {
   if (is_apply_suspended_) resume_applies();
 }
 
+bool TabletRegistry::admit_unwritten_chunk() {
+  count_tablet_state();
+  return get_tablet_state_bytes() + reserved_apply_bytes_ < budget_.get_limit_bytes() / 8;
+}
+
 void TabletRegistry::count_tablet_state() {
   retry_record_bytes_ = held_bytes_ = 0;
   for (const auto& [tablet_id, tablet] : tablets_) {

@@ -51,6 +51,7 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   bool admit_apply() override;
   void reserve_apply_memory(size_t size_bytes) override { reserved_apply_bytes_ += size_bytes; }
   void release_apply_memory(size_t size_bytes) override;
+  bool admit_unwritten_chunk() override;
   void handle_long_work_change(Tablet& tablet) override;
   bool admit_long_slice(const Tablet& tablet) override { return long_work_.admit_slice(tablet); }
   bool request_split() override { return callbacks_.request_split(); }

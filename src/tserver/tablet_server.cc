@@ -134,7 +134,10 @@ class TabletServer final : public Server, public TabletService {
 
   void drain_tablet(TabletId tablet_id, Task on_drained) override {
     Tablet* tablet = registry_.find_tablet(tablet_id);
-    if (tablet != nullptr && scheduler_.is_disk_full()) tablet->discard_waiting_writes();
+    if (tablet != nullptr &&
+        (scheduler_.is_disk_full() || tablet->get_summary().has_unwritten_chunk)) {
+      tablet->discard_waiting_writes();
+    }
     resolver_->drain_tablet(tablet_id,
                             [this, tablet_id, on_drained = std::move(on_drained)]() mutable {
                               producer_handover_->save_producers(tablet_id, std::move(on_drained));

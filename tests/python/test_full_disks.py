@@ -1,14 +1,16 @@
 """Tablet servers on small file systems."""
 
 import os
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from itertools import cycle
 
 import nyala
 import pytest
-from cluster_control import wait_until
+from cluster_control import poll_until, wait_until
 from faults.disks import fill_disk, mount_small_disks
+from faults.memory import assert_nodes_within
 
 pytestmark = pytest.mark.usefixtures("mount_namespace")
 
@@ -111,3 +113,41 @@ def test_a_schema_change_applies_after_leases_have_used_their_share_of_the_wal(c
                     pass
         session.execute("ALTER TABLE files ADD size int")
         assert session.execute("SELECT id, size FROM files").fetchall() == [(1, None)]
+
+
+def wait_for_equal_replicas(cluster):
+    wait_until(lambda: cluster.run_command("check", check=False).returncode == 0, timeout=300)
+
+
+@contextmanager
+def fill_follower_disk_with_chunks(create_cluster):
+    """tserver-2 catches up on 600 MB of rows, which fit in its WAL but not in its staging files."""
+    cluster = create_cluster(masters=1, tservers=3, memory_limit="256MiB")
+    session = cluster.open_connection(options="-c nyala.commit_timeout=240s")
+    session.execute("CREATE TABLE documents (id bigint PRIMARY KEY, body text) WITH (tablets = 2)")
+    wait_for_equal_replicas(cluster)
+    directory = cluster.directory / "tserver-2"
+    with mount_small_disks(cluster, "1400m", "tserver-2"):
+        cluster.stop_nodes("tserver-2")
+        fill_disk(directory, free_bytes=100 << 20)
+        session.execute(
+            "INSERT INTO documents SELECT id, rpad(md5(id::text), 1000, ' delivered')"
+            " FROM generate_series(1, 600000) id"
+        )
+        cluster.start_nodes("tserver-2", wait=False)
+        wait_until(lambda: shutil.disk_usage(directory).free < 1 << 20)
+        poll_until(lambda: cluster.read_peak_resident_bytes("tserver-2") > 256 << 20, timeout=10)
+        yield cluster, session
+        assert_nodes_within(cluster, 256, "tserver-2")
+
+
+def test_unwritten_chunks_wait_for_disk_space(create_cluster):
+    with fill_follower_disk_with_chunks(create_cluster) as (cluster, _):
+        (cluster.directory / "tserver-2" / "filler").unlink()
+        wait_for_equal_replicas(cluster)
+
+
+def test_a_drop_frees_the_disk_while_chunks_wait(create_cluster):
+    with fill_follower_disk_with_chunks(create_cluster) as (cluster, session):
+        session.execute("DROP TABLE documents")
+        wait_until(lambda: not any((cluster.directory / "tserver-2").rglob("staged-*")))
