@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "client/write_rerouter.h"
 #include "exec/expression_builder.h"
 #include "interchange/file_converter.h"
 #include "interchange/text_conversion.h"
@@ -163,6 +164,7 @@ Result<WriteResult> SharedClient::write_rows(WriteSession& session, const TableH
   ASSIGN_OR_RETURN(const std::vector<WriteBatch> batches, convert_rows(*table, rows, options));
   return use_client([&](BlockingClient& client) -> Result<WriteResult> {
     if (sequence) return client.write_rows(session, table, batches, {.sequence = sequence});
+    client_internal::WriteRerouter rerouter(client, session, table);
     std::vector<WriteResult> parts(batches.size());
     std::optional<Error> submit_error;
     for (size_t index = 0; index < batches.size(); ++index) {
@@ -182,6 +184,7 @@ Result<WriteResult> SharedClient::write_rows(WriteSession& session, const TableH
     client.flush_session(session);
     WriteResult total;
     for (WriteResult& part : parts) append_result(total, std::move(part));
+    if (!submit_error) rerouter.reroute_rows(batches, batches.size(), {}, total);
     return total;
   });
 }

@@ -5,6 +5,7 @@
 #include "client/context.h"
 #include "client/lease_thread.h"
 #include "client/table_scanner.h"
+#include "client/write_rerouter.h"
 
 namespace nyala {
 namespace {
@@ -196,12 +197,18 @@ void BlockingClient::flush_session(WriteSession& session) {
 Result<WriteResult> BlockingClient::write_rows(WriteSession& session, const TableHandle& table,
                                                std::span<const WriteBatch> batches,
                                                const WriteOptions& options) {
+  client_internal::WriteRerouter rerouter(*this, session, table);
   std::optional<WriteResult> result;
   ASSIGN_OR_RETURN(const OperationId id,
                    submit_write(session, table, batches, options,
                                 [&result](WriteResult value) { result = std::move(value); }));
+  const auto start_time = std::chrono::steady_clock::now();
   impl_->wait_or_cancel([&] { return result.has_value(); },
                         [&] { get_async_client().cancel_operation(id); });
+  WriteOptions retry_options = options;
+  retry_options.timeout = options.timeout.value_or(get_options().client.default_timeout) -
+                          (std::chrono::steady_clock::now() - start_time);
+  if (*retry_options.timeout > 0s) rerouter.reroute_rows(batches, 1, retry_options, *result);
   return *std::move(result);
 }
 

@@ -44,6 +44,7 @@ class Session : public WriteSession {
   }
   ClientId get_client_id() const override { return state_->client_id; }
   size_t get_unfinished_count() const override { return state_->unreported_count; }
+  const SessionState& get_state() const { return *state_; }
 
  private:
   WritePipeline& pipeline_;
@@ -177,6 +178,11 @@ TabletWrite make_tablet_write(const PendingWrite& write) {
 
 }  // namespace
 
+const SessionState* find_session_state(const WriteSession& session) {
+  const auto* pipeline_session = dynamic_cast<const Session*>(&session);
+  return pipeline_session ? &pipeline_session->get_state() : nullptr;
+}
+
 void WriteList::add_write(PendingWrite& write) {
   writes.push_back(&write);
   if (owners.empty() || owners.back().get() != write.submission) {
@@ -299,6 +305,7 @@ void WritePipeline::add_submission(const std::shared_ptr<SessionState>& session,
       std::max(session->next_sequence, submission->first_sequence + submission->part_count);
   session->submissions[submission->first_sequence] = submission.get();
   ++session->unreported_count;
+  ++session->request_count;
   submissions_[submission->id] = submission;
   buffered_bytes_ += get_buffered_bytes(*submission);
 }
@@ -765,6 +772,7 @@ void WritePipeline::run_retries() {
 
 void WritePipeline::cancel_submission(OperationId id) {
   if (const auto found = submissions_.find(id); found != submissions_.end()) {
+    ++found->second->session->request_count;
     abandon_submission(*found->second, {ErrorCode::kCancelled, "the write was cancelled"});
   }
 }

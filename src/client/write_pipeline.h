@@ -74,9 +74,14 @@ struct SessionState {
   /// The submissions with unfinished writes, by first sequence number.
   absl::btree_map<uint64_t, Submission*> submissions;
   size_t unreported_count = 0;
+  /// Counts submissions and cancellations.
+  uint64_t request_count = 0;
   /// By RemoteTablet::lineage_id, so that writes keep their order across a truncation.
   absl::flat_hash_map<TabletId, WriteQueue> queues;
 };
+
+/// Returns null unless a WritePipeline created `session`.
+const SessionState* find_session_state(const WriteSession& session);
 
 class WritePipeline {
  public:

@@ -4,24 +4,13 @@
 #include <span>
 #include <vector>
 
+#include "client/row_selection.h"
 #include "common/column_batch.h"
 #include "common/key_encoding.h"
 #include "common/row_operation.h"
 #include "common/schema.h"
 
 namespace nyala {
-
-/// Copies `rows`, which must be ascending and distinct.
-inline ColumnBatch select_rows(const ColumnBatch& batch, std::span<const uint32_t> rows) {
-  ColumnBatch selection{.row_count = rows.size()};
-  selection.columns.reserve(batch.columns.size());
-  for (const Column& source : batch.columns) {
-    Column& target = selection.columns.emplace_back(source.get_type());
-    target.reserve_rows(rows.size());
-    for (const uint32_t row : rows) target.append_value(source.get_value(row));
-  }
-  return selection;
-}
 
 /// Returns the values of the key columns. Requires a well-formed `key`.
 inline std::vector<Value> decode_row_key(const Schema& schema, std::string_view key) {

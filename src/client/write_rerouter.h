@@ -1,0 +1,38 @@
+// Repeats the writes of a blocking call whose range was replaced by ranges with other bounds.
+//
+// The pipeline orders writes by tablet, so it can only move them to a tablet with the same bounds.
+// After a blocking call, no later submission of the session exists that a repetition would
+// overtake.
+#pragma once
+
+#include <span>
+
+#include "client/blocking_client.h"
+
+namespace nyala::client_internal {
+
+struct SessionState;
+
+class WriteRerouter {
+ public:
+  /// Must precede the call's first submission.
+  WriteRerouter(BlockingClient& client, WriteSession& session, const TableHandle& table);
+
+  /// `result` is that of `batches`, which the call sent as `submission_count` submissions. Submits
+  /// the failed rows once more and updates `result`, unless that could reorder the writes to a row,
+  /// a submission was cancelled, or one of those rows has no range.
+  void reroute_rows(std::span<const WriteBatch> batches, size_t submission_count,
+                    WriteOptions options, WriteResult& result);
+
+ private:
+  bool has_removed_range() const;
+
+  BlockingClient& client_;
+  WriteSession& session_;
+  /// The newest version before the first submission.
+  const TableHandle table_;
+  const SessionState* const state_;
+  const uint64_t initial_request_count_;
+};
+
+}  // namespace nyala::client_internal
