@@ -128,6 +128,12 @@ Result<pb::SqlRules> complete_sequences(const pb::TableDefinition& table,
       RETURN_IF_ERROR(apply_logged_options(manifest, logged_clauses, table, column_name, sequence));
     }
   }
+  // The first record of a sequence creates it. Before version 0.4.0, only its name shows its
+  // column.
+  std::ranges::stable_partition(*rules.mutable_sequences(), [&](const auto& sequence) {
+    return !sequence.identity().empty() ||
+           (!sequence.has_first_value() && has_generated_name(sequence, table));
+  });
   if (rules.details().schema_name().empty()) {
     if (const auto schema_name = find_logged_schema_name(manifest, table))
       rules.mutable_details()->set_schema_name(*schema_name);

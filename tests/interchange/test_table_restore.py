@@ -241,3 +241,38 @@ def test_the_settings_of_a_gateway_do_not_change_the_rules(create_cluster, tmp_p
     insertion = f"INSERT INTO {backups.schema}.rates VALUES ('1') RETURNING rate > 0.3"
     with cluster.open_connection() as connection:
         assert try_statement(connection, insertion) == [(True,)]
+
+
+@pytest.mark.parametrize("definition", ["serial", "int GENERATED ALWAYS AS IDENTITY"])
+def test_sequence_of_two_columns_keeps_its_owner(backups, connection, definition):
+    execute_statements(
+        connection,
+        f"CREATE TABLE orders (code text, id {definition} PRIMARY KEY)",
+        "ALTER SEQUENCE orders_id_seq RENAME TO numbers",
+        "ALTER TABLE orders ALTER code SET DEFAULT nextval('numbers')",
+    )
+    query = """
+        SELECT attidentity, pg_get_serial_sequence('orders', attname) FROM pg_attribute
+        WHERE attrelid = 'orders'::regclass AND attnum > 0 ORDER BY attnum"""
+    expected = connection.execute(query).fetchall()
+    backups.replace_tables("orders")
+    assert connection.execute(query).fetchall() == expected
+    assert insert_row(connection, "orders") == 2
+
+
+@pytest.mark.parametrize("sequence_type", ["smallint", "bigint"])
+def test_identity_sequence_keeps_its_type(backups, connection, sequence_type):
+    execute_statements(
+        connection,
+        "CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY (INCREMENT -2) PRIMARY KEY)",
+        f"ALTER SEQUENCE orders_id_seq AS {sequence_type}",
+    )
+    query = """
+        SELECT to_jsonb(pg_sequence) - 'seqrelid' FROM pg_sequence
+        WHERE seqrelid = 'orders_id_seq'::regclass"""
+    expected = connection.execute(query).fetchall()
+    for _ in range(2):
+        last_value = connection.execute("SELECT nextval('orders_id_seq')").fetchone()[0]
+        backups.replace_tables("orders")
+        assert connection.execute(query).fetchall() == expected
+        assert insert_row(connection, "orders") < last_value

@@ -2,6 +2,8 @@
 
 #include "gateway/ddl/default_sequences.h"
 
+#include <algorithm>
+
 #include "gateway/ddl/logged_statement.h"
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
@@ -15,6 +17,7 @@ extern "C" {
 #include <catalog/pg_sequence.h>
 #include <commands/defrem.h>
 #include <rewrite/rewriteHandler.h>
+#include <utils/fmgrprotos.h>
 #include <utils/regproc.h>
 }
 
@@ -54,6 +57,15 @@ void describe_sequence(Oid sequence_id, pb::SqlRules::Sequence& rule) {
   rule.set_cycles(parameters.seqcycle);
 }
 
+bool is_owning_column(Oid sequence_id, AttrNumber attribute) {
+  Oid table_id = InvalidOid;
+  int32 owning_attribute = 0;
+  return pg_call([&] {
+           return sequenceIsOwned(sequence_id, DEPENDENCY_AUTO, &table_id, &owning_attribute);
+         }) &&
+         owning_attribute == attribute;
+}
+
 /// Requires PostgreSQL mode.
 RangeVar* parse_relation_name(const std::string& name_sql) {
   return makeRangeVarFromNameList(stringToQualifiedNameList(name_sql.c_str(), nullptr));
@@ -86,6 +98,11 @@ void record_default_sequences(Relation relation, pb::SqlRules& rules) {
       rule.set_is_owned(list_member_oid(owned_ids, sequence_id));
       if (identity != '\0')
         rule.set_identity(identity == ATTRIBUTE_IDENTITY_ALWAYS ? "ALWAYS" : "BY DEFAULT");
+      if (rule.is_owned() && is_owning_column(sequence_id, attribute)) {
+        // A restore gives a sequence to the column of its first record.
+        rule.Swap(&*std::ranges::find(*rules.mutable_sequences(), rule.name(),
+                                      &pb::SqlRules::Sequence::name));
+      }
     }
   }
 }
@@ -112,27 +129,38 @@ std::string create_default_sequence(Oid relation_id, const std::string& column_n
       fmt::format("INCREMENT {} MINVALUE {} MAXVALUE {} START {} RESTART {} CACHE {} {}CYCLE",
                   rule.increment(), rule.min_value(), rule.max_value(), rule.start_value(),
                   rule.next_value(), rule.cache_size(), rule.cycles() ? "" : "NO ");
+  const AttrNumber attribute =
+      pg_call([&] { return get_attnum(relation_id, column_name.c_str()); });
+  const auto find_sequence = [&] {
+    const OpenRelation table(relation_id, NoLock);
+    return pg_call([&] {
+      if (name_sql.empty()) return getIdentitySequence(table.get_relation(), attribute, false);
+      return RangeVarGetRelid(parse_relation_name(name_sql), NoLock, false);
+    });
+  };
   if (rule.identity().empty()) {
     run_sequence_statement(
         rule, fmt::format("CREATE SEQUENCE {} AS {} {} OWNED BY {}", name_sql, rule.type(), options,
                           rule.is_owned() ? table_sql + '.' + column_sql : "NONE"));
   } else {
+    // ADD GENERATED accepts no type, and no bound outside that of the column.
+    const bool has_other_type = !rule.type().empty() && pg_call([&] {
+      return DatumGetObjectId(
+                 DirectFunctionCall1(regtypein, CStringGetDatum(rule.type().c_str()))) !=
+             get_atttype(relation_id, attribute);
+    });
     run_sequence_statement(
         rule, fmt::format("ALTER TABLE {} ALTER {} ADD GENERATED {} AS IDENTITY ({}{})", table_sql,
-                          column_sql, rule.identity(), options,
+                          column_sql, rule.identity(), has_other_type ? "START 1" : options,
                           name_sql.empty() ? "" : " SEQUENCE NAME " + name_sql));
+    if (has_other_type) {
+      run_sequence_statement(
+          rule, fmt::format("ALTER SEQUENCE {} AS {} {}", get_relation_sql(find_sequence()),
+                            rule.type(), options));
+    }
   }
-  if (rule.is_exhausted()) {
-    const OpenRelation table(relation_id, NoLock);
-    const Oid sequence_id = pg_call([&] {
-      if (name_sql.empty()) {
-        return getIdentitySequence(table.get_relation(),
-                                   get_attnum(relation_id, column_name.c_str()), false);
-      }
-      return RangeVarGetRelid(parse_relation_name(name_sql), NoLock, false);
-    });
-    mark_first_value_used(OpenRelation(sequence_id, AccessShareLock).get_relation());
-  }
+  if (rule.is_exhausted())
+    mark_first_value_used(OpenRelation(find_sequence(), AccessShareLock).get_relation());
   return name_sql;
 }
 

@@ -101,7 +101,10 @@ void RestoredRules::create_sequences(const RestoredTable& table, bool is_owned) 
     if (column == nullptr || rule.is_owned() != is_owned || new_literals_.contains(literal))
       continue;
     const bool is_identity = !rule.identity().empty();
-    if (is_identity && !table.rules.is_restored()) rule.clear_name();
+    if (is_identity && !table.rules.is_restored()) {
+      rule.clear_name();
+      rule.clear_type();
+    }
     const bool is_created =
         try_definition(fmt::format("sequence {} was not restored", rule.name()), [&] {
           // The schema's default is the one with which the column was added.
