@@ -1,6 +1,7 @@
 #include "storage/operation_applier.h"
 
 #include "storage/allocation_scope.h"
+#include "storage/lock_yielder.h"
 #include "storage/operation_batch.h"
 #include "storage/row_mutator.h"
 
@@ -40,7 +41,7 @@ class EntryApplier {
     // operations changed which pages it needs.
     do {
       if (!is_located) RETURN_IF_ERROR(locate_rows(LoadMode::kMayBlock));
-      ASSIGN_OR_RETURN(const bool is_complete, apply_rows(batch_.get_rows(), outcomes));
+      ASSIGN_OR_RETURN(const bool is_complete, apply_rows(batch_.get_rows(), mode, outcomes));
       if (!is_complete) return false;
       if (mode == LoadMode::kMayBlock) state_.observe_slice_time();
     } while (batch_.is_full() && read_batch());
@@ -52,12 +53,16 @@ class EntryApplier {
   }
 
  private:
-  Result<bool> apply_rows(std::span<RowOperation> rows, std::vector<RowOutcome>& outcomes) {
+  Result<bool> apply_rows(std::span<RowOperation> rows, LoadMode mode,
+                          std::vector<RowOutcome>& outcomes) {
     SharedContext& context = state_.context;
     const bool ends_early =
         is_sliced_ && context.environment.should_inject_fault("storage.end_slice");
     for (auto row = rows.begin(); row != rows.end(); ++row) {
       if (is_sliced_ && state_.slice.has_ended()) return false;
+      if (row->plan->program != nullptr && mode == LoadMode::kMayBlock) {
+        lock_yielder_.yield_lock_if_due(lock_);
+      }
       const bool had_location = static_cast<bool>(row->location);
       ASSIGN_OR_RETURN(const RowOutcome outcome, mutator_.apply_operation(*row));
       outcomes.push_back(outcome);
@@ -100,6 +105,7 @@ class EntryApplier {
   const bool is_sliced_;
   OperationBatch& batch_;
   RowMutator mutator_;
+  LockYielder lock_yielder_{state_.context.environment.get_loop()};
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "storage/latest_row.h"
+#include "storage/lock_yielder.h"
 #include "storage/operation_batch.h"
 #include "storage/repeated_key_filter.h"
 
@@ -194,6 +195,7 @@ Result<bool> Evaluator::evaluate_operations(std::string_view operations, bool ma
 
 Result<void> Evaluator::evaluate_batches(OperationBatch& batch, LoadMode mode,
                                          std::vector<RowOutcome>& outcomes) {
+  LockYielder lock_yielder(state_->context.environment.get_loop());
   while (batch.read_batch(*state_->get_writer_layout())) {
     StoreLock lock(state_->mutex);
     RETURN_IF_ERROR(batch.locate_rows(*state_, lock, mode));
@@ -203,6 +205,7 @@ Result<void> Evaluator::evaluate_batches(OperationBatch& batch, LoadMode mode,
         continue;
       }
       RowEvaluator* program = operation.plan->program.get();
+      if (program != nullptr && mode == LoadMode::kMayBlock) lock_yielder.yield_lock_if_due(lock);
       // The plan is shared with the earlier writes of this thread.
       if (program != nullptr) program->take_error();
       ASSIGN_OR_RETURN(const RowOutcome outcome,

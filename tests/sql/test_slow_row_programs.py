@@ -1,0 +1,38 @@
+"""A write whose condition is slow delays no other table."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
+
+
+def test_other_tables_are_read_during_a_slow_upsert(create_cluster):
+    cluster = create_cluster(
+        "--tserver-flag=--threads=2", tservers=1, masters=1, memory_limit="2GiB"
+    )
+    writer = cluster.open_connection(options="-c nyala.commit_timeout=600s")
+    reader = cluster.open_connection()
+    writer.execute("CREATE TABLE notes (id int PRIMARY KEY, body text, tag int) WITH (tablets = 1)")
+    writer.execute("CREATE TABLE trucks (id int PRIMARY KEY)")
+    writer.execute(
+        "INSERT INTO notes SELECT id, repeat('On the road. ', 300000), 0"
+        " FROM generate_series(1, 32) id"
+    )
+    condition = " AND ".join(f"lower(notes.body) NOT LIKE '%term{index}%'" for index in range(10))
+
+    answer_times = [time.monotonic()]
+    with ThreadPoolExecutor() as executor:
+        upsert = executor.submit(
+            writer.execute,
+            "INSERT INTO notes SELECT generate_series(1, 32)"
+            f" ON CONFLICT (id) DO UPDATE SET tag = notes.tag + 1 WHERE {condition}",
+        )
+        while not upsert.done():
+            assert reader.execute("SELECT count(*) FROM trucks").fetchone() == (0,)
+            answer_times.append(time.monotonic())
+            time.sleep(0.02)
+
+    assert upsert.result().rowcount == 32
+    assert reader.execute("SELECT sum(tag) FROM notes").fetchone() == (32,)
+    # The dry run and the execution each take half of the upsert, and no query may span either.
+    longest_gap = max(later - earlier for earlier, later in pairwise(answer_times))
+    assert longest_gap < (answer_times[-1] - answer_times[0]) / 3
