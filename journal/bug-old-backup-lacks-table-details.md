@@ -20,6 +20,7 @@ could resolve their `search_path`. So the restore takes every clause with a name
 schema. If one clause creates it, the later ones apply in order. If several do, they must agree, and none may be altered.
 Otherwise the restore fails before it writes anything. So it does for `CYCLE`, where the column does not show the next value,
 and for an identity column that `LIKE` copied if the log sets any option. A test compares the result with a replay's.
+The review of this fix found that a `CREATE SEQUENCE` without options still got its column's type. It now gets `bigint`.
 
 **Cost:** Those tables need a whole restore into a new cluster, and a backup there, which keeps everything.
 

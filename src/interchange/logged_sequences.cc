@@ -130,7 +130,11 @@ bool apply_clause(const SequenceClause& clause, Sequence& sequence) {
 
 /// Returns nothing if `clauses` allow several results.
 std::optional<Sequence> resolve_options(const std::vector<SequenceClause>& clauses,
-                                        const Sequence& defaults) {
+                                        Sequence defaults) {
+  if (std::ranges::all_of(clauses, [](const auto& clause) { return clause.table_name.empty(); })) {
+    defaults.set_type("bigint");
+    defaults.set_max_value(INT64_MAX);
+  }
   const bool is_unique = std::ranges::count(clauses, Kind::kCreation, &SequenceClause::kind) == 1;
   std::optional<Sequence> result;
   for (const SequenceClause& clause : clauses) {

@@ -76,12 +76,33 @@ bool has_generated_name(const pb::SqlRules::Sequence& sequence, const pb::TableD
          get_full_name(sequence).starts_with(fmt::format("{}_{}_seq", table.name(), column->name));
 }
 
+std::string make_sequence_literal(const std::string& sequence_name) {
+  return fmt::format("'{}'::regclass", absl::StrReplaceAll(sequence_name, {{"'", "''"}}));
+}
+
+/// True if the sequence's column is an integer whose default is the unchanged result of nextval.
+bool stores_sequence_values(const Schema& schema, const pb::SqlRules& rules,
+                            const pb::SqlRules::Sequence& sequence) {
+  const ColumnSchema* column = schema.find_column(ColumnId{sequence.column_id()});
+  if (column == nullptr || !is_integer(column->type)) return false;
+  const auto remove_casts = [](std::string_view expression) {
+    return absl::StrReplaceAll(
+        expression,
+        {{"(", ""}, {")", ""}, {"::smallint", ""}, {"::integer", ""}, {"::bigint", ""}});
+  };
+  const std::string call = remove_casts("nextval" + make_sequence_literal(sequence.name()));
+  return !sequence.identity().empty() ||
+         std::ranges::any_of(rules.defaults(), [&](const auto& rule) {
+           return rule.column_id() == sequence.column_id() &&
+                  remove_casts(rule.expression()) == call;
+         });
+}
+
 bool uses_sequence(const pb::TableDefinition& table, const std::string& sequence_name) {
   const pb::SqlRules& rules = table.sql_rules();
   if (!rules.sequences().empty())
     return std::ranges::contains(rules.sequences(), sequence_name, &pb::SqlRules::Sequence::name);
-  const std::string literal =
-      fmt::format("'{}'::regclass", absl::StrReplaceAll(sequence_name, {{"'", "''"}}));
+  const std::string literal = make_sequence_literal(sequence_name);
   return std::ranges::any_of(rules.defaults(),
                              [&](const auto& rule) { return rule.expression().contains(literal); });
 }
@@ -150,6 +171,7 @@ Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const 
   ASSIGN_OR_RETURN(pb::SqlRules rules, complete_sequences(table, manifest, logged_clauses));
   if (rules.sequences().empty()) return rules;
   std::random_device random;
+  std::vector<pb::SqlRules::Sequence*> stored_sequences;
   for (pb::SqlRules::Sequence& sequence : *rules.mutable_sequences()) {
     sequence.set_next_value(
         std::clamp(sequence.has_first_value() ? sequence.first_value() : sequence.start_value(),
@@ -165,8 +187,13 @@ Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const 
       skip_used_value(value, sequence);
     }
     const ColumnSchema* column = schema.find_column(ColumnId{sequence.column_id()});
-    if (column != nullptr && !is_integer(column->type) && !sequence.cycles() &&
-        std::ranges::contains(manifest.unconfirmed_sequence_ids(), sequence.sequence_id())) {
+    // Before version 0.4.0, a backup without admin credentials has no reserved values.
+    const bool has_only_column = manifest.sequences().empty() && !sequence.has_first_value() &&
+                                 column != nullptr && is_integer(column->type);
+    if (has_only_column || stores_sequence_values(schema, rules, sequence)) {
+      if (!sequence.cycles()) stored_sequences.push_back(&sequence);
+    } else if (!sequence.cycles() &&
+               std::ranges::contains(manifest.unconfirmed_sequence_ids(), sequence.sequence_id())) {
       // Neither the masters nor the column tell which values are in use.
       skip_used_value(sequence.increment() > 0 ? sequence.max_value() : sequence.min_value(),
                       sequence);
@@ -178,14 +205,13 @@ Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const 
     sequence.set_sequence_id(std::uniform_int_distribution<uint64_t>(1)(random));
   }
   const auto skip_stored_values = [&](const InputBatch& batch) -> Result<void> {
-    for (pb::SqlRules::Sequence& sequence : *rules.mutable_sequences()) {
-      const ColumnSchema* column = schema.find_column(ColumnId{sequence.column_id()});
-      if (column == nullptr || !is_integer(column->type) || sequence.cycles()) continue;
+    for (pb::SqlRules::Sequence* sequence : stored_sequences) {
+      const ColumnSchema* column = schema.find_column(ColumnId{sequence->column_id()});
       const auto values =
           convert_from_arrow(batch.rows->GetColumnByName(column->name), column->type);
       if (!values) return std::unexpected(values.error().error);
       for (size_t row = 0; row < values->get_row_count(); ++row) {
-        if (!values->is_null(row)) skip_used_value(values->get_int64(row), sequence);
+        if (!values->is_null(row)) skip_used_value(values->get_int64(row), *sequence);
       }
     }
     return {};

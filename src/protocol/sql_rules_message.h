@@ -13,7 +13,8 @@ pb::SqlRules remove_shared_defaults(pb::SqlRules rules, const Schema& schema);
 bool differ_only_in_details(pb::SqlRules left, pb::SqlRules right);
 
 inline bool has_rules(const pb::SqlRules& rules) {
-  return !rules.checks().empty() || !rules.defaults().empty() || rules.has_details();
+  return !rules.checks().empty() || !rules.defaults().empty() || !rules.sequences().empty() ||
+         rules.has_details();
 }
 
 }  // namespace nyala

@@ -123,3 +123,13 @@ def test_backup_of_tables_stops_a_sequence_that_became_a_default_later(create_cl
         session = cluster.open_connection()
         assert try_statement(session, "SELECT nextval('numbers')") == "2200H", name
         assert try_statement(session, "SELECT nextval('later_numbers')") == [(1,)], name
+
+
+def test_backup_of_tables_stops_the_sequence_of_a_computed_integer(create_cluster):
+    source = create_cluster(tservers=1)
+    with recover_masters(source, lose_reservation(source)) as session:
+        session.execute("CREATE TABLE refunds (id int PRIMARY KEY DEFAULT -nextval('numbers'))")
+        source.run_command("backup", source.scratch_directory / "tables", "refunds")
+    cluster = create_cluster(masters=1, tservers=1)
+    cluster.run_command("restore", source.scratch_directory / "tables")
+    assert try_statement(cluster.open_connection(), "SELECT nextval('numbers')") == "2200H"

@@ -45,6 +45,11 @@ def test_sequence_keeps_its_options(create_cluster):
     assert try_statement(restore_tables(create_cluster, "0.2.0"), query) == [(10,)]
 
 
+def test_sequence_without_options_is_bigint(create_cluster):
+    session = restore_backup(create_cluster, "0.2.0", "invoices").open_connection()
+    assert try_statement(session, "SELECT max_value FROM pg_sequences") == [(2**63 - 1,)]
+
+
 def read_sequence_options(cluster, tables):
     query = """
         SELECT attidentity, seqtypid, seqstart, seqincrement, seqmin, seqmax, seqcache, seqcycle

@@ -276,3 +276,50 @@ def test_identity_sequence_keeps_its_type(backups, connection, sequence_type):
         backups.replace_tables("orders")
         assert connection.execute(query).fetchall() == expected
         assert insert_row(connection, "orders") < last_value
+
+
+def test_computed_key_does_not_position_its_sequence(backups, connection):
+    execute_statements(
+        connection,
+        "CREATE TABLE orders (id serial PRIMARY KEY)",
+        "ALTER TABLE orders ALTER id SET DEFAULT 2027000000 + nextval('orders_id_seq')",
+    )
+    assert insert_row(connection, "orders") == 2027000001
+    backups.replace_tables("orders")
+    assert insert_row(connection, "orders") == 2027001001
+
+
+def test_key_with_a_cast_positions_its_sequence(backups, connection):
+    execute_statements(
+        connection,
+        "CREATE TABLE orders (id serial PRIMARY KEY)",
+        "ALTER TABLE orders ALTER id SET DEFAULT nextval('orders_id_seq')::int",
+        "INSERT INTO orders VALUES (5000)",
+    )
+    backups.replace_tables("orders")
+    assert insert_row(connection, "orders") == 5001
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected"),
+    [
+        ("SELECT nextval('numbers')", [("numbers", 1001), ("spare", 1)]),
+        ("SELECT setval('numbers', 7)", [("numbers", 8), ("spare", 1)]),
+        ("ALTER SEQUENCE numbers RENAME TO codes", [("codes", 1), ("spare", 1)]),
+        ("ALTER SEQUENCE spare OWNED BY orders.id", [("numbers", 1), ("spare", 1)]),
+        ("ALTER SEQUENCE numbers OWNED BY NONE", [("numbers", 1), ("spare", 1)]),
+        ("DROP SEQUENCE numbers", [("spare", 1)]),
+    ],
+)
+def test_owned_sequence_needs_no_default(backups, connection, statement, expected):
+    execute_statements(
+        connection,
+        "CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (5000)",
+        "CREATE SEQUENCE numbers OWNED BY orders.id; CREATE SEQUENCE spare",
+        statement,
+    )
+    backups.replace_tables("orders")
+    query = """
+        SELECT relname, nextval(oid) FROM pg_class
+        WHERE relkind = 'S' AND relnamespace = current_schema::regnamespace ORDER BY relname"""
+    assert connection.execute(query).fetchall() == expected

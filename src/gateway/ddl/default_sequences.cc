@@ -57,13 +57,12 @@ void describe_sequence(Oid sequence_id, pb::SqlRules::Sequence& rule) {
   rule.set_cycles(parameters.seqcycle);
 }
 
-bool is_owning_column(Oid sequence_id, AttrNumber attribute) {
+/// Returns InvalidAttrNumber for the sequence of an identity column, and for one without an owner.
+AttrNumber find_owning_attribute(Oid sequence_id) {
   Oid table_id = InvalidOid;
-  int32 owning_attribute = 0;
-  return pg_call([&] {
-           return sequenceIsOwned(sequence_id, DEPENDENCY_AUTO, &table_id, &owning_attribute);
-         }) &&
-         owning_attribute == attribute;
+  int32 attribute = InvalidAttrNumber;
+  pg_call([&] { sequenceIsOwned(sequence_id, DEPENDENCY_AUTO, &table_id, &attribute); });
+  return static_cast<AttrNumber>(attribute);
 }
 
 /// Requires PostgreSQL mode.
@@ -85,6 +84,18 @@ void run_sequence_statement(const pb::SqlRules::Sequence& rule, const std::strin
 
 void record_default_sequences(Relation relation, pb::SqlRules& rules) {
   const List* owned_ids = pg_call([&] { return getOwnedSequences(RelationGetRelid(relation)); });
+  // A restore gives a sequence to the column of its first record. That column's default may also
+  // use it through a function.
+  foreach_oid(sequence_id, owned_ids) {
+    const AttrNumber attribute = find_owning_attribute(sequence_id);
+    if (attribute == InvalidAttrNumber) continue;
+    pb::SqlRules::Sequence& rule = *rules.add_sequences();
+    describe_sequence(sequence_id, rule);
+    rule.set_column_id(get_column_id(attribute).value);
+    rule.set_is_owned(true);
+  }
+  // The order of owned_ids can differ between gateways.
+  std::ranges::sort(*rules.mutable_sequences(), {}, &pb::SqlRules::Sequence::name);
   for (const pb::SqlRules::Default& default_rule : rules.defaults()) {
     const AttrNumber attribute = get_attribute_number(ColumnId{default_rule.column_id()});
     const char identity = TupleDescAttr(RelationGetDescr(relation), attribute - 1)->attidentity;
@@ -92,17 +103,14 @@ void record_default_sequences(Relation relation, pb::SqlRules& rules) {
     pg_call(
         [&] { collect_sequence_ids(build_column_default(relation, attribute), &sequence_ids); });
     foreach_oid(sequence_id, sequence_ids) {
+      const bool is_owned = list_member_oid(owned_ids, sequence_id);
+      if (is_owned && find_owning_attribute(sequence_id) == attribute) continue;
       pb::SqlRules::Sequence& rule = *rules.add_sequences();
       describe_sequence(sequence_id, rule);
       rule.set_column_id(default_rule.column_id());
-      rule.set_is_owned(list_member_oid(owned_ids, sequence_id));
+      rule.set_is_owned(is_owned);
       if (identity != '\0')
         rule.set_identity(identity == ATTRIBUTE_IDENTITY_ALWAYS ? "ALWAYS" : "BY DEFAULT");
-      if (rule.is_owned() && is_owning_column(sequence_id, attribute)) {
-        // A restore gives a sequence to the column of its first record.
-        rule.Swap(&*std::ranges::find(*rules.mutable_sequences(), rule.name(),
-                                      &pb::SqlRules::Sequence::name));
-      }
     }
   }
 }

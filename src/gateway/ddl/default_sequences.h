@@ -11,7 +11,7 @@ class SqlRules;
 class SqlRules_Sequence;
 }  // namespace pb
 
-/// Adds the sequences of the identity columns and default expressions of `relation` to `rules`.
+/// Adds the sequences that `relation` owns, and those of its default expressions, to `rules`.
 void record_default_sequences(Relation relation, pb::SqlRules& rules);
 
 /// Creates a sequence of a restored table, unless the table does not own it and it exists. Returns

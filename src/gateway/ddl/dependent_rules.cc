@@ -59,6 +59,7 @@ void add_users(Oid class_id, Oid object_id) {
     Oid table_id = InvalidOid;
     if (int32 column = 0; sequenceIsOwned(object_id, DEPENDENCY_INTERNAL, &table_id, &column))
       add_relation(table_id);
+    report_sequence_owner(object_id);
   } else if (class_id != ProcedureRelationId && class_id != NamespaceRelationId) {
     return;
   }
@@ -96,9 +97,17 @@ void record_dependent_rules(const std::function<void()>& run_statement) {
   }
 }
 
+void report_sequence_owner(Oid sequence_id) {
+  if (!is_recording || get_rel_relkind(sequence_id) != RELKIND_SEQUENCE) return;
+  Oid table_id = InvalidOid;
+  if (int32 column = 0; sequenceIsOwned(sequence_id, DEPENDENCY_AUTO, &table_id, &column))
+    add_relation(table_id);
+}
+
 void report_object_change(ObjectAccessType access, Oid class_id, Oid object_id) {
   if (!is_recording) return;
   if (access == OAT_DROP) add_rule_owner(class_id, object_id);
+  if (access == OAT_DROP && class_id == RelationRelationId) report_sequence_owner(object_id);
   if (access == OAT_POST_ALTER) add_users(class_id, object_id);
 }
 

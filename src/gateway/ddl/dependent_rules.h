@@ -20,4 +20,7 @@ void record_dependent_rules(const std::function<void()>& run_statement);
 /// For the object access hook. Requires PostgreSQL mode.
 void report_object_change(ObjectAccessType access, Oid class_id, Oid object_id);
 
+/// Marks the rules of the table that now owns the sequence as changed. Requires PostgreSQL mode.
+void report_sequence_owner(Oid sequence_id);
+
 }  // namespace nyala

@@ -6,6 +6,7 @@
 
 #include "gateway/ddl/catalog_worker.h"
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/dependent_rules.h"
 #include "gateway/ddl/logged_statement.h"
 #include "gateway/error_bridge.h"
 #include "gateway/relation_table.h"
@@ -65,11 +66,25 @@ void lock_restarted_sequence(Oid sequence_id) {
 void create_sequence(CreateSeqStmt* statement, const RunStatement& run_statement) {
   const bool is_present = OidIsValid(find_created_relation(statement->sequence));
   run_statement();
-  if (!is_present)
-    assign_sequence_id(find_created_relation(statement->sequence), get_statement_id());
+  if (is_present) return;
+  const Oid sequence_id = find_created_relation(statement->sequence);
+  assign_sequence_id(sequence_id, get_statement_id());
+  pg_call([&] { report_sequence_owner(sequence_id); });
 }
 
-void alter_sequence(AlterSeqStmt* statement, const RunStatement& run_statement) {
+void alter_sequence(AlterSeqStmt* statement, const RunStatement& run_original_statement) {
+  const auto report_owner = [&] {
+    if (!has_option(statement, "owned_by")) return;
+    pg_call([&] {
+      CommandCounterIncrement();
+      report_sequence_owner(RangeVarGetRelid(statement->sequence, NoLock, true));
+    });
+  };
+  const auto run_statement = [&] {
+    report_owner();
+    run_original_statement();
+    report_owner();
+  };
   if (list_length(statement->options) == 1 && has_option(statement, "owned_by")) {
     return run_statement();
   }

@@ -143,7 +143,7 @@ bool can_change_other_tables(Node* statement) {
   }
   return IsA(statement, AlterSeqStmt) || IsA(statement, RenameStmt) ||
          IsA(statement, AlterObjectSchemaStmt) || IsA(statement, DropStmt) ||
-         IsA(statement, DropOwnedStmt);
+         IsA(statement, DropOwnedStmt) || IsA(statement, CreateSeqStmt);
 }
 
 /// Runs a statement in PostgreSQL, which may change its tree. Requires C++ mode.
