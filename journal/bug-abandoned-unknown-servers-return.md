@@ -14,9 +14,8 @@ They now also refuse a server that has not heard them since their recovery, and 
 By reading, that misses a server which the masters know and which never restarted, since it does not register.
 
 The reverse order was harmful too. Masters that missed a `nyala recover` keep the old group's higher membership index, and deleted the
-new group's replicas. They now delete none while the leader reports a lower index. Their record stays outdated until the group's
-membership index passes it, so the tablet counts as unavailable and is not repaired. That is open, with an expected failure in
-`tests/known_bugs/test_masters_miss_tablet_recovery.py`.
+new group's replicas. They now delete none while the leader reports a lower index. Their record still stayed outdated, so the tablet counted as
+unavailable and was not repaired. [Recovery epochs](bug-abandoned-group-replaces-recovered-one.md) have fixed both.
 
 **Cost.** Such a server is rebuilt, like an abandoned one. One that has other replicas too deletes only those of recovered tablets:
 see [bug-leftover-replica-discards-sole-copy.md](bug-leftover-replica-discards-sole-copy.md).

@@ -699,7 +699,8 @@ void Catalog::update_cluster(const pb::CatalogEntry::UpdateCluster& entry) {
   for (const pb::TabletRecord& update : entry.memberships()) {
     const auto tablet = tablets_.find({update.tablet_id()});
     if (tablet != tablets_.end() &&
-        update.membership().index() > tablet->second.membership().index()) {
+        is_membership_newer(update.membership(), update.recovery_epoch(), tablet->second)) {
+      tablet->second.set_recovery_epoch(update.recovery_epoch());
       *tablet->second.mutable_membership() = update.membership();
     }
   }
@@ -846,6 +847,9 @@ void Catalog::abandon_servers(const pb::CatalogEntry::AbandonServers& entry) {
   for (const pb::TabletRecord& update : entry.tablets()) {
     if (const auto tablet = tablets_.find({update.tablet_id()}); tablet != tablets_.end()) {
       tablet->second.set_is_recovered(true);
+      tablet->second.set_survivor_id(update.survivor_id());
+      tablet->second.set_recovery_epoch(
+          std::min(tablet->second.recovery_epoch(), update.recovery_epoch()));
       pb::Membership& membership = *tablet->second.mutable_membership();
       membership.set_index(std::min(membership.index(), update.membership().index()));
     }
@@ -871,6 +875,12 @@ void Catalog::skip_to_version(uint64_t version) {
     next_id_ += kMaxTabletsPerCluster;
     append_ddl_entry({});
   }
+}
+
+bool is_membership_newer(const pb::Membership& membership, uint64_t recovery_epoch,
+                         const pb::TabletRecord& tablet) {
+  return std::pair(recovery_epoch, membership.index()) >
+         std::pair(tablet.recovery_epoch(), tablet.membership().index());
 }
 
 bool is_server_abandoned(const pb::ServerRecord& server) {

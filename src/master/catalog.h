@@ -154,6 +154,10 @@ inline auto list_tablet_ids(const pb::TableRecord& table, const pb::RangeRecord&
 /// Returns null if `server_id` is not a member.
 const pb::Member* find_member(const pb::Membership& membership, ServerId server_id);
 
+/// True if `membership`, from a log of `recovery_epoch`, follows the recorded one of `tablet`.
+bool is_membership_newer(const pb::Membership& membership, uint64_t recovery_epoch,
+                         const pb::TabletRecord& tablet);
+
 /// True after pb::CatalogEntry::AbandonServers.
 bool is_server_abandoned(const pb::ServerRecord& server);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "raft/recovery_epoch.h"
+
 namespace nyala {
 namespace {
 
@@ -145,14 +147,18 @@ void ClusterView::apply_report(ServerId server_id, const pb::TabletReport& repor
                       .schema_version = report.schema_version(),
                       .is_waiting = report.is_waiting(),
                       .is_catching_up = report.is_catching_up(),
-                      .is_closed = report.is_closed()};
+                      .is_closed = report.is_closed(),
+                      .is_membership_latest = report.is_membership_latest()};
   for (const uint64_t id : report.caught_up_ids()) replica.caught_up_ids.push_back({id});
   TabletView& tablet = tablets_[tablet_id];
   if (!report.membership().members().empty()) {
     replica.membership_index = LogIndex{report.membership().index()};
-    if (report.membership().index() > tablet.newest_membership.index() ||
+    const uint64_t recovery_epoch = get_recovery_epoch(replica.last_term);
+    if (std::pair(recovery_epoch, report.membership().index()) >
+            std::pair(tablet.recovery_epoch, tablet.newest_membership.index()) ||
         tablet.newest_membership.members().empty()) {
       tablet.newest_membership = report.membership();
+      tablet.recovery_epoch = recovery_epoch;
     }
   }
   std::erase_if(tablet.replicas,

@@ -27,12 +27,14 @@ struct ReplicaView {
   bool is_waiting = false;
   bool is_catching_up = false;
   bool is_closed = false;
+  bool is_membership_latest = false;
 };
 
 struct TabletView {
   std::vector<ReplicaView> replicas;
-  /// The committed membership with the highest index that any replica has reported.
+  /// The committed membership with the highest recovery epoch and index that was reported.
   pb::Membership newest_membership;
+  uint64_t recovery_epoch = 0;
   uint64_t row_count = 0;
   uint64_t disk_bytes = 0;
   /// A leader has reported the two counts.

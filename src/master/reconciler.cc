@@ -6,6 +6,7 @@
 #include "master/placement.h"
 #include "master/position_recorder.h"
 #include "master/table_change.h"
+#include "raft/recovery_epoch.h"
 
 namespace nyala {
 namespace {
@@ -23,6 +24,13 @@ bool has_dropped_replica(const TabletView& tablet_view) {
 /// A creation that failed, as on a full disk, leaves a failed replica without a log.
 bool is_missing(const ReplicaView* replica) {
   return replica == nullptr || (replica->state == pb::REPLICA_STATE_FAILED && !replica->last_index);
+}
+
+/// True if `nyala recover` has restarted the group without `replica`, whose log may have diverged.
+bool is_replica_abandoned(const pb::TabletRecord& tablet, const ReplicaView* replica) {
+  return replica != nullptr && replica->membership_index &&
+         get_recovery_epoch(replica->term) < tablet.recovery_epoch() &&
+         !find_member(tablet.membership(), replica->server_id);
 }
 
 class ReconciliationPass {
@@ -165,11 +173,26 @@ class ReconciliationPass {
 
   /// Returns true if the recorded membership is outdated.
   bool record_membership(const pb::TabletRecord& tablet, const TabletView& tablet_view) {
-    if (tablet_view.newest_membership.index() <= tablet.membership().index()) return false;
+    if (!is_membership_newer(tablet_view.newest_membership, tablet_view.recovery_epoch, tablet)) {
+      return false;
+    }
+    // A restarted replica of the later epoch can report a membership from before the recovery.
+    if (tablet_view.newest_membership.index() <= tablet.membership().index() &&
+        !is_newest_membership_confirmed(tablet_view)) {
+      return false;
+    }
     pb::TabletRecord& update = *plan_.update.add_memberships();
     update.set_tablet_id(tablet.tablet_id());
     *update.mutable_membership() = tablet_view.newest_membership;
+    update.set_recovery_epoch(tablet_view.recovery_epoch);
     return true;
+  }
+
+  bool is_newest_membership_confirmed(const TabletView& tablet_view) const {
+    const ReplicaView* leader = view_.find_leader(tablet_view);
+    return leader != nullptr && leader->is_membership_latest &&
+           get_recovery_epoch(leader->last_term) == tablet_view.recovery_epoch &&
+           leader->membership_index == LogIndex{tablet_view.newest_membership.index()};
   }
 
   /// Once the membership has changed, the group is running and its leader copies to absent members.
@@ -196,6 +219,10 @@ class ReconciliationPass {
           !load_.get_server(replica.server_id).is_live) {
         continue;
       }
+      if (is_replica_abandoned(tablet, &replica)) {
+        discard_abandoned_replica(tablet, tablet_view, replica);
+        continue;
+      }
       // A new learner may report before its leader does.
       const auto move = state_.moves.replicas.find(tablet_id);
       if (move != state_.moves.replicas.end() && move->second.target_id == replica.server_id) {
@@ -210,6 +237,18 @@ class ReconciliationPass {
           .mutable_delete_replica()
           ->set_membership_index(tablet.membership().index());
     }
+  }
+
+  /// Its membership index can be the higher one. It stays while neither group has a leader, since
+  /// it may be the last copy of the data.
+  void discard_abandoned_replica(const pb::TabletRecord& tablet, const TabletView& tablet_view,
+                                 const ReplicaView& replica) {
+    if (!replica.is_leader && view_.find_leader(tablet_view) == nullptr) return;
+    pb::DeleteReplica& command =
+        *add_command(replica.server_id, {tablet.tablet_id()}).mutable_delete_replica();
+    command.set_recovery_epoch(tablet.recovery_epoch());
+    // A server of version 0.3.0 reads only this.
+    command.set_membership_index(tablet.membership().index());
   }
 
   void instruct_leader(const pb::TabletRecord& tablet, const TabletView& tablet_view,
@@ -231,6 +270,12 @@ class ReconciliationPass {
     }
     if (!is_view_complete_ || !planner_) return;
     if (auto change = planner_->plan_change(tablet, *leader, table.replication_factor())) {
+      // The learner would continue from the entries that the abandoned group has committed.
+      if (change->has_add_learner() &&
+          is_replica_abandoned(tablet,
+                               tablet_view.find_replica({change->add_learner().server_id()}))) {
+        return;
+      }
       *add_command(leader->server_id, tablet_id).mutable_change_membership() = *std::move(change);
     }
   }

@@ -59,6 +59,8 @@ std::vector<uint64_t> list_abandoned_tablet_ids(const Catalog& catalog,
   for (const uint64_t tablet_id : request.tablet_ids()) {
     const auto tablet = catalog.get_tablets().find({tablet_id});
     if (tablet == catalog.get_tablets().end() || !tablet->second.is_recovered()) continue;
+    // It may be recorded as a learner until its first report as the sole voter.
+    if (tablet->second.survivor_id() == request.claim().server_id()) continue;
     const pb::Member* member =
         find_member(tablet->second.membership(), {request.claim().server_id()});
     if (member == nullptr || member->is_learner()) tablet_ids.push_back(tablet_id);

@@ -4,6 +4,8 @@
 #include <set>
 #include <tuple>
 
+#include "raft/recovery_epoch.h"
+
 namespace nyala {
 namespace {
 
@@ -85,6 +87,8 @@ RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
     pb::TabletRecord& reset = *plan.abandonment.add_tablets();
     reset.set_tablet_id(tablet_id.value);
     reset.mutable_membership()->set_index(survivor->last_index.value);
+    reset.set_recovery_epoch(get_recovery_epoch(survivor->last_term));
+    reset.set_survivor_id(survivor->server_id.value);
     PlannedCommand& planned = plan.commands[tablet_id] = {survivor->server_id};
     planned.command.set_tablet_id(tablet_id.value);
     pb::ForceSoleVoter& command = *planned.command.mutable_force_sole_voter();

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "raft/raft_group.h"
+#include "raft/recovery_epoch.h"
 
 namespace nyala {
 
@@ -94,10 +95,9 @@ void RaftGroup::start_election() {
 
 LogIndex RaftGroup::force_sole_voter(std::string address) {
   // No election has granted this term, so it must be one that the lost members never reached.
-  constexpr uint64_t kTermGap = 1'000'000;
   if (is_unverified()) finish_verification();
   hard_state_.vote_floor = {};
-  advance_term(get_term() + kTermGap);
+  advance_term(get_term() + kRecoveryTermGap);
   const LogIndex index = log_.get_last_index() + 1;
   const Configuration configuration{index, {{server_id_, std::move(address)}}, server_id_};
   LogEntry entry{get_term(), index, driver_.issue_timestamp(), EntryKind::kConfiguration,

@@ -5,6 +5,8 @@
 
 #include "common/check.h"
 
+#include "raft/recovery_epoch.h"
+
 namespace nyala {
 
 using enum MessageKind;
@@ -73,6 +75,11 @@ bool RaftGroup::record_committed_configuration() {
 void RaftGroup::handle_message(ServerId sender, const RaftMessage& message) {
   if (is_unverified() || message.kind >= kStateRequest) [[unlikely]] {
     return handle_verification_message(sender, message);
+  }
+  // An abandoned majority that learned this term would elect a leader of this replica too.
+  if (get_recovery_epoch(message.term) < get_recovery_epoch(get_term()) &&
+      !get_configuration().find_member(sender)) [[unlikely]] {
+    return;
   }
   if (message.kind == kPreVoteRequest) return handle_pre_vote_request(sender, message);
   if (message.kind == kPreVoteGrant) {

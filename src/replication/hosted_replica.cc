@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "common/limits.h"
+#include "raft/recovery_epoch.h"
 
 namespace nyala {
 namespace {
@@ -283,6 +284,8 @@ bool HostedReplica::is_catching_up() const {
 
 void HostedReplica::handle_message(ServerId sender, const RaftMessage& message) {
   if (phase_.is_in<phase::Dropped>()) return;
+  // A recovered group can be at a lower index than the one that has removed this replica.
+  if (get_recovery_epoch(message.term) > get_recovery_epoch(get_term())) membership_index_ = {};
   if (!message.entries.empty() && !admit_append(sender, message)) return;
   group_.handle_message(sender, message);
   context_.schedule_worker(*this);
@@ -376,7 +379,7 @@ void HostedReplica::report_status_change() {
   if (std::exchange(reported_leader_epoch_, group_.get_leader_epoch()) ==
           group_.get_leader_epoch() &&
       is_membership_settled_ && get_state() == reported_status_.state &&
-      is_catching_up() == reported_status_.is_catching_up) {
+      is_catching_up() == reported_status_.is_catching_up && !reported_status_.is_log_empty) {
     return;
   }
   const auto is_caught_up_learner = [&](const Progress& progress) {
@@ -390,7 +393,8 @@ void HostedReplica::report_status_change() {
       group_.get_configuration().index,
       is_leader() && std::ranges::any_of(group_.get_progress(), is_caught_up_learner),
       group_.is_waiting(),
-      is_catching_up()};
+      is_catching_up(),
+      !group_.get_log().get_last_index()};
   is_membership_settled_ =
       !status.is_waiting && !group_.is_unverified() &&
       status.committed_configuration_index == status.latest_configuration_index &&

@@ -114,6 +114,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
     bool has_caught_up_learner = false;
     bool is_waiting = false;
     bool is_catching_up = false;
+    /// The masters drop a tablet without draining it if a majority has no entry.
+    bool is_log_empty = true;
 
     bool operator==(const StatusSummary&) const = default;
   };

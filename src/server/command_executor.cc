@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "raft/recovery_epoch.h"
 #include "server/membership_conversion.h"
 
 namespace nyala {
@@ -131,6 +132,11 @@ Result<void> CommandExecutor::create_replica(TabletId tablet_id, const pb::Table
 }
 
 void CommandExecutor::delete_replica(TabletId tablet_id, const pb::DeleteReplica& command) {
+  const auto status = core_.get_host().get_replica_status(tablet_id);
+  if (command.recovery_epoch() != 0) {
+    if (!status || get_recovery_epoch(status->term) >= command.recovery_epoch()) return;
+    return core_.get_host().discard_replica(tablet_id, make_completion(tablet_id));
+  }
   if (!command.is_dropped()) {
     return core_.get_host().remove_replica(tablet_id, {command.membership_index()},
                                            make_completion(tablet_id));
@@ -143,7 +149,6 @@ void CommandExecutor::delete_replica(TabletId tablet_id, const pb::DeleteReplica
   };
   // A new leading master has to learn of an earlier drop. Without this replica, the others may be
   // unable to drain.
-  const auto status = core_.get_host().get_replica_status(tablet_id);
   const bool is_dropped = status && status->state == ReplicaState::kDropped;
   if (!command.must_drain() || is_dropped) return drop_replica();
   // A creation in progress has not been reported yet.

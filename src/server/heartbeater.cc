@@ -141,6 +141,7 @@ void Heartbeater::add_report(pb::HeartbeatRequest& request, const ReplicaStatus&
   report.set_last_index(status.last_index.value);
   report.set_last_term(status.last_term.value);
   *report.mutable_membership() = convert_to_message(status.configuration);
+  report.set_is_membership_latest(!status.has_pending_configuration);
   for (const MemberProgress& progress : status.progress) {
     if (progress.is_caught_up) report.add_caught_up_ids(progress.server_id.value);
   }

@@ -150,6 +150,49 @@ INSTANTIATE_TEST_SUITE_P(ReplicationFactors, RemovedRecordsTest, testing::Values
 
 using ReplicatedRecordsTest = RemovedRecordsTest;
 
+TEST_P(ReplicatedRecordsTest, survive_a_truncation_after_a_report_of_an_empty_log) {
+  pb::TableChange drop;
+  *drop.mutable_drop_range() = convert_to_message(make_range(0, 1));
+  change_table(drop);
+  auto& nodes = cluster_->get_tservers();
+  const auto count_elections = [](const SimulatedNode& node) {
+    return node.get_metric("nyala_raft_elections_won_total");
+  };
+  const std::array election_counts{count_elections(nodes[0]), count_elections(nodes[1])};
+  const auto has_won_election = [&](size_t index) {
+    return count_elections(nodes[index]) > election_counts[index];
+  };
+  const auto set_send_delay = [&](Duration delay) {
+    for (const SimulatedNode& node : nodes) {
+      get_simulation().set_send_delay(node.get_host_name(), delay, 1);
+    }
+  };
+  nodes[2].get_machine().kill_process();
+  set_send_delay(15ms);
+  pb::TableChange addition;
+  *addition.mutable_add_range() = convert_to_message(make_range(0, 1));
+  start_change(addition, 10ms);
+  wait_until([&] { return has_won_election(0) || has_won_election(1); });
+  // The first append is lost, so the follower reports its leader before it has an entry.
+  const std::string leader_name = nodes[has_won_election(0) ? 0 : 1].get_host_name();
+  get_simulation().reset_connections(leader_name);
+  get_simulation().run_for(1s);
+  set_send_delay(0ms);
+  send_sequences(false);
+
+  // The masters do not hear the leader, and server 2 never hears of the tablet.
+  get_simulation().set_link_blocked(leader_name, cluster_->get_masters()[0].get_host_name(), true);
+  for (const size_t index : {0, 1}) {
+    get_simulation().set_link_blocked(nodes[index].get_host_name(), nodes[2].get_host_name(), true);
+  }
+  get_simulation().run_for(5s);
+  start_truncation();
+  check_ok(nodes[2].start_server());
+  get_simulation().run_for(5s);
+  get_simulation().unblock_links();
+  expect_delivered_resends();
+}
+
 TEST_P(ReplicatedRecordsTest, survive_the_loss_of_one_disk_after_another) {
   send_sequences(false);
   start_truncation(10s);

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import psycopg
-from cluster.checked_load import get_cluster_status
+from cluster.checked_load import get_cluster_status, wait_until_healthy
 from cluster_control import wait_until
 from sql.statements import try_statement
 
@@ -136,3 +136,36 @@ def test_missed_column_changes_are_reverted_or_leave_the_table_unusable(create_c
         session.execute("ALTER TABLE added ADD weight bigint")
         session.execute("DROP TABLE dropped, nullable")
         assert list_unusable_tables() == []
+
+
+def test_recovered_masters_adopt_a_missed_recovery_of_a_tablet(create_cluster):
+    cluster = create_cluster("--master-flag=--repair-grace-seconds=1")
+    session = cluster.open_connection()
+    session.execute("CREATE TABLE orders (id bigint PRIMARY KEY) WITH (tablets = 1)")
+    wait_until_healthy(cluster)
+    cluster.kill_nodes("tserver-0")
+    for order_id in range(100):
+        session.execute("INSERT INTO orders VALUES (%s)", [order_id])
+    # The recorded membership index passes the end of the surviving replica's log.
+    lost_names = ("tserver-1", "tserver-2")
+    for name in lost_names:
+        address = cluster.get_node(name)["address"]
+        cluster.run_command("server", "maintenance", "--no-wait", address)
+        wait_until(
+            lambda address=address: any(
+                server["leader_count"] and server["address"] != address
+                for server in get_cluster_status(cluster)["servers"]
+            )
+        )
+        cluster.run_command("server", "activate", address)
+    command = read_survivor_command(cluster)
+    cluster.kill_nodes("master-1", *lost_names)
+    cluster.start_nodes("tserver-0")
+    wait_until(lambda: "Recovered" in cluster.run_command("recover", "--accept-data-loss").stdout)
+    cluster.start_nodes(*lost_names)
+    wait_until_healthy(cluster)
+    with start_recovery(cluster, command) as survivor:
+        try:
+            wait_until(lambda: get_cluster_status(cluster)["health"]["unavailable_count"] == 0)
+        finally:
+            survivor.kill()

@@ -39,11 +39,15 @@ class RecoveredCatalogTest : public MasterTest {
     set_site_running(1, true);
   }
 
-  void recover_tablets() {
-    run_for(40s);
+  pb::RecoverTabletsResponse run_tablet_recovery() {
     pb::RecoverTabletsRequest request;
     request.set_accepts_data_loss(true);
-    ASSERT_GT(check_ok(run_call(kRecoverTabletsMethod, request)).tablets_size(), 0);
+    return check_ok(run_call(kRecoverTabletsMethod, request));
+  }
+
+  void recover_tablets() {
+    run_for(40s);
+    ASSERT_GT(run_tablet_recovery().tablets_size(), 0);
   }
 
   TableHandle create_unreplicated_table(const std::string& name, uint32_t bucket_count) {
@@ -53,12 +57,22 @@ class RecoveredCatalogTest : public MasterTest {
     return open_table(name);
   }
 
+  /// The new client has no cached routes.
+  void replace_client(const std::string& host_name) {
+    client_.emplace(cluster_->create_client_environment(host_name),
+                    ClientOptions{.master_addresses = cluster_->get_master_addresses()});
+  }
+
+  void set_isolated(size_t tserver_index, bool is_isolated) {
+    set_disconnected(get_tserver(tserver_index), cluster_->get_masters(), is_isolated);
+    set_disconnected(get_tserver(tserver_index), cluster_->get_tservers(), is_isolated);
+  }
+
   void expect_rows_after_return(const TableHandle& table) {
     check_ok(insert_rows(table, 100, 1000));
     set_site_running(0, true);
     ASSERT_TRUE(wait_until_healthy());
-    client_.emplace(cluster_->create_client_environment("reader"),
-                    ClientOptions{.master_addresses = cluster_->get_master_addresses()});
+    replace_client("reader");
     EXPECT_EQ(count_rows(open_table(table->name)), 1000);
   }
 
@@ -151,6 +165,92 @@ TEST_P(AbandonedServersTest, that_the_surviving_master_never_knew_are_refused) {
   EXPECT_EQ(count_rows(table), 100);
 }
 
+TEST_F(RecoveredCatalogTest, an_abandoned_group_does_not_depose_the_survivor) {
+  start_cluster(3, 3);
+  const TableHandle table = create_table("events", 1);
+  run_for(1s);
+  get_master(1).get_machine().kill_process();
+  for (const size_t index : {1, 2}) {
+    restart_with_disk(get_tserver(index), nullptr);
+    run_for(30s);
+  }
+  for (const size_t index : {1, 2})
+    set_disconnected(get_tserver(index), cluster_->get_masters(), true);
+  set_disconnected(get_tserver(0), cluster_->get_tservers(), true);
+  // The survivor then reports an earlier membership, and is not told to refuse servers 1 and 2.
+  get_tserver(0).get_machine().kill_process();
+  for (int64_t key = -20; key < 0; ++key) check_ok(insert_rows(table, key, 1));
+  check_ok(get_tserver(0).start_server());
+  start_recovery();
+  recover_tablets();
+  run_for(1s);
+  replace_client("writer");
+  check_ok(insert_rows(open_table("events"), 0, 100));
+
+  get_master(1).get_machine().kill_process();
+  cluster_->get_simulation().unblock_links();
+  run_for(30s);
+  EXPECT_EQ(get_tserver(0).get_metric("nyala_tablet_leaders"), 1);
+  check_ok(get_master(1).start_server());
+  run_for(30s);
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    if (!node.get_server()) check_ok(node.start_server());
+  }
+  ASSERT_TRUE(wait_until_healthy());
+  replace_client("reader");
+  EXPECT_EQ(count_rows(open_table("events")), 100);
+}
+
+TEST_F(RecoveredCatalogTest, a_surviving_learner_keeps_its_replica_without_its_witness_file) {
+  start_cluster(3, 3);
+  check_ok(insert_rows(create_table("events", 1), 0, 100));
+  SimulatedNode& survivor = cluster_->add_tserver();
+  run_for(5s);
+  set_server_mode(get_tserver(0), pb::SERVER_MODE_DECOMMISSIONING);
+  ASSERT_TRUE(wait_until([&] {
+    return std::ranges::any_of(cluster_->get_tservers(), [](const SimulatedNode& node) {
+      return node.get_metric("nyala_copy_sent_bytes_total") > 0;
+    });
+  }));
+  // No master remains to promote the learner.
+  for (SimulatedNode& master : cluster_->get_masters()) master.get_machine().kill_process();
+  run_for(5s);
+  for (const size_t index : {0, 1, 2}) get_tserver(index).get_machine().kill_process();
+  start_recovery();
+  recover_tablets();
+  survivor.get_machine().kill_process();
+  ASSERT_TRUE(survivor.get_machine().corrupt_file("witness"));
+  check_ok(survivor.start_server());
+  run_for(10s);
+  run_tablet_recovery();
+  replace_client("reader");
+  EXPECT_EQ(count_rows(open_table("events")), 100);
+}
+
+TEST_F(RecoveredCatalogTest, a_recovered_tablet_is_copied_to_a_tombstone_of_its_abandoned_group) {
+  start_cluster(3, 5);
+  pb::TableChange change = make_create_table("events", 1);
+  change.mutable_create_table()->set_replication_factor(5);
+  check_ok(change_table(change));
+  const TableHandle table = open_table("events");
+  run_for(1s);
+  set_server_mode(get_tserver(0), pb::SERVER_MODE_MAINTENANCE);
+  get_tserver(0).get_machine().kill_process();
+  // Server 1 is removed at an index beyond the end of the survivor's log.
+  for (int64_t key = 0; key < 100; ++key) check_ok(insert_rows(table, key, 1));
+  cluster_->add_tserver();
+  set_isolated(1, true);
+  run_for(60s);
+  set_isolated(1, false);
+  ASSERT_TRUE(wait_until([&] { return get_tserver(1).get_metric("nyala_tablet_replicas") == 0; }));
+  for (const size_t index : {2, 3, 4, 5}) get_tserver(index).get_machine().kill_process();
+  check_ok(get_tserver(0).start_server());
+  recover_tablets();
+  set_server_mode(get_tserver(0), pb::SERVER_MODE_ACTIVE);
+  for (size_t count = 0; count < 3; ++count) cluster_->add_tserver();
+  EXPECT_TRUE(wait_until_healthy());
+}
+
 TEST_F(RecoveredCatalogTest, a_leftover_replica_of_a_recovered_tablet_costs_no_other_replica) {
   start_cluster(3, 4);
   const TableHandle notes = create_unreplicated_table("notes", 4);
@@ -172,38 +272,70 @@ TEST_F(RecoveredCatalogTest, a_leftover_replica_of_a_recovered_tablet_costs_no_o
   EXPECT_EQ(count_rows(events), 100);
 }
 
-TEST_F(RecoveredCatalogTest, missed_members_of_a_recovered_tablet_keep_their_other_replicas) {
-  start_cluster(3, 5);
-  const auto set_modes = [&](std::initializer_list<size_t> indexes, pb::ServerMode mode) {
-    for (const size_t index : indexes) set_server_mode(get_tserver(index), mode);
-    run_for(5s);
-  };
-  set_modes({0, 1, 2}, pb::SERVER_MODE_MAINTENANCE);
-  const TableHandle notes = create_unreplicated_table("notes", 2);
-  check_ok(insert_rows(notes, 0, 100));
-  for (const size_t index : {3, 4}) get_tserver(index).get_machine().kill_process();
-  set_modes({0, 1, 2}, pb::SERVER_MODE_ACTIVE);
-  const TableHandle events = create_table("events", 1);
-  run_for(1s);
-
-  // Master 1 and server 0 miss that servers 3 and 4 become a majority of the group.
-  get_master(1).get_machine().kill_process();
-  get_tserver(0).get_machine().kill_process();
-  for (int64_t key = -100; key < 0; ++key) check_ok(insert_rows(events, key, 1));
-  for (const size_t index : {3, 4}) check_ok(get_tserver(index).start_server());
-  run_for(60s);
-  get_tserver(1).get_machine().kill_process();
-  run_for(60s);
-  for (const size_t index : {3, 4}) {
-    ASSERT_EQ(get_tserver(index).get_metric("nyala_tablet_replicas"), 2);
+/// Servers 3 and 4 become a majority of the tablet of "events", which master 1 and server 0 miss.
+/// With the parameter, master 1 also misses their restart, so that they have to register again.
+class MissedMembersTest : public RecoveredCatalogTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    start_cluster(3, 5);
+    const auto set_modes = [&](std::initializer_list<size_t> indexes, pb::ServerMode mode) {
+      for (const size_t index : indexes) set_server_mode(get_tserver(index), mode);
+      run_for(5s);
+    };
+    set_modes({0, 1, 2}, pb::SERVER_MODE_MAINTENANCE);
+    const TableHandle notes = create_unreplicated_table("notes", 2);
+    check_ok(insert_rows(notes, 0, 100));
+    for (const size_t index : {3, 4}) {
+      GetParam() ? get_tserver(index).get_machine().kill_process() : set_isolated(index, true);
+    }
+    set_modes({0, 1, 2}, pb::SERVER_MODE_ACTIVE);
+    events_ = create_table("events", 1);
+    run_for(1s);
+    get_master(1).get_machine().kill_process();
   }
-  for (const size_t index : {2, 3, 4}) get_tserver(index).get_machine().kill_process();
-  check_ok(get_tserver(0).start_server());
-  start_recovery();
-  recover_tablets();
-  client_.emplace(cluster_->create_client_environment("writer"),
-                  ClientOptions{.master_addresses = cluster_->get_master_addresses()});
-  check_ok(insert_rows(open_table("events"), 0, 30));
+
+  void move_replicas() {
+    get_tserver(0).get_machine().kill_process();
+    for (int64_t key = -100; key < 0; ++key) check_ok(insert_rows(events_, key, 1));
+    for (const size_t index : {3, 4}) {
+      GetParam() ? check_ok(get_tserver(index).start_server()) : set_isolated(index, false);
+    }
+    run_for(60s);
+    get_tserver(1).get_machine().kill_process();
+    run_for(60s);
+    for (const size_t index : {3, 4}) {
+      ASSERT_EQ(get_tserver(index).get_metric("nyala_tablet_replicas"), 2);
+    }
+    get_tserver(2).get_machine().kill_process();
+  }
+
+  /// Recovers the masters and the tablet, and writes 30 rows.
+  void recover_cluster() {
+    check_ok(get_tserver(0).start_server());
+    start_recovery();
+    recover_tablets();
+    replace_client("writer");
+    check_ok(insert_rows(open_table("events"), 0, 30));
+  }
+
+  void expect_recovered_rows() {
+    run_for(30s);
+    ASSERT_TRUE(wait_until_healthy());
+    replace_client("reader");
+    EXPECT_EQ(count_rows(open_table("events")), 30);
+    get_tserver(0).get_machine().kill_process();
+    EXPECT_EQ(count_rows(open_table("events")), 30);
+  }
+
+  TableHandle events_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Restarts, MissedMembersTest, testing::Bool());
+
+TEST_P(MissedMembersTest, missed_members_of_a_recovered_tablet_keep_their_other_replicas) {
+  move_replicas();
+  for (const size_t index : {3, 4}) get_tserver(index).get_machine().kill_process();
+  recover_cluster();
 
   get_tserver(0).get_machine().kill_process();
   for (const size_t index : {3, 4}) check_ok(get_tserver(index).start_server());
@@ -212,6 +344,63 @@ TEST_F(RecoveredCatalogTest, missed_members_of_a_recovered_tablet_keep_their_oth
   check_ok(get_tserver(0).start_server());
   ASSERT_TRUE(wait_until_healthy());
   EXPECT_EQ(count_rows(open_table("events")), 30);
+}
+
+TEST_P(MissedMembersTest, do_not_replace_the_recovered_group_after_a_partition) {
+  move_replicas();
+  for (const size_t index : {3, 4}) set_isolated(index, true);
+  recover_cluster();
+  for (const size_t index : {3, 4}) set_isolated(index, false);
+  expect_recovered_rows();
+}
+
+TEST_P(MissedMembersTest, stop_serving_after_a_partition_while_the_survivor_is_down) {
+  move_replicas();
+  for (const size_t index : {3, 4}) set_isolated(index, true);
+  recover_cluster();
+  run_for(1s);
+  get_tserver(0).get_machine().kill_process();
+  get_master(1).get_machine().kill_process();
+  check_ok(get_master(1).start_server());
+  for (const size_t index : {3, 4}) set_isolated(index, false);
+  run_for(30s);
+  for (const size_t index : {3, 4}) {
+    EXPECT_EQ(get_tserver(index).get_metric("nyala_tablet_replicas"), 1);
+  }
+  check_ok(get_tserver(0).start_server());
+  expect_recovered_rows();
+}
+
+TEST_P(MissedMembersTest, do_not_replace_the_recovered_group_with_the_vote_of_a_tombstone) {
+  move_replicas();
+  get_tserver(3).get_machine().kill_process();
+  set_isolated(4, true);
+  recover_cluster();
+  // Without a leader, the recovered group does not copy to server 3.
+  get_tserver(0).get_machine().kill_process();
+  check_ok(get_tserver(3).start_server());
+  run_for(10s);
+  ASSERT_EQ(get_tserver(3).get_metric("nyala_tablet_replicas"), 1);
+  get_master(1).get_machine().kill_process();
+  set_isolated(4, false);
+  run_for(30s);
+  get_tserver(4).get_machine().kill_process();
+  check_ok(get_master(1).start_server());
+  for (const size_t index : {0, 4}) check_ok(get_tserver(index).start_server());
+  expect_recovered_rows();
+}
+
+TEST_P(MissedMembersTest, do_not_replace_the_recovered_group_after_a_repeated_recovery_count) {
+  const auto image = get_master(1).get_machine().save_disk();
+  start_recovery();
+  run_for(10s);
+  move_replicas();
+  for (const size_t index : {3, 4}) get_tserver(index).get_machine().kill_process();
+  get_master(1).get_machine().kill_process();
+  get_master(1).get_machine().restore_disk(image);
+  recover_cluster();
+  for (const size_t index : {3, 4}) check_ok(get_tserver(index).start_server());
+  expect_recovered_rows();
 }
 
 TEST_F(RecoveredCatalogTest, no_replica_is_deleted_after_a_missed_recovery_of_its_tablet) {
@@ -246,6 +435,9 @@ TEST_F(RecoveredCatalogTest, no_replica_is_deleted_after_a_missed_recovery_of_it
     replica_count += node.get_metric("nyala_tablet_replicas");
   }
   EXPECT_EQ(replica_count, 3);
+  ASSERT_TRUE(wait_until_healthy());
+  replace_client("reader");
+  EXPECT_EQ(count_rows(open_table("events")), 100);
 }
 
 TEST_F(RecoveredCatalogTest, a_server_that_returns_after_the_flag_is_removed_stops_no_master) {
