@@ -27,6 +27,8 @@ struct RestoredTable {
   uint64_t table_id = 0;
   /// The rules from which gateways define the table if the DDL log is not restored.
   pb::SqlRules standalone_rules;
+  /// standalone_rules after predict_sequence_ids.
+  pb::SqlRules predicted_rules;
 };
 
 class Restoration {
@@ -220,6 +222,8 @@ class Restoration {
       table_rules.push_back(&table.standalone_rules);
     }
     merge_shared_sequences(table_rules);
+    for (RestoredTable& table : tables_)
+      table.predicted_rules = predict_sequence_ids(cluster, table.standalone_rules);
     return {};
   }
 
@@ -243,12 +247,11 @@ class Restoration {
   /// The rules that the masters hold until a gateway corrects them. A backup may come first.
   pb::SqlRules make_stored_rules(const RestoredTable& table) const {
     pb::SqlRules rules =
-        restores_ddl_log_ ? table.source.definition().sql_rules() : table.standalone_rules;
+        restores_ddl_log_ ? table.source.definition().sql_rules() : table.predicted_rules;
     for (pb::SqlRules::Sequence& sequence : *rules.mutable_sequences()) {
-      if (!restores_ddl_log_) sequence.set_first_value(sequence.next_value());
       sequence.clear_preceding_position();
-      sequence.set_is_unconfirmed(
-          std::ranges::contains(manifest_.unconfirmed_sequence_ids(), sequence.sequence_id()));
+      if (std::ranges::contains(manifest_.unconfirmed_sequence_ids(), sequence.sequence_id()))
+        sequence.set_is_unconfirmed(true);
     }
     return rules;
   }

@@ -10,6 +10,7 @@
 #include "interchange/logged_names.h"
 #include "interchange/logged_sequences.h"
 #include "interchange/rule_dependencies.h"
+#include "protocol/ddl_payload.h"
 
 namespace nyala {
 namespace {
@@ -234,6 +235,7 @@ void merge_shared_sequences(std::span<pb::SqlRules* const> table_rules) {
       return get_progress(*sequence, sequence->next_value());
     });
     for (pb::SqlRules::Sequence* sequence : uses) {
+      sequence->set_sequence_id(furthest->sequence_id());
       sequence->set_next_value(furthest->next_value());
       sequence->set_is_exhausted(furthest->is_exhausted());
     }
@@ -277,6 +279,21 @@ void reuse_restored_sequences(const pb::BackupManifest& manifest,
           !std::ranges::contains(cluster.sql_objects().relation_names(), get_full_name(sequence)));
     }
   }
+}
+
+pb::SqlRules predict_sequence_ids(const pb::ListTablesResponse& cluster, pb::SqlRules rules) {
+  for (pb::SqlRules::Sequence& sequence : *rules.mutable_sequences()) {
+    const auto is_user = [&](const auto& entry) {
+      return uses_sequence(entry.table(), sequence.name());
+    };
+    sequence.set_first_value(sequence.next_value());
+    sequence.set_sequence_id(
+        derive_sequence_id(split_qualified_name(sequence.name()).second, sequence.sequence_id()));
+    sequence.set_is_unconfirmed(
+        sequence.name().empty() || std::ranges::any_of(cluster.tables(), is_user) ||
+        std::ranges::contains(cluster.sql_objects().relation_names(), get_full_name(sequence)));
+  }
+  return rules;
 }
 
 }  // namespace nyala

@@ -19,7 +19,7 @@ Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const 
                                         const SequenceClauses& logged_clauses,
                                         const ProgressObserver& observer);
 
-/// Gives all uses of one sequence the furthest next_value among them.
+/// Gives all uses of one sequence the ID and next_value of the furthest among them.
 void merge_shared_sequences(std::span<pb::SqlRules* const> table_rules);
 
 /// Makes a table share its sequence, instead of getting a new one, if another table that shared it
@@ -28,5 +28,9 @@ void merge_shared_sequences(std::span<pb::SqlRules* const> table_rules);
 void reuse_restored_sequences(const pb::BackupManifest& manifest,
                               const pb::ListTablesResponse& cluster,
                               const pb::TableDefinition& definition, pb::SqlRules& rules);
+
+/// Returns `rules` with the IDs and first values that gateways will give its sequences. One whose
+/// name is unknown or taken in `cluster` counts as unconfirmed, until a gateway corrects the rules.
+pb::SqlRules predict_sequence_ids(const pb::ListTablesResponse& cluster, pb::SqlRules rules);
 
 }  // namespace nyala

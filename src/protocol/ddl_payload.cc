@@ -9,6 +9,10 @@ constexpr uint8_t kFormatVersion = 4;
 
 }  // namespace
 
+uint64_t derive_sequence_id(std::string_view relation_name, uint64_t statement_id) {
+  return hash_bytes(relation_name, statement_id);
+}
+
 std::string encode_statements(std::span<const LoggedStatement> statements) {
   std::string payload;
   ByteWriter writer(payload);

@@ -30,6 +30,9 @@ struct LoggedStatement {
   friend bool operator==(const LoggedStatement&, const LoggedStatement&) = default;
 };
 
+/// Returns the ID that a statement gives the sequence `relation_name`, which has no schema.
+uint64_t derive_sequence_id(std::string_view relation_name, uint64_t statement_id);
+
 std::string encode_statements(std::span<const LoggedStatement> statements);
 Result<std::vector<LoggedStatement>> decode_statements(std::string_view payload);
 

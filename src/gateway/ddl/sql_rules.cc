@@ -244,19 +244,20 @@ Result<void> reconcile_sql_rules(Duration timeout, const std::function<void()>& 
   pb::ChangeCatalogRequest request;
   bool is_current = true;
   run_transaction([&] {
+    // A later entry that changes the rules of a table has a change of that table.
+    request.set_expected_position(std::min(read_applied_position(), response.catalog_version()));
+    request.set_ignores_unrelated_entries(true);
     foreach_oid(relation_id, pg_call([] { return list_nyala_relations(InvalidOid); })) {
       on_progress();
       const auto table = tables.find(get_table_id(relation_id));
       if (table != tables.end())
         is_current &= add_rule_correction(relation_id, *table->second, request);
     }
-    is_current &= read_applied_position() == response.catalog_version();
   });
   if (!is_current) return make_error(ErrorCode::kConflict, "the catalog is being changed");
   if (request.changes().empty()) return {};
   request.set_request_id(generate_request_id());
   request.set_reader_id(get_shared_state().reader_id);
-  request.set_expected_position(response.catalog_version());
   return call_master(get_backend_client(), kChangeCatalogMethod, request, timeout)
       .transform([](const auto&) {});
 }

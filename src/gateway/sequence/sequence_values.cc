@@ -17,6 +17,7 @@
 #include "gateway/shared_state.h"
 #include "gateway/table_access_method.h"
 #include "gateway/transaction/commit.h"
+#include "protocol/ddl_payload.h"
 
 extern "C" {
 #include <catalog/pg_authid_d.h>
@@ -368,7 +369,8 @@ void assign_sequence_id(Oid sequence_id, uint64_t statement_id,
   const bool is_restarted =
       pg_call([&] { return GetSecurityLabel(&address, kAccessMethodName); }) != nullptr;
   if (!first_value) first_value = LocalSequenceRow(sequence.get_relation()).get_last_value();
-  const uint64_t id = hash_bytes(RelationGetRelationName(sequence.get_relation()), statement_id);
+  const uint64_t id =
+      derive_sequence_id(RelationGetRelationName(sequence.get_relation()), statement_id);
   write_label(sequence_id, {id, *first_value, is_restarted, read_applied_position(), false,
                             are_new_sequences_unconfirmed});
   get_uncommitted_changes().assigning_subtransactions.try_emplace(id, GetCurrentSubTransactionId());
