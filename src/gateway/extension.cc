@@ -4,6 +4,7 @@
 #include "gateway/connection_limit.h"
 #include "gateway/ddl/catalog_worker.h"
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/range_parameters.h"
 #include "gateway/ddl/replay_conflict.h"
 #include "gateway/ddl/replay_watchdog.h"
 #include "gateway/ddl/utility_hook.h"
@@ -32,6 +33,7 @@ void _PG_init() {
   nyala::install_shared_state_hooks();
   nyala::install_local_feature_checks();
   nyala::install_sql_function_hooks();
+  nyala::install_range_parameter_hook();
   nyala::install_read_hooks();
   nyala::install_planner_hook();
   nyala::install_function_privilege_checks();

@@ -45,3 +45,13 @@ def test_the_functions_for_ranges_see_earlier_calls(session):
     query = "SELECT * FROM nyala.list_range_partitions('events')"
     assert try_statement(session, query) == [(None, "6"), ("6", "8")]
     assert try_statement(session, "SELECT nyala.add_range_partition('events', 7, 9)") == "42P07"
+
+
+@pytest.mark.parametrize("bounds", [(None, "3"), (1, "3"), ("1", 3)])
+def test_bounds_can_be_parameters_without_a_type(session, bounds):
+    session.execute(CREATE_TABLE)
+    query = "SELECT upper FROM nyala.list_range_partitions('events')"
+    session.execute("SELECT nyala.add_range_partition('events', %s, %s)", bounds)
+    assert try_statement(session, query) == [("3",), ("6",)]
+    session.execute("SELECT FROM nyala.drop_range_partition(%s, %s, %s)", ["events", *bounds])
+    assert try_statement(session, query) == [("6",)]
