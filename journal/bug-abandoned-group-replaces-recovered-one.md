@@ -33,6 +33,10 @@ servers that reboots and starts without the masters still learns the term from t
 from different survivors can have the same epoch. Both fall back to the order by index. A repeated `recovery_count` can still make a
 master stop with "the masters' disks are older", until it is recovered again.
 
+With 5 of 101 values of `--gtest_random_seed`, such as 69, `do_not_replace_the_recovered_group_after_a_partition` times out in its first
+write to the recovered tablet. Seed 42 did so before the fix too. Two of the three servers with replicas are cut off at that time, which
+can [stop writes](../docs/replication.md#commit-order), but that cause was not confirmed.
+
 **Cost.** A second surviving replica is always copied again.
 
 **Test.** `MissedMembersTest`, `an_abandoned_group_does_not_depose_the_survivor`,

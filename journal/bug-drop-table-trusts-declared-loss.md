@@ -30,9 +30,13 @@ declaration. That is the case of [abandoned servers](bug-unreachable-witnesses.m
 **Fix.** After a refusal, `decommission` and `recover` ping the server through every master and tablet server. An answer shows that it
 runs. Silence through a relay that itself answers counts as silence, and needs the flag.
 
-**Open.** A firewall that resets the connections of all of them sends what the kernel of a dead process sends. Demanding the flag after
-a refusal too would end that, but breaks the procedure that 0.3.0 documents for a dead server. Only the dropped table is affected, until
-the server reaches a master.
+**Open.** A firewall that resets the connections of all of them sends what the kernel of a dead process sends. Only the dropped table is
+affected, until the server reaches a master.
+
+Demanding `--accept-data-loss` after a refusal too was built. The expected failure then passed, and
+`test_decommissioning_a_lost_sole_replica_returns` failed: the plain command, which 0.3.0 documents for a dead server, no longer declared it lost.
+The change was not kept. No change satisfies both. The command, the masters and the other servers get the same resets from a dead process,
+whose table must be dropped. The sole voter and its client get the same resets from dead masters, during which they must keep working.
 
 **Cost.** Up to 3 s more for each dead server, while another one is silent.
 

@@ -10,6 +10,11 @@
 empty mount point would then excuse the disk that has the evidence. So a disk that is lost during the outage still needs
 `nyala trust-disk`, as its tablets do.
 
+That simpler rule was built later. The expected failure below then passed, but a restored master reserved the same sequence values twice
+(`an_empty_mount_point_does_not_vouch_for_a_restored_master`), so it was not kept. All running disks are the same in both cases, because one
+tablet server suffices to witness a change. Requiring two would let the masters start without one, but would stop DDL and sequences
+whenever only one tablet server runs.
+
 **Cost.** None.
 
 **Test.** `a_rebooted_master_does_not_wait_for_the_identity_of_a_mount_point` in `tests/master/silent_witness_test.cc`.

@@ -22,9 +22,14 @@ client retries. So DDL and new blocks of sequence values fail while all tablet s
 also fail DDL when only the link towards the masters is broken.
 
 Open: a change that only servers newer than the image have witnessed. If every older server was down from the image on, and the newer
-ones are down at the restore, all running disks are those of a power loss at the time of the image. Asking an older server to witness
-each new one would keep a cluster whose servers are all dead from getting new ones. By reading, the same holds for a cluster without
+ones are down at the restore, all running disks are those of a power loss at the time of the image. By reading, the same holds for a cluster without
 any tablet server, and for `IF NOT EXISTS` that repeats a change with an unknown outcome while all servers are still down.
+
+The masters must resume after that power loss, so no check at their start can help. The history itself would have to be prevented, by
+an older server that witnesses each new one. The first step was built: a new server could register only while an older witness was live.
+On real processes, a cluster whose only tablet server had lost its disk then never got another one. The replacement could not register,
+and `nyala server decommission --accept-data-loss` answered "add one first". Exempting replacements opens the gap again, since an empty
+mount point looks like one. The change was not kept.
 
 **Cost.** After a reboot of a sole master or of most masters, one missing tablet server makes them wait for the operator, unless it
 was decommissioned. Each DDL statement and block of sequence values takes one more round trip and file replacement. On a busy machine,

@@ -74,6 +74,18 @@ TEST_F(SilentWitnessTest, a_restored_master_waits_for_the_only_server_that_saw_i
   EXPECT_FALSE(reserve_first_block());
 }
 
+TEST_F(SilentWitnessTest, an_empty_mount_point_does_not_vouch_for_a_restored_master) {
+  start_cluster(1, 3);
+  for (const size_t index : {1, 2}) get_tserver(index).get_machine().kill_process();
+  run_for(5s);
+  const Images images = save_master_images(1);
+  ASSERT_TRUE(reserve_first_block());
+  restart_with_disk(get_tserver(0), nullptr);
+  reboot_masters_with(images);
+  for (const size_t index : {1, 2}) check_ok(get_tserver(index).start_server());
+  EXPECT_FALSE(reserve_first_block());
+}
+
 TEST_F(SilentWitnessTest, a_lagging_master_does_not_vouch_for_a_restored_majority) {
   start_cluster(3, 3);
   set_disconnected(get_master(2), cluster_->get_masters(), true);
