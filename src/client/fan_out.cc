@@ -234,7 +234,13 @@ Result<void> FanOut::handle_failure(uint32_t position, const Call& call,
                       tablet.id, progress.attempt_count, call.server->address, failure.error);
   }
   const bool has_untried_replica = progress.attempt_count < tablet.replicas.size();
-  Duration backoff = has_untried_replica ? 0s : get_retry_delay(failure_duration);
+  Duration stall_duration = failure_duration;
+  if (options_.waits_in_queue) {
+    if (failure.retry_delay < std::exchange(progress.last_retry_delay, failure.retry_delay))
+      progress.progress_time = now;
+    stall_duration = now - progress.progress_time;
+  }
+  Duration backoff = has_untried_replica ? 0s : get_retry_delay(stall_duration);
   if (options_.max_background_delay > 0s) {
     // The jitter separates the clients that one outage has synchronized.
     const Duration limit = std::min(failure_duration / 2, options_.max_background_delay);

@@ -45,6 +45,8 @@ struct FanOutOptions {
   bool has_small_calls = false;
   /// If not zero, no caller waits for the result, so retries back off exponentially to this delay.
   Duration max_background_delay{};
+  /// A decrease of TabletError::retry_delay shows progress, and restarts the backoff.
+  bool waits_in_queue = false;
 };
 
 /// A subclass encodes requests and consumes responses. Invariant: claim_tablets succeeds exactly
@@ -91,6 +93,9 @@ class FanOut {
     bool is_served = false;
     bool is_hedged = false;
     std::optional<MonotonicTime> first_failure_time;
+    /// These two are for FanOutOptions::waits_in_queue.
+    Duration last_retry_delay = Duration::max();
+    MonotonicTime progress_time;
   };
 
   struct Call {

@@ -8,7 +8,9 @@ namespace nyala::client_internal {
 
 StepFanOut::StepFanOut(Context& context, TabletSet tablets, StepOptions options)
     : FanOut(context, std::move(tablets),
-             {.method = get_step_method(options.header), .retry_timeout = options.retry_timeout}),
+             {.method = get_step_method(options.header),
+              .retry_timeout = options.retry_timeout,
+              .waits_in_queue = options.header.step == TransactionStep::kAbort}),
       step_options_(std::move(options)),
       is_accepted_(get_tablet_set().tablets.size()) {}
 
@@ -66,7 +68,7 @@ Result<std::vector<TabletError>> StepFanOut::handle_response(const Result<Shared
       ASSIGN_OR_RETURN(const bool is_final,
                        handle_reply(position, response->replies[reply_index++]));
       if (is_final) continue;
-      last_error_ = Error{ErrorCode::kResourceExhausted, "concurrent work uses the same rows"};
+      last_error_ = make_contention_error();
       errors.push_back({tablet.id, *last_error_});
     } else if (error_index < error_count && errors[error_index].tablet_id == tablet.id) {
       const Error& error = errors[error_index++].error;

@@ -132,6 +132,8 @@ struct TransactionReply {
   std::optional<Error> error;
   /// After kAbort with a reservation: older work on the reserved keys is unfinished.
   bool is_contended = false;
+  /// With is_contended, see WorkQueue::count_preceding_reservations. It is not saved or sent.
+  uint8_t preceding_reservation_count = 0;
   /// After the execution: the number of rows by the value of their outcome, and the outcome of each
   /// row with reports_row_outcomes.
   std::vector<uint64_t> outcome_counts;
@@ -144,6 +146,12 @@ struct TransactionReply {
   /// The tablet still keeps its commit for other participants. It is not saved.
   bool is_unforgotten = false;
 };
+
+/// A server sends this, with a retry_delay, instead of a reply with is_contended. Versions up to
+/// 0.3.0 send the reply.
+inline Error make_contention_error() {
+  return {ErrorCode::kResourceExhausted, "concurrent work uses the same rows"};
+}
 
 struct TransactionResponse {
   Timestamp server_clock;

@@ -356,6 +356,7 @@ void TransactionTable::abort_attempt(const Step& step) {
        .age = step.header.timestamp,
        .reserved_keys = SharedBytes(std::string(step.tablet_step.operations.get_view()))});
   record.reply.is_contended = step.is_altering || queue_.has_conflict(reservation);
+  record.reply.preceding_reservation_count = queue_.count_preceding_reservations(reservation);
 }
 
 void TransactionTable::forget_commit(TransactionRecord& record) {

@@ -33,6 +33,10 @@ bool has_precedence(const Work& waiter, const Work& work) {
          std::tie(waiter.age, waiter.id) < std::tie(work.age, work.id);
 }
 
+bool excludes_work(const Work& reservation, const Work& work) {
+  return has_precedence(reservation, work) && are_conflicting(reservation, work);
+}
+
 }  // namespace
 
 Work make_transaction_work(const TransactionHeader& header) {
@@ -77,7 +81,7 @@ Timestamp WorkQueue::get_first_unexecuted_time() const {
 
 bool WorkQueue::has_conflict(const Work& work) const {
   const auto is_excluded_by = [&](const Work& reservation) {
-    return has_precedence(reservation, work) && are_conflicting(reservation, work);
+    return excludes_work(reservation, work);
   };
   // Otherwise overlapping votes could keep one of the keys of parked work locked forever.
   const auto would_delay = [&](const Work& parked) {
@@ -90,6 +94,14 @@ bool WorkQueue::has_conflict(const Work& work) const {
          (work.has_checked_keys() &&
           std::ranges::any_of(ordered_ | std::views::values,
                               [&](const Work& other) { return checks_key_of(work, other); }));
+}
+
+uint8_t WorkQueue::count_preceding_reservations(const Work& work) const {
+  uint8_t count = 0;
+  for (const Work& reservation : reservations_ | std::views::values) {
+    if (excludes_work(reservation, work) && ++count == UINT8_MAX) break;
+  }
+  return count;
 }
 
 bool WorkQueue::is_locked_out(const Work& work) const {

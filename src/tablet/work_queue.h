@@ -68,6 +68,8 @@ class WorkQueue {
   /// True if `work` cannot be prepared now: a lock or an older reservation excludes it, other
   /// work may change a key that it checks, or older parked work needs such a key.
   bool has_conflict(const Work& work) const;
+  /// Returns the number of older reservations that exclude `work`, or UINT8_MAX if there are more.
+  uint8_t count_preceding_reservations(const Work& work) const;
 
   void add_local_work(Timestamp timestamp, Work work);
   void add_prepared_work(Timestamp prepare_time, Work work);

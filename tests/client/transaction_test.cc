@@ -54,7 +54,7 @@ class TransactionTest : public ClientTest {
     return commit_writes(*transaction, std::move(options));
   }
 
-  Committer& start_commit(const WriteBatch& batch) {
+  Committer& start_commit(const WriteBatch& batch, CommitOptions options = {}, OutcomeSet allowed_outcomes = kSuccessfulOutcomes) {
     Committer& committer = committers_.emplace_back();
     committer.machine = &get_simulation().get_machine(fmt::format("writer{}", committers_.size()));
     Environment& environment = committer.machine->start_process([&committer] {
@@ -63,9 +63,10 @@ class TransactionTest : public ClientTest {
     });
     committer.client.emplace(environment, client_options_);
     committer.transaction = committer.client->create_transaction();
-    check_ok(committer.transaction->add_writes(client_->get_current_routes(table_), batch));
+    check_ok(committer.transaction->add_writes(client_->get_current_routes(table_), batch, allowed_outcomes));
     committer.transaction->commit_writes(
-        {}, [&committer](Result<CommitResult> result) { committer.result = std::move(result); });
+        std::move(options),
+        [&committer](Result<CommitResult> result) { committer.result = std::move(result); });
     return committer;
   }
 
@@ -128,6 +129,18 @@ TEST_F(TransactionTest, serializes_contended_increments_with_native_writes) {
     EXPECT_TRUE(*committer.result);
   }
   EXPECT_EQ(check_ok(read_counts()), make_counts(0, 30, 40));
+}
+
+TEST_F(TransactionTest, a_long_queue_for_the_same_rows_does_not_time_out) {
+  constexpr int kCommitCount = 200;
+  start_cluster();
+  for (int index = 0; index < kCommitCount; ++index)
+    start_commit(make_increments(0, 30), {.timeout = 5s}, {kInserted, kUpdated});
+  for (const Committer& committer : committers_) {
+    wait_until([&] { return committer.result.has_value(); });
+    ASSERT_TRUE(*committer.result);
+  }
+  EXPECT_EQ(check_ok(read_counts()), make_counts(0, 30, kCommitCount));
 }
 
 TEST_F(TransactionTest, resolves_a_commit_whose_client_dies_at_any_time) {
