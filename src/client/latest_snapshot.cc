@@ -213,7 +213,8 @@ void LatestSnapshotOperation::verify_empty_tables(const std::vector<TableHandle>
   probes_.clear();
   auto on_fetched = [this, tables](const Result<void>& fetched) {
     if (std::ranges::any_of(tables, [this](const TableHandle& table) {
-          return !context_.router.resolve_table(table)->tablets.empty();
+          const Table& newest = *context_.router.resolve_table(table)->table;
+          return !newest.tablets.empty() || newest.earliest_snapshot > table->earliest_snapshot;
         })) {
       return start_choice();
     }

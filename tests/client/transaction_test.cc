@@ -54,7 +54,8 @@ class TransactionTest : public ClientTest {
     return commit_writes(*transaction, std::move(options));
   }
 
-  Committer& start_commit(const WriteBatch& batch, CommitOptions options = {}, OutcomeSet allowed_outcomes = kSuccessfulOutcomes) {
+  Committer& start_commit(const WriteBatch& batch, CommitOptions options = {},
+                          OutcomeSet allowed_outcomes = kSuccessfulOutcomes) {
     Committer& committer = committers_.emplace_back();
     committer.machine = &get_simulation().get_machine(fmt::format("writer{}", committers_.size()));
     Environment& environment = committer.machine->start_process([&committer] {
@@ -63,7 +64,8 @@ class TransactionTest : public ClientTest {
     });
     committer.client.emplace(environment, client_options_);
     committer.transaction = committer.client->create_transaction();
-    check_ok(committer.transaction->add_writes(client_->get_current_routes(table_), batch, allowed_outcomes));
+    check_ok(committer.transaction->add_writes(client_->get_current_routes(table_), batch,
+                                               allowed_outcomes));
     committer.transaction->commit_writes(
         std::move(options),
         [&committer](Result<CommitResult> result) { committer.result = std::move(result); });

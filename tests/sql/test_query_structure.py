@@ -116,6 +116,22 @@ def test_reading_ahead_has_no_effect_beyond_a_limit(assert_same_rows):
     )
 
 
+def test_a_subquery_or_a_cursor_ends_a_recursion(assert_same_rows):
+    powers = "WITH RECURSIVE powers (n) AS (SELECT 1 UNION ALL SELECT n * 2 FROM powers)"
+    join = "FROM powers JOIN items ON id = n WHERE amount > 100"
+    assert_same_rows(
+        [
+            "SET enable_hashjoin = off; SET enable_mergejoin = off",
+            "CREATE TABLE items (id int PRIMARY KEY, amount int)",
+            "INSERT INTO items SELECT n, n FROM generate_series(1, 100000) n",
+            "ANALYZE items",
+            f"BEGIN; DECLARE matches CURSOR FOR {powers} SELECT n {join}",
+        ],
+        f"{powers} SELECT EXISTS (SELECT {join})",
+        "FETCH matches; COMMIT",
+    )
+
+
 def test_limit_over_a_join_of_three_tables(assert_same_rows):
     assert_same_rows(
         [

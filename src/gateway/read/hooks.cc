@@ -54,7 +54,7 @@ PlannedStmt* plan_with_pushdown(Query* query, const char* query_string, int curs
     return next_planner(form, query_string, cursor_options, parameters);
   });
   is_read_ahead_planned = previous_value;
-  if (reads_ahead) add_read_ahead_nodes(planned);
+  if (reads_ahead) add_read_ahead_nodes(planned, (cursor_options & CURSOR_OPT_FAST_PLAN) != 0);
   return planned;
 }
 

@@ -138,6 +138,29 @@ bool reads_recursive_query(const PlannedStmt* statement, Plan* plan) {
   });
 }
 
+/// True if a limit, a subquery or a join may need only the first rows of a recursive query.
+bool can_stop_recursion(const PlannedStmt* statement, const List* plans) {
+  Bitmapset* cte_plan_ids = nullptr;
+  const auto can_stop_input = [&](Plan* node) {
+    if (IsA(node, CteScan))
+      cte_plan_ids = bms_add_member(cte_plan_ids, castNode(CteScan, node)->ctePlanId);
+    if (!IsA(node, NestLoop)) return IsA(node, Limit);
+    const Join& join = castNode(NestLoop, node)->join;
+    return (join.inner_unique || join.jointype == JOIN_SEMI || join.jointype == JOIN_ANTI) &&
+           reads_recursive_query(statement, node->righttree);
+  };
+  foreach_ptr(Plan, plan, plans) {
+    if (contains_node(plan, can_stop_input)) return true;
+  }
+  foreach_ptr(Plan, plan, statement->subplans) {
+    if (!bms_is_member(foreach_current_index(plan) + 1, cte_plan_ids) &&
+        reads_recursive_query(statement, plan)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 const CustomScanMethods kReadAheadMethods = {
@@ -154,13 +177,11 @@ bool can_read_ahead(const Query* query) {
          !has_volatile_subquery(reinterpret_cast<Node*>(query->targetList), nullptr);
 }
 
-void add_read_ahead_nodes(PlannedStmt* statement) {
+void add_read_ahead_nodes(PlannedStmt* statement, bool is_cursor) {
   if (statement->paramExecTypes == NIL || statement->rowMarks != NIL) return;
   List* const plans = lcons(statement->planTree, list_copy(statement->subplans));
   Bitmapset* scan_parameters = nullptr;
-  bool has_limit = false;
   const auto collect_parameters = [&](Plan* plan) {
-    has_limit |= IsA(plan, Limit);
     if (!is_custom_node(plan, kRowScanMethods) && !is_custom_node(plan, kAggregateScanMethods)) {
       return;
     }
@@ -169,8 +190,11 @@ void add_read_ahead_nodes(PlannedStmt* statement) {
   const auto add_node = [&](Plan* plan) {
     List* parameters = list_outer_parameters(plan);
     if (!sets_parameter(parameters, scan_parameters)) return;
-    // The limit may be all that ends the recursion before it overflows.
-    if (has_limit && reads_recursive_query(statement, plan->lefttree)) return;
+    // An early stop may be all that ends the recursion before it overflows.
+    if (reads_recursive_query(statement, plan->lefttree) &&
+        (is_cursor || can_stop_recursion(statement, plans))) {
+      return;
+    }
     CustomScan* node = make_parent_node(plan->lefttree, kReadAheadMethods);
     node->custom_private = parameters;
     plan->lefttree = &node->scan.plan;

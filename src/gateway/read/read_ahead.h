@@ -16,6 +16,6 @@ bool can_read_ahead(const Query* query);
 
 /// Adds the node below each join and aggregation that passes a parameter to a scan of a Nyala
 /// table. Requires PostgreSQL mode.
-void add_read_ahead_nodes(PlannedStmt* statement);
+void add_read_ahead_nodes(PlannedStmt* statement, bool is_cursor);
 
 }  // namespace nyala

@@ -90,7 +90,8 @@ bool is_outdated_route(const Result<CommitResult>& result) {
 
 CommitResult get_commit_result(Result<CommitResult> result) {
   if (result) return *std::move(result);
-  if (result.error().code != ErrorCode::kOutcomeUnknown) throw_error(result.error());
+  if (result.error().code != ErrorCode::kOutcomeUnknown)
+    throw_error(explain_commit_timeout(result.error()));
   // PostgreSQL's own error for the cancellation would imply a rollback.
   QueryCancelPending = false;
   throw SqlError{.sqlstate = ERRCODE_T_R_STATEMENT_COMPLETION_UNKNOWN,

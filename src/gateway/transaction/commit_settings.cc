@@ -70,6 +70,14 @@ Duration get_max_timeout_extension() {
   return std::chrono::milliseconds(StatementTimeout) - get_commit_timeout();
 }
 
+Error explain_commit_timeout(Error error) {
+  if (error.code != ErrorCode::kTimedOut || !has_statement_limit() ||
+      StatementTimeout > commit_timeout_ms) {
+    return error;
+  }
+  return {ErrorCode::kCancelled, "canceling statement due to statement timeout: " + error.message};
+}
+
 bool is_atomic_commit_enabled() {
   const bool is_required_by_function = pg_call([] {
     return is_atomic_commit ? GetUserId() != GetOuterUserId() || is_set_by_function(kAtomicCommit)

@@ -18,6 +18,9 @@ bool has_statement_limit();
 Duration get_commit_timeout();
 /// Returns what statement_timeout leaves for CommitOptions::max_timeout_extension.
 Duration get_max_timeout_extension();
+/// Returns the `error` of a commit without effect, as kCancelled if statement_timeout has caused
+/// it.
+Error explain_commit_timeout(Error error);
 bool is_atomic_commit_enabled();
 uint64_t get_max_transaction_rows();
 

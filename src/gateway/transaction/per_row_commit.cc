@@ -212,7 +212,7 @@ class RowSender {
   }
 
   SqlError describe_error(const Error& error) const {
-    if (applied_count_ + unknown_count_ == 0) throw_error(error);
+    if (applied_count_ + unknown_count_ == 0) throw_error(explain_commit_timeout(error));
     // PostgreSQL's own error for a cancellation would imply that nothing was written.
     QueryCancelPending = false;
     return {.sqlstate = get_sqlstate(error.code), .message = format_as(error)};

@@ -93,6 +93,9 @@ fmgr_hook_type previous_function_hook = nullptr;
 
 TransactionSnapshots& get_snapshots() { return get_transaction().get_snapshots(); }
 
+/// Tables without ranges give no timestamp, but nyala.snapshot_timestamp takes 0 as the latest.
+void set_last_timestamp(Timestamp timestamp) { last_timestamp = std::max(timestamp, Timestamp{1}); }
+
 StatementState::StatementState(EState* executor_state) : executor_state(executor_state) {
   statements.push_back(this);
 }
@@ -214,7 +217,7 @@ void take_statement_snapshot(StatementState& statement) {
   if (!shared.snapshot) confirm_snapshot(shared, statement.tables, statement.covers_updated_rows);
   lease_tables(shared, statement.tables);
   statement.is_leased = true;
-  last_timestamp = shared.snapshot->timestamp;
+  set_last_timestamp(shared.snapshot->timestamp);
 }
 
 /// Leases the transaction's snapshot for those of `relation_ids` that it has locked.
@@ -400,16 +403,23 @@ std::optional<Snapshot> get_scan_snapshot(EState* statement) {
     take_statement_snapshot(state);
   }
   if (!shared.snapshot) return std::nullopt;
-  last_timestamp = shared.snapshot->timestamp;
+  set_last_timestamp(shared.snapshot->timestamp);
   if (state.is_nested && shared.is_adopted) {
-    return Snapshot{last_timestamp, std::make_shared<const std::vector<TabletId>>()};
+    return Snapshot{shared.snapshot->timestamp, std::make_shared<const std::vector<TabletId>>()};
   }
   return shared.snapshot;
 }
 
 void adopt_scan_timestamp(EState* statement, Timestamp timestamp) {
-  if (!timestamp) return;
   StatementState& state = get_statement(statement);
+  if (!timestamp) {
+    // The scan needed no tablet, so its result has held since the last drop of a range.
+    for (const TableHandle& table : state.tables) {
+      const TableHandle newest = get_backend_client().get_async_client().get_newest_table(table);
+      set_last_timestamp(std::max(last_timestamp, newest->earliest_snapshot));
+    }
+    return;
+  }
   state.shared->snapshot = Snapshot{timestamp};
   state.shared->is_adopted = true;
   last_timestamp = timestamp;
