@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <ranges>
+
 namespace nyala {
 namespace {
 
@@ -44,9 +47,14 @@ void TransactionResolver::watch_tablet(TabletId tablet_id) {
 }
 
 void TransactionResolver::record_ping(TransactionId id) {
-  if (ping_times_.size() < kMaxPingCount || ping_times_.contains(id)) {
-    ping_times_[id] = target_.loop.get_monotonic_time();
+  if (ping_times_.size() >= kMaxPingCount) {
+    // Running coordinators repeat their pings, so the older half is that of finished attempts.
+    std::vector times(std::from_range, ping_times_ | std::views::values);
+    const auto median = times.begin() + std::ssize(times) / 2;
+    std::ranges::nth_element(times, median);
+    std::erase_if(ping_times_, [&](const auto& ping) { return ping.second <= *median; });
   }
+  ping_times_[id] = target_.loop.get_monotonic_time();
 }
 
 void TransactionResolver::drain_tablet(TabletId tablet_id, Task on_drained) {
