@@ -57,3 +57,7 @@ At 17531cd, the 785 unit tests passed under TSan.
 At 5717ccb, the C++ tests passed under ASan and UBSan, and the SQL tests gave no report. Eleven SQL tests failed: nine because they
 measure the resident size or preload a library, and two that showed [a gap in a fixture](bug-proxied-gateway-bypasses-its-proxy.md) and
 [an eviction](bug-large-definitions-evict-slow-gateway.md). A test is now skipped under ASan when it first reads the resident size.
+
+At 788a083, `make sanitizer-test` gave no report, and only `test_split_does_not_wait_for_the_rate_limit` failed, as at 173a208. It limits flushes
+to 20 KiB/s and relies on there being none. Under ASan, its server's resident size grows from 171 to 476 MiB with a limit of 256 MiB, so the server
+shrinks its buffers, flushes, and throttles the writer as documented. The test is now skipped under sanitizers.

@@ -50,9 +50,13 @@ def run_nyala(*arguments, check: bool = True, timeout: float = 600) -> subproces
     return result
 
 
+def has_sanitizer(process_id: int) -> bool:
+    return bool(re.search(r"lib[at]san", Path(f"/proc/{process_id}/maps").read_text()))
+
+
 def read_peak_resident_bytes(process_id: int) -> int:
     """Returns 0 under a sanitizer, which multiplies the resident size, so that no bound applies."""
-    if re.search(r"lib[at]san", Path(f"/proc/{process_id}/maps").read_text()):
+    if has_sanitizer(process_id):
         return 0
     status = Path(f"/proc/{process_id}/status").read_text()
     return 1024 * int(re.search(r"VmHWM:\s+(\d+) kB", status)[1])

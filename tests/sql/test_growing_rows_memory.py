@@ -4,6 +4,7 @@ import hashlib
 import os
 
 import pytest
+from cluster_control import has_sanitizer
 from faults.memory import assert_nodes_within
 
 LIMIT_MIB = 256
@@ -172,6 +173,8 @@ def test_split_does_not_wait_for_the_rate_limit(create_cluster):
         masters=1,
         memory_limit=f"{LIMIT_MIB}MiB",
     )
+    if has_sanitizer(cluster.get_node("tserver-0")["pid"]):
+        pytest.skip("the sanitizer's resident size forces flushes, which obey the rate limit")
     session = cluster.open_connection()
     session.execute("CREATE TABLE files (id int PRIMARY KEY, body bytea) WITH (tablets = 1)")
     session.execute("INSERT INTO files SELECT generate_series(0, 100)")
