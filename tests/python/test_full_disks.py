@@ -151,3 +151,17 @@ def test_a_drop_frees_the_disk_while_chunks_wait(create_cluster):
     with fill_follower_disk_with_chunks(create_cluster) as (cluster, session):
         session.execute("DROP TABLE documents")
         wait_until(lambda: not any((cluster.directory / "tserver-2").rglob("staged-*")))
+
+
+def test_a_leader_without_space_for_chunks_does_not_block_the_commit(create_cluster):
+    cluster = create_cluster(masters=1, tservers=3, memory_limit="256MiB")
+    with mount_small_disks(cluster, "500m", "tserver-2"):
+        session = cluster.open_connection(options="-c nyala.commit_timeout=120s")
+        # Each server leads one tablet.
+        session.execute("CREATE TABLE notes (id bigint PRIMARY KEY, body text) WITH (tablets = 3)")
+        wait_for_equal_replicas(cluster)
+        fill_disk(cluster.directory / "tserver-2", free_bytes=100 << 20)
+        session.execute(
+            "INSERT INTO notes SELECT id, rpad('', 1000, 'x') FROM generate_series(1, 200000) id"
+        )
+        assert session.execute("SELECT count(*) FROM notes").fetchone() == (200_000,)
