@@ -25,16 +25,18 @@ enum class MessageKind : uint8_t {
   kHeartbeat,
   /// `round`. The sender's clock will be at or above `timestamp` in every later term.
   kHeartbeatAck,
-  kCopyNeeded,     ///< The sender has no data.
-  kCopyOffer,      ///< The leader's log starts after `id`; `configuration` is its latest.
-  kRetainLog,      ///< A member is being copied, and will need the entries after `index`.
-  kStepDown,       ///< The sender no longer leads in `term`.
-  kCampaignNow,    ///< Completes a leadership transfer; `index` is the commit index.
-  kTransferQuery,  ///< The preferred leader is ready to take over.
-  kCloseRequest,   ///< Asks the leader to close `timestamp`.
-  kCloseGrant,     ///< No entry after `index` will commit at or below `timestamp`.
-  kCloseRefusal,   ///< `timestamp`.
-  kStateRequest,   ///< The sender is unverified. `round` is a nonce.
+  kCopyNeeded,   ///< The sender has no data.
+  kCopyOffer,    ///< The leader's log starts after `id`; `configuration` is its latest.
+  kRetainLog,    ///< A member is being copied, and will need the entries after `index`.
+  kStepDown,     ///< The sender no longer leads in `term`.
+  kCampaignNow,  ///< Completes a leadership transfer; `index` is the commit index.
+  /// The sender is ready to take over. From a leader, it invites this message from the voters that
+  /// have applied the entry at `index`.
+  kTransferQuery,
+  kCloseRequest,  ///< Asks the leader to close `timestamp`.
+  kCloseGrant,    ///< No entry after `index` will commit at or below `timestamp`.
+  kCloseRefusal,  ///< `timestamp`.
+  kStateRequest,  ///< The sender is unverified. `round` is a nonce.
   /// `round` is that of the request. `term`, `id` (the last entry), `vote_floor` and
   /// `configuration` (empty without a log) are durable on the sender. `previous_configuration` is
   /// empty if `configuration` is known to be committed. Also uses the two flags.

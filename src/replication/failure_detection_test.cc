@@ -59,6 +59,15 @@ class BalancedHosts : public SimulatedHosts {
     }
   }
 
+  /// Makes the replica of kFirstTabletId on the host at `host_index` apply no further entry.
+  Replica& suspend_applies(size_t host_index) {
+    NYALA_CHECK(wait_until([&] { return has_converged(kFirstTabletId); }));
+    Replica& replica = *get_host(host_index).find_replica(kFirstTabletId);
+    replica.suspend_delivery(replica.get_status().applied_index,
+                             get_history(kFirstTabletId).get_entries().back().timestamp);
+    return replica;
+  }
+
   double sum_counter(const std::string& name) {
     double sum = 0;
     for (const SimulatedHost& host : get_hosts())
@@ -312,6 +321,65 @@ TEST(FailureDetection, resignation_hands_over_every_leadership_without_failing_a
   EXPECT_LT(cluster.measure_failover(), 20ms);
   cluster.get_simulation().run_for(10s);
   EXPECT_EQ(cluster.count_leaderships(0), 0);
+}
+
+TEST(FailureDetection, a_new_leader_with_an_apply_backlog_yields_to_a_current_follower) {
+  for (const bool is_crash : {false, true}) {
+    for (const size_t lagging_index : {1, 2}) {
+      SCOPED_TRACE(fmt::format("is_crash={} lagging_index={}", is_crash, lagging_index));
+      BalancedHosts cluster;
+      Replica& lagging = cluster.suspend_applies(lagging_index);
+      ASSERT_TRUE(cluster.write_value(kFirstTabletId));
+      cluster.get_simulation().run_for(1s);
+      if (is_crash) {
+        cluster.get_host(0).machine->kill_process();
+      } else {
+        cluster.get_host(0).host->resign_leaderships(10s, [] {});
+      }
+      cluster.get_simulation().run_for(5s);
+      EXPECT_EQ(cluster.find_leader(kFirstTabletId), &cluster.get_host(3 - lagging_index));
+      EXPECT_TRUE(cluster.write_value(kFirstTabletId));
+
+      const Term term = lagging.get_term();
+      cluster.get_simulation().run_for(30s);
+      EXPECT_EQ(lagging.get_term(), term);
+    }
+  }
+}
+
+TEST(FailureDetection, a_new_leader_stays_while_every_follower_has_an_apply_backlog) {
+  BalancedHosts cluster;
+  cluster.suspend_applies(1);
+  cluster.suspend_applies(2);
+  ASSERT_TRUE(cluster.write_value(kFirstTabletId));
+  bool has_resigned = false;
+  cluster.get_host(0).host->resign_leaderships(10s, [&] { has_resigned = true; });
+  ASSERT_TRUE(cluster.wait_until([&] { return has_resigned; }, 50ms));
+  Replica& leader = *cluster.wait_for_leader(kFirstTabletId).find_replica(kFirstTabletId);
+  const Term term = leader.get_term();
+  cluster.get_simulation().run_for(30s);
+  leader.resume_delivery();
+  EXPECT_TRUE(cluster.write_value(kFirstTabletId));
+  EXPECT_EQ(leader.get_term(), term);
+}
+
+TEST(FailureDetection, a_leader_is_removed_while_every_follower_has_an_apply_backlog) {
+  BalancedHosts cluster;
+  const Replica& follower = cluster.suspend_applies(1);
+  cluster.suspend_applies(2);
+  ASSERT_TRUE(cluster.write_value(kFirstTabletId));
+  const ServerId removed_id = cluster.get_host(0).server_id;
+  // The first request transfers the leadership, and the second one removes the former leader.
+  for (size_t attempt = 0; attempt < 2; ++attempt) {
+    Replica& leader = *cluster.wait_for_leader(kFirstTabletId).find_replica(kFirstTabletId);
+    leader.change_configuration({.kind = ConfigurationChange::Kind::kRemoveMember,
+                                 .server_id = removed_id,
+                                 .expected_index = leader.get_status().configuration.index},
+                                [](Result<void>) {});
+    cluster.get_simulation().run_for(30ms);
+  }
+  EXPECT_TRUE(cluster.wait_until(
+      [&] { return !follower.get_status().configuration.has_voter(removed_id); }));
 }
 
 TEST(FailureDetection, a_leader_limits_its_unapplied_bytes) {

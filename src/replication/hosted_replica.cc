@@ -297,6 +297,11 @@ void HostedReplica::handle_message(ServerId sender, const RaftMessage& message) 
       return;
     case MessageKind::kRetainLog:
       return retain_log(message.index);
+    case MessageKind::kTransferQuery:
+      if (message.term == get_term() && sender == group_.get_leader_id()) {
+        handle_leadership_offer(message.index);
+      }
+      return;
     case MessageKind::kCloseRequest:
     case MessageKind::kCloseGrant:
     case MessageKind::kCloseRefusal:
@@ -429,7 +434,7 @@ void HostedReplica::handle_tick() {
   if (is_leader()) {
     handle_leader_tick();
   } else {
-    quorumless_tick_count_ = transfer_tick_count_ = 0;
+    quorumless_tick_count_ = transfer_tick_count_ = backlog_tick_count_ = 0;
     is_apply_tick_ = (context_.tick_count + tablet_id_.value) % kTicksPerApply == 0 &&
                      is_running() &&
                      get_applier()->get_delivered_index() < group_.get_commit_index();
@@ -457,6 +462,7 @@ void HostedReplica::handle_leader_tick() {
   choose_quorum();
   group_.send_commit_index();
   if (context_.tick_count % kTicksPerCopyOffer == 0) group_.send_copy_offers();
+  offer_leadership_if_lagging();
   if (context_.is_disk_full() && context_.tick_count >= next_transfer_tick_) {
     next_transfer_tick_ = context_.tick_count + kTicksPerTransferAttempt;
     for (const Progress& progress : group_.get_progress()) {
@@ -465,6 +471,29 @@ void HostedReplica::handle_leader_tick() {
         break;
       }
     }
+  }
+}
+
+void HostedReplica::offer_leadership_if_lagging() {
+  const LogIndex term_start_index = group_.get_term_start_index();
+  const bool is_lagging = is_running() && group_.has_committed_in_term() &&
+                          get_applier()->get_applied_index() < term_start_index;
+  backlog_tick_count_ = is_lagging ? backlog_tick_count_ + 1 : 0;
+  if (!is_lagging || backlog_tick_count_ % kTicksPerTransferAttempt != 0) return;
+  for (const Progress& progress : group_.get_progress()) {
+    if (progress.is_voter && progress.server_id != context_.options.server_id) {
+      send_message(
+          progress.server_id,
+          {.kind = MessageKind::kTransferQuery, .term = get_term(), .index = term_start_index});
+    }
+  }
+}
+
+void HostedReplica::handle_leadership_offer(LogIndex term_start_index) {
+  // A full or saturated server would give the leadership up again.
+  if (is_running() && get_applier()->get_applied_index() >= term_start_index &&
+      !context_.is_disk_full() && !context_.transport->is_saturated()) {
+    group_.request_leadership();
   }
 }
 

@@ -164,6 +164,10 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   Result<void> check_proposal_capacity(ProposalClass proposal_class, size_t size_bytes) const;
   void start_campaign();
   void handle_leader_tick();
+  /// Call it at each tick of a leader. It serves nothing until it has applied the first entry of
+  /// its term, so it periodically invites the followers that have applied that entry to take over.
+  void offer_leadership_if_lagging();
+  void handle_leadership_offer(LogIndex term_start_index);
   void handle_verification_tick();
   void choose_quorum();
   void update_durable_index();
@@ -235,6 +239,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   uint64_t next_campaign_tick_ = 0;
   size_t transfer_tick_count_ = 0;
   uint64_t next_transfer_tick_ = 0;
+  /// The ticks for which the first entry of this leader's term has been committed but not applied.
+  size_t backlog_tick_count_ = 0;
   /// That of the clock at the last proposal.
   uint64_t clock_step_count_ = 0;
 
