@@ -12,6 +12,10 @@ sequences that a default names.
 **Fix.** Only an identity or a plain `nextval` positions a sequence by its column. Others continue beyond their
 reservations, or need `setval` after a recovery. The rules have every sequence that the table owns.
 
+The review of this fix found that a sequence from 0.3.0 began at 1 if it was unused since a `RESTART`, whose value those
+backups lack. Without a reservation, any integer column positions such a sequence, as before
+(`test_restarted_sequence_of_a_computed_key_repeats_no_value` in `tests/compatibility/test_stored_backups.py`).
+
 **Cost.** DDL on an owned sequence that no default names now changes the rules of its table.
 
 **Test.** `test_computed_key_does_not_position_its_sequence` and `test_owned_sequence_needs_no_default` in

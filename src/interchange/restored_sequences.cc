@@ -179,8 +179,10 @@ Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const 
                    sequence.min_value(), sequence.max_value()));
     // ALTER SEQUENCE may have extended the range since an earlier restore.
     if (sequence.is_exhausted()) skip_used_value(sequence.next_value(), sequence);
+    bool is_position_known = sequence.has_first_value();
     for (const pb::SequenceValue& reserved : manifest.sequences()) {
       if (reserved.sequence_id() != sequence.sequence_id() || !reserved.has_value()) continue;
+      is_position_known = true;
       // ALTER SEQUENCE may have moved a bound past the reserved value.
       const int64_t value =
           std::clamp(reserved.value(), sequence.min_value(), sequence.max_value());
@@ -188,9 +190,9 @@ Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const 
       skip_used_value(value, sequence);
     }
     const ColumnSchema* column = schema.find_column(ColumnId{sequence.column_id()});
-    // Before version 0.4.0, a backup without admin credentials has no reserved values.
-    const bool has_only_column = manifest.sequences().empty() && !sequence.has_first_value() &&
-                                 column != nullptr && is_integer(column->type);
+    // Before version 0.4.0, a backup lacks the value of a RESTART, and may lack the reservations.
+    const bool has_only_column =
+        !is_position_known && column != nullptr && is_integer(column->type);
     if (has_only_column || stores_sequence_values(schema, rules, sequence)) {
       if (!sequence.cycles()) stored_sequences.push_back(&sequence);
     } else if (!sequence.cycles() &&

@@ -212,6 +212,13 @@ def write_backup(directory):
         session = cluster.open_connection()
         for table, statements in (SEQUENCE_STATEMENTS | AMBIGUOUS_SEQUENCE_STATEMENTS).items():
             execute_statements(session, *statements, f"INSERT INTO {table} DEFAULT VALUES")
+        execute_statements(
+            session,
+            "CREATE SEQUENCE codes",
+            "CREATE TABLE computed (id int PRIMARY KEY DEFAULT 100000 + nextval('codes'))",
+            "INSERT INTO computed DEFAULT VALUES",
+            "ALTER SEQUENCE codes RESTART 5000",
+        )
         cluster.run_command("backup", directory / "sequences")
     finally:
         cluster.stop_cluster()
@@ -225,8 +232,7 @@ def write_fixture(*build_directories):
                 write_backup(Path(directory))
                 archive.add(Path(directory, "backup"), version)
                 archive.add(Path(directory, "tables"), f"{version}-tables")
-                if version == "0.2.0":
-                    archive.add(Path(directory, "sequences"), f"{version}-sequences")
+                archive.add(Path(directory, "sequences"), f"{version}-sequences")
 
 
 if __name__ == "__main__":

@@ -50,6 +50,11 @@ def test_sequence_without_options_is_bigint(create_cluster):
     assert try_statement(session, "SELECT max_value FROM pg_sequences") == [(2**63 - 1,)]
 
 
+def test_restarted_sequence_of_a_computed_key_repeats_no_value(create_cluster):
+    session = restore_backup(create_cluster, "0.3.0-sequences", "computed").open_connection()
+    assert try_statement(session, "INSERT INTO computed DEFAULT VALUES") == "INSERT 0 1"
+
+
 def read_sequence_options(cluster, tables):
     query = """
         SELECT attidentity, seqtypid, seqstart, seqincrement, seqmin, seqmax, seqcache, seqcycle
