@@ -20,15 +20,37 @@ namespace {
 using Kind = SequenceClause::Kind;
 using Sequence = pb::SqlRules::Sequence;
 
-void add_connected_keys(const RenameGraph& renames, std::string_view name,
-                        std::set<std::string>& keys) {
-  for (std::vector<std::string> pending = {make_name_key(name)}; !pending.empty();) {
+void add_connected_names(const RenameGraph& renames, std::string_view name,
+                         std::set<std::string>& keys) {
+  for (std::vector<std::string> pending = {std::string(name)}; !pending.empty();) {
     const auto [key, is_new] = keys.insert(pending.back());
     pending.pop_back();
     if (!is_new) continue;
     const auto [begin, end] = renames.equal_range(*key);
     for (auto rename = begin; rename != end; ++rename) pending.push_back(rename->second);
   }
+}
+
+void add_connected_keys(const RenameGraph& renames, std::string_view name,
+                        std::set<std::string>& keys) {
+  add_connected_names(renames, make_name_key(name), keys);
+}
+
+/// Removes the clauses whose names only share a key with `sequence_name`, unless PostgreSQL may
+/// have generated or truncated any of the names.
+void remove_similar_names(const SequenceClauses& log, const std::string& sequence_name,
+                          std::vector<SequenceClause>& clauses) {
+  constexpr size_t kMaxIdentifierBytes = 63;
+  const auto has_exact_name = [](const SequenceClause& clause) {
+    return clause.table_name.empty() && clause.sequence_name.size() <= kMaxIdentifierBytes;
+  };
+  std::set<std::string> names;
+  add_connected_names(log.exact_relation_renames, sequence_name, names);
+  const auto has_other_name = [&](const SequenceClause& clause) {
+    return !names.contains(clause.sequence_name);
+  };
+  if (std::ranges::all_of(clauses, has_exact_name) && !std::ranges::all_of(clauses, has_other_name))
+    std::erase_if(clauses, has_other_name);
 }
 
 /// `sequence_sql` is empty for an identity column.
@@ -61,6 +83,8 @@ std::vector<SequenceClause> select_clauses(const SequenceClauses& log, std::stri
     if (has_column(clause) || sequence_keys.contains(make_name_key(clause.sequence_name)))
       clauses.push_back(clause);
   }
+  if (!sequence_sql.empty())
+    remove_similar_names(log, split_qualified_name(sequence_sql).second, clauses);
   return clauses;
 }
 

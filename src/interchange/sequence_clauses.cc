@@ -130,6 +130,9 @@ void add_rename(const std::string& relation_name, Tokens tokens, SequenceClauses
   const std::string new_key = make_name_key(decode_identifier(tokens.back()));
   renames.emplace(old_key, new_key);
   renames.emplace(new_key, old_key);
+  if (is_column) return;
+  const std::string new_name = decode_identifier(tokens.back());
+  output.exact_relation_renames.insert({{relation_name, new_name}, {new_name, relation_name}});
 }
 
 /// `tokens` follow CREATE, or start a statement of another kind.

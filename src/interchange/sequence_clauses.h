@@ -33,6 +33,7 @@ using RenameGraph = std::multimap<std::string, std::string>;
 
 struct SequenceClauses {
   std::vector<SequenceClause> clauses;
+  RenameGraph exact_relation_renames;
   /// These have the results of make_name_key.
   RenameGraph relation_renames;
   RenameGraph column_renames;

@@ -101,6 +101,10 @@ SEQUENCE_STATEMENTS = {
     "sales.tenants": [
         "CREATE TABLE sales.tenants (id int PRIMARY KEY GENERATED ALWAYS AS IDENTITY (START 100))"
     ],
+    "numbered": [
+        "CREATE SEQUENCE order_seq; CREATE SEQUENCE order_seq2 START 100",
+        "CREATE TABLE numbered (id bigint PRIMARY KEY DEFAULT nextval('order_seq'))",
+    ],
 }
 # As above, but only a replay gives the options or the next value.
 AMBIGUOUS_SEQUENCE_STATEMENTS = {

@@ -74,7 +74,7 @@ def test_logged_sequence_options_equal_those_of_a_replay(create_cluster):
     session = cluster.open_connection()
     insert = "INSERT INTO {} DEFAULT VALUES RETURNING id"
     values = [session.execute(insert.format(table)).fetchone()[0] for table in SEQUENCE_STATEMENTS]
-    assert values == [-4, 8, 53, 13, 2, 101]
+    assert values == [-4, 8, 53, 13, 2, 101, 2]
 
     directory = cluster.scratch_directory
     for table in AMBIGUOUS_SEQUENCE_STATEMENTS:

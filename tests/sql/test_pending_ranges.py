@@ -55,3 +55,5 @@ def test_bounds_can_be_parameters_without_a_type(session, bounds):
     assert try_statement(session, query) == [("3",), ("6",)]
     session.execute("SELECT FROM nyala.drop_range_partition(%s, %s, %s)", ["events", *bounds])
     assert try_statement(session, query) == [("6",)]
+    session.execute("SELECT nyala.add_range_partition('events', lower => %s, upper => %s)", bounds)
+    assert try_statement(session, query) == [("3",), ("6",)]

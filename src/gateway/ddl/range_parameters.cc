@@ -24,13 +24,16 @@ bool assign_parameter_types(Node* node, void* parse_state) {
     const FuncExpr* call = castNode(FuncExpr, node);
     for (int index = 0; index < list_length(call->args); ++index) {
       auto* argument = static_cast<Node*>(list_nth(call->args, index));
+      auto* named = IsA(argument, NamedArgExpr) ? castNode(NamedArgExpr, argument) : nullptr;
+      if (named != nullptr) argument = reinterpret_cast<Node*>(named->arg);
       if (!IsA(argument, Param) || exprType(argument) != UNKNOWNOID ||
           get_func_namespace(call->funcid) != get_namespace_oid("nyala", true)) {
         continue;
       }
-      lfirst(list_nth_cell(call->args, index)) =
-          coerce_type(static_cast<ParseState*>(parse_state), argument, UNKNOWNOID, TEXTOID, -1,
-                      COERCION_IMPLICIT, COERCE_IMPLICIT_CAST, -1);
+      // The parser's hook for parameters changes `argument` in place.
+
+      coerce_type(static_cast<ParseState*>(parse_state), argument, UNKNOWNOID, TEXTOID, -1,
+                  COERCION_IMPLICIT, COERCE_IMPLICIT_CAST, -1);
     }
   }
   return expression_tree_walker(node, assign_parameter_types, parse_state);
