@@ -11,7 +11,7 @@ algorithm, at 64 pattern characters per step. Long literals use `memmem`. The ga
 a pattern of more than 2,048 bytes that has a `_`. A separate thread pool, as proposed, would leave
 the tablet stalled.
 
-**Cost and limits.** A row program on a text of 16 MB still runs on the event loop. The C++ client
+**Cost and limits.** A row program on a text of 16 MB still ran on the event loop, [until later](bug-inline-row-program-stops-other-tables.md). The C++ client
 can still send a longer pattern. PostgreSQL's own matching stays quadratic, and delays only its
 session.
 

@@ -22,4 +22,14 @@ Result<void> load_row_pages(StoreState& state, StoreLock& lock, RowLocation loca
   }
 }
 
+bool has_long_cell(const ColumnLayout& layout, RowLocation location, ColumnSpan columns) {
+  constexpr size_t kMaxShortCellBytes = 4 << 10;
+  if (columns.empty() || !location || !is_row_live(layout, location)) return false;
+  return std::ranges::any_of(columns, [&](const ColumnInfo* column) {
+    const ValueView value = read_latest_cell(location, *column);
+    const auto* bytes = std::get_if<std::string_view>(&value);
+    return bytes != nullptr && bytes->size() > kMaxShortCellBytes;
+  });
+}
+
 }  // namespace nyala::storage

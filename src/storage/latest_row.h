@@ -28,4 +28,8 @@ Result<void> load_row_pages(StoreState& state, StoreLock& lock, RowLocation loca
   return !location.block->is_deleted(location.row);
 }
 
+/// Returns whether the row is live and one of `columns` is too long for a program on the event
+/// loop. Requires load_row_pages.
+bool has_long_cell(const ColumnLayout& layout, RowLocation location, ColumnSpan columns);
+
 }  // namespace nyala::storage

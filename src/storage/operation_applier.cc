@@ -1,6 +1,7 @@
 #include "storage/operation_applier.h"
 
 #include "storage/allocation_scope.h"
+#include "storage/latest_row.h"
 #include "storage/lock_yielder.h"
 #include "storage/operation_batch.h"
 #include "storage/row_mutator.h"
@@ -93,6 +94,9 @@ class EntryApplier {
     if (mode == LoadMode::kMayBlock) return {};
     for (const RowOperation& row : batch_.get_rows()) {
       RETURN_IF_ERROR(mutator_.load_operation_pages(row, mode));
+      if (has_long_cell(layout_, row.location, row.plan->program_columns)) {
+        return make_not_cached_error();
+      }
     }
     return {};
   }

@@ -252,6 +252,10 @@ Result<RowOutcome> Evaluator::evaluate_row(StoreLock& lock, const RowOperation& 
   if (origin == RowOutcome::kUpdated && operation.location) {
     RETURN_IF_ERROR(
         load_row_pages(*state_, lock, operation.location, operation.plan->input_columns, mode));
+    if (mode == LoadMode::kCachedOnly &&
+        has_long_cell(layout, operation.location, operation.plan->program_columns)) {
+      return make_not_cached_error();
+    }
     is_live = is_row_live(layout, operation.location);
   }
   if (!is_live)

@@ -4,8 +4,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 
+import pytest
 
-def test_other_tables_are_read_during_a_slow_upsert(create_cluster):
+
+# The shorter rows stay cached, which would let the event loop itself evaluate them.
+@pytest.mark.parametrize("repeat_count", [80_000, 300_000])
+def test_other_tables_are_read_during_a_slow_upsert(create_cluster, repeat_count):
     cluster = create_cluster(
         "--tserver-flag=--threads=2", tservers=1, masters=1, memory_limit="2GiB"
     )
@@ -14,10 +18,10 @@ def test_other_tables_are_read_during_a_slow_upsert(create_cluster):
     writer.execute("CREATE TABLE notes (id int PRIMARY KEY, body text, tag int) WITH (tablets = 1)")
     writer.execute("CREATE TABLE trucks (id int PRIMARY KEY)")
     writer.execute(
-        "INSERT INTO notes SELECT id, repeat('On the road. ', 300000), 0"
+        f"INSERT INTO notes SELECT id, repeat('On the road. ', {repeat_count}), 0"
         " FROM generate_series(1, 32) id"
     )
-    condition = " AND ".join(f"lower(notes.body) NOT LIKE '%term{index}%'" for index in range(10))
+    condition = " AND ".join(f"lower(notes.body) NOT LIKE '%term{index}%'" for index in range(20))
 
     answer_times = [time.monotonic()]
     with ThreadPoolExecutor() as executor:
