@@ -1,4 +1,4 @@
-# Updates of hot rows timed out with hundreds of sessions
+# Updates of hot rows timed out with hundreds of sessions (narrowed)
 
 **Found by.** The fifth independent check of the connectors.
 
@@ -17,7 +17,9 @@ when that delay decreases. No format changes: earlier clients treat the answer a
 | One row with `RETURNING`, before | 0.7 s | 2.3 s | 17.3 s |
 | One row with `RETURNING`, after | 1.0 s | 1.0 s | 1.2 s |
 
-The original case passes, but took 24 s on four CPUs at a load average of 80. Each poll is still a log entry.
+**Open.** The original case runs on four CPUs. With other work on them, at load averages of up to 158, it passed four runs in 19 to 24 s
+and timed out in two. Each poll is still a log entry, which is the likely cause. Removing the polls needs a leader that holds the reply
+until the keys are free, which was not attempted. No test shows this, since it depends on the load of the machine.
 
 **Cost.** If many older reservations end at once, the next commit notices that after up to 350 ms instead of 100 ms.
 
