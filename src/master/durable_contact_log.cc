@@ -38,6 +38,7 @@ DurableContactLog::DurableContactLog(ServerCore& core)
     : core_(core),
       environment_(core.get_environment()),
       path_(core.get_options().data_directory + "/witnessed-time"),
+      is_disk_unproven_(!core.get_verifier().is_disk_current()),
       rpc_client_(environment_),
       log_(environment_.get_loop()) {
   rpc_client_.enable_relays([&core](const Address& target) {
@@ -46,6 +47,8 @@ DurableContactLog::DurableContactLog(ServerCore& core)
     return relays;
   });
   load_state();
+  // The disk check can accept an old image if the catalog has not changed since.
+  is_fetch_pending_ |= is_disk_unproven_;
   if (core.get_host().get_replica_statuses().empty()) mark_incomplete();
   core.get_rpc_server().register_handler(kRecordContactMethod, PeerRole::kServer,
                                          std::bind_front(&DurableContactLog::handle_call, this));
@@ -76,10 +79,13 @@ void DurableContactLog::mark_incomplete() {
 void DurableContactLog::handle_call(const SharedBytes& bytes, const RpcResponder& responder) {
   const auto request = parse_message<pb::ContactRequest>(bytes.get_view());
   if (!request) return responder.send_error(request.error());
-  pb::ContactResponse response = log_.record_contact(*request, state_.is_incomplete);
+  const bool is_incomplete =
+      state_.is_incomplete ||
+      (is_disk_unproven_ && !core_.get_directory().get_identity().is_incarnation_accepted());
+  pb::ContactResponse response = log_.record_contact(*request, is_incomplete);
   if (request->is_probe()) {
     response.set_max_timestamp(log_.get_max_timestamp().value);
-    response.set_is_incomplete(state_.is_incomplete);
+    response.set_is_incomplete(is_incomplete);
   }
   const Timestamp timestamp = std::min(Timestamp{request->timestamp()}, kMaxTimestamp);
   if (!request->needs_durable_timestamp() || timestamp <= saved_state_.bound) {

@@ -42,6 +42,8 @@ class DurableContactLog {
   ServerCore& core_;
   Environment& environment_;
   const std::string path_;
+  /// No boot record showed at the start that the disk is current.
+  const bool is_disk_unproven_;
   RpcClient rpc_client_;
   ContactLog log_;
   State state_;

@@ -251,13 +251,18 @@ TEST_F(WriteLeaseTest, rebuilt_masters_learn_the_clock_of_stopped_servers) {
   EXPECT_GT(start_last_server_and_commit(), timestamp);
 }
 
-TEST_F(WriteLeaseTest, a_rebuilt_master_grants_no_lease_with_one_that_missed_a_clock) {
+class LostBoundTest : public WriteLeaseTest, public testing::WithParamInterface<bool> {};
+
+// The parameter selects an old image instead of an empty disk.
+TEST_P(LostBoundTest, a_rebuilt_master_grants_no_lease_with_one_that_missed_a_clock) {
   start_servers(3, 3);
+  const auto image = GetParam() ? masters_[0]->get_machine().save_disk() : nullptr;
   block_links({masters_[1]}, {servers_[0], servers_[1]});
   servers_[2]->get_machine().set_paused(true);
   const Timestamp timestamp = commit_with_fast_clocks_and_stop(/*stops_last_server=*/false);
   for (const size_t index : {0, 2}) masters_[index]->get_machine().kill_process();
-  masters_[0]->get_machine().restore_disk(nullptr);
+  masters_[0]->get_machine().cut_power();
+  masters_[0]->get_machine().restore_disk(image);
   check_ok(masters_[0]->start_server());
   get_simulation().reset_connections(servers_[2]->get_host_name());
   servers_[2]->get_machine().set_paused(false);
@@ -267,6 +272,8 @@ TEST_F(WriteLeaseTest, a_rebuilt_master_grants_no_lease_with_one_that_missed_a_c
   check_ok(masters_[2]->start_server());
   EXPECT_GT(increment_rows(key, key + 1), timestamp);
 }
+
+INSTANTIATE_TEST_SUITE_P(Disks, LostBoundTest, testing::Bool());
 
 TEST_F(WriteLeaseTest, masters_with_slow_disks_grant_leases) {
   start_servers(2, 3);
