@@ -14,7 +14,7 @@ an upgrade must not need every master. That master asks the others once and does
 still opening, found none, and failed its test in half of the runs.
 
 **Open.** A sole master that loses the file has nobody to ask, and neither do masters that all lose it at once. Waiting for every
-tablet server instead would stop the writes of an upgraded cluster with one server down. The survivor of a master recovery has only its own bound.
+tablet server instead would stop the writes of an upgraded cluster with one server down. The survivor of a master recovery has only its own bound, and the removal of a master transfers none.
 
 **Cost.** While a tablet server is down, a rebuilt master grants no lease until 2 s after it has joined.
 

@@ -321,6 +321,8 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
       request.sequence() % std::min(catalog.get_servers().size(), kMaxHeartbeatsPerServerList) ==
           0) {
     list_tablet_servers(catalog, response);
+    witness_agreement_.update_response(catalog, view, replica_.get_replica().get_status().term,
+                                       response);
   }
   for (const auto& [other_id, other] : catalog.get_servers()) {
     if (other.is_declared_lost() || other.is_replaced())

@@ -3,6 +3,7 @@
 
 #include "master/coordinator.h"
 #include "master/leader_gate.h"
+#include "master/witness_agreement.h"
 #include "protocol/console_methods.h"
 
 namespace nyala {
@@ -60,6 +61,7 @@ class ServerService {
   CatalogReplica& replica_;
   Coordinator& coordinator_;
   RpcClient rpc_client_;
+  WitnessAgreement witness_agreement_;
   std::map<ServerId, HeldCopy> held_copies_;
 };
 

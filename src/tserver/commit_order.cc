@@ -55,6 +55,10 @@ Timestamp CommitOrder::Peer::get_passed_timestamp(MonotonicTime now) const {
   return std::max(last_timestamp, compute_floor(time, Duration(report.floor_offset_ns())));
 }
 
+MonotonicTime CommitOrder::Peer::get_reach_expiry() const {
+  return appears_stopped ? MonotonicTime::max() : confirmed_time + kWriteLeaseDuration;
+}
+
 CommitOrder::CommitOrder(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
                          const TabletRegistry& registry, const ClusterMember& member,
                          Address own_address, std::string list_path)
@@ -161,6 +165,7 @@ void CommitOrder::set_server_lists(const pb::HeartbeatResponse& response) {
   has_server_list_ = true;
   is_superseded_ = false;
   listed_addresses_.assign_range(response.server_addresses());
+  former_witness_addresses_.assign_range(response.former_witness_addresses());
   listed_witness_count_ = response.replica_server_ids().size();
   std::erase_if(peers_, [&](const auto& entry) {
     return entry.second.silent_tick_count > kMaxFollowedTickCount &&
@@ -396,11 +401,22 @@ void CommitOrder::handle_tick() {
 MonotonicTime CommitOrder::get_reach_expiry() const {
   std::vector<MonotonicTime> expiry_times{MonotonicTime::max()};
   for (const Peer& peer : peers_ | std::views::values) {
-    if (!peer.may_get_replicas) continue;
-    expiry_times.push_back(peer.appears_stopped ? MonotonicTime::max()
-                                                : peer.confirmed_time + kWriteLeaseDuration);
+    if (peer.may_get_replicas) expiry_times.push_back(peer.get_reach_expiry());
   }
   std::ranges::sort(expiry_times, std::greater());
+  return expiry_times[expiry_times.size() / 2];
+}
+
+MonotonicTime CommitOrder::get_former_witness_expiry() const {
+  if (former_witness_addresses_.empty()) return MonotonicTime::max();
+  std::vector<MonotonicTime> expiry_times;
+  for (const Address& address : former_witness_addresses_) {
+    // Every other listed server is a peer.
+    const auto peer = peers_.find(address);
+    expiry_times.push_back(peer == peers_.end() ? MonotonicTime::max()
+                                                : peer->second.get_reach_expiry());
+  }
+  std::ranges::sort(expiry_times);
   return expiry_times[expiry_times.size() / 2];
 }
 
@@ -427,9 +443,11 @@ MonotonicTime CommitOrder::get_lease_expiry(MonotonicTime start_time) const {
         return peer != peers_.end() && peer->second.appears_stopped;
       });
   // The masters' grants count only if the unreachable servers cannot be a majority.
-  return std::max(std::min(server_witnesses_.get_majority_expiry(start_time), get_reach_expiry()),
-                  std::min(master_witnesses_.get_majority_expiry(start_time),
-                           server_witnesses_.get_half_expiry(start_time, stopped_count)));
+  const MonotonicTime expiry =
+      std::max(std::min(server_witnesses_.get_majority_expiry(start_time), get_reach_expiry()),
+               std::min(master_witnesses_.get_majority_expiry(start_time),
+                        server_witnesses_.get_half_expiry(start_time, stopped_count)));
+  return std::min(expiry, get_former_witness_expiry());
 }
 
 void CommitOrder::update_lease() {
@@ -439,6 +457,10 @@ void CommitOrder::update_lease() {
     peer.is_excused = peer.silent_tick_count >= kUnreachableTickCount &&
                       server_witnesses_.is_reported_silent(address, now) &&
                       master_witnesses_.is_reported_silent(address, now);
+    // A majority of the current witnesses may share none with the lease of this peer.
+    if (peer.is_excused && !former_witness_addresses_.empty()) {
+      peer.is_excused = server_witnesses_.list_witnesses_hearing(address, now).empty();
+    }
     if (!peer.is_excused) confirmed_time = std::min(confirmed_time, peer.confirmed_time);
   }
   server_majority_expiry_ = server_witnesses_.get_majority_expiry(now);

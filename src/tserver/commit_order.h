@@ -50,6 +50,8 @@ class CommitOrder {
     Duration get_monotonic_time(MonotonicTime now) const;
     /// Returns a timestamp above which the peer stamps every write that arrives from `now` on.
     Timestamp get_passed_timestamp(MonotonicTime now) const;
+    /// Returns until when the peer counts as reachable.
+    MonotonicTime get_reach_expiry() const;
 
     /// The latest that the peer has made.
     pb::ClockReport report;
@@ -97,6 +99,8 @@ class CommitOrder {
   bool should_release_lease() const;
   /// Returns until when those that may get replicas and are unreachable are fewer than half.
   MonotonicTime get_reach_expiry() const;
+  /// Returns until when half of former_witness_addresses_ are reachable.
+  MonotonicTime get_former_witness_expiry() const;
   /// Returns the greatest timestamp that a peer learns from a witness that reports this server as
   /// silent.
   Timestamp get_witnessed_timestamp(bool are_all_peers_awaited) const;
@@ -112,6 +116,8 @@ class CommitOrder {
   std::vector<Address> listed_addresses_;
   /// The masters list this many witnesses, before the other servers.
   size_t listed_witness_count_ = 0;
+  /// See pb::HeartbeatResponse.
+  std::vector<Address> former_witness_addresses_;
   bool is_saving_list_ = false;
   EventLoop& loop_;
   ReplicaHost& host_;

@@ -84,6 +84,27 @@ class WriteLeaseTest : public ClientTest {
     return timestamp;
   }
 
+  void declare_server_lost(size_t index) {
+    pb::SetServerModeRequest request;
+    request.set_address(servers_[index]->get_address());
+    request.set_mode(pb::SERVER_MODE_DECOMMISSIONING);
+    request.set_is_unreachable(true);
+    check_ok(client_->get_master_client().run_call(kSetServerModeMethod, request, 1min));
+  }
+
+  /// Starts one more tablet server, and gives it a replica.
+  void add_witness() {
+    SimulatedNode& node = cluster_->add_tserver();
+    get_simulation().run_for(5s);
+    CreateTable definition = make_count_table(4);
+    definition.name = node.get_host_name();
+    definition.replication_factor = 1;
+    check_ok(run_operation<TableHandle>(
+        [&](auto on_result) { client_->create_table(definition, on_result); }));
+    get_simulation().run_for(10s);
+    ASSERT_GT(node.get_metric("nyala_tablet_replicas"), 0);
+  }
+
   Timestamp start_last_server_and_commit() {
     check_ok(servers_[2]->start_server());
     restart_client();
@@ -140,12 +161,38 @@ TEST_F(WriteLeaseTest, the_last_server_admits_writes_once_a_silent_one_is_declar
   for (const size_t index : {1, 2}) servers_[index]->get_machine().cut_power();
   get_simulation().run_for(5s);
   EXPECT_TRUE(write_in_order(1s).empty());
-  pb::SetServerModeRequest request;
-  request.set_address(servers_[1]->get_address());
-  request.set_mode(pb::SERVER_MODE_DECOMMISSIONING);
-  request.set_is_unreachable(true);
-  check_ok(client_->get_master_client().run_call(kSetServerModeMethod, request, 1min));
+  declare_server_lost(1);
   EXPECT_EQ(write_in_order(5s), std::set<size_t>{0});
+}
+
+TEST_F(WriteLeaseTest, witnesses_that_are_added_in_a_partition_do_not_outvote_the_other_side) {
+  start_servers(3, 1);
+  block_links({servers_[0], masters_[0]}, {servers_[1], servers_[2]});
+  for (const std::string host_name : {"tserver3", "tserver4"}) {
+    for (const size_t index : {1, 2}) {
+      get_simulation().set_link_blocked(host_name, servers_[index]->get_host_name(), true);
+    }
+    add_witness();
+  }
+  expect_writable_servers({1, 2});
+}
+
+TEST_F(WriteLeaseTest, added_witnesses_count_once_a_silent_one_is_declared_lost) {
+  start_servers(3, 1);
+  for (const size_t index : {1, 2}) servers_[index]->get_machine().cut_power();
+  add_witness();
+  EXPECT_TRUE(write_in_order(1s).empty());
+  declare_server_lost(1);
+  EXPECT_EQ(write_in_order(5s), std::set<size_t>{0});
+}
+
+TEST_F(WriteLeaseTest, witnesses_that_are_replaced_one_at_a_time_stop_no_write) {
+  start_servers(3, 1);
+  for (const size_t index : {1, 2}) {
+    servers_[index]->get_machine().cut_power();
+    add_witness();
+    EXPECT_TRUE(write_in_order(1s).contains(0));
+  }
 }
 
 TEST_F(WriteLeaseTest, a_majority_of_the_tablet_servers_needs_no_master) {

@@ -5,6 +5,8 @@ import os
 
 import nyala
 import pytest
+from cluster.checked_load import get_cluster_status
+from cluster_control import wait_until
 from faults.network import FIRST_GROUP_ID, assign_group_ids, break_link, restore_links
 from faults.placement import get_server_names
 from faults.preload import restart_with_clock_offset
@@ -90,6 +92,38 @@ def test_minority_with_the_master_admits_no_write(create_cluster):
             break_link(cluster, first_name, second_name)
     with use_group_id(0):
         restart_with_clock_offset(cluster, "tserver-0", 400)
+    majority.insert({"id": [0]})
+    with pytest.raises(nyala.WriteError):
+        refused.insert({"id": [0]})
+    restore_links()
+    assert count_reversed_pairs(minority, majority) == 0
+
+
+def add_witnesses_to_minority(create_cluster):
+    """Cuts tserver-0 and the master off, and gives them two more servers with replicas.
+
+    Returns the cluster, a table of tserver-0 whose writes time out after 10 s, and the tables of
+    open_with_own_clients.
+    """
+    cluster = create_cluster(tservers=3, masters=1)
+    table_names = create_sole_voter_tables(cluster)
+    tables = open_with_own_clients(cluster, table_names)
+    refused = nyala.connect(cluster.directory, timeout_seconds=10).open_table(table_names[0])
+    for first_name in ("tserver-0", "master-0"):
+        for second_name in ("tserver-1", "tserver-2"):
+            break_link(cluster, first_name, second_name)
+    wait_until(lambda: get_cluster_status(cluster)["health"]["unavailable_count"] >= 2)
+    with use_group_id(0):
+        cluster.start_cluster(tservers=5)
+        cluster.open_connection().execute(
+            "CREATE TABLE added (id int PRIMARY KEY) WITH (tablets = 6, replication_factor = 1)"
+        )
+        restart_with_clock_offset(cluster, "tserver-0", 400)
+    return cluster, refused, tables
+
+
+def test_minority_with_added_witnesses_admits_no_write(create_cluster):
+    _, refused, (minority, majority) = add_witnesses_to_minority(create_cluster)
     majority.insert({"id": [0]})
     with pytest.raises(nyala.WriteError):
         refused.insert({"id": [0]})

@@ -1,4 +1,4 @@
-"""Both sides write if a firewall rejects the connections from the masters' side to most servers.
+"""Both sides write if the masters' side counts too few of the servers that are cut off.
 
 journal/bug-separated-leaders-commit-out-of-order.md has the cause.
 """
@@ -6,6 +6,7 @@ journal/bug-separated-leaders-commit-out-of-order.md has the cause.
 import pytest
 from cluster.test_partitioned_commit_order import (
     RESET,
+    add_witnesses_to_minority,
     count_reversed_pairs,
     create_sole_voter_tables,
     open_with_own_clients,
@@ -26,4 +27,15 @@ def test_separated_leaders_commit_out_of_order(create_cluster):
             break_link(cluster, first_name, second_name, verdict=RESET)
     with use_group_id(0):
         restart_with_clock_offset(cluster, "tserver-0", 400)
+    assert_equal(0, count_reversed_pairs(fast, slow))
+
+
+@timing_dependent_bug
+@pytest.mark.usefixtures("network_namespace")
+def test_a_new_leading_master_knows_the_former_witnesses(create_cluster):
+    cluster, _, (fast, slow) = add_witnesses_to_minority(create_cluster)
+    with use_group_id(0):
+        cluster.restart_nodes("master-0")
+        cluster.kill_nodes("tserver-3", "tserver-4")
+        restart_with_clock_offset(cluster, "tserver-0", 5000)
     assert_equal(0, count_reversed_pairs(fast, slow))
