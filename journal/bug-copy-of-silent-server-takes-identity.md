@@ -56,7 +56,7 @@ For the original it equals an outage of the masters, in which it must serve.
   address in the last 2 s, the copy waits.
 - Each call names the caller's incarnation. A witness that has heard a later one, which the masters have registered, refuses the earlier one.
   One refusal ends that process's lease. Unregistered incarnations do not count, since the masters may still refuse them.
-- A write is acknowledged only under a lease, so the writes that were in flight at the pause are not.
+- A write is acknowledged only under a lease, so the writes that were in flight at the pause are not. At first that held back failures too, which a review found.
 
 **Open.** Two cases remain.
 

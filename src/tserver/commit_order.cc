@@ -502,6 +502,8 @@ Result<void> CommitOrder::admit_write() {
 }
 
 void CommitOrder::wait_until_passed(Timestamp timestamp, Task on_passed) {
+  // A response without a timestamp needs no lease, so that a client learns of a failure.
+  if (!timestamp) return on_passed();
   host_.observe_server_timestamp(timestamp);
   if (is_clock_step(timestamp)) {
     for (const Address& address : master_addresses_) call_master(address);

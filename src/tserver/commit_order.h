@@ -41,7 +41,7 @@ class CommitOrder {
   /// a lease, and after a gap in the lease until each other server has answered or is excused.
   Result<void> admit_write();
   /// Runs `on_passed`, perhaps inside this call, once no later write can be stamped at or below
-  /// `timestamp`, and this server has a lease.
+  /// `timestamp`, and this server has a lease. Zero needs none.
   void wait_until_passed(Timestamp timestamp, Task on_passed);
 
  private:

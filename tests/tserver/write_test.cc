@@ -33,6 +33,20 @@ TEST_F(WriteTest, gives_each_tablet_of_a_request_its_own_result) {
   EXPECT_EQ(results[3].failure->error.code, ErrorCode::kNotFound);
 }
 
+TEST_F(WriteTest, reports_a_failure_after_the_write_lease_has_ended) {
+  start_cluster();
+  run_for(5s);
+  SimulatedNode& leader = find_leader();
+  Simulation& simulation = cluster_->get_simulation();
+  for (const SimulatedNode& node : cluster_->get_tservers()) {
+    simulation.set_link_blocked(leader.get_host_name(), node.get_host_name(), true);
+  }
+  for (SimulatedNode& node : cluster_->get_masters()) node.get_machine().kill_process();
+  simulation.schedule_task(100ms, [&] { leader.get_machine().set_paused(true); });
+  simulation.schedule_task(2s, [&] { leader.get_machine().set_paused(false); });
+  EXPECT_TRUE(send_write(leader, make_write(0, 1)).failure);
+}
+
 TEST_F(WriteTest, refuses_malformed_operations_before_they_reach_the_log) {
   start_cluster();
   const SimulatedNode& leader = find_leader();
