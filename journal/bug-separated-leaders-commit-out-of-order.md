@@ -29,7 +29,8 @@ tells the other side of it.
 **Witnesses that change in a partition.** One of three servers was cut off with the master. Two servers were added on that side and got replicas, so both sides had a
 majority, and 49 of 49 pairs of writes were reversed. The leading master now keeps the last list that half of its servers have outlived (`WitnessAgreement`). While most of those are not live,
 a lease needs half of them too. With only that, 2 of 17 runs reversed one pair when the links were repaired: the new majority still excused a server that a former witness heard. So the rule
-lasts 30 s longer, and meanwhile no server is excused that any witness hears. Letting each tablet server keep its own last list was considered, but the added servers have none. Refusing to place replicas was too, but would stop repairs.
+lasts 30 s longer, and meanwhile no server is excused that any witness hears. One of 36 runs then still reversed pairs. By reading, a former witness's own call had counted,
+which does not say whom it hears, so now only its grant counts. Letting each tablet server keep its own last list was considered, but the added servers have none. Refusing to place replicas was too, but would stop repairs.
 
 **Open.** Most tablet servers are cut off from most masters, a clock moves, and one of these holds:
 

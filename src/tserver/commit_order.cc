@@ -55,10 +55,6 @@ Timestamp CommitOrder::Peer::get_passed_timestamp(MonotonicTime now) const {
   return std::max(last_timestamp, compute_floor(time, Duration(report.floor_offset_ns())));
 }
 
-MonotonicTime CommitOrder::Peer::get_reach_expiry() const {
-  return appears_stopped ? MonotonicTime::max() : confirmed_time + kWriteLeaseDuration;
-}
-
 CommitOrder::CommitOrder(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
                          const TabletRegistry& registry, const ClusterMember& member,
                          Address own_address, std::string list_path)
@@ -401,7 +397,9 @@ void CommitOrder::handle_tick() {
 MonotonicTime CommitOrder::get_reach_expiry() const {
   std::vector<MonotonicTime> expiry_times{MonotonicTime::max()};
   for (const Peer& peer : peers_ | std::views::values) {
-    if (peer.may_get_replicas) expiry_times.push_back(peer.get_reach_expiry());
+    if (!peer.may_get_replicas) continue;
+    expiry_times.push_back(peer.appears_stopped ? MonotonicTime::max()
+                                                : peer.confirmed_time + kWriteLeaseDuration);
   }
   std::ranges::sort(expiry_times, std::greater());
   return expiry_times[expiry_times.size() / 2];
@@ -413,8 +411,10 @@ MonotonicTime CommitOrder::get_former_witness_expiry() const {
   for (const Address& address : former_witness_addresses_) {
     // Every other listed server is a peer.
     const auto peer = peers_.find(address);
-    expiry_times.push_back(peer == peers_.end() ? MonotonicTime::max()
-                                                : peer->second.get_reach_expiry());
+    const bool needs_grant = peer != peers_.end() && !peer->second.appears_stopped;
+    expiry_times.push_back(needs_grant
+                               ? server_witnesses_.get_grant_expiry(peer->second.report.server_id())
+                               : MonotonicTime::max());
   }
   std::ranges::sort(expiry_times);
   return expiry_times[expiry_times.size() / 2];

@@ -50,8 +50,6 @@ class CommitOrder {
     Duration get_monotonic_time(MonotonicTime now) const;
     /// Returns a timestamp above which the peer stamps every write that arrives from `now` on.
     Timestamp get_passed_timestamp(MonotonicTime now) const;
-    /// Returns until when the peer counts as reachable.
-    MonotonicTime get_reach_expiry() const;
 
     /// The latest that the peer has made.
     pb::ClockReport report;
@@ -99,7 +97,7 @@ class CommitOrder {
   bool should_release_lease() const;
   /// Returns until when those that may get replicas and are unreachable are fewer than half.
   MonotonicTime get_reach_expiry() const;
-  /// Returns until when half of former_witness_addresses_ are reachable.
+  /// Returns until when half of former_witness_addresses_ have grants or appear stopped.
   MonotonicTime get_former_witness_expiry() const;
   /// Returns the greatest timestamp that a peer learns from a witness that reports this server as
   /// silent.

@@ -36,6 +36,11 @@ Timestamp WitnessGroup::get_recorded_timestamp() const {
   return timestamps.empty() ? Timestamp{} : timestamps[timestamps.size() / 2];
 }
 
+MonotonicTime WitnessGroup::get_grant_expiry(uint64_t witness_id) const {
+  const auto grant = grants_.find(witness_id);
+  return grant == grants_.end() ? MonotonicTime::min() : grant->second.expiry_time;
+}
+
 MonotonicTime WitnessGroup::get_half_expiry(MonotonicTime start_time, size_t stopped_count) const {
   const size_t half_count = (member_ids_.size() + own_vote_count_ + 1) / 2;
   return get_quorum_expiry(half_count - std::min(half_count, own_vote_count_ + stopped_count),

@@ -31,6 +31,8 @@ class WitnessGroup {
   /// Returns a timestamp that a majority of the other members have recorded.
   Timestamp get_recorded_timestamp() const;
 
+  /// Returns MonotonicTime::min() for a witness that has granted nothing.
+  MonotonicTime get_grant_expiry(uint64_t witness_id) const;
   /// Returns until when a majority has grants without a gap since `start_time`. It may be in the
   /// past.
   MonotonicTime get_majority_expiry(MonotonicTime start_time) const {
