@@ -14,6 +14,6 @@ coarser test of autocommit statements was rejected: after a blind increment of a
 
 **Cost.** Each such error reads all written rows, at about 12 µs each on a loaded machine. A transaction of 5,000 updates
 in savepoints, of which 1,000 violate a `CHECK`, took 32 s instead of 2.5 s, and the time was quadratic. So errors in
-savepoints [stop being examined](bug-differences-from-postgresql.md) after 50,000 rows. Failing plain inserts cause no prediction.
+savepoints [at first stopped being examined](bug-differences-from-postgresql.md) after 50,000 rows. Failing plain inserts cause no prediction.
 
 **Test.** `test_an_error_of_a_conflict_in_a_block_is_40001` and the next in `tests/sql/test_rolled_back_locks.py`.

@@ -6,7 +6,7 @@
 |---|---|---|
 | A write that is later rolled back shows a row's earlier value, where PostgreSQL would have waited for the row's uncommitted writer | No tablet knows of uncommitted writes | A savepoint's writes [became locks of their commit](bug-rolled-back-write-causes-no-conflict.md). That leaves a `ROLLBACK` of the whole transaction, a holder that commits first, and the lock of an absent key that its tablet has forgotten. Reads that disagreed under such a write go unnoticed if DDL changes or drops its table, or if the transaction also inserts there and both the row and its history are gone. The first has no step left that could fail. It needs a lock from each statement on, which an idle client would then hold |
 | A savepoint with a write and a query is rolled back, another session truncates the table or [uses the inserted key](bug-later-use-hides-lock-of-absent-key.md), and the commit gives 40001 | The truncation removes the history that [confirms the reads](bug-rolled-back-write-causes-no-conflict.md) | Accepting such a commit let a wrong total be stored |
-| After many errors in the savepoints of a large transaction, a conflict can show as a function's own error. The commit still gives 40001 | [Predictions](bug-conflict-shows-as-error-in-block.md) stop after 50,000 rows | Without that limit, 1,000 errors among 5,000 updates took 32 s instead of 2.5 s |
+| Since fixed: after many errors in the savepoints of a large transaction, a conflict could show as a function's own error. The commit still gives 40001 | [Predictions](bug-conflict-shows-as-error-in-block.md) stopped after 50,000 rows | The limit is removed. Without it, 1,000 errors among 5,000 updates took 32 s instead of 2.5 s |
 
 ## Attempts that failed
 
@@ -25,8 +25,9 @@ Letting the first writer win needs a lock that lasts while its client is idle, w
 
 | After 50,000 rows | 5,000 updates | 10,000 updates | Result |
 |---|---|---|---|
-| The error stays (kept) | 4.8 s | 7.8 s | A conflict shows only at the commit |
-| Predictions continue | 31 s | 85 s | Right, but each error reads all written rows |
+| The error stays | 4.8 s | 7.8 s | A conflict shows only at the commit |
+| Predictions continue (kept, despite the cost) | 31 s | 85 s | Right, but each error reads all written rows |
 | Every such error is 40001 | 4.5 s | 10 s | 1,887 of 2,000 real violations became 40001, and would in every retry |
 
-**Test.** `tests/known_bugs/test_differences_from_postgresql.py`, as expected failures.
+**Test.** `tests/known_bugs/test_differences_from_postgresql.py`, as expected failures, and
+`test_an_error_of_a_conflict_is_40001_after_many_errors` in `tests/sql/test_rolled_back_locks.py`.

@@ -19,18 +19,6 @@ def sessions(create_cluster):
     return session, cluster.open_connection()
 
 
-def test_an_error_of_a_conflict_is_40001_after_many_errors(sessions):
-    session, other_session = sessions
-    session.execute("BEGIN; UPDATE t SET value = 1; INSERT INTO t SELECT generate_series(9, 9999)")
-    statement = "DO 'BEGIN ASSERT (SELECT count(*) FROM t WHERE id < 9) = {}; END'"
-    session.execute("SAVEPOINT s")
-    for _ in range(10):
-        try_statement(session, statement.format(0))
-        session.execute("ROLLBACK TO s")
-    other_session.execute("UPDATE t SET value = 2; INSERT INTO t VALUES (3)")
-    assert_equal("40001", try_statement(session, statement.format(2)))
-
-
 def test_a_truncation_after_a_rolled_back_write_is_no_conflict(sessions):
     session, other_session = sessions
     session.execute("BEGIN; SAVEPOINT s; UPDATE t SET value = 1 WHERE id = 1")

@@ -172,3 +172,18 @@ def test_no_handler_commits_after_a_conflict(session, other_session, condition, 
     )
     assert outcome == expected
     assert fetch_rows(session, "SELECT id FROM log") == [(1,)]
+
+
+def test_an_error_of_a_conflict_is_40001_after_many_errors(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1)
+    session, other_session = cluster.open_connection(), cluster.open_connection()
+    session.execute("CREATE TABLE t (id int PRIMARY KEY, value int) WITH (tablets = 1)")
+    session.execute("INSERT INTO t VALUES (1, 0), (2, 0)")
+    session.execute("BEGIN; UPDATE t SET value = 1; INSERT INTO t SELECT generate_series(9, 9999)")
+    statement = "DO 'BEGIN ASSERT (SELECT count(*) FROM t WHERE id < 9) = {}; END'"
+    session.execute("SAVEPOINT s")
+    for _ in range(10):
+        try_statement(session, statement.format(0))
+        session.execute("ROLLBACK TO s")
+    other_session.execute("UPDATE t SET value = 2; INSERT INTO t VALUES (3)")
+    assert try_statement(session, statement.format(2)) == "40001"

@@ -22,9 +22,6 @@ extern "C" {
 namespace nyala {
 namespace {
 
-/// Keeps a loop of savepoints and errors from taking quadratic time.
-constexpr uint64_t kMaxPredictedRowCount = 50'000;
-
 GatewayTransaction* backend_transaction = nullptr;
 
 void handle_transaction_event(XactEvent event, void*) {
@@ -127,8 +124,6 @@ bool GatewayTransaction::detect_concurrent_writes(OperationIndex operation_count
 
 bool GatewayTransaction::predict_conflict() {
   if (must_retry_ || !are_row_locks_checked()) return must_retry_;
-  if (IsSubTransaction() && predicted_row_count_ > kMaxPredictedRowCount) return false;
-  predicted_row_count_ += writes_.get_row_count() + rolled_back_.get_check_cost();
   row_locks_.protect_unchecked_reads();
   WriteBuffer checks;
   copy_version_checks(writes_, checks);
@@ -240,7 +235,6 @@ void GatewayTransaction::end_transaction(bool is_committed) {
   writes_.clear_writes();
   row_locks_.clear_locks();
   rolled_back_.clear_writes();
-  predicted_row_count_ = 0;
   snapshots_ = {};
   is_retriable_ = false;
   must_retry_ &= is_attempt_running_;

@@ -123,7 +123,6 @@ class GatewayTransaction {
   RowLocks row_locks_{writes_};
   RolledBackWrites rolled_back_{writes_};
   uint64_t value_read_count_ = 0;
-  uint64_t predicted_row_count_ = 0;
   TransactionSnapshots snapshots_;
   std::vector<RunningWrite*> running_writes_;
   /// From begin_attempt to end_attempts, also if a procedure ends transactions in between.

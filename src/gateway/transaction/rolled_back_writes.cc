@@ -19,8 +19,6 @@ namespace nyala {
 namespace {
 
 constexpr size_t kMaxGroupBytes = 1 << 20;
-/// The reads of one group's history take about as long as those of this many rows.
-constexpr uint64_t kRequestCost = 100;
 
 /// The rollback has released the relation's lock. Returns null if DDL has dropped the relation, or
 /// is changing it.
@@ -82,7 +80,7 @@ void RolledBackWrites::add_write(const WriteChunk& chunk, Requirement requiremen
     encoded_keys_.append_range(encoded);
   }
   writes_.push_back({chunk, key_offset, requirement});
-  if (requirement.existence_time) check_cost_ += kRequestCost + chunk.row_count;
+  if (requirement.existence_time) has_checks_ = true;
 }
 
 void RolledBackWrites::add_subtransaction(SubTransactionId subtransaction_id) {
@@ -185,7 +183,7 @@ bool RolledBackWrites::is_confirmed_by_history(const KeyGroup& group, size_t sto
 }
 
 void RolledBackWrites::append_checks(WriteBuffer& checks) {
-  if (check_cost_ == 0) return;
+  if (!has_checks_) return;
   absl::flat_hash_set<Oid> inserted_relation_ids;
   const auto record_insert = [&](const WriteChunk& chunk) {
     if (chunk.kind <= OperationKind::kUpsert) inserted_relation_ids.insert(chunk.relation_id);
@@ -244,7 +242,7 @@ void RolledBackWrites::clear_writes() {
   reads_ = SpillVector<Reads>();
   writes_ = SpillVector<Write>();
   encoded_keys_ = SpillVector<char>();
-  check_cost_ = 0;
+  has_checks_ = false;
 }
 
 }  // namespace nyala

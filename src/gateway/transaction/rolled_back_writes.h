@@ -25,8 +25,6 @@ class RolledBackWrites {
   void add_subtransaction(SubTransactionId subtransaction_id);
 
   bool is_empty() const { return writes_.empty(); }
-  /// The rows that append_checks examines, with a request of its own counted as many.
-  uint64_t get_check_cost() const { return check_cost_; }
   void append_checks(WriteBuffer& checks);
   /// Appends them to the transaction's buffer, as far as its size limits allow.
   void append_locks();
@@ -87,7 +85,7 @@ class RolledBackWrites {
   SpillVector<Reads> reads_;
   SpillVector<Write> writes_;
   SpillVector<char> encoded_keys_;
-  uint64_t check_cost_ = 0;
+  bool has_checks_ = false;
 };
 
 }  // namespace nyala
