@@ -128,6 +128,7 @@ def test_a_subquery_or_a_cursor_ends_a_recursion(assert_same_rows):
             f"BEGIN; DECLARE matches CURSOR FOR {powers} SELECT n {join}",
         ],
         f"{powers} SELECT EXISTS (SELECT {join})",
+        f"{powers} SELECT n FROM (SELECT n, row_number() OVER () {join}) WHERE row_number <= 2",
         "FETCH matches; COMMIT",
     )
 

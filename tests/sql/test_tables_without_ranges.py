@@ -41,3 +41,16 @@ def test_a_snapshot_follows_the_drop_of_a_range_that_the_client_never_saw(empty_
     session.execute(DROP_RANGE)
     with table.hold_snapshot() as snapshot:
         assert table.scan(timestamp=snapshot.timestamp).read_all().num_rows == 0
+
+
+@pytest.mark.parametrize("condition", ["day = ANY('{}')", "day > 5 AND day < 3"])
+def test_a_scan_of_no_tablet_reports_a_current_snapshot(empty_cluster, condition):
+    writer, session = empty_cluster.open_connection(), empty_cluster.open_connection()
+    writer.execute(ADD_RANGE)
+    writer.execute("INSERT INTO events VALUES (1, 1)")
+    writer.execute("CREATE TABLE days (day int PRIMARY KEY)")
+    assert try_statement(session, f"SELECT * FROM days WHERE {condition}") == []
+    [(timestamp,)] = session.execute("SHOW nyala.last_snapshot_timestamp")
+    writer.execute("INSERT INTO events VALUES (2, 1)")
+    session.execute(f"SET nyala.snapshot_timestamp = {timestamp}")
+    assert try_statement(session, COUNT_ROWS) == [(1,)]

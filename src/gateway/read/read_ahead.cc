@@ -138,12 +138,13 @@ bool reads_recursive_query(const PlannedStmt* statement, Plan* plan) {
   });
 }
 
-/// True if a limit, a subquery or a join may need only the first rows of a recursive query.
+/// True if a limit, window, subquery or join may need only the first rows of a recursive query.
 bool can_stop_recursion(const PlannedStmt* statement, const List* plans) {
   Bitmapset* cte_plan_ids = nullptr;
   const auto can_stop_input = [&](Plan* node) {
     if (IsA(node, CteScan))
       cte_plan_ids = bms_add_member(cte_plan_ids, castNode(CteScan, node)->ctePlanId);
+    if (IsA(node, WindowAgg)) return castNode(WindowAgg, node)->runCondition != NIL;
     if (!IsA(node, NestLoop)) return IsA(node, Limit);
     const Join& join = castNode(NestLoop, node)->join;
     return (join.inner_unique || join.jointype == JOIN_SEMI || join.jointype == JOIN_ANTI) &&

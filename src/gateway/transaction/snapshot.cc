@@ -413,9 +413,10 @@ std::optional<Snapshot> get_scan_snapshot(EState* statement) {
 void adopt_scan_timestamp(EState* statement, Timestamp timestamp) {
   StatementState& state = get_statement(statement);
   if (!timestamp) {
-    // The scan needed no tablet, so its result has held since the last drop of a range.
+    // The scan needed no tablet. A table without any has been empty since the last drop of a range.
     for (const TableHandle& table : state.tables) {
       const TableHandle newest = get_backend_client().get_async_client().get_newest_table(table);
+      if (!newest->tablets.empty()) return take_statement_snapshot(state);
       set_last_timestamp(std::max(last_timestamp, newest->earliest_snapshot));
     }
     return;
