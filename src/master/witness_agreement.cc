@@ -20,10 +20,12 @@ bool WitnessAgreement::ServerList::has_quorum(Predicate is_counted) const {
 
 void WitnessAgreement::update_response(const Catalog& catalog, const ClusterView& view, Term term,
                                        pb::HeartbeatResponse& response) {
-  const auto is_lost = [&](ServerId id) {
+  const auto has_left = [&](ServerId id) {
     const auto record = catalog.get_servers().find(id);
     return record == catalog.get_servers().end() || record->second.is_replaced() ||
-           record->second.is_declared_lost();
+           record->second.is_declared_lost() ||
+           (record->second.mode() == pb::SERVER_MODE_DECOMMISSIONING &&
+            !std::ranges::contains(response.replica_server_ids(), id.value));
   };
   const auto is_live = std::bind_front(&ClusterView::is_server_live, &view);
   const bool is_new_term = std::exchange(term_, term) != term;
@@ -38,13 +40,15 @@ void WitnessAgreement::update_response(const Catalog& catalog, const ClusterView
     former_list_ = {};
   }
   for (ServerList* stored : {&agreed_list_, &proposed_list_, &former_list_}) {
-    std::erase_if(stored->witness_ids, is_lost);
-    std::erase_if(stored->running_ids, is_lost);
+    std::erase_if(stored->witness_ids, has_left);
+    std::erase_if(stored->running_ids, has_left);
   }
   const auto has_later_heartbeat = [&](ServerId id) {
     return view.get_server(id).previous_heartbeat_time >= proposed_list_.creation_time;
   };
-  if (agreed_list_.has_quorum(has_later_heartbeat)) {
+  // Servers that have lost their replicas commit nothing, even with a lease.
+  if (agreed_list_.has_quorum(has_later_heartbeat) ||
+      std::ranges::all_of(list.witness_ids, has_later_heartbeat)) {
     agreed_list_ = std::exchange(proposed_list_, list);
   }
   if (!view.is_new() && !agreed_list_.has_quorum(is_live)) {

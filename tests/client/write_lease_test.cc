@@ -84,11 +84,11 @@ class WriteLeaseTest : public ClientTest {
     return timestamp;
   }
 
-  void declare_server_lost(size_t index) {
+  void decommission_server(size_t index, bool is_lost) {
     pb::SetServerModeRequest request;
     request.set_address(servers_[index]->get_address());
     request.set_mode(pb::SERVER_MODE_DECOMMISSIONING);
-    request.set_is_unreachable(true);
+    request.set_is_unreachable(is_lost);
     check_ok(client_->get_master_client().run_call(kSetServerModeMethod, request, 1min));
   }
 
@@ -161,7 +161,7 @@ TEST_F(WriteLeaseTest, the_last_server_admits_writes_once_a_silent_one_is_declar
   for (const size_t index : {1, 2}) servers_[index]->get_machine().cut_power();
   get_simulation().run_for(5s);
   EXPECT_TRUE(write_in_order(1s).empty());
-  declare_server_lost(1);
+  decommission_server(1, /*is_lost=*/true);
   EXPECT_EQ(write_in_order(5s), std::set<size_t>{0});
 }
 
@@ -182,8 +182,27 @@ TEST_F(WriteLeaseTest, added_witnesses_count_once_a_silent_one_is_declared_lost)
   for (const size_t index : {1, 2}) servers_[index]->get_machine().cut_power();
   add_witness();
   EXPECT_TRUE(write_in_order(1s).empty());
-  declare_server_lost(1);
+  decommission_server(1, /*is_lost=*/true);
   EXPECT_EQ(write_in_order(5s), std::set<size_t>{0});
+}
+
+TEST_F(WriteLeaseTest, decommissioned_servers_that_lose_power_stop_no_write) {
+  start_servers(5, 1);
+  NodeList remaining_nodes(servers_.begin() + 1, servers_.end());
+  for (const size_t index : {1, 2, 3, 4}) decommission_server(index, /*is_lost=*/false);
+  const auto find_empty_node = [&] {
+    return std::ranges::find_if(remaining_nodes, [](const SimulatedNode* node) {
+      return node->get_metric("nyala_tablet_replicas") == 0;
+    });
+  };
+  while (!remaining_nodes.empty()) {
+    wait_until([&] { return find_empty_node() != remaining_nodes.end(); });
+    const auto node = find_empty_node();
+    (*node)->get_machine().cut_power();
+    remaining_nodes.erase(node);
+  }
+  get_simulation().run_for(10s);
+  increment_rows(0, 100);
 }
 
 TEST_F(WriteLeaseTest, witnesses_that_are_replaced_one_at_a_time_stop_no_write) {

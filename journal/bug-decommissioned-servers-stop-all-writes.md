@@ -1,0 +1,13 @@
+# Decommissioned servers stopped all writes
+
+**Found by.** The review of the fix for [witnesses that change in a partition](bug-separated-leaders-commit-out-of-order.md).
+
+**How it showed.** Most tablet servers were decommissioned at once, stopped right away, and later powered off. The others then refused every write. This was never released.
+
+**Cause.** The leading master kept its former list of witnesses in force, since too few of them had sent a heartbeat after the change.
+
+**Fix.** A decommissioned server without replicas leaves that list. The list is also replaced once all current witnesses have sent a heartbeat, which covers servers that lost their replicas otherwise.
+
+**Cost.** None.
+
+**Test.** `decommissioned_servers_that_lose_power_stop_no_write` in `tests/client/write_lease_test.cc`.
