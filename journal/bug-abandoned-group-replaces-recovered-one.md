@@ -31,7 +31,8 @@ Raising the vote floor of a discarded replica to the new epoch was rejected: if 
 **Limits.** The abandoned group [serves old routes](bug-unreachable-witnesses.md) until it reaches a master. By reading, one of its
 servers that reboots and starts without the masters still learns the term from the check of its disk, and two recoveries of one tablet
 from different survivors can have the same epoch. Both fall back to the order by index. A repeated `recovery_count` can still make a
-master stop with "the masters' disks are older", until it is recovered again.
+master stop with "the masters' disks are older", until it is recovered again. A replica that has only learned the term
+[is now deleted too](bug-removed-replica-rejoins-with-diverged-log.md).
 
 With 5 of 101 values of `--gtest_random_seed`, such as 69, `do_not_replace_the_recovered_group_after_a_partition` times out in its first
 write to the recovered tablet. Seed 42 did so before the fix too. Two of the three servers with replicas are cut off at that time, which

@@ -27,9 +27,10 @@ bool is_missing(const ReplicaView* replica) {
 }
 
 /// True if `nyala recover` has restarted the group without `replica`, whose log may have diverged.
+/// Its current term can be the recovered group's, which it adopts when it verifies its disk.
 bool is_replica_abandoned(const pb::TabletRecord& tablet, const ReplicaView* replica) {
   return replica != nullptr && replica->membership_index &&
-         get_recovery_epoch(replica->term) < tablet.recovery_epoch() &&
+         get_recovery_epoch(replica->last_term) < tablet.recovery_epoch() &&
          !find_member(tablet.membership(), replica->server_id);
 }
 

@@ -134,7 +134,13 @@ Result<void> CommandExecutor::create_replica(TabletId tablet_id, const pb::Table
 void CommandExecutor::delete_replica(TabletId tablet_id, const pb::DeleteReplica& command) {
   const auto status = core_.get_host().get_replica_status(tablet_id);
   if (command.recovery_epoch() != 0) {
-    if (!status || get_recovery_epoch(status->term) >= command.recovery_epoch()) return;
+    if (!status) return;
+    // A repeated command must not cancel a copy. The master's view can be stale too, since a change
+    // of last_term triggers no report.
+    if (status->configuration.members.empty() ||
+        get_recovery_epoch(status->last_term) >= command.recovery_epoch()) {
+      return heartbeater_.report_tablet(tablet_id);
+    }
     return core_.get_host().discard_replica(tablet_id, make_completion(tablet_id));
   }
   if (!command.is_dropped()) {

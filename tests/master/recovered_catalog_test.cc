@@ -57,6 +57,19 @@ class RecoveredCatalogTest : public MasterTest {
     return open_table(name);
   }
 
+  /// Creates a tablet with five replicas, and kills server 0, which stays a member.
+  TableHandle start_with_lagging_survivor() {
+    start_cluster(3, 5);
+    pb::TableChange change = make_create_table("events", 1);
+    change.mutable_create_table()->set_replication_factor(5);
+    check_ok(change_table(change));
+    const TableHandle table = open_table("events");
+    run_for(1s);
+    set_server_mode(get_tserver(0), pb::SERVER_MODE_MAINTENANCE);
+    get_tserver(0).get_machine().kill_process();
+    return table;
+  }
+
   /// The new client has no cached routes.
   void replace_client(const std::string& host_name) {
     client_.emplace(cluster_->create_client_environment(host_name),
@@ -228,14 +241,7 @@ TEST_F(RecoveredCatalogTest, a_surviving_learner_keeps_its_replica_without_its_w
 }
 
 TEST_F(RecoveredCatalogTest, a_recovered_tablet_is_copied_to_a_tombstone_of_its_abandoned_group) {
-  start_cluster(3, 5);
-  pb::TableChange change = make_create_table("events", 1);
-  change.mutable_create_table()->set_replication_factor(5);
-  check_ok(change_table(change));
-  const TableHandle table = open_table("events");
-  run_for(1s);
-  set_server_mode(get_tserver(0), pb::SERVER_MODE_MAINTENANCE);
-  get_tserver(0).get_machine().kill_process();
+  const TableHandle table = start_with_lagging_survivor();
   // Server 1 is removed at an index beyond the end of the survivor's log.
   for (int64_t key = 0; key < 100; ++key) check_ok(insert_rows(table, key, 1));
   cluster_->add_tserver();
@@ -249,6 +255,44 @@ TEST_F(RecoveredCatalogTest, a_recovered_tablet_is_copied_to_a_tombstone_of_its_
   set_server_mode(get_tserver(0), pb::SERVER_MODE_ACTIVE);
   for (size_t count = 0; count < 3; ++count) cluster_->add_tserver();
   EXPECT_TRUE(wait_until_healthy());
+}
+
+TEST_F(RecoveredCatalogTest, a_diverged_replica_is_discarded_after_it_adopts_the_recovered_term) {
+  const TableHandle table = start_with_lagging_survivor();
+  for (int64_t key = -100; key < 0; ++key) check_ok(insert_rows(table, key, 1));
+  // Server 1 gets a membership index beyond the end of the survivor's log.
+  for (const size_t index : {1, 2, 3, 4}) {
+    for (const pb::ServerMode mode : {pb::SERVER_MODE_MAINTENANCE, pb::SERVER_MODE_ACTIVE}) {
+      set_server_mode(get_tserver(index), mode);
+      run_for(5s);
+    }
+  }
+  // It flushes the rows, so that a truncation of its log does not remove them.
+  run_for(5min);
+  cluster_->add_tserver();
+  get_tserver(1).get_machine().cut_power();
+  run_for(60s);
+  for (const size_t index : {2, 3, 4, 5}) get_tserver(index).get_machine().kill_process();
+  check_ok(get_tserver(0).start_server());
+  set_server_mode(get_tserver(0), pb::SERVER_MODE_ACTIVE);
+  recover_tablets();
+  run_for(5s);
+
+  // Server 1 verifies its disk with the survivor before a master has its report.
+  for (SimulatedNode& master : cluster_->get_masters()) master.get_machine().kill_process();
+  check_ok(get_tserver(1).start_server());
+  run_for(30s);
+  for (SimulatedNode& master : cluster_->get_masters()) check_ok(master.start_server());
+  for (size_t count = 0; count < 3; ++count) cluster_->add_tserver();
+  ASSERT_TRUE(wait_until_healthy());
+
+  replace_client("writer");
+  const TableHandle recovered_table = open_table("events");
+  for (int64_t key = 0; key < 30; ++key) check_ok(insert_rows(recovered_table, key, 1));
+  for (const size_t index : {0, 6, 7, 8})
+    set_server_mode(get_tserver(index), pb::SERVER_MODE_MAINTENANCE);
+  ASSERT_TRUE(wait_until([&] { return get_tserver(1).get_metric("nyala_tablet_leaders") == 1; }));
+  EXPECT_EQ(count_rows(recovered_table), 30);
 }
 
 TEST_F(RecoveredCatalogTest, a_leftover_replica_of_a_recovered_tablet_costs_no_other_replica) {
