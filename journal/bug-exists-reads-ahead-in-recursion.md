@@ -13,3 +13,4 @@ still read ahead, since the planner does not know of them.
 **Cost.** Those statements make one request for each row of the recursion.
 
 **Test.** `test_a_subquery_or_a_cursor_ends_a_recursion` in `tests/sql/test_query_structure.py`.
+`tests/known_bugs/test_loop_reads_ahead_in_recursion.py` shows the open case of a loop.
