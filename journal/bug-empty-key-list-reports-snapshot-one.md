@@ -8,6 +8,7 @@
 
 **Fix.** If the table has tablets, the statement takes a snapshot of them.
 
-**Cost.** Such a query takes one round trip to the table's tablets, and needs them to be available.
+**Cost.** Such a query takes one round trip to the table's tablets, and needs them to be available. The next review reported that as a
+regression. The fix stays, since the wrong timestamp was worse.
 
 **Test.** `test_a_scan_of_no_tablet_reports_a_current_snapshot` in `tests/sql/test_tables_without_ranges.py`.

@@ -93,8 +93,7 @@ class GatewayTransaction {
   /// `operation_count` operations. The transaction's reads may then disagree with each other. An
   /// attempt reserves those keys. Requires C++ mode.
   bool detect_concurrent_writes(OperationIndex operation_count);
-  /// True if concurrent writes would make the commit fail now. In a savepoint, it gives false
-  /// once the transaction's predictions have read too many rows. Requires C++ mode.
+  /// True if concurrent writes would make the commit fail now. Requires C++ mode.
   bool predict_conflict();
 
   /// Commits the writes of an attempt before its statement ends. Returns the number of operations
