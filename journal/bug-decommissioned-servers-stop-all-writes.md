@@ -6,7 +6,7 @@
 
 **Cause.** The leading master kept its former list of witnesses in force, since too few of them had sent a heartbeat after the change.
 
-**Fix.** A decommissioned server without replicas leaves that list. The list is also replaced once all current witnesses have sent a heartbeat, which covers servers that lost their replicas otherwise.
+**Fix.** The list is replaced once all current witnesses have sent a heartbeat. At first, a decommissioned server also left it at once, which [was wrong](bug-decommission-in-partition-reverses-commits.md).
 
 **Cost.** None.
 

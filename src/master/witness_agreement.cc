@@ -23,9 +23,7 @@ void WitnessAgreement::update_response(const Catalog& catalog, const ClusterView
   const auto has_left = [&](ServerId id) {
     const auto record = catalog.get_servers().find(id);
     return record == catalog.get_servers().end() || record->second.is_replaced() ||
-           record->second.is_declared_lost() ||
-           (record->second.mode() == pb::SERVER_MODE_DECOMMISSIONING &&
-            !std::ranges::contains(response.replica_server_ids(), id.value));
+           record->second.is_declared_lost();
   };
   const auto is_live = std::bind_front(&ClusterView::is_server_live, &view);
   const bool is_new_term = std::exchange(term_, term) != term;

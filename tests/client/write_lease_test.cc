@@ -85,9 +85,13 @@ class WriteLeaseTest : public ClientTest {
   }
 
   void decommission_server(size_t index, bool is_lost) {
+    set_server_mode(*servers_[index], pb::SERVER_MODE_DECOMMISSIONING, is_lost);
+  }
+
+  void set_server_mode(const SimulatedNode& node, pb::ServerMode mode, bool is_lost = false) {
     pb::SetServerModeRequest request;
-    request.set_address(servers_[index]->get_address());
-    request.set_mode(pb::SERVER_MODE_DECOMMISSIONING);
+    request.set_address(node.get_address());
+    request.set_mode(mode);
     request.set_is_unreachable(is_lost);
     check_ok(client_->get_master_client().run_call(kSetServerModeMethod, request, 1min));
   }
@@ -184,6 +188,28 @@ TEST_F(WriteLeaseTest, added_witnesses_count_once_a_silent_one_is_declared_lost)
   EXPECT_TRUE(write_in_order(1s).empty());
   decommission_server(1, /*is_lost=*/true);
   EXPECT_EQ(write_in_order(5s), std::set<size_t>{0});
+}
+
+TEST_F(WriteLeaseTest, a_server_that_is_decommissioned_in_a_partition_still_counts_on_its_side) {
+  start_servers(4, 1);
+  SimulatedNode& leaving_node = cluster_->add_tserver();
+  get_simulation().run_for(5s);
+  for (const size_t index : {2, 3}) set_server_mode(*servers_[index], pb::SERVER_MODE_MAINTENANCE);
+  CreateTable definition = make_count_table(1);
+  definition.name = "replicated";
+  definition.replication_factor = 3;
+  check_ok(run_operation<TableHandle>(
+      [&](auto on_result) { client_->create_table(definition, on_result); }));
+  for (const size_t index : {2, 3}) set_server_mode(*servers_[index], pb::SERVER_MODE_ACTIVE);
+  get_simulation().run_for(5s);
+
+  const NodeList separated_nodes{servers_[2], servers_[3], &leaving_node};
+  block_links({servers_[0], servers_[1], masters_[0]}, separated_nodes);
+  get_simulation().run_for(5s);
+  block_links({&cluster_->add_tserver()}, separated_nodes);
+  set_server_mode(leaving_node, pb::SERVER_MODE_DECOMMISSIONING);
+  get_simulation().run_for(60s);
+  expect_writable_servers({2, 3});
 }
 
 TEST_F(WriteLeaseTest, decommissioned_servers_that_lose_power_stop_no_write) {
