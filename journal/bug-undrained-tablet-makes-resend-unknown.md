@@ -1,13 +1,14 @@
-# A resend is unknown if servers fail during a truncation (open)
+# A slow deletion made a resend's outcome unknown
 
-**Found by.** The simulator, in seed 101010213 at baacf55 and 92744a9.
+**Found by.** The simulator, in seeds 101010213 and 101018767 at baacf55.
 
-**Symptom.** Half a second into a `TRUNCATE`, one server restarted and another lost its disk. A producer's resend then had an unknown outcome.
-Nothing was applied twice.
+**Symptom.** A producer's write was in flight during a `TRUNCATE`, and its resend had an unknown outcome. Nothing was applied twice.
 
-**Cause.** The masters answered that the removed tablet's records are incomplete, which they do for a tablet that they have marked as undrained
-and that has no archive. By reading, a drained tablet gets that mark if the report of its only dropped replica disappears. That step was not confirmed.
+**Cause.** The seeds' faults were the first suspect, but none is needed. A server reported a replica as absent while its drop was being synced,
+and as dropped only afterwards. With two such reports, the masters took the majority for lost, and marked the drained tablet as undrained.
 
-**Fix.** None was tried.
+**Fix.** A server reports no change of a replica while it drops it. A full report, as to a new leading master, still omits the replica.
 
-**Test.** `tests/known_bugs/test_undrained_tablet_makes_resend_unknown.py`.
+**Cost.** None.
+
+**Test.** `slow_deletions_do_not_mark_a_tablet_as_undrained` in `tests/client/removed_records_test.cc`, and both seeds.

@@ -148,7 +148,9 @@ void CommandExecutor::delete_replica(TabletId tablet_id, const pb::DeleteReplica
                                            make_completion(tablet_id));
   }
   auto drop_replica = [this, tablet_id] {
+    heartbeater_.suspend_reports(tablet_id);
     core_.get_host().drop_replica(tablet_id, [this, tablet_id](Result<void> dropped) {
+      heartbeater_.resume_reports(tablet_id);
       if (dropped) heartbeater_.report_dropped_tablet(tablet_id);
       make_completion(tablet_id)(std::move(dropped));
     });

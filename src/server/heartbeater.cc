@@ -62,6 +62,11 @@ void Heartbeater::report_dropped_tablet(TabletId tablet_id) {
   report_tablet(tablet_id);
 }
 
+void Heartbeater::resume_reports(TabletId tablet_id) {
+  suspended_tablets_.erase(tablet_id);
+  report_tablet(tablet_id);
+}
+
 void Heartbeater::schedule_heartbeat(Duration delay) {
   const MonotonicTime deadline = loop_.get_monotonic_time() + delay;
   if (timer_) {
@@ -96,6 +101,7 @@ void Heartbeater::send_heartbeat() {
     }
   } else {
     for (const TabletId tablet_id : changed_tablets_) {
+      if (suspended_tablets_.contains(tablet_id)) continue;
       add_report(request, host.get_replica_status(tablet_id).value_or(
                               ReplicaStatus{tablet_id, ReplicaState::kDropped}));
     }

@@ -26,6 +26,10 @@ class Heartbeater {
   void report_tablet(TabletId tablet_id);
   /// Reports that the replica is durably dropped.
   void report_dropped_tablet(TabletId tablet_id);
+  /// These two enclose a drop. Until it is durable, the replica would be reported as absent, and
+  /// the masters would take a drained tablet for a lost one.
+  void suspend_reports(TabletId tablet_id) { suspended_tablets_.insert(tablet_id); }
+  void resume_reports(TabletId tablet_id);
   FenceFile& get_fence_file() { return fence_file_; }
 
  private:
@@ -52,6 +56,7 @@ class Heartbeater {
   bool is_master_reachable_ = true;
   std::set<TabletId> changed_tablets_;
   std::set<TabletId> dropped_tablets_;
+  std::set<TabletId> suspended_tablets_;
   std::set<TabletId> led_tablets_;
   MonotonicTime next_statistics_time_;
   MetricsSummary metrics_summary_;

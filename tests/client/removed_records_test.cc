@@ -207,5 +207,25 @@ TEST_P(ReplicatedRecordsTest, survive_the_loss_of_one_disk_after_another) {
 
 INSTANTIATE_TEST_SUITE_P(ReplicationFactors, ReplicatedRecordsTest, testing::Values(3));
 
+using TruncationDrainTest = ClientTest;
+
+TEST_F(TruncationDrainTest, slow_deletions_do_not_mark_a_tablet_as_undrained) {
+  start_cluster(make_count_table(12));
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_disk_delay(100ms);
+  MasterClient& masters = client_->get_master_client();
+  pb::ChangeCatalogRequest truncation;
+  truncation.set_request_id(1);
+  truncation.add_changes()->set_table_id(table_->id.value);
+  truncation.mutable_changes(0)->mutable_truncate_table();
+  check_ok(masters.run_call(kChangeCatalogMethod, truncation, 60s));
+
+  for (const TabletRoute& tablet : table_->tablets) {
+    pb::LocateTabletsRequest request;
+    request.set_deleted_home_id(tablet.id.value);
+    // For an undrained home, the masters list every tablet.
+    EXPECT_EQ(check_ok(masters.run_call(kLocateTabletsMethod, request, 5s)).tablets_size(), 0);
+  }
+}
+
 }  // namespace
 }  // namespace nyala
