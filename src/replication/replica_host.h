@@ -357,7 +357,8 @@ class ReplicaHost {
   virtual void set_time_source(std::function<std::optional<Timestamp>()> find_time) = 0;
   /// Advances the clock to a timestamp from another server, such as a master.
   virtual void observe_server_timestamp(Timestamp timestamp) = 0;
-  /// The same for a client's timestamp. kInvalidArgument beyond max_client_clock_lead.
+  /// The same for a client's timestamp. kReplicaLagging beyond max_client_clock_lead, and
+  /// kInvalidArgument from HybridClock::kMaxLead beyond that.
   virtual Result<void> observe_client_timestamp(Timestamp timestamp) = 0;
 
   /// True while one WAL write has taken longer than disk_hang_timeout.
