@@ -420,9 +420,8 @@ class ModelRun {
   std::vector<OpenSnapshot> snapshots_;
 };
 
-void run_seeds(bool has_faults, bool has_aggregations = false) {
-  unsigned first_seed = 1;
-  unsigned seed_count = 30;
+void run_seeds(bool has_faults, bool has_aggregations = false, unsigned first_seed = 1,
+               unsigned seed_count = 30) {
   if (const char* seeds = std::getenv("NYALA_STORAGE_SEEDS")) {
     ASSERT_EQ(2, std::sscanf(seeds, "%u:%u", &first_seed, &seed_count));
   }
@@ -443,8 +442,12 @@ TEST(StoreModelTest, matches_model_across_maintenance_restarts_and_copies) { run
 
 TEST(StoreModelTest, matches_model_across_power_loss_and_full_disk) { run_seeds(true); }
 
-TEST(StoreModelTest, gives_the_same_aggregates_with_a_scan_cache) {
-  run_seeds(/*has_faults=*/false, /*has_aggregations=*/true);
+/// The parameter is the first seed. Under a sanitizer, all 30 together take over 10 minutes.
+using StoreAggregationTest = ::testing::TestWithParam<unsigned>;
+INSTANTIATE_TEST_SUITE_P(Seeds, StoreAggregationTest, ::testing::Range(1U, 31U, 6U));
+
+TEST_P(StoreAggregationTest, gives_the_same_aggregates_with_a_scan_cache) {
+  run_seeds(/*has_faults=*/false, /*has_aggregations=*/true, GetParam(), /*seed_count=*/6);
 }
 
 }  // namespace
