@@ -157,16 +157,27 @@ class ReconciliationPass {
   /// Returns a version that every placed tablet is known to have reached.
   uint32_t find_min_schema_version(const pb::TableRecord& table) const {
     uint32_t min_version = UINT32_MAX;
+    const auto add_tablet = [&](TabletId tablet_id, uint32_t version) {
+      for (const ReplicaView& replica : view_.get_tablet(tablet_id).replicas) {
+        version = std::max(version, replica.schema_version);
+      }
+      min_version = std::min(min_version, version);
+    };
     for (const pb::RangeRecord& range : table.ranges()) {
       if (!range.has_initial_table_index()) continue;
       const uint32_t initial_version =
           get_schema_version(table.initial_tables(range.initial_table_index()));
       for (const TabletId tablet_id : list_tablet_ids(table, range)) {
-        uint32_t version = initial_version;
-        for (const ReplicaView& replica : view_.get_tablet(tablet_id).replicas) {
-          version = std::max(version, replica.schema_version);
-        }
-        min_version = std::min(min_version, version);
+        add_tablet(tablet_id, initial_version);
+      }
+    }
+    const uint64_t table_id = table.definition().table_id();
+    if (!catalog_.has_unfenced_tablets({table_id})) return min_version;
+    // A dropped tablet serves reads until its fence.
+    for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) {
+      if (tablet.table_id() == table_id && tablet.is_dropped() && !tablet.is_fenced() &&
+          !tablet.is_closed_by_commit()) {
+        add_tablet(tablet_id, 0);
       }
     }
     return min_version;

@@ -102,5 +102,46 @@ TEST_P(AddedRangeTest, a_delayed_response_with_routes_does_not_hide_it) {
   environment.stop_tasks();
 }
 
+using RotatedRangeTest = ClientTest;
+
+TEST_F(RotatedRangeTest, a_new_range_takes_no_write_while_a_dropped_one_serves_old_routes) {
+  CreateTable definition = make_count_table(1);
+  definition.replication_factor = 1;
+  definition.partition_schema.range_key_index = 0;
+  definition.ranges = {make_range(0, 100)};
+  start_cluster(definition);
+  increment_rows(0, 1);
+  // The masters cannot tell this from a server that is cut off and still answers reads.
+  SimulatedNode& old_node = find_leader(0);
+  old_node.get_machine().kill_process();
+  get_simulation().run_for(10s);
+  const auto start_change = [&](pb::TableChange change) {
+    change.set_table_id(table_->id.value);
+    pb::ChangeCatalogRequest request;
+    request.set_request_id(environment_->get_random().draw_uint64());
+    *request.add_changes() = std::move(change);
+    std::ignore = client_->get_master_client().run_call(kChangeCatalogMethod, request, 5s);
+  };
+  const auto count_replicas = [&] {
+    double count = 0;
+    for (SimulatedNode& node : cluster_->get_tservers()) {
+      if (&node != &old_node) count += node.get_metric("nyala_tablet_replicas");
+    }
+    return count;
+  };
+  pb::TableChange change;
+  *change.mutable_add_range() = convert_to_message(make_range(100, 200));
+  start_change(change);
+  *change.mutable_drop_range() = convert_to_message(make_range(0, 100));
+  start_change(change);
+  EXPECT_EQ(count_replicas(), 0);
+
+  check_ok(old_node.start_server());
+  table_ = check_ok(run_operation<TableHandle>(
+      [&](auto on_result) { client_->open_table("counts", on_result); }));
+  increment_rows(100, 101);
+  EXPECT_EQ(read_counts(), make_counts(100, 101, 1));
+}
+
 }  // namespace
 }  // namespace nyala

@@ -43,6 +43,8 @@ INSTANTIATE_TEST_SUITE_P(stopped_relay, SimulatorRegressionTest, testing::Values
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(slow_deletion, SimulatorRegressionTest,
                          testing::Values(101010213, 101018767), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(rotated_range, SimulatorRegressionTest, testing::Values(104010220),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(crash, SimulatorRegressionTest,
                          testing::Values(83002841, 83006747, 83010097, 83010840),
                          testing::PrintToStringParamName());
