@@ -90,3 +90,23 @@ server now stall about five times as long. That fits the [wait of up to 200 ms f
 but the cause was not traced.
 
 For comparison, three `kill` runs of 0.2.0 stalled for 262, 405 and 1,503 ms, and for 42, 48 and 55 ms on the other tablets.
+
+## `dense` at 92744a9
+
+The same method. The CPUs waited for their host for 1,000, 3 and 8 s in the runs of 7fde4f1, and for 501, 26 and 27 s in those of 92744a9.
+No run had a wrong answer or row. The four small fixes after 92744a9 are not measured.
+
+| Writers | | 7fde4f1, p50 | 92744a9, p50 | 7fde4f1, p99 | 92744a9, p99 |
+|---|---|---|---|---|---|
+| Native | Write batch | 13.4, 3.7, 3.3 | 40, 3.5, 4.7 | 90, 167, 10 | 108, 11, 14 |
+| | `status_board` | 14.9, 6.4, 5.5 | 43, 6.0, 6.9 | 80, 186, 10 | 107, 12, 15 |
+| | `track` | 4.0, 1.6, 1.4 | 12.1, 1.4, 1.9 | 37, 4.5, 3.7 | 49, 3.4, 5.7 |
+| SQL | Write batch | 3,976, 28, 29 | 35, 34, 44 | 21,000, 50, 49 | 75, 59, 84 |
+| | `status_board` | 41, 10.1, 10.6 | 12.0, 12.0, 15.5 | 119, 19, 19 | 38, 21, 32 |
+| | `track` | 14.2, 3.6, 3.7 | 5.1, 4.9, 6.7 | 57, 12, 9.5 | 15, 12, 16 |
+
+The first SQL run of 7fde4f1 fell behind, at 149,000 rows/s. All others held 250,000 within 0.2%.
+
+Only the last two runs of each commit are comparable. With SQL writers, the p50 is 21% and 54% above the mean of 7fde4f1 for writes, 16% and 50% for
+`status_board`, and 37% and 87% for `track`. With native writers, one run is unchanged and the other 16 to 35% higher. That last run used 16% more CPU
+time than the one before it, which was not traced.

@@ -1,0 +1,12 @@
+# A write with a short timeout fails across a broken link and a truncation (open)
+
+**Found by.** The simulator, in seed 104030295 at 9069ced and 3a58844.
+
+**Symptom.** A producer's write timed out 1 s into a `TRUNCATE`, with "no replica of tablet". Its client could not reach one server, and each message
+and disk operation took up to 20 ms. No other fault ran.
+
+**Cause.** Not traced. The run was too short for any timeout but that of 2 s. The broken link costs about 1 s, and the new tablets had leaders after 0.7 s.
+
+**Fix.** None was tried.
+
+**Test.** `tests/known_bugs/test_write_times_out_across_broken_link_and_truncate.py`.
