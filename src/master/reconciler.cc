@@ -130,6 +130,7 @@ class ReconciliationPass {
     const uint32_t schema_version =
         has_unfenced_tablets ? 0 : get_schema_version(table.definition());
     std::optional<uint32_t> min_version;
+    const pb::TableDefinition* awaited_table = nullptr;
     for (const pb::RangeRecord& range : table.ranges()) {
       if (!range.has_initial_table_index()) continue;
       const pb::TableDefinition& initial_table = table.initial_tables(range.initial_table_index());
@@ -145,13 +146,31 @@ class ReconciliationPass {
         if (record_membership(tablet, tablet_view)) continue;
         if (!tablet_view.replicas.empty() || may_start_tablet()) {
           create_initial_replicas(tablet, tablet_view, range, initial_table);
+        } else if (awaited_table == nullptr ||
+                   get_schema_version(*awaited_table) < get_schema_version(initial_table)) {
+          awaited_table = &initial_table;
         }
         delete_removed_replicas(tablet, tablet_view);
         instruct_leader(tablet, tablet_view, table, schema_version);
       }
     }
+    if (has_unfenced_tablets && awaited_table != nullptr) send_awaited_table(table, *awaited_table);
     // Clients need the new routes for the available tablets, even if another cannot change yet.
     if (!has_unfenced_tablets && is_view_complete_) place_new_ranges(table);
+  }
+
+  /// Clients already have the routes of `awaited_table`, so a fence can wait for a transaction that
+  /// needs one of its unstarted tablets.
+  void send_awaited_table(const pb::TableRecord& table, const pb::TableDefinition& awaited_table) {
+    for (const pb::RangeRecord& range : table.ranges()) {
+      for (const TabletId tablet_id : list_tablet_ids(table, range)) {
+        const ReplicaView* leader = view_.find_leader(view_.get_tablet(tablet_id));
+        if (leader != nullptr && leader->schema_version < get_schema_version(awaited_table) &&
+            find_lost_versions(table, leader->schema_version) == nullptr) {
+          add_command(leader->server_id, tablet_id, &awaited_table).mutable_alter_schema();
+        }
+      }
+    }
   }
 
   /// Returns a version that every placed tablet is known to have reached.

@@ -159,7 +159,7 @@ struct ReadGrant {
   std::vector<TabletRefusal> refusals;
 };
 
-/// The only error is kInvalidArgument, for a timestamp that is too far in the future.
+/// The only errors are those of ReplicaHost::observe_client_timestamp.
 using ReadCallback = std::move_only_function<void(Result<ReadGrant>)>;
 
 /// A replica's part in choosing a latest snapshot without its leader.
