@@ -1,4 +1,4 @@
-# A server refused a snapshot as too far in the future
+# A server refuses a snapshot as too far in the future (open)
 
 **Found by.** The simulator, in seed 102009389 at 92744a9.
 
@@ -6,8 +6,8 @@
 
 **Cause.** That limit is 500 ms above the server's physical time, but another server's clock may lead by 1 s.
 
-**Fix.** Up to 1 s above the limit, the refusal is `REPLICA_LAGGING`, which clients retry. It still does not move the clock.
+**Failed fix.** In 9069ced, the refusal was `REPLICA_LAGGING` up to 1 s above the limit, which clients retry. The seed passed. But reads at chosen
+future timestamps then waited instead of failing, so the reproduction of [another bug](bug-future-reads-advance-cluster-time.md) no longer finished.
+By reading, each such read also made its gateway avoid the server for 2 s. The change was undone. A fix has to tell a server's timestamp from a user's.
 
-**Cost.** A request at a chosen timestamp in that interval waits instead of failing.
-
-**Test.** That seed, and `a_timestamp_that_another_server_may_have_issued_is_retriable` in `tests/tserver/client_input_test.cc`.
+**Test.** `tests/known_bugs/test_simulator_seeds.py`.

@@ -9,4 +9,4 @@ and disk operation took up to 20 ms. No other fault ran.
 
 **Fix.** None was tried.
 
-**Test.** `tests/known_bugs/test_write_times_out_across_broken_link_and_truncate.py`.
+**Test.** `tests/known_bugs/test_simulator_seeds.py`.

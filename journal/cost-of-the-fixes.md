@@ -94,7 +94,7 @@ For comparison, three `kill` runs of 0.2.0 stalled for 262, 405 and 1,503 ms, an
 ## `dense` at 92744a9
 
 The same method. The CPUs waited for their host for 1,000, 3 and 8 s in the runs of 7fde4f1, and for 501, 26 and 27 s in those of 92744a9.
-No run had a wrong answer or row. The five small fixes after 92744a9 are not measured.
+No run had a wrong answer or row. The four small fixes after 92744a9 are not measured.
 
 | Writers | | 7fde4f1, p50 | 92744a9, p50 | 7fde4f1, p99 | 92744a9, p99 |
 |---|---|---|---|---|---|

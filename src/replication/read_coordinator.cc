@@ -16,12 +16,10 @@ Result<void> ReadCoordinator::observe_client_timestamp(Timestamp timestamp) {
       add_duration(clock.get_physical_timestamp(), context_.options.max_client_clock_lead);
   if (timestamp > limit) {
     // Before the synchronization, the limit stems from the wall clock alone, which can have any
-    // value. Another server can be slightly ahead, and the limit then passes its timestamp soon.
-    const bool is_invalid =
-        clock.is_synchronized() && timestamp > add_duration(limit, HybridClock::kMaxLead);
-    return make_error(is_invalid ? ErrorCode::kInvalidArgument : ErrorCode::kReplicaLagging,
-                      "timestamp is too far in the future: timestamp={} limit={}", timestamp,
-                      limit);
+    // value.
+    return make_error(
+        clock.is_synchronized() ? ErrorCode::kInvalidArgument : ErrorCode::kReplicaLagging,
+        "timestamp is too far in the future: timestamp={} limit={}", timestamp, limit);
   }
   clock.observe_timestamp(timestamp);
   return {};

@@ -159,7 +159,7 @@ struct ReadGrant {
   std::vector<TabletRefusal> refusals;
 };
 
-/// The only errors are those of ReplicaHost::observe_client_timestamp.
+/// The only error is kInvalidArgument, for a timestamp that is too far in the future.
 using ReadCallback = std::move_only_function<void(Result<ReadGrant>)>;
 
 /// A replica's part in choosing a latest snapshot without its leader.
@@ -357,8 +357,7 @@ class ReplicaHost {
   virtual void set_time_source(std::function<std::optional<Timestamp>()> find_time) = 0;
   /// Advances the clock to a timestamp from another server, such as a master.
   virtual void observe_server_timestamp(Timestamp timestamp) = 0;
-  /// The same for a client's timestamp. kReplicaLagging beyond max_client_clock_lead, and
-  /// kInvalidArgument from HybridClock::kMaxLead beyond that.
+  /// The same for a client's timestamp. kInvalidArgument beyond max_client_clock_lead.
   virtual Result<void> observe_client_timestamp(Timestamp timestamp) = 0;
 
   /// True while one WAL write has taken longer than disk_hang_timeout.

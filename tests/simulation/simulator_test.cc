@@ -49,7 +49,7 @@ INSTANTIATE_TEST_SUITE_P(crash, SimulatorRegressionTest,
                          testing::Values(83002841, 83006747, 83010097, 83010840),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(clock_jump, SimulatorRegressionTest,
-                         testing::Values(477521, 73037897, 82013819, 83000007, 102009389,
+                         testing::Values(477521, 73037897, 82013819, 83000007,
                                          kFirstSoleVoterSeed + 620),
                          testing::PrintToStringParamName());
 

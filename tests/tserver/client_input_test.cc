@@ -29,16 +29,6 @@ TEST_F(ClientInputTest, reads_do_not_set_the_time) {
   });
 }
 
-TEST_F(ClientInputTest, a_timestamp_that_another_server_may_have_issued_is_retriable) {
-  start_cluster();
-  const Timestamp now = write_keys(0, 1);
-  const SimulatedNode& leader = find_leader();
-  EXPECT_EQ(scan_totals(leader, add_duration(now, 700ms)).error().code, ErrorCode::kReplicaLagging);
-  EXPECT_EQ(scan_totals(leader, add_duration(now, 5s)).error().code, ErrorCode::kInvalidArgument);
-  run_for(700ms);
-  EXPECT_EQ(check_ok(scan_totals(leader, add_duration(now, 700ms))).row_count, 1);
-}
-
 TEST_F(ClientInputTest, commits_do_not_set_the_time) {
   expect_bounded_clock_lead([&](const SimulatedNode& node, Timestamp timestamp) {
     const TransactionHeader header{
