@@ -8,4 +8,7 @@
 
 **Fix.** None was tried.
 
-**Test.** None. The reproduction needs slow master disks, and a fault within milliseconds of the first deletion.
+Seeds 106029407, 106045509, 106051449 and 106065021 have the same symptom, and were not traced. The first three truncate the table, and then have file
+errors, a restart of the master, or power losses and corruption.
+
+**Test.** The second of those, in `tests/known_bugs/test_simulator_seeds.py`. On real processes, it takes a fault within milliseconds of the first deletion.

@@ -10,6 +10,7 @@ SEEDS = {
     "power-loss-in-move-blocks-disk-check": 106004460,
     "hot-rows-time-out-with-many-sessions": 106004938,
     "write-times-out-across-broken-link-and-truncate": 104030295,
+    "election-in-truncate-makes-resend-unknown": 106045509,
     "server-timestamp-is-refused-as-future": 102009389,
 }
 
