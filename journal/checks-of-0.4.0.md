@@ -2,6 +2,9 @@
 
 ## The scripts of the known bugs
 
+At 12932c9, all 209 scripts passed. At 0a47fb0, 208 did: [a fix](bug-server-timestamp-is-refused-as-future.md) kept `future_reads_advance_cluster_time`
+from finishing. That script passes at 53a22aa, which undoes it. The others were not repeated after 0a47fb0.
+
 At 0a8c19d, all 209 scripts passed. At the earlier c7e667a, on a busy machine, these nine did not:
 
 | Scripts | Result |
@@ -31,6 +34,17 @@ At dde9854, 7 of 20,000 seeds from 83,000,000 failed. A later run found 84000730
 
 At 7bb454c, none of 20,000 seeds from 86,000,000 failed.
 
+Runs of about 60,000 seeds between baacf55 and 9069ced found [a missed range](bug-dropped-range-hides-new-range.md) and
+[an unknown resend](bug-undrained-tablet-makes-resend-unknown.md), which are fixed, and the open seeds 102009389 and 104030295.
+
+At 4a4eecc, 10 of 100,000 seeds from 106,000,000 failed. A failed seed stops there, so its history may be unchecked.
+
+| Seeds | Failure |
+|---|---|
+| 106004460 | [A tablet kept waiting for its disk check](bug-power-loss-in-move-blocks-disk-check.md) |
+| 106029407, 106045509, 106051449, 106065021, 106084107, 106093160 | [A resend had an unknown outcome](bug-election-in-truncate-makes-resend-unknown.md) |
+| 106004938, 106073884, 106094035 | A contended commit timed out. Not traced; [the longer retry delays](bug-hot-rows-time-out-with-many-sessions.md) may have caused it |
+
 ## Recorded histories
 
 An independent check ran 13 histories at dde9854 (seeds 9301 to 9313), with about 890,000 operations and 156 faults: kills,
@@ -47,6 +61,10 @@ image of one of two replicas, which loses the majority, and skipped its final re
 not cover import, export, backups, upgrades or credentials. Reading the code found bugs at both commits that no history showed.
 At 173a208, the same checker found no violation in seeds 14501 and 14502, with 168,920 operations and 43 faults.
 
+Six histories at 0a47fb0 (5502, 5503, 5505, 5511 to 5513) and two at 4a4eecc (5531, 5533) had 901,069 operations and 182 faults. In 5511, a resend had an
+unknown outcome after sole replicas restarted on full disks. There was no other violation. The checker of 0.3.0 expected a resend after `TRUNCATE` to
+apply again. Two independent checks corrected that, and it then detected all 48 of its mutations.
+
 ## Sanitizers
 
 At 76cc836, the C++ tests gave no report under ASan, UBSan and TSan. `gives_the_same_aggregates_with_a_scan_cache` reached its
@@ -61,3 +79,31 @@ measure the resident size or preload a library, and two that showed [a gap in a 
 At 788a083, `make sanitizer-test` gave no report, and only `test_split_does_not_wait_for_the_rate_limit` failed, as at 173a208. It limits flushes
 to 20 KiB/s and relies on there being none. Under ASan, its server's resident size grows from 171 to 476 MiB with a limit of 256 MiB, so the server
 shrinks its buffers, flushes, and throttles the writer as documented. The test is now skipped under sanitizers.
+
+At 92744a9, the aggregate model test reached its 900 s under TSan on a busy machine, and was then split by seed. At 3a58844, six other tests reached that
+limit at a load of about 120. Repeated at a lower load, all six passed within 310 s. The SQL tests under ASan had reached 99% without a failure when this was written. No run gave a sanitizer report,
+but none of `make sanitizer-test` passed as a whole.
+
+## Runs of earlier versions
+
+On separate machines, commit af9255b had no violation in 280 s, and `nyala check` passed afterwards. Two recorders ran with
+`--transactions`, one also with `--ddl-transactions --history-window 10`. There were 5 tablet servers and 3 masters on 5 virtual
+machines, 2 gateways on 2 more, and the clients on another.
+
+| Faults | Checked |
+|---|---|
+| Power loss of one machine, of all servers, and of all servers and gateways; wiped and restored disks of masters and tablet servers, also with only a lagging peer; partitions, also one-way and of a gateway from the masters or from all servers; paused gateways; a slow server with packet loss; clocks wrong by hours | 19,647 transactions, of which 14,572 were acknowledged; 671 DDL transactions and 11,582 probes; 39,705 writes and 34,139 reads of the main table |
+
+These runs of commit a9f9742, before atomic commits, found no violation, and `nyala check` passed after each one on real
+processes.
+
+| Run | Faults | Checked |
+|---|---|---|
+| Simulator | All of its faults | 100,000 seeds from 5,000,000 |
+| 5 of `history stress`, 8 minutes each | Those above, in random order | 302,515 writes, and the reads among them |
+| Separate machines, 256 MiB per server, 340 s | Power loss of one machine and of all; partitions, also one-way and without a majority; wiped and restored disks of a master and of a tablet server; all disks full | 39,842 writes and 38,049 reads; 228 answers and 1.2 million rows of a concurrent `nyala bench` |
+| Separate machines, 96 MiB per server, 340 s | Power loss of one machine and of all; partitions; packet loss; clocks wrong by hours, also across power loss; a replaced machine | 73,544 writes and 61,294 reads |
+
+The last two had 5 tablet servers and 3 masters on 5 virtual machines, and 2 more with a gateway and clients. Both used
+`--change-catalog --history-window 10`, and also killed, paused and restarted servers at random. Their power loss drops
+unsynced writes but keeps `O_DIRECT` ones, so only the simulator and `wal_test` tear the WAL.
