@@ -81,7 +81,7 @@ to 20 KiB/s and relies on there being none. Under ASan, its server's resident si
 shrinks its buffers, flushes, and throttles the writer as documented. The test is now skipped under sanitizers.
 
 At 92744a9, the aggregate model test reached its 900 s under TSan on a busy machine, and was then split by seed. At 3a58844, six other tests reached that
-limit at a load of about 120. Repeated at a lower load, all six passed within 310 s. The SQL tests under ASan had reached 99% without a failure when this was written. No run gave a sanitizer report,
+limit at a load of about 120. Repeated at a lower load, all six passed within 310 s. The 1,755 SQL tests then passed under ASan. No run gave a sanitizer report,
 but none of `make sanitizer-test` passed as a whole.
 
 ## Runs of earlier versions
