@@ -8,7 +8,7 @@
 #include <parquet/arrow/reader.h>
 
 #include "client/blocking_client.h"
-#include "interchange/arrow_writes.h"
+#include "interchange/arrow/arrow_writes.h"
 
 namespace nyala {
 namespace {

@@ -3,15 +3,16 @@ add_custom_target(unit_tests)
 
 # nyala_add_component(NAME [DEPENDS ...] [TEST_DEPENDS ...])
 #
-# Builds the current directory as the static library nyala_NAME from its *.cc and *.proto files.
-# Files named *_test.cc form the test executable NAME_test; files named *_main.cc are left to
-# nyala_add_executable.
+# Builds the current directory as the static library nyala_NAME from the *.cc and *.proto files
+# below it. Files named *_test.cc and those in testing/ form the test executable NAME_test; files
+# named *_main.cc are left to nyala_add_executable.
 function(nyala_add_component name)
   cmake_parse_arguments(ARG "" "" "DEPENDS;TEST_DEPENDS" ${ARGN})
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
-  file(GLOB proto_files CONFIGURE_DEPENDS *.proto)
-  list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS *_test.cc testing/*.cc)
+  file(GLOB_RECURSE proto_files CONFIGURE_DEPENDS *.proto)
+  list(REMOVE_ITEM sources ${test_sources})
+  list(FILTER sources EXCLUDE REGEX "_main\\.cc$")
 
   add_library(nyala_${name} STATIC ${sources})
   target_include_directories(nyala_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)

@@ -15,7 +15,8 @@ set_target_properties(nyala_client_shared PROPERTIES OUTPUT_NAME nyala EXPORT_NA
 
 install(TARGETS nyala_client_shared EXPORT nyala LIBRARY DESTINATION lib
         INCLUDES DESTINATION include include/nyala)
-install(DIRECTORY src/client src/common src/exec src/io DESTINATION include/nyala FILES_MATCHING PATTERN *.h)
+install(DIRECTORY src/client src/common src/exec src/io DESTINATION include/nyala FILES_MATCHING PATTERN *.h
+        PATTERN testing EXCLUDE)
 # Outside a conda environment, a consumer also needs these files and the toolchain's libraries.
 if(NOT CMAKE_INSTALL_PREFIX STREQUAL CMAKE_PREFIX_PATH)
   install(DIRECTORY ${CMAKE_PREFIX_PATH}/include/fmt ${CMAKE_PREFIX_PATH}/include/prometheus DESTINATION include)

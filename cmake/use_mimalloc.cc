@@ -12,7 +12,7 @@
 #include <new>
 #include <utility>
 
-#include "common/allocation_failure.h"
+#include "common/process/allocation_failure.h"
 
 namespace {
 

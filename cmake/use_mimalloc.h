@@ -11,7 +11,7 @@ void use_one_malloc_arena();
 /// From now on, allocates the objects above `min_bytes` from that heap. mimalloc keeps partly used
 /// memory per thread and size class: 30 MB for small objects in a tablet server, and hundreds for
 /// large ones. It is off by default because threads then contend for that heap and take more page
-/// faults: call it when memory is short. See journal/memory-limit.md. Thread-safe.
+/// faults: call it when memory is short. See journal/design/memory-limit.md. Thread-safe.
 void share_large_object_heap(size_t min_bytes);
 
 /// Returns the total size of the objects from operator new, within 256 KiB per thread. Thread-safe.

@@ -1,4 +1,4 @@
-# The conda package. docs/installation.md has the command that builds it.
+# The conda package. docs/guide/installation.md has the command that builds it.
 package:
   name: nyala
   version: 0.4.0

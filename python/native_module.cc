@@ -16,9 +16,9 @@
 
 #include <map>
 
-#include "common/machine_resources.h"
+#include "common/process/machine_resources.h"
 #include "interchange/table_names.h"
-#include "interchange/text_conversion.h"
+#include "interchange/text/text_conversion.h"
 #include "shared_client.h"
 
 namespace nyala {

@@ -6,10 +6,10 @@
 
 #include <map>
 
-#include "client/write_rerouter.h"
+#include "client/write/write_rerouter.h"
 #include "exec/expression_builder.h"
-#include "interchange/file_converter.h"
-#include "interchange/text_conversion.h"
+#include "interchange/import/file_converter.h"
+#include "interchange/text/text_conversion.h"
 
 namespace nyala {
 namespace {

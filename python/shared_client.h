@@ -9,7 +9,7 @@
 #include <mutex>
 
 #include "client/blocking_client.h"
-#include "interchange/arrow_writes.h"
+#include "interchange/arrow/arrow_writes.h"
 
 namespace nyala {
 

@@ -1,6 +1,6 @@
 // Compares two commit protocols on skewed keys, in virtual time: ordered execution, which Nyala
 // uses, and per-row intents with wound-wait or without waiting. A tablet is a log with a latency,
-// so CPU time and queues in servers are left out. See journal/atomic-commits.md.
+// so CPU time and queues in servers are left out. See journal/design/atomic-commits.md.
 #include <absl/container/flat_hash_map.h>
 #include <benchmark/benchmark.h>
 

@@ -1,6 +1,6 @@
-// Fixed against adaptive limits on copy traffic; see journal/copy-throttling.md. Real replica hosts
-// run in simulation, behind links of a fixed bandwidth. Host 0 takes writes while host 3 copies
-// four other groups from it. All reported times are virtual.
+// Fixed against adaptive limits on copy traffic; see journal/design/copy-throttling.md. Real
+// replica hosts run in simulation, behind links of a fixed bandwidth. Host 0 takes writes while
+// host 3 copies four other groups from it. All reported times are virtual.
 #include <benchmark/benchmark.h>
 #include <spdlog/spdlog.h>
 

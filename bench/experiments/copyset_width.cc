@@ -1,8 +1,8 @@
 // What the copyset width does to Raft peers, the risk of losing a tablet and the spread of repair,
-// on modelled tablet servers. See journal/copyset-placement.md.
+// on modelled tablet servers. See journal/design/copyset-placement.md.
 #include <benchmark/benchmark.h>
 
-#include "master/cluster_model.h"
+#include "master/placement/cluster_model.h"
 
 namespace nyala {
 namespace {

@@ -1,5 +1,5 @@
 // Three ways to update columnar rows, on the same writes and with the same pages and scan kernels.
-// journal/latest-value-pages.md discusses the results.
+// journal/design/latest-value-pages.md discusses the results.
 //
 // latest_value is the real store. The other two are optimistic models: they stay in memory, take
 // no lock, find a row through an array, and keep no history beyond their last compaction.
@@ -9,10 +9,10 @@
 #include <set>
 
 #include "../micro/shipment_stores.h"
-#include "common/value_codec.h"
+#include "common/data/value_codec.h"
 #include "exec/scan_merger.h"
-#include "storage/column_layout.h"
-#include "storage/value_bounds.h"
+#include "storage/format/column_layout.h"
+#include "storage/format/value_bounds.h"
 
 namespace nyala {
 namespace {

@@ -1,5 +1,5 @@
 // Snapshot leases against a low watermark, which keeps every version since the oldest open scan.
-// journal/history-retention.md discusses the results.
+// journal/design/history-retention.md discusses the results.
 //
 // One dense tablet takes ten minutes of writes while five-minute scans overlap. The watermark is
 // the real store with a history window that reaches back to the oldest scan.

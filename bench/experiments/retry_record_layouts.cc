@@ -1,12 +1,12 @@
 // Compares RetryRecords with the usual layout, a map of results per client, for clients that send
-// one row at a time. journal/retry-records.md has the results.
+// one row at a time. journal/design/retry-records.md has the results.
 #include <benchmark/benchmark.h>
 
 #include <map>
 #include <unordered_map>
 
 #include "common/random.h"
-#include "tablet/retry_records.h"
+#include "tablet/deduplication/retry_records.h"
 
 namespace nyala {
 namespace {

@@ -9,9 +9,9 @@
 #include "client/blocking_client.h"
 #include "common/check.h"
 #include "exec/expression_builder.h"
-#include "exec/plan_codec.h"
+#include "exec/plan/plan_codec.h"
 #include "exec/scan_executor.h"
-#include "io/free_address.h"
+#include "io/network/free_address.h"
 #include "protocol/tserver_protocol.h"
 
 namespace nyala {

@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "common/check.h"
-#include "io/free_address.h"
+#include "io/network/free_address.h"
 #include "null_state_machine.h"
 
 namespace nyala {

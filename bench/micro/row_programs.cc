@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "common/row_program.h"
+#include "common/data/row_program.h"
 #include "exec/expression_builder.h"
 #include "shipment_stores.h"
 

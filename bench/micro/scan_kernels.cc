@@ -15,11 +15,11 @@
 
 #include "common/check.h"
 #include "common/random.h"
+#include "exec/aggregate/top_groups.h"
 #include "exec/expression_builder.h"
-#include "exec/plan_codec.h"
+#include "exec/plan/plan_codec.h"
 #include "exec/scan_executor.h"
 #include "exec/scan_merger.h"
-#include "exec/top_groups.h"
 
 namespace nyala {
 namespace {

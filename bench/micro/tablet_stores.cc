@@ -2,7 +2,7 @@
 // Each benchmark runs one scenario once and reports its figures as counters.
 #include <benchmark/benchmark.h>
 
-#include "common/key_encoding.h"
+#include "common/data/key_encoding.h"
 #include "shipment_stores.h"
 
 namespace nyala {

@@ -1,4 +1,4 @@
-"""The Python client of Nyala. docs/python-client.md is its manual."""
+"""The Python client of Nyala. docs/guide/python-client.md is its manual."""
 
 from nyala.client import Client, connect
 from nyala.errors import Error

@@ -7,7 +7,7 @@
 #include "cli/polling.h"
 #include "cli/trust_disk_command.h"
 #include "protocol/message_json.h"
-#include "server/data_directory.h"
+#include "server/identity/data_directory.h"
 
 namespace nyala {
 namespace {

@@ -7,9 +7,9 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/port_allocator.h"
-#include "common/machine_resources.h"
-#include "io/credentials.h"
+#include "common/process/machine_resources.h"
 #include "io/environment.h"
+#include "io/security/credentials.h"
 
 namespace nyala {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "cli/local_cluster.h"
-#include "server/http_endpoint.h"
+#include "server/process/http_endpoint.h"
 
 namespace nyala {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "cli/commands.h"
 #include "cli/directory_lock.h"
-#include "io/credentials.h"
+#include "io/security/credentials.h"
 
 namespace nyala {
 namespace {

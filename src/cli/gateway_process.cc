@@ -24,8 +24,8 @@
 #include "cli/postgres_runtime.h"
 #include "common/bytes.h"
 #include "gateway/data_directory.h"
-#include "io/credentials.h"
-#include "io/local_users.h"
+#include "io/security/credentials.h"
+#include "io/security/local_users.h"
 
 namespace nyala {
 namespace {

@@ -12,9 +12,9 @@
 #include "cli/connection_options.h"
 #include "cli/postgres_runtime.h"
 #include "cli/progress_bar.h"
-#include "interchange/backup.h"
-#include "interchange/table_export.h"
-#include "interchange/table_import.h"
+#include "interchange/backup/backup.h"
+#include "interchange/export/table_export.h"
+#include "interchange/import/table_import.h"
 #include "interchange/table_names.h"
 
 namespace nyala {

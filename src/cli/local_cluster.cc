@@ -10,8 +10,8 @@
 #include "cli/polling.h"
 #include "cli/postgres_runtime.h"
 #include "cli/server_process.h"
-#include "io/credentials.h"
-#include "server/http_endpoint.h"
+#include "io/security/credentials.h"
+#include "server/process/http_endpoint.h"
 
 namespace nyala {
 namespace {

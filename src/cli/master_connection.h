@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "cli/connection_options.h"
-#include "io/relay_probe.h"
+#include "io/rpc/relay_probe.h"
 #include "protocol/master_client.h"
 #include "protocol/tserver_protocol.h"
 

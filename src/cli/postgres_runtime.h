@@ -3,7 +3,7 @@
 // PostgreSQL refuses to run as root, and an unprivileged user cannot reach files below a directory
 // such as /root. So the programs, which are not secret, are staged in a public directory, and the
 // data directory is entered before privileges are dropped and is then named kDataDirectoryAlias.
-// No existing permission changes. See journal/gateway-process.md.
+// No existing permission changes. See journal/design/gateway-process.md.
 #pragma once
 
 #include <sys/types.h>

@@ -10,8 +10,8 @@
 #include "cli/commands.h"
 #include "cli/master_connection.h"
 #include "cli/polling.h"
+#include "server/identity/trust_disk.h"
 #include "server/server.h"
-#include "server/trust_disk.h"
 
 namespace nyala {
 namespace {

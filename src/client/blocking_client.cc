@@ -3,9 +3,9 @@
 #include <unistd.h>
 
 #include "client/context.h"
-#include "client/lease_thread.h"
-#include "client/table_scanner.h"
-#include "client/write_rerouter.h"
+#include "client/scan/table_scanner.h"
+#include "client/snapshot/lease_thread.h"
+#include "client/write/write_rerouter.h"
 
 namespace nyala {
 namespace {

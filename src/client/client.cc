@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "client/context.h"
-#include "client/latest_snapshot.h"
-#include "client/sql_values.h"
-#include "client/table_scanner.h"
+#include "client/scan/table_scanner.h"
+#include "client/snapshot/latest_snapshot.h"
+#include "client/write/sql_values.h"
 #include "protocol/master_conversion.h"
 
 namespace nyala {

@@ -48,11 +48,11 @@ struct ClientOptions {
   Duration lease_duration = std::chrono::seconds(60);
   /// Allows the writes to which a CHECK constraint or a SQL default applies (Table::sql_rules). It
   /// is off because nothing then evaluates them. Turn it on if the caller does, or if the rows are
-  /// known to be valid. See journal/sql-rules.md.
+  /// known to be valid. See journal/design/sql-rules.md.
   bool ignores_sql_rules = false;
   /// Skips normalize_sql_values, which copies and parses the affected columns. It is off because an
   /// invalid value makes SQL reads fail. Turn it on only for values that come from PostgreSQL or
-  /// from a backup. See journal/sql-rules.md.
+  /// from a backup. See journal/design/sql-rules.md.
   bool trusts_sql_values = false;
   /// For a SQL gateway: returns the RpcFence::generation of each call to a tablet server.
   std::function<uint64_t()> get_gateway_generation;

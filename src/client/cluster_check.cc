@@ -9,8 +9,8 @@
 #include <set>
 
 #include "client/context.h"
-#include "client/latest_snapshot.h"
 #include "client/master_call.h"
+#include "client/snapshot/latest_snapshot.h"
 
 namespace nyala::client_internal {
 namespace {

@@ -8,12 +8,12 @@
 #include <utility>
 
 #include "client/client.h"
-#include "client/cluster_clock.h"
-#include "client/lease.h"
-#include "client/router.h"
+#include "client/routing/router.h"
+#include "client/routing/server_pool.h"
 #include "client/scheduler.h"
-#include "client/server_pool.h"
-#include "client/write_pipeline.h"
+#include "client/snapshot/cluster_clock.h"
+#include "client/snapshot/lease.h"
+#include "client/write/write_pipeline.h"
 #include "protocol/master_client.h"
 
 namespace nyala::client_internal {

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "exec/expression_builder.h"
-#include "exec/key_selection.h"
-#include "exec/plan_codec.h"
-#include "exec/plan_validation.h"
+#include "exec/plan/key_selection.h"
+#include "exec/plan/plan_codec.h"
+#include "exec/plan/plan_validation.h"
 
 namespace nyala {
 namespace {

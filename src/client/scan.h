@@ -11,7 +11,7 @@
 
 #include "client/operation.h"
 #include "client/table.h"
-#include "common/column_batch.h"
+#include "common/data/column_batch.h"
 #include "exec/scan_plan.h"
 
 namespace nyala {

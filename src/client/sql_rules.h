@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "common/row_operation.h"
+#include "common/data/row_operation.h"
 
 namespace nyala {
 

@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "client/sql_rules.h"
+#include "common/data/partition.h"
+#include "common/data/schema.h"
 #include "common/ids.h"
-#include "common/partition.h"
-#include "common/schema.h"
 #include "io/network.h"
 
 namespace nyala {

@@ -10,8 +10,8 @@
 
 #include "client/operation.h"
 #include "client/table.h"
-#include "common/outcome_set.h"
-#include "common/row_operation.h"
+#include "common/data/outcome_set.h"
+#include "common/data/row_operation.h"
 #include "common/transaction_id.h"
 
 namespace nyala {

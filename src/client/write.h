@@ -8,7 +8,7 @@
 
 #include "client/operation.h"
 #include "client/table.h"
-#include "common/row_operation.h"
+#include "common/data/row_operation.h"
 
 namespace nyala {
 

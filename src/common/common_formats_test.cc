@@ -4,9 +4,9 @@
 #include <limits>
 
 #include "common/check.h"
-#include "common/partition.h"
+#include "common/data/partition.h"
+#include "common/data/row_operation.h"
 #include "common/random.h"
-#include "common/row_operation.h"
 
 namespace nyala {
 namespace {

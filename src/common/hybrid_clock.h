@@ -20,7 +20,7 @@ struct ClockReading {
 
 /// Follows the monotonic clock, and slews toward a target: the wall clock, kept within
 /// kMaxWallClockSkew of the median of the peers' wall clocks. So timestamps measure elapsed time,
-/// except across a step. See journal/cluster-time.md.
+/// except across a step. See journal/design/cluster-time.md.
 ///
 /// A new clock reads the target until it is synchronized: by a peer that already is, or else by its
 /// first issue_timestamp.

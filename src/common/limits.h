@@ -1,4 +1,5 @@
-// The input limits that docs/limits.md states. Larger input is refused with kLimitExceeded.
+// The input limits that docs/reference/limits.md states. Larger input is refused with
+// kLimitExceeded.
 #pragma once
 
 #include <cstddef>

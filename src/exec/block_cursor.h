@@ -5,9 +5,9 @@
 #include <span>
 #include <string_view>
 
+#include "common/data/types.h"
 #include "common/ids.h"
 #include "common/result.h"
-#include "common/types.h"
 
 namespace nyala {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "exec/plan_validation.h"
+#include "exec/plan/plan_validation.h"
 
 namespace nyala {
 namespace {

@@ -6,9 +6,9 @@
 #include <optional>
 #include <vector>
 
-#include "exec/cache_matching.h"
-#include "exec/entry_plan.h"
-#include "exec/scan_cache.h"
+#include "exec/cache/cache_matching.h"
+#include "exec/cache/entry_plan.h"
+#include "exec/cache/scan_cache.h"
 #include "exec/scan_executor.h"
 
 namespace nyala {

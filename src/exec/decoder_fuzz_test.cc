@@ -1,8 +1,8 @@
 // Mutated plans and partial results must give an error or a result, never a crash.
 #include <gtest/gtest.h>
 
-#include "exec/plan_codec.h"
-#include "exec/plan_validation.h"
+#include "exec/plan/plan_codec.h"
+#include "exec/plan/plan_validation.h"
 #include "exec/scan_merger.h"
 #include "exec/testing/plan_generator.h"
 #include "exec/testing/scan_driver.h"

@@ -10,9 +10,9 @@
 #include <ranges>
 #include <utility>
 
-#include "common/type_categories.h"
-#include "exec/comparison_kinds.h"
-#include "exec/plan_validation.h"
+#include "common/data/type_categories.h"
+#include "exec/expression/comparison_kinds.h"
+#include "exec/plan/plan_validation.h"
 #include "exec/testing/plan_generator.h"
 #include "exec/testing/reference_evaluator.h"
 #include "exec/testing/scan_driver.h"

@@ -4,7 +4,7 @@
 #include <utility>
 #include <vector>
 
-#include "common/schema.h"
+#include "common/data/schema.h"
 #include "exec/scan_plan.h"
 
 namespace nyala {

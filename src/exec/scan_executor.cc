@@ -1,13 +1,13 @@
 #include "exec/scan_executor.h"
 
 #include "common/check.h"
-#include "exec/aggregation_state.h"
-#include "exec/batch_evaluator.h"
-#include "exec/block_pruning.h"
-#include "exec/compiled_plan.h"
-#include "exec/plan_validation.h"
-#include "exec/row_buffer.h"
-#include "exec/top_rows.h"
+#include "exec/aggregate/aggregation_state.h"
+#include "exec/expression/batch_evaluator.h"
+#include "exec/plan/block_pruning.h"
+#include "exec/plan/compiled_plan.h"
+#include "exec/plan/plan_validation.h"
+#include "exec/result/row_buffer.h"
+#include "exec/result/top_rows.h"
 
 namespace nyala {
 

@@ -6,12 +6,12 @@
 #include <memory>
 #include <string>
 
-#include "common/column_batch.h"
+#include "common/data/column_batch.h"
+#include "common/data/schema.h"
 #include "common/result.h"
-#include "common/schema.h"
+#include "exec/aggregate/group_pruning.h"
 #include "exec/block_cursor.h"
-#include "exec/group_pruning.h"
-#include "exec/partial_slice.h"
+#include "exec/result/partial_slice.h"
 #include "exec/scan_plan.h"
 
 namespace nyala {

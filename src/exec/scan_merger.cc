@@ -1,9 +1,9 @@
 #include "exec/scan_merger.h"
 
-#include "exec/aggregation_state.h"
-#include "exec/plan_validation.h"
-#include "exec/row_buffer.h"
-#include "exec/top_groups.h"
+#include "exec/aggregate/aggregation_state.h"
+#include "exec/aggregate/top_groups.h"
+#include "exec/plan/plan_validation.h"
+#include "exec/result/row_buffer.h"
 
 namespace nyala {
 

@@ -5,7 +5,7 @@
 #include <memory>
 #include <string_view>
 
-#include "common/column_batch.h"
+#include "common/data/column_batch.h"
 #include "common/result.h"
 #include "exec/scan_plan.h"
 

@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "common/expression.h"
+#include "common/data/expression.h"
+#include "common/data/schema.h"
+#include "common/data/types.h"
 #include "common/ids.h"
-#include "common/schema.h"
-#include "common/types.h"
 
 namespace nyala {
 

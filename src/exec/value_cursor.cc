@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "exec/row_set.h"
+#include "exec/kernels/row_set.h"
 
 namespace nyala {
 

@@ -9,8 +9,8 @@
 #include <fstream>
 #include <iterator>
 
-#include "common/machine_resources.h"
-#include "gateway/catalog_check.h"
+#include "common/process/machine_resources.h"
+#include "gateway/catalog/catalog_check.h"
 #include "gateway/data_directory.h"
 #include "gateway/shared_state.h"
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/blocking_client.h"
-#include "gateway/error_bridge.h"
+#include "gateway/postgres/error_bridge.h"
 
 namespace nyala {
 

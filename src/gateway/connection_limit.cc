@@ -7,7 +7,7 @@
 
 #include "common/bytes.h"
 #include "gateway/backend_client.h"
-#include "gateway/error_bridge.h"
+#include "gateway/postgres/error_bridge.h"
 #include "gateway/shared_state.h"
 #include "protocol/ddl_entry.h"
 

@@ -4,9 +4,9 @@
 
 #include <chrono>
 
-#include "gateway/ddl/catalog_worker.h"
-#include "gateway/error_bridge.h"
+#include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/local_features.h"
+#include "gateway/postgres/error_bridge.h"
 #include "gateway/shared_state.h"
 
 namespace nyala {

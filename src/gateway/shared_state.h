@@ -6,9 +6,9 @@
 #include <chrono>
 #include <cstdint>
 
-#include "client/server_avoidance.h"
+#include "client/routing/server_circuit_breaker.h"
 #include "common/ids.h"
-#include "gateway/applied_commits.h"
+#include "gateway/catalog/applied_commits.h"
 #include "gateway/postgres.h"
 
 extern "C" {
@@ -18,7 +18,7 @@ extern "C" {
 namespace nyala {
 
 /// The gateway's standing with the masters, which outlasts the crash of a backend. See
-/// master/gateway_registry.h.
+/// master/gateway/gateway_registry.h.
 struct Registration {
   void record_definitions(uint64_t entry_position) {
     uint64_t known = definition_position;

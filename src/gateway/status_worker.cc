@@ -6,9 +6,9 @@
 #include <unistd.h>
 
 #include "gateway/backend_client.h"
-#include "gateway/background_worker.h"
 #include "gateway/data_directory.h"
-#include "gateway/ddl/ddl_replay.h"
+#include "gateway/ddl/replay/ddl_replay.h"
+#include "gateway/postgres/background_worker.h"
 #include "gateway/shared_state.h"
 
 extern "C" {

@@ -6,7 +6,7 @@
 #include <functional>
 #include <future>
 
-#include "common/machine_resources.h"
+#include "common/process/machine_resources.h"
 #include "common/result.h"
 
 namespace nyala {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "common/metrics.h"
+#include "common/process/metrics.h"
 #include "common/random.h"
 #include "io/event_loop.h"
 #include "io/file_system.h"

@@ -6,10 +6,10 @@
 #include <optional>
 
 #include "common/limits.h"
-#include "io/descriptor_budget.h"
-#include "io/route_selector.h"
-#include "io/rpc_frame.h"
-#include "io/rpc_relay.h"
+#include "io/rpc/route_selector.h"
+#include "io/rpc/rpc_frame.h"
+#include "io/rpc/rpc_relay.h"
+#include "io/runtime/descriptor_budget.h"
 
 namespace nyala {
 namespace {

@@ -25,7 +25,7 @@ using RpcCallId = TaggedInteger<struct RpcCallIdTag, uint64_t>;
 using RelayFinder = std::function<std::vector<Address>(const Address& target)>;
 
 /// Makes a call fail with kStaleCatalog if the server's fence is above `generation`. Gateways use
-/// it; see master/gateway_registry.h.
+/// it; see master/gateway/gateway_registry.h.
 struct RpcFence {
   /// 0 is never refused.
   uint64_t generation = 0;
@@ -61,7 +61,7 @@ class RpcClient {
   /// is Connection::is_refused.
   void set_disconnect_callback(std::function<void(const Address&, bool is_refused)> on_disconnect);
   /// From now on, a server that answers through a relay but not directly is reached through the
-  /// relay (io/route_selector.h). A change of route is a disconnection.
+  /// relay (io/rpc/route_selector.h). A change of route is a disconnection.
   void enable_relays(RelayFinder find_relays);
   bool is_relayed(const Address& address) const;
   /// From now on, the servers of another cluster than that of `pin` refuse calls with kUnavailable.

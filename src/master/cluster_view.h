@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "common/ids.h"
-#include "master/catalog.pb.h"
+#include "master/catalog/catalog.pb.h"
 #include "master/master_options.h"
 
 namespace nyala {

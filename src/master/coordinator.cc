@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "master/cluster_report.h"
+#include "master/console/cluster_report.h"
 
 namespace nyala {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <optional>
 
-#include "master/catalog_replica.h"
-#include "master/command_dispatcher.h"
+#include "master/catalog/catalog_replica.h"
+#include "master/placement/command_dispatcher.h"
 
 namespace nyala {
 

@@ -11,7 +11,7 @@ struct MasterOptions {
   /// For tables that do not specify one.
   uint32_t replication_factor = 3;
   /// The number of Raft peers that placement aims to give each tablet server. Fewer peers batch
-  /// messages better, and more peers repair faster: see journal/copyset-placement.md.
+  /// messages better, and more peers repair faster: see journal/design/copyset-placement.md.
   uint32_t copyset_width = 10;
   /// A tablet server without a heartbeat for this long is not live, and receives no replicas.
   Duration liveness_timeout = std::chrono::seconds(3);
@@ -25,7 +25,7 @@ struct MasterOptions {
   /// Makes this master the only voter, and gives up the catalog changes that it has missed. It
   /// restores service after the permanent loss of a majority of the masters, and is off because it
   /// splits the cluster if they are only unreachable. It must equal the incarnation of this start,
-  /// so that it cannot apply twice. See journal/server-identity.md.
+  /// so that it cannot apply twice. See journal/design/server-identity.md.
   std::optional<uint64_t> recovery_incarnation;
 };
 

@@ -5,14 +5,14 @@
 
 #include <algorithm>
 
-#include "master/console.h"
-#include "master/durable_contact_log.h"
-#include "master/master_disk_check.h"
-#include "master/master_group.h"
-#include "master/producer_service.h"
-#include "master/server_service.h"
-#include "master/table_service.h"
-#include "server/trust_disk.h"
+#include "master/catalog/producer_service.h"
+#include "master/catalog/table_service.h"
+#include "master/console/console.h"
+#include "master/membership/durable_contact_log.h"
+#include "master/membership/master_disk_check.h"
+#include "master/membership/master_group.h"
+#include "master/membership/server_service.h"
+#include "server/identity/trust_disk.h"
 
 namespace nyala {
 namespace {

@@ -1,7 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "master/master_server.h"
-#include "server/server_program.h"
+#include "server/process/server_program.h"
 
 namespace nyala {
 namespace {
@@ -34,7 +34,7 @@ void add_master_flags(CLI::App& app, MasterOptions& options) {
       ->capture_default_str();
   app.add_option(
       "--recover-incarnation", options.recovery_incarnation,
-      "Continue without the other masters, which are lost for good; see docs/operations.md");
+      "Continue without the other masters, which are lost for good; see docs/guide/operations.md");
   add_seconds_flag(app, "--repair-grace-seconds", options.repair_grace_period,
                    "Silence after which a tablet server's replicas are replaced");
   add_seconds_flag(app, "--balance-delay-seconds", options.balance_delay,

@@ -1,4 +1,4 @@
-// The gateways' part of an entry of the DDL log. See docs/formats/ddl-payload.md.
+// The gateways' part of an entry of the DDL log. See docs/internals/formats/ddl-payload.md.
 #pragma once
 
 #include <cstdint>

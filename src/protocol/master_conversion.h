@@ -1,7 +1,7 @@
 // Conversions between the messages of master.proto and the types of src/common.
 #pragma once
 
-#include "common/partition.h"
+#include "common/data/partition.h"
 #include "common/transaction_id.h"
 #include "protocol/master.pb.h"
 

@@ -1,7 +1,7 @@
 // The canonical form of pb::SqlRules, on which masters and gateways agree.
 #pragma once
 
-#include "common/schema.h"
+#include "common/data/schema.h"
 #include "protocol/master.pb.h"
 
 namespace nyala {

@@ -1,5 +1,5 @@
-// The messages of atomic commits. docs/transactions.md describes the protocol, and
-// docs/formats/tablet-protocol.md the bytes.
+// The messages of atomic commits. docs/internals/transactions.md describes the protocol, and
+// docs/internals/formats/tablet-protocol.md the bytes.
 #pragma once
 
 #include <map>
@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "common/outcome_set.h"
+#include "common/data/outcome_set.h"
 #include "common/transaction_id.h"
 #include "protocol/tserver_protocol.h"
 

@@ -1,4 +1,5 @@
-// The messages between clients and tablet servers. docs/formats/tablet-protocol.md has the bytes.
+// The messages between clients and tablet servers. docs/internals/formats/tablet-protocol.md has
+// the bytes.
 //
 // A request names tablets, and its response accounts for each of them exactly once. An RPC error
 // applies to the whole request. Every response carries the server's hybrid logical clock.
@@ -12,9 +13,9 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "common/data/row_operation.h"
 #include "common/ids.h"
 #include "common/result.h"
-#include "common/row_operation.h"
 #include "io/rpc.h"
 
 namespace nyala {
@@ -191,7 +192,7 @@ struct TabletVoter {
   Term term;
 };
 
-/// client/snapshot_quorum.h says which responses make a latest snapshot.
+/// client/snapshot/snapshot_quorum.h says which responses make a latest snapshot.
 struct VoterStateResponse {
   Timestamp server_clock;
   ServerId server_id;

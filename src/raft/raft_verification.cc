@@ -1,4 +1,4 @@
-// Recovery of a replica whose disk may be an old image. See journal/server-identity.md.
+// Recovery of a replica whose disk may be an old image. See journal/design/server-identity.md.
 //
 // Every vote that the replica has forgotten went to a candidate that stored the term, and every
 // committed entry that it has forgotten is in another voter's log. So it adopts the highest term of

@@ -1,2 +1,1 @@
 nyala_add_component(replication DEPENDS nyala_io nyala_raft nyala_wal TEST_DEPENDS nyala_sim)
-target_sources(replication_test PRIVATE testing/list_state_machine.cc testing/simulated_hosts.cc)

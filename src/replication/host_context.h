@@ -6,9 +6,9 @@
 #include <set>
 #include <vector>
 
-#include "replication/copy_throttle.h"
-#include "replication/peer_transport.h"
-#include "replication/wal_records.h"
+#include "replication/copy/copy_throttle.h"
+#include "replication/log/wal_records.h"
+#include "replication/peer/peer_transport.h"
 
 namespace nyala {
 

@@ -4,10 +4,10 @@
 #include <memory>
 #include <optional>
 
-#include "replication/copy_source.h"
-#include "replication/copy_target.h"
-#include "replication/election_timer.h"
-#include "replication/replica_phase.h"
+#include "replication/copy/copy_source.h"
+#include "replication/copy/copy_target.h"
+#include "replication/lifecycle/replica_phase.h"
+#include "replication/peer/election_timer.h"
 
 namespace nyala {
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <set>
 
-#include "replication/log_trimmer.h"
-#include "replication/read_coordinator.h"
+#include "replication/log/log_trimmer.h"
+#include "replication/read/read_coordinator.h"
 
 namespace nyala {
 namespace {

@@ -1,5 +1,5 @@
 // The multi-Raft driver: all replicas of one server, on one WAL and one connection per peer.
-// docs/replication.md describes the protocols.
+// docs/internals/replication.md describes the protocols.
 //
 // Thread ownership: everything here belongs to the event loop. A callback runs exactly once, unless
 // the host is destroyed first, and never inside the call that it was passed to.
@@ -15,7 +15,7 @@
 #include "io/environment.h"
 #include "io/rpc.h"
 #include "raft/configuration.h"
-#include "replication/retired_tablets.h"
+#include "replication/lifecycle/retired_tablets.h"
 #include "replication/state_machine.h"
 #include "wal/wal_position.h"
 
@@ -196,7 +196,7 @@ struct PeerStatus {
   bool is_disk_full = false;
 };
 
-/// See server/lineage.h.
+/// See server/identity/disk_generation.h.
 enum class LineageVerdict : uint8_t {
   kOutdated,
   /// Accepted, but a restart of this server would accept the previous lineage again.
@@ -232,7 +232,7 @@ struct ReplicaHostOptions {
   /// A server gives up its leaderships when one WAL write has taken this long.
   Duration disk_hang_timeout = std::chrono::seconds(5);
   /// A leader sends at once only to the followers that a majority needs, and to the others if those
-  /// take this long. Zero sends to all at once. See journal/deferred-follower.md.
+  /// take this long. Zero sends to all at once. See journal/design/deferred-follower.md.
   Duration hedge_delay = std::chrono::milliseconds(10);
   /// The longest that an idle WAL waits for more records, while they usually come.
   Duration max_commit_delay = std::chrono::microseconds(500);

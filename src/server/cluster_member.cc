@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <set>
 
-#include "server/command_executor.h"
-#include "server/trust_disk.h"
+#include "server/heartbeat/command_executor.h"
+#include "server/identity/trust_disk.h"
 
 namespace nyala {
 namespace {

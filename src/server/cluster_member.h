@@ -6,7 +6,7 @@
 #include <string>
 
 #include "protocol/master.pb.h"
-#include "server/contact_log.pb.h"
+#include "server/heartbeat/contact_log.pb.h"
 #include "server/server.h"
 
 namespace nyala {

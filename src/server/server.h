@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "io/boot_record.h"
 #include "io/environment.h"
+#include "io/file/boot_record.h"
 #include "replication/replica_host.h"
 
 namespace nyala {

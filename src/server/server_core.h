@@ -5,10 +5,10 @@
 #include <memory>
 #include <optional>
 
-#include "server/data_directory.h"
-#include "server/disk_verifier.h"
+#include "server/identity/data_directory.h"
+#include "server/identity/disk_verifier.h"
+#include "server/identity/stale_disk_detector.h"
 #include "server/server.h"
-#include "server/witness.h"
 
 namespace nyala {
 

@@ -1,4 +1,4 @@
-#include "io/reserved_metadata_file.h"
+#include "io/file/reserved_metadata_file.h"
 
 #include <gtest/gtest.h>
 

@@ -4,7 +4,7 @@
 
 #include <mutex>
 
-#include "storage/shared_context.h"
+#include "storage/cache/shared_context.h"
 
 namespace nyala::storage {
 

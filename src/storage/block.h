@@ -5,14 +5,14 @@
 #include <string>
 #include <vector>
 
-#include "storage/column_layout.h"
-#include "storage/deferred_writes.h"
-#include "storage/key_index.h"
-#include "storage/memory_account.h"
-#include "storage/page.h"
-#include "storage/stored_block.h"
-#include "storage/undo_log.h"
-#include "storage/value_bounds.h"
+#include "storage/cache/memory_account.h"
+#include "storage/cache/stored_block.h"
+#include "storage/format/column_layout.h"
+#include "storage/format/page.h"
+#include "storage/format/value_bounds.h"
+#include "storage/history/undo_log.h"
+#include "storage/index/key_index.h"
+#include "storage/write/deferred_writes.h"
 
 namespace nyala::storage {
 

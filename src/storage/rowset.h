@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "storage/block.h"
-#include "storage/rowset_statistics.h"
+#include "storage/read/rowset_statistics.h"
 #include "storage/unique_id.h"
 
 namespace nyala::storage {

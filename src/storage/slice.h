@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "common/ids.h"
-#include "storage/memory_account.h"
+#include "storage/cache/memory_account.h"
 
 namespace nyala::storage {
 

@@ -7,8 +7,8 @@
 #include <mutex>
 #include <thread>
 
-#include "storage/test_generator.h"
-#include "storage/test_scan.h"
+#include "storage/testing/test_generator.h"
+#include "storage/testing/test_scan.h"
 
 namespace nyala::storage::testing {
 namespace {

@@ -7,11 +7,11 @@
 #include <set>
 #include <variant>
 
-#include "common/outcome_set.h"
-#include "storage/test_aggregation.h"
-#include "storage/test_generator.h"
-#include "storage/test_machine.h"
-#include "storage/test_scan.h"
+#include "common/data/outcome_set.h"
+#include "storage/testing/test_aggregation.h"
+#include "storage/testing/test_generator.h"
+#include "storage/testing/test_machine.h"
+#include "storage/testing/test_scan.h"
 
 namespace nyala::storage::testing {
 namespace {

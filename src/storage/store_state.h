@@ -7,14 +7,14 @@
 #include <string>
 #include <vector>
 
-#include "storage/deleted_rows.h"
-#include "storage/file_usage.h"
-#include "storage/history_retention.h"
-#include "storage/overwritten_cells.h"
+#include "storage/cache/shared_context.h"
+#include "storage/format/timestamp_map.h"
+#include "storage/history/deleted_rows.h"
+#include "storage/history/history_retention.h"
+#include "storage/history/overwritten_cells.h"
+#include "storage/maintenance/file_usage.h"
 #include "storage/rowset.h"
-#include "storage/shared_context.h"
 #include "storage/slice.h"
-#include "storage/timestamp_map.h"
 
 namespace nyala::storage {
 

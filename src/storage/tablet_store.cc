@@ -1,13 +1,13 @@
 #include "storage/tablet_store.h"
 
-#include "storage/flush.h"
-#include "storage/merge.h"
-#include "storage/metadata_prefetch.h"
-#include "storage/operation_applier.h"
-#include "storage/operation_evaluator.h"
-#include "storage/recovery.h"
-#include "storage/scrub.h"
-#include "storage/snapshot.h"
+#include "storage/cache/metadata_prefetch.h"
+#include "storage/maintenance/flush.h"
+#include "storage/maintenance/merge.h"
+#include "storage/maintenance/recovery.h"
+#include "storage/maintenance/scrub.h"
+#include "storage/read/snapshot.h"
+#include "storage/write/operation_applier.h"
+#include "storage/write/operation_evaluator.h"
 
 namespace nyala {
 namespace storage {

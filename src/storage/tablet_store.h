@@ -1,4 +1,4 @@
-// The versioned rows of one tablet replica. docs/storage.md describes the design.
+// The versioned rows of one tablet replica. docs/internals/storage.md describes the design.
 #pragma once
 
 #include <chrono>
@@ -10,10 +10,10 @@
 #include <string_view>
 #include <vector>
 
+#include "common/data/key_encoding.h"
+#include "common/data/row_operation.h"
+#include "common/data/schema.h"
 #include "common/ids.h"
-#include "common/key_encoding.h"
-#include "common/row_operation.h"
-#include "common/schema.h"
 #include "exec/block_cursor.h"
 #include "exec/block_directory.h"
 #include "io/environment.h"

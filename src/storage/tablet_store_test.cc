@@ -5,10 +5,10 @@
 
 #include <numeric>
 
-#include "storage/manifest.h"
-#include "storage/test_generator.h"
-#include "storage/test_machine.h"
-#include "storage/test_scan.h"
+#include "storage/format/manifest.h"
+#include "storage/testing/test_generator.h"
+#include "storage/testing/test_machine.h"
+#include "storage/testing/test_scan.h"
 
 namespace nyala::storage::testing {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "common/check.h"
 #include "protocol/transaction_fields.h"
-#include "storage/compression.h"
+#include "storage/format/compression.h"
 
 namespace nyala {
 namespace {

@@ -1,4 +1,4 @@
-// The payloads of a tablet's log entries. docs/formats/tablet-protocol.md has the bytes.
+// The payloads of a tablet's log entries. docs/internals/formats/tablet-protocol.md has the bytes.
 #pragma once
 
 #include <string>

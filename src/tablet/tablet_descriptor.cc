@@ -1,6 +1,6 @@
 #include "tablet/tablet_descriptor.h"
 
-#include "common/row_operation.h"
+#include "common/data/row_operation.h"
 
 namespace nyala {
 namespace {

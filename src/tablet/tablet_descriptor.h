@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
-#include "common/partition.h"
-#include "common/schema.h"
+#include "common/data/partition.h"
+#include "common/data/schema.h"
 
 namespace nyala {
 

@@ -4,7 +4,7 @@
 
 #include "common/check.h"
 #include "io/resource_errors.h"
-#include "tablet/saved_transactions.h"
+#include "tablet/transaction/saved_transactions.h"
 
 namespace nyala {
 namespace {

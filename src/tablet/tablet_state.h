@@ -7,10 +7,10 @@
 
 #include "raft/log_entry.h"
 #include "storage/tablet_store.h"
-#include "tablet/producer_archive.h"
-#include "tablet/retry_records.h"
+#include "tablet/deduplication/producer_archive.h"
+#include "tablet/deduplication/retry_records.h"
 #include "tablet/snapshot_leases.h"
-#include "tablet/transaction_table.h"
+#include "tablet/transaction/transaction_table.h"
 
 namespace nyala {
 

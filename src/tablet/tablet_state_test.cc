@@ -4,7 +4,7 @@
 
 #include "common/check.h"
 #include "common/lease_limits.h"
-#include "protocol/key_footprint.h"
+#include "protocol/read_write_set.h"
 #include "sim/simulation.h"
 
 namespace nyala {

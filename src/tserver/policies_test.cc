@@ -3,9 +3,9 @@
 
 #include <algorithm>
 
-#include "tserver/maintenance_policy.h"
-#include "tserver/maintenance_ranking.h"
-#include "tserver/memory_budget.h"
+#include "tserver/flow/memory_budget.h"
+#include "tserver/maintenance/maintenance_policy.h"
+#include "tserver/maintenance/maintenance_ranking.h"
 
 namespace nyala {
 namespace {

@@ -6,8 +6,8 @@
 #include <functional>
 
 #include "tablet/tablet.h"
-#include "tserver/long_work_scheduler.h"
-#include "tserver/memory_budget.h"
+#include "tserver/flow/long_work_scheduler.h"
+#include "tserver/flow/memory_budget.h"
 #include "tserver/tserver_metrics.h"
 
 namespace nyala {

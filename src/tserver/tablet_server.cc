@@ -5,16 +5,16 @@
 #include <algorithm>
 #include <set>
 
-#include "common/machine_resources.h"
+#include "common/process/machine_resources.h"
 #include "protocol/master_conversion.h"
 #include "server/cluster_member.h"
-#include "tserver/decision_service.h"
-#include "tserver/open_scans.h"
-#include "tserver/producer_handover.h"
-#include "tserver/read_service.h"
-#include "tserver/scrubber.h"
-#include "tserver/transaction_resolver.h"
-#include "tserver/write_service.h"
+#include "tserver/maintenance/producer_transfer.h"
+#include "tserver/maintenance/scrubber.h"
+#include "tserver/read/open_scans.h"
+#include "tserver/read/read_service.h"
+#include "tserver/transaction/decision_service.h"
+#include "tserver/transaction/transaction_resolver.h"
+#include "tserver/write/write_service.h"
 
 namespace nyala {
 namespace {

@@ -1,14 +1,14 @@
-// The tablet server. docs/tablet-server.md describes it.
+// The tablet server. docs/internals/tablet-server.md describes it.
 #pragma once
 
 #include <functional>
 #include <memory>
 #include <optional>
 
-#include "exec/scan_cache.h"
+#include "exec/cache/scan_cache.h"
 #include "server/server.h"
 #include "storage/tablet_store.h"
-#include "tserver/maintenance_policy.h"
+#include "tserver/maintenance/maintenance_policy.h"
 
 namespace nyala {
 

@@ -4,11 +4,11 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
-#include "common/heap_prefaulter.h"
-#include "common/machine_resources.h"
-#include "io/descriptor_budget.h"
-#include "server/server_program.h"
-#include "tserver/memory_budget.h"
+#include "common/process/heap_prefaulter.h"
+#include "common/process/machine_resources.h"
+#include "io/runtime/descriptor_budget.h"
+#include "server/process/server_program.h"
+#include "tserver/flow/memory_budget.h"
 #include "tserver/tablet_server.h"
 
 #ifdef NYALA_MIMALLOC
@@ -25,7 +25,7 @@ constexpr size_t kBytesPerThread = size_t{32} << 20;
 /// stays resident for this long, unless the process nears its limit.
 [[maybe_unused]] constexpr std::chrono::milliseconds kPurgeDelay = std::chrono::minutes(10);
 
-/// journal/memory-limit.md has what each setting saves.
+/// journal/design/memory-limit.md has what each setting saves.
 void fit_process_to_limit(nyala::RealEnvironmentOptions& environment, size_t limit_bytes) {
   size_t& thread_count = environment.executor_thread_count;
   if (thread_count == 0) thread_count = nyala::get_available_cpu_count();

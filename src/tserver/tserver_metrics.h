@@ -1,8 +1,8 @@
-// The tablet server's Prometheus metrics. docs/tablet-server.md lists them.
+// The tablet server's Prometheus metrics. docs/internals/tablet-server.md lists them.
 #pragma once
 
 #include "common/ids.h"
-#include "common/metrics.h"
+#include "common/process/metrics.h"
 
 namespace nyala {
 

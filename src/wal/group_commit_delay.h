@@ -10,7 +10,7 @@ namespace nyala {
 /// A client's batch reaches a server twice within a millisecond: from the client, and from a leader
 /// that the server follows. A short delay then saves one of two syncs. It is a pure loss when
 /// nothing follows the first record, so it is used only while something usually does.
-/// journal/wal-group-commit.md has the measurements.
+/// journal/design/wal-group-commit.md has the measurements.
 class GroupCommitDelay {
  public:
   explicit GroupCommitDelay(Duration max_delay) : max_delay_(max_delay) {}

@@ -1,4 +1,4 @@
-// The framing of batches and records. docs/formats/wal.md specifies it.
+// The framing of batches and records. docs/internals/formats/wal.md specifies it.
 #pragma once
 
 #include <functional>

@@ -11,7 +11,7 @@
 #include <filesystem>
 #include <future>
 
-#include "common/machine_resources.h"
+#include "common/process/machine_resources.h"
 #include "workload/sql_connection.h"
 
 namespace nyala::workload {

@@ -3,8 +3,8 @@
 
 #include <vector>
 
+#include "common/data/row_operation.h"
 #include "common/random.h"
-#include "common/row_operation.h"
 #include "workload/options.h"
 #include "workload/shipments.h"
 

@@ -1,4 +1,4 @@
-// The parameters of a benchmark run. docs/benchmark.md describes each.
+// The parameters of a benchmark run. docs/reference/benchmark.md describes each.
 #pragma once
 
 #include <cstdint>

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <fstream>
 
-#include "common/metrics.h"
+#include "common/process/metrics.h"
 
 namespace nyala::workload {
 namespace {

@@ -1,4 +1,5 @@
-// The figures of a run. The JSON keys are a stable interface, listed in docs/benchmark.md.
+// The figures of a run. The JSON keys are a stable interface, listed in
+// docs/reference/benchmark.md.
 #pragma once
 
 #include <nlohmann/json.hpp>

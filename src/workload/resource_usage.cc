@@ -4,8 +4,8 @@
 #include <absl/strings/str_split.h>
 
 #include "cli/master_connection.h"
-#include "common/machine_resources.h"
-#include "server/http_endpoint.h"
+#include "common/process/machine_resources.h"
+#include "server/process/http_endpoint.h"
 
 namespace nyala::workload {
 namespace {

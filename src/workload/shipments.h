@@ -9,7 +9,7 @@
 #include <string_view>
 #include <vector>
 
-#include "common/types.h"
+#include "common/data/types.h"
 
 namespace nyala::workload {
 

@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "common/data/types.h"
 #include "common/ids.h"
-#include "common/types.h"
 
 namespace nyala::workload {
 

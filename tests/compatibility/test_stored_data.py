@@ -15,7 +15,7 @@ from compatibility.stored_table import (
     GENERATED_ROWS,
     NODE_NAMES,
 )
-from interchange.table_helpers import assert_refused
+from process.interchange.table_helpers import assert_refused
 
 
 def start_from_fixture(create_cluster, version):

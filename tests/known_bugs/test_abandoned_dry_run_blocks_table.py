@@ -1,6 +1,6 @@
 """A dry run that no abort follows blocks its table, although its client no longer waits.
 
-journal/bug-cancelled-dry-run-blocks-table.md has the cause.
+journal/bugs/open/cancelled-dry-run-blocks-table.md has the cause.
 """
 
 import psycopg

@@ -1,4 +1,4 @@
-"""See journal/bug-aborted-chunks-keep-disk-full.md."""
+"""See journal/bugs/open/aborted-chunks-keep-disk-full.md."""
 
 import pytest
 from cluster_control import poll_until

@@ -1,6 +1,6 @@
 """Statements that later ones have superseded keep a whole backup from being taken.
 
-journal/bug-ddl-log-never-shrinks.md has the cause.
+journal/bugs/open/ddl-log-never-shrinks.md has the cause.
 """
 
 from known_bugs.marks import assert_equal, deterministic_bug

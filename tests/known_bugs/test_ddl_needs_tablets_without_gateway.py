@@ -1,6 +1,6 @@
 """DDL fails with 40003 while a gateway is missing and a tablet has no majority.
 
-journal/bug-ddl-needs-tablets-without-gateway.md shows why no fix is possible.
+journal/bugs/open/ddl-needs-tablets-without-gateway.md shows why no fix is possible.
 """
 
 from known_bugs.marks import assert_equal, deterministic_bug

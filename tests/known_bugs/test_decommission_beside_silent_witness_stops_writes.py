@@ -1,4 +1,4 @@
-"""See journal/bug-decommission-beside-silent-witness-stops-writes.md."""
+"""See journal/bugs/open/decommission-beside-silent-witness-stops-writes.md."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor

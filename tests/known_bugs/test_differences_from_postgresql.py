@@ -1,6 +1,6 @@
 """Accepted SQL whose result differs from PostgreSQL's.
 
-journal/bug-differences-from-postgresql.md has the causes.
+journal/bugs/open/differences-from-postgresql.md has the causes.
 """
 
 import pytest

@@ -1,6 +1,6 @@
 """Import refuses an export whose row equals a header in which every name needs quotes.
 
-journal/bug-export-row-equal-to-header.md has the cause.
+journal/bugs/open/export-row-equal-to-header.md has the cause.
 """
 
 from known_bugs.marks import assert_equal, deterministic_bug

@@ -1,15 +1,15 @@
 """A running tablet refuses writes while the masters and half of the tablet servers are down.
 
-journal/bug-healthy-tablet-refuses-writes-without-masters.md has the cause.
+journal/bugs/open/healthy-tablet-refuses-writes-without-masters.md has the cause.
 """
 
 import time
 
 import nyala
 import pytest
-from cluster.test_partitioned_commit_order import create_sole_voter_tables
 from known_bugs.marks import assert_equal, timing_dependent_bug
 from known_bugs.test_server_behind_two_relays_stops_writes import try_insert
+from process.cluster.test_partitioned_commit_order import create_sole_voter_tables
 
 
 @timing_dependent_bug

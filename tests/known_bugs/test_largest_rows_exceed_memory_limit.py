@@ -1,6 +1,6 @@
 """Eight writers of rows of 30 MB take servers up to a quarter past a memory limit of 256 MiB.
 
-journal/bug-largest-rows-exceed-memory-limit.md has the cause.
+journal/bugs/open/largest-rows-exceed-memory-limit.md has the cause.
 """
 
 import os

@@ -1,21 +1,21 @@
 """Faults that look like harmless ones, and the reverse.
 
-journal/bug-limits-of-disk-checks.md, journal/bug-restored-sole-voter-loses-writes.md,
-journal/bug-copy-of-silent-server-takes-identity.md, journal/bug-drop-table-trusts-declared-loss.md,
-journal/bug-former-identity-blocks-masters-after-power-loss.md and
-journal/bug-unreachable-witnesses.md say why.
+journal/bugs/open/limits-of-disk-checks.md, journal/bugs/fixed/replication/restored-sole-voter-loses-writes.md,
+journal/bugs/open/copy-of-silent-server-takes-identity.md, journal/bugs/open/drop-table-trusts-declared-loss.md,
+journal/bugs/open/former-identity-blocks-masters-after-power-loss.md and
+journal/bugs/open/unreachable-witnesses.md say why.
 """
 
 import shutil
 from contextlib import suppress
 
 import nyala
-from cluster.checked_load import get_cluster_status, wait_until_healthy
-from cluster.test_copied_servers import resume_original_beside_copy, write_to_dropped_table
-from cluster.test_silent_servers import create_sole_replica_cluster
 from cluster_control import poll_until, wait_until
 from faults.disks import restore_images, save_images
 from known_bugs.marks import assert_equal, timing_dependent_bug
+from process.cluster.checked_load import get_cluster_status, wait_until_healthy
+from process.cluster.test_copied_servers import resume_original_beside_copy, write_to_dropped_table
+from process.cluster.test_unresponsive_servers import create_sole_replica_cluster
 
 
 @timing_dependent_bug

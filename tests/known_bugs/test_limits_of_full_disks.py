@@ -1,7 +1,7 @@
 """Full disks that still block reads or drops.
 
-See journal/bug-limits-of-full-disks.md, journal/bug-new-tablets-on-full-disks-block-reads.md,
-journal/bug-full-copy-on-write-disk-stops-reads.md and journal/bug-executing-commit-blocks-drop.md.
+See journal/bugs/open/limits-of-full-disks.md, journal/bugs/open/new-tablets-on-full-disks-block-reads.md,
+journal/bugs/open/full-copy-on-write-disk-stops-reads.md and journal/bugs/open/executing-commit-blocks-drop.md.
 """
 
 import shutil
@@ -13,7 +13,7 @@ from cluster_control import poll_until
 from faults.disks import fill_disk, mount_small_disks
 from faults.preload import start_with_library
 from known_bugs.marks import assert_equal, timing_dependent_bug
-from python.test_full_disks import create_single_server_cluster, fill_disk_during_commit
+from process.python.test_full_disks import create_single_server_cluster, fill_disk_during_commit
 from sql.statements import try_statement
 
 pytestmark = pytest.mark.usefixtures("mount_namespace")

@@ -1,4 +1,4 @@
-"""See journal/bug-exists-reads-ahead-in-recursion.md."""
+"""See journal/bugs/open/exists-reads-ahead-in-recursion.md."""
 
 from known_bugs.marks import assert_equal, deterministic_bug
 from sql.statements import try_statement

@@ -1,4 +1,4 @@
-"""See journal/bug-moved-tablet-is-unreachable-without-masters.md."""
+"""See journal/bugs/open/moved-tablet-is-unreachable-without-masters.md."""
 
 from known_bugs.marks import assert_equal, timing_dependent_bug
 from sql.statements import try_statement

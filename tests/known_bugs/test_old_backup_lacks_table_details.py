@@ -1,6 +1,6 @@
 """A table that is restored alone from an old backup can differ from the original.
 
-journal/bug-old-backup-lacks-table-details.md has the cause.
+journal/bugs/open/old-backup-lacks-table-details.md has the cause.
 """
 
 from compatibility.stored_backups import restore_tables

@@ -1,4 +1,4 @@
-"""See journal/bug-old-handle-stalls-during-range-drop.md."""
+"""See journal/bugs/open/old-handle-stalls-during-range-drop.md."""
 
 import json
 import time

@@ -1,4 +1,4 @@
-"""See journal/bug-packet-loss-restarts-large-commit.md."""
+"""See journal/bugs/open/packet-loss-restarts-large-commit.md."""
 
 import os
 import signal

@@ -1,6 +1,6 @@
 """A healthy tablet serves nothing while a commit's coordinator and another participant are down.
 
-journal/bug-prepared-work-waits-for-lost-participant.md has the cause.
+journal/bugs/open/prepared-work-waits-for-lost-participant.md has the cause.
 """
 
 import time

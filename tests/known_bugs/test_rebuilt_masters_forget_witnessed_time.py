@@ -1,11 +1,11 @@
 """A sole master that loses the file `witnessed-time` forgets the clock of a stopped server.
 
-journal/bug-rebuilt-masters-forget-witnessed-time.md has the cause.
+journal/bugs/open/rebuilt-masters-forget-witnessed-time.md has the cause.
 """
 
 import pytest
-from cluster.test_witnessed_time import check_order_across_fault
 from known_bugs.marks import assert_equal, timing_dependent_bug
+from process.cluster.test_witnessed_time import check_order_across_fault
 
 
 @timing_dependent_bug

@@ -1,6 +1,6 @@
 """A large resend is unknown after its ranges were created again with other bounds.
 
-journal/bug-resend-across-other-bounds-is-unknown.md has the cause.
+journal/bugs/open/resend-across-other-bounds-is-unknown.md has the cause.
 """
 
 import nyala

@@ -1,6 +1,6 @@
 """A rollback undoes setval, unlike in PostgreSQL.
 
-journal/bug-rollback-undoes-setval.md has the cause and a failed fix.
+journal/bugs/open/rollback-undoes-setval.md has the cause and a failed fix.
 """
 
 from known_bugs.marks import assert_equal, deterministic_bug

@@ -1,10 +1,13 @@
 """Both sides write if the masters' side counts too few of the servers that are cut off.
 
-journal/bug-separated-leaders-commit-out-of-order.md has the cause.
+journal/bugs/open/separated-leaders-commit-out-of-order.md has the cause.
 """
 
 import pytest
-from cluster.test_partitioned_commit_order import (
+from faults.network import break_link
+from faults.preload import restart_with_clock_offset
+from known_bugs.marks import assert_equal, timing_dependent_bug
+from process.cluster.test_partitioned_commit_order import (
     RESET,
     add_witnesses_to_minority,
     count_reversed_pairs,
@@ -12,9 +15,6 @@ from cluster.test_partitioned_commit_order import (
     open_with_own_clients,
     use_group_id,
 )
-from faults.network import break_link
-from faults.preload import restart_with_clock_offset
-from known_bugs.marks import assert_equal, timing_dependent_bug
 
 
 @timing_dependent_bug

@@ -1,6 +1,6 @@
 """Two leaders that would need two relays to reach each other acknowledge no write.
 
-journal/bug-server-behind-two-relays-stops-writes.md has the cause.
+journal/bugs/open/server-behind-two-relays-stops-writes.md has the cause.
 """
 
 import time
@@ -8,10 +8,10 @@ from contextlib import suppress
 
 import nyala
 import pytest
-from cluster.test_partitioned_commit_order import create_sole_voter_tables
 from cluster_control import wait_until
 from faults.network import break_link, drop_packets
 from known_bugs.marks import assert_equal, timing_dependent_bug
+from process.cluster.test_partitioned_commit_order import create_sole_voter_tables
 
 
 def try_insert(table, key):

@@ -1,14 +1,14 @@
 """A server with the masters, and the other servers without them, write one after the other.
 
-journal/bug-server-majority-misses-witnessed-time.md has the cause.
+journal/bugs/open/server-majority-misses-witnessed-time.md has the cause.
 """
 
 import nyala
 import pytest
-from cluster.checked_load import wait_until_healthy
-from cluster.test_partitioned_commit_order import create_sole_voter_tables
 from faults.preload import CLOCK_OFFSET_SOURCE, preload_library
 from known_bugs.marks import assert_equal, timing_dependent_bug
+from process.cluster.checked_load import wait_until_healthy
+from process.cluster.test_partitioned_commit_order import create_sole_voter_tables
 
 
 @timing_dependent_bug

@@ -1,6 +1,6 @@
 """An autocommit setval is not retried if another gateway alters a table that it reads.
 
-journal/bug-setval-conflicts-with-alter-table.md has the cause.
+journal/bugs/open/setval-conflicts-with-alter-table.md has the cause.
 """
 
 from concurrent.futures import ThreadPoolExecutor, wait

@@ -1,6 +1,6 @@
 """One server without CPU time stalls writes for seconds, although a majority is healthy.
 
-It is the closest small reproduction of journal/bug-unexplained-stalls.md.
+It is the closest small reproduction of journal/bugs/open/unexplained-stalls.md.
 """
 
 import json

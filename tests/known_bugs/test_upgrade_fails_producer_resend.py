@@ -1,6 +1,6 @@
 """The resend of an increment that version 0.3.0 has applied has an unknown outcome.
 
-journal/bug-upgrade-fails-producer-resend.md has the cause.
+journal/bugs/open/upgrade-fails-producer-resend.md has the cause.
 """
 
 import nyala

@@ -1,6 +1,6 @@
 """Writes that fail after their range was replaced by ranges with other bounds.
 
-journal/bug-write-to-replaced-range-fails.md has the causes.
+journal/bugs/open/write-to-replaced-range-fails.md has the causes.
 """
 
 import nyala

@@ -1,8 +1,8 @@
 // Runs DDL while the masters are cut off from a table's servers, which clients still reach.
 #pragma once
 
-#include "harness/simulated_cluster.h"
 #include "simulation/workload.h"
+#include "support/harness/simulated_cluster.h"
 
 namespace nyala::simulation {
 

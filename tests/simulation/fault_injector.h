@@ -12,9 +12,9 @@
 #include <string>
 #include <vector>
 
-#include "harness/simulated_cluster.h"
 #include "protocol/master_client.h"
 #include "simulation/client_host.h"
+#include "support/harness/simulated_cluster.h"
 
 namespace nyala::simulation {
 

@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "common/row_operation.h"
+#include "common/data/row_operation.h"
 
 namespace nyala::simulation {
 

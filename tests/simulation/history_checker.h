@@ -1,4 +1,4 @@
-// Checks a history against the promises P1 to P5 of docs/guarantees.md.
+// Checks a history against the promises P1 to P5 of docs/reference/guarantees.md.
 //
 // For each key, the acknowledged writes and the reads are ordered by timestamp and replayed on the
 // row model. A write with an unknown outcome may apply at most once, at any point that its start

@@ -1,7 +1,7 @@
 #include "simulation/ledger.h"
 
 #include "common/check.h"
-#include "common/key_encoding.h"
+#include "common/data/key_encoding.h"
 
 namespace nyala::simulation {
 namespace {

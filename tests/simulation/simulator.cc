@@ -13,7 +13,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/history_checker.h"
 #include "simulation/schema_changer.h"
-#include "simulation/sole_voter_mover.h"
+#include "simulation/single_voter_mover.h"
 #include "simulation/test_table.h"
 
 namespace nyala::simulation {

@@ -1,5 +1,5 @@
 // Runs one seed: a cluster, a workload and faults, then convergence and the history check.
-// docs/simulation.md describes it.
+// docs/internals/simulation.md describes it.
 #pragma once
 
 #include <optional>

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <array>
 
-#include "common/type_categories.h"
+#include "common/data/type_categories.h"
+#include "exec/aggregate/top_groups.h"
 #include "exec/expression_builder.h"
-#include "exec/plan_validation.h"
+#include "exec/plan/plan_validation.h"
 #include "exec/testing/reference_evaluator.h"
-#include "exec/top_groups.h"
 
 namespace nyala::testing {
 

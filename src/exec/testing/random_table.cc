@@ -5,7 +5,7 @@
 #include <cfloat>
 #include <cmath>
 
-#include "common/type_categories.h"
+#include "common/data/type_categories.h"
 
 namespace nyala::testing {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <vector>
 
+#include "common/data/schema.h"
 #include "common/random.h"
-#include "common/schema.h"
 
 namespace nyala::testing {
 

@@ -7,7 +7,7 @@
 #include <map>
 #include <set>
 
-#include "common/type_categories.h"
+#include "common/data/type_categories.h"
 
 namespace nyala::testing {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "common/check.h"
 #include "exec/block_scan.h"
-#include "exec/plan_codec.h"
-#include "exec/plan_validation.h"
+#include "exec/plan/plan_codec.h"
+#include "exec/plan/plan_validation.h"
 #include "exec/scan_merger.h"
 #include "exec/testing/random_cursor.h"
 

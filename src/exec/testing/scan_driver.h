@@ -2,7 +2,7 @@
 #pragma once
 
 #include "common/result.h"
-#include "exec/scan_cache.h"
+#include "exec/cache/scan_cache.h"
 #include "exec/scan_executor.h"
 #include "exec/testing/random_table.h"
 #include "exec/testing/table_directory.h"

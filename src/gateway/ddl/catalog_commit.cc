@@ -6,11 +6,11 @@
 #include <set>
 
 #include "gateway/backend_client.h"
+#include "gateway/catalog/relation_table.h"
+#include "gateway/catalog/table_cache.h"
 #include "gateway/ddl/ddl_transaction.h"
-#include "gateway/ddl/sql_objects.h"
-#include "gateway/relation_table.h"
+#include "gateway/ddl/statement/sql_objects.h"
 #include "gateway/shared_state.h"
-#include "gateway/table_cache.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/table_reads.h"

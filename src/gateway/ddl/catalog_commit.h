@@ -2,7 +2,7 @@
 //
 // With writes, the catalog change is the decision of the tablets' transaction. The rows of a new or
 // truncated table go to a staged table, whose tablets that change attaches.
-// See journal/transactional-ddl.md.
+// See journal/design/transactional-ddl.md.
 #pragma once
 
 #include <chrono>

@@ -7,13 +7,13 @@
 #include <vector>
 
 #include "gateway/backend_client.h"
+#include "gateway/catalog/relation_table.h"
+#include "gateway/catalog/table_access_method.h"
+#include "gateway/catalog/visible_ddl.h"
 #include "gateway/ddl/catalog_commit.h"
-#include "gateway/relation_table.h"
 #include "gateway/sequence/sequence_lock.h"
 #include "gateway/shared_state.h"
-#include "gateway/table_access_method.h"
 #include "gateway/transaction/table_reads.h"
-#include "gateway/visible_ddl.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
 

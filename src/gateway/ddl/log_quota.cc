@@ -1,8 +1,8 @@
 #include "gateway/ddl/log_quota.h"
 
-#include "gateway/catalog_scan.h"
-#include "gateway/ddl/catalog_worker.h"
-#include "gateway/table_access_method.h"
+#include "gateway/catalog/table_access_method.h"
+#include "gateway/ddl/replay/catalog_worker.h"
+#include "gateway/postgres/catalog_scan.h"
 
 extern "C" {
 #include <catalog/namespace.h>

@@ -7,9 +7,9 @@
 
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/log_quota.h"
-#include "gateway/ddl/statement_text.h"
-#include "gateway/error_bridge.h"
-#include "gateway/sql_execution.h"
+#include "gateway/ddl/statement/statement_text.h"
+#include "gateway/postgres/error_bridge.h"
+#include "gateway/postgres/sql_execution.h"
 
 extern "C" {
 #include <access/xact.h>

@@ -1,4 +1,4 @@
-// The entry point of the read path. docs/sql-queries.md describes its behavior.
+// The entry point of the read path. docs/reference/sql-queries.md describes its behavior.
 //
 // Planning replaces every scan of a Nyala relation with a NyalaScan (table_paths.h), and an
 // aggregation over one with a NyalaAggregate (aggregate_paths.h). A plan holds PostgreSQL

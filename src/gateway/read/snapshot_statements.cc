@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "gateway/error_bridge.h"
+#include "gateway/postgres/error_bridge.h"
 #include "gateway/shared_state.h"
 #include "gateway/transaction/snapshot.h"
 

@@ -6,13 +6,13 @@
 #include <chrono>
 #include <map>
 
-#include "gateway/background_worker.h"
+#include "gateway/catalog/relation_table.h"
 #include "gateway/data_directory.h"
-#include "gateway/ddl/ddl_replay.h"
-#include "gateway/error_bridge.h"
-#include "gateway/read/recoverable_call.h"
-#include "gateway/read/table_sample.h"
-#include "gateway/relation_table.h"
+#include "gateway/ddl/replay/ddl_replay.h"
+#include "gateway/postgres/background_worker.h"
+#include "gateway/postgres/error_bridge.h"
+#include "gateway/read/executor/recoverable_call.h"
+#include "gateway/read/planner/table_sample.h"
 #include "gateway/shared_state.h"
 
 extern "C" {

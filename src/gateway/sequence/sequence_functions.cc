@@ -5,11 +5,11 @@
 
 #include <array>
 
+#include "gateway/catalog/relation_table.h"
 #include "gateway/ddl/ddl_transaction.h"
-#include "gateway/error_bridge.h"
-#include "gateway/relation_table.h"
+#include "gateway/postgres/error_bridge.h"
+#include "gateway/postgres/sql_execution.h"
 #include "gateway/sequence/sequence_values.h"
-#include "gateway/sql_execution.h"
 
 extern "C" {
 #include <catalog/namespace.h>

@@ -1,6 +1,7 @@
 // Keeps other gateways from using a sequence between its restart and the commit. The masters store
 // the lock. Any gateway may release it, which makes that commit fail, so no timeout decides whether
-// a value is right. Requires C++ mode. See journal/bug-uncommitted-restart-repeats-values.md.
+// a value is right. Requires C++ mode. See
+// journal/bugs/fixed/sequences/uncommitted-restart-repeats-values.md.
 #pragma once
 
 #include <cstdint>

@@ -11,11 +11,11 @@
 #include <vector>
 
 #include "gateway/backend_client.h"
+#include "gateway/catalog/relation_table.h"
+#include "gateway/catalog/table_access_method.h"
 #include "gateway/ddl/ddl_transaction.h"
-#include "gateway/relation_table.h"
 #include "gateway/sequence/sequence_lock.h"
 #include "gateway/shared_state.h"
-#include "gateway/table_access_method.h"
 #include "gateway/transaction/commit.h"
 #include "protocol/ddl_payload.h"
 

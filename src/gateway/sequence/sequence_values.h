@@ -3,7 +3,7 @@
 // The masters store the last value that any gateway has reserved, under the sequence's ID. A
 // gateway reserves a block of values at a time, and keeps it in the sequence's local relation for
 // all its sessions. Restarting a sequence gives it a new ID, so the restart is transactional and
-// reaches every gateway through the DDL log. Requires C++ mode. See journal/sequences.md.
+// reaches every gateway through the DDL log. Requires C++ mode. See journal/design/sequences.md.
 #pragma once
 
 #include <cstdint>

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "gateway/backend_client.h"
-#include "gateway/transaction/column_rows.h"
+#include "gateway/transaction/buffer/column_rows.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/write_errors.h"
 

@@ -7,7 +7,7 @@
 #include <map>
 #include <memory>
 
-#include "gateway/transaction/write_buffer.h"
+#include "gateway/transaction/buffer/write_buffer.h"
 
 namespace nyala {
 

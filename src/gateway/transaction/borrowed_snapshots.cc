@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "gateway/error_bridge.h"
+#include "gateway/postgres/error_bridge.h"
 
 extern "C" {
 #include <utils/resowner.h>

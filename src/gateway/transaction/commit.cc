@@ -5,15 +5,15 @@
 #include <algorithm>
 
 #include "gateway/backend_client.h"
-#include "gateway/relation_table.h"
-#include "gateway/table_cache.h"
+#include "gateway/catalog/relation_table.h"
+#include "gateway/catalog/table_cache.h"
+#include "gateway/catalog/visible_ddl.h"
 #include "gateway/transaction/absence_checks.h"
-#include "gateway/transaction/column_rows.h"
+#include "gateway/transaction/buffer/column_rows.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/range_coverage.h"
 #include "gateway/transaction/table_reads.h"
 #include "gateway/transaction/write_errors.h"
-#include "gateway/visible_ddl.h"
 
 namespace nyala {
 namespace {

@@ -3,9 +3,9 @@
 
 #include <optional>
 
+#include "gateway/transaction/buffer/write_buffer.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/pending_ddl.h"
-#include "gateway/transaction/write_buffer.h"
 
 namespace nyala {
 

@@ -4,7 +4,7 @@
 #include <climits>
 
 #include "client/transaction.h"
-#include "gateway/error_bridge.h"
+#include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/caller_settings.h"
 
 extern "C" {

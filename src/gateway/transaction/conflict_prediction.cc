@@ -4,9 +4,9 @@
 #include <map>
 #include <set>
 
-#include "gateway/relation_table.h"
-#include "gateway/transaction/column_rows.h"
-#include "gateway/transaction/pending_rows.h"
+#include "gateway/catalog/relation_table.h"
+#include "gateway/transaction/buffer/column_rows.h"
+#include "gateway/transaction/buffer/pending_rows.h"
 
 namespace nyala {
 namespace {

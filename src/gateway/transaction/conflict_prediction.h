@@ -1,7 +1,7 @@
 // Tells whether a commit would be a conflict, without sending its writes. Requires C++ mode.
 #pragma once
 
-#include "gateway/transaction/write_buffer.h"
+#include "gateway/transaction/buffer/write_buffer.h"
 
 namespace nyala {
 

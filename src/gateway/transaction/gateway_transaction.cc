@@ -3,9 +3,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "gateway/error_bridge.h"
+#include "gateway/catalog/relation_table.h"
+#include "gateway/catalog/visible_ddl.h"
 #include "gateway/local_features.h"
-#include "gateway/relation_table.h"
+#include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/commit.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/conflict_prediction.h"
@@ -13,7 +14,6 @@
 #include "gateway/transaction/row_checks.h"
 #include "gateway/transaction/table_reads.h"
 #include "gateway/transaction/write_errors.h"
-#include "gateway/visible_ddl.h"
 
 extern "C" {
 #include <commands/tablecmds.h>

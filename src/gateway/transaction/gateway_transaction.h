@@ -8,11 +8,11 @@
 #include <optional>
 #include <vector>
 
+#include "gateway/transaction/buffer/write_buffer.h"
 #include "gateway/transaction/commit_guard.h"
 #include "gateway/transaction/pending_ddl.h"
 #include "gateway/transaction/rolled_back_writes.h"
 #include "gateway/transaction/row_locks.h"
-#include "gateway/transaction/write_buffer.h"
 
 namespace nyala {
 

@@ -5,14 +5,14 @@
 #include <set>
 
 #include "gateway/backend_client.h"
-#include "gateway/catalog_check.h"
-#include "gateway/relation_table.h"
-#include "gateway/transaction/column_rows.h"
+#include "gateway/catalog/catalog_check.h"
+#include "gateway/catalog/relation_table.h"
+#include "gateway/catalog/visible_ddl.h"
+#include "gateway/transaction/buffer/column_rows.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/range_coverage.h"
 #include "gateway/transaction/table_reads.h"
 #include "gateway/transaction/write_errors.h"
-#include "gateway/visible_ddl.h"
 
 namespace nyala {
 namespace {

@@ -2,7 +2,7 @@
 // does. Requires C++ mode.
 #pragma once
 
-#include "gateway/transaction/write_buffer.h"
+#include "gateway/transaction/buffer/write_buffer.h"
 
 namespace nyala {
 

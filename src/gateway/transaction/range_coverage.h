@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "client/table.h"
-#include "common/column_batch.h"
-#include "common/key_encoding.h"
+#include "common/data/column_batch.h"
+#include "common/data/key_encoding.h"
 
 namespace nyala {
 

@@ -5,9 +5,9 @@
 #include <ranges>
 
 #include "gateway/backend_client.h"
-#include "gateway/error_bridge.h"
-#include "gateway/relation_table.h"
-#include "gateway/transaction/column_rows.h"
+#include "gateway/catalog/relation_table.h"
+#include "gateway/postgres/error_bridge.h"
+#include "gateway/transaction/buffer/column_rows.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 

@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "gateway/transaction/write_buffer.h"
+#include "gateway/transaction/buffer/write_buffer.h"
 
 namespace nyala {
 

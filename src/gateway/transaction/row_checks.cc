@@ -1,6 +1,6 @@
 #include "gateway/transaction/row_checks.h"
 
-#include "gateway/transaction/column_rows.h"
+#include "gateway/transaction/buffer/column_rows.h"
 #include "gateway/transaction/row_locks.h"
 
 namespace nyala {

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "gateway/transaction/write_buffer.h"
+#include "gateway/transaction/buffer/write_buffer.h"
 
 namespace nyala {
 

@@ -7,8 +7,8 @@
 
 #include "exec/expression_builder.h"
 #include "gateway/backend_client.h"
-#include "gateway/error_bridge.h"
-#include "gateway/transaction/column_rows.h"
+#include "gateway/postgres/error_bridge.h"
+#include "gateway/transaction/buffer/column_rows.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/row_checks.h"
 

@@ -9,7 +9,7 @@
 #include <map>
 #include <vector>
 
-#include "gateway/transaction/write_buffer.h"
+#include "gateway/transaction/buffer/write_buffer.h"
 
 namespace nyala {
 

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "gateway/backend_client.h"
-#include "gateway/read/plan_tree.h"
-#include "gateway/relation_table.h"
+#include "gateway/catalog/relation_table.h"
+#include "gateway/read/planner/plan_tree.h"
 #include "gateway/transaction/borrowed_snapshots.h"
 #include "gateway/transaction/caller_settings.h"
 #include "gateway/transaction/gateway_transaction.h"

@@ -4,11 +4,11 @@
 #include <ranges>
 
 #include "gateway/backend_client.h"
-#include "gateway/table_cache.h"
+#include "gateway/catalog/table_cache.h"
+#include "gateway/catalog/visible_ddl.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/snapshot.h"
-#include "gateway/visible_ddl.h"
 
 extern "C" {
 #include <storage/lmgr.h>

@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "gateway/backend_client.h"
-#include "gateway/datum_conversion.h"
-#include "gateway/relation_table.h"
-#include "gateway/transaction/column_rows.h"
+#include "gateway/catalog/relation_table.h"
+#include "gateway/postgres/datum_conversion.h"
+#include "gateway/transaction/buffer/column_rows.h"
 
 extern "C" {
 #include <utils/acl.h>

@@ -4,8 +4,8 @@
 #include <string_view>
 
 #include "client/table.h"
-#include "common/row_operation.h"
-#include "gateway/error_bridge.h"
+#include "common/data/row_operation.h"
+#include "gateway/postgres/error_bridge.h"
 
 namespace nyala {
 

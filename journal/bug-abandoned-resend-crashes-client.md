@@ -1,14 +1,0 @@
-# A producer crashed after a resend across a truncation had ended
-
-**Found by.** The simulator, in seeds 83002841, 83006747 and 83010097. [A
-fix](bug-resend-after-truncate-applies-again.md) caused it.
-
-**How it showed.** SIGSEGV in the client.
-
-**Cause.** The lookup of a write in removed tablets went on after the write had finished, and then used its queue.
-
-**Fix.** Finishing a write ends its lookup.
-
-**Cost.** None.
-
-**Test.** Those seeds, in `tests/simulation/simulator_test.cc`.

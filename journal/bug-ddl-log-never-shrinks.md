@@ -1,33 +1,0 @@
-# The DDL log never shrinks (partly open)
-
-**Found by:** a review of the limits in the manual.
-
-**Symptom:** Every statement stays in the log, also each `setval` and those of dropped objects. Gateways start more slowly, and
-beyond 100 MiB only `--tables-only` backups work.
-
-**Cause:** Gateways rebuild their catalog from the statements' text, which the masters cannot interpret.
-
-**Fixed before:** [A master joins](bug-unprivileged-role-grows-ddl-log.md) with a log of any size, and a role without rights
-cannot fill it.
-
-**Fix:** After DDL, the catalog worker takes a SHA-256 digest of the rows of
-all system catalogs. If it has seen that digest before, the entries in between together change nothing, and the masters mark them. Starting gateways
-and backups skip marked runs. That covers objects that are created and dropped again, repeated grants, and `OR REPLACE` with the same definition.
-
-The rows include OIDs and are not interpreted, so an irrelevant difference costs only a missed run. A gateway that has skipped a statement marks nothing.
-A review found one row that differs between gateways, the superuser's initial password. The first logged one therefore also writes a label.
-
-| Option | Result |
-|---|---|
-| A checkpoint of the catalog | It must keep dropped columns' numbers, the IDs of sequences and the values of `'now'`. An omission silently changes definitions |
-| Remove the statements of a dropped object | They can have lasting effects, as through `LIKE` or `ON ALL TABLES` |
-| Delete the marked entries | A gateway that is cut off in the middle of a run would keep its objects |
-
-**Cost:** The digests take at most 5% of the worker's time, and the next DDL can wait for one. Catalogs above 64 MiB get none.
-A review found that this limit omitted TOAST tables, so that 1 GiB of comments on temporary tables stopped the worker. It now counts them.
-
-**Still open:** The masters keep all entries. Statements are still replayed if their run includes any lasting change: a new password, a `setval` or restart of a
-sequence, a table that replaces another, or a temporary table that exists at only one end. So are the runs that begin before a
-gateway's start, or at a state that lasted too briefly for a digest.
-
-**Test:** `tests/sql/test_redundant_ddl.py`. For the remainder, `tests/known_bugs/test_ddl_log_never_shrinks.py` is expected to fail.

@@ -1,15 +1,0 @@
-# A running tablet refuses writes without the masters (open)
-
-**Found by.** The independent check of the write leases.
-
-**How it showed.** With most masters and half of the tablet servers down, tablets that have a majority admit no writes.
-In 0.3.0 they did.
-
-**Cause.** The [write lease](bug-separated-leaders-commit-out-of-order.md) needs a majority of one of the two groups.
-
-**Fix.** None. The remaining servers cannot tell this from a partition whose other side writes, so they must either wait
-or risk commits in reverse order.
-
-**Cost.** This is the cost of that fix.
-
-**Test.** `tests/known_bugs/test_healthy_tablet_refuses_writes_without_masters.py`.

@@ -1,27 +1,0 @@
-# Updates of hot rows timed out with hundreds of sessions (narrowed)
-
-**Found by.** The fifth independent check of the connectors.
-
-**How it showed.** 400 sessions each updated the same four rows once, and 360 failed with 58000 after 30 s.
-
-**Cause.** A waiting commit polls with a backoff that grows to 100 ms with its waiting time. Only the oldest may proceed, so each
-handover waited for the slowest poll.
-
-**Fix.** A tablet counts the older reservations, and the server derives the `retry_delay` from that. The client restarts its backoff
-when that delay decreases. No format changes: earlier clients treat the answer as any other `RESOURCE_EXHAUSTED`.
-
-| 300 statements, one run each on a busy machine | 4 sessions | 32 | 300 |
-|---|---|---|---|
-| Four rows, before | 1.2 s | 13.8 s | 18.2 s |
-| Four rows, after | 1.4 s | 1.6 s | 1.6 s |
-| One row with `RETURNING`, before | 0.7 s | 2.3 s | 17.3 s |
-| One row with `RETURNING`, after | 1.0 s | 1.0 s | 1.2 s |
-
-**Open.** The original case runs on four CPUs. With other work on them, at load averages of up to 158, it passed four runs in 19 to 24 s
-and timed out in two. Each poll is still a log entry, which is the likely cause. Removing the polls needs a leader that holds the reply
-until the keys are free, which was not attempted. No test shows this, since it depends on the load of the machine.
-In seed 106004938, a contended commit also times out behind a broken link. It was not traced, and is in `tests/known_bugs/test_simulator_seeds.py`.
-
-**Cost.** If many older reservations end at once, the next commit notices that after up to 350 ms instead of 100 ms.
-
-**Test.** `a_long_queue_for_the_same_rows_does_not_time_out` in `tests/client/transaction_test.cc`, in simulated time.

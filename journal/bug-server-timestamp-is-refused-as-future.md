@@ -1,13 +1,0 @@
-# A server refuses a snapshot as too far in the future (open)
-
-**Found by.** The simulator, in seed 102009389 at 92744a9.
-
-**Symptom.** After clock jumps and restarts, a scan failed with `INVALID_ARGUMENT`. Its timestamp was 90 ms above one server's limit.
-
-**Cause.** That limit is 500 ms above the server's physical time, but another server's clock may lead by 1 s.
-
-**Failed fix.** In 9069ced, the refusal was `REPLICA_LAGGING` up to 1 s above the limit, which clients retry. The seed passed. But reads at chosen
-future timestamps then waited instead of failing, so the reproduction of [another bug](bug-future-reads-advance-cluster-time.md) no longer finished.
-By reading, each such read also made its gateway avoid the server for 2 s. The change was undone. A fix has to tell a server's timestamp from a user's.
-
-**Test.** `tests/known_bugs/test_simulator_seeds.py`.

@@ -1,7 +1,0 @@
-# The upgrade gave a view the grants of a lost one
-
-**Found by.** The independent check of the fixes.
-
-**How it showed.** A role could read a view that was never granted to it.
-
-**Cause, fix and test.** See [bug-upgrade-revives-dropped-function.md](bug-upgrade-revives-dropped-function.md).

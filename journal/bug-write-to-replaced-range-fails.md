@@ -1,22 +1,0 @@
-# A native write failed after its range was replaced (narrowed)
-
-**Found by.** The fifth independent check of the connectors.
-
-**How it showed.** An unbounded range was dropped and a bounded one added. The next write of each open client failed with
-`SCHEMA_MISMATCH`, and succeeded when it was repeated.
-
-**Cause.** The pipeline orders writes by tablet, so it moves them only to a tablet with the same bounds.
-
-**Fix.** `write_rows` and Python's writers submit the unapplied rows once more, and a producer resends its sequence number. They do not
-after a cancellation, if the session has submitted anything since, or if a later row with the same key was executed.
-
-**Open.**
-
-- `submit_write` and a native commit still fail once. Dividing their encoded writes again would have to merge the queues of several
-  tablets, and staged rows exist only on the removed tablet. That was not attempted.
-- A producer's new sequence with over `max_tablet_write_bytes` for a range that was divided is bound to its old parts. Its rows for that
-  range are not stored, and it is [unknown in every resend](bug-resend-across-other-bounds-is-unknown.md).
-
-**Cost.** One more lookup of the cached routes for each blocking write.
-
-**Test.** `tests/python/test_replaced_ranges.py`, and the expected failures in `tests/known_bugs/test_write_to_replaced_range_fails.py`.

@@ -1,0 +1,15 @@
+# Polars objects were stored as their addresses
+
+**Found by:** The independent check of clients and connectors.
+
+**Symptom:** A `bytea` column got 8 bytes of an address for a `uuid.UUID`.
+
+**Cause:** Polars exports an `Object` column as pointers.
+
+**Fix:** A Polars frame is converted by column, and objects as those of a list. `uuid.UUID` objects, which were refused,
+now work for `uuid` and `text` columns. An Arrow table that the caller made from such a frame already holds the
+addresses, and cannot be recognized.
+
+**Cost:** None.
+
+**Test:** `test_frames_are_converted_as_their_columns` in `tests/process/python/test_column_conversion.py`.

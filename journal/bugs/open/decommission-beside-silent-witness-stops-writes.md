@@ -1,0 +1,15 @@
+# Decommissioning beside a silent server can stop all writes (open)
+
+**Found by.** The review of [the second fix of the former witnesses](../fixed/timestamps/decommission-in-partition-reverses-commits.md).
+
+**Symptom.** One of six tablet servers was powered off. Three others were decommissioned, and powered off as soon as the commands returned.
+In 6 of 8 runs, the remaining two then refused all writes. Waiting 8 s before the power-off avoids it.
+
+**Cause.** The masters keep the former list of witnesses until half of it, or all current witnesses, have sent a later heartbeat. That rule came with
+[the fix for witnesses that change in a partition](separated-leaders-commit-out-of-order.md). `nyala server decommission --accept-data-loss`
+for the silent servers ends the outage.
+
+**Failed fix.** Removing decommissioned servers from that list [reversed commits](../fixed/timestamps/decommission-in-partition-reverses-commits.md). The rule stays, since
+the wrong order was worse. Letting the command wait for the new list was not tried.
+
+**Test.** `tests/known_bugs/test_decommission_beside_silent_witness_stops_writes.py`.

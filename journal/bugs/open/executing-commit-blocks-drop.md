@@ -1,0 +1,26 @@
+# A commit that is executing blocks `DROP TABLE` on a full disk
+
+**Found by.** The author of the fix for [large commits](../fixed/disk-space/large-commit-fills-disks-and-blocks-drop.md), as its limit.
+
+**How it showed.** Another program filled the disk while a commit of 300 MB was executing. The write buffers filled, the server applied nothing more
+for any table, and `DROP TABLE` timed out and freed nothing.
+
+**Cause.** The space for a staged commit is checked, and not reserved. A dropped tablet is deleted only after it has applied its close and resolved
+its transactions, and those entries were behind the remaining rows.
+
+**Fix.** While flushes fail, long work stops at a write pressure of 0.8, below the 1.1 at which all applies stop. A dropped tablet whose applies wait
+on a full disk then *discards* its writes: it applies its log without writing a row. The decisions of transactions do not depend on rows, so their
+recovery gets true answers. Everything that does is withheld:
+
+- Snapshots from the first discarded write on never complete, and writers get `OUTCOME_UNKNOWN`.
+- The state is never flushed, so a restart or a copy starts from a true one. After 10 s without its deletion, the tablet is opened again, which frees its buffers.
+- A vote on checked rows, or a producer's write, opens it again at once. Assuming a yes, as was proposed, is unsafe: the false prepare changes later votes.
+
+A placeholder file would not reserve the space. It must shrink before each flush, and the other program then takes what it frees.
+
+**Limits.** By reading, the drop still waits for space if such a vote or write entered the log just before the execution began. If the commit also
+has stalled rows in a table that is not dropped, `DROP TABLE` returns but can free nothing, as the expected failure
+`test_a_drop_frees_space_while_a_commit_on_two_tables_is_stalled` shows. No fix was built.
+
+**Test.** `test_a_drop_frees_a_disk_that_filled_while_a_commit_was_executing` in `tests/process/python/test_full_disks.py`;
+`reports_only_decisions_after_it_has_discarded_writes` in `src/tablet/tablet_state_test.cc`.

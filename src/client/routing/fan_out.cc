@@ -1,0 +1,401 @@
+#include "client/routing/fan_out.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "client/context.h"
+
+namespace nyala::client_internal {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Confirmations and leases take a round trip, so a leader that needs longer has lost its majority.
+constexpr Duration kLeaderCallTimeout = 2s;
+/// A call is slow once it has taken this multiple of the median latency, and this much more than
+/// it. See journal/design/early-hedging.md.
+constexpr int kSlowCallFactor = 3;
+constexpr Duration kMinSlowCallExcess = 15ms;
+/// The same for FanOutOptions::has_small_calls, until there is a median.
+constexpr Duration kSlowSmallCallLatency = 250ms;
+/// One reissued call becomes a call to each of the server's peers, and an aggregate's response is
+/// about as large for a few tablets as for many. When responses are large, many late calls mean
+/// that the client's own link is saturated, and reissuing them all would keep it so. See
+/// journal/results/separate-machines.md.
+constexpr size_t kLargeResponseBytes = 16 << 10;
+constexpr size_t kMaxLargeReissueCount = 2;
+/// After this silence a server's calls are reissued whatever their size.
+constexpr Duration kLongSilence = 5s;
+
+}  // namespace
+
+FanOut::FanOut(Context& context, TabletSet tablets, FanOutOptions options)
+    : context_(context),
+      tablets_(std::move(tablets)),
+      options_(options),
+      progress_(tablets_.tablets.size()),
+      unserved_count_(progress_.size()),
+      retry_timer_(context.scheduler),
+      hedge_timer_(context.scheduler) {}
+
+void FanOut::start_calls(Callback<void> on_done) {
+  on_done_ = std::move(on_done);
+  if (unserved_count_ == 0) {
+    return context_.scheduler.get_loop().post_task(
+        lifetime_.guard_callback([this] { finish_fan_out({}); }));
+  }
+  start_time_ = context_.scheduler.get_time();
+  context_.servers.extend_hedge_budget();
+  ticker_.emplace(context_.scheduler, [this] { check_calls(); });
+  std::vector<uint32_t> positions(progress_.size());
+  std::iota(positions.begin(), positions.end(), 0);
+  send_calls(positions);
+}
+
+RemoteServer& FanOut::choose_server(uint32_t position, const RemoteServer* excluded) {
+  const RemoteTablet& tablet = *tablets_.tablets[position];
+  if (options_.routing == Routing::kFixedServer) return *options_.fixed_server;
+  if (options_.routing == Routing::kLeader || options_.routing == Routing::kLeaderOnce) {
+    return *tablet.leader;
+  }
+  const size_t replica_count = tablet.replicas.size();
+  const uint32_t attempt_count = progress_[position].attempt_count;
+  size_t first_index =
+      std::ranges::find(tablet.replicas, tablet.leader) - tablet.replicas.begin() + attempt_count;
+  if (options_.routing == Routing::kFollowerFirst && replica_count > 1) {
+    first_index += 1 + tablet.id.value % (replica_count - 1);
+  }
+  for (size_t step = 0; step < replica_count; ++step) {
+    RemoteServer& candidate = *tablet.replicas[(first_index + step) % replica_count];
+    // Once every replica could have been tried, a recent failure is no reason to skip one.
+    const bool is_skipped = attempt_count < replica_count
+                                ? context_.servers.is_avoided(candidate)
+                                : context_.servers.is_unresponsive(candidate);
+    if (&candidate != excluded && !is_skipped) return candidate;
+  }
+  return *tablet.replicas[first_index % replica_count];
+}
+
+void FanOut::send_calls(std::span<const uint32_t> positions, const RemoteServer* excluded,
+                        uint32_t original_call_id) {
+  const MonotonicTime now = context_.scheduler.get_time();
+  const uint32_t first_call_id = last_call_id_ + 1;
+  absl::InlinedVector<std::pair<uint32_t, Call*>, 64> calls_by_server(
+      context_.servers.get_server_count());
+  for (const uint32_t position : positions) {
+    TabletProgress& progress = progress_[position];
+    if (progress.is_served) continue;
+    RemoteServer& server = choose_server(position, excluded);
+    auto& [call_id, call] = calls_by_server[server.index];
+    if (call == nullptr) {
+      call_id = ++last_call_id_;
+      call =
+          &calls_
+               .emplace_hint(
+                   calls_.end(), call_id,
+                   Call{.server = &server, .start_time = now, .original_call_id = original_call_id})
+               ->second;
+      call->positions.reserve(std::min<size_t>(positions.size(), 64));
+    }
+    call->positions.push_back(position);
+    progress.id = tablets_.tablets[position]->id;
+    progress.call_id = call_id;
+    ++progress.attempt_count;
+  }
+  const Duration timeout = options_.routing == Routing::kLeader
+                               ? std::min(kLeaderCallTimeout, options_.retry_timeout)
+                               : ServerPool::kMaxCallDuration;
+  for (auto entry = calls_.lower_bound(first_call_id); entry != calls_.end(); ++entry) {
+    Call& call = entry->second;
+    call.rpc_id = context_.servers.send_call(
+        *call.server, options_.method, encode_request(call.positions, timeout),
+        lifetime_.guard_callback([this, call_id = entry->first](const Result<SharedBytes>& bytes) {
+          receive_response(call_id, bytes);
+        }));
+  }
+}
+
+void FanOut::receive_response(uint32_t call_id, const Result<SharedBytes>& response) {
+  if (!on_done_) return;
+  Call& call = calls_.at(call_id);
+  const uint32_t original_call_id = call.original_call_id;
+  if (original_call_id == 0) {
+    if (finish_call(call_id, response) && reissue_count_ != 0) release_hedges(call_id);
+    return;
+  }
+  call.held_response = response;
+  const bool awaits_other_hedge = std::ranges::any_of(calls_, [&](const auto& entry) {
+    return entry.second.original_call_id == original_call_id && !entry.second.held_response;
+  });
+  if (awaits_other_hedge) return;
+  context_.servers.record_slowness(*calls_.at(original_call_id).server);
+  release_hedges(original_call_id);
+}
+
+bool FanOut::release_hedges(uint32_t original_call_id) {
+  std::vector<std::pair<uint32_t, Result<SharedBytes>>> responses;
+  for (auto& [call_id, call] : calls_) {
+    if (call.original_call_id != original_call_id) continue;
+    call.original_call_id = 0;
+    if (call.held_response) responses.emplace_back(call_id, *std::move(call.held_response));
+  }
+  return std::ranges::all_of(
+      responses, [&](const auto& entry) { return finish_call(entry.first, entry.second); });
+}
+
+bool FanOut::finish_call(uint32_t call_id, const Result<SharedBytes>& response) {
+  const Call call = std::move(calls_.extract(call_id).mapped());
+  if (response && response->get_size() >= kLargeResponseBytes) has_large_response_ = true;
+  current_call_ = &call;
+  cursor_ = 0;
+  current_positions_.clear();
+  const size_t previous_unserved_count = unserved_count_;
+  Result<std::vector<TabletError>> failures = handle_response(response);
+  // A server refuses a timestamp far ahead of its clock. If another server issued it, that clock is
+  // merely behind, and will adopt the other's.
+  if (!response && response.error().code == ErrorCode::kInvalidArgument && options_.snapshot &&
+      options_.snapshot <= context_.clock.get_greatest_clock()) {
+    failures = make_error(ErrorCode::kReplicaLagging, "{}", response.error().message);
+  }
+  if (!failures && unserved_count_ != previous_unserved_count) {
+    finish_fan_out(std::unexpected(failures.error()));
+    return false;
+  }
+  if (unserved_count_ != previous_unserved_count &&
+      (options_.method == kLatestSnapshotMethod || options_.routing == Routing::kLeaderOnce)) {
+    context_.servers.record_confirmed_call(call.rpc_id);
+  }
+  Result<void> result = account_for_tablets(call_id, call, failures);
+  if (!result || unserved_count_ == 0) {
+    finish_fan_out(std::move(result));
+    return false;
+  }
+  if (!median_latency_ && unserved_count_ * 2 <= progress_.size()) {
+    median_latency_ = context_.scheduler.get_time() - start_time_;
+    hedge_timer_.start_timer(get_slow_latency() - *median_latency_, [this] { check_calls(); });
+  }
+  return true;
+}
+
+Result<void> FanOut::account_for_tablets(uint32_t call_id, const Call& call,
+                                         const Result<std::vector<TabletError>>& failures) {
+  const auto is_awaited = [&](uint32_t position) {
+    return !progress_[position].is_served && progress_[position].call_id == call_id;
+  };
+  if (failures) {
+    for (const TabletError& failure : *failures) {
+      const std::optional<uint32_t> position = find_position(failure.tablet_id);
+      if (position && is_awaited(*position))
+        RETURN_IF_ERROR(handle_failure(*position, call, failure));
+    }
+  }
+  for (const uint32_t position : call.positions) {
+    if (!is_awaited(position)) continue;
+    // Without an error, the response overlapped that of a hedged call and was discarded.
+    const Error cause =
+        failures ? Error{ErrorCode::kReplicaLagging, "the response did not cover the tablet"}
+                 : failures.error();
+    RETURN_IF_ERROR(handle_failure(position, call, {.error = cause}));
+  }
+  return {};
+}
+
+Result<void> FanOut::handle_failure(uint32_t position, const Call& call,
+                                    const TabletError& failure) {
+  RemoteTablet& tablet = *tablets_.tablets[position];
+  TabletProgress& progress = progress_[position];
+  const ErrorCode code = failure.error.code;
+  const MonotonicTime now = context_.scheduler.get_time();
+  if (!progress.first_failure_time || now - call.start_time > 2 * options_.retry_timeout) {
+    progress.first_failure_time = now;
+  }
+  const Duration failure_duration = now - *progress.first_failure_time;
+  const bool needs_leader =
+      options_.routing == Routing::kLeader || options_.routing == Routing::kLeaderOnce;
+
+  if (tablet.is_deleted) return std::unexpected(make_deletion_error(tablet));
+  if (is_transient(code)) {
+    context_.router.handle_failure(tablet, *call.server, failure, failure_duration);
+  } else {
+    // Replicas discard history independently, so another may still have it.
+    const bool has_other_replica = code == ErrorCode::kSnapshotTooOld && !needs_leader &&
+                                   ++progress.too_old_count < tablet.replicas.size();
+    if (!has_other_replica) return std::unexpected(failure.error);
+  }
+  if (options_.routing == Routing::kLeaderOnce) {
+    return make_error(ErrorCode::kSnapshotNotConfirmed, "{}", failure.error);
+  }
+  if (code == ErrorCode::kSchemaMismatch && options_.schema_version != 0 &&
+      tablet.table->get_schema().version > options_.schema_version) {
+    return std::unexpected(failure.error);
+  }
+  if (failure_duration >= options_.retry_timeout) {
+    return make_error(ErrorCode::kTimedOut, "tablet {} is unavailable: attempts={} server={}: {}",
+                      tablet.id, progress.attempt_count, call.server->address, failure.error);
+  }
+  const bool has_untried_replica = progress.attempt_count < tablet.replicas.size();
+  Duration stall_duration = failure_duration;
+  if (options_.waits_in_queue) {
+    if (failure.retry_delay < std::exchange(progress.last_retry_delay, failure.retry_delay))
+      progress.progress_time = now;
+    stall_duration = now - progress.progress_time;
+  }
+  Duration backoff = has_untried_replica ? 0s : get_retry_delay(stall_duration);
+  if (options_.max_background_delay > 0s) {
+    // The jitter separates the clients that one outage has synchronized.
+    const Duration limit = std::min(failure_duration / 2, options_.max_background_delay);
+    backoff +=
+        limit / 2 + Duration(context_.environment.get_random().draw_below(limit.count() + 1));
+  }
+  schedule_retry(position, needs_leader ? std::max(backoff, failure.retry_delay) : backoff);
+  return {};
+}
+
+void FanOut::schedule_retry(uint32_t position, Duration delay) {
+  progress_[position].call_id = 0;
+  retry_positions_.push_back(position);
+  if (retry_timer_.is_pending()) return;
+  retry_timer_.start_timer(delay, [this] {
+    std::ranges::sort(retry_positions_);
+    send_calls(std::exchange(retry_positions_, {}));
+  });
+}
+
+void FanOut::check_calls() {
+  const MonotonicTime now = context_.scheduler.get_time();
+  const Duration min_latency = median_latency_
+                                   ? std::min(get_slow_latency(), ServerPool::kCheckDelay)
+                                   : ServerPool::kCheckDelay;
+  uint32_t stalled_race_id = 0;
+  for (const auto& [call_id, call] : calls_) {  // Calls added meanwhile are too young to matter.
+    if (now - call.start_time < min_latency) break;
+    if (call.held_response) continue;
+    if (Result<void> result = check_call(call_id, call, now); !result) {
+      return finish_fan_out(std::move(result));
+    }
+    if (call.original_call_id != 0 &&
+        (context_.servers.is_unresponsive(*call.server) ||
+         context_.servers.is_unresponsive(*calls_.at(call.original_call_id).server))) {
+      stalled_race_id = call.original_call_id;
+    }
+  }
+  if (stalled_race_id != 0) release_hedges(stalled_race_id);
+}
+
+Duration FanOut::get_slow_latency() const {
+  return std::max(*median_latency_ * kSlowCallFactor, *median_latency_ + kMinSlowCallExcess);
+}
+
+bool FanOut::is_call_slow(const Call& call, MonotonicTime now) const {
+  if (options_.routing == Routing::kLeader) return false;
+  const Duration latency = now - call.start_time;
+  return median_latency_ ? latency >= get_slow_latency()
+                         : options_.has_small_calls && latency > kSlowSmallCallLatency;
+}
+
+Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTime now) {
+  RemoteServer& server = *call.server;
+  if (now - call.start_time >= ServerPool::kCheckDelay) context_.servers.check_server(server);
+  const bool is_silent = context_.servers.is_unresponsive(server);
+  if (!is_silent && !(is_call_slow(call, now) && context_.servers.has_hedge_budget())) return {};
+  if (options_.routing == Routing::kLeaderOnce) {
+    context_.servers.record_hedge(server);
+    context_.servers.record_slowness(server);
+    context_.statistics.hedged_tablet_count += call.positions.size();
+    return make_error(ErrorCode::kSnapshotNotConfirmed, "server {} is slow", server.address);
+  }
+
+  const bool may_reissue = !has_large_response_ || reissue_count_ < kMaxLargeReissueCount ||
+                           context_.servers.get_silence_duration(server) >= kLongSilence;
+  std::vector<uint32_t> reissued_positions;
+  for (const uint32_t position : call.positions) {
+    TabletProgress& progress = progress_[position];
+    if (progress.is_served || progress.call_id != call_id) continue;
+    RemoteTablet& tablet = *tablets_.tablets[position];
+    if (is_silent &&
+        now - progress.first_failure_time.value_or(call.start_time) >= options_.retry_timeout &&
+        context_.servers.get_silence_duration(server) * 2 >= options_.retry_timeout) {
+      return make_error(ErrorCode::kTimedOut,
+                        "tablet {} is unavailable: server {} does not respond", tablet.id,
+                        server.address);
+    }
+    if (is_silent && tablet.leader == &server) context_.router.probe_leader(tablet);
+    if (!may_reissue) continue;
+    // A tablet that is slow on a second replica too has more work, which a third would not change.
+    if (!is_silent && std::exchange(progress.is_hedged, true)) continue;
+    const RemoteServer& alternative = choose_server(position, &server);
+    // Overloaded servers are silent in turns, and would otherwise get the same tablet many times.
+    if (!context_.servers.is_unresponsive(alternative) &&
+        !has_pending_call(alternative, position)) {
+      reissued_positions.push_back(position);
+    }
+  }
+  if (reissued_positions.empty()) return {};
+  context_.servers.record_hedge(server);
+  ++reissue_count_;
+  context_.statistics.hedged_tablet_count += reissued_positions.size();
+  send_calls(reissued_positions, &server, is_silent ? 0 : call_id);
+  return {};
+}
+
+bool FanOut::has_pending_call(const RemoteServer& server, uint32_t position) const {
+  return std::ranges::any_of(calls_, [&](const auto& entry) {
+    const Call& call = entry.second;
+    return call.server == &server && std::ranges::binary_search(call.positions, position);
+  });
+}
+
+std::optional<uint32_t> FanOut::find_position(TabletId id) {
+  const std::vector<uint32_t>& positions = current_call_->positions;
+  if (cursor_ == positions.size()) cursor_ = 0;
+  if (progress_[positions[cursor_]].id == id) return positions[cursor_++];
+  if (current_positions_.empty()) {
+    for (const uint32_t position : positions) {
+      current_positions_[progress_[position].id] = position;
+    }
+  }
+  const auto found = current_positions_.find(id);
+  if (found == current_positions_.end()) return std::nullopt;
+  return found->second;
+}
+
+Result<bool> FanOut::claim_tablets(std::span<const TabletId> ids) {
+  absl::InlinedVector<uint32_t, 64> claimed_positions;
+  for (const TabletId id : ids) {
+    const std::optional<uint32_t> position = find_position(id);
+    if (position && !progress_[*position].is_served) {
+      progress_[*position].is_served = true;
+      claimed_positions.push_back(*position);
+      continue;
+    }
+    for (const uint32_t claimed : claimed_positions) progress_[claimed].is_served = false;
+    if (position) return false;
+    return make_error(ErrorCode::kCorruption, "the response names a foreign tablet: tablet={}", id);
+  }
+  unserved_count_ -= ids.size();
+  return true;
+}
+
+Duration FanOut::get_elapsed_time() const { return context_.scheduler.get_time() - start_time_; }
+
+std::vector<TabletId> FanOut::get_tablet_ids(std::span<const uint32_t> positions) const {
+  std::vector<TabletId> ids;
+  ids.reserve(positions.size());
+  for (const uint32_t position : positions) ids.push_back(progress_[position].id);
+  return ids;
+}
+
+void FanOut::cancel_calls() {
+  for (const auto& [call_id, call] : calls_)
+    context_.servers.cancel_call(*call.server, call.rpc_id);
+}
+
+void FanOut::finish_fan_out(Result<void> result) {
+  cancel_calls();
+  ticker_.reset();
+  retry_timer_.cancel_timer();
+  hedge_timer_.cancel_timer();
+  std::exchange(on_done_, nullptr)(std::move(result));
+}
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,162 @@
+// Sends a read-only request to a set of tablets, one call per server, until each has served it.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client/operation.h"
+#include "client/routing/router.h"
+#include "client/scheduler.h"
+
+namespace nyala::client_internal {
+
+struct Context;
+
+enum class Routing : uint8_t {
+  /// Follows the leader.
+  kLeader,
+  /// One attempt at each presumed leader. Any transient failure gives kSnapshotNotConfirmed.
+  kLeaderOnce,
+  /// Any replica. A dead or slow server's tablets are reissued to others.
+  kLeaderFirst,
+  kFollowerFirst,
+  /// Only FanOutOptions::fixed_server.
+  kFixedServer,
+};
+
+struct FanOutOptions {
+  RpcMethod method;
+  Routing routing = Routing::kLeader;
+  RemoteServer* fixed_server = nullptr;
+  /// How long one tablet may keep failing.
+  Duration retry_timeout{};
+  /// If not zero, a tablet that requires a later version gives kSchemaMismatch once the router has
+  /// loaded one.
+  uint32_t schema_version = 0;
+  /// The timestamp that the request names, if any.
+  Timestamp snapshot;
+  /// A call does little work, whatever the size of the table. It can then be recognized as slow
+  /// without other calls to compare it with.
+  bool has_small_calls = false;
+  /// If not zero, no caller waits for the result, so retries back off exponentially to this delay.
+  Duration max_background_delay{};
+  /// A decrease of TabletError::retry_delay shows progress, and restarts the backoff.
+  bool waits_in_queue = false;
+};
+
+/// A subclass encodes requests and consumes responses. Invariant: claim_tablets succeeds exactly
+/// once for each tablet before the fan-out succeeds. Finishing or destroying it cancels its
+/// pending calls, so that the servers stop their work.
+class FanOut {
+ public:
+  FanOut(Context& context, TabletSet tablets, FanOutOptions options);
+  virtual ~FanOut() { cancel_calls(); }
+
+  /// `on_done` never runs inside this call, and may destroy the fan-out.
+  void start_calls(Callback<void> on_done);
+
+ protected:
+  /// `positions` are ascending within one attempt and index get_tablet_set().tablets.
+  virtual std::string encode_request(std::span<const uint32_t> positions, Duration timeout) = 0;
+  /// Claims the tablets that `response` served, and returns its errors for the others. An error of
+  /// its own applies to every tablet that it did not claim, and is final if it claimed any.
+  virtual Result<std::vector<TabletError>> handle_response(const Result<SharedBytes>& response) = 0;
+
+  /// Marks all of `ids` served, or none if another call has served one of them. kCorruption if the
+  /// current call did not request one.
+  Result<bool> claim_tablets(std::span<const TabletId> ids);
+  /// Requires a tablet that the current call has claimed.
+  uint32_t get_position(TabletId id) { return *find_position(id); }
+  std::span<const uint32_t> get_current_positions() const { return current_call_->positions; }
+  const Address& get_current_address() const { return current_call_->server->address; }
+  /// Both count from start_calls.
+  Duration get_current_call_start() const { return current_call_->start_time - start_time_; }
+  Duration get_elapsed_time() const;
+  std::vector<TabletId> get_tablet_ids(std::span<const uint32_t> positions) const;
+  const TabletSet& get_tablet_set() const { return tablets_; }
+
+  Context& context_;
+
+ private:
+  struct TabletProgress {
+    /// A copy, which spares a cache miss per tablet and response.
+    TabletId id;
+    /// The latest attempt, or 0 between attempts. Only its failure causes a retry.
+    uint32_t call_id = 0;
+    uint32_t attempt_count = 0;
+    uint32_t too_old_count = 0;
+    bool is_served = false;
+    bool is_hedged = false;
+    std::optional<MonotonicTime> first_failure_time;
+    /// These two are for FanOutOptions::waits_in_queue.
+    Duration last_retry_delay = Duration::max();
+    MonotonicTime progress_time;
+  };
+
+  struct Call {
+    RemoteServer* server = nullptr;
+    MonotonicTime start_time;
+    std::vector<uint32_t> positions;
+    RpcCallId rpc_id;
+    /// If not zero, this call races that one, which is slow, together with its other hedges.
+    uint32_t original_call_id = 0;
+    /// A partial result counts whole or not at all, so one hedge's response would void the original
+    /// call's. It waits here until the race is decided.
+    std::optional<Result<SharedBytes>> held_response;
+  };
+
+  RemoteServer& choose_server(uint32_t position, const RemoteServer* excluded);
+  void send_calls(std::span<const uint32_t> positions, const RemoteServer* excluded = nullptr,
+                  uint32_t original_call_id = 0);
+  void receive_response(uint32_t call_id, const Result<SharedBytes>& response);
+  /// Ends the race with `original_call_id`, and handles the held responses. This and finish_call
+  /// return false if the fan-out has finished, and may have been destroyed.
+  bool release_hedges(uint32_t original_call_id);
+  bool finish_call(uint32_t call_id, const Result<SharedBytes>& response);
+  Result<void> account_for_tablets(uint32_t call_id, const Call& call,
+                                   const Result<std::vector<TabletError>>& failures);
+  Result<void> handle_failure(uint32_t position, const Call& call, const TabletError& failure);
+  void schedule_retry(uint32_t position, Duration delay);
+  void check_calls();
+  /// Requires median_latency_.
+  Duration get_slow_latency() const;
+  bool is_call_slow(const Call& call, MonotonicTime now) const;
+  Result<void> check_call(uint32_t call_id, const Call& call, MonotonicTime now);
+  std::optional<uint32_t> find_position(TabletId id);
+  bool has_pending_call(const RemoteServer& server, uint32_t position) const;
+  void cancel_calls();
+  void finish_fan_out(Result<void> result);
+
+  TabletSet tablets_;
+  FanOutOptions options_;
+  std::vector<TabletProgress> progress_;
+  size_t unserved_count_;
+  std::map<uint32_t, Call> calls_;
+  uint32_t last_call_id_ = 0;
+
+  /// The call whose response is being handled. Responses usually keep the request's order, which
+  /// find_position follows with a cursor; otherwise it builds the index.
+  const Call* current_call_ = nullptr;
+  size_t cursor_ = 0;
+  absl::flat_hash_map<TabletId, uint32_t> current_positions_;
+
+  MonotonicTime start_time_;
+  /// The time that it took to serve half of the tablets, which defines a slow call.
+  std::optional<Duration> median_latency_;
+  /// Calls whose tablets were sent to other replicas because the server was slow or silent.
+  size_t reissue_count_ = 0;
+  bool has_large_response_ = false;
+  std::vector<uint32_t> retry_positions_;
+  Timer retry_timer_;
+  Timer hedge_timer_;
+  std::optional<Ticker> ticker_;
+  Callback<void> on_done_;
+  Lifetime lifetime_;
+};
+
+}  // namespace nyala::client_internal

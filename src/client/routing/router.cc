@@ -1,0 +1,347 @@
+#include "client/routing/router.h"
+
+#include <algorithm>
+#include <ranges>
+#include <tuple>
+
+#include "client/master_call.h"
+
+namespace nyala::client_internal {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Hints add replicas; beyond this count the oldest is forgotten.
+constexpr size_t kMaxReplicaCount = 9;
+constexpr Duration kProbeInterval = 40ms;
+constexpr Duration kRefreshTimeout = 5s;
+/// How long the master holds a repeated request for a table whose new tablets are not placed.
+constexpr Duration kPlacementWait = 200ms;
+/// A range drop that only needs an election ends within this time.
+constexpr Duration kMaxRangeDropWait = 5s;
+/// The refresh interval when a server says that the routes or the schema are outdated.
+constexpr Duration kOutdatedRefreshInterval = 50ms;
+/// Other failures are left to hints for this long, which is also their refresh interval.
+constexpr Duration kFailureRefreshInterval = 2s;
+
+void link_successors(const TableRoutes& old_routes, const TableRoutes& routes) {
+  const std::vector<TabletRoute>& candidates = routes.table->tablets;
+  for (const auto& [route, tablet] :
+       std::views::zip(old_routes.table->tablets, old_routes.tablets)) {
+    if (!tablet->is_deleted) continue;
+    const auto get_order = [](const TabletRoute& candidate) {
+      return std::tie(candidate.partition.bucket, candidate.partition.range.lower);
+    };
+    const auto successor = std::ranges::lower_bound(candidates, get_order(route), {}, get_order);
+    if (successor == candidates.end() || successor->id == route.id ||
+        successor->partition != route.partition) {
+      continue;
+    }
+    tablet->successor = routes.tablets[successor - candidates.begin()];
+    tablet->successor->lineage_id = tablet->lineage_id;
+  }
+}
+
+void mark_dropped(RemoteTable& table) {
+  table.is_dropped = true;
+  for (const auto& tablet : table.routes->tablets) tablet->is_deleted = true;
+}
+
+}  // namespace
+
+std::optional<uint32_t> TableRoutes::find_tablet(std::string_view key) const {
+  const PartitionKey partition_key = get_partition_key(table->partition_schema, key_types, key);
+  if (!table->partition_schema.range_key_index) return partition_key.bucket;
+  const auto first = table->tablets.begin() + bucket_offsets[partition_key.bucket];
+  const auto last = table->tablets.begin() + bucket_offsets[partition_key.bucket + 1];
+  const auto successor = std::partition_point(first, last, [&](const TabletRoute& route) {
+    return route.partition.range.lower <= partition_key.range_value;
+  });
+  if (successor == first) return std::nullopt;
+  if (!(successor - 1)->partition.range.contains_key(partition_key.range_value))
+    return std::nullopt;
+  return static_cast<uint32_t>(successor - 1 - table->tablets.begin());
+}
+
+Error make_deletion_error(const RemoteTablet& tablet) {
+  const std::string& name = tablet.table->routes->table->name;
+  if (tablet.table->is_dropped) {
+    return {ErrorCode::kNotFound, fmt::format("the table was dropped: table={}", name)};
+  }
+  return {ErrorCode::kSchemaMismatch,
+          fmt::format("the table was truncated or its range was dropped: table={} tablet={}", name,
+                      tablet.id)};
+}
+
+Result<void> Router::check_cluster(const Table& table) {
+  uint64_t pinned_id = *cluster_pin_;
+  if (!table.cluster_id ||
+      (pinned_id == 0 &&
+       cluster_pin_->compare_exchange_strong(pinned_id, table.cluster_id.value)) ||
+      pinned_id == table.cluster_id.value) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "table {} belongs to another cluster than the client: table_cluster_id={} "
+                    "client_cluster_id={}",
+                    table.name, table.cluster_id, ClusterId{pinned_id});
+}
+
+const RoutesHandle& Router::resolve_table(const TableHandle& table) {
+  RemoteTable& remote_table =
+      check_cluster(*table) ? tables_[table->id] : foreign_tables_[{table->cluster_id, table->id}];
+  // A staged table keeps its version when it is published.
+  const auto get_order = [](const Table& candidate) {
+    return std::pair(candidate.schema.version, candidate.earliest_snapshot);
+  };
+  if (!remote_table.routes || get_order(*remote_table.routes->table) < get_order(*table)) {
+    install_routes(remote_table, table);
+  }
+  return remote_table.routes;
+}
+
+void Router::install_routes(RemoteTable& remote_table, const TableHandle& table) {
+  servers_.observe_catalog_commit_time(table->catalog_commit_time);
+  absl::flat_hash_map<TabletId, std::shared_ptr<RemoteTablet>> old_tablets;
+  if (remote_table.routes) {
+    for (const auto& tablet : remote_table.routes->tablets) {
+      tablet->is_deleted = true;
+      old_tablets[tablet->id] = tablet;
+    }
+  }
+  auto routes = std::make_shared<TableRoutes>();
+  routes->table = table;
+  routes->key_types = table->schema.get_key_types();
+  routes->bucket_offsets.resize(table->partition_schema.bucket_count + 1);
+  routes->tablets.reserve(table->tablets.size());
+  for (const TabletRoute& route : table->tablets) {
+    const auto old_tablet = old_tablets.find(route.id);
+    auto tablet =
+        old_tablet == old_tablets.end() ? std::make_shared<RemoteTablet>() : old_tablet->second;
+    tablet->id = route.id;
+    if (!tablet->lineage_id) tablet->lineage_id = route.id;
+    tablet->creation_timestamp = route.creation_timestamp;
+    tablet->has_removed_producers = route.has_removed_producers;
+    tablet->table = &remote_table;
+    tablet->is_deleted = remote_table.is_dropped;
+    assign_replicas(*tablet, route.replicas);
+    routes->tablets.push_back(std::move(tablet));
+    ++routes->bucket_offsets[route.partition.bucket + 1];
+  }
+  for (size_t bucket = 1; bucket < routes->bucket_offsets.size(); ++bucket) {
+    routes->bucket_offsets[bucket] += routes->bucket_offsets[bucket - 1];
+  }
+  if (remote_table.routes) link_successors(*remote_table.routes, *routes);
+  remote_table.routes = std::move(routes);
+}
+
+void Router::assign_replicas(RemoteTablet& tablet, const std::vector<Address>& addresses) {
+  tablet.replicas.clear();
+  for (const Address& address : addresses) tablet.replicas.push_back(&servers_.get_server(address));
+  for (RemoteServer* server : tablet.replicas) {
+    for (const RemoteServer* peer : tablet.replicas) {
+      if (peer != server && !std::ranges::contains(server->peers, peer)) {
+        server->peers.push_back(peer);
+      }
+    }
+  }
+  // A leader learned from the servers is more recent than the master's.
+  if (!std::ranges::contains(tablet.replicas, tablet.leader)) tablet.leader = tablet.replicas[0];
+}
+
+void Router::fetch_table(const pb::GetTableRequest& request, Duration timeout,
+                         Callback<TableHandle> on_result) {
+  const MonotonicTime range_drop_deadline =
+      request.has_name() ? scheduler_.get_time() + std::min(timeout / 2, kMaxRangeDropWait)
+                         : MonotonicTime::max();
+  poll_table(request, timeout, range_drop_deadline, std::move(on_result));
+}
+
+void Router::poll_table(const pb::GetTableRequest& request, Duration timeout,
+                        MonotonicTime range_drop_deadline, Callback<TableHandle> on_result) {
+  auto on_response = [this, request = request, range_drop_deadline,
+                      deadline = scheduler_.get_time() + timeout, on_result = std::move(on_result)](
+                         const Result<pb::GetTableResponse>& response) mutable {
+    Result<TableHandle> table = response.and_then([&](const pb::GetTableResponse& message) {
+      return convert_cluster_table(message, {*cluster_pin_});
+    });
+    // The caller gets the routes that it would have cached, had it come before the range drop.
+    if (response && response->has_before_range_drop() &&
+        scheduler_.get_time() > range_drop_deadline) {
+      table = convert_cluster_table(response->before_range_drop(), {*cluster_pin_});
+    }
+    const Duration remaining = deadline - scheduler_.get_time();
+    if (response && !table && table.error().code == ErrorCode::kUnavailable &&
+        remaining > 2 * kPlacementWait) {
+      request.set_wait_ms(kPlacementWait / 1ms);
+      return poll_table(request, remaining, range_drop_deadline, std::move(on_result));
+    }
+    if (table) {
+      RemoteTable& remote_table = tables_[(*table)->id];
+      if (!remote_table.routes || remote_table.get_schema().version <= (*table)->schema.version) {
+        install_routes(remote_table, *table);
+      }
+    }
+    on_result(std::move(table));
+  };
+  master_.send_call(kGetTableMethod, request, timeout,
+                    lifetime_.guard_callback(std::move(on_response)));
+}
+
+void Router::fetch_tables(std::span<const TableHandle> tables, Duration timeout,
+                          Callback<void> on_done) {
+  struct Progress {
+    size_t pending_count;
+    Callback<void> on_done;
+    Result<void> result;
+  };
+  const auto progress = std::make_shared<Progress>(tables.size(), std::move(on_done));
+  for (const TableHandle& table : tables) {
+    resolve_table(table);
+    pb::GetTableRequest request;
+    request.set_table_id(table->id.value);
+    fetch_table(request, timeout,
+                [this, id = table->id, progress](const Result<TableHandle>& result) {
+                  if (!result && result.error().code == ErrorCode::kNotFound) {
+                    mark_dropped(tables_.at(id));
+                  } else if (!result) {
+                    progress->result = std::unexpected(result.error());
+                  }
+                  if (--progress->pending_count == 0)
+                    progress->on_done(std::move(progress->result));
+                });
+  }
+}
+
+void Router::refresh_table(RemoteTable& table, Duration min_interval) {
+  if (table.is_refreshing || table.is_dropped) return;
+  if (table.last_refresh_time && scheduler_.get_time() - *table.last_refresh_time < min_interval) {
+    return;
+  }
+  table.is_refreshing = true;
+  table.has_configuration_change = false;
+  pb::GetTableRequest request;
+  request.set_table_id(table.routes->table->id.value);
+  fetch_table(request, kRefreshTimeout, [this, &table](const Result<TableHandle>& result) {
+    table.is_refreshing = false;
+    table.last_refresh_time = scheduler_.get_time();
+    if (!result && result.error().code == ErrorCode::kNotFound) mark_dropped(table);
+  });
+}
+
+TableHandle Router::get_current_routes(const TableHandle& table) {
+  const TableRoutes& routes = *resolve_table(table);
+  auto current = std::make_shared<Table>(*routes.table);
+  for (size_t index = 0; index < routes.tablets.size(); ++index) {
+    const RemoteTablet& tablet = *routes.tablets[index];
+    std::vector<Address>& addresses = current->tablets[index].replicas;
+    addresses = {tablet.leader->address};
+    for (const RemoteServer* replica : tablet.replicas) {
+      if (replica != tablet.leader) addresses.push_back(replica->address);
+    }
+  }
+  return current;
+}
+
+void Router::handle_failure(RemoteTablet& tablet, RemoteServer& server, const TabletError& failure,
+                            Duration failure_duration) {
+  const ErrorCode code = failure.error.code;
+  if (code == ErrorCode::kNotFound || code == ErrorCode::kSchemaMismatch) {
+    refresh_table(*tablet.table, kOutdatedRefreshInterval);
+  } else if (failure_duration > kFailureRefreshInterval) {
+    refresh_table(*tablet.table, kFailureRefreshInterval);
+  }
+  if (tablet.leader != &server) return;
+  if (!failure.leader_address.empty() && failure.leader_address != server.address) {
+    return set_leader(tablet, servers_.get_server(failure.leader_address));
+  }
+  const bool may_still_lead = code == ErrorCode::kResourceExhausted ||
+                              code == ErrorCode::kDiskFull || code == ErrorCode::kTimedOut ||
+                              code == ErrorCode::kSchemaMismatch ||
+                              code == ErrorCode::kReplicaLagging;
+  if (!may_still_lead) rotate_leader(tablet);
+}
+
+void Router::set_leader(RemoteTablet& tablet, RemoteServer& server) {
+  if (tablet.leader == &server) return;
+  if (!std::ranges::contains(tablet.replicas, &server)) {
+    if (tablet.replicas.size() >= kMaxReplicaCount) tablet.replicas.erase(tablet.replicas.begin());
+    tablet.replicas.push_back(&server);
+  }
+  tablet.leader = &server;
+}
+
+void Router::observe_configuration(RemoteTablet& tablet, LogIndex index) {
+  RemoteTable& table = *tablet.table;
+  table.has_configuration_change |=
+      std::exchange(tablet.configuration_index, index).value_or(index) != index;
+  if (table.has_configuration_change) refresh_table(table, kFailureRefreshInterval);
+}
+
+void Router::rotate_leader(RemoteTablet& tablet) {
+  // The rotation is independent of hints, so an outdated hint cannot hide a replica.
+  const bool has_healthy_replica = std::ranges::any_of(tablet.replicas, [&](const auto* replica) {
+    return replica != tablet.leader && !servers_.is_avoided(*replica);
+  });
+  for (size_t step = 0; step < tablet.replicas.size(); ++step) {
+    RemoteServer& candidate =
+        *tablet.replicas[tablet.next_candidate_index++ % tablet.replicas.size()];
+    const bool is_skipped =
+        has_healthy_replica ? servers_.is_avoided(candidate) : servers_.is_unresponsive(candidate);
+    if (&candidate != tablet.leader && !is_skipped) return set_leader(tablet, candidate);
+  }
+}
+
+void Router::probe_leader(RemoteTablet& tablet) {
+  const MonotonicTime now = scheduler_.get_time();
+  if (now < tablet.next_probe_time) return;
+  tablet.next_probe_time = now + kProbeInterval;
+  if (servers_.get_silence_duration(*tablet.leader) > kFailureRefreshInterval) {
+    refresh_table(*tablet.table, kFailureRefreshInterval);
+  }
+  if (tablets_to_probe_.empty()) {
+    scheduler_.get_loop().defer_task(lifetime_.guard_callback([this] { send_probes(); }));
+  }
+  tablets_to_probe_.push_back(tablet.shared_from_this());
+}
+
+void Router::send_probes() {
+  std::map<Address, std::map<TabletId, std::shared_ptr<RemoteTablet>>> tablets_by_server;
+  for (const auto& tablet : std::exchange(tablets_to_probe_, {})) {
+    for (RemoteServer* replica : tablet->replicas) {
+      if (replica == tablet->leader || servers_.is_unresponsive(*replica)) continue;
+      tablets_by_server[replica->address][tablet->id] = tablet;
+    }
+  }
+  for (auto& [address, tablets] : tablets_by_server) {
+    LatestSnapshotRequest request{.timeout = 1s};
+    for (const auto& [id, tablet] : tablets) request.tablets.push_back(id);
+    RemoteServer& server = servers_.get_server(address);
+    servers_.check_server(server);
+    servers_.send_call(
+        server, kLatestSnapshotMethod, encode_message(request),
+        [this, &server, probed = std::move(tablets)](const Result<SharedBytes>& bytes) {
+          handle_probe_response(server, probed, bytes);
+        });
+  }
+}
+
+void Router::handle_probe_response(RemoteServer& server,
+                                   const std::map<TabletId, std::shared_ptr<RemoteTablet>>& tablets,
+                                   const Result<SharedBytes>& bytes) {
+  const auto response = servers_.decode_response<LatestSnapshotResponse>(bytes);
+  if (!response) return;
+  for (const TabletId id : response->confirmed_tablets) {
+    if (const auto found = tablets.find(id); found != tablets.end()) {
+      set_leader(*found->second, server);
+    }
+  }
+  for (const TabletError& failure : response->errors) {
+    const auto found = tablets.find(failure.tablet_id);
+    if (found == tablets.end() || failure.leader_address.empty()) continue;
+    RemoteServer& hinted = servers_.get_server(failure.leader_address);
+    if (!servers_.is_unresponsive(hinted)) set_leader(*found->second, hinted);
+  }
+}
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,144 @@
+// Maps keys to tablets and tablets to servers, and keeps both current.
+//
+// Leaders are found from the servers' hints and by trying replicas in turn. The master is asked
+// only in the background, so routing continues while it is down.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/operation.h"
+#include "client/routing/server_pool.h"
+#include "client/table.h"
+#include "protocol/master_client.h"
+
+namespace nyala::client_internal {
+
+struct RemoteTable;
+
+/// The timeout of a request for routes whose operation also succeeds while the masters are down.
+inline constexpr Duration kOptionalFetchTimeout = std::chrono::seconds(2);
+
+struct RemoteTablet : std::enable_shared_from_this<RemoteTablet> {
+  bool is_empty_at(Timestamp snapshot) const {
+    return creation_timestamp && snapshot <= creation_timestamp;
+  }
+
+  TabletId id;
+  /// The ID of the first tablet that this client knew for the partition.
+  TabletId lineage_id;
+  /// The tablet that replaced this one in a truncation.
+  std::shared_ptr<RemoteTablet> successor;
+  Timestamp creation_timestamp;
+  bool has_removed_producers = false;
+  RemoteTable* table = nullptr;
+  /// The best guess. Always one of `replicas`.
+  RemoteServer* leader = nullptr;
+  absl::InlinedVector<RemoteServer*, 4> replicas;
+  /// The table was dropped, or its newest version lacks this tablet.
+  bool is_deleted = false;
+  /// The last that a majority of the replicas has reported.
+  std::optional<LogIndex> configuration_index;
+  uint32_t next_candidate_index = 0;
+  MonotonicTime next_probe_time;
+  /// Until then, writes do not share a request with those of healthy tablets.
+  MonotonicTime isolation_end_time;
+};
+
+/// One version of a table. Only the tablets' contents change.
+struct TableRoutes {
+  /// Returns the index of the tablet that holds the well-formed `key`, if a range covers it.
+  std::optional<uint32_t> find_tablet(std::string_view key) const;
+
+  TableHandle table;
+  std::vector<Type> key_types;
+  /// Parallel to table->tablets.
+  std::vector<std::shared_ptr<RemoteTablet>> tablets;
+  /// The tablets of bucket N are [bucket_offsets[N], bucket_offsets[N + 1]).
+  std::vector<uint32_t> bucket_offsets;
+};
+
+using RoutesHandle = std::shared_ptr<const TableRoutes>;
+
+struct RemoteTable {
+  const Schema& get_schema() const { return routes->table->schema; }
+
+  /// The newest known version.
+  RoutesHandle routes;
+  bool is_dropped = false;
+  bool is_refreshing = false;
+  /// A tablet's configuration has changed since the last refresh began.
+  bool has_configuration_change = false;
+  std::optional<MonotonicTime> last_refresh_time;
+};
+
+/// Tablets, with the routes that keep them alive.
+struct TabletSet {
+  std::vector<RoutesHandle> owners;
+  std::vector<RemoteTablet*> tablets;
+};
+
+/// Returns the error of a request to a tablet with is_deleted.
+Error make_deletion_error(const RemoteTablet& tablet);
+
+class Router {
+ public:
+  Router(Scheduler& scheduler, ServerPool& servers, MasterClient& master)
+      : scheduler_(scheduler), servers_(servers), master_(master) {}
+
+  void set_cluster_pin(std::shared_ptr<ClusterPin> pin) { cluster_pin_ = std::move(pin); }
+  /// Refuses a table of another cluster. Pins a client without a cluster to that of `table`.
+  Result<void> check_cluster(const Table& table);
+
+  /// Returns the routes of `table`, or of a newer version that is already known.
+  const RoutesHandle& resolve_table(const TableHandle& table);
+  /// Asks the master, and adopts its routes. A request by name waits at most 5 s for a range drop.
+  void fetch_table(const pb::GetTableRequest& request, Duration timeout,
+                   Callback<TableHandle> on_result);
+  /// Fetches `tables`, which must not be empty, in parallel. The result is one of their errors.
+  /// A dropped table is no error, and is marked is_dropped.
+  void fetch_tables(std::span<const TableHandle> tables, Duration timeout, Callback<void> on_done);
+  /// Fetches the table in the background, unless that was done within `min_interval`.
+  void refresh_table(RemoteTable& table, Duration min_interval);
+  TableHandle get_current_routes(const TableHandle& table);
+
+  /// Learns from a transient failure of `tablet` on `server`. The request has been failing for
+  /// `failure_duration`.
+  void handle_failure(RemoteTablet& tablet, RemoteServer& server, const TabletError& failure,
+                      Duration failure_duration);
+  /// Asks the other replicas whether they have replaced the silent leader. Rate-limited and
+  /// batched.
+  void probe_leader(RemoteTablet& tablet);
+  /// Requires distinct `addresses`, whose servers then also relay for each other.
+  void assign_replicas(RemoteTablet& tablet, const std::vector<Address>& addresses);
+  void set_leader(RemoteTablet& tablet, RemoteServer& server);
+  /// Refreshes the routes if `index` shows that the replicas of `tablet` may have changed.
+  void observe_configuration(RemoteTablet& tablet, LogIndex index);
+
+ private:
+  /// After `range_drop_deadline`, it accepts GetTableResponse.before_range_drop.
+  void poll_table(const pb::GetTableRequest& request, Duration timeout,
+                  MonotonicTime range_drop_deadline, Callback<TableHandle> on_result);
+  void install_routes(RemoteTable& remote_table, const TableHandle& table);
+  void rotate_leader(RemoteTablet& tablet);
+  void send_probes();
+  void handle_probe_response(RemoteServer& server,
+                             const std::map<TabletId, std::shared_ptr<RemoteTablet>>& tablets,
+                             const Result<SharedBytes>& bytes);
+
+  Scheduler& scheduler_;
+  ServerPool& servers_;
+  MasterClient& master_;
+  std::shared_ptr<ClusterPin> cluster_pin_;
+  /// The handles that check_cluster refuses, which must not replace the routes of a table here.
+  std::map<std::pair<ClusterId, TableId>, RemoteTable> foreign_tables_;
+  std::map<TableId, RemoteTable> tables_;
+  std::vector<std::shared_ptr<RemoteTablet>> tablets_to_probe_;
+  Lifetime lifetime_;
+};
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,151 @@
+#include "client/routing/server_pool.h"
+
+#include <algorithm>
+
+#include "protocol/transaction_protocol.h"
+
+namespace nyala::client_internal {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kUnresponsiveSilence = 150ms;
+/// Long enough for the largest request to pass a slow link ahead of the ping.
+constexpr Duration kMaxSilence = 10s;
+
+}  // namespace
+
+ServerPool::ServerPool(Environment& environment, Scheduler& scheduler, ClusterClock& clock,
+                       AvoidanceTable* avoidance_table)
+    : scheduler_(scheduler),
+      clock_(clock),
+      avoidance_table_(avoidance_table),
+      rpc_client_(environment) {
+  rpc_client_.enable_relays([this](const Address& target) {
+    std::vector<Address> addresses;
+    for (const RemoteServer* peer : get_server(target).peers) addresses.push_back(peer->address);
+    if (!addresses.empty()) return addresses;
+    if (list_master_addresses_) addresses = list_master_addresses_();
+    for (const RemoteServer& server : servers_) {
+      if (server.address != target) addresses.push_back(server.address);
+    }
+    return addresses;
+  });
+}
+
+RemoteServer& ServerPool::get_server(const Address& address) {
+  RemoteServer*& server = servers_by_address_[address];
+  if (server != nullptr) return *server;
+  server = &servers_.emplace_back(address, servers_.size(), scheduler_);
+  if (auto* shared = avoidance_table_ ? avoidance_table_->find_or_add_server(address) : nullptr) {
+    server->avoidance = shared;
+  }
+  return *server;
+}
+
+RpcFence ServerPool::make_fence(RpcMethod method) const {
+  if (!get_generation_ || method == kSnapshotLeaseMethod || method == kDecisionMethod ||
+      method == kCloseTimestampMethod) {
+    return {};
+  }
+  return {get_generation_(), method == kLatestSnapshotMethod || method == kVoterStateMethod ||
+                                 method == kScanMethod || method == kReadChunkMethod};
+}
+
+RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::string_view request,
+                                RpcCallback on_response) {
+  ++call_count_;
+  const RpcFence fence = make_fence(method);
+  return rpc_client_.send_call(
+      server.address, method, request, kMaxCallDuration,
+      [this, &server, fence,
+       on_response = std::move(on_response)](Result<SharedBytes> response) mutable {
+        if (response) {
+          server.last_response_time = scheduler_.get_time();
+        } else if (is_transient(response.error().code)) {
+          server.avoidance->record_failure(scheduler_.get_loop().get_monotonic_time());
+        } else if (response.error().code == ErrorCode::kStaleCatalog && get_generation_ &&
+                   get_generation_() != fence.generation) {
+          response.error().code = ErrorCode::kUnavailable;  // The next attempt has a later one.
+        }
+        on_response(std::move(response));
+      },
+      fence);
+}
+
+void ServerPool::check_server(RemoteServer& server) {
+  const MonotonicTime now = scheduler_.get_time();
+  if (server.ping_time || now - server.last_response_time < kCheckDelay) return;
+  server.ping_time = now;
+  enforce_silence_limit(server);
+  send_call(server, kLatestSnapshotMethod,
+            encode_message(LatestSnapshotRequest{.timeout = kMaxSilence}),
+            [&server](const Result<SharedBytes>&) {
+              server.ping_time.reset();
+              server.ping_timer.cancel_timer();
+            });
+}
+
+void ServerPool::enforce_silence_limit(RemoteServer& server) {
+  const Duration remaining = kMaxSilence - get_silence_duration(server);
+  if (remaining <= 0s) return rpc_client_.close_connection(server.address);
+  server.ping_timer.start_timer(remaining, [this, &server] { enforce_silence_limit(server); });
+}
+
+Duration ServerPool::get_silence_duration(const RemoteServer& server) const {
+  if (!server.ping_time) return {};
+  return scheduler_.get_time() - std::max(*server.ping_time, server.last_response_time);
+}
+
+bool ServerPool::is_unresponsive(const RemoteServer& server) const {
+  return get_silence_duration(server) > kUnresponsiveSilence;
+}
+
+void ServerPool::record_hedge(RemoteServer& server) {
+  if (is_unresponsive(server)) {
+    server.avoidance->record_failure(scheduler_.get_loop().get_monotonic_time());
+  } else {
+    hedge_debt_ += kFanOutsPerHedge;
+  }
+}
+
+void ServerPool::record_slowness(RemoteServer& server) {
+  server.avoidance->record_slowness(scheduler_.get_loop().get_monotonic_time());
+}
+
+bool ServerPool::is_avoided(const RemoteServer& server) const {
+  if (server.avoidance->may_be_avoided()) {
+    const MonotonicTime now = scheduler_.get_loop().get_monotonic_time();
+    if (server.avoidance->is_avoided(now)) return true;
+    server.avoidance->expire_avoidance(now);
+  }
+  return is_unresponsive(server);
+}
+
+bool is_transient(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kNotFound:
+    case ErrorCode::kResourceExhausted:
+    case ErrorCode::kDiskFull:
+    case ErrorCode::kIoError:
+    case ErrorCode::kCorruption:
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kConnectionLost:
+    case ErrorCode::kTimedOut:
+    case ErrorCode::kOutcomeUnknown:
+    case ErrorCode::kCancelled:
+    case ErrorCode::kNotLeader:
+    case ErrorCode::kReplicaLagging:
+    case ErrorCode::kSchemaMismatch:
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool is_ambiguous(ErrorCode code) {
+  return code == ErrorCode::kConnectionLost || code == ErrorCode::kTimedOut ||
+         code == ErrorCode::kOutcomeUnknown;
+}
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,134 @@
+// The connections to tablet servers, and the client's opinion of each server's health.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <optional>
+#include <string_view>
+
+#include "client/routing/server_circuit_breaker.h"
+#include "client/scheduler.h"
+#include "client/snapshot/cluster_clock.h"
+#include "io/rpc.h"
+#include "protocol/tserver_protocol.h"
+
+namespace nyala::client_internal {
+
+struct RemoteServer {
+  RemoteServer(Address address, size_t index, Scheduler& scheduler)
+      : address(std::move(address)), index(index), ping_timer(scheduler) {}
+
+  const Address address;
+  /// Dense, for arrays with one element per server.
+  const size_t index;
+  /// The servers with which it shares a tablet, and which can therefore relay calls to it.
+  std::vector<const RemoteServer*> peers;
+  MonotonicTime last_response_time;
+  /// Set while a ping is unanswered.
+  std::optional<MonotonicTime> ping_time;
+  Timer ping_timer;
+  /// In the loop's time, which unlike the scheduler's goes on while the application is idle.
+  ServerAvoidance private_avoidance;
+  /// Points into the AvoidanceTable instead, if there is one.
+  ServerAvoidance* avoidance = &private_avoidance;
+};
+
+/// Calls have no timeout of their own: a slow server may take as long as it needs, provided that it
+/// answers pings. Whoever waits for a call passes its server to check_server on each tick.
+class ServerPool {
+ public:
+  /// The age from which a call's server is checked.
+  static constexpr Duration kCheckDelay = std::chrono::milliseconds(100);
+  static constexpr Duration kMaxCallDuration = std::chrono::hours(24);
+
+  ServerPool(Environment& environment, Scheduler& scheduler, ClusterClock& clock,
+             AvoidanceTable* avoidance_table = nullptr);
+
+  /// The result lives as long as the pool.
+  RemoteServer& get_server(const Address& address);
+  size_t get_server_count() const { return servers_.size(); }
+  Timestamp get_catalog_commit_time() const { return catalog_commit_time_; }
+  void observe_catalog_commit_time(Timestamp commit_time) {
+    catalog_commit_time_ = std::max(catalog_commit_time_, commit_time);
+  }
+  uint64_t get_call_count() const { return call_count_; }
+
+  /// See ClientOptions::get_gateway_generation and ClientStatistics::last_confirmed_call.
+  void set_generation_source(std::function<uint64_t()> source) {
+    get_generation_ = std::move(source);
+  }
+  /// The masters and all other servers may relay for a server that has no peers.
+  void set_master_source(std::function<std::vector<Address>()> list_addresses) {
+    list_master_addresses_ = std::move(list_addresses);
+  }
+  void set_cluster_pin(std::shared_ptr<ClusterPin> pin) {
+    rpc_client_.set_cluster_pin(std::move(pin));
+  }
+  void record_confirmed_call(RpcCallId id) {
+    last_confirmed_call_ = std::max(last_confirmed_call_, id);
+  }
+  RpcCallId get_last_confirmed_call() const { return last_confirmed_call_; }
+
+  RpcCallId send_call(RemoteServer& server, RpcMethod method, std::string_view request,
+                      RpcCallback on_response);
+  /// See RpcClient::cancel_call.
+  void cancel_call(const RemoteServer& server, RpcCallId call_id) {
+    rpc_client_.cancel_call(server.address, call_id);
+  }
+  /// Decodes a response and observes its clock.
+  template <class Response>
+  Result<Response> decode_response(const Result<SharedBytes>& bytes) {
+    if (!bytes) return std::unexpected(bytes.error());
+    Result<Response> response = decode_message<Response>(*bytes);
+    if (response) clock_.observe_clock(response->server_clock);
+    if constexpr (requires { response->catalog_commit_time; }) {
+      if (response) observe_catalog_commit_time(response->catalog_commit_time);
+    }
+    return response;
+  }
+
+  /// Pings `server` if it has been silent. A long silence fails its calls with kConnectionLost.
+  void check_server(RemoteServer& server);
+  /// The time for which a ping has been unanswered without any other response.
+  Duration get_silence_duration(const RemoteServer& server) const;
+  bool is_unresponsive(const RemoteServer& server) const;
+
+  // When every server is overloaded, every call looks slow, and hedging them all would double the
+  // load. So after a first few, only one fan-out in kFanOutsPerHedge may hedge a slow call.
+
+  void extend_hedge_budget() { hedge_debt_ = std::max(hedge_debt_ - 1, 0); }
+  bool has_hedge_budget() const { return hedge_debt_ < kMaxHedgeBurst * kFanOutsPerHedge; }
+  /// A hedge around a server that is unresponsive is free, and makes other replicas preferable.
+  void record_hedge(RemoteServer& server);
+  /// Makes other replicas preferable, because they have overtaken `server`.
+  void record_slowness(RemoteServer& server);
+  bool is_avoided(const RemoteServer& server) const;
+
+ private:
+  static constexpr int kFanOutsPerHedge = 20;
+  static constexpr int kMaxHedgeBurst = 8;
+
+  RpcFence make_fence(RpcMethod method) const;
+  void enforce_silence_limit(RemoteServer& server);
+
+  Scheduler& scheduler_;
+  ClusterClock& clock_;
+  AvoidanceTable* const avoidance_table_;
+  std::deque<RemoteServer> servers_;
+  absl::flat_hash_map<Address, RemoteServer*> servers_by_address_;
+  uint64_t call_count_ = 0;
+  Timestamp catalog_commit_time_;
+  std::function<uint64_t()> get_generation_;
+  std::function<std::vector<Address>()> list_master_addresses_;
+  RpcCallId last_confirmed_call_;
+  int hedge_debt_ = 0;
+  RpcClient rpc_client_;
+};
+
+/// True if another attempt, perhaps on another replica, may succeed.
+bool is_transient(ErrorCode code);
+/// True if the failed attempt may have had an effect.
+bool is_ambiguous(ErrorCode code);
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,117 @@
+#include "client/scan/scan_calls.h"
+
+#include <algorithm>
+
+#include "client/context.h"
+
+namespace nyala::client_internal {
+namespace {
+
+Routing choose_routing(const ReadSettings& settings) {
+  if (settings.snapshot_mode != SnapshotMode::kAtTimestamp) return Routing::kLeaderOnce;
+  return settings.replica_preference == ReplicaPreference::kLeader ? Routing::kLeaderFirst
+                                                                   : Routing::kFollowerFirst;
+}
+
+std::vector<RemoteTablet*> get_tablets(const std::vector<TabletCursor>& cursors) {
+  std::vector<RemoteTablet*> tablets;
+  tablets.reserve(cursors.size());
+  for (const TabletCursor& cursor : cursors) tablets.push_back(cursor.tablet.get());
+  return tablets;
+}
+
+}  // namespace
+
+ReadFanOut::ReadFanOut(Context& context, RpcMethod method, std::vector<RemoteTablet*> tablets,
+                       const ReadSettings& settings)
+    : FanOut(context, {{settings.plan->get_routes()}, std::move(tablets)},
+             {.method = method,
+              .routing = choose_routing(settings),
+              .retry_timeout = settings.retry_timeout,
+              .schema_version = settings.plan->get_routes()->table->schema.version,
+              .snapshot = settings.timestamp,
+              .has_small_calls = method == kReadChunkMethod || settings.plan->has_key_list()}),
+      settings_(settings) {}
+
+ScanRequest ReadFanOut::make_request(std::span<const uint32_t> positions, Duration timeout) const {
+  return settings_.plan->make_request(get_tablet_ids(positions), settings_.snapshot_mode,
+                                      settings_.timestamp, timeout);
+}
+
+Result<void> ReadFanOut::accept_timestamp(Timestamp timestamp) {
+  if (settings_.snapshot_mode == SnapshotMode::kLatest) {
+    // A leader reads just below its first uncommitted entry, which may precede a range drop.
+    const Timestamp earliest_snapshot = settings_.plan->get_routes()->table->earliest_snapshot;
+    if (timestamp < earliest_snapshot) {
+      return make_error(
+          ErrorCode::kSnapshotNotConfirmed,
+          "the leader's snapshot precedes the routes: snapshot={} earliest_snapshot={}", timestamp,
+          earliest_snapshot);
+    }
+    settings_.timestamp = timestamp;
+  }
+  context_.clock.raise_min_timestamp(timestamp);
+  if (timestamp == settings_.timestamp) return {};
+  return make_error(ErrorCode::kInternal, "the server read another snapshot: expected={} actual={}",
+                    settings_.timestamp, timestamp);
+}
+
+MergedRead::MergedRead(Context& context, std::vector<RemoteTablet*> tablets,
+                       const ReadSettings& settings, const ScanPlan& plan)
+    : ReadFanOut(context, kScanMethod, std::move(tablets), settings),
+      merger_(plan, context.options.max_merge_bytes) {}
+
+std::string MergedRead::encode_request(std::span<const uint32_t> positions, Duration timeout) {
+  return encode_message(make_request(positions, timeout));
+}
+
+Result<std::vector<TabletError>> MergedRead::handle_response(const Result<SharedBytes>& bytes) {
+  ASSIGN_OR_RETURN(auto response, context_.servers.decode_response<ScanResponse>(bytes));
+  ASSIGN_OR_RETURN(const bool is_claimed, claim_tablets(response.covered_tablets));
+  if (is_claimed && !response.covered_tablets.empty()) {
+    RETURN_IF_ERROR(accept_timestamp(response.snapshot));
+    record_timing(response);
+    RETURN_IF_ERROR(merger_.add_partial_result(response.partial_result.get_view()));
+  }
+  return std::move(response.errors);
+}
+
+void MergedRead::record_timing(const ScanResponse& response) {
+  timing_.last_server = get_current_address();
+  timing_.retry_delay = get_current_call_start();
+  timing_.snapshot_wait = response.snapshot_wait;
+  timing_.queue_wait = response.queue_wait;
+  timing_.scan_time = response.scan_time;
+  timing_.network_time = std::max(get_elapsed_time() - timing_.retry_delay - timing_.snapshot_wait -
+                                      timing_.queue_wait - timing_.scan_time,
+                                  Duration());
+}
+
+ChunkRead::ChunkRead(Context& context, std::vector<TabletCursor> cursors,
+                     const ReadSettings& settings, size_t target_bytes)
+    : ReadFanOut(context, kReadChunkMethod, get_tablets(cursors), settings),
+      cursors_(std::move(cursors)),
+      chunks_(cursors_.size()),
+      target_bytes_(target_bytes) {}
+
+std::string ChunkRead::encode_request(std::span<const uint32_t> positions, Duration timeout) {
+  ReadChunkRequest request{.scan = make_request(positions, timeout), .target_bytes = target_bytes_};
+  request.start_keys.reserve(positions.size());
+  for (const uint32_t position : positions) {
+    request.start_keys.push_back(cursors_[position].start_key);
+  }
+  return encode_message(request);
+}
+
+Result<std::vector<TabletError>> ChunkRead::handle_response(const Result<SharedBytes>& bytes) {
+  ASSIGN_OR_RETURN(auto response, context_.servers.decode_response<ReadChunkResponse>(bytes));
+  for (TabletChunk& chunk : response.chunks) {
+    ASSIGN_OR_RETURN(const bool is_claimed, claim_tablets({&chunk.tablet_id, 1}));
+    if (!is_claimed) continue;
+    RETURN_IF_ERROR(accept_timestamp(response.snapshot));
+    chunks_[get_position(chunk.tablet_id)] = std::move(chunk);
+  }
+  return std::move(response.errors);
+}
+
+}  // namespace nyala::client_internal

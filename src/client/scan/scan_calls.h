@@ -1,0 +1,88 @@
+// The two ways to read tablets: one mergeable partial result per server, or one chunk per tablet.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "client/routing/fan_out.h"
+#include "client/routing/tablet_selection.h"
+#include "client/scan.h"
+#include "exec/scan_merger.h"
+
+namespace nyala::client_internal {
+
+struct ReadSettings {
+  std::shared_ptr<const BoundPlan> plan;
+  /// Except with kAtTimestamp, a failure gives kSnapshotNotConfirmed, and kLatest requires tablets
+  /// with one presumed leader.
+  SnapshotMode snapshot_mode = SnapshotMode::kAtTimestamp;
+  Timestamp timestamp;
+  ReplicaPreference replica_preference = ReplicaPreference::kLeader;
+  Duration retry_timeout{};
+};
+
+class ReadFanOut : public FanOut {
+ public:
+  ReadFanOut(Context& context, RpcMethod method, std::vector<RemoteTablet*> tablets,
+             const ReadSettings& settings);
+
+  /// With kLatest, valid once the fan-out has succeeded.
+  Timestamp get_timestamp() const { return settings_.timestamp; }
+
+ protected:
+  ScanRequest make_request(std::span<const uint32_t> positions, Duration timeout) const;
+  /// Adopts or checks the timestamp of a response that served tablets.
+  Result<void> accept_timestamp(Timestamp timestamp);
+
+ private:
+  ReadSettings settings_;
+};
+
+class MergedRead : public ReadFanOut {
+ public:
+  MergedRead(Context& context, std::vector<RemoteTablet*> tablets, const ReadSettings& settings,
+             const ScanPlan& plan);
+
+  /// These require that the fan-out has succeeded. See ScanMerger.
+  std::optional<ScanPlan> plan_next_round(const ScanPlan& plan) const {
+    return merger_.plan_next_round(plan);
+  }
+  Result<ColumnBatch> take_result() { return merger_.take_result(); }
+  const ScanTiming& get_timing() const { return timing_; }
+
+ private:
+  std::string encode_request(std::span<const uint32_t> positions, Duration timeout) override;
+  Result<std::vector<TabletError>> handle_response(const Result<SharedBytes>& bytes) override;
+
+  void record_timing(const ScanResponse& response);
+
+  ScanMerger merger_;
+  ScanTiming timing_;
+};
+
+/// The unread rest of one tablet.
+struct TabletCursor {
+  std::shared_ptr<RemoteTablet> tablet;
+  std::string start_key;
+};
+
+class ChunkRead : public ReadFanOut {
+ public:
+  /// `target_bytes` applies to each call.
+  ChunkRead(Context& context, std::vector<TabletCursor> cursors, const ReadSettings& settings,
+            size_t target_bytes);
+
+  std::vector<TabletCursor>& get_cursors() { return cursors_; }
+  /// Parallel to the cursors, once the fan-out has succeeded.
+  std::vector<TabletChunk>& get_chunks() { return chunks_; }
+
+ private:
+  std::string encode_request(std::span<const uint32_t> positions, Duration timeout) override;
+  Result<std::vector<TabletError>> handle_response(const Result<SharedBytes>& bytes) override;
+
+  std::vector<TabletCursor> cursors_;
+  std::vector<TabletChunk> chunks_;
+  size_t target_bytes_;
+};
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,360 @@
+#include "client/scan/table_scanner.h"
+
+#include <algorithm>
+
+#include "client/context.h"
+#include "exec/aggregate/top_groups.h"
+#include "exec/plan/key_selection.h"
+#include "exec/plan/plan_validation.h"
+
+namespace nyala::client_internal {
+namespace {
+
+/// A plan that returns at most this many rows is read with one request per server.
+constexpr uint64_t kMaxMergedRowCount = 4096;
+
+bool needs_stream(const ScanPlan& plan) {
+  return is_streaming_plan(plan) && !(plan.limit && *plan.limit <= kMaxMergedRowCount) &&
+         !(plan.keys && plan.keys->size() <= kMaxMergedRowCount);
+}
+
+/// Lists the keys of a plan whose filter names a few, so that it needs no stream, and neither the
+/// pruning of tablets nor their servers derive the keys again.
+void list_filtered_keys(ScanPlan& plan, const Schema& schema) {
+  if (plan.keys || !plan.filter || !validate_scan_plan(plan, schema)) return;
+  KeySelection selection = derive_key_selection(plan, schema);
+  if (selection.keys && selection.keys->size() <= kMaxMergedRowCount) {
+    plan.keys = std::move(selection.keys);
+  }
+}
+
+ColumnBatch copy_leading_rows(const ColumnBatch& batch, size_t row_count) {
+  ColumnBatch result{.row_count = row_count};
+  for (const Column& column : batch.columns) {
+    Column& copy = result.columns.emplace_back(column.get_type());
+    for (size_t row = 0; row < row_count; ++row) copy.append_value(column.get_value(row));
+  }
+  return result;
+}
+
+bool is_scan_part(const ScanOptions& options) {
+  return options.first_tablet || options.end_tablet != ScanOptions().end_tablet;
+}
+
+bool has_plan_types(const ColumnBatch& batch, const ScanPlan& plan) {
+  return std::ranges::equal(
+      batch.columns, plan.projections, [](const Column& column, const Expression& projection) {
+        return get_physical_type(column.get_type()) == get_physical_type(projection.type);
+      });
+}
+
+}  // namespace
+
+TableScanner::TableScanner(Context& context, TableHandle table, Result<ScanPlan> plan,
+                           ScanOptions options)
+    : context_(context),
+      table_(std::move(table)),
+      options_(std::move(options)),
+      lease_timer_(context.scheduler),
+      timeout_timer_(context.scheduler) {
+  if (const Result<void> checked = context_.router.check_cluster(*table_); !checked)
+    plan = std::unexpected(checked.error());
+  if (!plan) {
+    error_ = std::move(plan).error();
+    return;
+  }
+  plan_ = *std::move(plan);
+  const TableRoutes& routes = *context_.router.resolve_table(table_);
+  list_filtered_keys(plan_, routes.table->schema);
+  uses_stream_ = needs_stream(plan_);
+  start_scan();
+}
+
+Duration TableScanner::get_retry_timeout() const {
+  return options_.timeout.value_or(context_.options.default_timeout);
+}
+
+// A scan without tablets asks no server that could reveal that the routes are outdated.
+void TableScanner::verify_routes() {
+  is_preparing_ = true;
+  pb::GetTableRequest request;
+  request.set_table_id(table_->id.value);
+  context_.router.fetch_table(request, get_retry_timeout(),
+                              lifetime_.guard_callback([this](const Result<TableHandle>& table) {
+                                if (error_) return;
+                                if (!table) return fail_scan(table.error());
+                                has_verified_routes_ = true;
+                                start_scan();
+                              }));
+}
+
+Result<void> TableScanner::bind_plan() {
+  const RoutesHandle& routes = context_.router.resolve_table(table_);
+  ASSIGN_OR_RETURN(tablets_, select_tablets(*routes, &plan_));
+  plan_.allows_group_pruning = is_prunable_plan(plan_);
+  std::erase_if(tablets_, [&](const RemoteTablet* tablet) {
+    return tablet->id < options_.first_tablet || tablet->id >= options_.end_tablet;
+  });
+  bound_plan_ = std::make_shared<const BoundPlan>(routes, plan_);
+  return {};
+}
+
+// A range that was added after the snapshot has neither confirmed nor leased it, and need not: the
+// confirmation of any older tablet, at a clock below the addition, shows that it did not exist yet.
+void TableScanner::skip_later_tablets(const Snapshot& snapshot) {
+  std::erase_if(tablets_, [&](const RemoteTablet* tablet) {
+    return snapshot.is_later_tablet(table_->id, tablet->id);
+  });
+  const auto is_later = [&](const RemoteTablet* tablet) {
+    return tablet->is_empty_at(snapshot.timestamp);
+  };
+  const auto is_confirmed = [&](const auto& tablet) {
+    return !snapshot.confirmed_tablets ||
+           std::ranges::binary_search(*snapshot.confirmed_tablets, tablet->id);
+  };
+  if (std::ranges::any_of(tablets_, is_later) &&
+      std::ranges::any_of(bound_plan_->get_routes()->tablets, is_confirmed)) {
+    std::erase_if(tablets_, is_later);
+  }
+}
+
+Result<void> TableScanner::check_snapshot(const Snapshot& snapshot) const {
+  const Table& table = *bound_plan_->get_routes()->table;
+  if (snapshot.timestamp < table.earliest_snapshot) {
+    return make_error(ErrorCode::kSnapshotTooOld,
+                      "the table was created, was truncated or lost a range after the snapshot: "
+                      "snapshot={} earliest_snapshot={}",
+                      snapshot.timestamp, table.earliest_snapshot);
+  }
+  if (!snapshot.confirmed_tablets) return {};
+  for (const RemoteTablet* tablet : tablets_) {
+    if (!std::ranges::binary_search(*snapshot.confirmed_tablets, tablet->id)) {
+      return make_error(ErrorCode::kSnapshotNotConfirmed,
+                        "the snapshot does not cover tablet {}: snapshot={}", tablet->id,
+                        snapshot.timestamp);
+    }
+  }
+  return {};
+}
+
+void TableScanner::start_scan() {
+  stop_reading();
+  Result<void> result = bind_plan();
+  if (result && tablets_.empty() && !has_verified_routes_ &&
+      (table_->partition_schema.range_key_index || is_scan_part(options_))) {
+    return verify_routes();
+  }
+  if (result && options_.snapshot) {
+    skip_later_tablets(*options_.snapshot);
+    result = check_snapshot(*options_.snapshot);
+  }
+  if (!result) return fail_scan(std::move(result).error());
+  if (options_.snapshot) {
+    return start_reading(SnapshotMode::kAtTimestamp, options_.snapshot->timestamp);
+  }
+  choose_snapshot();
+}
+
+void TableScanner::choose_snapshot() {
+  if (tablets_.empty()) return start_reading(SnapshotMode::kAtTimestamp, {});
+  const RemoteServer* leader = tablets_[0]->leader;
+  if (options_.replica_preference != ReplicaPreference::kLeader ||
+      context_.servers.is_avoided(*leader) ||
+      !std::ranges::all_of(tablets_,
+                           [&](const auto* tablet) { return tablet->leader == leader; })) {
+    return start_choice();
+  }
+  start_reading(SnapshotMode::kLatest, {});
+}
+
+void TableScanner::start_choice() {
+  stop_reading();
+  is_preparing_ = true;
+  choice_ = std::make_unique<SnapshotChoice>(
+      context_, TabletSet{{bound_plan_->get_routes()}, tablets_}, get_retry_timeout(),
+      /*needs_closure=*/uses_stream_,
+      [this, start_time = context_.scheduler.get_time()](const Result<void>& result) {
+        timing_.snapshot_choice += context_.scheduler.get_time() - start_time;
+        if (!result) return handle_read_failure(result.error());
+        const Timestamp timestamp = choice_->get_timestamp();
+        stop_reading();
+        start_reading(SnapshotMode::kAtTimestamp, timestamp);
+      });
+}
+
+void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp) {
+  timestamp_ = timestamp;
+  const ReadSettings settings{bound_plan_, snapshot_mode, timestamp, options_.replica_preference,
+                              get_retry_timeout()};
+  const bool is_snapshot_fixed = snapshot_mode == SnapshotMode::kAtTimestamp && !tablets_.empty();
+  // The consumer may not run the loop again for a long time, so a timer would not do for a scan
+  // that cannot start again at a later snapshot.
+  if (is_snapshot_fixed && options_.snapshot) {
+    schedule_lease();
+  } else if (is_snapshot_fixed) {
+    lease_timer_.start_timer(describe_lease(context_, {table_}, timestamp).delay,
+                             [this] { schedule_lease(); });
+  }
+  if (uses_stream_ && !tablets_.empty()) {
+    stream_ = std::make_unique<RowStream>(
+        context_, settings, tablets_, options_.is_incremental,
+        [this](const Result<void>& result) { handle_stream_progress(result); });
+    return;
+  }
+  merged_read_ = std::make_unique<MergedRead>(context_, tablets_, settings, plan_);
+  merged_read_->start_calls([this](const Result<void>& result) { handle_merged_read(result); });
+}
+
+void TableScanner::handle_merged_read(const Result<void>& result) {
+  if (!result) return handle_read_failure(result.error());
+  timestamp_ = merged_read_->get_timestamp();
+  timing_.snapshot_choice = std::exchange(timing_, merged_read_->get_timing()).snapshot_choice;
+  if (const std::optional<ScanPlan> next_plan = merged_read_->plan_next_round(plan_)) {
+    return start_next_round(*next_plan);
+  }
+  Result<ColumnBatch> rows = merged_read_->take_result();
+  if (!rows) return fail_scan(std::move(rows).error());
+  if (rows->row_count > 0) merged_result_ = *std::move(rows);
+  stop_reading();
+  deliver_batch();
+}
+
+// `plan` is right only at this snapshot, so plan_ stays as it is, for start_scan to use another.
+void TableScanner::start_next_round(const ScanPlan& plan) {
+  plan_.allows_group_pruning = false;
+  bound_plan_ = std::make_shared<const BoundPlan>(bound_plan_->get_routes(), plan);
+  merged_read_.reset();
+  start_reading(SnapshotMode::kAtTimestamp, timestamp_);
+}
+
+void TableScanner::handle_stream_progress(const Result<void>& result) {
+  if (!result) return handle_read_failure(result.error());
+  timestamp_ = stream_->get_timestamp();
+  if (stream_->needs_more_reads()) schedule_lease();
+  deliver_batch();
+}
+
+void TableScanner::handle_read_failure(const Error& error) {
+  if (error.code == ErrorCode::kSnapshotNotConfirmed) return start_choice();
+  if (error.code == ErrorCode::kLimitExceeded && !uses_stream_ && is_streaming_plan(plan_)) {
+    uses_stream_ = true;  // The rows are too large for one response.
+    return start_scan();
+  }
+  // A read of the latest state that was delayed past the history window can read a later one.
+  if (error.code == ErrorCode::kSnapshotTooOld && !options_.snapshot && delivered_row_count_ == 0 &&
+      !std::exchange(has_replaced_snapshot_, true)) {
+    return start_scan();
+  }
+  if (error.code != ErrorCode::kSchemaMismatch) return fail_scan(error);
+  if (delivered_row_count_ == 0) return start_scan();
+
+  // The stream continues under the new version. It needs no tablet of a new range: those start
+  // after the old tablets have changed their version, and one of these served the snapshot before.
+  Result<void> result = bind_plan();
+  if (result) result = check_snapshot({timestamp_});
+  if (result) result = stream_->resume_reading(bound_plan_);
+  if (!result) fail_scan(std::move(result).error());
+}
+
+void TableScanner::schedule_lease() {
+  if (lease_ || options_.is_snapshot_leased) return;
+  lease_timer_.cancel_timer();
+  LeaseDescription lease = describe_lease(context_, {table_}, timestamp_);
+  if (tablets_.size() < bound_plan_->get_routes()->tablets.size()) {
+    lease.tablets.emplace();
+    for (const RemoteTablet* tablet : tablets_) lease.tablets->push_back(tablet->id);
+    std::ranges::sort(*lease.tablets);
+  }
+  lease_ = context_.start_lease(std::move(lease));
+}
+
+void TableScanner::stop_reading() {
+  is_preparing_ = false;
+  choice_.reset();
+  merged_read_.reset();
+  stream_.reset();
+  lease_.reset();
+  lease_timer_.cancel_timer();
+}
+
+void TableScanner::fail_scan(Error error) {
+  if (error.code == ErrorCode::kSnapshotTooOld && lease_) {
+    if (const auto cause = lease_->find_limit_error()) error.message += ": " + cause->message;
+  }
+  stop_reading();
+  merged_result_.reset();
+  error_ = add_context(error, fmt::format("scan of table {}", table_->name)).error();
+  deliver_batch();
+}
+
+std::optional<TableScanner::BatchResult> TableScanner::poll_batch() {
+  if (error_) return std::unexpected(*error_);
+  if (stream_) return poll_stream();
+  if (!has_finished_reading()) return std::nullopt;
+  return BatchResult(std::exchange(merged_result_, std::nullopt));
+}
+
+std::optional<TableScanner::BatchResult> TableScanner::poll_stream() {
+  BatchResult batch = stream_->take_batch();
+  while (batch && *batch && (*batch)->row_count == 0) batch = stream_->take_batch();
+  if (batch && *batch && !has_plan_types(**batch, plan_)) {
+    batch = make_error(ErrorCode::kCorruption, "a chunk does not have the columns of the plan");
+  }
+  if (!batch) {
+    stop_reading();
+    error_ = batch.error();
+    return batch;
+  }
+  if (!*batch && !stream_->is_finished()) return std::nullopt;
+  if (*batch) {
+    if (plan_.limit && (*batch)->row_count > *plan_.limit - delivered_row_count_) {
+      *batch = copy_leading_rows(**batch, *plan_.limit - delivered_row_count_);
+    }
+    delivered_row_count_ += (*batch)->row_count;
+  }
+  if (stream_->is_finished() || plan_.limit == delivered_row_count_) stop_reading();
+  return batch;
+}
+
+void TableScanner::read_batch(Callback<std::optional<ColumnBatch>> on_batch) {
+  on_batch_ = std::move(on_batch);
+  if (stream_ || has_finished_reading()) {
+    context_.scheduler.get_loop().post_task(lifetime_.guard_callback([this] { deliver_batch(); }));
+  }
+  if (!options_.timeout) return;
+  timeout_timer_.start_timer(*options_.timeout, [this] {
+    fail_scan(
+        {ErrorCode::kTimedOut, fmt::format("no rows within the timeout: timeout_ms={}",
+                                           *options_.timeout / std::chrono::milliseconds(1))});
+  });
+}
+
+void TableScanner::deliver_batch() {
+  if (!on_batch_) return;
+  std::optional<BatchResult> batch = poll_batch();
+  if (!batch) return;
+  timeout_timer_.cancel_timer();
+  std::exchange(on_batch_, nullptr)(*std::move(batch));
+}
+
+RowCollector::RowCollector(Context& context, TableHandle table, Result<ScanPlan> plan,
+                           ScanOptions options, Callback<ScanResult> on_result)
+    : scanner_(context, std::move(table), std::move(plan), std::move(options)),
+      on_result_(std::move(on_result)) {
+  read_batch();
+}
+
+void RowCollector::read_batch() {
+  scanner_.read_batch([this](TableScanner::BatchResult first_batch) {
+    std::optional<TableScanner::BatchResult> batch = std::move(first_batch);
+    for (; batch && *batch && **batch; batch = scanner_.poll_batch()) {
+      result_.batches.push_back(***std::move(batch));
+    }
+    if (!batch) return read_batch();
+    result_.timestamp = scanner_.get_timestamp();
+    std::exchange(on_result_,
+                  nullptr)(batch->transform([this](const auto&) { return std::move(result_); }));
+  });
+}
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,98 @@
+// Chooses a scan's snapshot and its way of reading, and hands out the rows.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/scan.h"
+#include "client/scan/row_stream.h"
+#include "client/scan/scan_calls.h"
+#include "client/snapshot/latest_snapshot.h"
+
+namespace nyala::client_internal {
+
+/// If one server leads all tablets, it chooses the latest snapshot as part of the read. Otherwise,
+/// or if that fails, a SnapshotChoice precedes the read, which any replica can then serve. A top N
+/// of groups may need a second round at the same timestamp.
+class TableScanner : public Scanner {
+ public:
+  using BatchResult = Result<std::optional<ColumnBatch>>;
+
+  /// An error in `plan` becomes the result of read_batch.
+  TableScanner(Context& context, TableHandle table, Result<ScanPlan> plan, ScanOptions options);
+
+  void read_batch(Callback<std::optional<ColumnBatch>> on_batch) override;
+  Timestamp get_timestamp() const override { return timestamp_; }
+  const ScanTiming& get_timing() const override { return timing_; }
+
+  /// Returns what read_batch would deliver, if that needs no waiting.
+  std::optional<BatchResult> poll_batch();
+  /// True once the scan sends no more requests.
+  bool has_finished_reading() const { return !stream_ && !merged_read_ && !is_preparing_; }
+  /// Ends the scan. A pending read_batch gets `error`.
+  void fail_scan(Error error);
+
+ private:
+  Result<void> bind_plan();
+  void skip_later_tablets(const Snapshot& snapshot);
+  Result<void> check_snapshot(const Snapshot& snapshot) const;
+  void start_scan();
+  void verify_routes();
+  void choose_snapshot();
+  void start_choice();
+  void start_reading(SnapshotMode snapshot_mode, Timestamp timestamp);
+  void handle_merged_read(const Result<void>& result);
+  void start_next_round(const ScanPlan& plan);
+  void handle_stream_progress(const Result<void>& result);
+  void handle_read_failure(const Error& error);
+  std::optional<BatchResult> poll_stream();
+  void schedule_lease();
+  void stop_reading();
+  void deliver_batch();
+  Duration get_retry_timeout() const;
+
+  Context& context_;
+  TableHandle table_;
+  ScanPlan plan_;
+  ScanOptions options_;
+  std::shared_ptr<const BoundPlan> bound_plan_;
+  std::vector<RemoteTablet*> tablets_;
+  bool uses_stream_ = false;
+  Timestamp timestamp_;
+  ScanTiming timing_;
+
+  /// Waiting for the master or for the choice of the snapshot.
+  bool is_preparing_ = false;
+  bool has_replaced_snapshot_ = false;
+  /// The master has answered a request for the routes that this scan sent.
+  bool has_verified_routes_ = false;
+  std::unique_ptr<SnapshotChoice> choice_;
+  std::unique_ptr<MergedRead> merged_read_;
+  std::unique_ptr<RowStream> stream_;
+  std::unique_ptr<SnapshotLease> lease_;
+  Timer lease_timer_;
+
+  std::optional<ColumnBatch> merged_result_;
+  std::optional<Error> error_;
+  uint64_t delivered_row_count_ = 0;
+  Callback<std::optional<ColumnBatch>> on_batch_;
+  Timer timeout_timer_;
+  Lifetime lifetime_;
+};
+
+/// Client::collect_rows.
+class RowCollector {
+ public:
+  RowCollector(Context& context, TableHandle table, Result<ScanPlan> plan, ScanOptions options,
+               Callback<ScanResult> on_result);
+
+ private:
+  void read_batch();
+
+  TableScanner scanner_;
+  ScanResult result_;
+  Callback<ScanResult> on_result_;
+};
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,234 @@
+#include "client/snapshot/latest_snapshot.h"
+
+#include <algorithm>
+
+#include "client/context.h"
+#include "client/routing/tablet_selection.h"
+
+namespace nyala::client_internal {
+namespace {
+
+Timestamp get_earliest_snapshot(const TabletSet& tablets) {
+  Timestamp earliest;
+  for (const RoutesHandle& routes : tablets.owners) {
+    earliest = std::max(earliest, routes->table->earliest_snapshot);
+  }
+  return earliest;
+}
+
+}  // namespace
+
+LeaderConfirmation::LeaderConfirmation(Context& context, TabletSet tablets, Duration retry_timeout)
+    : FanOut(context, std::move(tablets),
+             {.method = kLatestSnapshotMethod, .retry_timeout = retry_timeout}) {}
+
+std::string LeaderConfirmation::encode_request(std::span<const uint32_t> positions,
+                                               Duration timeout) {
+  return encode_message(
+      LatestSnapshotRequest{timeout, get_tablet_ids(positions), /*is_for_query=*/true});
+}
+
+Result<std::vector<TabletError>> LeaderConfirmation::handle_response(
+    const Result<SharedBytes>& bytes) {
+  ASSIGN_OR_RETURN(auto response, context_.servers.decode_response<LatestSnapshotResponse>(bytes));
+  ASSIGN_OR_RETURN(const bool is_claimed, claim_tablets(response.confirmed_tablets));
+  if (is_claimed && !response.confirmed_tablets.empty()) {
+    timestamp_ = std::max(timestamp_, response.server_clock);
+  }
+  return std::move(response.errors);
+}
+
+SnapshotChoice::SnapshotChoice(Context& context, TabletSet tablets, Duration retry_timeout,
+                               bool needs_closure, Callback<void> on_done)
+    : context_(context),
+      tablets_(std::move(tablets)),
+      retry_timeout_(retry_timeout),
+      needs_closure_(needs_closure),
+      on_done_(std::move(on_done)),
+      quorum_(context, tablets_.tablets, std::bind_front(&SnapshotChoice::handle_quorum, this)) {}
+
+void SnapshotChoice::handle_quorum(Result<std::vector<RemoteTablet*>> remaining_tablets) {
+  if (!remaining_tablets || remaining_tablets->empty()) {
+    return handle_timestamp(remaining_tablets.transform([](const auto&) {}));
+  }
+  ++context_.statistics.leader_confirmation_count;
+  confirmation_.emplace(context_, TabletSet{tablets_.owners, *std::move(remaining_tablets)},
+                        retry_timeout_);
+  confirmation_->start_calls(std::bind_front(&SnapshotChoice::handle_timestamp, this));
+}
+
+// A new range takes writes only after every older tablet has the table's new version. So one tablet
+// per table can show that the routes were complete at the timestamp.
+void SnapshotChoice::handle_timestamp(const Result<void>& result) {
+  if (!result || !needs_closure_ || tablets_.tablets.empty()) {
+    return std::exchange(on_done_, nullptr)(result);
+  }
+  std::map<TableId, RoutesHandle> unprobed_routes;
+  for (const RoutesHandle& routes : tablets_.owners) {
+    if (routes->table->partition_schema.range_key_index)
+      unprobed_routes.emplace(routes->table->id, routes);
+  }
+  TabletSet other_tablets{tablets_.owners};
+  for (RemoteTablet* tablet : tablets_.tablets) {
+    if (const auto entry = unprobed_routes.extract(tablet->table->routes->table->id)) {
+      closures_.emplace_back(context_, TabletSet{{entry.mapped()}, {tablet}}, get_timestamp(),
+                             retry_timeout_, entry.mapped()->table->schema.version);
+    } else {
+      other_tablets.tablets.push_back(tablet);
+    }
+  }
+  closures_.emplace_back(context_, std::move(other_tablets), get_timestamp(), retry_timeout_);
+  for (auto closure = closures_.begin(); closure != closures_.end(); ++closure) {
+    closure->start_calls([this, closure](const Result<void>& closed) {
+      closures_.erase(closure);
+      if (closed && !closures_.empty()) return;
+      closures_.clear();
+      if (closed) context_.clock.raise_min_timestamp(get_timestamp());
+      std::exchange(on_done_, nullptr)(closed);
+    });
+  }
+}
+
+Timestamp SnapshotChoice::get_timestamp() const {
+  return std::max({get_earliest_snapshot(tablets_), quorum_.get_timestamp(),
+                   confirmation_ ? confirmation_->get_timestamp() : Timestamp{}});
+}
+
+Snapshot SnapshotChoice::make_snapshot() const {
+  auto ids = std::make_shared<std::vector<TabletId>>();
+  for (const RemoteTablet* tablet : tablets_.tablets) ids->push_back(tablet->id);
+  std::ranges::sort(*ids);
+  auto last_ids = std::make_shared<std::map<TableId, TabletId>>();
+  for (const RoutesHandle& routes : tablets_.owners) {
+    if (!routes->table->partition_schema.range_key_index) continue;
+    TabletId last_id;
+    for (const TabletRoute& tablet : routes->table->tablets) last_id = std::max(last_id, tablet.id);
+    last_ids->emplace(routes->table->id, last_id);
+  }
+  return {get_timestamp(), std::move(ids), std::move(last_ids)};
+}
+
+LatestSnapshotOperation::LatestSnapshotOperation(Context& context,
+                                                 std::span<const SnapshotTarget> targets,
+                                                 Callback<Snapshot> on_result)
+    : context_(context), on_result_(std::move(on_result)), probe_timer_(context.scheduler) {
+  Duration probe_delay = Duration::max();
+  for (const SnapshotTarget& target : targets) {
+    targets_.emplace_back(target.table, target.plan ? std::optional(*target.plan) : std::nullopt,
+                          target.omission_timeout);
+    probe_delay = std::min(probe_delay, target.omission_timeout.value_or(probe_delay));
+  }
+  if (probe_delay != Duration::max()) {
+    probe_timer_.start_timer(probe_delay, [this] { start_probes(); });
+  }
+  start_choice();
+}
+
+void LatestSnapshotOperation::start_probes() {
+  for (const Target& target : targets_) {
+    if (!target.omission_timeout) continue;
+    Result<TabletSet> tablets = select_all_tablets({&target, 1});
+    if (!tablets) continue;
+    probes_.emplace_back(
+        context_, *std::move(tablets), *target.omission_timeout,
+        /*needs_closure=*/true, [this, table_id = target.table->id](const Result<void>& result) {
+          // The choice itself handles replaced and dropped tables.
+          if (result || !on_result_ || result.error().code == ErrorCode::kSchemaMismatch ||
+              result.error().code == ErrorCode::kNotFound) {
+            return;
+          }
+          if (omit_table(table_id)) start_choice();
+        });
+  }
+}
+
+bool LatestSnapshotOperation::omit_table(TableId table_id) {
+  const auto is_omitted = [&](const Target& target) { return target.table->id == table_id; };
+  if (std::ranges::all_of(targets_, is_omitted) || std::erase_if(targets_, is_omitted) == 0) {
+    return false;
+  }
+  omitted_tables_.push_back(table_id);
+  return true;
+}
+
+Snapshot LatestSnapshotOperation::make_snapshot() const {
+  Snapshot snapshot = choice_->make_snapshot();
+  snapshot.omitted_tables = omitted_tables_;
+  snapshot.has_unconfirmed_table = !omitted_tables_.empty();
+  return snapshot;
+}
+
+Result<TabletSet> LatestSnapshotOperation::select_all_tablets(std::span<const Target> targets) {
+  TabletSet selection;
+  for (const Target& target : targets) {
+    const RoutesHandle& routes = context_.router.resolve_table(target.table);
+    ASSIGN_OR_RETURN(const auto tablets,
+                     select_tablets(*routes, target.plan ? &*target.plan : nullptr));
+    selection.owners.push_back(routes);
+    selection.tablets.append_range(tablets);
+  }
+  if (targets.size() > 1) {
+    std::ranges::sort(selection.tablets, {}, &RemoteTablet::id);
+    selection.tablets.erase(std::ranges::unique(selection.tablets).begin(),
+                            selection.tablets.end());
+  }
+  return selection;
+}
+
+void LatestSnapshotOperation::start_choice() {
+  Result<TabletSet> tablets = select_all_tablets(targets_);
+  if (!tablets) {
+    return context_.scheduler.get_loop().post_task(
+        lifetime_.guard_callback([this, error = tablets.error()] {
+          std::exchange(on_result_, nullptr)(std::unexpected(error));
+        }));
+  }
+  std::vector<TableHandle> empty_tables;
+  for (const RoutesHandle& routes : tablets->owners) {
+    if (routes->tablets.empty()) empty_tables.push_back(routes->table);
+  }
+  choice_ = std::make_unique<SnapshotChoice>(
+      context_, *std::move(tablets), context_.options.default_timeout, /*needs_closure=*/true,
+      [this, empty_tables = std::move(empty_tables)](const Result<void>& result) {
+        if (result && !empty_tables.empty()) return verify_empty_tables(empty_tables);
+        if (!result && result.error().code == ErrorCode::kSchemaMismatch) return start_choice();
+        // A dropped table fails its own scans, and must not fail those of the others.
+        const auto is_dropped = [this](const Target& target) {
+          const auto& tablets = context_.router.resolve_table(target.table)->tablets;
+          return !tablets.empty() && tablets.front()->table->is_dropped;
+        };
+        if (!result && result.error().code == ErrorCode::kNotFound &&
+            !std::ranges::all_of(targets_, is_dropped) && std::erase_if(targets_, is_dropped) > 0) {
+          return start_choice();
+        }
+        std::exchange(on_result_, nullptr)(result.transform([this] { return make_snapshot(); }));
+      });
+}
+
+// A table without ranges has no tablet that could reveal that the routes are outdated. The other
+// tables must not depend on the masters, so a failure only leaves these unconfirmed.
+void LatestSnapshotOperation::verify_empty_tables(const std::vector<TableHandle>& tables) {
+  // A probe must not replace the choice that has succeeded.
+  probe_timer_.cancel_timer();
+  probes_.clear();
+  auto on_fetched = [this, tables](const Result<void>& fetched) {
+    if (std::ranges::any_of(tables, [this](const TableHandle& table) {
+          const Table& newest = *context_.router.resolve_table(table)->table;
+          return !newest.tablets.empty() || newest.earliest_snapshot > table->earliest_snapshot;
+        })) {
+      return start_choice();
+    }
+    Snapshot snapshot = make_snapshot();
+    if (!fetched) {
+      auto last_ids = std::make_shared<std::map<TableId, TabletId>>(*snapshot.last_tablet_ids);
+      for (const TableHandle& table : tables) last_ids->erase(table->id);
+      snapshot.last_tablet_ids = std::move(last_ids);
+      snapshot.has_unconfirmed_table = true;
+    }
+    std::exchange(on_result_, nullptr)(std::move(snapshot));
+  };
+  context_.router.fetch_tables(tables, kOptionalFetchTimeout,
+                               lifetime_.guard_callback(std::move(on_fetched)));
+}
+
+}  // namespace nyala::client_internal

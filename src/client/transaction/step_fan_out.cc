@@ -1,0 +1,106 @@
+#include "client/transaction/step_fan_out.h"
+
+#include <map>
+
+#include "client/context.h"
+
+namespace nyala::client_internal {
+
+StepFanOut::StepFanOut(Context& context, TabletSet tablets, StepOptions options)
+    : FanOut(context, std::move(tablets),
+             {.method = get_step_method(options.header),
+              .retry_timeout = options.retry_timeout,
+              .waits_in_queue = options.header.step == TransactionStep::kAbort}),
+      step_options_(std::move(options)),
+      is_accepted_(get_tablet_set().tablets.size()) {}
+
+std::string StepFanOut::encode_request(std::span<const uint32_t> positions, Duration timeout) {
+  TransactionRequest request{timeout, step_options_.header};
+  request.min_timestamp = context_.clock.get_min_timestamp();
+  request.steps.reserve(positions.size());
+  for (const uint32_t position : positions) {
+    // The tablet is asked again later, so a coordinator that dies has reached only some.
+    if (context_.environment.should_inject_fault("client.omit_step")) continue;
+    TabletStep& step = request.steps.emplace_back(get_tablet_set().tablets[position]->id);
+    if (step_options_.fill_step) step_options_.fill_step(position, step);
+  }
+  ++pending_call_count_;
+  return encode_message(request);
+}
+
+Result<bool> StepFanOut::handle_reply(uint32_t position, TransactionReply& reply) {
+  if (is_accepted_[position]) return true;
+  Result<bool> is_final =
+      step_options_.accept_reply ? step_options_.accept_reply(position, reply) : true;
+  if (!is_final.value_or(true)) return false;
+  // After a claim, FanOut takes an error as final.
+  is_accepted_[position] = true;
+  RETURN_IF_ERROR(claim_tablets({&get_tablet_set().tablets[position]->id, 1}));
+  return is_final;
+}
+
+Result<std::vector<TabletError>> StepFanOut::handle_response(const Result<SharedBytes>& bytes) {
+  --pending_call_count_;
+  const std::vector<RemoteTablet*>& tablets = get_tablet_set().tablets;
+  const std::span<const uint32_t> positions = get_current_positions();
+  auto response = context_.servers.decode_response<TransactionResponse>(bytes);
+  std::vector<TabletError> errors;
+  if (response) {
+    errors = std::move(response->errors);
+  } else {
+    has_ambiguous_call_ |= bytes.has_value();
+    for (const uint32_t position : positions) {
+      errors.push_back({tablets[position]->id, response.error()});
+    }
+  }
+  for (const TabletError& failure : errors) {
+    has_ambiguous_call_ |= is_ambiguous(failure.error.code);
+    last_error_ = failure.error;
+  }
+  // Replies and errors each keep the order of the request.
+  size_t reply_index = 0;
+  size_t error_index = 0;
+  const size_t error_count = errors.size();
+  for (const uint32_t position : positions) {
+    RemoteTablet& tablet = *tablets[position];
+    if (response && reply_index < response->tablets.size() &&
+        response->tablets[reply_index] == tablet.id) {
+      ASSIGN_OR_RETURN(const bool is_final,
+                       handle_reply(position, response->replies[reply_index++]));
+      if (is_final) continue;
+      last_error_ = make_contention_error();
+      errors.push_back({tablet.id, *last_error_});
+    } else if (error_index < error_count && errors[error_index].tablet_id == tablet.id) {
+      const Error& error = errors[error_index++].error;
+      const bool carries_rows = has_operations(step_options_.header.step);
+      // The rows were checked against outdated SQL rules, so repeating the step cannot help.
+      const bool is_outdated = carries_rows && error.code == ErrorCode::kSchemaMismatch;
+      if (!is_outdated && (carries_rows || !tablet.is_deleted)) continue;
+      context_.router.refresh_table(*tablet.table, {});
+      TransactionReply reply{.error = error};
+      RETURN_IF_ERROR(handle_reply(position, reply));
+    }
+  }
+  return errors;
+}
+
+void send_step_once(Context& context, std::span<RemoteTablet* const> tablets,
+                    const TransactionHeader& header,
+                    const std::function<void(const Result<SharedBytes>&)>& on_response) {
+  std::map<size_t, std::pair<RemoteServer*, TransactionRequest>> requests;
+  for (const RemoteTablet* tablet : tablets) {
+    auto& [server, request] = requests[tablet->leader->index];
+    server = tablet->leader;
+    if (header.step < TransactionStep::kPing) request.steps.push_back({tablet->id});
+  }
+  for (auto& [server, request] : requests | std::views::values) {
+    request.timeout = kCoordinatorTimeout;
+    request.header = header;
+    context.servers.send_call(*server, kDecisionMethod, encode_message(request),
+                              [on_response](const Result<SharedBytes>& bytes) {
+                                if (on_response) on_response(bytes);
+                              });
+  }
+}
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,51 @@
+// Sends one step of a transaction to the leaders of its tablets, until each has replied.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "client/routing/fan_out.h"
+#include "protocol/transaction_protocol.h"
+
+namespace nyala::client_internal {
+
+struct StepOptions {
+  TransactionHeader header;
+  Duration retry_timeout{};
+  /// Gets the tablet's position and a step with only its ID. May be null.
+  std::function<void(uint32_t, TabletStep&)> fill_step;
+  /// Returns false to repeat the step on that tablet after a delay. An error ends the fan-out.
+  /// May be null.
+  std::function<Result<bool>(uint32_t, TransactionReply&)> accept_reply;
+};
+
+/// A tablet that the catalog no longer lists replies kUnknown to a step without operations: it
+/// resolves its transactions by itself before it is deleted.
+class StepFanOut : public FanOut {
+ public:
+  StepFanOut(Context& context, TabletSet tablets, StepOptions options);
+
+  /// True if a request is unanswered, or has had an unknown outcome.
+  bool may_have_effect() const { return pending_call_count_ != 0 || has_ambiguous_call_; }
+  bool has_ambiguous_call() const { return has_ambiguous_call_; }
+  const std::optional<Error>& get_last_error() const { return last_error_; }
+
+ private:
+  std::string encode_request(std::span<const uint32_t> positions, Duration timeout) override;
+  Result<std::vector<TabletError>> handle_response(const Result<SharedBytes>& bytes) override;
+  /// Returns false if the step must be repeated.
+  Result<bool> handle_reply(uint32_t position, TransactionReply& reply);
+
+  const StepOptions step_options_;
+  std::vector<bool> is_accepted_;
+  size_t pending_call_count_ = 0;
+  bool has_ambiguous_call_ = false;
+  std::optional<Error> last_error_;
+};
+
+/// Sends the step to each presumed leader once. `on_response` may be null.
+void send_step_once(Context& context, std::span<RemoteTablet* const> tablets,
+                    const TransactionHeader& header,
+                    const std::function<void(const Result<SharedBytes>&)>& on_response = nullptr);
+
+}  // namespace nyala::client_internal

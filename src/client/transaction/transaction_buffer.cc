@@ -1,0 +1,222 @@
+#include "client/transaction/transaction_buffer.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "client/context.h"
+#include "protocol/read_write_set.h"
+
+#include "client/write/sql_values.h"
+
+namespace nyala::client_internal {
+namespace {
+
+bool needs_check(const Schema& schema, std::string_view operations, OutcomeSet allowed_outcomes) {
+  OperationReader reader;
+  reader.reset_input(operations);
+  while (reader.advance_run()) {
+    if (!allowed_outcomes.has_all(find_possible_outcomes(schema, reader))) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+SharedBytes BufferedTablet::get_last_chunk() const {
+  return chunks.empty() ? SharedBytes() : SharedBytes(nullptr, chunks.front());
+}
+
+std::string BufferedTablet::encode_footprint(bool reserves_all_keys) const {
+  KeyFootprint footprint;
+  const bool checks_all_keys = locks_all_keys() || (reserves_all_keys && has_checked_rows);
+  if (checks_all_keys || staged_chunk_count != 0) {
+    footprint.add_all_keys(checks_all_keys);
+  } else {
+    footprint.add_groups(get_last_chunk().get_view());
+  }
+  return footprint.encode_footprint();
+}
+
+BufferedTablet& TransactionBuffer::find_or_add_tablet(const RoutesHandle& routes,
+                                                      RemoteTablet& tablet) {
+  // A native transaction's rows all move to the successor of a truncated tablet, in their order.
+  const TabletId id = context_.options.get_gateway_generation ? tablet.id : tablet.lineage_id;
+  const auto [entry, is_new] = positions_.try_emplace(id, tablets_.size());
+  if (!is_new) return tablets_[entry->second];
+  if (owners_.empty() || owners_.back() != routes) owners_.push_back(routes);
+  return tablets_.emplace_back(&tablet, routes->table->schema.version);
+}
+
+Result<void> TransactionBuffer::add_writes(const TableHandle& table, const WriteBatch& batch,
+                                           OutcomeSet allowed_outcomes) {
+  RETURN_IF_ERROR(context_.router.check_cluster(*table));
+  Submission submission(context_.scheduler);
+  submission.routes = context_.router.resolve_table(table);
+  const Table& newest = *submission.routes->table;
+  if (!context_.options.ignores_sql_rules) {
+    RETURN_IF_ERROR(refuse_affected_writes(newest.sql_rules, newest.schema, {&batch.spec, 1}));
+  }
+  std::vector<WriteBatch> normalized;
+  if (!context_.options.trusts_sql_values) {
+    ASSIGN_OR_RETURN(normalized,
+                     normalize_sql_values(newest.sql_rules, newest.schema, {&batch, 1}));
+  }
+  const size_t max_chunk_bytes = context_.options.max_tablet_write_bytes;
+  RETURN_IF_ERROR(encoder_.encode_batches({normalized.empty() ? &batch : normalized.data(), 1},
+                                          max_chunk_bytes, submission));
+  const uint64_t row_count = row_count_ + batch.rows.row_count;
+  const uint64_t size_bytes = total_bytes_ + submission.operations.get_size();
+  if (row_count > kMaxTransactionRowCount || size_bytes > kMaxTransactionBytes) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the transaction is too large: row_count={} size_bytes={} max_row_count={} "
+                      "max_bytes={}. Divide it, or write without atomicity",
+                      row_count, size_bytes, kMaxTransactionRowCount, kMaxTransactionBytes);
+  }
+  for (const PendingWrite& write : submission.writes) {
+    BufferedTablet& tablet = find_or_add_tablet(submission.routes, *write.tablet);
+    OperationGroup group{.batch_index = batch_count_,
+                         .operations = submission.get_operations(write)};
+    if (needs_check(newest.schema, group.operations, allowed_outcomes)) {
+      group.allowed_outcomes = allowed_outcomes;
+      tablet.has_checked_rows = true;
+    }
+    if (tablet.chunks.empty() ||
+        tablet.chunks.back().size() + group.operations.size() > max_chunk_bytes) {
+      tablet.chunks.emplace_back();
+    }
+    std::string& chunk = tablet.chunks.back();
+    const size_t previous_size = chunk.size();
+    append_group(chunk, group);
+    buffered_bytes_ += chunk.size() - previous_size;
+    total_bytes_ += chunk.size() - previous_size;
+    if (row_count > kMaxReportedRowCount) continue;
+    for (const uint32_t row :
+         std::span(submission.row_indexes).subspan(write.first_row, write.row_count)) {
+      tablet.row_indexes.push_back(static_cast<uint32_t>(row_count_) + row);
+    }
+  }
+  if (!context_.options.ignores_sql_rules) {
+    std::vector<WriteSpec>& specs = checked_specs_[newest.id];
+    // SQL rules do not depend on these, and they may differ in every batch.
+    WriteSpec spec = batch.spec;
+    spec.unchanged_since = spec.inserted_by = {};
+    if (!std::ranges::contains(specs, spec)) specs.push_back(std::move(spec));
+  }
+  row_count_ = row_count;
+  ++batch_count_;
+  return {};
+}
+
+void TransactionBuffer::update_tablets(const TableHandle& table,
+                                       const std::function<void(BufferedTablet&)>& update_tablet) {
+  const RoutesHandle& routes = context_.router.resolve_table(table);
+  absl::flat_hash_set<TabletId> listed_ids;
+  for (const TabletRoute& route : table->tablets) listed_ids.insert(route.id);
+  for (const auto& tablet : routes->tablets) {
+    if (listed_ids.contains(tablet->id)) update_tablet(find_or_add_tablet(routes, *tablet));
+  }
+}
+
+void TransactionBuffer::remove_tablets(const TableHandle& table) {
+  update_tablets(table, [](BufferedTablet& tablet) { tablet.is_removed = true; });
+}
+
+void TransactionBuffer::lock_tablets(const TableHandle& table, Timestamp unchanged_since) {
+  update_tablets(table, [&](BufferedTablet& tablet) {
+    tablet.unchanged_since = std::min(tablet.unchanged_since, unchanged_since);
+  });
+}
+
+std::vector<TableHandle> TransactionBuffer::list_tables() const {
+  std::map<TableId, TableHandle> tables;
+  for (const RoutesHandle& routes : owners_) tables[routes->table->id] = routes->table;
+  return {std::from_range, tables | std::views::values};
+}
+
+Result<bool> TransactionBuffer::adopt_newest_routes() {
+  bool has_changed = false;
+  for (BufferedTablet& buffered : tablets_) {
+    while (buffered.tablet->is_deleted) {
+      RemoteTablet* successor = buffered.tablet->successor.get();
+      // Staged rows exist only on the deleted tablet.
+      if (successor == nullptr || buffered.staged_chunk_count != 0 || buffered.is_removed) {
+        return std::unexpected(make_deletion_error(*buffered.tablet));
+      }
+      buffered.tablet = successor;
+    }
+    const RoutesHandle& routes = buffered.tablet->table->routes;
+    const Table& newest = *routes->table;
+    if (buffered.schema_version == newest.schema.version) continue;
+    RETURN_IF_ERROR(
+        refuse_affected_writes(newest.sql_rules, newest.schema, checked_specs_[newest.id]));
+    // The tablet checks the staged chunks.
+    for (const std::string& chunk : buffered.chunks) {
+      for (ByteReader reader(chunk); !reader.is_at_end();) {
+        const OperationGroup group = read_group(reader);
+        if (const Result<size_t> valid = validate_operations(newest.schema, group.operations);
+            !valid) {
+          return std::unexpected(Error{ErrorCode::kSchemaMismatch, valid.error().message});
+        }
+        RETURN_IF_ERROR(validate_outdated_group(newest.schema, group));
+      }
+    }
+    buffered.schema_version = newest.schema.version;
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+void TransactionBuffer::clear_rows() {
+  checked_specs_.clear();
+  tablets_.clear();
+  positions_.clear();
+  owners_.clear();
+  batch_count_ = 0;
+  row_count_ = total_bytes_ = buffered_bytes_ = 0;
+}
+
+void TransactionBuffer::mark_chunk_staged(BufferedTablet& tablet) {
+  buffered_bytes_ -= tablet.chunks.front().size();
+  tablet.chunks.pop_front();
+  ++tablet.staged_chunk_count;
+}
+
+bool TransactionBuffer::has_chunks_to_stage() const {
+  return buffered_bytes_ != 0 &&
+         (has_staged_chunks() || buffered_bytes_ >= context_.options.max_transaction_buffer_bytes ||
+          std::ranges::any_of(tablets_,
+                              [](const auto& tablet) { return tablet.chunks.size() > 1; }));
+}
+
+TabletSet TransactionBuffer::make_tablet_set() const {
+  TabletSet set{owners_};
+  for (const BufferedTablet& tablet : tablets_) set.tablets.push_back(tablet.tablet);
+  return set;
+}
+
+TabletSet TransactionBuffer::make_tablet_set(std::span<const uint32_t> positions) const {
+  TabletSet set{owners_};
+  for (const uint32_t position : positions) set.tablets.push_back(tablets_[position].tablet);
+  return set;
+}
+
+SharedBytes TransactionBuffer::encode_participants(size_t count) const {
+  ParticipantList list;
+  absl::flat_hash_map<const RemoteServer*, uint32_t> address_indexes;
+  for (const BufferedTablet& buffered : std::span(tablets_).first(count)) {
+    const RemoteTablet& tablet = *buffered.tablet;
+    Participant& participant =
+        list.participants.emplace_back(tablet.table->routes->table->id, tablet.id);
+    std::vector<uint32_t>& indexes = participant.replica_indexes;
+    for (const RemoteServer* server : tablet.replicas) {
+      const auto [entry, is_new] = address_indexes.try_emplace(server, list.addresses.size());
+      if (is_new) list.addresses.push_back(server->address);
+      indexes.insert(server == tablet.leader ? indexes.begin() : indexes.end(), entry->second);
+    }
+  }
+  return SharedBytes(encode_message(list));
+}
+
+}  // namespace nyala::client_internal

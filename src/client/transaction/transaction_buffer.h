@@ -1,0 +1,92 @@
+// The rows of one transaction, encoded for each of its tablets.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "client/transaction.h"
+#include "client/write/submission.h"
+#include "protocol/transaction_protocol.h"
+
+namespace nyala::client_internal {
+
+struct Context;
+
+struct BufferedTablet {
+  RemoteTablet* tablet = nullptr;
+  /// The lowest under which its rows were checked.
+  uint32_t schema_version = 0;
+  /// OperationGroups that are not staged yet.
+  std::deque<std::string> chunks;
+  uint32_t staged_chunk_count = 0;
+  bool has_checked_rows = false;
+  bool is_removed = false;
+  /// The transaction has DDL.
+  bool is_locked = false;
+  Timestamp unchanged_since = kMaxTimestamp;
+  /// The transaction's row numbers, while there are at most kMaxReportedRowCount.
+  std::vector<uint32_t> row_indexes;
+
+  /// True if the tablet's vote locks all of its keys.
+  bool locks_all_keys() const {
+    return is_locked || is_removed || (has_checked_rows && staged_chunk_count != 0);
+  }
+  /// Requires at most one chunk.
+  SharedBytes get_last_chunk() const;
+  /// Returns the KeyFootprint to reserve for another attempt. Requires at most one chunk.
+  std::string encode_footprint(bool reserves_all_keys) const;
+};
+
+class TransactionBuffer {
+ public:
+  explicit TransactionBuffer(Context& context) : context_(context) {}
+
+  /// See Transaction.
+  Result<void> add_writes(const TableHandle& table, const WriteBatch& batch,
+                          OutcomeSet allowed_outcomes);
+  void remove_tablets(const TableHandle& table);
+  void lock_tablets(const TableHandle& table, Timestamp unchanged_since);
+  void clear_rows();
+
+  std::vector<TableHandle> list_tables() const;
+  /// Checks the rows against the newest known SQL rules of their tables, and moves those of a
+  /// truncated table to its new tablets. Returns false if that changes nothing.
+  Result<bool> adopt_newest_routes();
+
+  /// Records that the first chunk of a tablet has been staged.
+  void mark_chunk_staged(BufferedTablet& tablet);
+  std::vector<BufferedTablet>& get_tablets() { return tablets_; }
+  TabletSet make_tablet_set() const;
+  TabletSet make_tablet_set(std::span<const uint32_t> positions) const;
+  /// Returns the ParticipantList of the first `count` tablets.
+  SharedBytes encode_participants(size_t count) const;
+
+  uint64_t get_row_count() const { return row_count_; }
+  size_t get_buffered_bytes() const { return buffered_bytes_; }
+  bool has_staged_chunks() const { return total_bytes_ != buffered_bytes_; }
+  /// True if the buffered rows do not fit the prepare entries, or should not be sent repeatedly.
+  bool has_chunks_to_stage() const;
+
+ private:
+  BufferedTablet& find_or_add_tablet(const RoutesHandle& routes, RemoteTablet& tablet);
+  /// Calls `update_tablet` for each tablet that `table` lists, after adding it if necessary.
+  void update_tablets(const TableHandle& table,
+                      const std::function<void(BufferedTablet&)>& update_tablet);
+
+  Context& context_;
+  SubmissionEncoder encoder_;
+  std::vector<RoutesHandle> owners_;
+  std::vector<BufferedTablet> tablets_;
+  absl::flat_hash_map<TabletId, uint32_t> positions_;
+  /// The distinct specs of each table. Empty with ClientOptions::ignores_sql_rules.
+  std::map<TableId, std::vector<WriteSpec>> checked_specs_;
+  uint32_t batch_count_ = 0;
+  uint64_t row_count_ = 0;
+  uint64_t total_bytes_ = 0;
+  size_t buffered_bytes_ = 0;
+};
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,657 @@
+#include "client/transaction/transaction_coordinator.h"
+
+#include <numeric>
+#include <ranges>
+
+#include "client/context.h"
+#include "common/check.h"
+
+namespace nyala::client_internal {
+namespace {
+
+using namespace std::chrono_literals;
+using enum TransactionState;
+
+/// The longest that one stalled tablet holds back the others. It doubles when it passes.
+constexpr Duration kInitialVoteTimeout = 1s;
+constexpr Duration kMaxVoteTimeout = 8s;
+/// What checking and executing one row may add to a timeout.
+constexpr Duration kRowAllowance = 5us;
+constexpr Duration kPingInterval = kCoordinatorTimeout / 4;
+/// Two queries precede the first vote timeout.
+constexpr Duration kProgressQueryInterval = kInitialVoteTimeout / 3;
+/// The prepared tablets hold their other work during the later rounds, so many tablets get a round
+/// each only after fewer rounds have failed.
+constexpr size_t kMinOrderedRoundCount = 64;
+constexpr size_t kRoundCountFactor = 8;
+/// After an interruption or a failure, a call continues this long to reach a definite state.
+constexpr Duration kGraceDuration = 1s;
+/// The least time between two renewals of staged chunks, and the timeout of each.
+constexpr Duration kStagingRenewalInterval = 5s;
+constexpr size_t kMaxStagingRoundBytes = 32 << 20;
+
+Error make_unknown_error(const Error& cause) {
+  return {ErrorCode::kOutcomeUnknown,
+          fmt::format("the transaction has taken effect entirely or not at all: {}", cause)};
+}
+
+}  // namespace
+
+TransactionCoordinator::TransactionCoordinator(Context& context)
+    : context_(context),
+      buffer_(context),
+      deadline_timer_(context.scheduler),
+      vote_timer_(context.scheduler),
+      ping_timer_(context.scheduler),
+      progress_timer_(context.scheduler) {}
+
+TransactionCoordinator::~TransactionCoordinator() {
+  // The tablets resolve an unfinished call, as they do after a crash.
+  if (call_ != nullptr) {
+    context_.operations.remove_operation(call_->operation_id);
+  } else {
+    clear_writes();
+  }
+}
+
+Result<void> TransactionCoordinator::add_writes(const TableHandle& table, const WriteBatch& batch,
+                                                OutcomeSet allowed_outcomes) {
+  NYALA_CHECK(phase_ == Phase::kIdle);
+  if (staging_error_) return std::unexpected(*staging_error_);
+  return buffer_.add_writes(table, batch, allowed_outcomes);
+}
+
+bool TransactionCoordinator::needs_staging() const {
+  return buffer_.get_buffered_bytes() >= context_.options.max_transaction_buffer_bytes;
+}
+
+void TransactionCoordinator::clear_writes() {
+  NYALA_CHECK(phase_ == Phase::kIdle);
+  if (is_attempt_open_) {
+    send_step_once(context_, buffer_.make_tablet_set().tablets,
+                   make_header(TransactionStep::kAbort));
+  }
+  buffer_.clear_rows();
+  staging_error_.reset();
+  release_reservations();
+  release_coordinator();
+}
+
+void TransactionCoordinator::renew_reservations() {
+  const Duration duration = call_->options.reservation_duration;
+  if (duration <= kCoordinatorTimeout) return;
+  std::vector<TabletId> tablet_ids(
+      std::from_range, reserving_tablets_.tablets | std::views::transform(&RemoteTablet::id));
+  std::ranges::sort(tablet_ids);
+  reservation_renewal_ = context_.start_lease(
+      {.tables = buffer_.list_tables(),
+       .tablets = std::move(tablet_ids),
+       .lease_id = context_.environment.get_random().draw_uint64(),
+       .delay = kPingInterval,
+       .reservation = KeyReservation{{id_.coordinator_id, reserving_sequence_}, duration}});
+}
+
+void TransactionCoordinator::release_reservations() {
+  reservation_renewal_.reset();
+  if (reserving_tablets_.tablets.empty()) return;
+  TransactionHeader header = make_header(TransactionStep::kRelease);
+  header.id.sequence = reserving_sequence_;
+  send_step_once(context_, std::exchange(reserving_tablets_, {}).tablets, header);
+}
+
+void TransactionCoordinator::release_coordinator() {
+  if (id_.coordinator_id && !is_attempt_open_) context_.idle_coordinators.push_back(id_);
+  id_ = {};
+  age_ = {};
+  is_attempt_open_ = false;
+}
+
+OperationId TransactionCoordinator::stage_writes(Callback<void> on_result) {
+  return start_call(
+      [on_result = std::move(on_result)](const Result<CommitResult>& result) mutable {
+        on_result(result.transform([](const CommitResult&) {}));
+      },
+      {}, false);
+}
+
+OperationId TransactionCoordinator::commit_writes(CommitOptions options,
+                                                  Callback<CommitResult> on_result) {
+  return start_call(std::move(on_result), std::move(options), true);
+}
+
+OperationId TransactionCoordinator::start_call(Callback<CommitResult> on_result,
+                                               CommitOptions options, bool is_commit) {
+  NYALA_CHECK(phase_ == Phase::kIdle);
+  phase_ = Phase::kUndecided;
+  call_ = std::make_unique<Call>();
+  call_->on_result = std::move(on_result);
+  call_->options = std::move(options);
+  call_->is_commit = is_commit;
+  call_->vote_timeout = kInitialVoteTimeout;
+  call_->operation_id = context_.operations.add_operation(call_->lifetime.guard_callback(
+      [this] { handle_interruption({ErrorCode::kCancelled, "the commit was cancelled"}); }));
+  if (!id_.coordinator_id && !context_.idle_coordinators.empty()) {
+    id_ = context_.idle_coordinators.back();
+    context_.idle_coordinators.pop_back();
+  }
+  while (!id_.coordinator_id) id_ = {{context_.environment.get_random().draw_uint64()}, 1};
+  if (!buffer_.has_staged_chunks()) first_sequence_ = id_.sequence;
+  if (call_->options.decide_in_catalog) {
+    for (BufferedTablet& tablet : buffer_.get_tablets()) tablet.is_locked = true;
+  }
+
+  std::optional<Error> error = staging_error_;
+  if (call_->options.reports_row_outcomes && buffer_.get_row_count() > kMaxReportedRowCount) {
+    error = Error{ErrorCode::kLimitExceeded,
+                  fmt::format("too many rows for reports_row_outcomes: row_count={} limit={}",
+                              buffer_.get_row_count(), kMaxReportedRowCount)};
+  }
+  const Duration timeout = call_->options.timeout.value_or(context_.options.default_timeout);
+  start_deadline_timer(timeout + kRowAllowance * buffer_.get_row_count());
+  if (is_commit) schedule_progress_query();
+  context_.scheduler.get_loop().defer_task(call_->lifetime.guard_callback([this, error] {
+    if (phase_ != Phase::kUndecided) return;
+    if (error) return fail_call(std::unexpected(*error));
+    renew_staged_chunks([this] { read_clock([this] { stage_chunks(); }); });
+  }));
+  return call_->operation_id;
+}
+
+void TransactionCoordinator::start_deadline_timer(Duration timeout) {
+  deadline_timer_.start_timer(timeout, [this] {
+    const std::optional<Error> cause = fan_out_ ? fan_out_->get_last_error() : std::nullopt;
+    handle_interruption({ErrorCode::kTimedOut,
+                         "the commit timed out: " + (cause ? format_as(*cause) : "no response")});
+  });
+}
+
+void TransactionCoordinator::schedule_progress_query() {
+  progress_timer_.start_timer(kProgressQueryInterval, [this,
+                                                       start_time = context_.scheduler.get_time()] {
+    call_->uncredited_duration = context_.scheduler.get_time() - start_time;
+    send_step_once(
+        context_, buffer_.make_tablet_set().tablets, make_header(TransactionStep::kQueryProgress),
+        call_->lifetime.guard_callback([this](const Result<SharedBytes>& bytes) {
+          const auto response = context_.servers.decode_response<TransactionResponse>(bytes);
+          if (response && response->is_working) extend_timeouts();
+        }));
+    schedule_progress_query();
+  });
+}
+
+void TransactionCoordinator::extend_timeouts() {
+  if (call_->interruption || phase_ == Phase::kAborting) return;
+  if (vote_timer_.is_pending()) start_vote_timer();
+  const Duration extension =
+      std::min(std::exchange(call_->uncredited_duration, {}), call_->options.max_timeout_extension);
+  call_->options.max_timeout_extension -= extension;
+  start_deadline_timer(deadline_timer_.get_deadline() - context_.scheduler.get_time() + extension);
+}
+
+void TransactionCoordinator::handle_interruption(Error cause) {
+  if (phase_ == Phase::kAborting) return finish_call(std::move(call_->failure));
+  if (phase_ == Phase::kUndecided ||
+      (phase_ == Phase::kExecuting && !fan_out_->may_have_effect())) {
+    return fail_call(std::unexpected(std::move(cause)));
+  }
+  if (call_->interruption) return;
+  call_->interruption = std::move(cause);
+  deadline_timer_.start_timer(kGraceDuration, [this] {
+    // The masters' decision is final, so only the outcomes of the slow tablets are missing.
+    if (call_->is_decided) {
+      return finish_call(make_commit_result());
+    }
+    finish_call(std::unexpected(make_unknown_error(*call_->interruption)));
+  });
+}
+
+void TransactionCoordinator::finish_call(Result<CommitResult> result) {
+  const std::unique_ptr<Call> call = std::move(call_);
+  context_.operations.remove_operation(call->operation_id);
+  phase_ = Phase::kIdle;
+  fan_out_.reset();
+  closure_.reset();
+  deadline_timer_.cancel_timer();
+  vote_timer_.cancel_timer();
+  ping_timer_.cancel_timer();
+  progress_timer_.cancel_timer();
+  if (call->is_commit || !result) {
+    staging_error_.reset();
+    if (!call->is_commit) staging_error_ = result.error();
+    buffer_.clear_rows();
+    const bool has_new_reservation = reserving_sequence_ + 1 == id_.sequence && !is_attempt_open_;
+    if (!has_new_reservation || reserving_tablets_.tablets.empty()) {
+      release_reservations();
+      release_coordinator();
+    }
+  }
+  call->on_result(std::move(result));
+}
+
+TransactionHeader TransactionCoordinator::make_header(TransactionStep step) const {
+  const bool has_ddl = call_ != nullptr && call_->options.decide_in_catalog;
+  return {
+      .step = step,
+      .id = id_,
+      .attempt_time = attempt_time_,
+      .timestamp = age_,
+      .first_sequence = first_sequence_,
+      .reports_row_outcomes = call_ != nullptr && call_->options.reports_row_outcomes,
+      .is_decided_in_catalog = has_ddl,
+      .locks_all_keys = has_ddl,
+      .applied_catalog_time = call_ != nullptr ? call_->options.applied_catalog_time : std::nullopt,
+      .min_write_versions =
+          has_ddl ? call_->options.min_write_versions : std::map<TableId, uint32_t>()};
+}
+
+void TransactionCoordinator::send_step(TabletSet tablets, StepOptions options,
+                                       Callback<void> on_done) {
+  // By default, deadline_timer_ ends the retries.
+  if (options.retry_timeout == 0s) options.retry_timeout = ServerPool::kMaxCallDuration;
+  closure_.reset();
+  is_attempt_open_ |= options.header.step != TransactionStep::kPing;
+  fan_out_ = std::make_unique<StepFanOut>(context_, std::move(tablets), std::move(options));
+  fan_out_->start_calls(std::move(on_done));
+}
+
+void TransactionCoordinator::renew_staged_chunks(Task on_done) {
+  const MonotonicTime now = context_.scheduler.get_loop().get_monotonic_time();
+  if (!buffer_.has_staged_chunks()) renewal_time_ = now;
+  if (now - renewal_time_ < kStagingRenewalInterval) return on_done();
+  renewal_time_ = now;
+  // A tablet that is unavailable starts its timeout again under its next leader.
+  send_step(
+      buffer_.make_tablet_set(),
+      {.header = make_header(TransactionStep::kPing), .retry_timeout = kStagingRenewalInterval},
+      [on_done = std::move(on_done)](const Result<void>&) mutable { on_done(); });
+}
+
+void TransactionCoordinator::read_clock(Task on_done) {
+  const std::optional<Timestamp> clock = context_.clock.find_recent_clock();
+  if (clock || buffer_.get_tablets().empty()) {
+    attempt_time_ = clock.value_or(context_.clock.get_greatest_clock());
+    return on_done();
+  }
+  send_step(buffer_.make_tablet_set({{0}}), {.header = make_header(TransactionStep::kPing)},
+            [this, on_done = std::move(on_done)](const Result<void>& result) mutable {
+              if (!result) return fail_call(std::unexpected(result.error()));
+              attempt_time_ = context_.clock.get_greatest_clock();
+              on_done();
+            });
+}
+
+void TransactionCoordinator::stage_chunks() {
+  if (call_->is_commit ? !buffer_.has_chunks_to_stage() : buffer_.get_buffered_bytes() == 0) {
+    if (!call_->is_commit) return finish_call({});
+    // A later transaction with a stale clock reading must not precede a slow one's reservation.
+    if (!age_) age_ = add_duration(attempt_time_, -call_->options.reservation_duration);
+    // Under a stream of writes, a vote on all keys would always meet held work.
+    const bool needs_reservation =
+        (buffer_.get_tablets().size() > 1 || call_->options.decide_in_catalog) &&
+        std::ranges::any_of(buffer_.get_tablets(), &BufferedTablet::locks_all_keys);
+    return needs_reservation ? retry_attempt(true) : start_attempt();
+  }
+  std::vector<uint32_t> positions;
+  size_t size_bytes = 0;
+  for (uint32_t position = 0; const BufferedTablet& tablet : buffer_.get_tablets()) {
+    if (!tablet.chunks.empty() && size_bytes < kMaxStagingRoundBytes) {
+      positions.push_back(position);
+      size_bytes += tablet.chunks.front().size();
+    }
+    ++position;
+  }
+  refusal_.reset();
+  call_->replies.assign(buffer_.get_tablets().size(), {});
+  send_step(
+      buffer_.make_tablet_set(positions),
+      {.header = make_header(TransactionStep::kStage),
+       .fill_step = [this, positions](
+                        uint32_t index,
+                        TabletStep& step) { fill_operations(positions[index], step); },
+       .accept_reply =
+           [this, positions](uint32_t index, TransactionReply& reply) {
+             return accept_reply(positions[index], reply, kOpen);
+           }},
+      [this, positions](const Result<void>& result) {
+        if (result) {
+          for (const uint32_t position : positions) {
+            buffer_.mark_chunk_staged(buffer_.get_tablets()[position]);
+          }
+        } else if (!refusal_ || refusal_->second.state != kUnknown || refusal_->second.error) {
+          return handle_step_error(result.error());
+        }
+        // After kUnknown, attempt_time_ was too old, and the same chunks are sent again.
+        read_clock([this] { stage_chunks(); });
+      });
+}
+
+void TransactionCoordinator::fill_operations(uint32_t position, TabletStep& step) {
+  const BufferedTablet& tablet = buffer_.get_tablets()[position];
+  step.schema_version = tablet.schema_version;
+  step.staged_chunk_count = tablet.staged_chunk_count;
+  step.operations = tablet.get_last_chunk();
+  step.is_removed_by_commit = tablet.is_removed;
+}
+
+Result<bool> TransactionCoordinator::accept_reply(uint32_t position, TransactionReply& reply,
+                                                  TransactionState expected_state) {
+  RemoteTablet& tablet = *buffer_.get_tablets()[position].tablet;
+  if (reply.state == kPrepared &&
+      reply.last_write_time > buffer_.get_tablets()[position].unchanged_since) {
+    // Without a refusal_, no further attempt follows.
+    return make_error(ErrorCode::kConflict,
+                      "could not serialize DDL: table \"{}\" was written after this transaction "
+                      "had read it. Pause its writers, and retry the transaction",
+                      tablet.table->routes->table->name);
+  }
+  const Table& table = *tablet.table->routes->table;
+  const auto size_check = call_->options.row_size_check_times.find(table.id);
+  if (reply.state == kPrepared && size_check != call_->options.row_size_check_times.end() &&
+      reply.last_row_growth_time > size_check->second) {
+    return make_error(ErrorCode::kConflict,
+                      "could not serialize DDL: a row of table \"{}\" may have grown after the "
+                      "check of its new defaults. Pause its writers, and retry the transaction",
+                      table.name);
+  }
+  if (reply.state == expected_state) {
+    call_->commit_time = std::max(call_->commit_time, reply.timestamp);
+    call_->replies[position] = std::move(reply);
+    return true;
+  }
+  Error error = reply.error.value_or(
+      Error{ErrorCode::kTransactionFenced, "a tablet aborted the transaction after a timeout"});
+  if (error.code == ErrorCode::kNotFound) {
+    context_.router.refresh_table(*tablet.table, {});
+    error = make_deletion_error(tablet);
+  }
+  if (error.code == ErrorCode::kStaleCatalog) {
+    context_.servers.observe_catalog_commit_time(reply.timestamp);
+  }
+  refusal_.emplace(position, std::move(reply));
+  return std::unexpected(std::move(error));
+}
+
+void TransactionCoordinator::start_attempt() {
+  refusal_.reset();
+  call_->commit_time = {};
+  call_->replies.assign(buffer_.get_tablets().size(), {});
+  if (call_->options.decide_in_catalog || buffer_.get_tablets().size() > 1) return collect_votes();
+  if (buffer_.get_tablets().empty()) return finish_call({});
+  execute_on_tablet();
+}
+
+void TransactionCoordinator::execute_on_tablet() {
+  phase_ = Phase::kExecuting;
+  send_step(buffer_.make_tablet_set(),
+            {.header = make_header(TransactionStep::kExecute),
+             .fill_step = std::bind_front(&TransactionCoordinator::fill_operations, this),
+             .accept_reply =
+                 [this](uint32_t position, TransactionReply& reply) {
+                   return accept_reply(position, reply, kCommitted);
+                 }},
+            [this](const Result<void>& result) {
+              if (result) {
+                close_attempt();
+                return finish_call(make_commit_result());
+              }
+              const bool is_aborted = refusal_ && refusal_->second.state == kAborted;
+              if (!is_aborted && fan_out_->may_have_effect()) {
+                return finish_call(std::unexpected(make_unknown_error(result.error())));
+              }
+              // The tablet keeps nothing of an attempt that it has refused.
+              if (is_aborted) is_attempt_open_ = false;
+              handle_refusal(result.error());
+            });
+}
+
+void TransactionCoordinator::collect_votes() {
+  const bool has_home = !call_->options.decide_in_catalog;
+  const size_t tablet_count = buffer_.get_tablets().size();
+  std::vector<uint32_t>& positions = call_->unprepared_positions;
+  positions.resize(tablet_count);
+  std::iota(positions.begin(), positions.end(), 0);
+  // Transactions that take the tablets' memory in one order cannot wait for each other in a cycle.
+  if (call_->prepare_round_count > 1) {
+    std::ranges::sort(positions, {}, [&](uint32_t position) {
+      return buffer_.get_tablets()[position].tablet->id;
+    });
+  }
+  ping_timer_.start_timer(kPingInterval, [this] { send_pings(); });
+  send_prepares(has_home ? buffer_.encode_participants(tablet_count) : SharedBytes(),
+                has_home ? buffer_.encode_participants(1) : SharedBytes());
+}
+
+void TransactionCoordinator::start_vote_timer() {
+  vote_timer_.start_timer(call_->vote_timeout + kRowAllowance * buffer_.get_row_count(), [this] {
+    call_->vote_timeout = std::min(2 * call_->vote_timeout, kMaxVoteTimeout);
+    const std::optional<Error> cause = fan_out_->get_last_error();
+    // The prepare of staged chunks takes no memory.
+    if (cause && cause->code == ErrorCode::kResourceExhausted && !buffer_.has_staged_chunks()) {
+      call_->prepare_round_count =
+          std::min(std::max(kMinOrderedRoundCount, kRoundCountFactor * call_->prepare_round_count),
+                   buffer_.get_tablets().size());
+    }
+    retry_attempt(false);
+  });
+}
+
+void TransactionCoordinator::send_prepares(const SharedBytes& all, const SharedBytes& home) {
+  std::vector<uint32_t>& unprepared = call_->unprepared_positions;
+  const size_t round_count = call_->prepare_round_count;
+  const size_t tablet_count =
+      std::min(unprepared.size(), (buffer_.get_tablets().size() + round_count - 1) / round_count);
+  std::vector<uint32_t> positions(std::from_range, std::span(unprepared).last(tablet_count));
+  unprepared.resize(unprepared.size() - tablet_count);
+  start_vote_timer();
+  send_step(buffer_.make_tablet_set(positions),
+            {.header = make_header(TransactionStep::kPrepare),
+             .fill_step =
+                 [this, positions, all, home](uint32_t index, TabletStep& step) {
+                   fill_operations(positions[index], step);
+                   step.participants = positions[index] == 0 ? all : home;
+                 },
+             .accept_reply =
+                 [this, positions](uint32_t index, TransactionReply& reply) {
+                   return accept_reply(positions[index], reply, kPrepared);
+                 }},
+            [this, all, home](const Result<void>& result) {
+              if (!result) return handle_refusal(result.error());
+              if (!call_->unprepared_positions.empty()) return send_prepares(all, home);
+              close_commit_time([this](const Result<void>& closed) {
+                if (!closed) return handle_refusal(closed.error());
+                vote_timer_.cancel_timer();
+                phase_ = Phase::kCommitting;
+                if (call_->options.decide_in_catalog) return decide_in_catalog();
+                send_commit();
+              });
+            });
+}
+
+void TransactionCoordinator::close_commit_time(Callback<void> on_done) {
+  std::vector<uint32_t> positions;
+  for (uint32_t position = 0; position < call_->replies.size(); ++position) {
+    if (call_->replies[position].timestamp < call_->commit_time) positions.push_back(position);
+  }
+  closure_ = std::make_unique<TimestampClosure>(context_, buffer_.make_tablet_set(positions),
+                                                call_->commit_time, ServerPool::kMaxCallDuration);
+  closure_->start_calls(std::move(on_done));
+}
+
+void TransactionCoordinator::send_pings() {
+  send_step_once(context_, buffer_.make_tablet_set().tablets, make_header(TransactionStep::kPing));
+  ping_timer_.start_timer(kPingInterval, [this] { send_pings(); });
+}
+
+void TransactionCoordinator::handle_refusal(const Error& error) {
+  phase_ = Phase::kUndecided;
+  vote_timer_.cancel_timer();
+  if (refusal_ && refusal_->second.rejection) {
+    auto& [position, reply] = *refusal_;
+    const TableId table_id = buffer_.get_tablets()[position].tablet->table->routes->table->id;
+    return fail_call(
+        CommitResult{.rejected_row = RejectedRow{
+                         table_id, reply.rejection->batch_index, std::move(reply.rejection->key),
+                         reply.rejection->outcome, std::move(reply.error)}});
+  }
+  const bool is_conflict = refusal_ && error.code == ErrorCode::kConflict;
+  if (!is_conflict && error.code != ErrorCode::kTransactionFenced) return handle_step_error(error);
+  if (call_->interruption) return fail_call(std::unexpected(*call_->interruption));
+  retry_attempt(is_conflict);
+}
+
+void TransactionCoordinator::handle_step_error(const Error& error) {
+  // A gateway has evaluated the SQL rules of the old version, and decides itself how to continue.
+  const bool is_table_change = error.code == ErrorCode::kSchemaMismatch;
+  if (!is_table_change || context_.options.get_gateway_generation || call_->interruption) {
+    return fail_call(std::unexpected(error));
+  }
+  auto on_fetched = [this, error](const Result<void>& fetched) {
+    if (phase_ != Phase::kUndecided) return;
+    const Result<bool> has_changed =
+        fetched.and_then([&] { return buffer_.adopt_newest_routes(); });
+    if (!has_changed.value_or(false))
+      return fail_call(std::unexpected(has_changed.error_or(error)));
+    read_clock([this] { stage_chunks(); });
+  };
+  send_abort(false, true, [this, on_fetched](const Result<void>& aborted) {
+    if (!aborted) return fail_call(std::unexpected(aborted.error()));
+    context_.router.fetch_tables(buffer_.list_tables(), context_.options.default_timeout,
+                                 call_->lifetime.guard_callback(on_fetched));
+  });
+}
+
+void TransactionCoordinator::decide_in_catalog() {
+  fan_out_.reset();
+  auto on_decision = [this](const Result<Timestamp>& commit_time) {
+    if (commit_time) {
+      call_->is_decided = true;
+      if (std::exchange(call_->commit_time, *commit_time) == *commit_time) return send_commit();
+      // The masters have raised the timestamp. Their decision stands even if a tablet is deleted.
+      return close_commit_time([this](const Result<void>&) { send_commit(); });
+    }
+    if (commit_time.error().code == ErrorCode::kOutcomeUnknown) {
+      return finish_call(std::unexpected(commit_time.error()));
+    }
+    handle_refusal(commit_time.error());
+  };
+  call_->options.decide_in_catalog(id_, std::max(call_->commit_time, Timestamp{1}),
+                                   call_->lifetime.guard_callback(std::move(on_decision)));
+}
+
+void TransactionCoordinator::send_commit() {
+  ping_timer_.cancel_timer();
+  TransactionHeader header = make_header(TransactionStep::kCommit);
+  header.timestamp = call_->commit_time;
+  auto accept_commit = [this](uint32_t position, TransactionReply& reply) -> Result<bool> {
+    // A fenced tablet gets its decision from the home.
+    if (reply.state == kPrepared) return false;
+    if (reply.state == kUnknown && call_->options.decide_in_catalog) return true;
+    return accept_reply(position, reply, kCommitted);
+  };
+  send_step(buffer_.make_tablet_set(), {.header = header, .accept_reply = std::move(accept_commit)},
+            [this](const Result<void>& result) {
+              if (call_->options.decide_in_catalog) {
+                // A deleted tablet may not have logged the decision yet, so the ID is not reused.
+                return finish_call(make_commit_result());
+              }
+              if (result) {
+                close_attempt();
+                return finish_call(make_commit_result());
+              }
+              if (refusal_ && refusal_->second.state == kAborted) {
+                return handle_refusal(result.error());
+              }
+              finish_call(std::unexpected(make_unknown_error(result.error())));
+            });
+}
+
+CommitResult TransactionCoordinator::make_commit_result() {
+  context_.clock.raise_min_timestamp(call_->commit_time);
+  CommitResult result{.commit_timestamp = call_->commit_time};
+  if (call_->options.reports_row_outcomes) {
+    result.outcomes.assign(buffer_.get_row_count(), RowOutcome::kUnknown);
+  }
+  for (size_t position = 0; position < call_->replies.size(); ++position) {
+    const TransactionReply& reply = call_->replies[position];
+    for (size_t outcome = 0; outcome < reply.outcome_counts.size(); ++outcome) {
+      result.outcome_counts.add_rows(static_cast<RowOutcome>(outcome),
+                                     reply.outcome_counts[outcome]);
+    }
+    if (!call_->options.reports_row_outcomes) continue;
+    for (const auto [row, outcome] :
+         std::views::zip(buffer_.get_tablets()[position].row_indexes, reply.outcomes)) {
+      result.outcomes[row] = outcome;
+    }
+  }
+  return result;
+}
+
+void TransactionCoordinator::close_attempt() {
+  is_attempt_open_ = false;
+  ++id_.sequence;
+}
+
+void TransactionCoordinator::send_abort(bool reserves_keys, bool keeps_staged_chunks,
+                                        Callback<void> on_done) {
+  vote_timer_.cancel_timer();
+  ping_timer_.cancel_timer();
+  StepOptions options{.header = make_header(TransactionStep::kAbort)};
+  options.header.keeps_staged_chunks = keeps_staged_chunks;
+  if (reserves_keys) {
+    options.fill_step = [this, reserves_all_keys = call_->options.reserves_all_keys](
+                            uint32_t position, TabletStep& step) {
+      step.operations =
+          SharedBytes(buffer_.get_tablets()[position].encode_footprint(reserves_all_keys));
+    };
+    options.accept_reply = [](uint32_t, TransactionReply& reply) -> Result<bool> {
+      return !reply.is_contended;
+    };
+  }
+  send_step(buffer_.make_tablet_set(), std::move(options),
+            [this, on_done = std::move(on_done)](Result<void> result) mutable {
+              if (result) close_attempt();
+              on_done(std::move(result));
+            });
+}
+
+void TransactionCoordinator::retry_attempt(bool reserves_keys) {
+  ++context_.statistics.commit_retry_count;
+  // The next attempt waits for every tablet, so one that is down holds back the others only once.
+  send_abort(reserves_keys, true, [this](const Result<void>& result) {
+    if (!result) return fail_call(std::unexpected(result.error()));
+    read_clock([this] { start_attempt(); });
+  });
+}
+
+void TransactionCoordinator::fail_call(Result<CommitResult> failure) {
+  const bool reserves_keys = failure && call_->options.reserves_rejected_keys;
+  const bool has_tablet_state = is_attempt_open_ || buffer_.has_staged_chunks();
+  if (!has_tablet_state && !reserves_keys) {
+    close_attempt();
+    return finish_call(std::move(failure));
+  }
+  phase_ = Phase::kAborting;
+  call_->failure = std::move(failure);
+  if (!reserves_keys) {
+    deadline_timer_.start_timer(kGraceDuration, [this] { finish_call(std::move(call_->failure)); });
+  }
+  send_abort(reserves_keys, false, [this, reserves_keys](const Result<void>& result) {
+    if (result && reserves_keys) {
+      release_reservations();
+      reserving_tablets_ = buffer_.make_tablet_set();
+      reserving_sequence_ = id_.sequence - 1;
+      renew_reservations();
+    }
+    finish_call(std::move(call_->failure));
+  });
+}
+
+}  // namespace nyala::client_internal
+
+namespace nyala {
+
+std::unique_ptr<Transaction> Client::create_transaction() {
+  return std::make_unique<client_internal::TransactionCoordinator>(*context_);
+}
+
+}  // namespace nyala

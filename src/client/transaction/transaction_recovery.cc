@@ -1,0 +1,274 @@
+#include "client/transaction/transaction_recovery.h"
+
+#include <ranges>
+
+#include "client/context.h"
+#include "client/transaction/step_fan_out.h"
+#include "common/check.h"
+#include "common/limits.h"
+#include "protocol/master_conversion.h"
+
+namespace nyala {
+namespace {
+
+using namespace client_internal;
+using enum TransactionState;
+
+constexpr Duration kStepTimeout = std::chrono::seconds(3);
+
+/// Selects the reply that ends a step without waiting for the other tablets.
+using DecisionTest = bool (*)(const TransactionReply&);
+
+bool is_from_deleted_tablet(const TransactionReply& reply) {
+  return reply.state == kUnknown && reply.error;
+}
+
+bool is_not_prepared(const TransactionReply& reply) { return reply.state != kPrepared; }
+bool is_committed(const TransactionReply& reply) { return reply.state == kCommitted; }
+
+/// A deleted tablet may have been lost while it was prepared, and another may have the commit.
+bool is_decided(const TransactionReply& reply) {
+  return is_not_prepared(reply) && !is_from_deleted_tablet(reply);
+}
+
+std::vector<Address> list_voter_addresses(const pb::TabletLocation& location) {
+  std::vector<Address> addresses;
+  for (const pb::Member& member : location.replicas()) {
+    if (!member.is_learner()) addresses.push_back(member.address());
+  }
+  return addresses;
+}
+
+}  // namespace
+
+class TransactionRecovery::Run {
+ public:
+  Run(TransactionRecovery& owner, RecoveryRequest request, Callback<void> on_done)
+      : owner_(owner),
+        context_(*owner.context_),
+        request_(std::move(request)),
+        on_done_(std::move(on_done)) {
+    own_tablet_ = {add_tablet(request_.tablet_id, {})};
+  }
+
+  void start_recovery() {
+    if (request_.participants.get_size() == 0) return ask_masters();
+    // The leader has validated the list.
+    const auto list = check_ok(decode_message<ParticipantList>(request_.participants));
+    for (const Participant& participant : list.participants) {
+      if (participant.tablet_id == request_.tablet_id) continue;
+      std::vector<Address> addresses;
+      for (const uint32_t index : participant.replica_indexes) {
+        addresses.push_back(list.addresses[index]);
+      }
+      other_tablets_.push_back(add_tablet(participant.tablet_id, addresses));
+    }
+    if (list.participants[0].tablet_id == request_.tablet_id) return fence_home();
+    ask_home();
+  }
+
+ private:
+  using ReplyCallback = std::function<void(const TransactionReply&)>;
+
+  RemoteTablet* add_tablet(TabletId tablet_id, std::vector<Address> addresses) {
+    if (const auto fetched = owner_.fetched_addresses_.find(tablet_id);
+        fetched != owner_.fetched_addresses_.end() && tablet_id != request_.tablet_id) {
+      addresses.insert_range(addresses.begin(), fetched->second);
+    }
+    // This server knows whether the tablet has been deleted, even if all its replicas are gone.
+    addresses.push_back(owner_.own_address_);
+    std::vector<Address> distinct_addresses;
+    for (const Address& address : addresses) {
+      if (!std::ranges::contains(distinct_addresses, address))
+        distinct_addresses.push_back(address);
+    }
+    const auto& tablet = tablets_.emplace_back(std::make_shared<RemoteTablet>());
+    tablet->id = tablet_id;
+    tablet->table = owner_.unlisted_table_.get();
+    context_.router.assign_replicas(*tablet, distinct_addresses);
+    return tablet.get();
+  }
+
+  /// Passes the first reply that satisfies `is_decision` to `on_reply`, or else kPrepared. If that
+  /// is null, it waits for all tablets, and passes the first reply other than kPrepared.
+  void send_step(const std::vector<RemoteTablet*>& tablets, TransactionStep step,
+                 Timestamp commit_time, DecisionTest is_decision, ReplyCallback on_reply) {
+    decision_ = {.state = kPrepared};
+    auto accept_reply = [this, is_decision](uint32_t, TransactionReply& reply) -> Result<bool> {
+      if (decision_.state != kPrepared || (is_decision && !is_decision(reply))) return true;
+      decision_ = {.state = reply.state,
+                   .timestamp = reply.timestamp,
+                   .error = reply.error,
+                   .is_unforgotten = reply.is_unforgotten};
+      if (is_decision) return make_error(ErrorCode::kCancelled, "the decision is known");
+      return true;
+    };
+    fan_out_ = std::make_unique<StepFanOut>(
+        context_, TabletSet{.tablets = tablets},
+        StepOptions{.header = {.step = step,
+                               .id = request_.id,
+                               .attempt_time = request_.attempt_time,
+                               .timestamp = commit_time,
+                               .is_decided_in_catalog = request_.participants.get_size() == 0,
+                               .keeps_staged_chunks = true},
+                    .retry_timeout = kStepTimeout,
+                    .accept_reply = std::move(accept_reply)});
+    fan_out_->start_calls([this, is_decision, on_reply = std::move(on_reply)](Result<void> sent) {
+      if (sent || (is_decision && decision_.state != kPrepared)) {
+        return on_reply(TransactionReply(decision_));
+      }
+      owner_.fetch_addresses(
+          {std::from_range, other_tablets_ | std::views::transform(&RemoteTablet::id)});
+      finish_recovery(std::move(sent));
+    });
+  }
+
+  /// Any state but kCommitted is sent as an abort.
+  void send_decision(const std::vector<RemoteTablet*>& tablets, const TransactionReply& decision,
+                     ReplyCallback on_reply) {
+    const bool is_commit = decision.state == kCommitted;
+    send_step(tablets, is_commit ? TransactionStep::kForceCommit : TransactionStep::kAbort,
+              is_commit ? decision.timestamp : Timestamp{}, nullptr, std::move(on_reply));
+  }
+
+  void ask_masters() {
+    pb::ResolveTransactionRequest message;
+    *message.mutable_transaction_id() = convert_to_message(request_.id);
+    auto on_response = [this](const Result<pb::ResolveTransactionResponse>& response) {
+      if (!response) return finish_recovery(std::unexpected(response.error()));
+      const Timestamp commit_time{response->commit_timestamp()};
+      send_decision(own_tablet_, {commit_time ? kCommitted : kAborted, commit_time},
+                    make_finisher());
+    };
+    context_.master.send_call(kResolveTransactionMethod, message, kStepTimeout,
+                              lifetime_.guard_callback(std::move(on_response)));
+  }
+
+  void ask_home() {
+    send_step(other_tablets_, TransactionStep::kFence, {}, is_not_prepared,
+              [this](const auto& reply) {
+                if (reply.state == kPrepared) return finish_recovery({});
+                // If the home is lost, a participant without the commit learns it from this one.
+                if (reply.is_unforgotten && request_.is_committed && !request_.is_closed) {
+                  return finish_recovery({});
+                }
+                is_from_deleted_tablet(reply) ? check_deleted_home() : adopt_decision(reply);
+              });
+  }
+
+  void adopt_decision(const TransactionReply& decision) {
+    if (request_.is_committed) return forget_commit();
+    send_decision(own_tablet_, decision, make_finisher());
+  }
+
+  void check_deleted_home() {
+    pb::LocateTabletsRequest message;
+    message.set_deleted_home_id(other_tablets_.front()->id.value);
+    auto on_response = [this](const Result<pb::LocateTabletsResponse>& response) {
+      if (!response) return finish_recovery(std::unexpected(response.error()));
+      // A home that has drained has sent its commits to every participant.
+      if (response->tablets().empty()) return adopt_decision({.state = kAborted});
+      other_tablets_.clear();
+      for (const pb::TabletLocation& location : response->tablets()) {
+        if (location.replicas().empty()) continue;
+        other_tablets_.push_back(
+            add_tablet({location.tablet_id()}, list_voter_addresses(location)));
+      }
+      ask_all_tablets();
+    };
+    context_.master.send_call(kLocateTabletsMethod, message, kStepTimeout,
+                              lifetime_.guard_callback(std::move(on_response)));
+  }
+
+  /// other_tablets_ includes this tablet. One that is no participant replies as if it had aborted.
+  void ask_all_tablets() {
+    send_step(other_tablets_, TransactionStep::kFence, {}, is_committed, [this](const auto& reply) {
+      is_committed(reply) ? spread_decision(reply) : adopt_decision(reply);
+    });
+  }
+
+  void fence_home() {
+    send_step(own_tablet_, TransactionStep::kFence, {}, is_not_prepared,
+              [this](const auto& own_reply) {
+                if (own_reply.state != kPrepared) return spread_decision(own_reply);
+                send_step(other_tablets_, TransactionStep::kFence, {}, is_decided,
+                          [this](const auto& reply) {
+                            send_decision(own_tablet_, reply,
+                                          [this](const auto& logged) { spread_decision(logged); });
+                          });
+              });
+  }
+
+  void spread_decision(const TransactionReply& decision) {
+    // The home forgets a commit only after every participant has it.
+    if (decision.state != kCommitted && decision.state != kAborted) return finish_recovery({});
+    send_decision(other_tablets_, decision, [this, state = decision.state](const auto&) {
+      if (state == kCommitted) return forget_commit();
+      finish_recovery({});
+    });
+  }
+
+  void forget_commit() {
+    send_step(own_tablet_, TransactionStep::kForget, {}, nullptr, make_finisher());
+  }
+
+  ReplyCallback make_finisher() {
+    return [this](const TransactionReply&) { finish_recovery({}); };
+  }
+
+  /// Destroys this object.
+  void finish_recovery(Result<void> result) { std::exchange(on_done_, nullptr)(std::move(result)); }
+
+  TransactionRecovery& owner_;
+  Context& context_;
+  const RecoveryRequest request_;
+  Callback<void> on_done_;
+  std::vector<std::shared_ptr<RemoteTablet>> tablets_;
+  std::vector<RemoteTablet*> own_tablet_;
+  std::vector<RemoteTablet*> other_tablets_;
+  TransactionReply decision_;
+  std::unique_ptr<StepFanOut> fan_out_;
+  Lifetime lifetime_;
+};
+
+TransactionRecovery::TransactionRecovery(Environment& environment,
+                                         std::vector<Address> master_addresses,
+                                         ClusterId cluster_id, Address own_address)
+    : unlisted_table_(std::make_unique<RemoteTable>(RemoteTable{.is_dropped = true})),
+      context_(std::make_unique<Context>(
+          environment,
+          ClientOptions{.master_addresses = std::move(master_addresses),
+                        .cluster_pin = std::make_shared<ClusterPin>(cluster_id.value)})),
+      own_address_(std::move(own_address)) {}
+
+TransactionRecovery::~TransactionRecovery() = default;
+
+void TransactionRecovery::fetch_addresses(const std::vector<TabletId>& tablet_ids) {
+  pb::LocateTabletsRequest request;
+  for (const TabletId id : tablet_ids) {
+    if (fetching_ids_.insert(id).second) request.add_tablet_ids(id.value);
+  }
+  if (request.tablet_ids().empty()) return;
+  auto on_response = [this, request](const Result<pb::LocateTabletsResponse>& response) {
+    for (const uint64_t id : request.tablet_ids()) fetching_ids_.erase({id});
+    if (!response) return;
+    if (fetched_addresses_.size() > kMaxTabletsPerCluster) fetched_addresses_.clear();
+    for (const pb::TabletLocation& location : response->tablets()) {
+      std::vector<Address>& addresses = fetched_addresses_[{location.tablet_id()}] = {};
+      for (const pb::Member& member : location.replicas()) {
+        if (!member.is_learner()) addresses.push_back(member.address());
+      }
+    }
+  };
+  context_->master.send_call(kLocateTabletsMethod, request, kStepTimeout, std::move(on_response));
+}
+
+void TransactionRecovery::recover_transaction(RecoveryRequest request, Callback<void> on_done) {
+  context_->operations.start_operation(std::move(on_done), [&](Callback<void> on_result) {
+    auto run = std::make_shared<Run>(*this, std::move(request), std::move(on_result));
+    run->start_recovery();
+    return run;
+  });
+}
+
+}  // namespace nyala

@@ -1,0 +1,168 @@
+#include "client/write/sql_values.h"
+
+#include <algorithm>
+#include <array>
+
+#include "client/write/sql_type_text.h"
+
+namespace nyala {
+namespace {
+
+/// 4714-11-24 BC and 5874897-12-31, counted from 1970.
+constexpr int64_t kMinDate = -2'440'588;
+constexpr int64_t kMaxDate = 2'145'042'905;
+constexpr int64_t kMicrosecondsPerDay = 86'400'000'000;
+/// 2000-01-01, away from which PostgreSQL rounds ties.
+constexpr int64_t kPostgresEpoch = 10'957 * kMicrosecondsPerDay;
+constexpr uint32_t kMaxTimestampPrecision = 6;
+constexpr size_t kMaxNameBytes = 63;
+
+using NormalizedColumn = std::expected<std::optional<Column>, SqlValueError>;
+
+std::unexpected<SqlValueError> refuse_row(size_t row, std::string message) {
+  return std::unexpected(SqlValueError{row, {ErrorCode::kInvalidArgument, std::move(message)}});
+}
+
+/// Returns the first row that is neither in PostgreSQL's range nor infinite, or the row count.
+size_t find_out_of_range_row(Type type, std::span<const int64_t> values) {
+  const auto is_valid_date = [](int64_t value) {
+    return (value >= kMinDate && value <= kMaxDate) || value == INT32_MIN || value == INT32_MAX;
+  };
+  const auto is_valid_timestamp = [](int64_t value) {
+    return value >= kMinDate * kMicrosecondsPerDay || value == INT64_MIN;
+  };
+  return (type.kind == TypeKind::kDate ? std::ranges::find_if_not(values, is_valid_date)
+                                       : std::ranges::find_if_not(values, is_valid_timestamp)) -
+         values.begin();
+}
+
+NormalizedColumn round_timestamps(const Column& values, uint32_t precision, bool is_key) {
+  const Int128 unit = get_power_of_ten(
+      static_cast<int>(kMaxTimestampPrecision - std::min(precision, kMaxTimestampPrecision)));
+  Column rounded(values.get_type());
+  const std::span<int64_t> output = rounded.extend_int64(values.get_row_count());
+  for (size_t row = 0; row < output.size(); ++row) {
+    const int64_t value = output[row] = values.get_int64(row);
+    if (values.is_null(row)) rounded.set_null(row);
+    if (value == INT64_MIN || value == INT64_MAX || value % unit == 0) continue;
+    if (is_key) return refuse_row(row, fmt::format("a key holds {} fractional digits", precision));
+    const Int128 offset = Int128{value} - kPostgresEpoch;
+    const Int128 nearest =
+        (offset + (offset < 0 ? -unit : unit) / 2) / unit * unit + kPostgresEpoch;
+    if (nearest >= INT64_MAX) return refuse_row(row, "out of range for timestamp");
+    output[row] = static_cast<int64_t>(nearest);
+  }
+  return rounded;
+}
+
+NormalizedColumn normalize_text(const Column& values, const SqlType& type) {
+  Column normalized(values.get_type());
+  normalized.reserve_rows(values.get_row_count());
+  for (size_t row = 0; row < values.get_row_count(); ++row) {
+    if (values.is_null(row)) {
+      normalized.append_null();
+      continue;
+    }
+    const Result<std::string> text =
+        validate_value({TypeKind::kText}, values.get_bytes(row)).and_then([&] {
+          return make_canonical_text(type, values.get_bytes(row));
+        });
+    if (!text) return std::unexpected(SqlValueError{row, text.error()});
+    normalized.append_bytes(*text);
+  }
+  return normalized;
+}
+
+/// Returns the column in which `spec` stores its batch column `index`, or nullptr.
+const ColumnSchema* find_stored_column(const Schema& schema, const WriteSpec& spec, size_t index) {
+  if (index < schema.key_columns.size()) {
+    const bool may_insert =
+        spec.kind == OperationKind::kInsert || spec.kind == OperationKind::kUpsert;
+    return may_insert ? schema.find_column(schema.key_columns[index]) : nullptr;
+  }
+  index -= schema.key_columns.size();
+  if (index >= spec.assignments.size()) return nullptr;
+  const Assignment& assignment = spec.assignments[index];
+  return assignment.sets_on_insert || assignment.update_action != UpdateAction::kKeep
+             ? schema.find_column(assignment.column)
+             : nullptr;
+}
+
+Result<void> validate_name_length(std::string_view name) {
+  if (!name.empty() && name.size() <= kMaxNameBytes) return {};
+  return make_error(ErrorCode::kInvalidArgument, "name {:?} has {} bytes; SQL allows 1 to {}", name,
+                    name.size(), kMaxNameBytes);
+}
+
+}  // namespace
+
+NormalizedColumn normalize_sql_column(const SqlRules& rules, const Schema& schema,
+                                      const ColumnSchema& column, const Column& values) {
+  const bool is_datetime =
+      column.type.kind >= TypeKind::kDate && column.type.kind <= TypeKind::kTimestampTz;
+  if (is_datetime) {
+    const size_t row = find_out_of_range_row(column.type, values.get_int64_values());
+    if (row < values.get_row_count())
+      return refuse_row(row, fmt::format("out of range for {}", column.type));
+  }
+  const auto rule = std::ranges::find(rules.column_types, column.id, &SqlRules::ColumnType::column);
+  if (rule == rules.column_types.end()) return std::nullopt;
+  const SqlType type = parse_sql_type(rule->type_name);
+  if (column.type.kind == TypeKind::kText) return normalize_text(values, type);
+  if (!is_datetime || !type.modifier) return std::nullopt;
+  return round_timestamps(values, *type.modifier, schema.is_key_column(column.id));
+}
+
+Result<std::vector<WriteBatch>> normalize_sql_values(const SqlRules& rules, const Schema& schema,
+                                                     std::span<const WriteBatch> batches) {
+  std::vector<WriteBatch> normalized;
+  for (size_t batch_index = 0; batch_index < batches.size(); ++batch_index) {
+    const WriteBatch& batch = batches[batch_index];
+    if (!batch.spec.program.empty() && !rules.column_types.empty()) {
+      return make_error(ErrorCode::kUnsupported,
+                        "only a SQL gateway can validate a row program for a table with type {}",
+                        rules.column_types[0].type_name);
+    }
+    for (size_t index = 0; index < batch.rows.columns.size(); ++index) {
+      const Column& values = batch.rows.columns[index];
+      const ColumnSchema* column = find_stored_column(schema, batch.spec, index);
+      if (column == nullptr ||
+          get_physical_type(column->type) != get_physical_type(values.get_type())) {
+        continue;
+      }
+      NormalizedColumn replacement = normalize_sql_column(rules, schema, *column, values);
+      if (!replacement) {
+        return add_context(
+            replacement.error().error,
+            fmt::format("row {}, column \"{}\"", replacement.error().row, column->name));
+      }
+      if (!*replacement) continue;
+      if (normalized.empty()) normalized.assign_range(batches);
+      normalized[batch_index].rows.columns[index] = **std::move(replacement);
+    }
+  }
+  return normalized;
+}
+
+Result<void> validate_sql_names(std::string_view table_name, const Schema& schema) {
+  if (const size_t dot_offset = table_name.find('.'); dot_offset != std::string_view::npos) {
+    const std::string_view schema_name = table_name.substr(0, dot_offset);
+    RETURN_IF_ERROR(validate_name_length(schema_name));
+    if (schema_name.starts_with("pg_") || schema_name == "information_schema") {
+      return make_error(ErrorCode::kInvalidArgument, "schema {:?} is reserved in SQL", schema_name);
+    }
+    table_name.remove_prefix(dot_offset + 1);
+  }
+  RETURN_IF_ERROR(validate_name_length(table_name));
+  constexpr std::array<std::string_view, 6> kSystemColumns = {"tableoid", "xmin", "cmin",
+                                                              "xmax",     "cmax", "ctid"};
+  for (const ColumnSchema& column : schema.columns) {
+    RETURN_IF_ERROR(validate_name_length(column.name));
+    if (!std::ranges::contains(kSystemColumns, column.name)) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "column {:?} has the name of a SQL system column; rename it", column.name);
+  }
+  return {};
+}
+
+}  // namespace nyala

@@ -1,0 +1,201 @@
+#include "client/write/submission.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace nyala::client_internal {
+namespace {
+
+constexpr size_t kMaxSubmissionRowCount = size_t{1} << 31;
+/// The size that splitting assumes for a value, in addition to any text or binary data.
+constexpr size_t kNominalValueBytes = 8;
+
+size_t get_nominal_size(std::span<const WriteBatch> batches) {
+  size_t size_bytes = 0;
+  for (const WriteBatch& batch : batches) {
+    for (const Column& column : batch.rows.columns) {
+      size_bytes += batch.rows.row_count * kNominalValueBytes + column.get_byte_data().size();
+    }
+  }
+  return size_bytes;
+}
+
+/// Returns a hash of `spec` with its assignments in column order, and sets `value_indexes` to that
+/// order. A program refers to values by position, so theirs stays.
+uint64_t hash_spec(WriteSpec spec, std::vector<size_t>& value_indexes) {
+  value_indexes.assign_range(std::views::iota(size_t{0}, spec.get_value_count()));
+  if (spec.program.empty()) {
+    std::ranges::stable_sort(value_indexes, {},
+                             [&](size_t index) { return spec.assignments[index].column; });
+    std::ranges::stable_sort(spec.assignments, {}, &Assignment::column);
+  }
+  return hash_bytes(encode_write_spec(spec));
+}
+
+}  // namespace
+
+uint64_t compute_fingerprint(const Submission& submission) {
+  uint64_t rows_hash = 0;
+  uint64_t layout_hash = 0;
+  OperationReader reader;
+  std::vector<size_t> value_indexes;
+  std::string encoded_row;
+  for (const PendingWrite& write : submission.writes) {
+    reader.reset_input(submission.get_operations(write));
+    for (uint32_t position = write.first_row; reader.advance_run();) {
+      const uint64_t spec_hash = hash_spec(reader.get_spec(), value_indexes);
+      while (reader.advance_row()) {
+        encoded_row.clear();
+        ByteWriter writer(encoded_row);
+        writer.write_string(reader.get_key());
+        for (const size_t index : value_indexes) write_value(writer, reader.get_values()[index]);
+        rows_hash += hash_bytes(encoded_row, spec_hash);
+        writer.write_fixed(submission.row_indexes[position++]);
+        writer.write_fixed(write.part_index);
+        layout_hash += hash_bytes(encoded_row, spec_hash);
+      }
+    }
+  }
+  // Even and not zero.
+  return rows_hash >> 32 << 32 | layout_hash >> 34 << 2 | 2;
+}
+
+uint32_t get_binding_bucket(const TableRoutes& routes, ClientId client_id) {
+  return client_id.value % (routes.bucket_offsets.size() - 1);
+}
+
+RemoteTablet& choose_binding_tablet(const TableRoutes& routes, ClientId client_id) {
+  const size_t bucket = get_binding_bucket(routes, client_id);
+  return **std::ranges::min_element(routes.tablets.begin() + routes.bucket_offsets[bucket],
+                                    routes.tablets.begin() + routes.bucket_offsets[bucket + 1], {},
+                                    &RemoteTablet::id);
+}
+
+Result<void> SubmissionEncoder::encode_batches(std::span<const WriteBatch> batches,
+                                               size_t max_write_bytes, Submission& submission) {
+  const TableRoutes& routes = *submission.routes;
+  encoders_.clear();
+  batch_offsets_.assign(1, 0);
+  for (const WriteBatch& batch : batches) {
+    RETURN_IF_ERROR(validate_write_batch(routes.table->schema, batch));
+    if (batch.rows.row_count >= kMaxSubmissionRowCount - batch_offsets_.back()) {
+      return make_error(ErrorCode::kLimitExceeded, "too many rows in one submission: limit={}",
+                        kMaxSubmissionRowCount);
+    }
+    encoders_.emplace_back(batch);
+    batch_offsets_.push_back(batch_offsets_.back() + static_cast<uint32_t>(batch.rows.row_count));
+  }
+  RETURN_IF_ERROR(route_rows(routes));
+  group_rows(routes, submission.row_indexes);
+  const size_t nominal_size = get_nominal_size(batches);
+  row_sizes_.clear();
+  if (nominal_size > max_write_bytes) measure_rows(batches);
+
+  std::string operations;
+  operations.reserve(nominal_size + used_tablets_.size() * 64);
+  submission.writes.reserve(used_tablets_.size());
+  uint32_t first_row = 0;
+  for (size_t group = 0; group < used_tablets_.size(); ++group) {
+    for (uint32_t part_index = 0; first_row < group_ends_[group]; ++part_index) {
+      if (part_index == kMaxPartCount) {
+        return make_error(ErrorCode::kLimitExceeded,
+                          "a submission has too many bytes for one tablet: limit={}",
+                          kMaxPartCount * max_write_bytes);
+      }
+      std::span<const uint32_t> rows(&submission.row_indexes[first_row],
+                                     group_ends_[group] - first_row);
+      rows = rows.first(count_part_rows(rows, max_write_bytes));
+      const size_t offset = operations.size();
+      encode_rows(rows, operations);
+      submission.writes.push_back(
+          {.submission = &submission,
+           .tablet = routes.tablets[used_tablets_[group]].get(),
+           .operations_offset = offset,
+           .operations_size = static_cast<uint32_t>(operations.size() - offset),
+           .first_row = first_row,
+           .row_count = static_cast<uint32_t>(rows.size()),
+           .part_index = static_cast<uint16_t>(part_index)});
+      submission.part_count = std::max(submission.part_count, part_index + 1);
+      first_row += static_cast<uint32_t>(rows.size());
+    }
+  }
+  submission.operations = SharedBytes(std::move(operations));
+  encoders_.clear();
+  return {};
+}
+
+Result<void> SubmissionEncoder::route_rows(const TableRoutes& routes) {
+  tablet_by_row_.resize(batch_offsets_.back());
+  for (size_t batch = 0; batch < encoders_.size(); ++batch) {
+    const uint32_t offset = batch_offsets_[batch];
+    for (uint32_t row = offset; row < batch_offsets_[batch + 1]; ++row) {
+      const std::optional<uint32_t> tablet =
+          routes.find_tablet(encoders_[batch].get_key(row - offset));
+      if (!tablet) {
+        return make_error(ErrorCode::kNotFound, "no range partition of table {} covers row {}",
+                          routes.table->name, row);
+      }
+      tablet_by_row_[row] = *tablet;
+    }
+  }
+  return {};
+}
+
+// A stable counting sort whose cost does not depend on the number of tablets.
+void SubmissionEncoder::group_rows(const TableRoutes& routes, std::vector<uint32_t>& row_indexes) {
+  tablet_cursors_.resize(std::max(tablet_cursors_.size(), routes.tablets.size()));
+  used_tablets_.clear();
+  for (const uint32_t tablet : tablet_by_row_) {
+    if (tablet_cursors_[tablet]++ == 0) used_tablets_.push_back(tablet);
+  }
+  group_ends_.clear();
+  uint32_t end = 0;
+  for (const uint32_t tablet : used_tablets_) {
+    end += std::exchange(tablet_cursors_[tablet], end);
+    group_ends_.push_back(end);
+  }
+  row_indexes.resize(tablet_by_row_.size());
+  for (uint32_t row = 0; row < tablet_by_row_.size(); ++row) {
+    row_indexes[tablet_cursors_[tablet_by_row_[row]]++] = row;
+  }
+  for (const uint32_t tablet : used_tablets_) tablet_cursors_[tablet] = 0;
+}
+
+void SubmissionEncoder::measure_rows(std::span<const WriteBatch> batches) {
+  for (const WriteBatch& batch : batches) {
+    const size_t offset = row_sizes_.size();
+    row_sizes_.resize(offset + batch.rows.row_count,
+                      static_cast<uint32_t>(batch.rows.columns.size() * kNominalValueBytes));
+    for (const Column& column : batch.rows.columns) {
+      uint64_t previous_end = 0;
+      for (size_t row = 0; const uint64_t end : column.get_end_offsets()) {
+        row_sizes_[offset + row++] += static_cast<uint32_t>(end - std::exchange(previous_end, end));
+      }
+    }
+  }
+}
+
+size_t SubmissionEncoder::count_part_rows(std::span<const uint32_t> rows,
+                                          size_t max_write_bytes) const {
+  if (row_sizes_.empty()) return rows.size();
+  size_t count = 1;
+  for (size_t size_bytes = row_sizes_[rows[0]]; count < rows.size(); ++count) {
+    size_bytes += row_sizes_[rows[count]];
+    if (size_bytes > max_write_bytes) break;
+  }
+  return count;
+}
+
+void SubmissionEncoder::encode_rows(std::span<const uint32_t> rows, std::string& output) {
+  if (encoders_.size() == 1) return encoders_[0].append_run(output, rows);
+  for (size_t index = 0; index < rows.size();) {
+    const auto batch_end = std::ranges::upper_bound(batch_offsets_, rows[index]);
+    batch_rows_.clear();
+    for (; index < rows.size() && rows[index] < *batch_end; ++index) {
+      batch_rows_.push_back(rows[index] - *(batch_end - 1));
+    }
+    encoders_[batch_end - batch_offsets_.begin() - 1].append_run(output, batch_rows_);
+  }
+}
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,845 @@
+#include "client/write/write_pipeline.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "client/context.h"
+#include "client/write/removed_write_lookup.h"
+#include "client/write/sql_values.h"
+
+namespace nyala::client_internal {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxRequestBytes = 4 << 20;
+/// The longest that a newly stalled tablet delays the others in its request. Under overload it is a
+/// multiple of the latency instead, since every timeout sends a write again.
+constexpr Duration kHealthyCallTimeout = 250ms;
+constexpr int kTimeoutLatencyFactor = 6;
+constexpr Duration kIsolatedCallTimeout = 5s;
+constexpr Duration kIsolationDuration = 2s;
+constexpr int kFlushesPerLatency = 4;
+constexpr Duration kMaxFlushInterval = 4ms;
+/// A shorter delay would cost more in timer system calls than it saves.
+constexpr Duration kMinFlushDelay = 200us;
+constexpr int kLatencySmoothingFactor = 16;
+/// Enough to try every replica and follow a hint.
+constexpr uint32_t kImmediateRetryCount = 2;
+
+class Session : public WriteSession {
+ public:
+  Session(WritePipeline& pipeline, std::shared_ptr<SessionState> state)
+      : pipeline_(pipeline), state_(std::move(state)) {}
+
+  Result<OperationId> submit_write(const TableHandle& table, std::span<const WriteBatch> batches,
+                                   const WriteOptions& options, WriteCallback on_result) override {
+    return pipeline_.submit_write(state_, table, batches, options, std::move(on_result));
+  }
+  void cancel_writes() override {
+    // Newest first, so that no waiting write is sent because its predecessor was cancelled.
+    while (!state_->submissions.empty()) {
+      pipeline_.cancel_submission(state_->submissions.rbegin()->second->id);
+    }
+  }
+  ClientId get_client_id() const override { return state_->client_id; }
+  size_t get_unfinished_count() const override { return state_->unreported_count; }
+  const SessionState& get_state() const { return *state_; }
+
+ private:
+  WritePipeline& pipeline_;
+  std::shared_ptr<SessionState> state_;
+};
+
+uint64_t get_sequence(const PendingWrite& write) {
+  return write.submission->first_sequence + write.part_index;
+}
+
+WriteQueue& get_queue(const PendingWrite& write) {
+  return write.submission->session->queues.find(write.tablet->lineage_id)->second;
+}
+
+bool is_in_call(const PendingWrite& write, uint64_t call_id) {
+  return write.call_id == call_id &&
+         (write.state == WriteState::kInFlight || write.state == WriteState::kFetchingClock);
+}
+
+/// A truncation numbers the tablets by range, so a binding tablet's successor may not be one.
+bool has_successor(const PendingWrite& write) {
+  const RemoteTablet* successor = write.tablet->successor.get();
+  const SessionState& session = *write.submission->session;
+  const TableRoutes& routes = *write.tablet->table->routes;
+  return successor != nullptr &&
+         (!session.is_binding || (!routes.tablets.empty() &&
+                                  successor == &choose_binding_tablet(routes, session.client_id)));
+}
+
+/// A binding has no timeout of its own.
+MonotonicTime get_deadline(const Submission& submission) {
+  return submission.timeout_timer.is_pending() ? submission.timeout_timer.get_deadline()
+                                               : MonotonicTime::max();
+}
+
+size_t get_buffered_bytes(const Submission& submission) {
+  return sizeof(Submission) + submission.operations.get_size() +
+         submission.writes.size() * sizeof(PendingWrite);
+}
+
+std::span<const uint32_t> get_rows(const PendingWrite& write) {
+  return std::span(write.submission->row_indexes).subspan(write.first_row, write.row_count);
+}
+
+void set_outcomes(PendingWrite& write, RowOutcome outcome) {
+  for (const uint32_t row : get_rows(write)) write.submission->result.outcomes[row] = outcome;
+}
+
+void record_commit(PendingWrite& write, const TabletWriteResult& commit) {
+  WriteResult& result = write.submission->result;
+  for (size_t index = 0; const uint32_t row : get_rows(write)) {
+    result.outcomes[row] = commit.outcomes[index++];
+    result.commit_timestamps[row] = commit.commit_timestamp;
+  }
+  result.max_commit_timestamp = std::max(result.max_commit_timestamp, commit.commit_timestamp);
+}
+
+void record_earlier_delivery(PendingWrite& write, const TabletWriteResult& delivery) {
+  WriteResult& result = write.submission->result;
+  const RowOutcome common_outcome =
+      delivery.outcomes.empty() ? RowOutcome::kSkipped : delivery.outcomes[0];
+  for (size_t index = 0; const uint32_t row : get_rows(write)) {
+    const RowOutcome outcome =
+        delivery.outcomes.size() == write.row_count ? delivery.outcomes[index++] : common_outcome;
+    result.outcomes[row] = outcome;
+    result.was_already_delivered |= outcome == RowOutcome::kSkipped;
+    if (outcome == RowOutcome::kNotApplied && !result.error) {
+      result.error = {ErrorCode::kConflict,
+                      "only some rows of this sequence number applied before the ranges changed"};
+    }
+  }
+  result.max_commit_timestamp = std::max(result.max_commit_timestamp, delivery.commit_timestamp);
+}
+
+Result<void> check_sql_rules(const Submission& submission, const TableRoutes& routes) {
+  return refuse_affected_writes(routes.table->sql_rules, routes.table->schema,
+                                submission.checked_specs);
+}
+
+/// Returns the newest version, unless its SQL rules refuse the write. The tablet then answers the
+/// submission's own version with kSchemaMismatch, which ends the write.
+uint32_t choose_schema_version(const PendingWrite& write) {
+  const TableRoutes& submitted = *write.submission->routes;
+  const TableRoutes& newest = *write.tablet->table->routes;
+  const bool is_refused = &newest != &submitted && !check_sql_rules(*write.submission, newest);
+  return (is_refused ? submitted : newest).table->schema.version;
+}
+
+/// True if a range of the newest routes covers a row of `write`.
+bool has_current_range(const PendingWrite& write) {
+  OperationReader reader;
+  for (reader.reset_input(write.submission->get_operations(write)); reader.advance_run();) {
+    while (reader.advance_row()) {
+      if (write.tablet->table->routes->find_tablet(reader.get_key())) return true;
+    }
+  }
+  return false;
+}
+
+/// The tablets that a truncation creates have taken part in no commit, and so refuse nothing.
+bool lacks_truncating_ddl(const Submission& submission, const TableRoutes& routes) {
+  return submission.applied_catalog_time.value_or(kMaxTimestamp) <
+         routes.table->catalog_commit_time;
+}
+
+Error make_truncating_ddl_error() {
+  return {ErrorCode::kStaleCatalog, "a transaction with DDL has replaced tablets of the table"};
+}
+
+TabletWrite make_tablet_write(const PendingWrite& write) {
+  const Submission& submission = *write.submission;
+  const SessionState& session = *submission.session;
+  return {
+      .tablet_id = write.tablet->id,
+      .identity = {.client_id = session.client_id,
+                   .sequence = get_sequence(write),
+                   .lowest_unfinished_sequence = session.submissions.begin()->first,
+                   .predecessor_sequence =
+                       write.previous && !session.is_binding ? get_sequence(*write.previous) : 0,
+                   .first_attempt = write.first_attempt,
+                   .is_restartable = session.is_restartable,
+                   .is_binding = session.is_binding,
+                   .fingerprint = submission.fingerprint,
+                   .legacy_fingerprint = submission.legacy_fingerprint,
+                   .is_report_only = write.is_report_only,
+                   .applied_catalog_time = submission.applied_catalog_time},
+      .schema_version = choose_schema_version(write),
+      // Without an owner: the request is encoded while the call holds the submission.
+      .operations = SharedBytes(nullptr, submission.get_operations(write))};
+}
+
+}  // namespace
+
+const SessionState* find_session_state(const WriteSession& session) {
+  const auto* pipeline_session = dynamic_cast<const Session*>(&session);
+  return pipeline_session ? &pipeline_session->get_state() : nullptr;
+}
+
+void WriteList::add_write(PendingWrite& write) {
+  writes.push_back(&write);
+  if (owners.empty() || owners.back().get() != write.submission) {
+    owners.push_back(write.submission->shared_from_this());
+  }
+}
+
+WritePipeline::WritePipeline(Context& context)
+    : context_(context), flush_timer_(context.scheduler), retry_timer_(context.scheduler) {}
+
+std::unique_ptr<WriteSession> WritePipeline::create_session(ClientId client_id) {
+  auto state = std::make_shared<SessionState>();
+  state->is_restartable = static_cast<bool>(client_id);
+  state->client_id = client_id;
+  if (client_id) {
+    state->binding_session = std::make_shared<SessionState>(
+        SessionState{.client_id = client_id, .is_restartable = true, .is_binding = true});
+  }
+  while (!state->client_id) state->client_id = {context_.environment.get_random().draw_uint64()};
+  return std::make_unique<Session>(*this, std::move(state));
+}
+
+std::unique_ptr<WriteSession> WritePipeline::create_fencing_session(std::string_view name) {
+  auto state = std::make_shared<SessionState>();
+  state->client_id = {hash_bytes(name) | 1};
+  // No session uses a sequence number per nanosecond, so this is above all earlier ones.
+  state->next_sequence =
+      context_.scheduler.get_loop().get_monotonic_time().time_since_epoch() / 1ns + 1;
+  return std::make_unique<Session>(*this, std::move(state));
+}
+
+bool WritePipeline::has_capacity() const {
+  return buffered_bytes_ < context_.options.max_buffered_write_bytes;
+}
+
+// A restartable session reserves kMaxPartCount numbers per submission, so that a number on the wire
+// does not depend on the submissions before it.
+Result<uint64_t> WritePipeline::choose_sequence(const SessionState& session,
+                                                const WriteOptions& options) const {
+  if (!session.is_restartable) {
+    if (!options.sequence) return session.next_sequence;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a sequence number requires a session with a caller-supplied client ID");
+  }
+  const uint64_t next_sequence = (session.next_sequence + kMaxPartCount - 1) / kMaxPartCount;
+  const uint64_t sequence = options.sequence.value_or(next_sequence);
+  uint64_t min_sequence = std::min(next_sequence, session.lowest_failed_sequence / kMaxPartCount);
+  if (!session.submissions.empty()) {
+    min_sequence = std::max(min_sequence, session.submissions.rbegin()->first / kMaxPartCount + 1);
+  }
+  if (sequence >= min_sequence && sequence <= kMaxWriteSequence) return sequence * kMaxPartCount;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the sequence number is out of range: sequence={} min={} max={}", sequence,
+                    min_sequence, kMaxWriteSequence);
+}
+
+Result<OperationId> WritePipeline::submit_write(const std::shared_ptr<SessionState>& session,
+                                                const TableHandle& table,
+                                                std::span<const WriteBatch> batches,
+                                                const WriteOptions& options,
+                                                WriteCallback on_result) {
+  if (!has_capacity()) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the write buffer is full: max_buffered_write_bytes={}",
+                      context_.options.max_buffered_write_bytes);
+  }
+  RETURN_IF_ERROR(context_.router.check_cluster(*table));
+  auto submission = std::make_shared<Submission>(context_.scheduler);
+  ASSIGN_OR_RETURN(submission->first_sequence, choose_sequence(*session, options));
+  submission->routes = context_.router.resolve_table(table);
+  submission->applied_catalog_time = options.applied_catalog_time;
+  if (!context_.options.ignores_sql_rules) {
+    submission->checked_specs.append_range(std::views::transform(batches, &WriteBatch::spec));
+    RETURN_IF_ERROR(check_sql_rules(*submission, *submission->routes));
+  }
+  std::vector<WriteBatch> normalized_batches;
+  if (!context_.options.trusts_sql_values) {
+    const Table& newest = *submission->routes->table;
+    ASSIGN_OR_RETURN(normalized_batches,
+                     normalize_sql_values(newest.sql_rules, newest.schema, batches));
+    if (!normalized_batches.empty()) batches = normalized_batches;
+  }
+  RETURN_IF_ERROR(
+      encoder_.encode_batches(batches, context_.options.max_tablet_write_bytes, *submission));
+
+  add_submission(session, submission, std::move(on_result));
+  submission->timeout_timer.start_timer(
+      options.timeout.value_or(context_.options.default_timeout), [this, &timed_out = *submission] {
+        const auto& cause =
+            (timed_out.binding ? *timed_out.binding : timed_out).last_transient_error;
+        abandon_submission(timed_out, {ErrorCode::kTimedOut,
+                                       "the write timed out: " +
+                                           (cause ? format_as(*cause) : "no server responded")});
+      });
+  if (submission->writes.empty()) {
+    finish_submission(*submission);
+  } else if (lacks_truncating_ddl(*submission, *submission->routes)) {
+    std::ranges::fill(submission->result.outcomes, RowOutcome::kNotApplied);
+    submission->result.error = make_truncating_ddl_error();
+    finish_submission(*submission);
+  } else if (session->is_restartable) {
+    start_binding(*submission);
+  } else {
+    const MonotonicTime now = context_.scheduler.get_time();
+    for (PendingWrite& write : submission->writes) enqueue_write(write, now);
+  }
+  return submission->id;
+}
+
+void WritePipeline::add_submission(const std::shared_ptr<SessionState>& session,
+                                   const std::shared_ptr<Submission>& submission,
+                                   WriteCallback on_result) {
+  submission->id = context_.operations.allocate_id();
+  submission->session = session;
+  submission->on_result = std::move(on_result);
+  submission->unfinished_write_count = submission->writes.size();
+  submission->result.outcomes.resize(submission->row_indexes.size());
+  submission->result.commit_timestamps.resize(submission->row_indexes.size());
+  session->next_sequence =
+      std::max(session->next_sequence, submission->first_sequence + submission->part_count);
+  session->submissions[submission->first_sequence] = submission.get();
+  ++session->unreported_count;
+  ++session->request_count;
+  submissions_[submission->id] = submission;
+  buffered_bytes_ += get_buffered_bytes(*submission);
+}
+
+void WritePipeline::start_binding(Submission& submission) {
+  SessionState& session = *submission.session;
+  submission.fingerprint = compute_fingerprint(submission);
+  submission.legacy_fingerprint = hash_bytes(submission.operations.get_view()) | 1;
+  submission.is_held = true;
+  session.held_submissions[submission.first_sequence] = &submission;
+  send_binding(submission, submission.routes);
+}
+
+void WritePipeline::send_binding(Submission& submission, RoutesHandle routes) {
+  const SessionState& session = *submission.session;
+  const auto binding = submission.binding = std::make_shared<Submission>(context_.scheduler);
+  binding->routes = std::move(routes);
+  binding->first_sequence = submission.first_sequence;
+  binding->fingerprint = submission.fingerprint;
+  binding->legacy_fingerprint = submission.legacy_fingerprint;
+  binding->writes.push_back(
+      {.submission = binding.get(),
+       .tablet = &choose_binding_tablet(*binding->routes, session.client_id)});
+  add_submission(session.binding_session, binding,
+                 std::bind_front(&WritePipeline::finish_binding, this, submission.id));
+  enqueue_write(binding->writes.front(), context_.scheduler.get_time());
+}
+
+void WritePipeline::finish_binding(OperationId id, const WriteResult& result) {
+  const auto found = submissions_.find(id);
+  if (found == submissions_.end()) return;
+  Submission& submission = *found->second;
+  const std::shared_ptr<Submission> binding = std::exchange(submission.binding, nullptr);
+  const RemoteTablet& tablet = *binding->writes[0].tablet;
+  if (result.error) {
+    if (!tablet.is_deleted || result.error->code != ErrorCode::kSchemaMismatch) {
+      return abandon_held_submission(submission, *result.error);
+    }
+    // Its range was dropped, or is no longer the oldest. Without any range, no row can apply.
+    const RoutesHandle& routes = tablet.table->routes;
+    if (!routes->tablets.empty()) return send_binding(submission, routes);
+  }
+  release_submissions(*submission.session);
+}
+
+void WritePipeline::release_submissions(SessionState& session) {
+  const MonotonicTime now = context_.scheduler.get_time();
+  auto& held = session.held_submissions;
+  while (!held.empty() && !held.begin()->second->binding) {
+    Submission& submission = *held.extract(held.begin()).mapped();
+    submission.is_held = false;
+    for (PendingWrite& write : submission.writes) enqueue_write(write, now);
+  }
+}
+
+void WritePipeline::abandon_held_submission(Submission& submission, const Error& cause) {
+  if (const auto binding = std::exchange(submission.binding, nullptr)) {
+    cancel_submission(binding->id);
+  }
+  // An earlier submission may have applied the rows, unless the sequence is bound to others.
+  const bool is_unknown = cause.code != ErrorCode::kInvalidArgument;
+  std::ranges::fill(submission.result.outcomes,
+                    is_unknown ? RowOutcome::kUnknown : RowOutcome::kNotApplied);
+  submission.result.error = cause;
+  submission.session->held_submissions.erase(submission.first_sequence);
+  finish_submission(submission);
+  release_submissions(*submission.session);
+}
+
+void WritePipeline::enqueue_write(PendingWrite& write, MonotonicTime now) {
+  WriteQueue& queue = write.submission->session->queues[write.tablet->lineage_id];
+  write.previous = std::exchange(queue.last, &write);
+  (write.previous ? write.previous->next : queue.first) = &write;
+  if (!queue.is_recovering) dispatch_write(write, queue, now);
+}
+
+void WritePipeline::dispatch_write(PendingWrite& write, WriteQueue& queue, MonotonicTime now) {
+  write.state = WriteState::kQueued;
+  ++queue.active_count;
+  if (write.tablet->has_removed_producers && write.submission->session->is_restartable &&
+      write.min_possible_tablet_id < write.tablet->id) {
+    const Table& table = *write.tablet->table->routes->table;
+    RemovedWrites& removed = write.submission->session->removed_writes[table.id];
+    if (removed.last_tablet_id < write.tablet->id) {
+      if (removed.waiting.writes.empty()) fetch_removed_writes(write);
+      return removed.waiting.add_write(write);
+    }
+    if (get_sequence(write) <= removed.highest_sequence) return look_up_removed_write(write);
+  }
+  write.min_possible_tablet_id = write.tablet->id;
+  RemoteServer& server = *write.tablet->leader;
+  if (server.index >= outboxes_.size()) outboxes_.resize(server.index + 1);
+  Outbox& outbox = outboxes_[server.index];
+  if (outbox.server == nullptr) {
+    outbox.server = &server;
+    if (!outbox.clock) outbox.clock = std::make_unique<ClusterClock>(context_.scheduler.get_loop());
+    if (used_outboxes_.empty()) schedule_flush(now);
+    used_outboxes_.push_back(server.index);
+  }
+  const bool is_isolated = now < write.tablet->isolation_end_time;
+  (is_isolated ? outbox.isolated : outbox.healthy).add_write(write);
+}
+
+void WritePipeline::dispatch_again(PendingWrite& write) {
+  WriteQueue& queue = get_queue(write);
+  --queue.active_count;
+  dispatch_write(write, queue, context_.scheduler.get_time());
+}
+
+void WritePipeline::look_up_removed_write(PendingWrite& write) {
+  write.state = WriteState::kQueued;
+  auto on_done = [this, &write, was_deleted = write.tablet->is_deleted](
+                     const Result<RemovedWriteLookup::Outcome>& outcome) {
+    write.lookup.reset();
+    if (!outcome) {
+      write.submission->last_transient_error = outcome.error();
+      return retry_write(write, kHealthyCallTimeout);
+    }
+    if (*outcome && (was_deleted || (*outcome)->status != WriteStatus::kForgotten)) {
+      return handle_result(write, *write.tablet->leader, **outcome);
+    }
+    write.is_report_only |= outcome->has_value();
+    write.min_possible_tablet_id = write.tablet->id;
+    if (!was_deleted) return dispatch_again(write);
+    write.is_ambiguous = false;
+    if (write.tablet->successor) return move_to_successor(write);
+    const bool is_unknown = write.is_report_only || has_current_range(write);
+    fail_write(write, is_unknown ? RowOutcome::kUnknown : RowOutcome::kNotApplied,
+               make_deletion_error(*write.tablet));
+  };
+  write.lookup = std::make_shared<RemovedWriteLookup>(
+      context_, write, make_tablet_write(write).identity, std::move(on_done));
+}
+
+void WritePipeline::move_to_successor(PendingWrite& write) {
+  if (lacks_truncating_ddl(*write.submission, *write.tablet->table->routes)) {
+    return abandon_write(write, make_truncating_ddl_error());
+  }
+  write.tablet = write.tablet->successor.get();
+  retry_write(write, 0s);
+}
+
+void WritePipeline::fetch_removed_writes(const PendingWrite& first_write) {
+  const std::shared_ptr<SessionState>& session = first_write.submission->session;
+  const Table& table = *first_write.tablet->table->routes->table;
+  TabletId last_tablet_id = first_write.tablet->id;
+  // Bindings also move to a tablet that exists already.
+  if (!session->is_binding) {
+    for (const TabletRoute& route : table.tablets) {
+      last_tablet_id = std::max(last_tablet_id, route.id);
+    }
+  }
+  pb::GetRemovedProducerRequest request;
+  request.set_table_id(table.id.value);
+  request.set_client_id(session->client_id.value);
+  auto on_response = [this, session, table_id = table.id,
+                      last_tablet_id](const Result<pb::GetRemovedProducerResponse>& response) {
+    RemovedWrites& removed = session->removed_writes[table_id];
+    if (response) {
+      removed.highest_sequence = response->highest_sequence();
+      removed.last_tablet_id = last_tablet_id;
+    }
+    const WriteList waiting = std::exchange(removed.waiting, {});
+    for (PendingWrite* const write : waiting.writes) {
+      if (write->state != WriteState::kQueued) continue;
+      if (response) {
+        dispatch_again(*write);
+      } else {
+        write->submission->last_transient_error = response.error();
+        retry_write(*write, kHealthyCallTimeout);
+      }
+    }
+  };
+  context_.master.send_call(kGetRemovedProducerMethod, request, kIsolatedCallTimeout,
+                            lifetime_.guard_callback(std::move(on_response)));
+}
+
+// While calls are in flight, flushes are spaced by a fraction of their latency. Submissions then
+// share requests under load, and an idle client waits for nothing.
+void WritePipeline::schedule_flush(MonotonicTime now) {
+  const Duration interval = std::min(call_latency_ / kFlushesPerLatency, kMaxFlushInterval);
+  const Duration delay = last_flush_time_ + interval - now;
+  if (calls_.empty() || delay < kMinFlushDelay) {
+    context_.scheduler.get_loop().defer_task(
+        lifetime_.guard_callback([this] { flush_outboxes(); }));
+  } else {
+    flush_timer_.start_timer(delay, [this] { flush_outboxes(); });
+  }
+}
+
+void WritePipeline::flush_outboxes() {
+  last_flush_time_ = context_.scheduler.get_time();
+  for (const size_t index : used_outboxes_) {
+    Outbox& outbox = outboxes_[index];
+    RemoteServer& server = *std::exchange(outbox.server, nullptr);
+    send_writes(server, outbox.isolated, true);
+    send_writes(server, outbox.healthy, false);
+  }
+  used_outboxes_.clear();
+}
+
+// Only Raft peers synchronize their clocks, so another server's time is no estimate for a sole
+// voter.
+std::optional<Timestamp> WritePipeline::find_attempt_time(const RemoteServer& server,
+                                                          const WriteList& list) const {
+  if (const auto clock = outboxes_[server.index].clock->find_recent_clock()) return clock;
+  const bool has_sole_voter = std::ranges::any_of(list.writes, [](const PendingWrite* write) {
+    return write->state == WriteState::kQueued && write->tablet->replicas.size() == 1;
+  });
+  return has_sole_voter ? std::nullopt : context_.clock.find_recent_clock();
+}
+
+void WritePipeline::send_writes(RemoteServer& server, WriteList& list, bool is_isolated) {
+  const std::vector<PendingWrite*>& writes = list.writes;
+  if (writes.empty()) return;
+  const std::optional<Timestamp> clock = find_attempt_time(server, list);
+  request_.min_timestamp = context_.clock.get_min_timestamp();
+  request_.timeout =
+      std::clamp(call_latency_ * kTimeoutLatencyFactor,
+                 is_isolated ? kIsolatedCallTimeout : kHealthyCallTimeout, kIsolatedCallTimeout);
+  for (size_t index = 0; index < writes.size();) {
+    Call call{&server, context_.scheduler.get_time(), is_isolated, !clock};
+    call.list.writes.reserve(writes.size() - index);
+    request_.writes.clear();
+    MonotonicTime deadline = call.start_time;
+    for (size_t size_bytes = 0; index < writes.size() && size_bytes < kMaxRequestBytes; ++index) {
+      PendingWrite& write = *writes[index];
+      if (write.state != WriteState::kQueued) continue;
+      write.call_id = last_call_id_ + 1;
+      call.list.add_write(write);
+      write.state = clock ? WriteState::kInFlight : WriteState::kFetchingClock;
+      if (!clock) continue;
+      // A retry record is needed only from the first attempt that may have had an effect.
+      if (!write.is_ambiguous) write.first_attempt = *clock;
+      request_.writes.push_back(make_tablet_write(write));
+      deadline = std::max(deadline, get_deadline(*write.submission));
+      size_bytes += write.operations_size + sizeof(WriteIdentity);
+    }
+    if (call.list.writes.empty()) break;
+    request_.max_delay = std::min(deadline - call.start_time, ServerPool::kMaxCallDuration);
+    start_call(std::move(call), clock ? encode_message(request_)
+                                      : encode_message(LatestSnapshotRequest{request_.timeout}));
+  }
+  list.writes.clear();
+  list.owners.clear();
+}
+
+void WritePipeline::start_call(Call call, const std::string& request) {
+  const uint64_t call_id = ++last_call_id_;
+  context_.servers.send_call(
+      *call.server, call.is_clock_request ? kLatestSnapshotMethod : kWriteMethod, request,
+      [this, call_id](const Result<SharedBytes>& bytes) { finish_call(call_id, bytes); });
+  calls_.emplace_hint(calls_.end(), call_id, std::move(call));
+  if (!ticker_) ticker_.emplace(context_.scheduler, [this] { check_calls(); });
+}
+
+void WritePipeline::finish_call(uint64_t call_id, const Result<SharedBytes>& bytes) {
+  const Call call = std::move(calls_.extract(call_id).mapped());
+  if (call.is_clock_request) return finish_clock_request(call_id, call, bytes);
+  Result<WriteResponse> response = context_.servers.decode_response<WriteResponse>(bytes);
+  if (bytes && (!response || response->results.size() != call.list.writes.size())) {
+    response = make_error(ErrorCode::kOutcomeUnknown, "malformed write response: server={}",
+                          call.server->address);
+  }
+  const MonotonicTime now = context_.scheduler.get_time();
+  if (response) outboxes_[call.server->index].clock->reset_clock(response->server_clock);
+  if (response && !call.is_isolated) {
+    call_latency_ += (now - call.start_time - call_latency_) / kLatencySmoothingFactor;
+  }
+  const bool is_slow = call.is_isolated && now - call.start_time > kHealthyCallTimeout / 2;
+  for (size_t index = 0; index < call.list.writes.size(); ++index) {
+    PendingWrite& write = *call.list.writes[index];
+    if (!is_in_call(write, call_id)) continue;
+    if (is_slow) write.tablet->isolation_end_time = now + kIsolationDuration;
+    if (response) {
+      if (const WriteStatus status = response->results[index].status;
+          status == WriteStatus::kExpired || status == WriteStatus::kRenewable) {
+        context_.clock.reset_clock(response->server_clock);
+      }
+      handle_result(write, *call.server, response->results[index]);
+    } else {
+      handle_failure(write, *call.server, {.error = response.error()});
+    }
+  }
+}
+
+void WritePipeline::finish_clock_request(uint64_t call_id, const Call& call,
+                                         const Result<SharedBytes>& bytes) {
+  auto response = context_.servers.decode_response<LatestSnapshotResponse>(bytes);
+  if (response && !response->server_clock) {
+    response =
+        make_error(ErrorCode::kNotLeader, "server {} leads no tablet yet", call.server->address);
+  }
+  if (response) outboxes_[call.server->index].clock->reset_clock(response->server_clock);
+  for (PendingWrite* const pointer : call.list.writes) {
+    PendingWrite& write = *pointer;
+    if (!is_in_call(write, call_id)) continue;
+    if (!response) {
+      handle_failure(write, *call.server, {.error = response.error()});
+    } else {
+      dispatch_again(write);
+    }
+  }
+}
+
+void WritePipeline::handle_result(PendingWrite& write, RemoteServer& server,
+                                  const TabletWriteResult& result) {
+  switch (result.status) {
+    case WriteStatus::kApplied:
+      if (result.outcomes.size() != write.row_count) {
+        write.is_ambiguous = true;
+        return abandon_write(write, {ErrorCode::kOutcomeUnknown,
+                                     "the number of outcomes differs from the number of rows"});
+      }
+      record_commit(write, result);
+      context_.clock.raise_min_timestamp(result.commit_timestamp);
+      return finish_write(write);
+    case WriteStatus::kAlreadyFinished:
+      if (!write.submission->session->is_restartable) {
+        return abandon_write(write, {ErrorCode::kConflict,
+                                     "a later session of the same name, such as another import of "
+                                     "the same file, has taken over"});
+      }
+      record_earlier_delivery(write, result);
+      return finish_write(write);
+    case WriteStatus::kSequenceReused:
+      return fail_write(
+          write, RowOutcome::kNotApplied,
+          {ErrorCode::kInvalidArgument,
+           fmt::format("the sequence number was used before for other rows: sequence={}",
+                       get_sequence(write) / kMaxPartCount)});
+    case WriteStatus::kForgotten:
+      write.is_ambiguous = true;
+      return abandon_write(
+          write, {ErrorCode::kOutcomeUnknown,
+                  fmt::format("the resend was not applied again, and its earlier outcome "
+                              "is unknown: it is too old, has its rows in another order, or "
+                              "its records were lost or are from 0.3.0: sequence={}",
+                              get_sequence(write) / kMaxPartCount)});
+    case WriteStatus::kFenced:
+      return fail_write(
+          write, RowOutcome::kNotApplied,
+          {ErrorCode::kConflict, "a higher sequence number of this client ID was applied first"});
+    case WriteStatus::kExpired:
+      if (!write.is_ambiguous) return retry_write(write, 0s);
+      return abandon_write(write, {ErrorCode::kOutcomeUnknown,
+                                   "the retry is older than the tablet's retry records"});
+    case WriteStatus::kRenewable:
+      write.is_ambiguous = false;
+      return retry_write(write, 0s);
+    case WriteStatus::kOutOfOrder:
+      return retry_write(write, 0s);
+    case WriteStatus::kFailed:
+      return handle_failure(write, server, *result.failure);
+  }
+}
+
+void WritePipeline::handle_failure(PendingWrite& write, RemoteServer& server,
+                                   const TabletError& failure) {
+  RemoteTablet& tablet = *write.tablet;
+  const ErrorCode code = failure.error.code;
+  // A binding is idempotent.
+  write.is_ambiguous |= write.state == WriteState::kInFlight && is_ambiguous(code) &&
+                        !write.submission->session->is_binding;
+  // A write that may have preceded the truncation must not appear again after it.
+  if (has_successor(write) && !write.is_ambiguous) return move_to_successor(write);
+  if (tablet.is_deleted && !tablet.table->is_dropped &&
+      write.submission->session->binding_session) {
+    return look_up_removed_write(write);
+  }
+  if (tablet.is_deleted) return abandon_write(write, make_deletion_error(tablet));
+  if (!is_transient(code)) return abandon_write(write, failure.error);
+  if (code == ErrorCode::kSchemaMismatch) {
+    const Result<size_t> row_count =
+        validate_operations(tablet.table->get_schema(), write.submission->get_operations(write));
+    if (!row_count) return abandon_write(write, {code, row_count.error().message});
+    const Result<void> is_allowed = check_sql_rules(*write.submission, *tablet.table->routes);
+    if (!is_allowed) return abandon_write(write, is_allowed.error());
+  }
+  const MonotonicTime now = context_.scheduler.get_time();
+  if (code == ErrorCode::kTimedOut) tablet.isolation_end_time = now + kIsolationDuration;
+  const WriteQueue& queue = get_queue(write);
+  context_.router.handle_failure(tablet, server, failure,
+                                 queue.failure_count > 0 ? now - queue.first_failure_time : 0s);
+  write.submission->last_transient_error = failure.error;
+  retry_write(write, failure.retry_delay);
+}
+
+// A silent leader's writes move as soon as another replica has taken over.
+void WritePipeline::check_calls() {
+  if (calls_.empty()) return ticker_.reset();
+  const MonotonicTime now = context_.scheduler.get_time();
+  for (const auto& [call_id, call] : calls_) {
+    RemoteServer& server = *call.server;
+    if (now - call.start_time >= ServerPool::kCheckDelay) context_.servers.check_server(server);
+    if (!context_.servers.is_unresponsive(server)) continue;
+    for (PendingWrite* const pointer : call.list.writes) {
+      PendingWrite& write = *pointer;
+      if (!is_in_call(write, call_id)) continue;
+      if (write.tablet->leader == &server && !write.tablet->is_deleted) {
+        context_.router.probe_leader(*write.tablet);
+      } else {
+        get_queue(write).is_leader_known = true;
+        handle_failure(write, server,
+                       {.error = {ErrorCode::kConnectionLost, server.address + " is silent"}});
+      }
+    }
+  }
+}
+
+void WritePipeline::retry_write(PendingWrite& write, Duration min_delay) {
+  const MonotonicTime now = context_.scheduler.get_time();
+  WriteQueue& queue = get_queue(write);
+  ++context_.statistics.write_retry_count;
+  write.state = WriteState::kWaiting;
+  --queue.active_count;
+  queue.is_recovering = true;
+  if (!std::exchange(queue.has_failed, true) && queue.failure_count++ == 0) {
+    queue.first_failure_time = now;
+  }
+  const Duration backoff = queue.failure_count <= kImmediateRetryCount
+                               ? 0s
+                               : get_retry_delay(now - queue.first_failure_time);
+  queue.retry_time = std::max(queue.retry_time, now + std::max(min_delay, backoff));
+  advance_queue(write.submission->session, write.tablet->lineage_id);
+}
+
+// Requires a recovering queue that is not empty.
+void WritePipeline::advance_queue(const std::shared_ptr<SessionState>& session,
+                                  TabletId lineage_id) {
+  WriteQueue& queue = session->queues.find(lineage_id)->second;
+  if (queue.active_count > 0) return;
+  const MonotonicTime now = context_.scheduler.get_time();
+  if (std::exchange(queue.is_leader_known, false) || !queue.has_failed) {
+    queue.is_recovering = queue.has_failed = false;
+    queue.failure_count = 0;
+    for (PendingWrite* write = queue.first; write; write = write->next) {
+      dispatch_write(*write, queue, now);
+    }
+  } else if (queue.retry_time <= now) {
+    queue.has_failed = false;
+    dispatch_write(*queue.first, queue, now);
+  } else if (!std::exchange(queue.is_retry_scheduled, true)) {
+    retries_.emplace(queue.retry_time, std::pair(session, lineage_id));
+    if (!retry_timer_.is_pending() || queue.retry_time < retry_timer_.get_deadline()) {
+      retry_timer_.start_timer(queue.retry_time - now, [this] { run_retries(); });
+    }
+  }
+}
+
+void WritePipeline::run_retries() {
+  const MonotonicTime now = context_.scheduler.get_time();
+  while (!retries_.empty() && retries_.begin()->first <= now) {
+    const auto [session, lineage_id] = std::move(retries_.extract(retries_.begin()).mapped());
+    const auto queue = session->queues.find(lineage_id);
+    if (queue != session->queues.end() && std::exchange(queue->second.is_retry_scheduled, false) &&
+        queue->second.is_recovering) {
+      advance_queue(session, lineage_id);
+    }
+  }
+  if (retries_.empty()) return;
+  retry_timer_.start_timer(retries_.begin()->first - now, [this] { run_retries(); });
+}
+
+void WritePipeline::cancel_submission(OperationId id) {
+  if (const auto found = submissions_.find(id); found != submissions_.end()) {
+    ++found->second->session->request_count;
+    abandon_submission(*found->second, {ErrorCode::kCancelled, "the write was cancelled"});
+  }
+}
+
+void WritePipeline::abandon_submission(Submission& submission, const Error& cause) {
+  if (submission.is_held) return abandon_held_submission(submission, cause);
+  for (PendingWrite& write : submission.writes | std::views::reverse) {
+    if (write.state == WriteState::kFinished) continue;
+    write.is_ambiguous |= write.state == WriteState::kInFlight;
+    abandon_write(write, cause);
+  }
+}
+
+void WritePipeline::abandon_write(PendingWrite& write, const Error& cause) {
+  // Only a tablet's record can show that no earlier submission has applied a producer's sequence.
+  const bool is_unknown = write.is_ambiguous || write.submission->session->is_restartable;
+  fail_write(write, is_unknown ? RowOutcome::kUnknown : RowOutcome::kNotApplied, cause);
+}
+
+void WritePipeline::fail_write(PendingWrite& write, RowOutcome outcome, const Error& cause) {
+  set_outcomes(write, outcome);
+  std::optional<Error>& error = write.submission->result.error;
+  if (!error) error = cause;
+  finish_write(write);
+}
+
+void WritePipeline::finish_write(PendingWrite& write) {
+  // A call or an outbox can keep the submission alive beyond this.
+  write.lookup.reset();
+  Submission& submission = *write.submission;
+  auto& queues = submission.session->queues;
+  const auto entry = queues.find(write.tablet->lineage_id);
+  WriteQueue& queue = entry->second;
+  if (std::exchange(write.state, WriteState::kFinished) != WriteState::kWaiting) {
+    --queue.active_count;
+  }
+  (write.previous ? write.previous->next : queue.first) = write.next;
+  (write.next ? write.next->previous : queue.last) = write.previous;
+  if (queue.first == nullptr) {
+    queues.erase(entry);
+  } else if (queue.is_recovering) {
+    advance_queue(submission.session, write.tablet->lineage_id);
+  }
+  if (--submission.unfinished_write_count == 0) finish_submission(submission);
+}
+
+void WritePipeline::finish_submission(Submission& submission) {
+  submission.timeout_timer.cancel_timer();
+  SessionState& session = *submission.session;
+  session.submissions.erase(submission.first_sequence);
+  if (submission.result.error) {
+    session.lowest_failed_sequence =
+        std::min(session.lowest_failed_sequence, submission.first_sequence);
+  }
+  buffered_bytes_ -= get_buffered_bytes(submission);
+  if (finished_submissions_.empty()) {
+    context_.scheduler.get_loop().defer_task(
+        lifetime_.guard_callback([this] { report_results(); }));
+  }
+  finished_submissions_.push_back(std::move(submissions_.extract(submission.id).mapped()));
+}
+
+void WritePipeline::report_results() {
+  for (const auto& submission : std::exchange(finished_submissions_, {})) {
+    --submission->session->unreported_count;
+    std::exchange(submission->on_result, nullptr)(std::move(submission->result));
+  }
+}
+
+}  // namespace nyala::client_internal

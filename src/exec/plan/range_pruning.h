@@ -1,0 +1,52 @@
+// Decides a filter for whole ranges of blocks, from their statistics.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "exec/block_directory.h"
+#include "exec/plan/compiled_plan.h"
+
+namespace nyala::exec {
+
+/// Bit i stands for CompiledPlan::conjuncts[i].
+using ConjunctSet = uint64_t;
+/// Further conjuncts are left to the executor.
+inline constexpr size_t kMaxConjunctCount = 64;
+
+/// Blocks that a scan needs.
+struct SelectedRange {
+  uint32_t directory_index = 0;
+  BlockRange blocks;
+  /// The other conjuncts are true for every visible row.
+  ConjunctSet undecided_conjuncts = 0;
+};
+
+class RangePruner {
+ public:
+  explicit RangePruner(const CompiledPlan& plan) : plan_(plan) {}
+
+  /// Appends the parts of the directory's ranges that may have a matching row, in their order.
+  void select_ranges(const BlockDirectory& directory, uint32_t directory_index,
+                     std::vector<SelectedRange>& ranges);
+  uint64_t get_pruned_block_count() const { return pruned_block_count_; }
+
+ private:
+  /// Returns those of `conjuncts` that are undecided, or nothing if one of them cannot be true.
+  std::optional<ConjunctSet> decide_conjuncts(BlockRange range, ConjunctSet conjuncts);
+  /// Returns those of `conjuncts` that are undecided in the first and the last block of `range`.
+  ConjunctSet find_undecidable_conjuncts(BlockRange range, ConjunctSet conjuncts);
+  /// Halves `range` until `open_conjuncts` are decided. The others of `range` stay undecided.
+  void split_range(SelectedRange range, ConjunctSet open_conjuncts,
+                   std::vector<SelectedRange>& ranges);
+
+  const CompiledPlan& plan_;
+  const BlockDirectory* directory_ = nullptr;
+  /// The conjunct that last pruned a range. It is tried first.
+  ConjunctSet pruning_conjunct_ = 0;
+  uint64_t pruned_block_count_ = 0;
+  std::deque<BlockDirectory::StringScratch> string_bounds_;
+};
+
+}  // namespace nyala::exec

@@ -1,0 +1,207 @@
+#include "gateway/catalog/catalog_use.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "gateway/postgres/error_bridge.h"
+#include "gateway/shared_state.h"
+
+extern "C" {
+#include <catalog/objectaccess.h>
+#include <catalog/pg_namespace_d.h>
+#include <catalog/pg_proc_d.h>
+#include <utils/acl.h>
+#include <utils/inval.h>
+}
+
+namespace nyala {
+namespace {
+
+/// The hash value with which PostgreSQL invalidates a whole cache.
+constexpr uint32_t kAllEntries = 0;
+
+CatalogVersion current_version;
+/// By cache ID and hash value, the invalidation_count after the last invalidation.
+absl::flat_hash_map<std::pair<int, uint32_t>, uint64_t> invalidation_counts;
+
+/// Each user-defined function that the session has called or inlined, with the calling role.
+absl::flat_hash_set<std::pair<Oid, Oid>> used_functions;
+/// Those of them that can no longer be called. They are forgotten when the transaction ends.
+absl::flat_hash_set<std::pair<Oid, Oid>> revoked_functions;
+needs_fmgr_hook_type previous_function_filter = nullptr;
+object_access_hook_type previous_object_access_hook = nullptr;
+
+/// This and the next two require PostgreSQL mode.
+void record_function(Oid function_id) {
+  if (function_id >= FirstNormalObjectId && IsNormalProcessingMode()) {
+    cpp_call([&] { used_functions.emplace(function_id, GetUserId()); });
+  }
+}
+
+/// The only hook that sees inlining. It misses functions with SECURITY DEFINER or SET.
+bool needs_function_hook(Oid function_id) {
+  record_function(function_id);
+  return previous_function_filter != nullptr && previous_function_filter(function_id);
+}
+
+void handle_object_access(ObjectAccessType access, Oid class_id, Oid object_id, int column_number,
+                          void* argument) {
+  if (access == OAT_FUNCTION_EXECUTE) record_function(object_id);
+  if (previous_object_access_hook != nullptr) {
+    previous_object_access_hook(access, class_id, object_id, column_number, argument);
+  }
+}
+
+void record_invalidation(Datum, int cache_id, uint32 hash_value) {
+  // A role can inherit any membership.
+  if (cache_id == AUTHMEMMEMROLE) hash_value = kAllEntries;
+  cpp_call(
+      [&] { invalidation_counts[{cache_id, hash_value}] = ++current_version.invalidation_count; });
+}
+
+bool is_invalidated(const CatalogVersion& version, int cache_id, uint32_t hash_value) {
+  return std::ranges::any_of(std::array{hash_value, kAllEntries}, [&](uint32_t candidate) {
+    const auto entry = invalidation_counts.find({cache_id, candidate});
+    return entry != invalidation_counts.end() && entry->second > version.invalidation_count;
+  });
+}
+
+bool is_object_invalidated(const CatalogVersion& version, int cache_id, Oid object_id) {
+  return is_invalidated(version, cache_id, pg_call([&] {
+                          return GetSysCacheHashValue1(cache_id, ObjectIdGetDatum(object_id));
+                        }));
+}
+
+bool is_role_invalidated(const CatalogVersion& version, Oid role_id) {
+  return is_object_invalidated(version, AUTHOID, role_id) ||
+         (is_invalidated(version, AUTHMEMMEMROLE, kAllEntries) &&
+          !pg_call([&] { return superuser_arg(role_id); }));
+}
+
+bool has_changed_function(const CatalogVersion& version) {
+  for (const auto& [function_id, role_id] : used_functions) {
+    if (is_object_invalidated(version, PROCOID, function_id)) return true;
+    bool is_missing = false;
+    if (is_role_invalidated(version, role_id) && pg_call([&] {
+                                                   return object_aclcheck_ext(
+                                                       ProcedureRelationId, function_id, role_id,
+                                                       ACL_EXECUTE, &is_missing);
+                                                 }) != ACLCHECK_OK) {
+      revoked_functions.emplace(function_id, role_id);
+      if (!is_missing) return true;
+    }
+  }
+  return false;
+}
+
+/// Requires PostgreSQL mode.
+bool has_row_security(Oid relation_id) {
+  const HeapTuple tuple = SearchSysCache1(RELOID, ObjectIdGetDatum(relation_id));
+  if (!HeapTupleIsValid(tuple)) return false;
+  const bool is_enabled = static_cast<Form_pg_class>(GETSTRUCT(tuple))->relrowsecurity;
+  ReleaseSysCache(tuple);
+  return is_enabled;
+}
+
+bool can_use_schema(Oid schema_id, Oid role_id) {
+  bool is_missing = false;
+  return pg_call([&] {
+    return object_aclcheck_ext(NamespaceRelationId, schema_id, role_id, ACL_USAGE, &is_missing) ==
+           ACLCHECK_OK;
+  });
+}
+
+}  // namespace
+
+void install_catalog_use_hooks() {
+  previous_function_filter = std::exchange(needs_fmgr_hook, needs_function_hook);
+  previous_object_access_hook = std::exchange(object_access_hook, handle_object_access);
+  for (const int cache_id : {AUTHMEMMEMROLE, AUTHOID, NAMESPACEOID, PROCOID, TYPEOID}) {
+    CacheRegisterSyscacheCallback(cache_id, record_invalidation, 0);
+  }
+}
+
+CatalogVersion get_catalog_version() { return current_version; }
+
+CatalogVersion refresh_catalog_version() {
+  const Timestamp commit_time = get_registration().applied_commits.get_last_time();
+  pg_call([] { AcceptInvalidationMessages(); });
+  current_version.commit_time = commit_time;
+  return current_version;
+}
+
+void clear_invalidations() {
+  invalidation_counts.clear();
+  for (const auto& function : std::exchange(revoked_functions, {})) used_functions.erase(function);
+}
+
+CatalogUse::CatalogUse(CatalogVersion version, const PlannedStmt* planned, List* permissions)
+    : version_(version), permissions_(permissions) {
+  foreach_node(RTEPermissionInfo, permission, permissions) {
+    const Oid schema_id = pg_call([&] { return get_rel_namespace(permission->relid); });
+    if (!can_use_schema(schema_id, user_id_) &&
+        version.invalidation_count == current_version.invalidation_count) {
+      inaccessible_schema_ids_.push_back(schema_id);
+    }
+  }
+  if (planned == nullptr) return;
+  foreach_node(PlanInvalItem, item, planned->invalItems) {
+    if (item->cacheId >= 0) objects_.emplace_back(item->cacheId, item->hashValue);
+  }
+}
+
+bool CatalogUse::revalidate_objects(bool checks_only_plan) {
+  const CatalogVersion version = refresh_catalog_version();
+  if (version.invalidation_count != version_.invalidation_count) {
+    const auto has_changed = [&](const auto& object) {
+      return is_invalidated(version_, object.first, object.second);
+    };
+    if (std::ranges::any_of(objects_, has_changed) ||
+        (!checks_only_plan && has_changed_function(version_))) {
+      return false;
+    }
+  }
+  if (!has_permissions()) return false;
+  version_ = version;
+  return true;
+}
+
+bool CatalogUse::has_permissions() const {
+  foreach_node(RTEPermissionInfo, original, permissions_) {
+    RTEPermissionInfo permission = *original;
+    const Oid schema_id = pg_call([&] { return get_rel_namespace(permission.relid); });
+    // This transaction has dropped the relation.
+    if (!OidIsValid(schema_id)) continue;
+    if (!OidIsValid(permission.checkAsUser)) permission.checkAsUser = user_id_;
+    if (!pg_call([&] { return ExecCheckOneRelPerms(&permission); })) return false;
+    const bool has_role_changed = is_role_invalidated(version_, permission.checkAsUser);
+    if (has_role_changed && pg_call([&] { return has_row_security(permission.relid); }))
+      return false;
+    // A view needs no privilege for the schemas of its tables.
+    if (!OidIsValid(original->checkAsUser) &&
+        (has_role_changed || is_object_invalidated(version_, NAMESPACEOID, schema_id)) &&
+        !std::ranges::contains(inaccessible_schema_ids_, schema_id) &&
+        !can_use_schema(schema_id, user_id_)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool CatalogUse::has_same_objects(const CatalogUse& other) const {
+  return user_id_ == other.user_id_ && objects_ == other.objects_ &&
+         inaccessible_schema_ids_ == other.inaccessible_schema_ids_ &&
+         pg_call([&] { return equal(permissions_, other.permissions_); });
+}
+
+void CatalogUse::copy_permissions(MemoryContext context) {
+  pg_call([&] {
+    const MemoryContext caller_context = MemoryContextSwitchTo(context);
+    permissions_ = copyObject(permissions_);
+    MemoryContextSwitchTo(caller_context);
+  });
+}
+
+}  // namespace nyala

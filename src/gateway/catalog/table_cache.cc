@@ -1,0 +1,175 @@
+#include "client/master_call.h"
+
+#include "gateway/catalog/table_cache.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <sstream>
+
+#include "gateway/backend_client.h"
+#include "gateway/data_directory.h"
+#include "gateway/shared_state.h"
+
+namespace nyala {
+namespace {
+
+struct CachedTable {
+  uint64_t generation = 0;
+  TableHandle table;
+};
+
+absl::flat_hash_map<TableId, CachedTable> cached_tables;
+
+constexpr char kServerFileName[] = "servers";
+/// A gateway needs all of its probe servers, and DDL after its eviction needs any.
+constexpr size_t kMaxProbeServerCount = 5;
+
+std::string get_cache_path(const auto& name) {
+  return fmt::format("{}/{}", gateway_files::kTableCacheDirectory, name);
+}
+
+std::string read_cache_file(const auto& name) {
+  std::ostringstream contents;
+  contents << std::ifstream(get_cache_path(name), std::ios::binary).rdbuf();
+  return std::move(contents).str();
+}
+
+/// A failure leaves the old file, which costs a call to the masters at worst.
+void replace_cache_file(const std::string& path, const std::string& contents) {
+  std::error_code error;
+  std::filesystem::create_directory(gateway_files::kTableCacheDirectory, error);
+  if (!(std::ofstream(path + ".new", std::ios::binary) << contents).flush()) return;
+  std::filesystem::rename(path + ".new", path, error);
+}
+
+void write_cache_file(const Table& table) {
+  const std::string encoded = encode_table(table);
+  const std::string old_encoded = read_cache_file(table.id);
+  if (encoded == old_encoded) return;
+  const Result<TableHandle> old_table = decode_table(old_encoded);
+  if (old_table && (*old_table)->schema.version > table.schema.version) return;
+  replace_cache_file(get_cache_path(table.id), encoded);
+  ++get_shared_state().get_table_slot(table.id).generation;
+}
+
+TableHandle store_cached_table(TableHandle table) {
+  SharedState& shared_state = get_shared_state();
+  pg_call([&] {
+    LWLockAcquire(shared_state.table_cache_lock, LW_EXCLUSIVE);
+    cpp_call([&] { write_cache_file(*table); });
+    LWLockRelease(shared_state.table_cache_lock);
+  });
+  return table;
+}
+
+Result<pb::GetTableResponse> request_table(TableId id, Duration timeout,
+                                           std::chrono::milliseconds ready_timeout) {
+  pb::GetTableRequest request;
+  request.set_table_id(id.value);
+  request.set_wait_ms(ready_timeout.count());
+  ASSIGN_OR_RETURN(pb::GetTableResponse response, call_master(get_backend_client(), kGetTableMethod,
+                                                              request, timeout + ready_timeout));
+  get_shared_state().get_table_slot(id).row_count = response.statistics().row_count();
+  return response;
+}
+
+Result<TableHandle> get_placed_table(const pb::GetTableResponse& response) {
+  Result<TableHandle> table = convert_table(response);
+  // The client waits for new tablets to be placed, which must not delay the DDL log.
+  if (table || AmBackgroundWorkerProcess()) return table;
+  return get_backend_client().open_table(TableId{response.table().table_id()});
+}
+
+/// The file has the reader ID and the generation, and then the servers that the masters have
+/// recorded for them.
+Result<void> set_probe_servers(const std::map<uint64_t, Address>& addresses, Duration timeout) {
+  pb::SetProbeServersRequest request;
+  request.set_reader_id(get_shared_state().reader_id);
+  request.set_gateway_generation(get_registration().generation);
+  request.set_sequence(std::chrono::steady_clock::now().time_since_epoch().count());
+  std::string contents = fmt::format("{} {}\n", request.reader_id(), request.gateway_generation());
+  for (const auto& [server_id, address] : addresses) {
+    request.add_server_ids(server_id);
+    contents += fmt::format("{} {}\n", server_id, address);
+  }
+  if (contents == read_cache_file(kServerFileName)) return {};
+  std::error_code error;
+  std::filesystem::remove(get_cache_path(kServerFileName), error);
+  if (error)
+    return make_error(ErrorCode::kIoError, "remove {}: {}", kServerFileName, error.message());
+  RETURN_IF_ERROR(call_master(get_backend_client(), kSetProbeServersMethod, request, timeout));
+  replace_cache_file(get_cache_path(kServerFileName), contents);
+  return {};
+}
+
+}  // namespace
+
+TableHandle find_cached_table(TableId id) {
+  const uint64_t generation = get_shared_state().get_table_slot(id).generation;
+  CachedTable& entry = cached_tables[id];
+  if (entry.table == nullptr || entry.generation != generation) {
+    entry = {generation, decode_table(read_cache_file(id)).value_or(nullptr)};
+  }
+  return entry.table;
+}
+
+Result<TableHandle> open_cached_table(TableId id, Duration timeout) {
+  if (TableHandle table = find_cached_table(id)) return table;
+  ASSIGN_OR_RETURN(const pb::GetTableResponse response, request_table(id, timeout, {}));
+  return get_placed_table(response.has_before_range_drop() ? response.before_range_drop()
+                                                           : response)
+      .transform(store_cached_table);
+}
+
+Result<TableHandle> fetch_uncached_table(TableId id, Duration timeout,
+                                         std::chrono::milliseconds ready_timeout) {
+  return request_table(id, timeout, ready_timeout).and_then(get_placed_table);
+}
+
+Result<TableHandle> fetch_table(TableId id, Duration timeout,
+                                std::chrono::milliseconds ready_timeout) {
+  return fetch_uncached_table(id, timeout, ready_timeout).transform(store_cached_table);
+}
+
+void refresh_cached_table(TableId id, Duration timeout) {
+  std::ignore =
+      request_table(id, timeout, {}).and_then(convert_table).transform(store_cached_table);
+}
+
+void remove_cached_table(TableId id) {
+  std::error_code error;
+  std::filesystem::remove(get_cache_path(id), error);
+  cached_tables.erase(id);
+}
+
+Result<void> fetch_server_addresses(Duration timeout) {
+  pb::GetClusterStatusRequest request;
+  request.set_accepts_missing_reports(true);
+  ASSIGN_OR_RETURN(const pb::GetClusterStatusResponse status,
+                   call_master(get_backend_client(), kGetClusterStatusMethod, request, timeout));
+  std::map<uint64_t, Address> addresses;
+  for (const pb::ServerStatus& server : status.servers()) {
+    if (server.is_live() && server.mode() != pb::SERVER_MODE_DECOMMISSIONING &&
+        addresses.size() < kMaxProbeServerCount) {
+      addresses[server.server_id()] = server.address();
+    }
+  }
+  return set_probe_servers(addresses, timeout);
+}
+
+Result<void> release_server_addresses(Duration timeout) { return set_probe_servers({}, timeout); }
+
+std::vector<Address> list_cached_server_addresses(uint64_t generation) {
+  std::istringstream contents(read_cache_file(kServerFileName));
+  uint64_t id = 0;
+  uint64_t recorded_generation = 0;
+  if (!(contents >> id >> recorded_generation) || recorded_generation < generation) return {};
+  std::vector<Address> addresses;
+  for (Address address; contents >> id >> address;) addresses.push_back(address);
+  return addresses;
+}
+
+}  // namespace nyala

@@ -1,0 +1,267 @@
+#include "client/master_call.h"
+
+#include "gateway/catalog/visible_ddl.h"
+
+#include <algorithm>
+#include <chrono>
+#include <optional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "gateway/backend_client.h"
+#include "gateway/catalog/catalog_use.h"
+#include "gateway/shared_state.h"
+#include "protocol/ddl_entry.h"
+
+extern "C" {
+#include <optimizer/planner.h>
+#include <utils/array.h>
+#include <utils/fmgrprotos.h>
+}
+
+namespace nyala {
+namespace {
+
+constexpr auto kMaxWait = std::chrono::seconds(10);
+constexpr int kPollMicroseconds = 1000;
+constexpr auto kMasterPollInterval = std::chrono::milliseconds(500);
+
+/// Lives as long as its EState, and is listed in `statements` meanwhile.
+struct Statement {
+  Statement(const EState* executor_state, CatalogUse use);
+  ~Statement();
+
+  const EState* const executor_state;
+  CatalogUse use;
+  bool is_running = false;
+};
+
+std::vector<Statement*> statements;
+/// Of the transaction's write statements, without repetitions.
+std::vector<CatalogUse> write_uses;
+/// From the planning of a statement until its start.
+std::optional<CatalogVersion> planning_version;
+Timestamp own_commit_time;
+bool is_plan_outdated = false;
+
+planner_hook_type next_planner_hook = nullptr;
+ExecutorStart_hook_type next_start_hook = nullptr;
+ExecutorRun_hook_type next_run_hook = nullptr;
+ExecutorCheckPerms_hook_type previous_permission_hook = nullptr;
+
+Statement::Statement(const EState* executor_state, CatalogUse use)
+    : executor_state(executor_state), use(std::move(use)) {
+  statements.push_back(this);
+}
+
+Statement::~Statement() { std::erase(statements, this); }
+
+Timestamp get_observed_commit_time() {
+  return get_backend_client().get_async_client().get_statistics().catalog_commit_time;
+}
+
+/// Returns UINT64_MAX if the masters do not answer.
+uint64_t fetch_last_position() {
+  pb::ReadDdlLogRequest request;
+  request.set_after_position(kEndOfDdlLog);
+  return call_master(get_backend_client(), kReadDdlLogMethod, request, kMasterPollInterval)
+      .transform(&pb::ReadDdlLogResponse::last_position)
+      .value_or(UINT64_MAX);
+}
+
+void wait_until_applied(Timestamp commit_time) {
+  AppliedCommits& commits = get_registration().applied_commits;
+  if (commits.get_last_time() >= commit_time) return;
+  const auto start_time = std::chrono::steady_clock::now();
+  uint64_t last_position = UINT64_MAX;
+  while (commits.get_last_time() < commit_time) {
+    // The log lacks the entry of a commit only after the masters were recovered from an old disk.
+    if (get_shared_state().applied_position >= last_position)
+      return commits.add_commit(commit_time);
+    const auto elapsed_time = std::chrono::steady_clock::now() - start_time;
+    is_plan_outdated = pg_call(is_blocking_catalog_worker);
+    if (is_plan_outdated || elapsed_time > kMaxWait) {
+      throw_concurrent_ddl(
+          "The transaction uses rows of another, whose DDL this gateway has not applied yet.");
+    }
+    if (last_position == UINT64_MAX && elapsed_time > kMasterPollInterval) {
+      last_position = fetch_last_position();
+    }
+    pg_call([] {
+      pg_usleep(kPollMicroseconds);
+      CHECK_FOR_INTERRUPTS();
+    });
+  }
+}
+
+/// Requires that the gateway has applied the commits through `commit_time`.
+void check_catalog_use(CatalogUse& use, Timestamp commit_time) {
+  if (use.get_commit_time() < commit_time &&
+      get_registration().applied_commits.may_have_commit(use.get_commit_time(), commit_time) &&
+      !use.revalidate_objects()) {
+    is_plan_outdated = true;
+    throw_concurrent_ddl(
+        "The transaction uses rows of another, which has changed a privilege, role, function or "
+        "type that it depends on.");
+  }
+}
+
+void record_write(CatalogUse use) {
+  if (std::ranges::any_of(write_uses, std::bind_front(&CatalogUse::has_same_objects, &use))) return;
+  use.copy_permissions(TopTransactionContext);
+  write_uses.push_back(std::move(use));
+}
+
+bool is_write(const PlannedStmt* planned) {
+  return planned->commandType != CMD_SELECT || planned->hasModifyingCTE;
+}
+
+// All of the following require PostgreSQL mode.
+
+PlannedStmt* plan_query(Query* query, const char* query_string, int options,
+                        ParamListInfo parameters) {
+  const CatalogVersion version = cpp_call(refresh_catalog_version);
+  PlannedStmt* planned = next_planner_hook(query, query_string, options, parameters);
+  planning_version = version;
+  return planned;
+}
+
+void start_executor(QueryDesc* query, int flags) {
+  const PlannedStmt* planned = query->plannedstmt;
+  // A cached plan is valid for the invalidations that the backend has processed so far.
+  const bool is_cached = !planning_version;
+  CatalogVersion version = std::exchange(planning_version, {}).value_or(get_catalog_version());
+  cpp_call([&] {
+    if (CatalogUse(version, planned, NIL).revalidate_objects(is_cached))
+      version = get_catalog_version();
+    if (is_write(planned) && planned->invalItems != NIL) record_write({version, planned, NIL});
+  });
+  next_start_hook(query, flags);
+  cpp_call([&] {
+    create_in_context<Statement>(query->estate->es_query_cxt, query->estate,
+                                 CatalogUse(version, planned, planned->permInfos));
+  });
+}
+
+/// The abort of a subtransaction may have freed the statement.
+pg_noinline void set_running(const EState* executor_state, bool is_running) {
+  const auto entry = std::ranges::find(statements, executor_state, &Statement::executor_state);
+  if (entry != statements.end()) (*entry)->is_running = is_running;
+}
+
+void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_count) {
+  const EState* const executor_state = query->estate;
+  set_running(executor_state, true);
+  PG_TRY();
+  {
+    next_run_hook(query, direction, row_count);
+  }
+  PG_FINALLY();
+  {
+    set_running(executor_state, false);
+  }
+  PG_END_TRY();
+}
+
+/// Unlike start_executor, this also sees COPY.
+bool check_permissions(List* range_table, List* permissions, bool reports_error) {
+  foreach_node(RTEPermissionInfo, permission, permissions) {
+    if ((permission->requiredPerms & (ACL_INSERT | ACL_UPDATE | ACL_DELETE)) == 0) continue;
+    cpp_call([&] { record_write({get_catalog_version(), nullptr, permissions}); });
+    break;
+  }
+  return previous_permission_hook == nullptr ||
+         previous_permission_hook(range_table, permissions, reports_error);
+}
+
+void handle_transaction_event(XactEvent event, void*) {
+  if (event != XACT_EVENT_COMMIT && event != XACT_EVENT_ABORT) return;
+  clear_write_uses();
+  planning_version.reset();
+  clear_invalidations();
+  if (event == XACT_EVENT_ABORT) own_commit_time = {};
+  if (!own_commit_time) return;
+  // PostgreSQL sends the invalidation messages after this event, and then resets the context.
+  static MemoryContextCallback callback{.func = [](void*) {
+    get_registration().applied_commits.add_commit(std::exchange(own_commit_time, {}));
+  }};
+  MemoryContextRegisterResetCallback(TopTransactionContext, &callback);
+}
+
+}  // namespace
+
+void install_visible_ddl_hooks() {
+  next_planner_hook = std::exchange(planner_hook, plan_query);
+  if (next_planner_hook == nullptr) next_planner_hook = standard_planner;
+  next_start_hook = std::exchange(ExecutorStart_hook, start_executor);
+  if (next_start_hook == nullptr) next_start_hook = standard_ExecutorStart;
+  next_run_hook = std::exchange(ExecutorRun_hook, run_executor);
+  if (next_run_hook == nullptr) next_run_hook = standard_ExecutorRun;
+  previous_permission_hook = std::exchange(ExecutorCheckPerms_hook, check_permissions);
+  RegisterXactCallback(handle_transaction_event, nullptr);
+  install_catalog_use_hooks();
+}
+
+void throw_concurrent_ddl(std::string detail) {
+  throw SqlError{.sqlstate = ERRCODE_T_R_SERIALIZATION_FAILURE,
+                 .message = "could not serialize access because of concurrent DDL",
+                 .detail = std::move(detail),
+                 .hint = "Retry the transaction."};
+}
+
+bool is_blocking_catalog_worker() {
+  ArrayType* blockers = DatumGetArrayTypeP(
+      DirectFunctionCall1(pg_blocking_pids, Int32GetDatum(get_shared_state().catalog_worker_pid)));
+  const std::span pids(reinterpret_cast<const int32*>(ARR_DATA_PTR(blockers)),
+                       ArrayGetNItems(ARR_NDIM(blockers), ARR_DIMS(blockers)));
+  const bool is_blocking = std::ranges::contains(pids, MyProcPid);
+  pfree(blockers);
+  return is_blocking;
+}
+
+void wait_for_visible_ddl() { wait_until_applied(get_observed_commit_time()); }
+
+void check_read_catalog(Timestamp snapshot) {
+  const Timestamp commit_time =
+      std::min(get_observed_commit_time(), snapshot ? snapshot : kMaxTimestamp);
+  wait_until_applied(commit_time);
+  for (Statement* statement : statements) {
+    if (statement->is_running) check_catalog_use(statement->use, commit_time);
+  }
+}
+
+Timestamp check_write_catalog() {
+  is_plan_outdated = false;
+  const Timestamp commit_time = get_observed_commit_time();
+  wait_until_applied(commit_time);
+  Timestamp applied_time = get_registration().applied_commits.get_last_time();
+  for (CatalogUse& use : write_uses) {
+    check_catalog_use(use, commit_time);
+    // This saves a refusal. A changed object matters only if the DDL's transaction shares a tablet.
+    if (use.get_commit_time() < applied_time) use.revalidate_objects();
+    applied_time = std::min(applied_time, use.get_commit_time());
+  }
+  return std::max(applied_time, commit_time);
+}
+
+bool has_outdated_plan() { return is_plan_outdated; }
+
+void clear_write_uses() {
+  write_uses.clear();
+  is_plan_outdated = false;
+}
+
+bool has_later_catalog_commit(Timestamp applied_catalog_time) {
+  return get_observed_commit_time() > applied_catalog_time;
+}
+
+bool is_write_running() {
+  return std::ranges::any_of(statements, [](const Statement* statement) {
+    return statement->is_running && is_write(statement->executor_state->es_plannedstmt);
+  });
+}
+
+void record_own_catalog_commit(Timestamp commit_time) { own_commit_time = commit_time; }
+
+}  // namespace nyala

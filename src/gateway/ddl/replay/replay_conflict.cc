@@ -1,0 +1,114 @@
+#include "gateway/ddl/replay/replay_conflict.h"
+
+#include <absl/functional/function_ref.h>
+
+#include <csignal>
+#include <utility>
+
+#include "gateway/transaction/gateway_transaction.h"
+
+extern "C" {
+#include <libpq/auth.h>
+#include <storage/latch.h>
+#include <storage/proc.h>
+#include <tcop/tcopprot.h>
+#include <tcop/utility.h>
+}
+
+namespace nyala {
+namespace {
+
+/// PostgreSQL's backends and background workers ignore it.
+constexpr int kConflictSignal = SIGUSR2;
+
+volatile sig_atomic_t is_statement_running = false;
+/// The running statement was cancelled by a conflict.
+volatile sig_atomic_t has_conflict = false;
+
+ClientAuthentication_hook_type previous_authentication_hook = nullptr;
+ExecutorRun_hook_type next_run_hook = nullptr;
+ProcessUtility_hook_type next_utility_hook = nullptr;
+
+// A cancellation also interrupts a wait for the cluster, and keeps the session in a subtransaction.
+// Where no hook could change its SQLSTATE, the conflict of a hot standby serves instead.
+void handle_conflict_signal(int, siginfo_t* information, void*) {
+  if (MyProc == nullptr ||
+      MyProc->vxid.lxid != static_cast<LocalTransactionId>(information->si_value.sival_int) ||
+      CommitScope::is_active() || get_transaction().is_committed()) {
+    return;
+  }
+  const int saved_errno = errno;
+  if (is_statement_running) {
+    has_conflict = true;
+    QueryCancelPending = true;
+    InterruptPending = true;
+  } else {
+    HandleRecoveryConflictInterrupt(PROCSIG_RECOVERY_CONFLICT_LOCK);
+  }
+  SetLatch(MyLatch);
+  errno = saved_errno;
+}
+
+void install_signal_handler(Port* port, int status) {
+  if (previous_authentication_hook != nullptr) previous_authentication_hook(port, status);
+  struct sigaction action{};
+  action.sa_sigaction = handle_conflict_signal;
+  action.sa_flags = SA_SIGINFO | SA_RESTART;
+  sigaction(kConflictSignal, &action, nullptr);
+}
+
+void run_with_conflict_errors(absl::FunctionRef<void()> run_statement) {
+  if (is_statement_running) return run_statement();
+  const MemoryContext caller_memory = CurrentMemoryContext;
+  has_conflict = false;
+  PG_TRY();
+  {
+    is_statement_running = true;
+    run_statement();
+    is_statement_running = false;
+    if (has_conflict) CHECK_FOR_INTERRUPTS();
+  }
+  PG_CATCH();
+  {
+    is_statement_running = false;
+    if (!has_conflict || geterrcode() != ERRCODE_QUERY_CANCELED) PG_RE_THROW();
+    MemoryContextSwitchTo(caller_memory);
+    FlushErrorState();
+    QueryCancelPending = false;
+    ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+            errmsg("could not serialize access because of concurrent DDL"),
+            errdetail("The transaction held a lock that DDL of another gateway or client needs."),
+            errhint("Retry the transaction."));
+  }
+  PG_END_TRY();
+}
+
+void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_count) {
+  run_with_conflict_errors([&] { next_run_hook(query, direction, row_count); });
+}
+
+void process_utility(PlannedStmt* planned, const char* query_string, bool is_read_only_tree,
+                     ProcessUtilityContext context, ParamListInfo parameters,
+                     QueryEnvironment* environment, DestReceiver* destination,
+                     QueryCompletion* completion) {
+  run_with_conflict_errors([&] {
+    next_utility_hook(planned, query_string, is_read_only_tree, context, parameters, environment,
+                      destination, completion);
+  });
+}
+
+}  // namespace
+
+void install_replay_conflict_hooks() {
+  previous_authentication_hook = std::exchange(ClientAuthentication_hook, install_signal_handler);
+  next_run_hook = std::exchange(ExecutorRun_hook, run_executor);
+  if (next_run_hook == nullptr) next_run_hook = standard_ExecutorRun;
+  next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
+  if (next_utility_hook == nullptr) next_utility_hook = standard_ProcessUtility;
+}
+
+void send_replay_conflict(int pid, LocalTransactionId transaction_id) {
+  sigqueue(pid, kConflictSignal, {.sival_int = static_cast<int>(transaction_id)});
+}
+
+}  // namespace nyala

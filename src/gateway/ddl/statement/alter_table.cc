@@ -1,0 +1,274 @@
+// The statements that change existing tables. Table changes are derived by comparing the local
+// catalog before and after the statement, so every spelling of a change has the same effect.
+#include "protocol/master.pb.h"
+
+#include <vector>
+
+#include "gateway/catalog/relation_table.h"
+#include "gateway/catalog/table_access_method.h"
+#include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/replay/catalog_worker.h"
+#include "gateway/ddl/statement/added_defaults.h"
+#include "gateway/ddl/statement/sql_rules.h"
+#include "gateway/ddl/statement/table_options.h"
+#include "gateway/ddl/statement/table_statements.h"
+#include "gateway/postgres/error_bridge.h"
+#include "gateway/transaction/gateway_transaction.h"
+
+extern "C" {
+#include <catalog/heap.h>
+#include <catalog/namespace.h>
+#include <catalog/pg_proc.h>
+#include <commands/tablecmds.h>
+#include <optimizer/optimizer.h>
+#include <parser/parse_coerce.h>
+#include <parser/parse_expr.h>
+#include <utils/fmgroids.h>
+}
+
+namespace nyala {
+namespace {
+
+struct TableDescription {
+  Oid relation_id = InvalidOid;
+  std::string name;
+  Schema schema;
+  /// Empty in the catalog worker, whose table changes are discarded.
+  std::string sql_rules;
+};
+
+TableDescription describe_table(Oid relation_id) {
+  const OpenRelation table(relation_id, AccessShareLock);
+  check_table_definition(table.get_relation());
+  return {relation_id, get_table_name(relation_id),
+          get_relation_table(table.get_relation())->schema,
+          is_catalog_worker() ? "" : describe_sql_rules(table.get_relation())};
+}
+
+pb::TableChange make_column_addition(const ColumnSchema& column) {
+  if (!column.is_nullable && is_null(column.default_value)) {
+    throw_unsupported(fmt::format("new NOT NULL column \"{}\" needs a default", column.name));
+  }
+  pb::TableChange change;
+  pb::AddColumn& addition = *change.mutable_add_column();
+  addition.set_name(column.name);
+  addition.set_is_nullable(column.is_nullable);
+  ByteWriter type_writer(*addition.mutable_type());
+  write_type(type_writer, column.type);
+  ByteWriter default_writer(*addition.mutable_default_value());
+  write_value(default_writer, view_value(column.default_value));
+  return change;
+}
+
+void record_differences(const TableDescription& before) {
+  pg_call([] { CommandCounterIncrement(); });
+  const TableDescription after = describe_table(before.relation_id);
+  get_or_throw(validate_schema(after.schema));
+  const auto record_change = [&](pb::TableChange change) {
+    record_table_change(before.relation_id, before.name, std::move(change));
+  };
+  for (const ColumnSchema& old_column : before.schema.columns) {
+    const ColumnSchema* column = after.schema.find_column(old_column.id);
+    pb::TableChange change;
+    if (column == nullptr) {
+      if (get_transaction().get_writes().has_writes(before.relation_id)) {
+        throw_unsupported("cannot drop a column of a table that this transaction has written");
+      }
+      change.set_drop_column(old_column.name);
+    } else if (column->name != old_column.name) {
+      change.mutable_rename_column()->set_name(old_column.name);
+      change.mutable_rename_column()->set_new_name(column->name);
+    } else if (column->is_nullable && !old_column.is_nullable) {
+      change.set_make_column_nullable(column->name);
+    } else {
+      continue;
+    }
+    record_change(std::move(change));
+  }
+  for (const ColumnSchema& column : after.schema.columns) {
+    if (before.schema.find_column(column.id) == nullptr)
+      record_change(make_column_addition(column));
+  }
+  if (after.sql_rules != before.sql_rules) {
+    pb::TableChange change;
+    *change.mutable_set_sql_rules() =
+        read_relation_rules(OpenRelation(before.relation_id, NoLock).get_relation());
+    record_change(std::move(change));
+  }
+  if (after.name != before.name) {
+    pb::TableChange change;
+    change.set_rename_table(after.name);
+    record_change(std::move(change));
+  }
+  if (!is_catalog_worker()) check_added_defaults(before.relation_id, before.schema, after.schema);
+}
+
+bool is_mutable_function(Oid function_id, void*) {
+  return function_id != F_NOW && function_id != F_TRANSACTION_TIMESTAMP &&
+         func_volatile(function_id) != PROVOLATILE_IMMUTABLE;
+}
+
+bool has_mutable_function(Node* node, void*) {
+  if (node == nullptr) return false;
+  // A literal such as 'orders'::regclass holds an OID, which differs between gateways.
+  if (IsA(node, Const) && exprType(node) != OIDOID && exprType(node) != INT4OID &&
+      IsBinaryCoercible(exprType(node), OIDOID)) {
+    return true;
+  }
+  return check_functions_in_node(node, is_mutable_function, nullptr) ||
+         expression_tree_walker(node, has_mutable_function, nullptr);
+}
+
+/// Every gateway evaluates the default when it replays the statement, and that must not fail.
+bool is_replayable_default(Node* raw_expression) {
+  Node* expression =
+      transformExpr(make_parsestate(nullptr), copyObject(raw_expression), EXPR_KIND_COLUMN_DEFAULT);
+  return is_builtin_expression(expression) && !has_mutable_function(expression, nullptr);
+}
+
+void check_added_column(const ColumnDef* column) {
+  foreach_node(Constraint, constraint, column->constraints) {
+    if (constraint->contype == CONSTR_DEFAULT) {
+      if (pg_call([&] { return is_replayable_default(constraint->raw_expr); })) continue;
+      throw_unsupported("the default of a new column must be a constant or the current time",
+                        "Add the column, then use ALTER COLUMN ... SET DEFAULT for new rows.");
+    }
+    if (constraint->contype != CONSTR_NULL && constraint->contype != CONSTR_NOTNULL) {
+      throw_unsupported("a new column may have only NOT NULL and DEFAULT");
+    }
+  }
+}
+
+void check_table_command(const AlterTableCmd* command) {
+  switch (command->subtype) {
+    case AT_AddIdentity:
+    case AT_ChangeOwner:
+    case AT_ColumnDefault:
+    case AT_DisableRowSecurity:
+    case AT_DropColumn:
+    case AT_DropConstraint:
+    case AT_DropIdentity:
+    case AT_DropNotNull:
+    case AT_EnableRowSecurity:
+    case AT_ForceRowSecurity:
+    case AT_NoForceRowSecurity:
+    case AT_SetIdentity:
+      return;
+    case AT_AddColumn:
+      return check_added_column(castNode(ColumnDef, command->def));
+    case AT_AddConstraint: {
+      const Constraint* constraint = castNode(Constraint, command->def);
+      if (constraint->contype == CONSTR_CHECK && constraint->skip_validation) return;
+      if (constraint->contype == CONSTR_FOREIGN && !constraint->is_enforced) return;
+      throw_unsupported("Nyala cannot add this constraint to an existing table",
+                        "CHECK ... NOT VALID, which applies to new writes only, is supported.");
+    }
+    default:
+      throw_unsupported("this form of ALTER TABLE is not supported by Nyala",
+                        "Create a table with the new definition and copy the rows into it.");
+  }
+}
+
+void set_history_window(Oid relation_id, List* option_list) {
+  const TableOptions options = parse_table_options(option_list);
+  if (list_length(option_list) != 1 || options.history_window_ms == 0) {
+    throw_unsupported("history_window is the only table option that can be changed");
+  }
+  store_table_options(relation_id, option_list);
+  pb::TableChange change;
+  change.set_set_history_window_ms(options.history_window_ms);
+  record_table_change(relation_id, get_table_name(relation_id), std::move(change));
+}
+
+/// Adds the tables that CASCADE reaches through foreign keys. Requires PostgreSQL mode.
+void add_referencing_tables(TruncateStmt* statement) {
+  List* relation_ids = NIL;
+  foreach_node(RangeVar, name, statement->relations) {
+    relation_ids = lappend_oid(relation_ids, RangeVarGetRelid(name, NoLock, false));
+  }
+  while (List* referencing_ids = heap_truncate_find_FKs(relation_ids)) {
+    foreach_oid(id, referencing_ids) {
+      statement->relations =
+          lappend(statement->relations,
+                  makeRangeVar(get_namespace_name(get_rel_namespace(id)), get_rel_name(id), -1));
+    }
+    relation_ids = list_concat(relation_ids, referencing_ids);
+  }
+}
+
+}  // namespace
+
+std::string make_table_name(std::string_view schema_name, std::string_view relation_name) {
+  return schema_name == "public" ? std::string(relation_name)
+                                 : fmt::format("{}.{}", schema_name, relation_name);
+}
+
+std::string get_table_name(Oid relation_id) {
+  const std::string name = pg_call([&] { return get_rel_name(relation_id); });
+  const std::string schema_name =
+      pg_call([&] { return get_namespace_name(get_rel_namespace(relation_id)); });
+  return make_table_name(schema_name, name);
+}
+
+void alter_table(AlterTableStmt* statement, const RunStatement& run_statement) {
+  const Oid relation_id = pg_call(
+      [&] { return AlterTableLookupRelation(statement, AlterTableGetLockLevel(statement->cmds)); });
+  if (!pg_call([&] { return is_nyala_relation(relation_id); })) return run_statement();
+
+  List* commands = NIL;
+  foreach_node(AlterTableCmd, command, statement->cmds) {
+    if (command->subtype == AT_SetRelOptions) {
+      set_history_window(relation_id, castNode(List, command->def));
+    } else {
+      // The version that logged the statement has accepted it, perhaps under other rules.
+      if (!is_catalog_worker()) check_table_command(command);
+      commands = pg_call([&] { return lappend(commands, command); });
+    }
+  }
+  if (commands == NIL) return;
+  statement->cmds = commands;
+  const TableDescription before = describe_table(relation_id);
+  {
+    const EmptyScanScope empty_scans;
+    run_statement();
+  }
+  record_differences(before);
+}
+
+void truncate_tables(TruncateStmt* statement, const RunStatement& run_statement) {
+  run_statement();
+  if (statement->behavior == DROP_CASCADE) pg_call([&] { add_referencing_tables(statement); });
+  foreach_node(RangeVar, name, statement->relations) {
+    const Oid relation_id = pg_call([&] { return RangeVarGetRelid(name, NoLock, false); });
+    pb::TableChange change;
+    change.mutable_truncate_table();
+    record_table_change(relation_id, get_table_name(relation_id), std::move(change));
+    get_transaction().get_writes().discard_relation(relation_id);
+  }
+}
+
+void rename_objects(Node* statement, const RunStatement& run_statement) {
+  List* relation_ids = pg_call([&]() -> List* {
+    const auto* rename = IsA(statement, RenameStmt) ? castNode(RenameStmt, statement) : nullptr;
+    if (rename != nullptr && rename->renameType == OBJECT_SCHEMA) {
+      return list_nyala_relations(get_namespace_oid(rename->subname, false));
+    }
+    const RangeVar* name =
+        rename != nullptr ? rename->relation : castNode(AlterObjectSchemaStmt, statement)->relation;
+    const Oid id = name == nullptr ? InvalidOid : RangeVarGetRelid(name, NoLock, true);
+    return is_nyala_relation(id) ? lappend_oid(NIL, id) : NIL;
+  });
+  std::vector<TableDescription> tables;
+  foreach_oid(relation_id, relation_ids) tables.push_back(describe_table(relation_id));
+  run_statement();
+  for (const TableDescription& before : tables) record_differences(before);
+}
+
+void record_dropped_table(Oid relation_id) {
+  pb::TableChange change;
+  change.mutable_drop_table();
+  record_table_change(relation_id, get_table_name(relation_id), std::move(change));
+  get_transaction().get_writes().discard_relation(relation_id);
+}
+
+}  // namespace nyala

@@ -1,0 +1,114 @@
+#include "protocol/master.pb.h"
+
+#include "gateway/ddl/statement/dependent_rules.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "gateway/catalog/relation_table.h"
+#include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/statement/sql_rules.h"
+#include "gateway/ddl/statement/table_statements.h"
+#include "gateway/postgres/error_bridge.h"
+
+extern "C" {
+#include <access/genam.h>
+#include <access/table.h>
+#include <catalog/dependency.h>
+#include <catalog/index.h>
+#include <catalog/pg_attrdef.h>
+#include <catalog/pg_constraint.h>
+#include <catalog/pg_depend.h>
+#include <catalog/pg_namespace_d.h>
+#include <catalog/pg_proc_d.h>
+#include <utils/fmgroids.h>
+#include <utils/memutils.h>
+}
+
+namespace nyala {
+namespace {
+
+bool is_recording = false;
+/// In the memory of the transaction. Some may be dropped, or not be Nyala tables.
+List* affected_relation_ids = NIL;
+
+// These require PostgreSQL mode.
+
+void add_relation(Oid relation_id) {
+  const MemoryContext outer_context = MemoryContextSwitchTo(TopTransactionContext);
+  affected_relation_ids = list_append_unique_oid(affected_relation_ids, relation_id);
+  MemoryContextSwitchTo(outer_context);
+}
+
+/// Does nothing unless the object is a default or a CHECK constraint.
+void add_rule_owner(Oid class_id, Oid object_id) {
+  if (class_id == AttrDefaultRelationId)
+    add_relation(GetAttrDefaultColumnAddress(object_id).objectId);
+  if (class_id != ConstraintRelationId) return;
+  const HeapTuple tuple = SearchSysCacheCopy1(CONSTROID, ObjectIdGetDatum(object_id));
+  if (tuple == nullptr) return;
+  const auto* constraint = static_cast<Form_pg_constraint>(GETSTRUCT(tuple));
+  if (constraint->contype == CONSTRAINT_CHECK) add_relation(constraint->conrelid);
+}
+
+/// Does nothing unless the object is an index, sequence, function or schema.
+void add_users(Oid class_id, Oid object_id) {
+  if (class_id == RelationRelationId) {
+    if (get_rel_relkind(object_id) == RELKIND_INDEX)
+      add_relation(IndexGetRelation(object_id, true));
+    if (get_rel_relkind(object_id) != RELKIND_SEQUENCE) return;
+    Oid table_id = InvalidOid;
+    if (int32 column = 0; sequenceIsOwned(object_id, DEPENDENCY_INTERNAL, &table_id, &column))
+      add_relation(table_id);
+    report_sequence_owner(object_id);
+  } else if (class_id != ProcedureRelationId && class_id != NamespaceRelationId) {
+    return;
+  }
+  std::array<ScanKeyData, 2> keys{};
+  ScanKeyInit(&keys[0], Anum_pg_depend_refclassid, BTEqualStrategyNumber, F_OIDEQ, class_id);
+  ScanKeyInit(&keys[1], Anum_pg_depend_refobjid, BTEqualStrategyNumber, F_OIDEQ, object_id);
+  const Relation catalog = table_open(DependRelationId, AccessShareLock);
+  const SysScanDesc scan =
+      systable_beginscan(catalog, DependReferenceIndexId, true, nullptr, keys.size(), keys.data());
+  while (const HeapTuple tuple = systable_getnext(scan)) {
+    const auto* dependency = static_cast<Form_pg_depend>(GETSTRUCT(tuple));
+    add_rule_owner(dependency->classid, dependency->objid);
+    if (class_id == NamespaceRelationId) add_users(dependency->classid, dependency->objid);
+  }
+  systable_endscan(scan);
+  table_close(catalog, AccessShareLock);
+}
+
+}  // namespace
+
+void record_dependent_rules(const std::function<void()>& run_statement) {
+  is_recording = true;
+  const absl::Cleanup stop_recording = [] {
+    is_recording = false;
+    affected_relation_ids = NIL;
+  };
+  run_statement();
+  pg_call([] { CommandCounterIncrement(); });
+  foreach_oid(relation_id, affected_relation_ids) {
+    if (!pg_call([&] { return is_nyala_relation(relation_id); })) continue;
+    pb::TableChange change;
+    *change.mutable_set_sql_rules() =
+        read_relation_rules(OpenRelation(relation_id, AccessShareLock).get_relation());
+    record_table_change(relation_id, get_table_name(relation_id), std::move(change));
+  }
+}
+
+void report_sequence_owner(Oid sequence_id) {
+  if (!is_recording || get_rel_relkind(sequence_id) != RELKIND_SEQUENCE) return;
+  Oid table_id = InvalidOid;
+  if (int32 column = 0; sequenceIsOwned(sequence_id, DEPENDENCY_AUTO, &table_id, &column))
+    add_relation(table_id);
+}
+
+void report_object_change(ObjectAccessType access, Oid class_id, Oid object_id) {
+  if (!is_recording) return;
+  if (access == OAT_DROP) add_rule_owner(class_id, object_id);
+  if (access == OAT_DROP && class_id == RelationRelationId) report_sequence_owner(object_id);
+  if (access == OAT_POST_ALTER) add_users(class_id, object_id);
+}
+
+}  // namespace nyala

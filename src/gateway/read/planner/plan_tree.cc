@@ -1,0 +1,67 @@
+#include "gateway/read/planner/plan_tree.h"
+
+namespace nyala {
+
+void visit_children(Plan* plan, absl::FunctionRef<void(Plan*&)> visit) {
+  check_stack_depth();
+  const auto visit_list = [&](List* children) {
+    for (int index = 0; index < list_length(children); ++index) {
+      auto* child = static_cast<Plan*>(list_nth(children, index));
+      visit(child);
+      lfirst(list_nth_cell(children, index)) = child;
+    }
+  };
+  switch (nodeTag(plan)) {
+    case T_Append:
+      return visit_list(castNode(Append, plan)->appendplans);
+    case T_MergeAppend:
+      return visit_list(castNode(MergeAppend, plan)->mergeplans);
+    case T_SubqueryScan:
+      return visit(castNode(SubqueryScan, plan)->subplan);
+    case T_CustomScan:
+      visit_list(castNode(CustomScan, plan)->custom_plans);
+      break;
+    default:
+      break;
+  }
+  if (plan->lefttree != nullptr) visit(plan->lefttree);
+  if (plan->righttree != nullptr) visit(plan->righttree);
+}
+
+void visit_nodes(Plan* plan, absl::FunctionRef<void(Plan*)> visit) {
+  if (plan == nullptr) return;
+  visit_children(plan, [&](Plan* child) { visit_nodes(child, visit); });
+  visit(plan);
+}
+
+bool contains_node(Plan* plan, absl::FunctionRef<bool(Plan*)> is_match) {
+  bool has_match = false;
+  visit_nodes(plan, [&](Plan* node) { has_match = has_match || is_match(node); });
+  return has_match;
+}
+
+bool is_custom_node(const Plan* plan, const CustomScanMethods& methods) {
+  return IsA(plan, CustomScan) && reinterpret_cast<const CustomScan*>(plan)->methods == &methods;
+}
+
+CustomScan* make_parent_node(Plan* input, const CustomScanMethods& methods) {
+  CustomScan* node = makeNode(CustomScan);
+  Plan& plan = node->scan.plan;
+  plan.disabled_nodes = input->disabled_nodes;
+  plan.startup_cost = input->startup_cost;
+  plan.total_cost = input->total_cost;
+  plan.plan_rows = input->plan_rows;
+  plan.plan_width = input->plan_width;
+  plan.extParam = bms_copy(input->extParam);
+  plan.allParam = bms_copy(input->allParam);
+  plan.lefttree = input;
+  foreach_node(TargetEntry, output, input->targetlist) {
+    TargetEntry* column = flatCopyTargetEntry(output);
+    column->expr = reinterpret_cast<Expr*>(makeVarFromTargetEntry(OUTER_VAR, output));
+    plan.targetlist = lappend(plan.targetlist, column);
+  }
+  node->methods = &methods;
+  return node;
+}
+
+}  // namespace nyala

@@ -1,0 +1,50 @@
+// Rows as the current transaction sees them: the stored row with the buffered operations applied.
+// Requires C++ mode.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/scan.h"
+#include "gateway/transaction/buffer/write_buffer.h"
+
+namespace nyala {
+
+/// Applies one row of `batch` to `row` as a tablet would, without regard to unchanged_since.
+/// `cause` receives the error of a failed program.
+RowOutcome apply_operation(const Schema& schema, const WriteBatch& batch, size_t batch_row,
+                           std::optional<Row>& row, std::optional<Error>* cause = nullptr);
+
+/// Returns the stored columns on which the outcome of an operation can depend.
+std::vector<ColumnId> list_input_columns(const WriteSpec& spec);
+
+struct RowRequest {
+  /// Encoded, in any order and with any duplicates.
+  std::vector<std::string> keys;
+  /// The columns to read besides the key.
+  std::vector<ColumnId> columns;
+  /// The number of buffered operations that are visible.
+  OperationIndex operation_limit = 0;
+  /// The latest snapshot if absent.
+  std::optional<Snapshot> snapshot;
+  /// A hint that the keys are new.
+  bool expects_absence = false;
+  /// A row with many operations may be as an earlier call saw it. Then its operations are not
+  /// repeated, even if other transactions keep changing it.
+  bool accepts_stale_rows = false;
+  /// The subtransaction whose rollback drops the caller's checks of the result.
+  SubTransactionId check_subtransaction_id = InvalidSubTransactionId;
+  /// False if the client learns only whether the rows exist.
+  bool reveals_values = true;
+};
+
+/// Returns the rows by encoded key. A key with no stored row and no buffered operation is left out.
+/// `read_timestamp` receives the timestamp of the stored rows, or kMaxTimestamp if none was read.
+absl::flat_hash_map<std::string, PendingRow> read_pending_rows(Relation relation,
+                                                               RowRequest request,
+                                                               Timestamp* read_timestamp = nullptr);
+
+}  // namespace nyala

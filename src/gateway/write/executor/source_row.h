@@ -1,0 +1,69 @@
+// Decodes the source rows of a WritePlan.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/data/schema.h"
+#include "gateway/write/executor/row_constraints.h"
+#include "gateway/write/planner/write_plan.h"
+
+namespace nyala {
+
+/// Converts a Datum of another type than its column's, such as a bigint for an integer column.
+/// Returns nothing if the column cannot hold the value. Requires PostgreSQL mode.
+std::optional<ValueView> convert_operand(Type column_type, Oid operand_type, Datum datum);
+
+/// Returns the value of `column` in `row`, a virtual tuple of the table. Requires PostgreSQL mode.
+ValueView get_slot_value(const TupleTableSlot* row, const ColumnSchema& column);
+
+/// Returns a virtual tuple of the table whose attributes are all NULL. Requires PostgreSQL mode.
+TupleTableSlot* create_row_slot(Relation relation, EState* executor);
+
+/// Allocates in the per-tuple memory of `context` while it exists, and then frees that memory.
+class RowMemoryScope {
+ public:
+  explicit RowMemoryScope(ExprContext* context)
+      : row_memory_(context->ecxt_per_tuple_memory),
+        caller_memory_(MemoryContextSwitchTo(row_memory_)) {}
+  ~RowMemoryScope() {
+    MemoryContextSwitchTo(caller_memory_);
+    MemoryContextReset(row_memory_);
+  }
+  RowMemoryScope(const RowMemoryScope&) = delete;
+  RowMemoryScope& operator=(const RowMemoryScope&) = delete;
+
+ private:
+  MemoryContext row_memory_;
+  MemoryContext caller_memory_;
+};
+
+/// The current source row. The constructor requires C++ mode, and the methods PostgreSQL mode.
+class SourceRow {
+ public:
+  SourceRow(const WritePlan& plan, Relation relation, const Schema& schema, EState* executor);
+
+  /// Makes `slot` the current row, also in the executor's expression context. Returns false if no
+  /// row can have its key. Values refer to `slot` and to per-tuple memory.
+  bool load_row(TupleTableSlot* slot);
+  /// For an insertion, raises an error if the proposed row is invalid.
+  void enforce_constraints() const;
+
+  /// The row that an insertion proposes.
+  TupleTableSlot* get_proposed_row() const { return proposed_row_; }
+  std::span<const ValueView> get_key_values() const { return key_values_; }
+  /// Valid until the next call.
+  const std::string& encode_key();
+
+ private:
+  const WritePlan& plan_;
+  ExprContext* context_;
+  std::vector<const ColumnSchema*> key_columns_;
+  TupleTableSlot* proposed_row_ = nullptr;
+  std::optional<RowConstraints> constraints_;
+  std::vector<ValueView> key_values_;
+  std::string key_;
+};
+
+}  // namespace nyala

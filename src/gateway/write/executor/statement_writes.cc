@@ -1,0 +1,366 @@
+#include "gateway/write/executor/statement_writes.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/data/row_program.h"
+#include "gateway/backend_client.h"
+#include "gateway/catalog/table_cache.h"
+#include "gateway/transaction/buffer/column_rows.h"
+#include "gateway/transaction/buffer/pending_rows.h"
+#include "gateway/transaction/commit_settings.h"
+#include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/range_coverage.h"
+#include "gateway/transaction/write_errors.h"
+
+namespace nyala {
+namespace {
+
+constexpr size_t kMaxBatchRows = 32768;
+constexpr size_t kMaxBatchBytes = 4 << 20;
+
+/// Returns the outcomes that the command tag counts.
+OutcomeSet get_applied_outcomes(OperationKind kind) {
+  if (kind == OperationKind::kInsert) return {RowOutcome::kInserted};
+  return {RowOutcome::kInserted, RowOutcome::kUpdated, RowOutcome::kDeleted};
+}
+
+OutcomeSet get_skipped_outcomes(OperationKind kind) {
+  if (kind == OperationKind::kInsert) return {RowOutcome::kDuplicateKey};
+  return {RowOutcome::kSkipped, RowOutcome::kNotFound};
+}
+
+/// True if the outcome for an existing row can depend on its values, other than by an overflow.
+bool has_condition(const WriteSpec& spec) {
+  const auto is_guard = [](const Assignment& assignment) {
+    return assignment.guard != VersionGuard::kNone;
+  };
+  if (std::ranges::any_of(spec.assignments, is_guard)) return true;
+  if (spec.program.empty()) return false;
+  const auto program = get_or_throw(decode_row_program(spec.program));
+  return !program->conditions.empty() || !program->checks.empty();
+}
+
+bool is_always_applied(const Schema& schema, const WriteBatch& batch) {
+  std::vector<uint32_t> rows(batch.rows.row_count);
+  std::iota(rows.begin(), rows.end(), 0);
+  std::string encoded;
+  OperationEncoder(batch).append_run(encoded, rows);
+  OperationReader reader;
+  reader.reset_input(encoded);
+  reader.advance_run();
+  return get_applied_outcomes(batch.spec.kind).has_all(find_possible_outcomes(schema, reader));
+}
+
+/// Returns a version of `table` that has every range of the keys of `rows`. The tablets confirm it,
+/// so the masters are needed only if the table has changed.
+TableHandle confirm_ranges(const TableHandle& table, const ColumnBatch& rows) {
+  const Schema& schema = table->schema;
+  std::vector<std::string> keys = encode_keys(rows, schema.key_columns.size());
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  ScanPlan plan{.keys = std::move(keys), .limit = 1};
+  get_or_throw(get_backend_client().collect_rows(table, std::move(plan), {}));
+  return get_backend_client().get_async_client().get_newest_table(table);
+}
+
+}  // namespace
+
+BatchBuilder::BatchBuilder(const Schema& schema, WriteSpec spec, ChunkOptions options)
+    : batch{.spec = std::move(spec)}, options(options) {
+  std::vector<Column>& columns = batch.rows.columns;
+  columns.reserve(schema.key_columns.size() + batch.spec.get_value_count());
+  for (const ColumnId id : schema.key_columns) columns.emplace_back(schema.find_column(id)->type);
+  for (const Assignment& assignment : batch.spec.assignments) {
+    columns.emplace_back(schema.find_column(assignment.column)->type);
+  }
+  for (const Type type : batch.spec.parameter_types) columns.emplace_back(type);
+}
+
+void BatchBuilder::append_row(std::span<const ValueView> values) {
+  Column* column = batch.rows.columns.data();
+  for (const ValueView& value : values) {
+    if (const auto* integer = std::get_if<int64_t>(&value)) {
+      column->append_int64(*integer);
+    } else if (const auto* bytes = std::get_if<std::string_view>(&value)) {
+      column->append_bytes(*bytes);
+      size_bytes += bytes->size();
+    } else {
+      column->append_value(value);
+    }
+    ++column;
+  }
+  size_bytes += values.size() * sizeof(int64_t);
+  ++batch.rows.row_count;
+}
+
+bool BatchBuilder::is_full() const {
+  return batch.rows.row_count >= kMaxBatchRows || size_bytes >= kMaxBatchBytes;
+}
+
+StatementWrites::StatementWrites(Relation relation, bool is_immediate)
+    : relation_(relation),
+      local_table_(get_relation_table(relation)),
+      table_(open_table_for_write(relation)),
+      is_immediate_(is_immediate),
+      origin_{.command_id = pg_call([] { return GetCurrentCommandId(true); }),
+              .subtransaction_id = GetCurrentSubTransactionId()},
+      user_id_(GetUserId()) {
+  // This makes the statements that call this one buffer their rows.
+  get_transaction().report_table_use(relation, origin_.command_id);
+  first_operation_ = get_transaction().get_writes().get_operation_count();
+  if (table_ != nullptr)
+    get_transaction().get_writes().set_stored_table(RelationGetRelid(relation), table_);
+}
+
+bool StatementWrites::has_nested_operations() const {
+  return get_transaction().get_writes().get_operation_count() !=
+         first_operation_ + own_operation_count_;
+}
+
+bool StatementWrites::is_written_by_function(std::string_view key,
+                                             OperationIndex first_operation) const {
+  if (!has_nested_operations()) return false;
+  WriteBuffer& buffer = get_transaction().get_writes();
+  bool is_nested = false;
+  for (auto operation = buffer.find_last_operation(RelationGetRelid(relation_), key,
+                                                   buffer.get_operation_count());
+       operation && *operation >= first_operation;
+       operation = buffer.find_previous_operation(*operation)) {
+    const WriteChunk& chunk = buffer.find_chunk(*operation);
+    if (!chunk.options.is_lock_only) {
+      is_nested = !std::ranges::binary_search(own_chunks_, chunk.first_operation);
+    }
+  }
+  return is_nested;
+}
+
+void StatementWrites::report_read(CommandId command_id, Timestamp timestamp, bool is_self_read) {
+  if (command_id > origin_.command_id) {
+    has_nested_read_ = true;
+  } else {
+    source_timestamp_ = std::min(source_timestamp_, timestamp);
+    has_self_read_ |= is_self_read && are_row_locks_checked();
+  }
+}
+
+void StatementWrites::check_range_partitions(WriteBatch& batch) {
+  const Oid relation_id = RelationGetRelid(relation_);
+  const PendingDdl& ddl = get_transaction().get_ddl();
+  const PendingDefinition pending = ddl.get_definition(relation_id);
+  // A truncated table keeps its ranges.
+  TableHandle stored = table_ != nullptr ? table_ : open_stored_table(relation_id);
+  const std::optional<uint32_t> key_index =
+      stored != nullptr ? stored->partition_schema.range_key_index : pending.range_key_index;
+  if (!key_index) return;
+  const ColumnBatch& rows = batch.rows;
+  const auto find_rows = [&] {
+    return pending.is_changed
+               ? find_rows_in_ranges(ddl.list_ranges(relation_id, stored.get()), *key_index, rows)
+               : find_rows_in_ranges(view_ranges(*stored), *key_index, rows);
+  };
+  if (find_rows().size() == rows.row_count) return;
+  const bool may_insert = batch.spec.kind <= OperationKind::kUpsert;
+  if (stored != nullptr) {
+    stored = may_insert ? get_or_throw(fetch_table(stored->id, get_commit_timeout()))
+                        : confirm_ranges(stored, rows);
+  }
+  if (table_ != nullptr) table_ = stored;
+  const std::vector<uint32_t> found_rows = find_rows();
+  if (found_rows.size() < rows.row_count && may_insert) {
+    throw make_missing_range_error(relation_);
+  }
+  batch.rows = select_rows(rows, found_rows);
+}
+
+void StatementWrites::validate_rows(WriteBatch& batch) {
+  get_or_throw(validate_write_batch(get_schema(), batch));
+  check_range_partitions(batch);
+}
+
+bool StatementWrites::needs_prediction(const WriteBatch& batch) const {
+  const WriteSpec& spec = batch.spec;
+  if (!is_immediate_ && !spec.program.empty()) return !is_always_applied(get_schema(), batch);
+  return !is_immediate_ && (spec.kind != OperationKind::kUpsert || has_condition(spec));
+}
+
+void StatementWrites::check_distinct_keys(std::span<const std::string> keys) {
+  constexpr size_t kPrefetchDistance = 8;
+  for (size_t row = 0; row < keys.size(); ++row) {
+    if (row + kPrefetchDistance < keys.size())
+      inserted_keys_.prefetch_key(keys[row + kPrefetchDistance]);
+    if (inserted_keys_.insert_key(keys[row], 0)++ != 0) {
+      throw make_row_error(relation_, RowOutcome::kDuplicateKey, keys[row], std::nullopt, user_id_);
+    }
+  }
+}
+
+bool StatementWrites::is_duplicate_of_conflict(const std::string& key, Timestamp read_timestamp) {
+  GatewayTransaction& transaction = get_transaction();
+  RowLocks& locks = transaction.get_row_locks();
+  if (!are_row_locks_checked() || locks.get_first_read_time() >= read_timestamp ||
+      !find_existing_keys(table_, {key}, locks.get_first_read_time()).empty()) {
+    return false;
+  }
+  if (transaction.detect_concurrent_writes(transaction.get_writes().get_operation_count()))
+    return true;
+  locks.advance_first_read_time(read_timestamp);
+  return false;
+}
+
+std::vector<bool> StatementWrites::predict_outcomes(BatchBuilder& builder) {
+  const WriteBatch& batch = builder.batch;
+  const bool is_insert = batch.spec.kind == OperationKind::kInsert;
+  // The keys that a statement inserts are distinct, unless a function deletes one in between.
+  const bool has_distinct_keys = is_insert && !has_nested_operations();
+  RowRequest request{.keys = encode_keys(batch.rows, get_schema().key_columns.size()),
+                     .columns = list_input_columns(batch.spec),
+                     .operation_limit = has_distinct_keys
+                                            ? first_operation_
+                                            : get_transaction().get_writes().get_operation_count(),
+                     .expects_absence = is_insert,
+                     .accepts_stale_rows = true,
+                     .check_subtransaction_id = origin_.subtransaction_id,
+                     .reveals_values = has_condition(batch.spec)};
+  if (builder.options.is_plain_insert && has_distinct_keys) check_distinct_keys(request.keys);
+  Timestamp& read_timestamp = builder.options.read_timestamp;
+  auto pending_rows = read_pending_rows(relation_, std::move(request), &read_timestamp);
+  get_transaction().report_write_read(read_timestamp, has_condition(batch.spec));
+  std::vector<bool> is_row_applied(batch.rows.row_count, true);
+  if (has_distinct_keys && pending_rows.empty()) return is_row_applied;
+
+  std::string key;
+  for (uint32_t row = 0; row < batch.rows.row_count; ++row) {
+    key.clear();
+    append_row_key(key, batch.rows, get_schema().key_columns.size(), row);
+    std::optional<Error> cause;
+    const RowOutcome outcome =
+        apply_operation(get_schema(), batch, row, pending_rows[key].row, &cause);
+    if (!builder.options.allowed_outcomes.has_outcome(outcome)) {
+      if (outcome == RowOutcome::kDuplicateKey && !pending_rows[key].last_operation &&
+          is_duplicate_of_conflict(key, read_timestamp)) {
+        if (!get_transaction().is_retriable()) throw make_conflict_error();
+        // No handler sees an error. The statement is repeated instead.
+        get_transaction().require_retry();
+        return std::vector(batch.rows.row_count, true);
+      }
+      throw make_row_error(relation_, outcome, key, cause, user_id_);
+    }
+    is_row_applied[row] = is_applied(outcome);
+    if (outcome == RowOutcome::kInserted) pending_rows[key].last_operation = first_operation_;
+  }
+  return is_row_applied;
+}
+
+// A skipped operation becomes its own check: the commit fails if the tablet would apply it.
+void StatementWrites::remove_skipped_rows(WriteBatch& batch,
+                                          const std::vector<bool>& is_row_applied) {
+  std::vector<uint32_t> applied_rows;
+  std::vector<uint32_t> skipped_rows;
+  for (uint32_t row = 0; row < batch.rows.row_count; ++row) {
+    (is_row_applied[row] ? applied_rows : skipped_rows).push_back(row);
+  }
+  if (skipped_rows.empty()) return;
+  if (table_ != nullptr && is_atomic_commit_enabled()) {
+    WriteBatch skipped{batch.spec, select_rows(batch.rows, skipped_rows)};
+    const OutcomeSet outcomes = get_skipped_outcomes(batch.spec.kind);
+    if (batch.spec.kind == OperationKind::kUpsert) {
+      append_operations(std::move(skipped),
+                        {.allowed_outcomes = outcomes, .is_predicted = true, .is_lock_only = true});
+    } else {
+      append_checks(std::move(skipped), outcomes);
+    }
+  }
+  batch.rows = select_rows(batch.rows, applied_rows);
+}
+
+void StatementWrites::append_operations(WriteBatch batch, ChunkOptions options) {
+  if (!scan_timestamp_ || table_ == nullptr) return append_chunk(std::move(batch), options);
+  WriteBuffer& buffer = get_transaction().get_writes();
+  const Oid relation_id = RelationGetRelid(relation_);
+  if (has_nested_operations() || buffer.has_operations(relation_id, first_operation_)) {
+    // A row that this transaction inserts gets the commit's timestamp.
+    std::vector<uint32_t> written_rows;
+    std::vector<uint32_t> stored_rows;
+    const auto keys = encode_keys(batch.rows, get_schema().key_columns.size());
+    for (uint32_t row = 0; row < keys.size(); ++row) {
+      const auto operation =
+          buffer.find_last_operation(relation_id, keys[row], buffer.get_operation_count());
+      (operation ? written_rows : stored_rows).push_back(row);
+    }
+    append_chunk({batch.spec, select_rows(batch.rows, written_rows)}, options);
+    batch.rows = select_rows(batch.rows, stored_rows);
+  }
+  batch.spec.inserted_by = scan_timestamp_;
+  append_chunk(std::move(batch), options);
+}
+
+void StatementWrites::append_chunk(WriteBatch batch, ChunkOptions options) {
+  const size_t row_count = batch.rows.row_count;
+  if (row_count == 0) return;
+  options.has_stored_table = table_ != nullptr;
+  WriteBuffer& buffer = get_transaction().get_writes();
+  own_chunks_.push_back(buffer.get_operation_count());
+  buffer.append_chunk(RelationGetRelid(relation_), std::move(batch), options, origin_);
+  own_operation_count_ += row_count;
+}
+
+void StatementWrites::append_checks(WriteBatch batch, OutcomeSet allowed_outcomes) {
+  if (batch.rows.row_count == 0) return;
+  WriteBuffer& buffer = get_transaction().get_writes();
+  WriteChunk& check =
+      buffer.append_check(RelationGetRelid(relation_), ChunkRole::kStatementCheck, std::move(batch),
+                          allowed_outcomes, buffer.get_operation_count());
+  check.subtransaction_id = origin_.subtransaction_id;
+}
+
+void StatementWrites::buffer_blind_rows(BatchBuilder& builder) {
+  if (builder.batch.rows.row_count == 0) return;
+  BatchBuilder full = std::exchange(builder, {get_schema(), builder.batch.spec, builder.options});
+  const OperationKind kind = full.batch.spec.kind;
+  if (kind == OperationKind::kInsert && !full.options.is_plain_insert) {
+    full.options.allowed_outcomes.add_outcome(RowOutcome::kDuplicateKey);
+  }
+  validate_rows(full.batch);
+  if (needs_prediction(full.batch)) {
+    remove_skipped_rows(full.batch, predict_outcomes(full));
+    full.options.is_predicted = true;
+    full.options.has_condition = has_condition(full.batch.spec);
+    if (is_atomic_commit_enabled()) full.options.allowed_outcomes = get_applied_outcomes(kind);
+  }
+  row_count_ += full.batch.rows.row_count;
+  append_operations(std::move(full.batch), full.options);
+}
+
+void StatementWrites::buffer_evaluated_rows(BatchBuilder& builder, Timestamp read_timestamp) {
+  if (builder.batch.rows.row_count == 0) return;
+  WriteBatch batch = std::exchange(builder, {get_schema(), builder.batch.spec, {}}).batch;
+  validate_rows(batch);
+  row_count_ += batch.rows.row_count;
+  batch.spec.is_rewrite =
+      batch.spec.kind == OperationKind::kUpdate && batch.spec.assignments.empty();
+  const OutcomeSet outcomes = get_applied_outcomes(batch.spec.kind);
+  append_operations(std::move(batch), {.read_timestamp = read_timestamp,
+                                       .allowed_outcomes = outcomes,
+                                       .is_predicted = true,
+                                       .is_evaluated = true});
+}
+
+void StatementWrites::buffer_locked_rows(BatchBuilder& builder) {
+  if (builder.batch.rows.row_count == 0) return;
+  WriteBatch batch = std::exchange(builder, {get_schema(), builder.batch.spec, {}}).batch;
+  // No query follows an immediate statement.
+  if (is_immediate_ || table_ == nullptr || !are_row_locks_checked()) return;
+  append_operations(
+      std::move(batch),
+      {.allowed_outcomes = {RowOutcome::kSkipped}, .is_predicted = true, .is_lock_only = true});
+}
+
+RowChecks StatementWrites::create_checks(std::span<const ColumnId> columns) {
+  return {get_schema(), table_, columns, [this](WriteBatch batch, OutcomeSet allowed_outcomes) {
+            check_range_partitions(batch);
+            append_checks(std::move(batch), allowed_outcomes);
+          }};
+}
+
+}  // namespace nyala

@@ -1,0 +1,119 @@
+// Moves the operations and checks of one statement to the transaction's buffer, and counts them.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "gateway/catalog/relation_table.h"
+#include "gateway/postgres/error_bridge.h"
+#include "gateway/transaction/buffer/write_buffer.h"
+#include "gateway/transaction/row_checks.h"
+#include "gateway/transaction/row_locks.h"
+
+namespace nyala {
+
+/// Collects operations that share a WriteSpec.
+struct BatchBuilder {
+  BatchBuilder(const Schema& schema, WriteSpec spec, ChunkOptions options);
+
+  /// `values` are the key, then one value per assignment and parameter.
+  void append_row(std::span<const ValueView> values);
+  bool is_full() const;
+
+  WriteBatch batch;
+  ChunkOptions options;
+  size_t size_bytes = 0;
+};
+
+/// A statement is immediate if the transaction commits before the client sees its result. Its blind
+/// writes then need no read. Otherwise their outcomes are predicted from a read, and the commit
+/// requires those outcomes. Requires C++ mode.
+class StatementWrites {
+ public:
+  StatementWrites(Relation relation, bool is_immediate);
+
+  Relation get_relation() const { return relation_; }
+  const Schema& get_schema() const { return local_table_->schema; }
+  /// Null if this transaction created or truncated the table.
+  const TableHandle& get_table() const { return table_; }
+  Oid get_user_id() const { return user_id_; }
+  SubTransactionId get_subtransaction_id() const { return origin_.subtransaction_id; }
+  CommandId get_command_id() const { return origin_.command_id; }
+  /// The operations of the statement and of its functions are those from this index on.
+  OperationIndex get_first_operation() const { return first_operation_; }
+  /// True if a function that the statement called has written any table.
+  bool has_nested_operations() const;
+  /// True if, from `first_operation` on, such a function wrote the row before the statement did.
+  bool is_written_by_function(std::string_view key, OperationIndex first_operation) const;
+
+  /// Records a scan. `is_self_read` means that it reads the written table for the assigned values.
+  void report_read(CommandId command_id, Timestamp timestamp, bool is_self_read);
+  /// True if such a scan has used the statement's own snapshot. A write that stems from it must not
+  /// replace a later value.
+  bool has_self_read() const { return has_self_read_; }
+  /// True if a function has read a table under a snapshot of its own.
+  bool has_nested_read() const { return has_nested_read_; }
+  /// The timestamp of the statement's own snapshot, or kMaxTimestamp if it has read none.
+  Timestamp get_source_timestamp() const { return source_timestamp_; }
+
+  /// Declares that the rows were found at `timestamp`, so that no later row with one of their keys
+  /// is written.
+  void set_scan_timestamp(Timestamp timestamp) { scan_timestamp_ = timestamp; }
+  bool has_scan_timestamp() const { return static_cast<bool>(scan_timestamp_); }
+  /// True if another transaction can write the rows after the statement has returned, where
+  /// PostgreSQL would make it wait, and no check of the whole row detects that.
+  bool allows_later_writes() const { return !is_immediate_ && are_row_locks_checked(); }
+
+  /// Moves the rows of `builder` to the transaction's buffer. Throws for an invalid row, and for a
+  /// predicted duplicate key or overflow. Requires distinct keys, except in a plain insert.
+  void buffer_blind_rows(BatchBuilder& builder);
+  /// The same for rows whose outcome is known because they were read.
+  void buffer_evaluated_rows(BatchBuilder& builder, Timestamp read_timestamp);
+  /// The same for existing rows that an upsert skips, which PostgreSQL locks nevertheless.
+  /// `builder` holds updates without assignments.
+  void buffer_locked_rows(BatchBuilder& builder);
+  /// Returns a builder of checks that the tablets evaluate after the operations that are buffered
+  /// when the checks are flushed.
+  RowChecks create_checks(std::span<const ColumnId> columns);
+
+  /// The number of the command tag. For an immediate statement it includes the operations that the
+  /// commit will skip.
+  uint64_t get_row_count() const { return row_count_; }
+
+ private:
+  void validate_rows(WriteBatch& batch);
+  void check_range_partitions(WriteBatch& batch);
+  bool needs_prediction(const WriteBatch& batch) const;
+  void check_distinct_keys(std::span<const std::string> keys);
+  /// True if the stored row with `key` may stem from a transaction that PostgreSQL would have made
+  /// wait for this one.
+  bool is_duplicate_of_conflict(const std::string& key, Timestamp read_timestamp);
+  /// Returns for each row whether it would be applied now, and sets the builder's read_timestamp.
+  std::vector<bool> predict_outcomes(BatchBuilder& builder);
+  void remove_skipped_rows(WriteBatch& batch, const std::vector<bool>& is_row_applied);
+  void append_operations(WriteBatch batch, ChunkOptions options);
+  void append_chunk(WriteBatch batch, ChunkOptions options);
+  void append_checks(WriteBatch batch, OutcomeSet allowed_outcomes);
+
+  Relation relation_;
+  std::shared_ptr<const RelationTable> local_table_;
+  TableHandle table_;
+  const bool is_immediate_;
+  const WriteOrigin origin_;
+  /// A function that causes rows to be buffered may run as another role.
+  const Oid user_id_;
+  OperationIndex first_operation_ = 0;
+  /// The first index of each chunk of the statement's own operations, in ascending order.
+  std::vector<OperationIndex> own_chunks_;
+  uint64_t own_operation_count_ = 0;
+  bool has_nested_read_ = false;
+  bool has_self_read_ = false;
+  Timestamp source_timestamp_ = kMaxTimestamp;
+  Timestamp scan_timestamp_;
+  /// Of a plain insert.
+  KeyIndex inserted_keys_;
+  uint64_t row_count_ = 0;
+};
+
+}  // namespace nyala

@@ -1,0 +1,224 @@
+#include "gateway/write/retry/client_protocol.h"
+
+#include <array>
+#include <utility>
+
+#include "gateway/transaction/gateway_transaction.h"
+
+extern "C" {
+#include <access/printtup.h>
+#include <commands/prepare.h>
+#include <libpq/libpq.h>
+#include <libpq/pqformat.h>
+#include <libpq/protocol.h>
+#include <storage/buffile.h>
+#include <tcop/tcopprot.h>
+#include <utils/timeout.h>
+#include <utils/timestamp.h>
+}
+
+namespace nyala {
+namespace {
+
+/// The type and the length.
+constexpr ssize_t kFlushMessageBytes = 5;
+
+const PQcommMethods* socket_methods = nullptr;
+
+/// The effects of the messages that is_sync_next consumed, which follow the reply to Execute.
+bool has_consumed_flush = false;
+/// StringInfo in MessageContext.
+List* consumed_close_messages = NIL;
+
+/// The body of a CommandComplete message that waits for the next message or flush.
+std::array<char, COMPLETION_TAG_BUFSIZE> held_completion;
+size_t held_completion_bytes = 0;
+bool is_committing_at_sync = false;
+
+BufFile* held_copy_output = nullptr;
+
+void send_held_completion() {
+  is_committing_at_sync = false;
+  if (const size_t size_bytes = std::exchange(held_completion_bytes, 0)) {
+    socket_methods->putmessage(PqMsg_CommandComplete, held_completion.data(), size_bytes);
+  }
+}
+
+void process_close_message(StringInfo message) {
+  const int kind = pq_getmsgbyte(message);
+  const char* name = pq_getmsgstring(message);
+  pq_getmsgend(message);
+  if (kind == 'S') {
+    // Only PostgreSQL can drop the unnamed statement, which it does at the next Parse message.
+    if (name[0] != '\0') DropPreparedStatement(name, false);
+  } else if (kind != 'P') {
+    ereport(ERROR, errcode(ERRCODE_PROTOCOL_VIOLATION),
+            errmsg("invalid CLOSE message subtype %d", kind));
+  } else if (const Portal portal = GetPortalByName(name)) {
+    // PostgreSQL may still log the parameters of the executed portal, which are in its memory.
+    const MemoryContext empty_memory = AllocSetContextCreateInternal(
+        MemoryContextGetParent(portal->portalContext), "Nyala closed portal", ALLOCSET_SMALL_SIZES);
+    MemoryContextSetIdentifier(portal->portalContext, nullptr);
+    MemoryContextSetParent(std::exchange(portal->portalContext, empty_memory), MessageContext);
+    PortalDrop(portal, false);
+  }
+  pq_putemptymessage(PqMsg_CloseComplete);
+}
+
+int put_message(char type, const char* data, size_t size_bytes) {
+  if (held_copy_output != nullptr &&
+      (type == PqMsg_CopyOutResponse || type == PqMsg_CopyData || type == PqMsg_CopyDone)) {
+    BufFileWrite(held_copy_output, &type, sizeof(type));
+    BufFileWrite(held_copy_output, &size_bytes, sizeof(size_bytes));
+    BufFileWrite(held_copy_output, data, size_bytes);
+    return 0;
+  }
+  if (type == PqMsg_ErrorResponse && is_committing_at_sync) held_completion_bytes = 0;
+  send_held_completion();
+  int status = 0;
+  if (type == PqMsg_CommandComplete && size_bytes <= held_completion.size() &&
+      get_transaction().has_changes()) {
+    std::copy_n(data, size_bytes, held_completion.data());
+    held_completion_bytes = size_bytes;
+  } else {
+    status = socket_methods->putmessage(type, data, size_bytes);
+  }
+  if (type != PqMsg_CommandComplete && type != PqMsg_PortalSuspended &&
+      type != PqMsg_ErrorResponse) {
+    return status;
+  }
+  const bool needs_flush = std::exchange(has_consumed_flush, false);
+  const List* close_messages = std::exchange(consumed_close_messages, NIL);
+  // After an error, PostgreSQL flushes, and ignores all messages before Sync.
+  if (type == PqMsg_ErrorResponse) return status;
+  foreach_ptr(StringInfoData, message, close_messages) process_close_message(message);
+  return status == 0 && needs_flush ? pq_flush() : status;
+}
+
+void handle_transaction_event(XactEvent event, void*) {
+  if (event != XACT_EVENT_PRE_COMMIT) return;
+  is_committing_at_sync = held_completion_bytes != 0 && debug_query_string == nullptr;
+}
+
+/// Returns the type of the next message. The client's idle time is not the statement's.
+int peek_message_type() {
+  if (pq_buffer_remaining_data() > 0 || !get_timeout_active(STATEMENT_TIMEOUT))
+    return pq_peekbyte();
+  const TimestampTz remaining_microseconds =
+      get_timeout_finish_time(STATEMENT_TIMEOUT) - GetCurrentTimestamp();
+  disable_timeout(STATEMENT_TIMEOUT, true);
+  const int message_type = pq_peekbyte();
+  enable_timeout_at(STATEMENT_TIMEOUT, GetCurrentTimestamp() + remaining_microseconds);
+  return message_type;
+}
+
+void send_copy_output(BufFile* output) {
+  if (BufFileSeek(output, 0, 0, SEEK_SET) != 0) {
+    ereport(ERROR, errcode_for_file_access(), errmsg("could not rewind the output of COPY"));
+  }
+  StringInfoData body;
+  initStringInfo(&body);
+  for (char type = 0; BufFileReadMaybeEOF(output, &type, sizeof(type), true) != 0;) {
+    size_t size_bytes = 0;
+    BufFileReadExact(output, &size_bytes, sizeof(size_bytes));
+    enlargeStringInfo(&body, static_cast<int>(size_bytes));
+    BufFileReadExact(output, body.data, size_bytes);
+    pq_putmessage(type, body.data, size_bytes);
+  }
+}
+
+}  // namespace
+
+// Callbacks run in reverse order, so this one precedes that of GatewayTransaction.
+void install_reply_callbacks() { RegisterXactCallback(handle_transaction_event, nullptr); }
+
+void intercept_replies() {
+  if (socket_methods != nullptr || MyProcPort == nullptr) return;
+  socket_methods = PqCommMethods;
+  static PQcommMethods methods = *socket_methods;
+  methods.putmessage = put_message;
+  methods.flush = [] {
+    send_held_completion();
+    return socket_methods->flush();
+  };
+  PqCommMethods = &methods;
+}
+
+// Some drivers send Flush or Close between Execute and Sync. PostgreSQL can peek at only one byte,
+// so this consumes those messages, and put_message takes over their effects.
+bool is_sync_next() {
+  while (true) {
+    // After Flush, the client may send nothing more until it has the reply.
+    if (has_consumed_flush && pq_buffer_remaining_data() == 0) return false;
+    pq_startmsgread();
+    const int message_type = peek_message_type();
+    const bool is_flush =
+        message_type == PqMsg_Flush && pq_buffer_remaining_data() > kFlushMessageBytes;
+    if (!is_flush && message_type != PqMsg_Close) {
+      pq_endmsgread();
+      return message_type == PqMsg_Sync;
+    }
+    const MemoryContext caller_memory = MemoryContextSwitchTo(MessageContext);
+    const StringInfo message = makeStringInfo();
+    pq_getbyte();
+    if (pq_getmessage(message, PQ_SMALL_MESSAGE_LIMIT) != 0) {
+      ereport(FATAL, errcode(ERRCODE_PROTOCOL_VIOLATION),
+              errmsg("invalid frontend message of type %d", message_type));
+    }
+    has_consumed_flush |= is_flush;
+    if (!is_flush) consumed_close_messages = lappend(consumed_close_messages, message);
+    MemoryContextSwitchTo(caller_memory);
+  }
+}
+
+bool hold_copy_output(absl::FunctionRef<bool()> run_attempt) {
+  BufFile* const output = held_copy_output = BufFileCreateTemp(false);
+  volatile bool is_successful = false;
+  PG_TRY();
+  {
+    is_successful = run_attempt();
+  }
+  PG_FINALLY();
+  {
+    held_copy_output = nullptr;
+  }
+  PG_END_TRY();
+  if (is_successful) send_copy_output(output);
+  BufFileClose(output);
+  return is_successful;
+}
+
+void send_results(Tuplestorestate* results, TupleDesc descriptor, DestReceiver* destination) {
+  TupleTableSlot* slot = MakeSingleTupleTableSlot(descriptor, &TTSOpsMinimalTuple);
+  destination->rStartup(destination, CMD_SELECT, descriptor);
+  while (tuplestore_gettupleslot(results, true, false, slot)) {
+    CHECK_FOR_INTERRUPTS();
+    destination->receiveSlot(slot, destination);
+  }
+  destination->rShutdown(destination);
+  ExecDropSingleTupleTableSlot(slot);
+  tuplestore_rescan(results);
+}
+
+void check_output_conversion(Portal portal, Tuplestorestate* results) {
+  if (results == nullptr) return;
+  const PQcommMethods* const sending_methods = PqCommMethods;
+  PQcommMethods discarding_methods = *sending_methods;
+  discarding_methods.putmessage = [](char, const char*, size_t) { return 0; };
+  // Only the reply to a simple query, whose portal is hidden, includes the column names.
+  DestReceiver* receiver = CreateDestReceiver(portal->visible ? DestRemoteExecute : DestRemote);
+  SetRemoteDestReceiverParams(receiver, portal);
+  PqCommMethods = &discarding_methods;
+  PG_TRY();
+  {
+    send_results(results, portal->tupDesc, receiver);
+  }
+  PG_FINALLY();
+  {
+    PqCommMethods = sending_methods;
+  }
+  PG_END_TRY();
+  receiver->rDestroy(receiver);
+}
+
+}  // namespace nyala

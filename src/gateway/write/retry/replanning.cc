@@ -1,0 +1,87 @@
+#include "gateway/write/retry/replanning.h"
+
+#include <utility>
+
+#include "gateway/catalog/visible_ddl.h"
+#include "gateway/postgres/error_bridge.h"
+#include "gateway/write/retry/session_state.h"
+
+extern "C" {
+#include <commands/prepare.h>
+#include <storage/lock.h>
+#include <storage/proc.h>
+#include <tcop/pquery.h>
+#include <tcop/tcopprot.h>
+#include <utils/inval.h>
+}
+
+namespace nyala {
+namespace {
+
+/// The portal owns the locks of the execution, and the transaction those of parser and planner.
+void release_statement_locks(const PlannedStmt* planned) {
+  LockReleaseCurrentOwner(nullptr, 0);
+  const ResourceOwner portal_resources =
+      std::exchange(CurrentResourceOwner, TopTransactionResourceOwner);
+  foreach_oid(relation_id, planned->relationOids) {
+    LOCKTAG tag;
+    SET_LOCKTAG_RELATION(tag, MyDatabaseId, relation_id);
+    for (const LOCKMODE mode : {AccessShareLock, RowExclusiveLock}) {
+      while (LockHeldByMe(&tag, mode, false) && LockRelease(&tag, mode, false)) {
+      }
+    }
+  }
+  CurrentResourceOwner = portal_resources;
+}
+
+/// A prepared statement may have been parsed under other settings than the current ones.
+RawStmt* parse_portal_statement() {
+  const char* name = ActivePortal->prepStmtName;
+  const PreparedStatement* prepared =
+      name == nullptr ? nullptr : FetchPreparedStatement(name, false);
+  if (prepared != nullptr &&
+      strcmp(prepared->plansource->query_string, ActivePortal->sourceText) == 0) {
+    return copyObject(prepared->plansource->raw_parse_tree);
+  }
+  return llast_node(RawStmt, pg_parse_query(ActivePortal->sourceText));
+}
+
+List* plan_portal_statement(ParamListInfo parameters) {
+  const int parameter_count = parameters == nullptr ? 0 : parameters->numParams;
+  Oid* parameter_types = palloc_array(Oid, parameter_count);
+  for (int index = 0; index < parameter_count; ++index) {
+    parameter_types[index] = parameters->params[index].ptype;
+  }
+  const char* text = ActivePortal->sourceText;
+  List* queries = pg_analyze_and_rewrite_fixedparams(parse_portal_statement(), text,
+                                                     parameter_types, parameter_count, nullptr);
+  return pg_plan_queries(queries, text, 0, parameters);
+}
+
+}  // namespace
+
+// The replay waits for the virtual transaction ID of each earlier user of its tables, so that is
+// unlocked meanwhile. An abort does not need the lock.
+void wait_for_unblocked_ddl() {
+  VirtualXactLockTableCleanup();
+  cpp_call(wait_for_visible_ddl);
+  VirtualXactLockTableInsert({MyProc->vxid.procNumber, MyProc->vxid.lxid});
+  AcceptInvalidationMessages();
+}
+
+bool replan_write(QueryDesc* query) {
+  // Another portal may depend on the same locks.
+  if (list_open_cursors() != NIL) return false;
+  ExecutorFinish(query);
+  ExecutorEnd(query);
+  release_statement_locks(query->plannedstmt);
+  clear_write_uses();
+  wait_for_unblocked_ddl();
+  const List* plans = plan_portal_statement(query->params);
+  if (list_length(plans) != 1) return false;
+  query->plannedstmt = linitial_node(PlannedStmt, plans);
+  ExecutorStart(query, 0);
+  return ActivePortal->tupDesc == nullptr || equalRowTypes(ActivePortal->tupDesc, query->tupDesc);
+}
+
+}  // namespace nyala

@@ -1,0 +1,94 @@
+#include "gateway/write/retry/session_state.h"
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "gateway/postgres/error_bridge.h"
+#include "gateway/sequence/sequence_functions.h"
+#include "gateway/write/retry/session_locks.h"
+
+extern "C" {
+#include <commands/prepare.h>
+#include <tcop/pquery.h>
+#include <utils/portal.h>
+}
+
+namespace nyala {
+namespace {
+
+bool may_have_held_cursors = false;
+/// Of the cursors that were held before the first attempt, by name: the position, and whether it is
+/// after the last row.
+std::map<std::string, std::pair<uint64, bool>> cursor_positions;
+bool is_tracking = false;
+/// The statements that the attempts have prepared.
+std::set<std::string> prepared_names;
+bool has_lost_prepared_statement = false;
+
+}  // namespace
+
+void report_utility_statement(Node* statement) {
+  may_have_held_cursors |= IsA(statement, DeclareCursorStmt) &&
+                           (castNode(DeclareCursorStmt, statement)->options & CURSOR_OPT_HOLD) != 0;
+  if (!is_tracking) return;
+  if (IsA(statement, PrepareStmt)) {
+    const char* name = castNode(PrepareStmt, statement)->name;
+    if (FetchPreparedStatement(name, false) == nullptr)
+      cpp_call([&] { prepared_names.insert(name); });
+  } else if (IsA(statement, DeallocateStmt)) {
+    const char* name = castNode(DeallocateStmt, statement)->name;
+    has_lost_prepared_statement |=
+        name == nullptr || !cpp_call([&] { return prepared_names.contains(name); });
+  }
+}
+
+void start_tracking_session_state() {
+  cursor_positions.clear();
+  prepared_names.clear();
+  has_lost_prepared_statement = false;
+  if (may_have_held_cursors) {
+    foreach_ptr(PortalData, cursor, list_open_cursors()) {
+      cpp_call([&] { cursor_positions[cursor->name] = {cursor->portalPos, cursor->atEnd}; });
+    }
+    may_have_held_cursors = !cursor_positions.empty();
+  }
+  cpp_call(save_current_values);
+  start_tracking_session_locks();
+  is_tracking = true;
+}
+
+void stop_tracking_session_state() {
+  is_tracking = false;
+  stop_tracking_session_locks();
+}
+
+bool restore_session_state() {
+  if (has_lost_prepared_statement) return false;
+  for (const auto& [name, position] : cursor_positions) {
+    const Portal cursor = GetPortalByName(name.c_str());
+    if (cursor == nullptr || position != std::pair(cursor->portalPos, cursor->atEnd)) return false;
+  }
+  if (!cpp_call(restore_current_values)) return false;
+  for (const std::string& name : prepared_names) DropPreparedStatement(name.c_str(), false);
+  restore_session_locks();
+  return true;
+}
+
+// PostgreSQL does not export its table of portals, and ThereAreNoReadyPortals leaks its scan of it.
+// But the memory contexts of all portals are siblings, and carry their names.
+List* list_open_cursors() {
+  List* cursors = NIL;
+  for (MemoryContext memory = ActivePortal->portalContext->parent->firstchild; memory != nullptr;
+       memory = memory->nextchild) {
+    for (const char* name : {memory->ident, ""}) {
+      const Portal portal = GetPortalByName(name);
+      if (portal != nullptr && portal->portalContext == memory && portal->status == PORTAL_READY) {
+        cursors = lappend(cursors, portal);
+      }
+    }
+  }
+  return cursors;
+}
+
+}  // namespace nyala

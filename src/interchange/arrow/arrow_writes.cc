@@ -1,0 +1,108 @@
+#include "interchange/arrow/arrow_writes.h"
+
+#include <arrow/api.h>
+
+#include <algorithm>
+
+#include "client/write/sql_values.h"
+#include "interchange/text/text_conversion.h"
+
+namespace nyala {
+
+std::optional<SqlType> find_text_stored_type(const SqlRules& rules, const ColumnSchema& column) {
+  const auto rule = std::ranges::find(rules.column_types, column.id, &SqlRules::ColumnType::column);
+  if (column.type.kind != TypeKind::kText || rule == rules.column_types.end()) return std::nullopt;
+  return parse_sql_type(rule->type_name);
+}
+
+std::expected<Column, ConversionError> make_storable(Column values, const Schema& schema,
+                                                     const ColumnSchema& column,
+                                                     const SqlRules& rules) {
+  if (!column.is_nullable && values.has_nulls()) {
+    int64_t row = 0;
+    while (!values.is_null(row)) ++row;
+    return std::unexpected(
+        ConversionError{row, {ErrorCode::kInvalidArgument, "the value must not be NULL"}});
+  }
+  auto normalized = normalize_sql_column(rules, schema, column, values);
+  if (normalized) return *normalized ? **std::move(normalized) : std::move(values);
+  return std::unexpected(
+      ConversionError{static_cast<int64_t>(normalized.error().row), normalized.error().error});
+}
+
+Result<ArrowWriteConverter> ArrowWriteConverter::create_converter(
+    const Schema& schema, const arrow::Schema& fields, const ArrowWriteOptions& options) {
+  std::vector<std::string> required_names = options.increment_columns;
+  if (options.guard_column) required_names.push_back(*options.guard_column);
+  for (const ColumnId id : schema.key_columns) {
+    const std::string& name = schema.find_column(id)->name;
+    if (std::ranges::contains(required_names, name)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "key column \"{}\" cannot be a guard or be incremented", name);
+    }
+    required_names.push_back(name);
+  }
+  for (const std::string& name : required_names) {
+    if (fields.GetFieldIndex(name) < 0) {
+      return make_error(ErrorCode::kInvalidArgument, "the input needs exactly one column \"{}\"",
+                        name);
+    }
+  }
+
+  for (const auto& field : fields.fields()) {
+    if (schema.find_column(field->name()) != nullptr) RETURN_IF_ERROR(check_extension_type(*field));
+  }
+
+  ArrowWriteConverter converter;
+  converter.schema_ = schema;
+  converter.spec_.kind = options.kind;
+  for (const ColumnId id : schema.key_columns) {
+    const ColumnSchema& column = *schema.find_column(id);
+    converter.sources_.push_back({fields.GetFieldIndex(column.name), column});
+  }
+  for (int index = 0; options.kind != OperationKind::kDelete && index < fields.num_fields();
+       ++index) {
+    const std::string& name = fields.field(index)->name();
+    const ColumnSchema* column = schema.find_column(name);
+    if (column == nullptr)
+      return make_error(ErrorCode::kInvalidArgument, "the table has no column \"{}\"", name);
+    if (schema.is_key_column(column->id)) continue;
+    const bool is_increment = std::ranges::contains(options.increment_columns, name);
+    converter.spec_.assignments.push_back(
+        {.column = column->id,
+         .update_action = is_increment ? UpdateAction::kIncrement : UpdateAction::kSet,
+         .guard = name == options.guard_column ? VersionGuard::kGreater : VersionGuard::kNone});
+    converter.sources_.push_back({index, *column});
+  }
+  return converter;
+}
+
+Result<WriteBatch> ArrowWriteConverter::convert_batch(const arrow::RecordBatch& batch,
+                                                      int64_t first_row_number,
+                                                      const SqlRules& rules) const {
+  WriteBatch write{.spec = spec_, .rows = {.row_count = static_cast<size_t>(batch.num_rows())}};
+  for (const auto& [field_index, column] : sources_) {
+    const auto& array = batch.column(field_index);
+    auto values = schema_.is_key_column(column.id) ? convert_without_rounding(array, column.type)
+                                                   : convert_assigned_values(array, column.type);
+    // The key of an existing row may be one that an earlier version accepted.
+    const bool is_lookup =
+        schema_.is_key_column(column.id) &&
+        (spec_.kind == OperationKind::kUpdate || spec_.kind == OperationKind::kDelete);
+    if (values && (!is_lookup || values->has_nulls()))
+      values = make_storable(*std::move(values), schema_, column, rules);
+    if (!values) {
+      return add_context(
+          values.error().error,
+          fmt::format("row {}, column \"{}\"", first_row_number + values.error().row, column.name));
+    }
+    write.rows.columns.push_back(*std::move(values));
+  }
+  if (auto valid = validate_write_batch(schema_, write); !valid) {
+    return add_context(valid.error(),
+                       fmt::format("in the batch that starts at row {}", first_row_number));
+  }
+  return write;
+}
+
+}  // namespace nyala

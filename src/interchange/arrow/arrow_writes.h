@@ -1,0 +1,57 @@
+// Turns Arrow record batches into writes, matching columns by name.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/sql_rules.h"
+#include "client/write/sql_type_text.h"
+#include "interchange/arrow/arrow_conversion.h"
+
+namespace nyala {
+
+struct ArrowWriteOptions {
+  /// With kDelete, columns other than the key are ignored.
+  OperationKind kind = OperationKind::kUpsert;
+  /// An existing row changes only if this column increases.
+  std::optional<std::string> guard_column;
+  /// These are added to the stored values.
+  std::vector<std::string> increment_columns;
+};
+
+/// Returns the SQL type of `column` if it is stored as text, as jsonb and time are.
+std::optional<SqlType> find_text_stored_type(const SqlRules& rules, const ColumnSchema& column);
+
+/// Checks NOT NULL, and applies normalize_sql_column.
+std::expected<Column, ConversionError> make_storable(Column values, const Schema& schema,
+                                                     const ColumnSchema& column,
+                                                     const SqlRules& rules);
+
+/// Thread-safe once created.
+class ArrowWriteConverter {
+ public:
+  /// Fails if `fields` lacks a key column or has a column that the table lacks.
+  static Result<ArrowWriteConverter> create_converter(const Schema& schema,
+                                                      const arrow::Schema& fields,
+                                                      const ArrowWriteOptions& options);
+
+  /// Returns a batch that validate_write_batch accepts and normalize_sql_values keeps, or an error
+  /// that names the column and the row, counted from `first_row_number`.
+  Result<WriteBatch> convert_batch(const arrow::RecordBatch& batch, int64_t first_row_number,
+                                   const SqlRules& rules) const;
+  const WriteSpec& get_spec() const { return spec_; }
+
+ private:
+  struct Source {
+    int field_index = 0;
+    ColumnSchema column;
+  };
+
+  Schema schema_;
+  WriteSpec spec_;
+  /// The key columns, then one per assignment.
+  std::vector<Source> sources_;
+};
+
+}  // namespace nyala

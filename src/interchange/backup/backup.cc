@@ -1,0 +1,243 @@
+#include "interchange/backup/backup.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "interchange/backup/backup_manifest.h"
+#include "interchange/export/table_export.h"
+#include "interchange/import/file_converter.h"
+#include "interchange/table_names.h"
+#include "protocol/ddl_entry.h"
+#include "protocol/master_conversion.h"
+
+namespace nyala {
+namespace {
+
+constexpr int kMaxSnapshotAttemptCount = 200;
+/// A restore sends the DDL log and the definitions of the tables in one request of at most 128 MiB.
+constexpr size_t kMaxDefinitionBytes = 100 << 20;
+
+using TableEntry = pb::ListTablesResponse::Entry;
+
+struct TableSelection {
+  uint64_t catalog_version = 0;
+  std::vector<TableEntry> entries;
+};
+
+/// Tables whose definitions were current at one leased snapshot.
+struct BackupSource {
+  TableSelection selection;
+  /// With the DDL log: the entries through this position have the definitions of the snapshot.
+  uint64_t ddl_position = 0;
+  std::vector<TableHandle> tables;
+  Snapshot snapshot;
+  std::unique_ptr<SnapshotLease> lease;
+};
+
+Result<TableSelection> select_tables(BlockingClient& client,
+                                     std::span<const std::string> requested_names) {
+  ASSIGN_OR_RETURN(
+      const pb::ListTablesResponse response,
+      call_master(client, kListTablesMethod, pb::ListTablesRequest(), kCatalogTimeout));
+  const auto get_name = [](const TableEntry& entry) { return entry.table().name(); };
+  std::vector<std::string> names;
+  for (const std::string& requested_name : requested_names) {
+    const std::string& name = names.emplace_back(
+        resolve_table_name(requested_name, std::views::transform(response.tables(), get_name)));
+    if (!std::ranges::contains(response.tables(), name, get_name))
+      return make_error(ErrorCode::kInvalidArgument,
+                        "table \"{}\" does not exist: see `nyala tables`", name);
+  }
+  TableSelection selection{.catalog_version = response.catalog_version()};
+  for (const TableEntry& entry : response.tables()) {
+    if (names.empty() || std::ranges::contains(names, get_name(entry)))
+      selection.entries.push_back(entry);
+  }
+  return selection;
+}
+
+Result<pb::ReadDdlLogResponse> fetch_ddl_entries(BlockingClient& client, uint64_t after_position) {
+  pb::ReadDdlLogRequest request;
+  request.set_after_position(after_position);
+  auto response = call_master(client, kReadDdlLogMethod, request, kCatalogTimeout);
+  if (response || response.error().code != ErrorCode::kPermissionDenied) return response;
+  return make_error(ErrorCode::kPermissionDenied,
+                    "a backup of {} needs admin credentials; --tables-only leaves them out",
+                    kSqlDefinitions);
+}
+
+/// A transaction that is undecided when the snapshot is chosen can still commit at or below it. A
+/// tablet answers a scan only after the masters have decided that.
+Result<void> wait_for_decisions(BlockingClient& client, const BackupSource& source) {
+  for (const TableHandle& table : source.tables) {
+    RETURN_IF_ERROR(client.collect_rows(table, {.limit = 1}, {.snapshot = source.snapshot}));
+  }
+  return {};
+}
+
+/// Succeeds if all definitions after the source's ddl_position are later than its snapshot. An
+/// entry without a commit timestamp is known to be so only if it follows `snapshot_position`, which
+/// was read after the snapshot. The tables were first listed at `listed_position`.
+Result<void> check_later_definitions(BlockingClient& client, const BackupSource& source,
+                                     uint64_t listed_position, uint64_t snapshot_position) {
+  for (uint64_t position = listed_position; position < source.selection.catalog_version;) {
+    ASSIGN_OR_RETURN(const pb::ReadDdlLogResponse response, fetch_ddl_entries(client, position));
+    const auto is_conflicting = [&](const pb::DdlEntry& entry) {
+      if (!changes_definitions(entry)) return false;
+      // Both listings miss a table that exists only between them.
+      if (entry.position() <= source.ddl_position) return !entry.changes().empty();
+      return (entry.has_transaction_id()
+                  ? entry.commit_timestamp() <= source.snapshot.timestamp.value
+                  : entry.position() <= snapshot_position);
+    };
+    if (response.entries().empty() || std::ranges::any_of(response.entries(), is_conflicting)) {
+      return make_error(ErrorCode::kConflict,
+                        "definitions kept changing; pause DDL, or pass --tables-only");
+    }
+    position = response.entries().rbegin()->position();
+  }
+  return {};
+}
+
+Result<BackupSource> try_open_source(BlockingClient& client, const BackupOptions& options) {
+  const std::span<const std::string> names = options.table_names;
+  const auto fetch_ddl_position = [&]() -> Result<uint64_t> {
+    if (!options.includes_ddl_log()) return 0;
+    return fetch_ddl_entries(client, kEndOfDdlLog)
+        .transform(&pb::ReadDdlLogResponse::last_position);
+  };
+  ASSIGN_OR_RETURN(const TableSelection initial_selection, select_tables(client, names));
+  BackupSource source;
+  std::vector<SnapshotTarget> targets;
+  for (const TableEntry& entry : initial_selection.entries) {
+    ASSIGN_OR_RETURN(const TableHandle table, client.open_table(TableId{entry.table().table_id()}));
+    source.tables.push_back(table);
+    targets.push_back({table});
+  }
+  ASSIGN_OR_RETURN(source.ddl_position, fetch_ddl_position());
+  uint64_t snapshot_position = source.ddl_position;
+  if (!targets.empty()) {
+    ASSIGN_OR_RETURN(source.snapshot, client.get_latest_snapshot(targets));
+    ASSIGN_OR_RETURN(snapshot_position, fetch_ddl_position());
+    ASSIGN_OR_RETURN(source.lease, client.acquire_lease(source.tables, source.snapshot.timestamp));
+    RETURN_IF_ERROR(wait_for_decisions(client, source));
+  }
+  ASSIGN_OR_RETURN(source.selection, select_tables(client, names));
+  const auto encode_definition = [](const TableEntry& entry) {
+    return entry.table().SerializeAsString();
+  };
+  if (!std::ranges::equal(initial_selection.entries, source.selection.entries, {},
+                          encode_definition, encode_definition)) {
+    return make_error(ErrorCode::kConflict,
+                      "table definitions kept changing; pause DDL, or name the tables to back up");
+  }
+  if (options.includes_ddl_log()) {
+    RETURN_IF_ERROR(check_later_definitions(client, source, initial_selection.catalog_version,
+                                            snapshot_position));
+  }
+  return source;
+}
+
+Result<BackupSource> open_source(BlockingClient& client, const BackupOptions& options) {
+  constexpr std::array kTransientCodes = {ErrorCode::kConflict, ErrorCode::kNotFound,
+                                          ErrorCode::kSchemaMismatch, ErrorCode::kSnapshotTooOld,
+                                          ErrorCode::kSnapshotNotConfirmed};
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<BackupSource> source = try_open_source(client, options);
+    if (source || attempt_count == kMaxSnapshotAttemptCount ||
+        !std::ranges::contains(kTransientCodes, source.error().code)) {
+      return source;
+    }
+  }
+}
+
+Result<void> add_ddl_log(BlockingClient& client, uint64_t catalog_version,
+                         pb::BackupManifest& manifest) {
+  ASSIGN_OR_RETURN(
+      const pb::ReadSequencesResponse sequences,
+      call_master(client, kReadSequencesMethod, pb::ReadSequencesRequest(), kCatalogTimeout));
+  ASSIGN_OR_RETURN(const auto entries,
+                   read_ddl_log(client, catalog_version, /*skips_redundant_entries=*/true,
+                                sequences.recovery_position()));
+  manifest.mutable_ddl_log()->Assign(entries.begin(), entries.end());
+  if (manifest.ByteSizeLong() <= kMaxDefinitionBytes) return {};
+  return make_error(ErrorCode::kLimitExceeded,
+                    "the DDL log has {} bytes, and a restore accepts {}; pass --tables-only, and "
+                    "save the other definitions with pg_dumpall --schema-only --database nyala",
+                    manifest.ByteSizeLong(), kMaxDefinitionBytes);
+}
+
+Result<void> add_sequence_values(BlockingClient& client, const TableSelection& selection,
+                                 pb::BackupManifest& manifest) {
+  ASSIGN_OR_RETURN(
+      const pb::ReadSequencesResponse response,
+      call_master(client, kReadSequencesMethod, pb::ReadSequencesRequest(), kCatalogTimeout));
+  *manifest.mutable_sequences() = response.sequences();
+  std::set<uint64_t> ids;
+  for (const TableEntry& entry : selection.entries) {
+    for (const pb::SqlRules::Sequence& sequence : entry.table().sql_rules().sequences()) {
+      if (sequence.is_unconfirmed() || sequence.preceding_position() < response.recovery_position())
+        ids.insert(sequence.sequence_id());
+    }
+  }
+  manifest.mutable_unconfirmed_sequence_ids()->Assign(ids.begin(), ids.end());
+  return {};
+}
+
+Result<void> prepare_directory(FileSystem& file_system, const std::string& directory) {
+  RETURN_IF_ERROR(file_system.create_directories(directory));
+  RETURN_IF_ERROR(file_system.lock_directory(directory));
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(directory));
+  if (names.empty()) return {};
+  return make_error(ErrorCode::kAlreadyExists, "{} is not empty; choose a new directory",
+                    directory);
+}
+
+}  // namespace
+
+Result<BackupSummary> back_up_tables(BlockingClient& client, FileSystem& file_system,
+                                     const BackupOptions& options,
+                                     const ProgressObserver& observer) {
+  RETURN_IF_ERROR(prepare_directory(file_system, options.directory));
+  ASSIGN_OR_RETURN(const BackupSource source, open_source(client, options));
+  pb::BackupManifest manifest;
+  manifest.set_snapshot_timestamp(source.snapshot.timestamp.value);
+  manifest.set_includes_sql_rules(true);
+  if (options.includes_ddl_log()) {
+    RETURN_IF_ERROR(add_ddl_log(client, source.ddl_position, manifest));
+  } else {
+    observer.report_notice(fmt::format("a backup of tables alone omits {}", kSqlDefinitions));
+  }
+  RETURN_IF_ERROR(add_sequence_values(client, source.selection, manifest));
+
+  std::vector<std::string> paths;
+  absl::Cleanup remove_files = [&] {
+    for (const std::string& path : paths) std::ignore = file_system.remove_path(path);
+  };
+  BackupSummary summary{.table_count = source.tables.size(),
+                        .snapshot_timestamp = source.snapshot.timestamp};
+  for (size_t index = 0; index < source.tables.size(); ++index) {
+    const TableEntry& entry = source.selection.entries[index];
+    pb::BackupManifest::Table& table = *manifest.add_tables();
+    *table.mutable_definition() = entry.table();
+    for (const KeyRange& range : list_ranges(*source.tables[index]))
+      *table.add_ranges() = convert_to_message(range);
+    table.set_file_name(fmt::format("table-{}.parquet", index + 1));
+    const ExportOptions export_options{.path = options.directory + '/' + table.file_name(),
+                                       .snapshot = source.snapshot,
+                                       .estimated_row_count = entry.statistics().row_count()};
+    paths.push_back(export_options.path);
+    const Result<uint64_t> row_count =
+        export_table(client, file_system, source.tables[index], export_options, observer);
+    if (!row_count)
+      return add_context(row_count.error(), fmt::format("table \"{}\"", entry.table().name()));
+    table.set_row_count(*row_count);
+    summary.row_count += *row_count;
+    ASSIGN_OR_RETURN(*table.mutable_file_sha256(),
+                     hash_file(file_system, export_options.path, observer));
+  }
+  RETURN_IF_ERROR(write_manifest(file_system, options.directory, manifest));
+  std::move(remove_files).Cancel();
+  return summary;
+}
+
+}  // namespace nyala

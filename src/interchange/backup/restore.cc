@@ -1,0 +1,351 @@
+// restore_tables of backup.h.
+#include <map>
+#include <random>
+#include <ranges>
+
+#include "interchange/backup/backup.h"
+#include "interchange/backup/backup_manifest.h"
+#include "interchange/backup/logged_sequences.h"
+#include "interchange/backup/restored_sequences.h"
+#include "interchange/backup/rule_dependencies.h"
+#include "interchange/import/table_import.h"
+#include "interchange/table_names.h"
+#include "protocol/ddl_entry.h"
+#include "protocol/sql_rules_message.h"
+
+namespace nyala {
+namespace {
+
+/// Tables that the DDL log creates and later drops get IDs from here, which no real table reaches.
+constexpr uint64_t kFirstDroppedTableId = uint64_t{1} << 62;
+
+struct RestoredTable {
+  pb::BackupManifest::Table source;
+  InputFile file;
+  std::string staging_name;
+  /// 0 until the staging table exists.
+  uint64_t table_id = 0;
+  /// The rules from which gateways define the table if the DDL log is not restored.
+  pb::SqlRules standalone_rules;
+  /// standalone_rules after predict_sequence_ids.
+  pb::SqlRules predicted_rules;
+};
+
+class Restoration {
+ public:
+  Restoration(BlockingClient& client, const RestoreOptions& options, pb::BackupManifest manifest,
+              const ProgressObserver& observer)
+      : client_(client),
+        options_(options),
+        manifest_(std::move(manifest)),
+        logged_clauses_(parse_sequence_clauses(manifest_)),
+        observer_(observer),
+        restores_ddl_log_(options.includes_ddl_log() && has_sql_statements(manifest_.ddl_log())) {}
+
+  /// Changes nothing.
+  Result<void> verify_backup(FileSystem& file_system) {
+    const auto get_name = [](const auto& table) { return table.definition().name(); };
+    std::vector<std::string> names;
+    for (const std::string& requested_name : options_.table_names) {
+      const std::string& name = names.emplace_back(
+          resolve_table_name(requested_name, std::views::transform(manifest_.tables(), get_name)));
+      if (!std::ranges::contains(manifest_.tables(), name, get_name))
+        return make_error(ErrorCode::kNotFound, "the backup has no table \"{}\"", name);
+    }
+    for (const pb::BackupManifest::Table& source : manifest_.tables()) {
+      if (!names.empty() && !std::ranges::contains(names, get_name(source))) continue;
+      const std::string path = options_.directory + '/' + source.file_name();
+      const auto open_file = [&] -> Result<InputFile> {
+        ASSIGN_OR_RETURN(const std::string digest, hash_file(file_system, path, observer_));
+        if (digest != source.file_sha256()) {
+          return make_error(ErrorCode::kCorruption, "{} is damaged: expected_sha256={} actual={}",
+                            path, source.file_sha256(), digest);
+        }
+        return open_parquet_file(path);
+      };
+      InputFile file;
+      if (!options_.is_cleanup) {
+        ASSIGN_OR_RETURN(file, open_with_change_check(path, open_file));
+      }
+      // Every attempt uses the same name, so that it finds the leftovers of one that was killed.
+      tables_.push_back({source, std::move(file),
+                         fmt::format("nyala_restore_{:x}_{}", manifest_.snapshot_timestamp(),
+                                     source.definition().table_id())});
+    }
+    return {};
+  }
+
+  /// Refuses an existing table, and a cluster in which the DDL log cannot be restored. Its
+  /// statements name objects that were dropped long ago, so it would alter a cluster's own objects
+  /// of those names. Returns the catalog version that was inspected.
+  Result<uint64_t> inspect_cluster() {
+    ASSIGN_OR_RETURN(const pb::ListTablesResponse response, list_tables());
+    bool is_new_cluster = true;
+    for (const auto& entry : response.tables()) {
+      const std::string& name = entry.table().name();
+      if (std::ranges::contains(
+              tables_, name, [](const auto& table) { return table.source.definition().name(); })) {
+        return make_error(ErrorCode::kAlreadyExists,
+                          "table \"{}\" already exists; drop or rename it, or name the tables to "
+                          "restore",
+                          name);
+      }
+      is_new_cluster &= is_staging_name(name);
+    }
+    if (!restores_ddl_log_) {
+      RETURN_IF_ERROR(check_sql_objects(response));
+      return response.catalog_version();
+    }
+    ASSIGN_OR_RETURN(const auto entries, read_ddl_log(client_, response.catalog_version()));
+    if (is_new_cluster && !has_sql_statements(entries)) return response.catalog_version();
+    return make_error(ErrorCode::kAlreadyExists,
+                      "the backup's {} can be restored only into a cluster that has no table and "
+                      "has run no SQL DDL; use a new cluster, or pass --tables-only",
+                      kSqlDefinitions);
+  }
+
+  Result<void> drop_leftover_tables() {
+    ASSIGN_OR_RETURN(const pb::ListTablesResponse response, list_tables());
+    for (const auto& entry : response.tables()) {
+      if (is_staging_name(entry.table().name()))
+        RETURN_IF_ERROR(client_.drop_table(entry.table().name()));
+    }
+    return {};
+  }
+
+  Result<BackupSummary> load_and_publish() {
+    RETURN_IF_ERROR(create_staging_tables());
+    BackupSummary summary{.table_count = tables_.size(),
+                          .snapshot_timestamp = {manifest_.snapshot_timestamp()}};
+    for (RestoredTable& table : tables_) {
+      RETURN_IF_ERROR(load_table(table));
+      if (!restores_ddl_log_) {
+        ASSIGN_OR_RETURN(table.standalone_rules,
+                         position_sequences(table.source.definition(), table.file, manifest_,
+                                            logged_clauses_, observer_));
+      }
+      summary.row_count += table.source.row_count();
+    }
+    if (!restores_ddl_log_) RETURN_IF_ERROR(share_sequences());
+    RETURN_IF_ERROR(publish_tables());
+    if (!restores_ddl_log_ && has_sql_statements(manifest_.ddl_log())) {
+      observer_.report_notice(fmt::format(
+          "any {}{} were not restored. They are restored with all tables, into a new cluster",
+          manifest_.includes_sql_rules() ? "" : "CHECK constraints, SQL defaults, ",
+          kSqlDefinitions));
+    }
+    return summary;
+  }
+
+ private:
+  bool is_staging_name(const std::string& name) const {
+    return std::ranges::contains(tables_, name, &RestoredTable::staging_name);
+  }
+
+  Result<pb::ListTablesResponse> list_tables() {
+    pb::ListTablesRequest request;
+    request.set_includes_sql_objects(true);
+    return call_master(client_, kListTablesMethod, request, kCatalogTimeout);
+  }
+
+  /// Refuses a table that gateways could not define whole without the DDL log.
+  Result<void> check_sql_objects(const pb::ListTablesResponse& cluster) const {
+    std::set<std::string> table_names;
+    for (const auto& entry : cluster.tables()) table_names.insert(entry.table().name());
+    for (const RestoredTable& table : tables_) table_names.insert(table.source.definition().name());
+    for (const RestoredTable& table : tables_) {
+      pb::TableDefinition definition = table.source.definition();
+      if (std::ranges::contains(cluster.sql_objects().relation_names(), definition.name())) {
+        return make_error(ErrorCode::kAlreadyExists,
+                          "a view or sequence is named \"{}\"; drop or rename it",
+                          definition.name());
+      }
+      ASSIGN_OR_RETURN(*definition.mutable_sql_rules(),
+                       complete_sequences(definition, manifest_, logged_clauses_));
+      RETURN_IF_ERROR(check_rule_dependencies(definition, cluster.sql_objects(), table_names));
+    }
+    return {};
+  }
+
+  Result<pb::ChangeCatalogResponse> change_catalog(pb::ChangeCatalogRequest request) {
+    std::random_device random;
+    request.set_request_id(std::uniform_int_distribution<uint64_t>(1)(random));
+    return call_master(client_, kChangeCatalogMethod, request,
+                       kCatalogTimeout + estimate_replay_time(request));
+  }
+
+  Result<void> create_staging_tables() {
+    if (tables_.empty()) return {};
+    pb::ChangeCatalogRequest request;
+    for (const RestoredTable& table : tables_) {
+      const pb::TableDefinition& definition = table.source.definition();
+      pb::TableChange& change = *request.add_changes();
+      change.set_table_name(table.staging_name);
+      pb::CreateTable& creation = *change.mutable_create_table();
+      creation.set_schema(definition.schema());
+      creation.set_max_column_id(definition.max_column_id());
+      *creation.mutable_partition_schema() = definition.partition_schema();
+      *creation.mutable_ranges() = table.source.ranges();
+      creation.set_history_window_ms(definition.history_window_ms());
+      creation.set_replication_factor(options_.replication_factor);
+      creation.set_is_staging(true);
+    }
+    ASSIGN_OR_RETURN(const auto response, change_catalog(std::move(request)));
+    for (auto&& [table, applied] : std::views::zip(tables_, response.entry().changes()))
+      table.table_id = applied.table().table_id();
+    return {};
+  }
+
+  Result<void> load_table(const RestoredTable& restored) {
+    pb::GetTableRequest request;
+    request.set_table_id(restored.table_id);
+    request.set_wait_ms(kCatalogTimeout / std::chrono::milliseconds(1));
+    ASSIGN_OR_RETURN(const auto response,
+                     call_master(client_, kGetTableMethod, request, 2 * kCatalogTimeout));
+    ASSIGN_OR_RETURN(const TableHandle table, convert_table(response));
+    loaded_tables_.push_back({table});
+    ASSIGN_OR_RETURN(const FileConverter converter,
+                     FileConverter::create_converter(restored.file, *table, {.is_restore = true}));
+    ASSIGN_OR_RETURN(const uint64_t row_count,
+                     load_file(client_.get_options(), table, restored.file, converter, observer_));
+    if (row_count == restored.source.row_count()) return {};
+    return make_error(ErrorCode::kCorruption, "{} has {} rows; expected {}", restored.file.path,
+                      row_count, restored.source.row_count());
+  }
+
+  Result<void> share_sequences() {
+    ASSIGN_OR_RETURN(const pb::ListTablesResponse cluster, list_tables());
+    std::vector<pb::SqlRules*> table_rules;
+    for (RestoredTable& table : tables_) {
+      reuse_restored_sequences(manifest_, cluster, table.source.definition(),
+                               table.standalone_rules);
+      table_rules.push_back(&table.standalone_rules);
+    }
+    merge_shared_sequences(table_rules);
+    for (RestoredTable& table : tables_)
+      table.predicted_rules = predict_sequence_ids(cluster, table.standalone_rules);
+    return {};
+  }
+
+  /// Appends the backup's DDL log, with the IDs that the tables have in this cluster.
+  void append_ddl_log(pb::ChangeCatalogRequest& request) const {
+    std::map<uint64_t, uint64_t> new_ids;
+    for (const RestoredTable& table : tables_)
+      new_ids[table.source.definition().table_id()] = table.table_id;
+    for (const pb::DdlEntry& entry : manifest_.ddl_log()) {
+      pb::DdlEntry& copy = *request.add_restored_entries() = entry;
+      for (pb::DdlEntry::AppliedChange& applied : *copy.mutable_changes()) {
+        const uint64_t new_id =
+            new_ids.try_emplace(applied.table().table_id(), kFirstDroppedTableId + new_ids.size())
+                .first->second;
+        applied.mutable_change()->set_table_id(new_id);
+        applied.mutable_table()->set_table_id(new_id);
+      }
+    }
+  }
+
+  /// The rules that the masters hold until a gateway corrects them. A backup may come first.
+  pb::SqlRules make_stored_rules(const RestoredTable& table) const {
+    pb::SqlRules rules =
+        restores_ddl_log_ ? table.source.definition().sql_rules() : table.predicted_rules;
+    for (pb::SqlRules::Sequence& sequence : *rules.mutable_sequences()) {
+      sequence.clear_preceding_position();
+      if (std::ranges::contains(manifest_.unconfirmed_sequence_ids(), sequence.sequence_id()))
+        sequence.set_is_unconfirmed(true);
+    }
+    return rules;
+  }
+
+  /// The masters rename the staging tables. The gateways instead drop them from their catalogs, and
+  /// define them anew from the nested entries.
+  pb::ChangeCatalogRequest make_publication() const {
+    pb::ChangeCatalogRequest request;
+    pb::DdlEntry& replacement = *request.add_restored_entries();
+    replacement.set_removes_leftover_objects(restores_ddl_log_);
+    for (const RestoredTable& table : tables_) {
+      pb::TableChange& rename = *request.add_changes();
+      rename.set_table_id(table.table_id);
+      rename.set_rename_table(table.source.definition().name());
+      if (has_rules(table.source.definition().sql_rules())) {
+        pb::TableChange& rule_change = *request.add_changes();
+        rule_change.set_table_id(table.table_id);
+        *rule_change.mutable_set_sql_rules() = make_stored_rules(table);
+      }
+
+      pb::DdlEntry::AppliedChange& removal = *replacement.add_changes();
+      removal.mutable_change()->mutable_drop_table();
+      removal.mutable_table()->set_table_id(table.table_id);
+      if (restores_ddl_log_) continue;
+      pb::DdlEntry::AppliedChange& creation = *replacement.add_changes();
+      creation.mutable_change()->mutable_create_table();
+      *creation.mutable_table() = table.source.definition();
+      creation.mutable_table()->set_table_id(table.table_id);
+      *creation.mutable_table()->mutable_sql_rules() = table.standalone_rules;
+      creation.mutable_table()->mutable_sql_rules()->set_is_restored(true);
+    }
+    if (restores_ddl_log_) append_ddl_log(request);
+    return request;
+  }
+
+  /// A value that is already present stems from an earlier attempt, perhaps with another backup.
+  Result<void> restore_sequences() {
+    for (const pb::SequenceValue& sequence : manifest_.sequences()) {
+      pb::UpdateSequenceRequest request;
+      request.mutable_expected()->set_sequence_id(sequence.sequence_id());
+      request.set_new_value(sequence.value());
+      while (true) {
+        ASSIGN_OR_RETURN(const pb::UpdateSequenceResponse response,
+                         call_master(client_, kUpdateSequenceMethod, request, kCatalogTimeout));
+        if (response.is_updated()) break;
+        *request.mutable_expected() = response.current();
+      }
+    }
+    return {};
+  }
+
+  Result<void> publish_tables() {
+    ASSIGN_OR_RETURN(const uint64_t catalog_version, inspect_cluster());
+    pb::ChangeCatalogRequest request = make_publication();
+    // An earlier snapshot would have only a part of the rows.
+    if (!loaded_tables_.empty()) {
+      ASSIGN_OR_RETURN(const Snapshot snapshot, client_.get_latest_snapshot(loaded_tables_));
+      request.set_min_timestamp(snapshot.timestamp.value);
+    }
+    if (restores_ddl_log_) {
+      RETURN_IF_ERROR(restore_sequences());
+      request.set_expected_position(catalog_version);
+    }
+    return change_catalog(std::move(request)).transform([](const auto&) {});
+  }
+
+  BlockingClient& client_;
+  const RestoreOptions& options_;
+  const pb::BackupManifest manifest_;
+  const SequenceClauses logged_clauses_;
+  const ProgressObserver& observer_;
+  std::vector<RestoredTable> tables_;
+  std::vector<SnapshotTarget> loaded_tables_;
+  const bool restores_ddl_log_;
+};
+
+}  // namespace
+
+Result<BackupSummary> restore_tables(BlockingClient& client, FileSystem& file_system,
+                                     const RestoreOptions& options,
+                                     const ProgressObserver& observer) {
+  ASSIGN_OR_RETURN(pb::BackupManifest manifest, read_manifest(file_system, options.directory));
+  Restoration restoration(client, options, std::move(manifest), observer);
+  RETURN_IF_ERROR(restoration.verify_backup(file_system));
+  if (!options.is_cleanup) RETURN_IF_ERROR(restoration.inspect_cluster());
+  RETURN_IF_ERROR(restoration.drop_leftover_tables());
+  if (options.is_cleanup)
+    return make_error(ErrorCode::kCancelled, "the restore has ended, and left no staging table");
+  const Result<BackupSummary> summary = restoration.load_and_publish();
+  if (!summary && !restoration.drop_leftover_tables()) {
+    observer.report_notice(
+        "staging tables named nyala_restore_* may remain; repeating the command drops them");
+  }
+  return summary;
+}
+
+}  // namespace nyala

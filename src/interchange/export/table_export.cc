@@ -1,0 +1,185 @@
+#include "interchange/export/table_export.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
+#include <arrow/api.h>
+#include <arrow/io/file.h>
+#include <parquet/arrow/writer.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "interchange/export/csv_output.h"
+#include "interchange/ordered_tasks.h"
+
+namespace nyala {
+namespace {
+
+constexpr size_t kRowGroupBytes = 128 << 20;
+/// The Parquet writer encodes the columns of one call in parallel, and then waits for the slowest.
+constexpr size_t kParquetCallBytes = 16 << 20;
+/// A column with more distinct values than fit is stored plainly, and its dictionary was wasted.
+constexpr int64_t kMaxDictionaryBytes = 128 << 10;
+
+class BatchWriter {
+ public:
+  virtual ~BatchWriter() = default;
+  virtual Result<void> write_batch(ColumnBatch batch) = 0;
+  virtual Result<void> finish_file() = 0;
+};
+
+/// Encodes on other threads, while the caller continues to scan.
+class ParquetWriter final : public BatchWriter {
+ public:
+  static Result<std::unique_ptr<BatchWriter>> create_writer(
+      const Schema& schema, const std::shared_ptr<arrow::io::OutputStream>& output) {
+    auto writer = std::make_unique<ParquetWriter>();
+    writer->fields_ = make_arrow_schema(schema);
+    const auto properties = parquet::WriterProperties::Builder()
+                                .compression(arrow::Compression::ZSTD)
+                                ->enable_page_checksum()
+                                ->dictionary_pagesize_limit(kMaxDictionaryBytes)
+                                ->build();
+    const auto arrow_properties =
+        parquet::ArrowWriterProperties::Builder().set_use_threads(true)->build();
+    ASSIGN_OR_RETURN(writer->file_, convert_result(parquet::arrow::FileWriter::Open(
+                                        *writer->fields_, arrow::default_memory_pool(), output,
+                                        properties, arrow_properties)));
+    return writer;
+  }
+
+  Result<void> write_batch(ColumnBatch batch) override {
+    buffered_bytes_ += get_size_bytes(batch);
+    buffered_batches_.push_back(std::move(batch));
+    return buffered_bytes_ < kParquetCallBytes ? Result<void>{} : start_encoding();
+  }
+
+  Result<void> finish_file() override {
+    if (!buffered_batches_.empty()) RETURN_IF_ERROR(start_encoding());
+    RETURN_IF_ERROR(encoder_.finish_tasks());
+    return convert_result(file_->Close());
+  }
+
+ private:
+  Result<void> start_encoding() {
+    buffered_bytes_ = 0;
+    return encoder_.start_task([this, batches = std::exchange(buffered_batches_, {})] mutable {
+      return encode_batches(std::move(batches));
+    });
+  }
+
+  Result<void> encode_batches(std::vector<ColumnBatch> batches) {
+    if (row_group_bytes_ >= kRowGroupBytes) {
+      RETURN_IF_ERROR(convert_result(file_->NewBufferedRowGroup()));
+      row_group_bytes_ = 0;
+    }
+    arrow::RecordBatchVector parts;
+    for (ColumnBatch& batch : batches) {
+      row_group_bytes_ += get_size_bytes(batch);
+      ASSIGN_OR_RETURN(parts.emplace_back(), convert_to_arrow(std::move(batch), fields_));
+    }
+    ASSIGN_OR_RETURN(const auto rows, convert_result(arrow::ConcatenateRecordBatches(parts)));
+    return convert_result(file_->WriteRecordBatch(*rows));
+  }
+
+  std::shared_ptr<arrow::Schema> fields_;
+  std::vector<ColumnBatch> buffered_batches_;
+  size_t buffered_bytes_ = 0;
+  /// While encoder_ has a task, only that uses these two.
+  std::unique_ptr<parquet::arrow::FileWriter> file_;
+  size_t row_group_bytes_ = 0;
+  OrderedTasks<void> encoder_{std::identity(), /*max_task_count=*/1};
+};
+
+/// Formats batches in parallel.
+class CsvWriter final : public BatchWriter {
+ public:
+  static Result<std::unique_ptr<BatchWriter>> create_writer(
+      const Schema& schema, const std::shared_ptr<arrow::io::OutputStream>& output,
+      char delimiter) {
+    auto writer = std::make_unique<CsvWriter>();
+    writer->output_ = output;
+    writer->delimiter_ = delimiter;
+    RETURN_IF_ERROR(writer->write_text(format_csv_header(schema, delimiter)));
+    return writer;
+  }
+
+  Result<void> write_batch(ColumnBatch batch) override {
+    return formatters_.start_task([this, batch = std::move(batch)] -> Result<std::string> {
+      return format_csv_rows(batch, delimiter_);
+    });
+  }
+
+  Result<void> finish_file() override { return formatters_.finish_tasks(); }
+
+ private:
+  Result<void> write_text(const Result<std::string>& text) {
+    RETURN_IF_ERROR(text);
+    return convert_result(output_->Write(*text));
+  }
+
+  std::shared_ptr<arrow::io::OutputStream> output_;
+  char delimiter_ = ',';
+  OrderedTasks<std::string> formatters_{std::bind_front(&CsvWriter::write_text, this)};
+};
+
+Result<uint64_t> write_rows(BlockingClient& client, const TableHandle& table,
+                            const ExportOptions& options, const ProgressObserver& observer,
+                            BatchWriter& writer) {
+  ASSIGN_OR_RETURN(ScanPlan plan, make_projection_plan(table->schema, {}));
+  const auto scanner = client.open_scanner(table, std::move(plan), {.snapshot = options.snapshot});
+  const std::string stage = "Saving " + table->name;
+  uint64_t row_count = 0;
+  while (true) {
+    ASSIGN_OR_RETURN(std::optional<ColumnBatch> batch, client.read_batch(*scanner));
+    if (!batch) break;
+    row_count += batch->row_count;
+    RETURN_IF_ERROR(writer.write_batch(*std::move(batch)));
+    RETURN_IF_ERROR(observer.report_progress(
+        stage, static_cast<double>(row_count) / std::max(row_count, options.estimated_row_count)));
+  }
+  RETURN_IF_ERROR(writer.finish_file());
+  return row_count;
+}
+
+}  // namespace
+
+Result<uint64_t> export_table(BlockingClient& client, FileSystem& file_system,
+                              const TableHandle& table, const ExportOptions& options,
+                              const ProgressObserver& observer) {
+  ASSIGN_OR_RETURN(const FileFormat format, resolve_file_format(options.path, options.format));
+  if (format == FileFormat::kJsonLines || absl::EndsWithIgnoreCase(options.path, ".gz")) {
+    return make_error(ErrorCode::kUnsupported, "{}: export writes Parquet or uncompressed CSV",
+                      options.path);
+  }
+  std::error_code error;
+  const auto status = std::filesystem::symlink_status(options.path, error);
+  if (exists(status) && !is_regular_file(status)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} exists and is not a regular file",
+                      options.path);
+  }
+
+  const std::string temporary_path = fmt::format("{}.{}.tmp", options.path, getpid());
+  ASSIGN_OR_RETURN(const auto output,
+                   convert_result(arrow::io::FileOutputStream::Open(temporary_path)));
+  const absl::Cleanup remove_temporary_file = [&] {
+    std::filesystem::remove(temporary_path, error);
+  };
+  if (exists(status)) std::filesystem::permissions(temporary_path, status.permissions(), error);
+  const char delimiter = absl::EndsWithIgnoreCase(options.path, ".tsv") ? '\t' : ',';
+  ASSIGN_OR_RETURN(const auto writer,
+                   format == FileFormat::kParquet
+                       ? ParquetWriter::create_writer(table->schema, output)
+                       : CsvWriter::create_writer(table->schema, output, delimiter));
+  ASSIGN_OR_RETURN(const uint64_t row_count, write_rows(client, table, options, observer, *writer));
+  RETURN_IF_ERROR(convert_result(output->Close()));
+
+  ASSIGN_OR_RETURN(const auto file, file_system.open_file(temporary_path, OpenMode::kRead));
+  RETURN_IF_ERROR(file->sync_data());
+  RETURN_IF_ERROR(file_system.rename_file(temporary_path, options.path));
+  RETURN_IF_ERROR(
+      file_system.sync_directory(std::filesystem::absolute(options.path).parent_path()));
+  return row_count;
+}
+
+}  // namespace nyala

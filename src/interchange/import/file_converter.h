@@ -1,0 +1,75 @@
+// Turns the batches of one input file into upserts for one table.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "client/table.h"
+#include "interchange/arrow/arrow_writes.h"
+#include "interchange/import/input_file.h"
+
+namespace nyala {
+
+/// Returns the range partitions of `table` in ascending order.
+std::vector<KeyRange> list_ranges(const Table& table);
+/// Returns the first of `values` that none of the ascending `ranges` holds.
+std::optional<size_t> find_row_outside_ranges(std::span<const KeyRange> ranges,
+                                              const Column& values);
+
+struct ConversionOptions {
+  /// If absent, each column's values in the first block of a file decide these two for that column.
+  /// The first is for CSV only.
+  std::optional<NumberStyle> number_style;
+  std::optional<DateOrder> date_order;
+  std::optional<absl::TimeZone> time_zone;
+  bool ignores_unknown_columns = false;
+  /// See ClientOptions.
+  bool ignores_sql_rules = false;
+  /// The rows come from a backup, so they are kept as they were stored. That includes the invalid
+  /// values and oversized rows that earlier versions accepted.
+  bool is_restore = false;
+};
+
+/// Thread-safe once created.
+class FileConverter {
+ public:
+  /// Matches fields to columns by name, or else by normalized name. Fails if a field has no column,
+  /// or if a column that is NOT NULL and has no default has no field.
+  static Result<FileConverter> create_converter(const InputFile& file, const Table& table,
+                                                const ConversionOptions& options);
+
+  /// Returns batches that the table accepts, in which the rows of one key keep their order, or an
+  /// error with the position, column and value.
+  Result<std::vector<WriteBatch>> convert_batch(const InputBatch& batch) const;
+
+ private:
+  Result<arrow::FieldVector> match_fields(const arrow::Schema& fields);
+  Result<void> detect_formats(const InputFile& file);
+  std::expected<Column, ConversionError> convert_column(const InputBatch& batch,
+                                                        const ColumnSchema& column) const;
+  Error describe_cell_error(const InputBatch& batch, const ColumnSchema& column,
+                            const ConversionError& cause) const;
+  Result<void> check_unnamed_fields(const InputBatch& batch) const;
+  Result<void> check_ranges(const InputBatch& batch, const WriteBatch& write) const;
+  Result<void> check_sql_rules(const WriteSpec& spec) const;
+
+  struct Source {
+    int field_index = 0;
+    TextFormat format;
+  };
+
+  Schema schema_;
+  SqlRules sql_rules_;
+  PartitionSchema partition_schema_;
+  std::vector<KeyRange> ranges_;
+  ConversionOptions options_;
+  FileFormat file_format_ = FileFormat::kCsv;
+  std::map<ColumnId, Source> sources_;
+  /// The fields without a name, which must be empty.
+  std::vector<int> unnamed_field_indexes_;
+  /// Assigns every column that has a field.
+  WriteSpec spec_;
+};
+
+}  // namespace nyala

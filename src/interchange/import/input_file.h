@@ -1,0 +1,137 @@
+// CSV, JSON Lines and Parquet files as repeatable streams of Arrow record batches.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "interchange/arrow/arrow_conversion.h"
+#include "interchange/ordered_tasks.h"
+#include "interchange/progress.h"
+#include "interchange/text/text_format.h"
+
+namespace nyala {
+
+enum class FileFormat : uint8_t { kCsv, kJsonLines, kParquet };
+
+/// Returns `format` if it is set, and otherwise the format that the extension of `path` names.
+Result<FileFormat> resolve_file_format(const std::string& path, std::optional<FileFormat> format);
+
+/// Returns `name` trimmed, unquoted and in lower case, with underscores for spaces and hyphens.
+std::string normalize_name(std::string_view name);
+
+/// Returns the start of `text`, quoted and escaped for a message.
+std::string quote_excerpt(std::string_view text);
+
+struct InputBatch {
+  /// Returns "line N" for a text file and "row N" otherwise.
+  std::string describe_position(int64_t row) const;
+
+  std::shared_ptr<arrow::RecordBatch> rows;
+  int64_t first_row_number = 1;
+  /// The line on which each row starts. Text files only.
+  std::vector<int64_t> line_numbers;
+  /// For each field, whether each row has it. Empty unless a JSON object lacks a key.
+  std::vector<std::vector<bool>> presence;
+  /// For each field, whether each row has a JSON string. Empty for other formats.
+  std::vector<std::vector<bool>> is_json_string;
+};
+
+/// A few MiB of a file.
+struct InputBlock {
+  /// May run on any thread.
+  std::move_only_function<Result<InputBatch>()> decode_rows;
+  /// The part of the file that has been read.
+  double end_fraction = 1;
+};
+
+/// Returns the next block, or nothing at the end.
+using BlockReader = std::move_only_function<Result<std::optional<InputBlock>>()>;
+
+/// Holds no file descriptor.
+struct InputFile {
+  std::string path;
+  FileFormat format = FileFormat::kCsv;
+  /// Every field of a CSV or JSON file is text.
+  std::shared_ptr<arrow::Schema> fields;
+  /// The fields in which a JSON file has a string.
+  std::set<int> string_field_indexes;
+  /// Of a Parquet file.
+  uint64_t row_count = 0;
+  /// Of a CSV file.
+  char delimiter = ',';
+  /// Starts a pass over the file.
+  std::function<Result<BlockReader>()> open_reader;
+};
+
+/// Calls `open_file`, and makes every pass over its result fail once `path` has been replaced or
+/// modified since before that call.
+Result<InputFile> open_with_change_check(const std::string& path,
+                                         const std::function<Result<InputFile>()>& open_file);
+
+struct TextSource {
+  std::string path;
+  /// A name that iconv knows. Empty for UTF-8.
+  std::string encoding;
+};
+
+struct CsvOptions {
+  /// Detected if absent.
+  std::optional<char> delimiter;
+  /// Whether quotes enclose values. If absent they do, but a row of a file such as TSV is refused
+  /// if its lines are also complete rows.
+  std::optional<bool> has_quoting;
+  /// Unquoted values that are NULL, besides the empty one.
+  std::vector<std::string> null_values;
+};
+
+/// The header is the first line that has all of `key_names`.
+Result<InputFile> open_csv_file(const TextSource& source, const CsvOptions& options,
+                                std::span<const std::string> key_names,
+                                const ProgressObserver& observer);
+/// Reads the whole file to find its fields.
+Result<InputFile> open_json_lines_file(const TextSource& source, const ProgressObserver& observer);
+Result<InputFile> open_parquet_file(const std::string& path);
+
+/// Decodes the blocks of `reader` and calls `transform` on each, in parallel. Passes the results to
+/// `consume` on the calling thread, in file order. Stops at the first error in that order.
+template <class Transform, class Consume>
+Result<void> process_blocks(BlockReader reader, std::string_view stage,
+                            const ProgressObserver& observer, const Transform& transform,
+                            const Consume& consume) {
+  using Output = std::invoke_result_t<Transform, const InputBatch&>::value_type;
+  std::deque<double> end_fractions;
+  OrderedTasks<Output> tasks([&](Result<Output> output) -> Result<void> {
+    RETURN_IF_ERROR(std::move(output).and_then(consume));
+    const double end_fraction = end_fractions.front();
+    end_fractions.pop_front();
+    return observer.report_progress(stage, end_fraction);
+  });
+  Result<std::optional<InputBlock>> block = reader();
+  for (; block && *block; block = reader()) {
+    end_fractions.push_back((*block)->end_fraction);
+    RETURN_IF_ERROR(
+        tasks.start_task([&transform, decode_rows = std::move((*block)->decode_rows)] mutable {
+          return decode_rows().and_then(transform);
+        }));
+  }
+  RETURN_IF_ERROR(tasks.finish_tasks());
+  return block.transform([](const auto&) {});
+}
+
+/// Runs process_blocks over `file`, and adds its path to an error.
+template <class Transform, class Consume>
+Result<void> process_file(const InputFile& file, std::string_view stage,
+                          const ProgressObserver& observer, const Transform& transform,
+                          const Consume& consume) {
+  const Result<void> result = file.open_reader().and_then([&](BlockReader reader) {
+    return process_blocks(std::move(reader), stage, observer, transform, consume);
+  });
+  return result ? result : add_context(result.error(), file.path);
+}
+
+}  // namespace nyala

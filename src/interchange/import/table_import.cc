@@ -1,0 +1,204 @@
+#include "interchange/import/table_import.h"
+
+#include <arrow/record_batch.h>
+#include <arrow/type.h>
+
+#include <filesystem>
+
+#include "client/write/sql_values.h"
+#include "interchange/import/schema_inference.h"
+#include "interchange/import/sharded_writer.h"
+#include "interchange/table_names.h"
+
+namespace nyala {
+namespace {
+
+/// Each this many rows add a second to the timeout of an atomic import's commit.
+constexpr uint64_t kCommitRowsPerSecond = 50'000;
+
+struct InputSize {
+  uint64_t row_count = 0;
+  uint64_t size_bytes = 0;
+};
+
+struct ImportPlan {
+  std::string table_name;
+  /// Null if the table must be created with `schema`.
+  TableHandle table;
+  Schema schema;
+  std::vector<InputFile> files;
+  std::vector<FileConverter> converters;
+  InputSize size;
+};
+
+Result<InputFile> open_input_file(const std::string& path, const ImportOptions& options,
+                                  std::span<const std::string> key_names,
+                                  const ProgressObserver& observer) {
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(path, error)) {
+    return make_error(ErrorCode::kInvalidArgument, "{}",
+                      error ? error.message() : "expected a regular file, since it is read twice");
+  }
+  ASSIGN_OR_RETURN(const FileFormat format, resolve_file_format(path, options.format));
+  if (format == FileFormat::kCsv)
+    return open_csv_file({path, options.encoding}, options.csv, key_names, observer);
+  return format == FileFormat::kParquet ? open_parquet_file(path)
+                                        : open_json_lines_file({path, options.encoding}, observer);
+}
+
+Result<void> check_atomic_size(const ImportOptions& options, InputSize size) {
+  if (!options.is_atomic ||
+      (size.row_count <= kMaxTransactionRowCount && size.size_bytes <= kMaxTransactionBytes)) {
+    return {};
+  }
+  return make_error(ErrorCode::kLimitExceeded,
+                    "an atomic import holds at most {} rows and {} bytes. Import into a new table "
+                    "without --atomic and then rename it, or divide the input",
+                    kMaxTransactionRowCount, kMaxTransactionBytes);
+}
+
+/// Adds the size of `file` to `total_size`.
+Result<void> validate_file(const InputFile& file, const FileConverter& converter,
+                           const ImportOptions& options, const ProgressObserver& observer,
+                           InputSize& total_size) {
+  const auto measure_batch = [&](const InputBatch& batch) -> Result<InputSize> {
+    ASSIGN_OR_RETURN(const std::vector<WriteBatch> writes, converter.convert_batch(batch));
+    InputSize size;
+    for (const WriteBatch& write : writes) {
+      size.row_count += write.rows.row_count;
+      size.size_bytes += get_size_bytes(write.rows);
+    }
+    return size;
+  };
+  const auto add_size = [&](InputSize size) {
+    total_size.row_count += size.row_count;
+    total_size.size_bytes += size.size_bytes;
+    return check_atomic_size(options, total_size);
+  };
+  return process_file(file, "Checking " + file.path, observer, measure_batch, add_size);
+}
+
+Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& options,
+                                  const ProgressObserver& observer) {
+  ImportPlan plan;
+  std::vector<std::string> key_names;
+  ASSIGN_OR_RETURN(plan.table_name, fetch_table_name(client, options.table_name));
+  if (const Result<TableHandle> table = client.open_table(plan.table_name)) {
+    plan.table = *table;
+    for (const ColumnId id : plan.table->schema.key_columns)
+      key_names.push_back(plan.table->schema.find_column(id)->name);
+    if (!options.key_names.empty() &&
+        !std::ranges::equal(options.key_names, key_names, {}, normalize_name, normalize_name)) {
+      return make_error(ErrorCode::kAlreadyExists, "table \"{}\" exists with another primary key",
+                        options.table_name);
+    }
+  } else if (table.error().code != ErrorCode::kNotFound) {
+    return std::unexpected(table.error());
+  } else if (options.key_names.empty()) {
+    return make_error(ErrorCode::kNotFound, "{}; pass --create --key COLUMN,... to create it",
+                      table.error().message);
+  } else {
+    key_names = options.key_names;
+  }
+
+  InputSize declared_size;
+  for (const std::string& path : options.paths) {
+    Result<InputFile> file = open_with_change_check(
+        path, [&] { return open_input_file(path, options, key_names, observer); });
+    if (!file) return add_context(file.error(), path);
+    declared_size.row_count += file->row_count;
+    RETURN_IF_ERROR(check_atomic_size(options, declared_size));
+    // A JSON Lines file without rows has no fields to match.
+    if (file->fields->num_fields() > 0) plan.files.push_back(*std::move(file));
+  }
+  ASSIGN_OR_RETURN(plan.schema,
+                   plan.table ? plan.table->schema
+                              : infer_schema(plan.files, key_names, options.conversion, observer));
+  if (plan.table == nullptr) RETURN_IF_ERROR(validate_sql_names(plan.table_name, plan.schema));
+  const Table target = plan.table ? *plan.table : Table{.schema = plan.schema};
+  for (const InputFile& file : plan.files) {
+    auto converter = FileConverter::create_converter(file, target, options.conversion);
+    if (!converter) return add_context(converter.error(), file.path);
+    RETURN_IF_ERROR(validate_file(file, *converter, options, observer, plan.size));
+    plan.converters.push_back(*std::move(converter));
+  }
+  return plan;
+}
+
+Result<void> load_atomically(BlockingClient& client, const ImportPlan& plan,
+                             const ProgressObserver& observer) {
+  const std::unique_ptr<Transaction> transaction = client.create_transaction();
+  const auto add_writes = [&](const std::vector<WriteBatch>& writes) -> Result<void> {
+    for (const WriteBatch& write : writes)
+      RETURN_IF_ERROR(client.add_writes(*transaction, plan.table, write));
+    return {};
+  };
+  for (const auto& [file, converter] : std::views::zip(plan.files, plan.converters)) {
+    RETURN_IF_ERROR(process_file(file, "Loading " + file.path, observer,
+                                 std::bind_front(&FileConverter::convert_batch, &converter),
+                                 add_writes));
+  }
+  const Duration timeout = client.get_options().client.default_timeout +
+                           std::chrono::seconds(plan.size.row_count / kCommitRowsPerSecond);
+  ASSIGN_OR_RETURN(const CommitResult result, client.commit_writes(*transaction, {timeout}));
+  if (!result.rejected_row) return {};
+  return make_error(ErrorCode::kConflict, "the table refused a row: outcome={}",
+                    result.rejected_row->outcome);
+}
+
+}  // namespace
+
+Result<uint64_t> load_file(const ConnectOptions& options, const TableHandle& table,
+                           const InputFile& file, const FileConverter& converter,
+                           const ProgressObserver& observer) {
+  ShardedWriter writer(options, table, file.path);
+  uint64_t row_count = 0;
+  using Block = std::pair<int64_t, std::vector<ShardedWriter::Submission>>;
+  const auto split_rows = [&](const InputBatch& batch) -> Result<Block> {
+    ASSIGN_OR_RETURN(const std::vector<WriteBatch> writes, converter.convert_batch(batch));
+    return Block(batch.rows->num_rows(), writer.split_batches(writes));
+  };
+  const auto submit_rows = [&](Block block) {
+    row_count += block.first;
+    return writer.submit_batches(std::move(block.second));
+  };
+  RETURN_IF_ERROR(process_file(file, "Loading " + file.path, observer, split_rows, submit_rows));
+  if (const Result<void> result = writer.finish_writes(); !result)
+    return add_context(result.error(), file.path);
+  return row_count;
+}
+
+Result<ImportSummary> import_files(BlockingClient& client, const ImportOptions& options,
+                                   const ProgressObserver& observer) {
+  Result<ImportPlan> plan = prepare_import(client, options, observer);
+  if (!plan)
+    return make_error(plan.error().code, "{}\nNothing was imported.", plan.error().message);
+  ImportSummary summary{.table_name = plan->table_name};
+  if (plan->table == nullptr) {
+    ASSIGN_OR_RETURN(plan->table,
+                     client.create_table({.name = plan->table_name, .schema = plan->schema}));
+    summary.created_schema = plan->schema;
+  }
+  if (options.is_atomic) {
+    summary.row_count = plan->size.row_count;
+    const Result<void> loaded = load_atomically(client, *plan, observer);
+    if (loaded) return summary;
+    return make_error(loaded.error().code, "{}\n{}", loaded.error().message,
+                      loaded.error().code == ErrorCode::kOutcomeUnknown
+                          ? "All rows or none were imported. Repeating the command is safe."
+                          : "Nothing was imported.");
+  }
+  for (size_t index = 0; index < plan->files.size(); ++index) {
+    const Result<uint64_t> row_count = load_file(
+        client.get_options(), plan->table, plan->files[index], plan->converters[index], observer);
+    if (!row_count) {
+      return make_error(row_count.error().code,
+                        "{}\nSome rows may have been imported. Repeating the command is safe.",
+                        row_count.error().message);
+    }
+    summary.row_count += *row_count;
+  }
+  return summary;
+}
+
+}  // namespace nyala

@@ -1,0 +1,45 @@
+// Loads files into a table. See docs/guide/import-export.md.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/blocking_client.h"
+#include "interchange/import/file_converter.h"
+
+namespace nyala {
+
+struct ImportOptions {
+  std::string table_name;
+  std::vector<std::string> paths;
+  /// Taken from the extension of each file if absent.
+  std::optional<FileFormat> format;
+  /// If not empty, a table that does not exist is created with this primary key.
+  std::vector<std::string> key_names;
+  /// See TextSource.
+  std::string encoding;
+  /// Writes all rows in one transaction.
+  bool is_atomic = false;
+  CsvOptions csv;
+  ConversionOptions conversion;
+};
+
+struct ImportSummary {
+  std::string table_name;
+  uint64_t row_count = 0;
+  /// Set if the table was created.
+  std::optional<Schema> created_schema;
+};
+
+/// Validates every file, and only then creates the table and upserts the rows in file order. The
+/// message of an error says whether rows were written.
+Result<ImportSummary> import_files(BlockingClient& client, const ImportOptions& options,
+                                   const ProgressObserver& observer);
+
+/// Upserts the rows of `file`, those of one key in order, and returns their count once all are
+/// acknowledged.
+Result<uint64_t> load_file(const ConnectOptions& options, const TableHandle& table,
+                           const InputFile& file, const FileConverter& converter,
+                           const ProgressObserver& observer);
+
+}  // namespace nyala

@@ -1,0 +1,896 @@
+#include "master/catalog/catalog.h"
+
+#include <algorithm>
+#include <optional>
+#include <set>
+
+#include "common/limits.h"
+#include "master/catalog/definition_trimmer.h"
+#include "master/catalog/removed_producers.h"
+#include "master/catalog/sql_object_checks.h"
+#include "master/catalog/table_change.h"
+#include "master/membership/stop_approval.h"
+#include "protocol/ddl_entry.h"
+#include "protocol/master_conversion.h"
+#include "server/identity/stale_disk_detector.h"
+
+namespace nyala {
+namespace {
+
+std::unexpected<Error> make_table_not_found(TableId table_id, const std::string& name) {
+  return table_id ? make_error(ErrorCode::kNotFound, "table with ID {} does not exist", table_id)
+                  : make_error(ErrorCode::kNotFound, "table \"{}\" does not exist", name);
+}
+
+std::set<TabletId> collect_tablet_ids(const pb::TableRecord& table) {
+  std::set<TabletId> tablet_ids;
+  for (const pb::RangeRecord& range : table.ranges()) {
+    tablet_ids.insert_range(list_tablet_ids(table, range));
+  }
+  return tablet_ids;
+}
+
+bool is_staging_request(const pb::ChangeCatalogRequest& request) {
+  return !request.staged_change_indexes().empty() || !request.abandoned_table_ids().empty() ||
+         request.locked_sequence_id() != 0;
+}
+
+void mark_redundant_entries(const pb::MarkRedundantDdlRequest& request,
+                            std::deque<pb::DdlEntry>& ddl_log) {
+  if (request.after_position() >= request.last_position() ||
+      request.last_position() > ddl_log.size())
+    return;
+  pb::DdlEntry& first_entry = ddl_log[request.after_position()];
+  first_entry.set_last_redundant_position(
+      std::max(first_entry.last_redundant_position(), request.last_position()));
+}
+
+/// Gateways could not show a table that has the name of a view or sequence. PostgreSQL has already
+/// checked the names in a gateway's own request, which may also have released one.
+Result<void> check_native_table_names(const pb::ChangeCatalogRequest& request,
+                                      const pb::SqlObjectNames& sql_objects) {
+  if (!request.sql_payload().empty() || is_staging_request(request)) return {};
+  for (const pb::TableChange& change : request.changes()) {
+    if (!change.has_create_table() && !change.has_rename_table()) continue;
+    const std::string& name =
+        change.has_create_table() ? change.table_name() : change.rename_table();
+    if (std::ranges::contains(sql_objects.relation_names(), name)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "table name \"{}\" belongs to a SQL view or sequence, or to a primary key",
+                        name);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+/// Applies table changes to copies of the records, so that a failed request changes nothing.
+class Catalog::Transaction {
+ public:
+  /// Unless `commit_timestamp` is 0, the removed tablets have voted, and close at that timestamp.
+  Transaction(Catalog& catalog, uint64_t timestamp, uint64_t commit_timestamp)
+      : catalog_(catalog),
+        timestamp_(timestamp),
+        commit_timestamp_(commit_timestamp),
+        next_id_(catalog.next_id_) {}
+
+  /// `sql_objects` is present for a change that PostgreSQL has not checked.
+  Result<pb::DdlEntry::AppliedChange> apply_change(const pb::TableChange& change,
+                                                   std::optional<pb::SqlObjectNames>& sql_objects) {
+    const uint64_t first_free_id = next_id_;
+    ASSIGN_OR_RETURN(const TableId table_id,
+                     change.has_create_table() ? create_table(change) : copy_table(change));
+    std::optional<pb::TableRecord>& table = changed_tables_[table_id];
+    const std::string name = table->definition().name();
+    const uint64_t earliest_snapshot = table->definition().earliest_snapshot();
+    if (sql_objects) {
+      RETURN_IF_ERROR(update_sql_dependencies(change, table->definition(), *sql_objects));
+    }
+    if (change.has_rename_table()) RETURN_IF_ERROR(check_name_is_free(change.rename_table()));
+    if (!change.has_create_table() && !change.has_drop_table()) {
+      if (auto altered = alter_table(table_id, *table, change); !altered) {
+        return add_context(altered.error(), fmt::format("alter table \"{}\"", name));
+      }
+    }
+    if (commit_timestamp_ != 0 && (change.has_create_table() || removes_tablets(change))) {
+      pb::TableDefinition& definition = *table->mutable_definition();
+      definition.set_earliest_snapshot(std::max(earliest_snapshot, commit_timestamp_));
+      if (removes_tablets(change)) definition.set_catalog_commit_timestamp(commit_timestamp_);
+    }
+    if (change.staged_table_id() != 0) attachments_[{change.staged_table_id()}] = table_id;
+    if (next_id_ > first_free_id) RETURN_IF_ERROR(check_tablet_count());
+    pb::DdlEntry::AppliedChange applied;
+    *applied.mutable_change() = change;
+    applied.mutable_change()->set_table_id(table_id.value);
+    applied.mutable_change()->set_table_name(name);
+    *applied.mutable_table() = table->definition();
+    changed_table_ids_[name] = {};
+    if (change.has_drop_table()) {
+      table.reset();
+    } else {
+      changed_table_ids_[table->definition().name()] = table_id;
+    }
+    return applied;
+  }
+
+  /// Replaces the changes by the creation of staged tables. `entry` has the applied changes.
+  Result<void> stage_tables(const pb::ChangeCatalogRequest& request, pb::DdlEntry& entry) {
+    const auto final_tables = std::exchange(changed_tables_, {});
+    const pb::DdlEntry validated = std::exchange(entry, {});
+    changed_table_ids_.clear();
+    attachments_.clear();
+    next_id_ = catalog_.next_id_;
+    for (const uint32_t index : request.staged_change_indexes()) {
+      const auto source =
+          std::cmp_less(index, validated.changes_size())
+              ? final_tables.at({validated.changes(static_cast<int>(index)).table().table_id()})
+              : std::nullopt;
+      if (!source) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "staged_change_index={} is not a change of a remaining table", index);
+      }
+      pb::TableRecord table = make_staged_record(*source, next_id_);
+      table.set_owner_id(request.reader_id());
+      if (const uint64_t id = source->definition().table_id(); id < catalog_.next_id_) {
+        table.set_truncated_table_id(id);
+      }
+      *entry.add_changes()->mutable_table() = table.definition();
+      changed_tables_[{table.definition().table_id()}] = std::move(table);
+      RETURN_IF_ERROR(check_tablet_count());
+    }
+    return {};
+  }
+
+  /// Gives each table the tablets of its staged table.
+  Result<void> attach_staged_tables() {
+    for (const auto& [staged_id, table_id] : attachments_) {
+      if (!catalog_.staged_table_ids_.contains(staged_id) || !changed_tables_[table_id]) {
+        return make_error(ErrorCode::kConflict, "staged table {} or table {} has been dropped",
+                          staged_id, table_id);
+      }
+      RETURN_IF_ERROR(
+          attach_staged_ranges(*changed_tables_[table_id], catalog_.tables_.at(staged_id)));
+    }
+    return {};
+  }
+
+  void raise_earliest_snapshots(uint64_t timestamp) {
+    for (auto& [table_id, table] : changed_tables_) {
+      if (table) refuse_snapshots_through(*table->mutable_definition(), timestamp - 1);
+    }
+  }
+
+  void refuse_earlier_snapshots(const std::string& table_name) {
+    const auto table = changed_tables_.find(find_table_id(table_name));
+    if (table == changed_tables_.end() || !table->second) return;
+    refuse_snapshots_through(*table->second->mutable_definition(), timestamp_);
+  }
+
+  void commit_changes() {
+    catalog_.next_id_ = next_id_;
+    for (const TableId staged_id : attachments_ | std::views::keys) {
+      // Its tablet records remain.
+      catalog_.tables_.erase(staged_id);
+      catalog_.staged_table_ids_.erase(staged_id);
+    }
+    for (auto& [table_id, table] : changed_tables_) {
+      catalog_.store_table(table_id, table ? &*table : nullptr, table && commit_timestamp_ != 0);
+    }
+    for (const auto& [name, table_id] : changed_table_ids_) {
+      if (table_id) {
+        catalog_.table_ids_[name] = table_id;
+      } else {
+        catalog_.table_ids_.erase(name);
+      }
+    }
+  }
+
+ private:
+  Result<void> alter_table(TableId table_id, pb::TableRecord& table,
+                           const pb::TableChange& change) {
+    const auto [schema, is_first_change] = schemas_.try_emplace(table_id);
+    if (is_first_change) {
+      ASSIGN_OR_RETURN(schema->second, decode_schema(table.definition().schema()));
+    }
+    if (!changes_ranges(change) || commit_timestamp_ != 0) {
+      table.clear_before_range_drop();
+    } else if (is_first_change && !catalog_.has_unfenced_tablets(table_id)) {
+      // store_table removes this again unless a range is dropped.
+      *table.mutable_before_range_drop()->mutable_definition() = table.definition();
+      *table.mutable_before_range_drop()->mutable_ranges() = table.ranges();
+    }
+    return alter_table_record(table, schema->second, change, timestamp_, next_id_);
+  }
+
+  TableId find_table_id(const std::string& name) const {
+    for (const auto* table_ids : {&changed_table_ids_, &std::as_const(catalog_.table_ids_)}) {
+      if (const auto entry = table_ids->find(name); entry != table_ids->end()) return entry->second;
+    }
+    return {};
+  }
+
+  Result<void> check_name_is_free(const std::string& name) const {
+    if (!find_table_id(name)) return {};
+    return make_error(ErrorCode::kAlreadyExists, "table \"{}\" already exists", name);
+  }
+
+  /// Counts dropped tablets too, whose records remain until they are fenced.
+  Result<void> check_tablet_count() const {
+    const size_t tablet_count = catalog_.tablets_.size() + (next_id_ - catalog_.next_id_);
+    if (tablet_count <= kMaxTabletsPerCluster) return {};
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the cluster would have {} tablets; the limit is {}", tablet_count,
+                      kMaxTabletsPerCluster);
+  }
+
+  Result<TableId> create_table(const pb::TableChange& change) {
+    RETURN_IF_ERROR(check_name_is_free(change.table_name()));
+    Result<pb::TableRecord> table =
+        make_table_record(change.table_name(), change.create_table(), next_id_);
+    if (!table) {
+      return add_context(table.error(), fmt::format("create table \"{}\"", change.table_name()));
+    }
+    if (change.staged_table_id() != 0) {
+      table->mutable_definition()->set_table_id(change.staged_table_id());
+    }
+    const TableId table_id{table->definition().table_id()};
+    changed_tables_[table_id] = *std::move(table);
+    return table_id;
+  }
+
+  Result<TableId> copy_table(const pb::TableChange& change) {
+    const TableId table_id =
+        change.table_id() ? TableId{change.table_id()} : find_table_id(change.table_name());
+    if (const auto stored = catalog_.tables_.find(table_id);
+        stored != catalog_.tables_.end() && !stored->second.definition().is_staged()) {
+      changed_tables_.try_emplace(table_id, stored->second);
+    }
+    if (changed_tables_[table_id]) return table_id;
+    return make_table_not_found({change.table_id()}, change.table_name());
+  }
+
+  Catalog& catalog_;
+  const uint64_t timestamp_;
+  const uint64_t commit_timestamp_;
+  uint64_t next_id_;
+  /// An absent record is a dropped table.
+  std::map<TableId, std::optional<pb::TableRecord>> changed_tables_;
+  /// Those of the altered tables, decoded.
+  std::map<TableId, Schema> schemas_;
+  /// An ID of 0 is a name that was released.
+  std::map<std::string, TableId> changed_table_ids_;
+  /// From each staged table to the table that gets its tablets.
+  std::map<TableId, TableId> attachments_;
+};
+
+Catalog::Catalog(const pb::CatalogState& state)
+    : cluster_id_{state.cluster_id()},
+      next_id_(state.next_id()),
+      is_bootstrapped_(state.is_bootstrapped()),
+      recovery_position_(state.recovery_position()),
+      recovery_count_(state.recovery_count()),
+      gateways_(state.gateways()),
+      undrained_tablet_ids_(std::from_range, state.undrained_tablet_ids()) {
+  sql_objects_ = state.sql_objects();
+  for (const pb::TableRecord& table : state.tables()) {
+    const TableId table_id{table.definition().table_id()};
+    compact_initial_tables(tables_[table_id] = table);
+    if (table.definition().is_staged()) {
+      staged_table_ids_.insert(table_id);
+    } else {
+      table_ids_[table.definition().name()] = table_id;
+    }
+  }
+  for (const pb::TabletRecord& tablet : state.tablets()) {
+    tablets_[{tablet.tablet_id()}] = tablet;
+    if (tablet.is_dropped() && !tablet.is_fenced()) ++unfenced_counts_[{tablet.table_id()}];
+  }
+  for (const pb::ServerRecord& server : state.servers()) {
+    servers_[{server.claim().server_id()}] = server;
+  }
+  for (const pb::DdlEntry& stored_entry : state.ddl_log()) {
+    pb::DdlEntry& entry = ddl_log_.emplace_back(stored_entry);
+    // Up to version 0.3.0, every change has the whole definition.
+    DefinitionTrimmer trimmer;
+    for (auto& applied : *entry.mutable_changes()) trimmer.add_change(applied);
+    index_ddl_entry(entry);
+  }
+  for (const pb::TransactionId& id : state.aborted_transactions()) {
+    aborted_transactions_.insert(convert_from_message(id));
+  }
+  for (const pb::SequenceValue& sequence : state.sequences()) {
+    sequence_values_[sequence.sequence_id()] = sequence.value();
+  }
+  for (const pb::SequenceLock& lock : state.sequence_locks()) {
+    sequence_lock_positions_[lock.sequence_id()] = lock.position();
+  }
+}
+
+pb::CatalogState Catalog::make_initial_state(ClusterId cluster_id) {
+  pb::CatalogState state;
+  state.set_cluster_id(cluster_id.value);
+  state.set_next_id(kFirstId);
+  return state;
+}
+
+pb::CatalogState Catalog::make_state() const {
+  pb::CatalogState state = make_initial_state(cluster_id_);
+  state.set_next_id(next_id_);
+  state.set_is_bootstrapped(is_bootstrapped_);
+  state.set_recovery_position(recovery_position_);
+  state.set_recovery_count(recovery_count_);
+  *state.mutable_gateways() = gateways_;
+  state.mutable_undrained_tablet_ids()->Add(undrained_tablet_ids_.begin(),
+                                            undrained_tablet_ids_.end());
+  *state.mutable_sql_objects() = sql_objects_;
+  for (const auto& [table_id, table] : tables_) *state.add_tables() = table;
+  for (const auto& [tablet_id, tablet] : tablets_) *state.add_tablets() = tablet;
+  for (const auto& [server_id, server] : servers_) *state.add_servers() = server;
+  for (const pb::DdlEntry& entry : ddl_log_) *state.add_ddl_log() = entry;
+  for (const auto& [id, value] : sequence_values_) *state.add_sequences() = find_sequence(id);
+  for (const auto& [id, position] : sequence_lock_positions_) {
+    pb::SequenceLock& lock = *state.add_sequence_locks();
+    lock.set_sequence_id(id);
+    lock.set_position(position);
+  }
+  for (const TransactionId& id : aborted_transactions_) {
+    *state.add_aborted_transactions() = convert_to_message(id);
+  }
+  return state;
+}
+
+Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
+  switch (entry.entry_case()) {
+    case pb::CatalogEntry::kChangeTables:
+      return change_tables(entry.change_tables());
+    case pb::CatalogEntry::kUpdateCluster:
+      update_cluster(entry.update_cluster());
+      return {};
+    case pb::CatalogEntry::kRegisterServer:
+      return register_server(entry.register_server());
+    case pb::CatalogEntry::kSetServerMode:
+      return set_server_mode(entry.set_server_mode());
+    case pb::CatalogEntry::kAbandonServers:
+      abandon_servers(entry.abandon_servers());
+      return {};
+    case pb::CatalogEntry::kSkipToVersion:
+      skip_to_version(entry.skip_to_version());
+      return {};
+    case pb::CatalogEntry::kUpdateSequence:
+      return update_sequence(entry.update_sequence());
+    case pb::CatalogEntry::kAbortTransaction:
+      abort_transaction(convert_from_message(entry.abort_transaction()));
+      return {};
+    case pb::CatalogEntry::kUpdateGateways:
+      update_gateways(entry.update_gateways());
+      return {};
+    case pb::CatalogEntry::kSetProbeServers:
+      return set_probe_servers(entry.set_probe_servers());
+    case pb::CatalogEntry::kSaveRemovedProducers:
+      if (const auto table = tables_.find({entry.save_removed_producers().table_id()});
+          table != tables_.end()) {
+        add_removed_producers(*table->second.mutable_removed_producers(),
+                              entry.save_removed_producers());
+      }
+      return {};
+    case pb::CatalogEntry::kMarkRedundantDdl:
+      mark_redundant_entries(entry.mark_redundant_ddl(), ddl_log_);
+      return {};
+    case pb::CatalogEntry::kRecordRecovery:
+      record_recovery(entry.skipped_id_count());
+      return {};
+    case pb::CatalogEntry::kFinishBootstrap:
+      is_bootstrapped_ = true;
+      return {};
+    default:
+      return make_error(ErrorCode::kUnsupported, "unknown catalog entry");
+  }
+}
+
+Result<const pb::TableRecord*> Catalog::find_table(TableId table_id,
+                                                   const std::string& name) const {
+  const auto named = table_ids_.find(name);
+  const auto table = tables_.find(table_id || named == table_ids_.end() ? table_id : named->second);
+  if (table == tables_.end()) return make_table_not_found(table_id, name);
+  return &table->second;
+}
+
+const pb::DdlEntry* Catalog::find_ddl_entry(uint64_t request_id) const {
+  const auto index = ddl_indexes_by_request_.find(request_id);
+  return index == ddl_indexes_by_request_.end() ? nullptr : &ddl_log_[index->second];
+}
+
+pb::SequenceValue Catalog::find_sequence(uint64_t sequence_id) const {
+  pb::SequenceValue sequence;
+  sequence.set_sequence_id(sequence_id);
+  const auto stored = sequence_values_.find(sequence_id);
+  if (stored != sequence_values_.end()) sequence.set_value(stored->second);
+  return sequence;
+}
+
+uint64_t Catalog::find_sequence_lock(uint64_t sequence_id) const {
+  const auto lock = sequence_lock_positions_.find(sequence_id);
+  return lock == sequence_lock_positions_.end() ? 0 : lock->second;
+}
+
+Result<void> Catalog::update_sequence(const pb::UpdateSequenceRequest& request) {
+  const pb::SequenceValue& expected = request.expected();
+  const uint64_t lock_position = find_sequence_lock(expected.sequence_id());
+  if (request.released_lock_position() != 0) {
+    if (lock_position == request.released_lock_position() && lock_position != kEndOfDdlLog) {
+      sequence_lock_positions_.erase(expected.sequence_id());
+    }
+    return {};
+  }
+  const pb::SequenceValue actual = find_sequence(expected.sequence_id());
+  if (lock_position != 0 || actual.has_value() != expected.has_value() ||
+      actual.value() != expected.value()) {
+    return make_error(ErrorCode::kConflict, "sequence {} has changed", expected.sequence_id());
+  }
+  sequence_values_[expected.sequence_id()] = request.new_value();
+  return {};
+}
+
+void Catalog::update_gateways(const pb::UpdateGateways& update) {
+  using Gateway = pb::GatewayRecords::Gateway;
+  auto& gateways = *gateways_.mutable_gateways();
+  const auto is_removed = [&](const Gateway& gateway) {
+    return std::ranges::contains(update.removed_ids(), gateway.reader_id());
+  };
+  for (const Gateway& gateway : gateways) {
+    if (update.is_eviction() && is_removed(gateway)) {
+      *gateways_.add_unfenced_gateways() = gateway;
+    }
+  }
+  const auto removed = std::ranges::remove_if(gateways, is_removed);
+  gateways.erase(removed.begin(), removed.end());
+  if (update.registered_id() != 0 &&
+      !std::ranges::contains(gateways, update.registered_id(), &Gateway::reader_id)) {
+    Gateway& gateway = *gateways.Add();
+    gateway.set_reader_id(update.registered_id());
+    gateway.set_instance_id(update.registered_instance_id());
+    gateway.set_position(get_version());
+  }
+  gateways_.set_recorded_eviction_count(gateways_.recorded_eviction_count() + update.is_eviction());
+  gateways_.set_enforced_position(
+      std::max(gateways_.enforced_position(), update.enforced_position()));
+  gateways_.set_fenced_eviction_count(
+      std::max(gateways_.fenced_eviction_count(), update.fenced_eviction_count()));
+  // Masters that were recovered from old disks adopt the tablet servers' count.
+  gateways_.set_eviction_count(std::max(gateways_.eviction_count() + update.is_eviction(),
+                                        gateways_.fenced_eviction_count()));
+  if (gateways_.fenced_eviction_count() == gateways_.eviction_count()) {
+    gateways_.clear_unfenced_gateways();
+    gateways_.clear_recorded_eviction_count();
+  }
+  if (!update.has_primary()) return;
+  pb::GatewayRecords::Primary& primary = *gateways_.mutable_primary();
+  if (primary.primary_id() == update.primary().primary_id()) {
+    primary.set_reader_id(update.primary().reader_id());
+  } else if (!std::ranges::contains(gateways, primary.reader_id(), &Gateway::reader_id)) {
+    primary = update.primary();
+    primary.set_eviction_count(gateways_.eviction_count());
+  }
+}
+
+Result<void> Catalog::set_probe_servers(const pb::SetProbeServersRequest& request) {
+  auto& gateways = *gateways_.mutable_gateways();
+  const auto gateway =
+      std::ranges::find(gateways, request.reader_id(), &pb::GatewayRecords::Gateway::reader_id);
+  if (gateway == gateways.end() || request.gateway_generation() != gateways_.eviction_count() + 1 ||
+      request.sequence() < gateway->probe_sequence()) {
+    return make_error(ErrorCode::kConflict, "the request is outdated: generation={} sequence={}",
+                      request.gateway_generation(), request.sequence());
+  }
+  gateway->set_probe_sequence(request.sequence());
+  *gateway->mutable_probe_server_ids() = request.server_ids();
+  return {};
+}
+
+Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry) {
+  const pb::ChangeCatalogRequest& request = entry.request();
+  if (request.request_id() == 0) return make_error(ErrorCode::kInvalidArgument, "request_id is 0");
+  if (find_ddl_entry(request.request_id()) != nullptr) return {};
+  RETURN_IF_ERROR(check_preconditions(request));
+  RETURN_IF_ERROR(check_native_table_names(request, sql_objects_));
+  // The timestamps ascend, so that a gateway can tell from one whether it has applied the entry.
+  const uint64_t commit_timestamp =
+      request.has_transaction_id()
+          ? std::max(request.min_timestamp(), last_commit_timestamp_.value + 1)
+          : 0;
+  Transaction transaction(*this, std::max(entry.timestamp(), request.min_timestamp()),
+                          entry.starts_tables_at_commit() ? commit_timestamp : 0);
+  pb::DdlEntry ddl_entry;
+  std::optional<pb::SqlObjectNames> checked_objects;
+  if (request.sql_payload().empty() && !is_staging_request(request)) checked_objects = sql_objects_;
+  DefinitionTrimmer trimmer;
+  for (const pb::TableChange& change : request.changes()) {
+    pb::DdlEntry::AppliedChange& applied = *ddl_entry.add_changes();
+    ASSIGN_OR_RETURN(applied, transaction.apply_change(change, checked_objects));
+    trimmer.add_change(applied);
+  }
+  if (!request.staged_change_indexes().empty()) {
+    RETURN_IF_ERROR(transaction.stage_tables(request, ddl_entry));
+  }
+  RETURN_IF_ERROR(transaction.attach_staged_tables());
+  if (!request.restored_entries().empty() && request.min_timestamp() != 0) {
+    transaction.raise_earliest_snapshots(request.min_timestamp());
+  }
+  for (const std::string& name : entry.reused_table_names()) {
+    transaction.refuse_earlier_snapshots(name);
+  }
+  transaction.commit_changes();
+  if (checked_objects) sql_objects_ = *std::move(checked_objects);
+  if (request.has_sql_objects()) sql_objects_ = request.sql_objects();
+  for (const uint64_t table_id : request.abandoned_table_ids()) {
+    if (staged_table_ids_.contains({table_id})) store_table({table_id}, nullptr);
+  }
+  for (const pb::SequenceLock& lock : request.sequence_locks()) {
+    sequence_lock_positions_[lock.sequence_id()] = kEndOfDdlLog;
+  }
+  if (request.locked_sequence_id() != 0) {
+    sequence_lock_positions_.try_emplace(request.locked_sequence_id(), get_version() + 1);
+    ddl_entry.set_locked_sequence_id(request.locked_sequence_id());
+    ddl_entry.set_locking_reader_id(request.reader_id());
+  }
+  ddl_entry.set_request_id(request.request_id());
+  ddl_entry.set_is_staging(is_staging_request(request));
+  ddl_entry.set_sql_payload(request.sql_payload());
+  *ddl_entry.mutable_restored_entries() = request.restored_entries();
+  if (request.has_transaction_id()) {
+    *ddl_entry.mutable_transaction_id() = request.transaction_id();
+    ddl_entry.set_commit_timestamp(commit_timestamp);
+  }
+  append_ddl_entry(std::move(ddl_entry));
+  return {};
+}
+
+Result<void> Catalog::check_preconditions(const pb::ChangeCatalogRequest& request) const {
+  if (is_staging_request(request) &&
+      (request.has_transaction_id() || !request.sql_payload().empty() ||
+       !request.restored_entries().empty() ||
+       request.changes().empty() != request.staged_change_indexes().empty())) {
+    return make_error(ErrorCode::kInvalidArgument, "a staging request can change nothing else");
+  }
+  if (request.has_expected_position() &&
+      (request.expected_position() > get_version() || has_conflicting_entry(request))) {
+    return make_error(ErrorCode::kConflict, "the DDL log has advanced: expected={} actual={}",
+                      request.expected_position(), get_version());
+  }
+  for (const pb::SequenceLock& lock : request.sequence_locks()) {
+    const uint64_t position = find_sequence_lock(lock.sequence_id());
+    if (position != 0 && position <= lock.position()) continue;
+    return make_error(ErrorCode::kConflict,
+                      "another gateway has used a sequence after this transaction restarted it");
+  }
+  if (!request.has_transaction_id()) return {};
+  const TransactionId id = convert_from_message(request.transaction_id());
+  if (!request.has_expected_position() || request.min_timestamp() == 0 ||
+      commit_timestamps_.contains(id)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a transaction needs expected_position, min_timestamp and an unused ID");
+  }
+  if (!aborted_transactions_.contains(id)) return {};
+  return make_error(ErrorCode::kTransactionFenced,
+                    "a tablet has aborted the transaction: coordinator_id={} sequence={}",
+                    id.coordinator_id, id.sequence);
+}
+
+bool Catalog::has_conflicting_entry(const pb::ChangeCatalogRequest& request) const {
+  if (request.expected_position() >= last_change_position_) return false;
+  // Any later entry may have replaced the stored abort of a transaction.
+  if (!request.ignores_unrelated_entries() || request.has_transaction_id()) return true;
+  const auto changes_requested_table = [&](const pb::DdlEntry::AppliedChange& applied) {
+    return std::ranges::contains(request.changes(), applied.change().table_id(),
+                                 &pb::TableChange::table_id);
+  };
+  return std::ranges::any_of(
+      ddl_log_ | std::views::drop(request.expected_position()), [&](const pb::DdlEntry& entry) {
+        return changes_definitions(entry) &&
+               (entry.has_transaction_id() ||
+                std::ranges::any_of(entry.changes(), changes_requested_table));
+      });
+}
+
+void Catalog::append_ddl_entry(pb::DdlEntry entry) {
+  entry.set_position(get_version() + 1);
+  if (!entry.is_staging()) {
+    // The entry makes every request fail that could use these.
+    aborted_transactions_.clear();
+    while (!staged_table_ids_.empty()) store_table(*staged_table_ids_.begin(), nullptr);
+  }
+  index_ddl_entry(ddl_log_.emplace_back(std::move(entry)));
+  compact_ddl_log();
+}
+
+void Catalog::index_ddl_entry(const pb::DdlEntry& entry) {
+  if (entry.request_id() != 0) ddl_indexes_by_request_[entry.request_id()] = entry.position() - 1;
+  if (!entry.is_staging()) last_change_position_ = entry.position();
+  if (changes_definitions(entry)) definition_position_ = entry.position();
+  if (entry.has_transaction_id()) {
+    commit_timestamps_[convert_from_message(entry.transaction_id())] = {entry.commit_timestamp()};
+    last_commit_timestamp_ = {entry.commit_timestamp()};
+  }
+}
+
+Timestamp Catalog::find_commit_timestamp(const TransactionId& id) const {
+  const auto commit = commit_timestamps_.find(id);
+  return commit == commit_timestamps_.end() ? Timestamp{} : commit->second;
+}
+
+void Catalog::abort_transaction(const TransactionId& id) {
+  if (commit_timestamps_.contains(id)) return;
+  aborted_transactions_.insert(id);
+  if (aborted_transactions_.size() > kMaxAbortedTransactionCount) append_ddl_entry({});
+}
+
+// The request ID remains, so that even a very late retry does not truncate a table twice.
+void Catalog::compact_ddl_log() {
+  const auto is_unfinished = [this](const pb::DdlEntry::AppliedChange& applied) {
+    return has_unfenced_tablets({applied.table().table_id()});
+  };
+  for (; compacted_count_ + kUncompactedEntryCount < ddl_log_.size(); ++compacted_count_) {
+    pb::DdlEntry& entry = ddl_log_[compacted_count_];
+    if (changes_definitions(entry)) continue;
+    if (std::ranges::any_of(entry.changes(), is_unfinished)) return;
+    // Unlike Clear, this frees the elements.
+    entry.mutable_changes()->DeleteSubrange(0, entry.changes_size());
+  }
+}
+
+void Catalog::store_table(TableId table_id, pb::TableRecord* table,
+                          bool are_dropped_tablets_closed) {
+  std::set<TabletId> dropped_ids = collect_tablet_ids(tables_[table_id]);
+  if (table == nullptr) {
+    tables_.erase(table_id);
+    staged_table_ids_.erase(table_id);
+  } else {
+    if (table->definition().is_staged()) staged_table_ids_.insert(table_id);
+    for (const TabletId tablet_id : collect_tablet_ids(*table)) {
+      if (dropped_ids.erase(tablet_id) > 0) continue;
+      pb::TabletRecord& tablet = tablets_[tablet_id];
+      tablet.set_tablet_id(tablet_id.value);
+      tablet.set_table_id(table_id.value);
+    }
+    if (dropped_ids.empty() && !has_unfenced_tablets(table_id)) table->clear_before_range_drop();
+    compact_initial_tables(tables_[table_id] = std::move(*table));
+  }
+  for (const TabletId tablet_id : dropped_ids) {
+    tablets_.at(tablet_id).set_is_dropped(true);
+    tablets_.at(tablet_id).set_is_closed_by_commit(are_dropped_tablets_closed);
+    ++unfenced_counts_[table_id];
+  }
+}
+
+std::vector<pb::IdRange> Catalog::list_retired_ids() const {
+  std::vector<pb::IdRange> ranges;
+  uint64_t first = kFirstId;
+  const auto end_range = [&](uint64_t end) {
+    if (first < end) {
+      ranges.emplace_back().set_first(first);
+      ranges.back().set_end(end);
+    }
+    first = end + 1;
+  };
+  for (const auto& [tablet_id, tablet] : tablets_) end_range(tablet_id.value);
+  end_range(next_id_);
+  return ranges;
+}
+
+void Catalog::update_cluster(const pb::CatalogEntry::UpdateCluster& entry) {
+  for (const pb::IncarnationClaim& position : entry.positions()) {
+    if (const auto server = servers_.find({position.server_id()}); server != servers_.end()) {
+      pb::IncarnationClaim& claim = *server->second.mutable_claim();
+      claim.set_wal_position(std::max(claim.wal_position(), position.wal_position()));
+    }
+  }
+  for (const pb::IncarnationClaim& position : entry.witnessed_positions()) {
+    if (const auto server = servers_.find({position.server_id()}); server != servers_.end()) {
+      server->second.set_witnessed_wal_position(
+          std::max(server->second.witnessed_wal_position(), position.wal_position()));
+    }
+  }
+  for (const uint64_t server_id : entry.returned_server_ids()) {
+    if (const auto server = servers_.find({server_id}); server != servers_.end()) {
+      server->second.set_is_declared_lost(false);
+    }
+  }
+  for (const pb::TabletRecord& update : entry.memberships()) {
+    const auto tablet = tablets_.find({update.tablet_id()});
+    if (tablet != tablets_.end() &&
+        is_membership_newer(update.membership(), update.recovery_epoch(), tablet->second)) {
+      tablet->second.set_recovery_epoch(update.recovery_epoch());
+      *tablet->second.mutable_membership() = update.membership();
+    }
+  }
+  if (entry.has_listed_gateways()) *gateways_.mutable_listed() = entry.listed_gateways();
+  for (const uint64_t table_id : entry.diverged_table_ids()) {
+    if (const auto table = tables_.find({table_id}); table != tables_.end()) {
+      record_lost_changes(table->second);
+    }
+  }
+  undrained_tablet_ids_.insert_range(entry.undrained_tablet_ids());
+  for (const uint64_t tablet_id : entry.fenced_tablet_ids()) {
+    if (fence_tablet({tablet_id}, entry.timestamp())) delete_tablet({tablet_id});
+  }
+  for (const uint64_t tablet_id : entry.closed_tablet_ids()) {
+    fence_tablet({tablet_id}, entry.timestamp());
+  }
+  std::set<TableId> placed_table_ids;
+  for (const auto& placement : entry.placements()) place_range(placement, placed_table_ids);
+}
+
+void Catalog::delete_tablet(TabletId tablet_id) {
+  pb::TabletRecord tablet = std::move(tablets_.extract(tablet_id).mapped());
+  const auto table = tables_.find({tablet.table_id()});
+  if (table == tables_.end() || !table->second.has_before_range_drop()) return;
+  *table->second.mutable_before_range_drop()->add_deleted_tablets() = std::move(tablet);
+}
+
+void Catalog::place_range(const pb::CatalogEntry::PlaceRange& placement,
+                          std::set<TableId>& placed_table_ids) {
+  const TableId table_id{placement.table_id()};
+  if (!tables_.contains(table_id) || has_unfenced_tablets(table_id)) return;
+  pb::TableRecord& table = tables_.at(table_id);
+  auto& ranges = *table.mutable_ranges();
+  const auto range =
+      std::ranges::find(ranges, placement.first_tablet_id(), &pb::RangeRecord::first_tablet_id);
+  if (range == ranges.end() || range->has_initial_table_index()) return;
+  if (placed_table_ids.insert(table_id).second) {
+    pb::TableDefinition& initial_table = *table.add_initial_tables() = table.definition();
+    if (table.truncated_table_id() != 0) initial_table.set_table_id(table.truncated_table_id());
+  }
+  range->set_initial_table_index(table.initial_tables_size() - 1);
+  for (const auto& [tablet_id, membership] :
+       std::views::zip(list_tablet_ids(table, *range), placement.memberships())) {
+    *tablets_.at(tablet_id).mutable_membership() = membership;
+  }
+}
+
+bool Catalog::fence_tablet(TabletId tablet_id, uint64_t timestamp) {
+  const auto entry = tablets_.find(tablet_id);
+  if (entry == tablets_.end() || !entry->second.is_dropped()) return false;
+  pb::TabletRecord& tablet = entry->second;
+  if (tablet.is_fenced()) return true;
+  tablet.set_is_fenced(true);
+  const TableId table_id{tablet.table_id()};
+  if (--unfenced_counts_[table_id] == 0) unfenced_counts_.erase(table_id);
+  const auto table = tables_.find(table_id);
+  if (table == tables_.end()) return true;
+  if (!has_unfenced_tablets(table_id)) table->second.clear_before_range_drop();
+  if (!tablet.is_closed_by_commit()) {
+    refuse_snapshots_through(*table->second.mutable_definition(), timestamp);
+  }
+  return true;
+}
+
+Result<void> Catalog::register_server(const pb::RegisterServerRequest& request) {
+  const ServerId server_id{request.claim().server_id()};
+  const auto [entry, is_new] = servers_.try_emplace(server_id);
+  pb::ServerRecord& server = entry->second;
+  if (!is_new && is_claim_outdated(server.claim(), request.claim())) {
+    return make_error(ErrorCode::kConflict, "the disk is outdated");
+  }
+  if (server.claim().incarnation() != request.claim().incarnation())
+    server.clear_is_stop_approved();
+  *server.mutable_claim() = request.claim();
+  server.set_address(request.address());
+  server.set_http_address(request.http_address());
+  server.set_rack(request.rack());
+  server.set_is_replaced(false);
+  server.set_is_declared_lost(false);
+  for (auto& [other_id, other] : servers_) {
+    if (other.address() == request.address()) other.set_has_lost_address(other_id != server_id);
+  }
+  // Known servers that exchange addresses replace nobody.
+  if (!is_new) return {};
+  for (auto& [other_id, other] : servers_) {
+    if (other_id != server_id &&
+        (other.address() == request.address() || other_id.value == request.predecessor_id())) {
+      other.set_is_replaced(true);
+    }
+  }
+  return {};
+}
+
+Result<void> Catalog::set_server_mode(const pb::SetServerModeRequest& request) {
+  if (!pb::ServerMode_IsValid(request.mode())) {
+    return make_error(ErrorCode::kInvalidArgument, "unknown server mode");
+  }
+  std::vector<pb::ServerRecord*> selected;
+  uint32_t remaining_count = 0;
+  for (auto& [server_id, server] : servers_) {
+    if (server.address() == request.address()) {
+      selected.push_back(&server);
+    } else if (!server.is_replaced() && server.mode() != pb::SERVER_MODE_DECOMMISSIONING) {
+      ++remaining_count;
+    }
+  }
+  if (selected.empty()) {
+    return make_error(ErrorCode::kNotFound,
+                      "no tablet server has the address {}: see `nyala status`", request.address());
+  }
+  for (const auto& [table_id, table] : tables_) {
+    if (request.mode() == pb::SERVER_MODE_DECOMMISSIONING &&
+        table.definition().replication_factor() > remaining_count) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "table \"{}\" needs {} tablet servers and {} would remain: add one first",
+                        table.definition().name(), table.definition().replication_factor(),
+                        remaining_count);
+    }
+  }
+  RETURN_IF_ERROR(check_remaining_majorities(*this, request));
+  for (pb::ServerRecord* server : selected) {
+    server->set_is_stop_approved(request.mode() == pb::SERVER_MODE_MAINTENANCE &&
+                                 (request.approves_stop() || server->is_stop_approved()));
+    server->set_mode(request.mode());
+    server->set_is_declared_lost(request.mode() == pb::SERVER_MODE_DECOMMISSIONING &&
+                                 request.is_unreachable());
+  }
+  return {};
+}
+
+void Catalog::abandon_servers(const pb::CatalogEntry::AbandonServers& entry) {
+  for (const pb::Member& member : entry.unknown_servers()) {
+    if (const auto [server, is_new] = servers_.try_emplace({member.server_id()}); is_new) {
+      server->second.mutable_claim()->set_server_id(member.server_id());
+      server->second.set_address(member.address());
+    }
+  }
+  for (const uint64_t server_id : entry.server_ids()) {
+    if (const auto server = servers_.find({server_id}); server != servers_.end()) {
+      server->second.set_is_replaced(true);
+      server->second.mutable_claim()->set_incarnation(UINT64_MAX);
+    }
+  }
+  for (const pb::TabletRecord& update : entry.tablets()) {
+    if (const auto tablet = tablets_.find({update.tablet_id()}); tablet != tablets_.end()) {
+      tablet->second.set_is_recovered(true);
+      tablet->second.set_survivor_id(update.survivor_id());
+      tablet->second.set_recovery_epoch(
+          std::min(tablet->second.recovery_epoch(), update.recovery_epoch()));
+      pb::Membership& membership = *tablet->second.mutable_membership();
+      membership.set_index(std::min(membership.index(), update.membership().index()));
+    }
+  }
+}
+
+void Catalog::record_recovery(uint64_t skipped_id_count) {
+  recovery_position_ = get_version();
+  ++recovery_count_;
+  next_id_ += skipped_id_count;
+  for (auto& [tablet_id, tablet] : tablets_) tablet.clear_is_recovered();
+  for (auto& [table_id, table] : tables_) {
+    reserve_lost_versions(table);
+    for (pb::RangeRecord& range : *table.mutable_ranges()) {
+      range.set_may_have_lost_placement(!range.has_initial_table_index());
+    }
+  }
+}
+
+void Catalog::skip_to_version(uint64_t version) {
+  // One change allocates at most kMaxTabletsPerCluster IDs.
+  while (get_version() < version) {
+    next_id_ += kMaxTabletsPerCluster;
+    append_ddl_entry({});
+  }
+}
+
+bool is_membership_newer(const pb::Membership& membership, uint64_t recovery_epoch,
+                         const pb::TabletRecord& tablet) {
+  return std::pair(recovery_epoch, membership.index()) >
+         std::pair(tablet.recovery_epoch(), tablet.membership().index());
+}
+
+bool is_server_abandoned(const pb::ServerRecord& server) {
+  return server.claim().incarnation() == UINT64_MAX;
+}
+
+const pb::Member* find_member(const pb::Membership& membership, ServerId server_id) {
+  const auto member =
+      std::ranges::find(membership.members(), server_id.value, &pb::Member::server_id);
+  return member == membership.members().end() ? nullptr : &*member;
+}
+
+}  // namespace nyala

@@ -1,0 +1,164 @@
+// The masters' replicated state: tables, tablets, tablet servers, the DDL log and the values of
+// sequences. Sans-IO.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <ranges>
+#include <set>
+#include <string>
+
+#include "common/ids.h"
+#include "common/result.h"
+#include "common/transaction_id.h"
+#include "master/catalog/catalog.pb.h"
+
+namespace nyala {
+
+/// Invariants:
+/// 1. Every tablet ID of a table's ranges has a record that is not dropped.
+/// 2. IDs are never reused, so an allocated ID without a record belongs to a dropped tablet. That
+///    holds even in an outdated copy of the catalog, which may therefore drop such replicas.
+/// 3. A transaction's commit is part of its DDL log entry, and lasts forever. Its abort is stored
+///    until the next entry without is_staging, after which its expected_position refuses it.
+class Catalog {
+ public:
+  /// The latest entries of the DDL log stay whole, for the responses to retries.
+  static constexpr size_t kUncompactedEntryCount = 1000;
+  /// Beyond this, an empty entry in the DDL log replaces the stored aborts.
+  static constexpr size_t kMaxAbortedTransactionCount = 1000;
+
+  explicit Catalog(const pb::CatalogState& state);
+  /// The state of a new cluster.
+  static pb::CatalogState make_initial_state(ClusterId cluster_id);
+  /// Leaves applied_index unset.
+  pb::CatalogState make_state() const;
+
+  /// Deterministic. An entry that returns an error has changed nothing. kConflict for a
+  /// register_server entry means that the server's disk is outdated, and for an update_sequence
+  /// entry that the sequence does not have the expected value.
+  Result<void> apply_entry(const pb::CatalogEntry& entry);
+
+  ClusterId get_cluster_id() const { return cluster_id_; }
+  bool is_bootstrapped() const { return is_bootstrapped_; }
+  bool is_id_allocated(TabletId tablet_id) const { return tablet_id.value < next_id_; }
+  TabletId get_next_tablet_id() const { return {next_id_}; }
+  /// Retired IDs are the allocated ones that belong to no tablet. The ranges are ascending.
+  uint64_t count_retired_ids() const { return next_id_ - kFirstId - tablets_.size(); }
+  std::vector<pb::IdRange> list_retired_ids() const;
+  uint64_t get_version() const { return ddl_log_.size(); }
+  /// Returns the position of the last entry for which changes_definitions is true, or 0.
+  uint64_t get_definition_position() const { return definition_position_; }
+
+  const std::map<TableId, pb::TableRecord>& get_tables() const { return tables_; }
+  const std::map<std::string, TableId>& get_table_ids() const { return table_ids_; }
+  const std::map<TabletId, pb::TabletRecord>& get_tablets() const { return tablets_; }
+  const std::map<ServerId, pb::ServerRecord>& get_servers() const { return servers_; }
+  const pb::SqlObjectNames& get_sql_objects() const { return sql_objects_; }
+  const std::map<uint64_t, int64_t>& get_sequence_values() const { return sequence_values_; }
+  /// See pb::ReadSequencesResponse.
+  uint64_t get_recovery_position() const { return recovery_position_; }
+  uint64_t get_recovery_count() const { return recovery_count_; }
+  /// See pb::CatalogEntry::UpdateCluster::undrained_tablet_ids.
+  bool is_tablet_undrained(TabletId id) const { return undrained_tablet_ids_.contains(id.value); }
+  const pb::GatewayRecords& get_gateways() const { return gateways_; }
+  /// The entry at position P has index P - 1.
+  const std::deque<pb::DdlEntry>& get_ddl_log() const { return ddl_log_; }
+
+  /// Finds the table by `table_id` unless that is 0, and otherwise by `name`. Errors: kNotFound.
+  Result<const pb::TableRecord*> find_table(TableId table_id, const std::string& name) const;
+  /// Returns null if no request with that ID has succeeded.
+  const pb::DdlEntry* find_ddl_entry(uint64_t request_id) const;
+  /// Returns zero unless the transaction has committed.
+  Timestamp find_commit_timestamp(const TransactionId& id) const;
+  const std::set<TableId>& get_staged_table_ids() const { return staged_table_ids_; }
+  /// The result has no value if the sequence was never updated.
+  pb::SequenceValue find_sequence(uint64_t sequence_id) const;
+  /// Returns SequenceLock.position, or 0 if the sequence has no lock.
+  uint64_t find_sequence_lock(uint64_t sequence_id) const;
+  /// True while a dropped tablet of the table, which may itself be dropped, can still serve.
+  bool has_unfenced_tablets(TableId table_id) const { return unfenced_counts_.contains(table_id); }
+
+ private:
+  static constexpr uint64_t kFirstId = kCatalogTabletId.value + 1;
+
+  class Transaction;
+
+  Result<void> change_tables(const pb::CatalogEntry::ChangeTables& entry);
+  Result<void> check_preconditions(const pb::ChangeCatalogRequest& request) const;
+  /// Requires an expected_position that is in the log.
+  bool has_conflicting_entry(const pb::ChangeCatalogRequest& request) const;
+  /// Assigns the position.
+  void append_ddl_entry(pb::DdlEntry entry);
+  void index_ddl_entry(const pb::DdlEntry& entry);
+  void abort_transaction(const TransactionId& id);
+  /// Replaces, creates or (if `table` is null) removes a table, and updates its tablet records.
+  void store_table(TableId table_id, pb::TableRecord* table,
+                   bool are_dropped_tablets_closed = false);
+  void compact_ddl_log();
+  Result<void> update_sequence(const pb::UpdateSequenceRequest& request);
+  void update_gateways(const pb::UpdateGateways& update);
+  Result<void> set_probe_servers(const pb::SetProbeServersRequest& request);
+  void update_cluster(const pb::CatalogEntry::UpdateCluster& entry);
+  /// `placed_table_ids` has the tables whose last initial table the current entry has added.
+  void place_range(const pb::CatalogEntry::PlaceRange& placement,
+                   std::set<TableId>& placed_table_ids);
+  void delete_tablet(TabletId tablet_id);
+  /// Returns false unless the tablet has a record and is dropped.
+  bool fence_tablet(TabletId tablet_id, uint64_t timestamp);
+  Result<void> register_server(const pb::RegisterServerRequest& request);
+  Result<void> set_server_mode(const pb::SetServerModeRequest& request);
+  void abandon_servers(const pb::CatalogEntry::AbandonServers& entry);
+  void record_recovery(uint64_t skipped_id_count);
+  void skip_to_version(uint64_t version);
+
+  ClusterId cluster_id_;
+  uint64_t next_id_;
+  bool is_bootstrapped_;
+  uint64_t recovery_position_;
+  uint64_t recovery_count_;
+  std::map<TableId, pb::TableRecord> tables_;
+  std::map<TabletId, pb::TabletRecord> tablets_;
+  std::map<ServerId, pb::ServerRecord> servers_;
+  std::deque<pb::DdlEntry> ddl_log_;
+  /// Never removed, because a gateway that is late could otherwise start a sequence again.
+  std::map<uint64_t, int64_t> sequence_values_;
+  std::map<uint64_t, uint64_t> sequence_lock_positions_;
+  pb::SqlObjectNames sql_objects_;
+  std::set<TransactionId> aborted_transactions_;
+  pb::GatewayRecords gateways_;
+  std::set<uint64_t> undrained_tablet_ids_;
+
+  // Derived from the above.
+  std::map<std::string, TableId> table_ids_;
+  std::map<uint64_t, size_t> ddl_indexes_by_request_;
+  std::map<TransactionId, Timestamp> commit_timestamps_;
+  Timestamp last_commit_timestamp_;
+  std::set<TableId> staged_table_ids_;
+  /// The position of the last entry without is_staging.
+  uint64_t last_change_position_ = 0;
+  uint64_t definition_position_ = 0;
+  std::map<TableId, size_t> unfenced_counts_;
+  /// compact_ddl_log has nothing to do in this many leading entries.
+  size_t compacted_count_ = 0;
+};
+
+/// Returns the IDs of the range's tablets, in bucket order.
+inline auto list_tablet_ids(const pb::TableRecord& table, const pb::RangeRecord& range) {
+  const uint64_t first_id = range.first_tablet_id();
+  return std::views::iota(first_id,
+                          first_id + table.definition().partition_schema().bucket_count()) |
+         std::views::transform([](uint64_t id) { return TabletId{id}; });
+}
+
+/// Returns null if `server_id` is not a member.
+const pb::Member* find_member(const pb::Membership& membership, ServerId server_id);
+
+/// True if `membership`, from a log of `recovery_epoch`, follows the recorded one of `tablet`.
+bool is_membership_newer(const pb::Membership& membership, uint64_t recovery_epoch,
+                         const pb::TabletRecord& tablet);
+
+/// True after pb::CatalogEntry::AbandonServers.
+bool is_server_abandoned(const pb::ServerRecord& server);
+
+}  // namespace nyala

@@ -1,0 +1,144 @@
+#include "master/catalog/removed_producers.h"
+
+#include <algorithm>
+
+#include "master/catalog/table_change.h"
+
+namespace nyala {
+namespace {
+
+constexpr std::chrono::seconds kRecordLifetime = std::chrono::days(30);
+constexpr std::chrono::seconds kMaxCountedInterval = std::chrono::days(1);
+/// Per table.
+constexpr int kMaxTabletCount = 100'000;
+
+bool is_expired(const auto& record, const pb::RemovedProducers& removed) {
+  return removed.elapsed_seconds() > record.saved_seconds() + kRecordLifetime.count();
+}
+
+void advance_clock(pb::RemovedProducers& removed, Timestamp now) {
+  const auto get_seconds = [](Timestamp timestamp) {
+    return std::chrono::floor<std::chrono::seconds>(get_physical_time(timestamp));
+  };
+  if (now.value <= removed.last_timestamp()) return;
+  const auto interval = get_seconds(now) - get_seconds({removed.last_timestamp()});
+  removed.set_elapsed_seconds(removed.elapsed_seconds() +
+                              std::min(interval, kMaxCountedInterval).count());
+  removed.set_last_timestamp(now.value);
+}
+
+void add_removed_tablet(pb::RemovedProducers& removed,
+                        const pb::SaveRemovedProducersRequest& request) {
+  auto& tablets = *removed.mutable_tablets();
+  auto tablet =
+      std::ranges::lower_bound(tablets, request.tablet_id(), {}, &pb::RemovedTablet::tablet_id);
+  if (tablet == tablets.end() || tablet->tablet_id() != request.tablet_id()) {
+    const auto index = tablet - tablets.begin();
+    tablets.Add();
+    std::rotate(tablets.pointer_begin() + index, tablets.pointer_end() - 1, tablets.pointer_end());
+    tablet = tablets.begin() + index;
+  }
+  tablet->set_tablet_id(request.tablet_id());
+  tablet->set_bucket(request.bucket());
+  *tablet->mutable_range() = request.range();
+  tablet->set_timestamp(request.timestamp());
+  tablet->set_saved_seconds(removed.elapsed_seconds());
+  if (request.server_id() != 0 &&
+      !std::ranges::contains(tablet->server_ids(), request.server_id())) {
+    tablet->add_server_ids(request.server_id());
+  }
+  while (tablets.size() > kMaxTabletCount || is_expired(tablets[0], removed)) {
+    removed.set_unlisted_timestamp(std::max(removed.unlisted_timestamp(), tablets[0].timestamp()));
+    tablets.erase(tablets.begin());
+  }
+}
+
+}  // namespace
+
+void add_removed_producers(pb::RemovedProducers& removed,
+                           const pb::SaveRemovedProducersRequest& request) {
+  const Timestamp now{request.timestamp()};
+  advance_clock(removed, now);
+  if (request.tablet_id() != 0) add_removed_tablet(removed, request);
+  auto& ranges = *removed.mutable_ranges();
+  const auto replaced =
+      std::ranges::remove_if(ranges, [&](const pb::RemovedProducers::Range& range) {
+        return is_expired(range, removed) || (range.bounds().lower() == request.range().lower() &&
+                                              range.bounds().upper() == request.range().upper());
+      });
+  ranges.erase(replaced.begin(), replaced.end());
+  pb::RemovedProducers::Range& range = *ranges.Add();
+  *range.mutable_bounds() = request.range();
+  range.set_saved_seconds(removed.elapsed_seconds());
+
+  auto& producers = *removed.mutable_producers();
+  const int sorted_count = producers.size();
+  for (const pb::RemovedProducer& added : request.producers()) {
+    const auto known =
+        std::ranges::equal_range(producers.begin(), producers.begin() + sorted_count,
+                                 added.client_id(), {}, &pb::RemovedProducer::client_id);
+    const bool is_new = known.empty();
+    pb::RemovedProducer& producer = is_new ? *producers.Add() : known.front();
+    producer.set_client_id(added.client_id());
+    producer.set_highest_sequence(std::max(producer.highest_sequence(), added.highest_sequence()));
+    const uint64_t listed_timestamp = request.tablet_id() != 0 ? now.value : 0;
+    producer.set_first_timestamp(is_new ? listed_timestamp
+                                        : std::min(producer.first_timestamp(), listed_timestamp));
+    producer.set_timestamp(std::max(producer.timestamp(), now.value));
+    producer.set_saved_seconds(removed.elapsed_seconds());
+  }
+  // Every replica of every tablet sends a request, and most of them add no producer.
+  if (producers.size() == sorted_count) return;
+  std::inplace_merge(
+      producers.pointer_begin(), producers.pointer_begin() + sorted_count, producers.pointer_end(),
+      [](const auto* left, const auto* right) { return left->client_id() < right->client_id(); });
+  const auto expired = std::ranges::remove_if(
+      producers, [&](const auto& producer) { return is_expired(producer, removed); });
+  producers.erase(expired.begin(), expired.end());
+}
+
+bool overlaps_removed_range(const pb::RemovedProducers& removed, const pb::RangeBounds& bounds) {
+  return std::ranges::any_of(removed.ranges(), [&](const pb::RemovedProducers::Range& range) {
+    return !is_range_below(range.bounds(), bounds) && !is_range_below(bounds, range.bounds());
+  });
+}
+
+const pb::RemovedTablet* find_removed_tablet(const pb::RemovedProducers& removed,
+                                             TabletId tablet_id) {
+  const auto tablets = std::ranges::equal_range(removed.tablets(), tablet_id.value, {},
+                                                &pb::RemovedTablet::tablet_id);
+  return tablets.empty() ? nullptr : &tablets.front();
+}
+
+pb::GetRemovedProducerResponse find_removed_producer(const Catalog& catalog,
+                                                     const pb::GetRemovedProducerRequest& request) {
+  pb::GetRemovedProducerResponse response;
+  const auto table = catalog.find_table({request.table_id()}, {});
+  const TabletId attempted_id{request.attempted_tablet_id()};
+  if (!table || (catalog.is_tablet_undrained(attempted_id) &&
+                 find_removed_tablet((*table)->removed_producers(), attempted_id) == nullptr)) {
+    response.set_is_incomplete(true);
+    return response;
+  }
+  const pb::RemovedProducers& removed = (*table)->removed_producers();
+  const auto producers = std::ranges::equal_range(removed.producers(), request.client_id(), {},
+                                                  &pb::RemovedProducer::client_id);
+  if (producers.empty()) return response;
+  const pb::RemovedProducer& producer = producers.front();
+  response.set_highest_sequence(producer.highest_sequence());
+  if (request.sequence() == 0 || request.sequence() > producer.highest_sequence()) return response;
+  response.set_is_incomplete(
+      producer.first_timestamp() <= removed.unlisted_timestamp() &&
+      (removed.tablets().empty() || request.min_tablet_id() < removed.tablets(0).tablet_id()));
+  for (const pb::RemovedTablet& tablet : removed.tablets()) {
+    if (tablet.bucket() != request.bucket() || tablet.tablet_id() < request.min_tablet_id() ||
+        tablet.timestamp() < producer.first_timestamp() ||
+        tablet.timestamp() > producer.timestamp()) {
+      continue;
+    }
+    *response.add_tablets() = tablet;
+  }
+  return response;
+}
+
+}  // namespace nyala

@@ -1,0 +1,506 @@
+#include "master/catalog/table_service.h"
+
+#include <algorithm>
+#include <set>
+
+#include "master/console/cluster_report.h"
+#include "master/membership/server_memory.h"
+#include "master/placement/placement.h"
+#include "protocol/ddl_entry.h"
+#include "protocol/master_conversion.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMaxWait = 60s;
+constexpr Duration kHeartbeatWait = 1s;
+constexpr size_t kMaxDdlResponseBytes = 4 << 20;
+constexpr size_t kMaxChangeRequestBytes = 8 << 20;
+/// A restore carries the schemas of all tables, with their defaults, and the DDL log of its backup.
+constexpr size_t kMaxRestoreRequestBytes = 128 << 20;
+
+/// The list of tables must fit in one message, and so must an entry that has each definition twice.
+constexpr size_t kMaxTotalDefinitionBytes = 120 << 20;
+
+Result<void> check_total_definition_size(const Catalog& catalog,
+                                         const pb::ChangeCatalogRequest& request) {
+  size_t total_bytes = 0;
+  for (const pb::TableChange& change : request.changes()) {
+    total_bytes += change.create_table().schema().size() + change.add_column().ByteSizeLong();
+    if (!change.has_set_sql_rules()) continue;
+    const auto table = catalog.find_table({change.table_id()}, change.table_name());
+    const size_t old_bytes = table ? (*table)->definition().sql_rules().ByteSizeLong() : 0;
+    total_bytes += std::max(change.set_sql_rules().ByteSizeLong(), old_bytes) - old_bytes;
+  }
+  if (total_bytes == 0) return {};
+  for (const pb::TableRecord& table : catalog.get_tables() | std::views::values) {
+    total_bytes += table.definition().ByteSizeLong();
+  }
+  if (total_bytes <= kMaxTotalDefinitionBytes) return {};
+  return make_error(ErrorCode::kLimitExceeded,
+                    "the definitions of all tables would have {} bytes; the limit is {}",
+                    total_bytes, kMaxTotalDefinitionBytes);
+}
+
+Result<void> check_range_space(const Catalog& catalog, Coordinator& coordinator,
+                               const pb::TableChange& change) {
+  if (!change.has_add_range()) return {};
+  const auto table = catalog.find_table({change.table_id()}, change.table_name());
+  if (!table) return {};
+  ClusterLoad load(catalog, coordinator.get_view(), coordinator.get_options(),
+                   ClusterLoad::Scope::kServers);
+  return check_placement_space(load, (*table)->definition().replication_factor());
+}
+
+/// Until a dropped range is fenced, the table's tablets accept only the definition from before the
+/// drop. Another change would thus leave clients without a usable one.
+Result<void> check_waiting_range_drops(const Catalog& catalog,
+                                       const pb::ChangeCatalogRequest& request) {
+  std::set<std::string> table_names;
+  for (const pb::TableChange& change : request.changes()) {
+    const auto table = catalog.find_table({change.table_id()}, change.table_name());
+    // In a gateway's request, a table without an ID is a new one.
+    const bool is_new =
+        change.has_create_table() || (request.reader_id() != 0 && change.table_id() == 0);
+    const bool keeps_routes = changes_ranges(change) && !request.has_transaction_id();
+    if (is_new || !table || !(*table)->has_before_range_drop() || keeps_routes) continue;
+    if (change.has_drop_table()) {
+      table_names.erase((*table)->definition().name());
+    } else {
+      table_names.insert((*table)->definition().name());
+    }
+  }
+  if (table_names.empty()) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "table \"{}\" cannot be changed until its range drop has taken effect, which "
+                    "needs a majority of each dropped tablet's replicas: see `nyala status`",
+                    *table_names.begin());
+}
+
+Result<void> check_applied_entry(const Catalog& catalog, const auto& request) {
+  const uint64_t request_id = request.applied_request_id();
+  if (request_id == 0 || catalog.find_ddl_entry(request_id) != nullptr) return {};
+  return make_error(ErrorCode::kStaleCatalog,
+                    "this gateway has DDL that the recovery of the masters has lost: restart it");
+}
+
+Duration get_wait_duration(uint32_t wait_ms) {
+  return std::min<Duration>(std::chrono::milliseconds(wait_ms), kMaxWait);
+}
+
+/// Tablets are never split, so the default leaves room for the cluster to double. A table with a
+/// range column has that many tablets in each range, and grows by adding ranges.
+uint32_t choose_bucket_count(size_t server_count, bool has_range_column) {
+  const size_t bucket_count = std::clamp<size_t>(2 * server_count, 4, 512);
+  return has_range_column ? bucket_count / 2 : bucket_count;
+}
+
+/// Returns the last change in the DDL log of a table that had `name` before it, or null.
+const pb::TableChange* find_last_change(const Catalog& catalog, const std::string& name) {
+  for (const pb::DdlEntry& entry : catalog.get_ddl_log() | std::views::reverse) {
+    for (const pb::DdlEntry::AppliedChange& applied : entry.changes() | std::views::reverse) {
+      if (applied.change().table_name() == name) return &applied.change();
+    }
+  }
+  return nullptr;
+}
+
+/// Returns the entry after `position`, or a placeholder for the redundant ones that begin there.
+pb::DdlEntry make_next_entry(const std::deque<pb::DdlEntry>& ddl_log, uint64_t position,
+                             uint64_t max_skipped_position) {
+  const uint64_t last_position = ddl_log[position].last_redundant_position();
+  if (last_position == 0 || last_position > max_skipped_position) return ddl_log[position];
+  pb::DdlEntry placeholder;
+  placeholder.set_is_placeholder(true);
+  placeholder.set_position(last_position);
+  for (; position < last_position; ++position) {
+    const pb::DdlEntry& entry = ddl_log[position];
+    if (entry.request_id() != 0) placeholder.set_request_id(entry.request_id());
+    if (entry.commit_timestamp() != 0) placeholder.set_commit_timestamp(entry.commit_timestamp());
+  }
+  return placeholder;
+}
+
+/// Returns a condition that holds once every live server has sent a heartbeat after this call.
+std::function<bool()> make_heartbeat_condition(Coordinator& coordinator) {
+  std::map<ServerId, uint64_t> sequences;
+  for (const ServerId server_id : coordinator.get_catalog().get_servers() | std::views::keys) {
+    // The next heartbeat may already be in flight.
+    sequences[server_id] = coordinator.get_view().get_server(server_id).sequence + 2;
+  }
+  return [&coordinator, sequences] {
+    const ClusterView& view = coordinator.get_view();
+    return std::ranges::all_of(sequences, [&](const auto& entry) {
+      return !view.is_server_live(entry.first) ||
+             view.get_server(entry.first).sequence >= entry.second;
+    });
+  };
+}
+
+}  // namespace
+
+TableService::TableService(Environment& environment, LeaderGate& gate, CatalogReplica& replica,
+                           Coordinator& coordinator)
+    : loop_(environment.get_loop()),
+      replica_(replica),
+      coordinator_(coordinator),
+      gateways_(environment, replica, coordinator) {
+  using enum Admission;
+  gate.register_handler(kChangeCatalogMethod, kLeader, *this, &TableService::change_catalog);
+  gate.register_handler(kWaitForDdlMethod, kConfirmedLeader, *this, &TableService::wait_for_ddl);
+  gate.register_handler(kSetProbeServersMethod, kLeader, *this, &TableService::set_probe_servers);
+  gate.register_handler(kLocateTabletsMethod, kConfirmedLeader, *this,
+                        &TableService::locate_tablets);
+  gate.register_handler(kResolveTransactionMethod, kLeader, *this,
+                        &TableService::resolve_transaction);
+  gate.register_handler(kGetTableMethod, kConfirmedLeader, *this, &TableService::get_table);
+  gate.register_handler(kListTablesMethod, kConfirmedLeader, *this, &TableService::list_tables);
+  gate.register_handler(kReadDdlLogMethod, kConfirmedLeader, *this, &TableService::read_ddl_log);
+  gate.register_handler(kMarkRedundantDdlMethod, kLeader, *this, &TableService::mark_redundant_ddl);
+  gate.register_handler(kUpdateSequenceMethod, kLeader, *this, &TableService::update_sequence);
+  gate.register_handler(kReadSequencesMethod, kConfirmedLeader, *this,
+                        &TableService::read_sequences);
+}
+
+void TableService::change_catalog(const pb::ChangeCatalogRequest& request,
+                                  Reply<pb::ChangeCatalogResponse> reply) {
+  const auto shared_request = std::make_shared<const pb::ChangeCatalogRequest>(request);
+  try_change(request, [=, this](const Result<pb::ChangeCatalogResponse>& response) {
+    if (response || response.error().code != ErrorCode::kDiskFull || !replica_.is_leader()) {
+      return reply(response);
+    }
+    // Space may have returned since the last heartbeats.
+    coordinator_.wait_until(make_heartbeat_condition(coordinator_), kHeartbeatWait,
+                            [=, this](const Result<void>& waited) {
+                              waited ? try_change(*shared_request, reply) : reply(response);
+                            });
+  });
+}
+
+void TableService::try_change(const pb::ChangeCatalogRequest& request,
+                              Reply<pb::ChangeCatalogResponse> reply) {
+  if (replica_.get_catalog().find_ddl_entry(request.request_id()) != nullptr) {
+    return reply_to_change(request, std::move(reply));
+  }
+  if (const auto checked = check_applied_entry(replica_.get_catalog(), request); !checked) {
+    // This master may be deposed, and its successor may have committed the request.
+    return reply(make_error(ErrorCode::kUnavailable, "{}", checked.error().message));
+  }
+  const size_t max_request_bytes =
+      request.sql_payload().empty() ? kMaxRestoreRequestBytes : kMaxChangeRequestBytes;
+  // The list of SQL objects is not stored in the entry.
+  const size_t request_bytes = request.ByteSizeLong() - request.sql_objects().ByteSizeLong();
+  if (request_bytes > max_request_bytes) {
+    return reply(make_error(ErrorCode::kLimitExceeded,
+                            "the catalog change has {} bytes; the limit is {}", request_bytes,
+                            max_request_bytes));
+  }
+  if (const auto checked = check_total_definition_size(replica_.get_catalog(), request); !checked) {
+    return reply(std::unexpected(checked.error()));
+  }
+  if (const auto checked = check_waiting_range_drops(replica_.get_catalog(), request); !checked) {
+    return reply(std::unexpected(checked.error()));
+  }
+  pb::CatalogEntry entry;
+  pb::CatalogEntry::ChangeTables& change_tables = *entry.mutable_change_tables();
+  change_tables.set_starts_tables_at_commit(true);
+  *change_tables.mutable_request() = request;
+  bool follows_rename = false;
+  for (pb::TableChange& change : *change_tables.mutable_request()->mutable_changes()) {
+    if (const auto checked = check_range_space(replica_.get_catalog(), coordinator_, change);
+        !checked) {
+      return reply(std::unexpected(checked.error()));
+    }
+    if (!change.has_create_table()) continue;
+    if (const Result<void> filled = fill_defaults(*change.mutable_create_table()); !filled) {
+      return reply(std::unexpected(filled.error()));
+    }
+    // A transaction with a commit timestamp starts its tables exactly there.
+    if (request.has_transaction_id() || !request.staged_change_indexes().empty()) continue;
+    if (const auto* last_change = find_last_change(replica_.get_catalog(), change.table_name())) {
+      change_tables.add_reused_table_names(change.table_name());
+      follows_rename |= last_change->has_rename_table();
+    }
+  }
+  if (const auto checked = check_server_memory(replica_.get_catalog(), coordinator_.get_view(),
+                                               change_tables.request());
+      !checked) {
+    return reply(std::unexpected(checked.error()));
+  }
+  if (!follows_rename) return propose_change(std::move(entry), std::move(reply));
+  // Unlike a drop, a rename does not tell the masters the time of the last write under the name.
+  coordinator_.wait_until(
+      make_heartbeat_condition(coordinator_), kChangeCatalogMethod.max_server_wait,
+      [this, entry = std::move(entry), reply](const Result<void>& waited) {
+        waited ? propose_change(entry, reply) : reply(std::unexpected(waited.error()));
+      });
+}
+
+void TableService::propose_change(pb::CatalogEntry entry, Reply<pb::ChangeCatalogResponse> reply) {
+  entry.mutable_change_tables()->set_timestamp(coordinator_.get_view().get_timestamp().value);
+  const pb::ChangeCatalogRequest& request = entry.change_tables().request();
+  replica_.propose_entry(entry, [this, request, reply](const Result<void>& applied) {
+    if (!applied) return reply(std::unexpected(applied.error()));
+    if (!replica_.is_leader()) {
+      return reply(make_error(ErrorCode::kOutcomeUnknown, "this master has stopped leading"));
+    }
+    coordinator_.schedule_pass();
+    coordinator_.check_waiters();
+    reply_to_change(request, reply);
+  });
+}
+
+void TableService::reply_to_change(const pb::ChangeCatalogRequest& request,
+                                   Reply<pb::ChangeCatalogResponse> reply) {
+  const pb::DdlEntry& entry = *replica_.get_catalog().find_ddl_entry(request.request_id());
+  if (needs_gateways(entry)) gateways_.require_position(entry.position());
+  if (!request.has_transaction_id() && (!entry.is_staging() || needs_gateways(entry))) {
+    return reply_when_visible(entry, request.reader_id(), std::move(reply));
+  }
+  // The participants change their schemas only after they have learned the decision.
+  pb::ChangeCatalogResponse response;
+  *response.mutable_entry() = entry;
+  reply(response);
+}
+
+void TableService::resolve_transaction(const pb::ResolveTransactionRequest& request,
+                                       Reply<pb::ResolveTransactionResponse> reply) {
+  pb::CatalogEntry entry;
+  *entry.mutable_abort_transaction() = request.transaction_id();
+  replica_.propose_entry(entry, [this, id = convert_from_message(request.transaction_id()),
+                                 reply](const Result<void>& applied) {
+    if (!applied) return reply(std::unexpected(applied.error()));
+    if (!replica_.is_leader()) {
+      return reply(make_error(ErrorCode::kNotLeader, "this master has stopped leading"));
+    }
+    pb::ResolveTransactionResponse response;
+    response.set_commit_timestamp(replica_.get_catalog().find_commit_timestamp(id).value);
+    reply(response);
+  });
+}
+
+Result<void> TableService::fill_defaults(pb::CreateTable& request) {
+  const MasterOptions& options = coordinator_.get_options();
+  ClusterLoad load(replica_.get_catalog(), coordinator_.get_view(), options,
+                   ClusterLoad::Scope::kServers);
+  if (request.replication_factor() >
+      std::max<size_t>(options.replication_factor, load.get_servers().size())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "replication_factor={} exceeds the {} tablet servers",
+                      request.replication_factor(), load.get_servers().size());
+  }
+  if (request.replication_factor() == 0) request.set_replication_factor(options.replication_factor);
+  pb::PartitionSchema& partition_schema = *request.mutable_partition_schema();
+  if (partition_schema.bucket_count() == 0) {
+    partition_schema.set_bucket_count(
+        choose_bucket_count(std::ranges::count_if(load.get_servers(), &ServerLoad::is_active),
+                            partition_schema.has_range_key_index()));
+  }
+  RETURN_IF_ERROR(check_placement_space(load, request.replication_factor()));
+  return check_placement_capacity(load, request.replication_factor());
+}
+
+void TableService::reply_when_visible(const pb::DdlEntry& entry, uint64_t own_reader_id,
+                                      Reply<pb::ChangeCatalogResponse> reply) {
+  auto response = std::make_shared<pb::ChangeCatalogResponse>();
+  *response->mutable_entry() = entry;
+  const DdlRequirements requirements(entry);
+  coordinator_.wait_until(
+      [=, this] {
+        return check_in_force(requirements, own_reader_id) && are_tables_ready(response->entry());
+      },
+      kChangeCatalogMethod.max_server_wait,
+      [=, this](const Result<void>&) {
+        reply(check_in_force(requirements, own_reader_id).transform([&] { return *response; }));
+      });
+}
+
+void TableService::wait_for_ddl(const pb::WaitForDdlRequest& request,
+                                Reply<pb::WaitForDdlResponse> reply) {
+  const DdlRequirements requirements(replica_.get_catalog(), request);
+  gateways_.require_position(requirements.get_gateway_position());
+  const auto check_request = [this, requirements, reader_id = request.reader_id()] {
+    return check_in_force(requirements, reader_id).transform([] {
+      return pb::WaitForDdlResponse();
+    });
+  };
+  coordinator_.wait_until([=] { return check_request().has_value(); },
+                          kWaitForDdlMethod.max_server_wait,
+                          [=](const Result<void>&) { reply(check_request()); });
+}
+
+Result<void> TableService::check_in_force(const DdlRequirements& requirements,
+                                          uint64_t own_reader_id) {
+  if (!replica_.is_leader()) {
+    return make_error(ErrorCode::kOutcomeUnknown, "this master has stopped leading");
+  }
+  RETURN_IF_ERROR(requirements.check_tablets(replica_.get_catalog(), coordinator_.get_view()));
+  const uint64_t position = requirements.get_gateway_position();
+  if (position == 0 || gateways_.is_position_in_force(position, own_reader_id)) return {};
+  return make_error(ErrorCode::kOutcomeUnknown,
+                    "the change is committed, and takes effect once every gateway has applied it, "
+                    "or every tablet refuses those that have not: position={}",
+                    position);
+}
+
+bool TableService::are_tables_ready(const pb::DdlEntry& entry) {
+  const Catalog& catalog = replica_.get_catalog();
+  const ClusterView& view = coordinator_.get_view();
+  return std::ranges::all_of(entry.changes(), [&](const pb::DdlEntry::AppliedChange& change) {
+    const Result<const pb::TableRecord*> table =
+        catalog.find_table({change.table().table_id()}, {});
+    return !table || is_table_ready(catalog, view, **table);
+  });
+}
+
+void TableService::set_probe_servers(const pb::SetProbeServersRequest& request,
+                                     Reply<pb::SetProbeServersResponse> reply) {
+  pb::CatalogEntry entry;
+  *entry.mutable_set_probe_servers() = request;
+  replica_.propose_entry(entry, [reply](const Result<void>& applied) {
+    reply(applied.transform([] { return pb::SetProbeServersResponse(); }));
+  });
+}
+
+void TableService::locate_tablets(const pb::LocateTabletsRequest& request,
+                                  Reply<pb::LocateTabletsResponse> reply) {
+  const auto& tablets = replica_.get_catalog().get_tablets();
+  pb::LocateTabletsResponse response;
+  const auto add_location = [&](const pb::TabletRecord& tablet) {
+    pb::TabletLocation& location = *response.add_tablets();
+    location.set_tablet_id(tablet.tablet_id());
+    *location.mutable_replicas() = tablet.membership().members();
+  };
+  for (const uint64_t tablet_id : request.tablet_ids()) {
+    if (const auto tablet = tablets.find({tablet_id}); tablet != tablets.end()) {
+      add_location(tablet->second);
+    }
+  }
+  if (replica_.get_catalog().is_tablet_undrained({request.deleted_home_id()})) {
+    std::ranges::for_each(tablets | std::views::values, add_location);
+  }
+  reply(response);
+}
+
+void TableService::get_table(const pb::GetTableRequest& request,
+                             Reply<pb::GetTableResponse> reply) {
+  const auto find_table = [this, request] {
+    return replica_.get_catalog().find_table({request.table_id()}, request.name());
+  };
+  coordinator_.wait_until(
+      [this, find_table] {
+        const Result<const pb::TableRecord*> table = find_table();
+        return !table || is_table_ready(replica_.get_catalog(), coordinator_.get_view(), **table);
+      },
+      get_wait_duration(request.wait_ms()),
+      [this, find_table, reply](const Result<void>& waited) {
+        reply(waited.and_then(find_table).transform([this](const pb::TableRecord* table) {
+          return describe_table(replica_.get_catalog(), coordinator_.get_view(), *table);
+        }));
+      });
+}
+
+void TableService::list_tables(const pb::ListTablesRequest& request,
+                               Reply<pb::ListTablesResponse> reply) {
+  const Catalog& catalog = replica_.get_catalog();
+  pb::ListTablesResponse response =
+      describe_tables(catalog, coordinator_.get_view(), request.omits_definitions());
+  if (request.includes_sql_objects()) *response.mutable_sql_objects() = catalog.get_sql_objects();
+  reply(response);
+}
+
+void TableService::read_ddl_log(const pb::ReadDdlLogRequest& request,
+                                Reply<pb::ReadDdlLogResponse> reply) {
+  if (const auto checked = check_applied_entry(replica_.get_catalog(), request); !checked) {
+    return reply(std::unexpected(checked.error()));
+  }
+  if (request.is_leaving()) sessions_.remove_gateway(request.reader_id());
+  if (request.has_session_counts()) {
+    sessions_.record_counts(request.session_counts(), loop_.get_monotonic_time());
+  }
+  gateways_.handle_poll(request, [this, request, reply](const Result<void>& recorded) {
+    if (!recorded) return reply(std::unexpected(recorded.error()));
+    if (request.reader_id() != 0) coordinator_.check_waiters();
+    coordinator_.wait_until(
+        [this, request] {
+          return replica_.get_catalog().get_version() != request.after_position() ||
+                 gateways_.is_generation_outdated(request);
+        },
+        get_wait_duration(request.wait_ms()),
+        [this, request, reply](const Result<void>& waited) {
+          waited ? reply_with_entries(request, reply) : reply(std::unexpected(waited.error()));
+        });
+  });
+}
+
+void TableService::reply_with_entries(const pb::ReadDdlLogRequest& request,
+                                      const Reply<pb::ReadDdlLogResponse>& reply) {
+  const auto& ddl_log = replica_.get_catalog().get_ddl_log();
+  pb::ReadDdlLogResponse response;
+  response.set_last_position(ddl_log.size());
+  gateways_.describe_registration(request.reader_id(), response);
+  gateways_.describe_primary(request, response);
+  response.set_other_session_count(sessions_.count_other_sessions(
+      request.counted_role_hash(), request.session_counts().reader_id()));
+  size_t size_bytes = 0;
+  for (uint64_t index = request.after_position();
+       index < ddl_log.size() && size_bytes < kMaxDdlResponseBytes;) {
+    const pb::DdlEntry& entry = *response.add_entries() =
+        make_next_entry(ddl_log, index, request.max_skipped_position());
+    size_bytes += entry.ByteSizeLong();
+    index = entry.position();
+  }
+  reply(response);
+}
+
+void TableService::mark_redundant_ddl(const pb::MarkRedundantDdlRequest& request,
+                                      Reply<pb::MarkRedundantDdlResponse> reply) {
+  if (const auto checked = check_applied_entry(replica_.get_catalog(), request); !checked) {
+    return reply(std::unexpected(checked.error()));
+  }
+  pb::CatalogEntry entry;
+  *entry.mutable_mark_redundant_ddl() = request;
+  replica_.propose_entry(entry, [reply](const Result<void>& applied) {
+    reply(applied.transform([] { return pb::MarkRedundantDdlResponse(); }));
+  });
+}
+
+void TableService::update_sequence(const pb::UpdateSequenceRequest& request,
+                                   Reply<pb::UpdateSequenceResponse> reply) {
+  pb::CatalogEntry entry;
+  *entry.mutable_update_sequence() = request;
+  replica_.propose_entry(entry, [this, sequence_id = request.expected().sequence_id(),
+                                 reply](const Result<void>& applied) {
+    if (!applied && applied.error().code != ErrorCode::kConflict) {
+      return reply(std::unexpected(applied.error()));
+    }
+    if (!replica_.is_leader()) {
+      return reply(make_error(ErrorCode::kOutcomeUnknown, "this master has stopped leading"));
+    }
+    pb::UpdateSequenceResponse response;
+    response.set_is_updated(applied.has_value());
+    *response.mutable_current() = replica_.get_catalog().find_sequence(sequence_id);
+    reply(response);
+  });
+}
+
+void TableService::read_sequences(const pb::ReadSequencesRequest& request,
+                                  Reply<pb::ReadSequencesResponse> reply) {
+  if (const auto checked = check_applied_entry(replica_.get_catalog(), request); !checked) {
+    return reply(std::unexpected(checked.error()));
+  }
+  const Catalog& catalog = replica_.get_catalog();
+  pb::ReadSequencesResponse response;
+  response.set_recovery_position(catalog.get_recovery_position());
+  response.set_lock_position(catalog.find_sequence_lock(request.sequence_id()));
+  for (const auto& [sequence_id, value] : catalog.get_sequence_values()) {
+    if (request.sequence_id() == 0 || request.sequence_id() == sequence_id) {
+      *response.add_sequences() = catalog.find_sequence(sequence_id);
+    }
+  }
+  reply(response);
+}
+
+}  // namespace nyala

@@ -1,0 +1,233 @@
+#include "master/console/cluster_report.h"
+
+#include <algorithm>
+
+#include "master/catalog/removed_producers.h"
+#include "master/catalog/table_change.h"
+#include "master/placement/archive_repair.h"
+#include "master/placement/cluster_load.h"
+
+namespace nyala {
+namespace {
+
+auto list_table_tablet_ids(const pb::TableRecord& table) {
+  return table.ranges() | std::views::transform([&table](const pb::RangeRecord& range) {
+           return list_tablet_ids(table, range);
+         }) |
+         std::views::join;
+}
+
+pb::TableStatistics sum_statistics(const ClusterView& view, const pb::TableRecord& table) {
+  pb::TableStatistics statistics;
+  for (const TabletId tablet_id : list_table_tablet_ids(table)) {
+    add_tablet_statistics(view.get_tablet(tablet_id), statistics);
+  }
+  return statistics;
+}
+
+/// Counts the healthy voters that exchange messages with the leader, or without a leader, with the
+/// best connected one.
+uint32_t count_connected_voters(const ClusterView& view, const TabletView& tablet,
+                                const pb::Membership& membership, const ReplicaView* leader) {
+  absl::InlinedVector<ServerId, 5> healthy_ids;
+  for (const pb::Member& member : membership.members()) {
+    const ServerId server_id{member.server_id()};
+    if (!member.is_learner() && view.is_replica_current(tablet, server_id) &&
+        !tablet.find_replica(server_id)->is_waiting && !view.is_server_stalled(server_id)) {
+      healthy_ids.push_back(server_id);
+    }
+  }
+  const auto count_connected = [&](ServerId center_id) -> uint32_t {
+    return std::ranges::count_if(healthy_ids,
+                                 [&](ServerId id) { return view.are_connected(center_id, id); });
+  };
+  if (leader != nullptr) return count_connected(leader->server_id);
+  return healthy_ids.empty()
+             ? 0
+             : std::ranges::max(healthy_ids | std::views::transform(count_connected));
+}
+
+void add_table_health(const Catalog& catalog, const ClusterView& view, const pb::TableRecord& table,
+                      pb::TabletHealth& health) {
+  for (const TabletId tablet_id : list_table_tablet_ids(table)) {
+    add_tablet_health(view, catalog.get_tablets().at(tablet_id),
+                      table.definition().replication_factor(), health);
+  }
+}
+
+void describe_routes(const Catalog& catalog, const ClusterView& view, const pb::TableRecord& table,
+                     const pb::RemovedProducers& removed_producers,
+                     pb::GetTableResponse& response) {
+  *response.mutable_table() = table.definition();
+  std::map<TabletId, const pb::TabletRecord*> deleted_tablets;
+  for (const pb::TabletRecord& tablet : table.deleted_tablets()) {
+    deleted_tablets[{tablet.tablet_id()}] = &tablet;
+  }
+  uint64_t oldest_tablet_id = UINT64_MAX;
+  for (const pb::RangeRecord& range : table.ranges()) {
+    oldest_tablet_id = std::min(oldest_tablet_id, range.first_tablet_id());
+  }
+  for (uint32_t bucket = 0; bucket < table.definition().partition_schema().bucket_count();
+       ++bucket) {
+    for (const pb::RangeRecord& range : table.ranges()) {
+      const TabletId tablet_id{range.first_tablet_id() + bucket};
+      const pb::Membership& membership = deleted_tablets.contains(tablet_id)
+                                             ? deleted_tablets[tablet_id]->membership()
+                                             : catalog.get_tablets().at(tablet_id).membership();
+      pb::TabletLocation& location = *response.add_tablets();
+      location.set_tablet_id(tablet_id.value);
+      location.mutable_partition()->set_bucket(bucket);
+      *location.mutable_partition()->mutable_range() = range.bounds();
+      location.set_creation_timestamp(range.creation_timestamp());
+      // The oldest range takes over the bindings of a dropped one.
+      location.set_has_removed_producers(
+          overlaps_removed_range(removed_producers, range.bounds()) ||
+          (range.first_tablet_id() == oldest_tablet_id && !removed_producers.tablets().empty()));
+      *location.mutable_replicas() = membership.members();
+      const ReplicaView* leader = view.find_leader(view.get_tablet(tablet_id));
+      location.set_leader_id(leader ? leader->server_id.value : membership.preferred_leader());
+    }
+  }
+}
+
+}  // namespace
+
+void add_tablet_statistics(const TabletView& tablet, pb::TableStatistics& statistics) {
+  statistics.set_row_count(statistics.row_count() + tablet.row_count);
+  statistics.set_disk_bytes(statistics.disk_bytes() + tablet.disk_bytes);
+  statistics.set_tablet_count(statistics.tablet_count() + 1);
+  statistics.set_unreported_tablet_count(statistics.unreported_tablet_count() +
+                                         !tablet.has_statistics);
+}
+
+void add_tablet_health(const ClusterView& view, const pb::TabletRecord& record,
+                       uint32_t replication_factor, pb::TabletHealth& health) {
+  const TabletView& tablet = view.get_tablet({record.tablet_id()});
+  const ReplicaView* leader = view.find_leader(tablet);
+  const auto& members = record.membership().members();
+  const uint32_t learner_count = std::ranges::count_if(members, &pb::Member::is_learner);
+  const uint32_t voter_count = members.size() - learner_count;
+  const uint32_t connected_count =
+      count_connected_voters(view, tablet, record.membership(), leader);
+  health.set_tablet_count(health.tablet_count() + 1);
+  health.set_leaderless_count(health.leaderless_count() + (leader == nullptr));
+  health.set_under_replicated_count(health.under_replicated_count() +
+                                    (connected_count < replication_factor));
+  health.set_unavailable_count(health.unavailable_count() + (2 * connected_count <= voter_count));
+  health.set_moving_count(health.moving_count() +
+                          (voter_count > replication_factor || learner_count > 0));
+}
+
+std::vector<pb::GetClusterStatusResponse::BrokenLink> list_broken_links(const Catalog& catalog,
+                                                                        const ClusterView& view) {
+  const auto& servers = catalog.get_servers();
+  std::map<std::pair<std::string, std::string>, bool> is_relayed_by_addresses;
+  for (const auto& [server_id, server] : servers) {
+    for (const ServerId peer_id :
+         view.list_unreachable_peers(server_id, ClusterView::kLinkSetupTime)) {
+      is_relayed_by_addresses[std::minmax(server.address(), servers.at(peer_id).address())] =
+          view.are_connected(server_id, peer_id);
+    }
+  }
+  std::vector<pb::GetClusterStatusResponse::BrokenLink> links;
+  for (const auto& [addresses, is_relayed] : is_relayed_by_addresses) {
+    links.emplace_back().set_first_address(addresses.first);
+    links.back().set_second_address(addresses.second);
+    links.back().set_is_relayed(is_relayed);
+  }
+  return links;
+}
+
+bool is_table_ready(const Catalog& catalog, const ClusterView& view, const pb::TableRecord& table) {
+  if (catalog.has_unfenced_tablets({table.definition().table_id()})) return false;
+  const uint32_t schema_version = get_schema_version(table.definition());
+  return std::ranges::all_of(list_table_tablet_ids(table), [&](TabletId tablet_id) {
+    const ReplicaView* leader = view.find_leader(view.get_tablet(tablet_id));
+    return leader != nullptr && leader->schema_version >= schema_version;
+  });
+}
+
+pb::GetTableResponse describe_table(const Catalog& catalog, const ClusterView& view,
+                                    const pb::TableRecord& table) {
+  pb::GetTableResponse response;
+  response.set_catalog_version(catalog.get_version());
+  response.set_timestamp(view.get_timestamp().value);
+  response.set_is_ready(is_table_ready(catalog, view, table));
+  response.set_has_unfenced_tablets(catalog.has_unfenced_tablets({table.definition().table_id()}));
+  *response.mutable_statistics() = sum_statistics(view, table);
+  describe_routes(catalog, view, table, table.removed_producers(), response);
+  if (response.has_unfenced_tablets() && table.has_before_range_drop()) {
+    describe_routes(catalog, view, table.before_range_drop(), table.removed_producers(),
+                    *response.mutable_before_range_drop());
+  }
+  return response;
+}
+
+pb::ListTablesResponse describe_tables(const Catalog& catalog, const ClusterView& view,
+                                       bool omits_definitions) {
+  pb::ListTablesResponse response;
+  response.set_catalog_version(catalog.get_version());
+  for (const auto& [name, table_id] : catalog.get_table_ids()) {
+    const pb::TableRecord& table = catalog.get_tables().at(table_id);
+    pb::ListTablesResponse::Entry& entry = *response.add_tables();
+    if (!omits_definitions) *entry.mutable_table() = table.definition();
+    entry.mutable_table()->set_table_id(table_id.value);
+    entry.set_schema_version(get_schema_version(table.definition()));
+    *entry.mutable_statistics() = sum_statistics(view, table);
+    add_table_health(catalog, view, table, *entry.mutable_health());
+  }
+  return response;
+}
+
+pb::TabletHealth assess_cluster_health(const Catalog& catalog, const ClusterView& view) {
+  pb::TabletHealth health;
+  for (const auto& [table_id, table] : catalog.get_tables()) {
+    add_table_health(catalog, view, table, health);
+  }
+  return health;
+}
+
+void describe_servers(const Catalog& catalog, const ClusterView& view, const MasterOptions& options,
+                      bool includes_metrics, pb::GetClusterStatusResponse& response) {
+  std::map<ServerId, uint32_t> leader_counts;
+  for (const auto& [tablet_id, tablet] : view.get_tablets()) {
+    if (const ReplicaView* leader = view.find_leader(tablet)) ++leader_counts[leader->server_id];
+  }
+  ClusterLoad load(catalog, view, options);
+  for (const ServerLoad& server : load.get_servers()) {
+    const pb::ServerRecord& record = *server.record;
+    if (!server.is_live && server.total.replica_count == 0 &&
+        (server.has_successor() || record.mode() == pb::SERVER_MODE_DECOMMISSIONING)) {
+      continue;
+    }
+    pb::ServerStatus& status = *response.add_servers();
+    status.set_server_id(server.server_id.value);
+    status.set_address(record.address());
+    status.set_http_address(record.http_address());
+    status.set_rack(record.rack());
+    status.set_mode(record.mode());
+    status.set_is_live(server.is_live);
+    status.set_is_replaced(server.is_live ? record.is_replaced() : server.has_successor());
+    status.set_incarnation(record.claim().incarnation());
+    status.set_replica_count(server.total.replica_count);
+    status.set_leader_count(leader_counts[server.server_id]);
+    status.set_peer_count(server.peer_ids.size());
+    if (!server.is_live) continue;
+    const ServerView& server_view = view.get_server(server.server_id);
+    if (record.mode() == pb::SERVER_MODE_DECOMMISSIONING) {
+      status.set_uncopied_archive_count(std::ranges::count_if(
+          plan_archive_copies(catalog, view, options), [&](const ArchiveCopy& copy) {
+            return std::ranges::contains(copy.source_addresses, record.address());
+          }));
+    }
+    status.set_heartbeat_sequence(server_view.sequence);
+    status.set_relayed_connection_count(server_view.relayed_connection_count);
+    if (includes_metrics) *status.mutable_metrics() = server_view.metrics;
+  }
+  auto& servers = *response.mutable_servers();
+  std::stable_sort(
+      servers.pointer_begin(), servers.pointer_end(),
+      [](const auto* left, const auto* right) { return left->address() < right->address(); });
+}
+
+}  // namespace nyala

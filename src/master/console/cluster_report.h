@@ -1,0 +1,33 @@
+// Describes tables and servers from the catalog and the servers' reports.
+#pragma once
+
+#include "master/catalog/catalog.h"
+#include "master/cluster_view.h"
+
+namespace nyala {
+
+/// True if every tablet has a leader with the current schema, and the dropped ones are fenced.
+bool is_table_ready(const Catalog& catalog, const ClusterView& view, const pb::TableRecord& table);
+
+pb::GetTableResponse describe_table(const Catalog& catalog, const ClusterView& view,
+                                    const pb::TableRecord& table);
+
+pb::ListTablesResponse describe_tables(const Catalog& catalog, const ClusterView& view,
+                                       bool omits_definitions);
+
+void add_tablet_statistics(const TabletView& tablet, pb::TableStatistics& statistics);
+void add_tablet_health(const ClusterView& view, const pb::TabletRecord& record,
+                       uint32_t replication_factor, pb::TabletHealth& health);
+
+/// Returns the broken links between tablet servers, ordered by address.
+std::vector<pb::GetClusterStatusResponse::BrokenLink> list_broken_links(const Catalog& catalog,
+                                                                        const ClusterView& view);
+
+pb::TabletHealth assess_cluster_health(const Catalog& catalog, const ClusterView& view);
+
+/// Omits the servers that have left for good: replaced or decommissioned, down and without
+/// replicas.
+void describe_servers(const Catalog& catalog, const ClusterView& view, const MasterOptions& options,
+                      bool includes_metrics, pb::GetClusterStatusResponse& response);
+
+}  // namespace nyala

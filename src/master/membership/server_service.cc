@@ -1,0 +1,445 @@
+#include "master/membership/server_service.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "master/catalog/table_description.h"
+#include "master/console/cluster_report.h"
+#include "master/console/cluster_status.h"
+#include "master/membership/lease_probe.h"
+#include "master/membership/master_group.h"
+#include "master/membership/tablet_recovery.h"
+#include "server/heartbeat/membership_conversion.h"
+
+namespace nyala {
+namespace {
+
+pb::WaitingReplica make_waiting_replica(const Catalog& catalog, const pb::TabletRecord& tablet,
+                                        const Address& address) {
+  pb::WaitingReplica replica;
+  replica.set_tablet_id(tablet.tablet_id());
+  replica.set_table_name(catalog.get_tables().at({tablet.table_id()}).definition().name());
+  replica.set_address(address);
+  return replica;
+}
+
+/// Returns the replicas of `server_id`, now at `address`, whose tablets could still commit at
+/// former addresses. In the other tablets, voters that have not moved refuse its former process.
+std::vector<pb::WaitingReplica> list_unfenced_replicas(const Catalog& catalog, ServerId server_id,
+                                                       const Address& address) {
+  std::vector<pb::WaitingReplica> replicas;
+  for (const pb::TabletRecord& tablet : catalog.get_tablets() | std::views::values) {
+    if (tablet.is_dropped() || !find_member(tablet.membership(), server_id)) continue;
+    uint32_t voter_count = 0;
+    uint32_t moved_count = 0;
+    for (const pb::Member& member : tablet.membership().members()) {
+      const auto record = catalog.get_servers().find({member.server_id()});
+      voter_count += !member.is_learner();
+      moved_count +=
+          member.server_id() == server_id.value ||
+          (record != catalog.get_servers().end() && record->second.address() != member.address());
+    }
+    // The group may have removed a surplus voter already.
+    const pb::TableDefinition& table = catalog.get_tables().at({tablet.table_id()}).definition();
+    if (2 * moved_count > std::min(voter_count, table.replication_factor())) {
+      replicas.push_back(make_waiting_replica(catalog, tablet, address));
+    }
+  }
+  return replicas;
+}
+
+/// Returns the server's replicas that may belong to a group that `nyala recover` has given up.
+/// Recovered masters can have missed that membership, and then did not abandon the server.
+std::vector<uint64_t> list_abandoned_tablet_ids(const Catalog& catalog,
+                                                const pb::RegisterServerRequest& request) {
+  std::vector<uint64_t> tablet_ids;
+  if (request.recovery_count() >= catalog.get_recovery_count()) return tablet_ids;
+  for (const uint64_t tablet_id : request.tablet_ids()) {
+    const auto tablet = catalog.get_tablets().find({tablet_id});
+    if (tablet == catalog.get_tablets().end() || !tablet->second.is_recovered()) continue;
+    // It may be recorded as a learner until its first report as the sole voter.
+    if (tablet->second.survivor_id() == request.claim().server_id()) continue;
+    const pb::Member* member =
+        find_member(tablet->second.membership(), {request.claim().server_id()});
+    if (member == nullptr || member->is_learner()) tablet_ids.push_back(tablet_id);
+  }
+  return tablet_ids;
+}
+
+void describe_waiting_replicas(const Catalog& catalog, const ClusterView& view,
+                               pb::GetClusterStatusResponse& response) {
+  for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
+    if (tablet.is_dropped()) continue;
+    for (const ReplicaView& replica : view.get_tablet(tablet_id).replicas) {
+      if (!replica.is_waiting || !view.is_server_live(replica.server_id)) continue;
+      *response.add_waiting_replicas() = make_waiting_replica(
+          catalog, tablet, catalog.get_servers().at(replica.server_id).address());
+    }
+  }
+}
+
+void list_tablet_servers(const Catalog& catalog, pb::HeartbeatResponse& response) {
+  absl::flat_hash_set<uint64_t> member_ids;
+  for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
+    for (const pb::Member& member : tablet.membership().members()) {
+      member_ids.insert(member.server_id());
+    }
+  }
+  std::vector<Address> other_addresses;
+  for (const auto& [server_id, server] : catalog.get_servers()) {
+    if (server.is_replaced()) continue;
+    if (member_ids.contains(server_id.value) && !server.is_declared_lost()) {
+      response.add_replica_server_ids(server_id.value);
+      response.add_server_addresses(server.address());
+    } else {
+      other_addresses.push_back(server.address());
+    }
+  }
+  response.mutable_server_addresses()->Add(other_addresses.begin(), other_addresses.end());
+}
+
+}  // namespace
+
+ServerService::ServerService(ServerCore& core, LeaderGate& gate, CatalogReplica& replica,
+                             Coordinator& coordinator)
+    : core_(core),
+      gate_(gate),
+      replica_(replica),
+      coordinator_(coordinator),
+      rpc_client_(core.get_environment()) {
+  using enum Admission;
+  gate.register_handler(kRegisterServerMethod, kUnverified, *this, &ServerService::register_server);
+  gate.register_handler(kHeartbeatMethod, kUnverified, *this, &ServerService::process_heartbeat);
+  gate.register_handler(kGetClusterStatusMethod, kConfirmedLeader, *this,
+                        &ServerService::get_cluster_status);
+  gate.register_handler(kReportGatewayMethod, kLeader, *this,
+                        &ServerService::process_gateway_report);
+  gate.register_handler(kDescribeTableMethod, kConfirmedLeader, *this,
+                        &ServerService::get_table_description);
+  gate.register_handler(kListMastersMethod, kAnyMaster, *this, &ServerService::list_masters);
+  gate.register_handler(kSetServerModeMethod, kLeader, *this, &ServerService::set_server_mode);
+  gate.register_handler(kRecoverTabletsMethod, kConfirmedLeader, *this,
+                        &ServerService::recover_tablets);
+}
+
+Result<void> ServerService::check_server_history(ClusterId cluster_id, uint64_t catalog_version,
+                                                 uint64_t recovery_count) {
+  const Catalog& catalog = replica_.get_catalog();
+  if (cluster_id && cluster_id != catalog.get_cluster_id()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the data directory belongs to cluster {} and the masters to cluster {}: "
+                      "correct --masters or --data-directory",
+                      format_hex_id(cluster_id.value),
+                      format_hex_id(catalog.get_cluster_id().value));
+  }
+  if (catalog_version <= catalog.get_version()) return {};
+  handle_later_catalog_version(catalog_version, recovery_count);
+  return make_error(ErrorCode::kNotLeader, "the catalog is outdated: expected={} actual={}",
+                    catalog_version, catalog.get_version());
+}
+
+void ServerService::handle_later_catalog_version(uint64_t catalog_version,
+                                                 uint64_t recovery_count) {
+  // A deposed leader is behind too, but cannot confirm its leadership.
+  gate_.confirm_leadership([=, this](const Result<void>& confirmed) {
+    if (!confirmed || catalog_version <= replica_.get_catalog().get_version()) return;
+    if (coordinator_.get_options().recovery_incarnation ||
+        recovery_count < replica_.get_catalog().get_recovery_count()) {
+      spdlog::error("giving up the lost catalog changes through version {}", catalog_version);
+      pb::CatalogEntry entry;
+      entry.set_skip_to_version(catalog_version);
+      return replica_.propose_entry(entry, [](const Result<void>&) {});
+    }
+    core_.get_environment().abort_process(
+        {ErrorCode::kCorruption,
+         fmt::format(
+             "the masters' disks are older than the tablet servers': a tablet server has "
+             "seen catalog version {} and the masters have {}; see docs/guide/operations.md",
+             catalog_version, replica_.get_catalog().get_version())});
+  });
+}
+
+void ServerService::register_server(const pb::RegisterServerRequest& request,
+                                    Reply<pb::RegisterServerResponse> reply) {
+  process_registration(request, reply, std::nullopt);
+}
+
+void ServerService::probe_original(const pb::RegisterServerRequest& request,
+                                   const Reply<pb::RegisterServerResponse>& reply) {
+  std::vector<Address> addresses;
+  for (const auto& [server_id, server] : replica_.get_catalog().get_servers()) {
+    if (coordinator_.get_view().is_server_live(server_id)) addresses.push_back(server.address());
+  }
+  probe_write_lease(rpc_client_, request.address(), addresses, [=, this](bool is_heard) {
+    gate_.confirm_leadership([=, this](const Result<void>& confirmed) {
+      if (!confirmed) return reply(std::unexpected(confirmed.error()));
+      process_registration(request, reply, is_heard);
+    });
+  });
+}
+
+void ServerService::process_registration(const pb::RegisterServerRequest& request,
+                                         const Reply<pb::RegisterServerResponse>& reply,
+                                         std::optional<bool> is_lease_renewed) {
+  if (auto valid = check_server_history({request.cluster_id()}, request.catalog_version(),
+                                        request.recovery_count());
+      !valid) {
+    return reply(std::unexpected(valid.error()));
+  }
+  const ServerId server_id{request.claim().server_id()};
+  if (!server_id || request.address().empty()) {
+    return reply(make_error(ErrorCode::kInvalidArgument, "server_id or address is missing"));
+  }
+  pb::RegisterServerResponse response;
+  response.set_cluster_id(replica_.get_catalog().get_cluster_id().value);
+  response.set_next_tablet_id(replica_.get_catalog().get_next_tablet_id().value);
+  // The server may have lost the fence that it has reported.
+  response.set_gateway_fence(
+      std::max(get_gateway_fence(), coordinator_.get_view().get_server(server_id).gateway_fence));
+  const std::vector<uint64_t> abandoned_ids =
+      list_abandoned_tablet_ids(replica_.get_catalog(), request);
+  response.mutable_abandoned_tablet_ids()->Add(abandoned_ids.begin(), abandoned_ids.end());
+  // A new identity then costs no replica, and keeps the files as suspect data.
+  const bool has_only_abandoned_replicas =
+      !abandoned_ids.empty() && std::ssize(abandoned_ids) == request.tablet_ids_size();
+  // The view has positions that are not yet in the catalog.
+  if (request.claim().wal_position() < coordinator_.get_view().get_server(server_id).wal_position ||
+      has_only_abandoned_replicas) {
+    response.set_is_disk_outdated(true);
+    return reply(response);
+  }
+  const auto& records = replica_.get_catalog().get_servers();
+  if (const auto record = records.find(server_id); record != records.end()) {
+    // The claim may be a copy's, whose original would acknowledge writes until its next heartbeat.
+    const ClusterView& view = coordinator_.get_view();
+    const bool has_moved = record->second.address() != request.address();
+    const bool may_original_run =
+        has_moved
+            ? view.get_silence_duration(server_id) < coordinator_.get_options().liveness_timeout
+            : request.is_disk_unproven() && (view.is_server_live(server_id) || view.is_new() ||
+                                             is_lease_renewed.value_or(false));
+    if (may_original_run) {
+      if (has_moved && !view.is_server_live(server_id)) {
+        return reply(make_error(ErrorCode::kUnavailable,
+                                "this server_id may still run at address={}",
+                                record->second.address()));
+      }
+      response.set_live_address(record->second.address());
+      return reply(response);
+    }
+    // An original that is cut off from the masters gets its lease from tablet servers.
+    if (!has_moved && request.is_disk_unproven() && !is_lease_renewed.has_value()) {
+      return probe_original(request, reply);
+    }
+    if (hold_possible_copy(request, record->second)) {
+      response.set_live_address(record->second.address());
+      response.set_awaits_operator(true);
+      return reply(response);
+    }
+    response.set_witnessed_wal_position(
+        std::max(record->second.witnessed_wal_position(),
+                 coordinator_.get_view().get_server(server_id).witnessed_wal_position));
+  }
+  pb::CatalogEntry entry;
+  *entry.mutable_register_server() = request;
+  entry.mutable_register_server()->clear_tablet_ids();
+  replica_.propose_entry(entry, [=, this](const Result<void>& applied) mutable {
+    if (!applied && applied.error().code != ErrorCode::kConflict) {
+      return reply(std::unexpected(applied.error()));
+    }
+    spdlog::info("{} a tablet server: address={} server_id={} incarnation={}",
+                 applied ? "registered" : "refused the old disk of", request.address(),
+                 format_hex_id(server_id.value), request.claim().incarnation());
+    if (applied && replica_.is_leader()) {
+      for (const auto& [other_id, other] : replica_.get_catalog().get_servers()) {
+        if (other.is_replaced()) coordinator_.get_view().mark_server_silent(other_id);
+      }
+      const std::vector<pb::IdRange> ranges = replica_.get_catalog().list_retired_ids();
+      response.mutable_retired_ids()->Add(ranges.begin(), ranges.end());
+    }
+    response.set_is_disk_outdated(!applied);
+    reply(response);
+  });
+}
+
+bool ServerService::hold_possible_copy(const pb::RegisterServerRequest& request,
+                                       const pb::ServerRecord& record) {
+  const ServerId server_id{request.claim().server_id()};
+  held_copies_.erase(server_id);
+  if (!request.may_be_copy() || record.address() == request.address() ||
+      is_claim_outdated(record.claim(), request.claim())) {
+    return false;
+  }
+  auto replicas = list_unfenced_replicas(replica_.get_catalog(), server_id, request.address());
+  if (replicas.empty()) return false;
+  held_copies_[server_id] = {coordinator_.get_view().get_time(), std::move(replicas)};
+  return true;
+}
+
+void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
+                                      Reply<pb::HeartbeatResponse> reply) {
+  if (auto valid = check_server_history({request.cluster_id()}, request.catalog_version(),
+                                        request.recovery_count());
+      !valid) {
+    return reply(std::unexpected(valid.error()));
+  }
+  const Catalog& catalog = replica_.get_catalog();
+  const ServerId server_id{request.server_id()};
+  pb::HeartbeatResponse response;
+  const auto record = catalog.get_servers().find(server_id);
+  if (record == catalog.get_servers().end() || record->second.is_replaced() ||
+      record->second.claim().incarnation() != request.incarnation()) {
+    response.set_needs_registration(true);
+    return reply(response);
+  }
+  ClusterView& view = coordinator_.get_view();
+  const bool was_live = view.is_server_live(server_id);
+  gate_.mark_catalog_verified();
+  view.apply_heartbeat(request);
+  if (!was_live || request.is_full_report() || !request.tablets().empty()) {
+    coordinator_.schedule_pass();
+  }
+  response.set_needs_full_report(!view.get_server(server_id).has_full_report);
+  response.set_catalog_version(catalog.get_version());
+  response.set_recovery_count(catalog.get_recovery_count());
+  response.set_gateway_fence(get_gateway_fence());
+  response.set_timestamp(view.get_timestamp().value);
+  // By then a pass has seen this server's predecessor as replaced.
+  response.set_can_remove_suspect_data(coordinator_.is_fully_replicated() &&
+                                       view.get_stable_duration() >
+                                           coordinator_.get_options().liveness_timeout * 2);
+  response.set_retired_id_count(catalog.count_retired_ids());
+  if (request.retired_id_count() != response.retired_id_count()) {
+    const std::vector<pb::IdRange> ranges = catalog.list_retired_ids();
+    response.mutable_retired_ids()->Add(ranges.begin(), ranges.end());
+  }
+  response.mutable_relay_addresses()->Add(coordinator_.get_relay_addresses().begin(),
+                                          coordinator_.get_relay_addresses().end());
+  constexpr size_t kMaxHeartbeatsPerServerList = 64;
+  if (request.is_full_report() ||
+      request.sequence() % std::min(catalog.get_servers().size(), kMaxHeartbeatsPerServerList) ==
+          0) {
+    list_tablet_servers(catalog, response);
+    witness_agreement_.update_response(catalog, view, replica_.get_replica().get_status().term,
+                                       response);
+  }
+  for (const auto& [other_id, other] : catalog.get_servers()) {
+    if (other.is_declared_lost() || other.is_replaced())
+      response.add_lost_server_ids(other_id.value);
+  }
+  describe_masters(response);
+  if (!response.relay_addresses().empty() &&
+      std::ranges::count(catalog.get_servers() | std::views::values, false,
+                         &pb::ServerRecord::is_replaced) <= 2) {
+    // The cluster has no third tablet server.
+    response.mutable_relay_addresses()->MergeFrom(response.master_addresses());
+  }
+  reply(response);
+}
+
+uint64_t ServerService::get_gateway_fence() {
+  return std::max(coordinator_.get_view().get_gateway_fence(),
+                  replica_.get_catalog().get_gateways().fenced_eviction_count() + 1);
+}
+
+void ServerService::describe_masters(pb::HeartbeatResponse& response) {
+  const std::vector<Member> masters = replica_.get_replica().get_status().configuration.members;
+  for (const Member& master : masters) response.add_master_addresses(master.address);
+  *response.mutable_master_positions() = list_master_positions(core_, masters);
+}
+
+void ServerService::get_cluster_status(const pb::GetClusterStatusRequest& request,
+                                       Reply<pb::GetClusterStatusResponse> reply) {
+  const Catalog& catalog = replica_.get_catalog();
+  const ClusterView& view = coordinator_.get_view();
+  if (const auto known = check_status_is_known(catalog, view, coordinator_.get_options());
+      !known && !request.accepts_missing_reports()) {
+    return reply(std::unexpected(known.error()));
+  }
+  pb::GetClusterStatusResponse response;
+  response.set_cluster_id(catalog.get_cluster_id().value);
+  response.set_leader_id(core_.get_server_id().value);
+  const pb::Membership masters =
+      convert_to_message(replica_.get_replica().get_status().configuration);
+  for (const pb::Member& member : masters.members()) {
+    pb::GetClusterStatusResponse::Master& master = *response.add_masters();
+    *master.mutable_member() = member;
+    master.set_is_live(is_master_live(core_, {member.server_id()}));
+    master.set_is_disk_full(is_master_disk_full(core_, {member.server_id()}));
+  }
+  describe_servers(catalog, view, coordinator_.get_options(), request.includes_metrics(), response);
+  describe_waiting_replicas(catalog, view, response);
+  for (const HeldCopy& copy : held_copies_ | std::views::values) {
+    if (view.get_time() - copy.request_time > coordinator_.get_options().liveness_timeout) continue;
+    response.mutable_waiting_replicas()->Add(copy.replicas.begin(), copy.replicas.end());
+  }
+  *response.mutable_health() = assess_cluster_health(catalog, view);
+  describe_links(catalog, view, core_.get_options().get_advertised_address(),
+                 core_.get_host().get_peers(), response);
+  describe_gateways(view, coordinator_.get_options(), response);
+  describe_open_scans(catalog, view, coordinator_.get_options(), response);
+  describe_problems(catalog, view, response);
+  reply(response);
+}
+
+void ServerService::process_gateway_report(const pb::ReportGatewayRequest& request,
+                                           Reply<pb::ReportGatewayResponse> reply) {
+  coordinator_.get_view().apply_gateway_report(request.address(), request.open_scans());
+  reply(pb::ReportGatewayResponse());
+}
+
+void ServerService::get_table_description(const pb::DescribeTableRequest& request,
+                                          Reply<pb::DescribeTableResponse> reply) {
+  const Catalog& catalog = replica_.get_catalog();
+  reply(catalog.find_table({request.table_id()}, {}).and_then([&](const pb::TableRecord* table) {
+    return make_table_description(catalog, coordinator_.get_view(), *table);
+  }));
+}
+
+void ServerService::list_masters(const pb::ListMastersRequest&,
+                                 Reply<pb::ListMastersResponse> reply) {
+  pb::ListMastersResponse response;
+  response.set_http_address(core_.get_options().http_address);
+  if (const auto status = core_.get_host().get_replica_status(kCatalogTabletId)) {
+    for (const Member& master : status->configuration.members) {
+      response.add_addresses(master.address);
+    }
+  }
+  reply(response);
+}
+
+void ServerService::set_server_mode(const pb::SetServerModeRequest& request,
+                                    Reply<pb::SetServerModeResponse> reply) {
+  pb::CatalogEntry entry;
+  *entry.mutable_set_server_mode() = request;
+  replica_.propose_entry(entry, [this, reply](const Result<void>& applied) {
+    if (replica_.is_leader()) coordinator_.schedule_pass();
+    reply(applied.transform([] { return pb::SetServerModeResponse(); }));
+  });
+}
+
+void ServerService::recover_tablets(const pb::RecoverTabletsRequest& request,
+                                    Reply<pb::RecoverTabletsResponse> reply) {
+  if (!is_view_complete(replica_.get_catalog(), coordinator_.get_view())) {
+    return reply(make_error(ErrorCode::kUnavailable, "the tablet servers are still reporting"));
+  }
+  RecoveryPlan plan =
+      plan_recovery(replica_.get_catalog(), coordinator_.get_view(), coordinator_.get_options());
+  if (!request.accepts_data_loss() || plan.abandonment.server_ids().empty())
+    return reply(plan.description);
+  for (const auto& [tablet_id, command] : plan.commands)
+    coordinator_.get_view().forget_membership(tablet_id);
+  pb::CatalogEntry entry;
+  *entry.mutable_abandon_servers() = plan.abandonment;
+  replica_.propose_entry(entry, [this, plan = std::move(plan), reply](const Result<void>& applied) {
+    if (applied && replica_.is_leader()) {
+      coordinator_.get_reconciler_state().recoveries = plan.commands;
+      coordinator_.schedule_pass();
+    }
+    reply(applied.transform([&] { return plan.description; }));
+  });
+}
+
+}  // namespace nyala

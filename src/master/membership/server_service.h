@@ -1,0 +1,68 @@
+// The RPCs about tablet servers: registration, heartbeats, status and administration.
+#pragma once
+
+#include "master/coordinator.h"
+#include "master/membership/leader_gate.h"
+#include "master/membership/witness_agreement.h"
+#include "protocol/console_methods.h"
+
+namespace nyala {
+
+/// Thread ownership: the event loop.
+class ServerService {
+ public:
+  /// Registers the handlers. The references must outlive this object.
+  ServerService(ServerCore& core, LeaderGate& gate, CatalogReplica& replica,
+                Coordinator& coordinator);
+
+ private:
+  struct HeldCopy {
+    MonotonicTime request_time;
+    std::vector<pb::WaitingReplica> replicas;
+  };
+
+  void register_server(const pb::RegisterServerRequest& request,
+                       Reply<pb::RegisterServerResponse> reply);
+  void process_heartbeat(const pb::HeartbeatRequest& request, Reply<pb::HeartbeatResponse> reply);
+  void get_cluster_status(const pb::GetClusterStatusRequest& request,
+                          Reply<pb::GetClusterStatusResponse> reply);
+  void process_gateway_report(const pb::ReportGatewayRequest& request,
+                              Reply<pb::ReportGatewayResponse> reply);
+  void get_table_description(const pb::DescribeTableRequest& request,
+                             Reply<pb::DescribeTableResponse> reply);
+  void list_masters(const pb::ListMastersRequest& request, Reply<pb::ListMastersResponse> reply);
+  void set_server_mode(const pb::SetServerModeRequest& request,
+                       Reply<pb::SetServerModeResponse> reply);
+  void recover_tablets(const pb::RecoverTabletsRequest& request,
+                       Reply<pb::RecoverTabletsResponse> reply);
+
+  /// `is_lease_renewed` is the result of probe_write_lease for the request's address, if it has
+  /// run.
+  void process_registration(const pb::RegisterServerRequest& request,
+                            const Reply<pb::RegisterServerResponse>& reply,
+                            std::optional<bool> is_lease_renewed);
+  /// Calls process_registration again, with the answers of the live tablet servers.
+  void probe_original(const pb::RegisterServerRequest& request,
+                      const Reply<pb::RegisterServerResponse>& reply);
+  /// Returns true if the registration must wait for `nyala trust-disk` or for the original's
+  /// answer.
+  bool hold_possible_copy(const pb::RegisterServerRequest& request, const pb::ServerRecord& record);
+  uint64_t get_gateway_fence();
+  void describe_masters(pb::HeartbeatResponse& response);
+  /// Fails for a server of another cluster, and for one that has seen a later catalog version.
+  Result<void> check_server_history(ClusterId cluster_id, uint64_t catalog_version,
+                                    uint64_t recovery_count);
+  /// Stops the process if the catalog has lost changes, unless the operator is recovering it, or
+  /// has done so since the server saw `recovery_count`.
+  void handle_later_catalog_version(uint64_t catalog_version, uint64_t recovery_count);
+
+  ServerCore& core_;
+  LeaderGate& gate_;
+  CatalogReplica& replica_;
+  Coordinator& coordinator_;
+  RpcClient rpc_client_;
+  WitnessAgreement witness_agreement_;
+  std::map<ServerId, HeldCopy> held_copies_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,20 @@
+// Plans the recovery of tablets that have lost their majority for good. Only an operator starts it,
+// because it loses the acknowledged writes that the survivors have missed. Sans-IO.
+#pragma once
+
+#include "master/placement/reconciler.h"
+
+namespace nyala {
+
+struct RecoveryPlan {
+  pb::RecoverTabletsResponse description;
+  /// Must be committed before the commands are sent.
+  pb::CatalogEntry::AbandonServers abandonment;
+  /// For the most advanced survivor of each tablet that has one.
+  std::map<TabletId, PlannedCommand> commands;
+};
+
+RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
+                           const MasterOptions& options);
+
+}  // namespace nyala

@@ -1,0 +1,198 @@
+#include "master/placement/cluster_load.h"
+
+#include <algorithm>
+
+#include "raft/configuration.h"
+
+namespace nyala {
+namespace {
+
+uint32_t intern_label(std::map<std::string, uint32_t>& indexes, const std::string& label) {
+  return indexes.try_emplace(label, indexes.size() + 1).first->second;
+}
+
+/// Returns the live server that has reported last from each address.
+std::map<std::string_view, ServerId> find_address_owners(const Catalog& catalog,
+                                                         const ClusterView& view) {
+  std::map<std::string_view, ServerId> owners;
+  for (const auto& [server_id, record] : catalog.get_servers()) {
+    if (!view.is_server_live(server_id)) continue;
+    ServerId& owner_id = owners.try_emplace(record.address(), server_id).first->second;
+    if (view.get_server(server_id).heartbeat_time > view.get_server(owner_id).heartbeat_time) {
+      owner_id = server_id;
+    }
+  }
+  return owners;
+}
+
+}  // namespace
+
+ReplicaCounts ServerLoad::get_table_counts(TableId table_id) const {
+  const auto counts = tables.find(table_id);
+  return counts == tables.end() ? ReplicaCounts{} : counts->second;
+}
+
+void ServerLoad::add_replicas(TableId table_id, int count) {
+  total.replica_count += count;
+  tables[table_id].replica_count += count;
+}
+
+void ServerLoad::add_leaders(TableId table_id, int count) {
+  total.leader_count += count;
+  tables[table_id].leader_count += count;
+}
+
+pb::Member ServerLoad::make_member() const {
+  pb::Member member;
+  member.set_server_id(server_id.value);
+  member.set_address(record->address());
+  return member;
+}
+
+ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
+                         const MasterOptions& options, Scope scope) {
+  std::map<std::string, uint32_t> rack_indexes;
+  std::map<std::string, uint32_t> host_indexes;
+  const std::map<std::string_view, ServerId> address_owners = find_address_owners(catalog, view);
+  for (const auto& [server_id, record] : catalog.get_servers()) {
+    const std::string host = record.address().substr(0, record.address().rfind(':'));
+    const bool is_live = view.is_server_live(server_id);
+    const bool is_repairable = record.mode() != pb::SERVER_MODE_MAINTENANCE;
+    const bool is_overdue =
+        is_repairable && view.get_silence_duration(server_id) > options.repair_grace_period;
+    const auto owner = address_owners.find(record.address());
+    const bool has_lost_address = owner != address_owners.end() && owner->second != server_id;
+    const bool is_superseded = (record.is_replaced() || (has_lost_address && is_repairable)) &&
+                               view.is_server_unreachable(server_id);
+    indexes_[server_id] = servers_.size();
+    servers_.push_back(
+        {.server_id = server_id,
+         .record = &record,
+         .rack_index = intern_label(rack_indexes, record.rack().empty() ? host : record.rack()),
+         .host_index = intern_label(host_indexes, host),
+         .is_live = is_live,
+         .has_lost_address = has_lost_address,
+         .has_failed = !is_live && (is_superseded || is_overdue),
+         .is_stalled = is_repairable && view.is_server_stalled(server_id),
+         .is_disk_full = view.get_server(server_id).is_disk_full,
+         .refuses_replicas = is_live && view.get_server(server_id).refuses_replicas});
+  }
+  for (ServerLoad& server : servers_) {
+    for (const ServerId peer_id :
+         view.list_unreachable_peers(server.server_id, options.repair_grace_period)) {
+      ServerLoad& peer = get_server(peer_id);
+      if (server.record->mode() == pb::SERVER_MODE_MAINTENANCE ||
+          peer.record->mode() == pb::SERVER_MODE_MAINTENANCE) {
+        continue;
+      }
+      server.unreachable_ids.insert(peer_id);
+      peer.unreachable_ids.insert(server.server_id);
+    }
+  }
+  mark_provisional_servers(catalog);
+  if (scope == Scope::kServers) return;
+  for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
+    if (!tablet.is_dropped()) add_tablet(tablet_id, {tablet.table_id()}, tablet.membership());
+  }
+}
+
+void ClusterLoad::mark_provisional_servers(const Catalog& catalog) {
+  const auto may_return = [](const ServerLoad* server) {
+    return server->record->is_replaced() && !is_server_abandoned(*server->record);
+  };
+  if (std::ranges::none_of(servers_,
+                           [&](const ServerLoad& server) { return may_return(&server); })) {
+    return;
+  }
+  std::set<std::string_view> addresses;
+  for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
+    const ServerList voters = list_voters(tablet.membership());
+    if (2 * std::ranges::count_if(voters, may_return) < std::ssize(voters)) continue;
+    for (const ServerLoad* voter : voters) {
+      if (may_return(voter)) addresses.insert(voter->record->address());
+    }
+  }
+  for (ServerLoad& server : servers_) {
+    server.is_provisional = addresses.contains(server.record->address());
+  }
+}
+
+ServerLoad& ClusterLoad::get_server(ServerId server_id) {
+  const auto index = indexes_.find(server_id);
+  if (index != indexes_.end()) return servers_[index->second];
+  ServerLoad unknown_server{
+      .server_id = server_id, .record = &pb::ServerRecord::default_instance(), .has_failed = true};
+  return unknown_servers_.try_emplace(server_id, std::move(unknown_server)).first->second;
+}
+
+ServerList ClusterLoad::list_voters(const pb::Membership& membership) {
+  ServerList voters;
+  for (const pb::Member& member : membership.members()) {
+    if (!member.is_learner()) voters.push_back(&get_server({member.server_id()}));
+  }
+  return voters;
+}
+
+std::vector<ServerLoad*> ClusterLoad::list_assignable_servers() {
+  std::vector<ServerLoad*> servers;
+  for (ServerLoad& server : servers_) {
+    if (server.is_assignable()) servers.push_back(&server);
+  }
+  return servers;
+}
+
+std::function<bool(const ServerLoad*)> ClusterLoad::make_copy_limit_test(
+    uint32_t max_copies_per_server) const {
+  constexpr uint32_t kBusyServersPerHost = 4;
+  absl::flat_hash_map<uint32_t, uint32_t> host_counts;
+  for (const ServerLoad& server : servers_) {
+    host_counts[server.host_index] += server.incoming_copy_count;
+  }
+  return [=, host_counts = std::move(host_counts)](const ServerLoad* server) {
+    return server->incoming_copy_count >= max_copies_per_server ||
+           host_counts.at(server->host_index) >= kBusyServersPerHost * max_copies_per_server;
+  };
+}
+
+void ClusterLoad::add_tablet(TabletId tablet_id, TableId table_id,
+                             const pb::Membership& membership) {
+  for (const pb::Member& member : membership.members()) {
+    ServerLoad& server = get_server({member.server_id()});
+    server.add_replicas(table_id, 1);
+    if (member.server_id() == membership.preferred_leader()) server.add_leaders(table_id, 1);
+    if (member.is_learner()) ++server.incoming_copy_count;
+    server.tablet_ids.push_back(tablet_id);
+    for (const pb::Member& peer : membership.members()) {
+      if (&peer != &member) server.peer_ids.insert({peer.server_id()});
+    }
+  }
+}
+
+int count_domain_conflicts(const ServerLoad& candidate, const ServerList& members) {
+  constexpr int kHostConflictWeight = kMaxMemberCount + 1;
+  int conflict_count = 0;
+  for (const ServerLoad* member : members) {
+    if (member->rack_index != candidate.rack_index) continue;
+    conflict_count += member->host_index == candidate.host_index ? kHostConflictWeight : 1;
+  }
+  return conflict_count;
+}
+
+int count_broken_links(const ServerLoad& candidate, const ServerList& members) {
+  return static_cast<int>(std::ranges::count_if(members, [&](const ServerLoad* member) {
+    return candidate.unreachable_ids.contains(member->server_id);
+  }));
+}
+
+int count_new_peers(const ServerLoad& candidate, const ServerList& members) {
+  return static_cast<int>(std::ranges::count_if(members, [&](const ServerLoad* member) {
+    return !candidate.peer_ids.contains(member->server_id);
+  }));
+}
+
+ServerList exclude_server(ServerList servers, const ServerLoad& excluded) {
+  servers.erase(std::ranges::remove(servers, &excluded).begin(), servers.end());
+  return servers;
+}
+
+}  // namespace nyala

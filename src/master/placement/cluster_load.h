@@ -1,0 +1,114 @@
+// The tablet servers with the replicas assigned to them: the input of placement, repair and
+// balancing. It is computed for one pass, and updated with the decisions of that pass.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "master/catalog/catalog.h"
+#include "master/cluster_view.h"
+
+namespace nyala {
+
+struct ReplicaCounts {
+  int replica_count = 0;
+  /// Counts preferred leaders, to which leadership returns by itself.
+  int leader_count = 0;
+};
+
+struct ServerLoad {
+  ServerId server_id;
+  const pb::ServerRecord* record = nullptr;
+  /// Equal for the servers of one rack and of one machine.
+  uint32_t rack_index = 0;
+  uint32_t host_index = 0;
+  bool is_live = false;
+  /// Another identity has reported from its address since, as after a change of the disk.
+  bool has_lost_address = false;
+  /// Its replicas must be replaced: it has been silent beyond the grace period, or it has a
+  /// successor and nobody reaches it.
+  bool has_failed = false;
+  /// Its replicas must be replaced although it is live: see ClusterView::is_server_stalled.
+  bool is_stalled = false;
+  bool is_disk_full = false;
+  /// It is live, and its disk is too full to create a replica.
+  bool refuses_replicas = false;
+  /// It has the address of a replaced server that a tablet needs for its majority. It may run on an
+  /// empty mount point, whose replicas disappear when the disk is mounted.
+  bool is_provisional = false;
+  ReplicaCounts total;
+  absl::btree_map<TableId, ReplicaCounts> tables;
+  uint32_t incoming_copy_count = 0;
+  /// The servers with which it shares a tablet.
+  absl::btree_set<ServerId> peer_ids;
+  /// The servers to which it has had no direct link for the grace period.
+  absl::btree_set<ServerId> unreachable_ids;
+  std::vector<TabletId> tablet_ids;
+
+  /// No proof that it has stopped: the successor may have a copy of its disk or its configuration.
+  bool has_successor() const { return record->is_replaced() || has_lost_address; }
+  bool is_active() const {
+    return record->mode() == pb::SERVER_MODE_ACTIVE && !has_failed && !is_stalled;
+  }
+  /// True if it may be given replicas and leaderships.
+  bool is_assignable() const {
+    return is_live && is_active() && !is_disk_full && !has_lost_address;
+  }
+  /// True if its replicas do not count towards the replication factor.
+  bool is_leaving() const {
+    return has_failed || is_stalled || record->mode() == pb::SERVER_MODE_DECOMMISSIONING;
+  }
+  ReplicaCounts get_table_counts(TableId table_id) const;
+  void add_replicas(TableId table_id, int count);
+  void add_leaders(TableId table_id, int count);
+  pb::Member make_member() const;
+};
+
+using ServerList = absl::InlinedVector<ServerLoad*, 4>;
+
+class ClusterLoad {
+ public:
+  /// kServers leaves every count at zero, and costs nothing per tablet unless a server was
+  /// replaced.
+  enum class Scope : uint8_t { kServers, kServersAndTablets };
+
+  /// Refers to `catalog`, and is invalid once that changes.
+  ClusterLoad(const Catalog& catalog, const ClusterView& view, const MasterOptions& options,
+              Scope scope = Scope::kServersAndTablets);
+
+  /// Ordered by server ID.
+  std::span<ServerLoad> get_servers() { return servers_; }
+  /// A server that the catalog does not know has failed.
+  ServerLoad& get_server(ServerId server_id);
+  ServerList list_voters(const pb::Membership& membership);
+  std::vector<ServerLoad*> list_assignable_servers();
+  /// Returns a test, valid until a copy is added, for a server that may receive no further copy.
+  /// The servers of one machine share its disks and its link, and so have a limit together too.
+  std::function<bool(const ServerLoad*)> make_copy_limit_test(uint32_t max_copies_per_server) const;
+  /// Counts a tablet that has no replicas yet.
+  void add_tablet(TabletId tablet_id, TableId table_id, const pb::Membership& membership);
+
+ private:
+  void mark_provisional_servers(const Catalog& catalog);
+
+  std::vector<ServerLoad> servers_;
+  absl::flat_hash_map<ServerId, size_t> indexes_;
+  std::map<ServerId, ServerLoad> unknown_servers_;
+};
+
+/// Returns 0 if `candidate` shares no failure domain with `members`. A shared machine counts for
+/// more than any number of shared racks.
+int count_domain_conflicts(const ServerLoad& candidate, const ServerList& members);
+/// Returns the number of `members` that `candidate` cannot reach directly.
+int count_broken_links(const ServerLoad& candidate, const ServerList& members);
+/// Returns the number of `members` that are not yet Raft peers of `candidate`.
+int count_new_peers(const ServerLoad& candidate, const ServerList& members);
+ServerList exclude_server(ServerList servers, const ServerLoad& excluded);
+
+}  // namespace nyala

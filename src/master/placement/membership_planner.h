@@ -1,0 +1,63 @@
+// Decides the next membership change of each tablet: repair, decommissioning, the steps of a move,
+// and preferred leaders. Sans-IO.
+#pragma once
+
+#include <optional>
+
+#include "master/placement/balancer.h"
+
+namespace nyala {
+
+/// Lives for one pass. A change is conditional on the recorded membership, so a decision from an
+/// outdated view can cost a copy but never a replica that the tablet needs.
+class MembershipPlanner {
+ public:
+  /// Discards the moves that are finished or impossible, and adds the others to `load`.
+  MembershipPlanner(const Catalog& catalog, const ClusterView& view, const MasterOptions& options,
+                    ClusterLoad& load, PlannedMoves& moves);
+
+  /// Returns the change that `leader` should make now. Requires that the tablet is placed and its
+  /// recorded membership is the newest one.
+  std::optional<pb::ChangeMembership> plan_change(const pb::TabletRecord& tablet,
+                                                  const ReplicaView& leader,
+                                                  uint32_t replication_factor);
+
+  /// Starts repairs for the tablets for which plan_change found too few replicas, fewest replicas
+  /// first, or else balancing moves. Returns true if there are new moves for the next pass.
+  bool plan_moves();
+
+ private:
+  struct Repair {
+    size_t healthy_count;
+    const pb::TabletRecord* tablet;
+    /// The tablet has enough voters, but two of them cannot reach each other directly.
+    bool is_for_link;
+  };
+
+  const pb::TabletRecord* find_tablet(TabletId tablet_id) const;
+  bool adopt_replica_move(TabletId tablet_id, const ReplicaMove& move);
+  bool adopt_leader_move(TabletId tablet_id, ServerId leader_id);
+  std::optional<pb::ChangeMembership> plan_member_update(const pb::TabletRecord& tablet);
+  std::optional<pb::ChangeMembership> plan_addition(const pb::TabletRecord& tablet,
+                                                    const ReplicaView& leader, bool needs_repair);
+  std::optional<pb::ChangeMembership> plan_removal(const pb::TabletRecord& tablet,
+                                                   const ServerList& voters);
+  std::optional<pb::ChangeMembership> plan_leader(const pb::TabletRecord& tablet,
+                                                  const ServerList& voters);
+  ServerList list_staying_voters(const pb::TabletRecord& tablet);
+  size_t count_healthy_replicas(const pb::TabletRecord& tablet, const ServerList& servers) const;
+  void plan_repairs();
+  const ServerLoad* choose_link_repair_target(const pb::TabletRecord& tablet);
+  bool should_balance();
+
+  const Catalog& catalog_;
+  const ClusterView& view_;
+  const MasterOptions& options_;
+  ClusterLoad& load_;
+  PlannedMoves& moves_;
+  std::vector<Repair> repairs_;
+  /// The tablets that plan_change found healthy and left unchanged.
+  absl::flat_hash_map<TabletId, const pb::TabletRecord*> stable_tablets_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,33 @@
+// Copyset placement. The servers form a ring on which racks alternate, and the replicas of a tablet
+// lie within copyset_width / 2 positions of each other, so a server has copyset_width Raft peers.
+#pragma once
+
+#include <vector>
+
+#include "master/placement/cluster_load.h"
+
+namespace nyala {
+
+/// Returns kUnavailable unless tablets with `replication_factor` replicas can be placed so that a
+/// majority of each are on live servers.
+Result<void> check_placement_capacity(ClusterLoad& load, uint32_t replication_factor);
+/// Returns kDiskFull if full disks would keep a majority of a new tablet's replicas from being
+/// created. Every read of its table, and every snapshot of all tables, would wait for that tablet.
+Result<void> check_placement_space(ClusterLoad& load, uint32_t replication_factor);
+
+/// Returns the initial memberships of the tablets from `first_tablet_id`, one per bucket, and adds
+/// them to `load`. Replicas go to different racks and machines where those exist. With racks of
+/// equal size, the table's replicas and leaders per server differ by at most about one.
+Result<std::vector<pb::Membership>> place_tablets(ClusterLoad& load,
+                                                  const pb::TableDefinition& table,
+                                                  TabletId first_tablet_id, uint32_t copyset_width);
+
+/// Returns the server for a further replica beside `staying`, or null if there is none or the best
+/// ones are busy with copies. `members` are excluded.
+ServerLoad* choose_repair_target(ClusterLoad& load, const ServerList& staying,
+                                 const pb::Membership& members, uint32_t max_copies_per_server);
+
+/// Returns the assignable server of `candidates` that leads the fewest tablets, or null.
+ServerLoad* choose_leader(const ServerList& candidates, TableId table_id);
+
+}  // namespace nyala

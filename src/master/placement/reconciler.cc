@@ -1,0 +1,517 @@
+#include "master/placement/reconciler.h"
+
+#include <algorithm>
+
+#include "master/catalog/table_change.h"
+#include "master/membership/position_recorder.h"
+#include "master/placement/membership_planner.h"
+#include "master/placement/placement.h"
+#include "raft/recovery_epoch.h"
+
+namespace nyala {
+namespace {
+
+/// A running server finds a new leading master within this time.
+constexpr Duration kReportTimeout = std::chrono::seconds(2);
+/// A replica that has failed with a resource error opens its files again within this time.
+constexpr Duration kReopenTimeout = std::chrono::seconds(10);
+
+bool has_dropped_replica(const TabletView& tablet_view) {
+  return std::ranges::contains(tablet_view.replicas, pb::REPLICA_STATE_DROPPED,
+                               &ReplicaView::state);
+}
+
+/// A creation that failed, as on a full disk, leaves a failed replica without a log.
+bool is_missing(const ReplicaView* replica) {
+  return replica == nullptr || (replica->state == pb::REPLICA_STATE_FAILED && !replica->last_index);
+}
+
+/// True if `nyala recover` has restarted the group without `replica`, whose log may have diverged.
+/// Its current term can be the recovered group's, which it adopts when it verifies its disk.
+bool is_replica_abandoned(const pb::TabletRecord& tablet, const ReplicaView* replica) {
+  return replica != nullptr && replica->membership_index &&
+         get_recovery_epoch(replica->last_term) < tablet.recovery_epoch() &&
+         !find_member(tablet.membership(), replica->server_id);
+}
+
+class ReconciliationPass {
+ public:
+  ReconciliationPass(const Catalog& catalog, ClusterView& view, const MasterOptions& options,
+                     ReconcilerState& state, ClusterLoad::Scope scope)
+      : catalog_(catalog),
+        view_(view),
+        options_(options),
+        state_(state),
+        is_view_complete_(is_view_complete(catalog, view)),
+        load_(catalog, view, options, scope) {}
+
+  ReconciliationPlan run_full_pass() && {
+    MembershipPlanner& planner = planner_.emplace(catalog_, view_, options_, load_, state_.moves);
+    for (const auto& [table_id, table] : catalog_.get_tables()) reconcile_table(table);
+    for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) {
+      if (tablet.is_dropped()) reconcile_dropped_tablet(tablet);
+    }
+    std::erase_if(state_.drop_times, [this](const auto& entry) {
+      return !catalog_.get_tablets().contains(entry.first);
+    });
+    drop_orphan_replicas();
+    continue_recoveries();
+    plan_.needs_next_pass = is_view_complete_ && planner.plan_moves();
+    return finish_pass();
+  }
+
+  ReconciliationPlan run_table_pass(const std::set<TableId>& table_ids) && {
+    std::vector<const pb::TableRecord*> tables;
+    for (const TableId table_id : table_ids) {
+      const auto table = catalog_.get_tables().find(table_id);
+      if (table != catalog_.get_tables().end()) tables.push_back(&table->second);
+    }
+    for (ServerLoad& server : load_.get_servers()) {
+      server.total = state_.server_totals[server.server_id];
+    }
+    for (const pb::TableRecord* table : tables) reconcile_table(*table);
+    if (std::ranges::any_of(table_ids,
+                            [&](TableId id) { return catalog_.has_unfenced_tablets(id); })) {
+      for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) {
+        if (tablet.is_dropped()) reconcile_dropped_tablet(tablet);
+      }
+    }
+    return finish_pass();
+  }
+
+ private:
+  /// Adds the counts that placement needs of the table's existing tablets, which the servers'
+  /// totals include already.
+  void add_table_counts(const pb::TableRecord& table) {
+    const TableId table_id{table.definition().table_id()};
+    for (const pb::RangeRecord& range : table.ranges()) {
+      for (const TabletId tablet_id : list_tablet_ids(table, range)) {
+        const pb::Membership& membership = catalog_.get_tablets().at(tablet_id).membership();
+        for (const pb::Member& member : membership.members()) {
+          ReplicaCounts& counts = load_.get_server({member.server_id()}).tables[table_id];
+          ++counts.replica_count;
+          counts.leader_count += member.server_id() == membership.preferred_leader();
+        }
+      }
+    }
+  }
+
+  ReconciliationPlan finish_pass() {
+    for (const ServerLoad& server : load_.get_servers()) {
+      state_.server_totals[server.server_id] = server.total;
+      if (has_returned(server)) plan_.update.add_returned_server_ids(server.server_id.value);
+    }
+    plan_.update.set_timestamp(view_.get_timestamp().value);
+    return std::move(plan_);
+  }
+
+  /// A server that was killed just before its declaration is still live for a moment.
+  bool has_returned(const ServerLoad& server) {
+    if (!server.record->is_declared_lost()) {
+      state_.declaration_times.erase(server.server_id);
+      return false;
+    }
+    const MonotonicTime declaration_time =
+        state_.declaration_times.try_emplace(server.server_id, view_.get_time()).first->second;
+    return view_.get_server(server.server_id).heartbeat_time > declaration_time;
+  }
+
+  pb::TabletCommand& add_command(ServerId server_id, TabletId tablet_id,
+                                 const pb::TableDefinition* table = nullptr) {
+    PlannedCommand& planned = plan_.commands.emplace_back(server_id, pb::TabletCommand(), table);
+    planned.command.set_tablet_id(tablet_id.value);
+    return planned.command;
+  }
+
+  void reconcile_table(const pb::TableRecord& table) {
+    const bool has_unfenced_tablets =
+        catalog_.has_unfenced_tablets({table.definition().table_id()});
+    // Until the fence, clients get no new routes, so the tablets keep accepting the old ones.
+    const uint32_t schema_version =
+        has_unfenced_tablets ? 0 : get_schema_version(table.definition());
+    std::optional<uint32_t> min_version;
+    const pb::TableDefinition* awaited_table = nullptr;
+    for (const pb::RangeRecord& range : table.ranges()) {
+      if (!range.has_initial_table_index()) continue;
+      const pb::TableDefinition& initial_table = table.initial_tables(range.initial_table_index());
+      // New tablets must not accept writes while a client that does not know them can still
+      // complete a read of the others.
+      const auto may_start_tablet = [&] {
+        if (!min_version) min_version = find_min_schema_version(table);
+        return *min_version >= get_schema_version(initial_table);
+      };
+      for (const TabletId tablet_id : list_tablet_ids(table, range)) {
+        const pb::TabletRecord& tablet = catalog_.get_tablets().at(tablet_id);
+        const TabletView& tablet_view = view_.get_tablet(tablet_id);
+        if (record_membership(tablet, tablet_view)) continue;
+        if (!tablet_view.replicas.empty() || may_start_tablet()) {
+          create_initial_replicas(tablet, tablet_view, range, initial_table);
+        } else if (awaited_table == nullptr ||
+                   get_schema_version(*awaited_table) < get_schema_version(initial_table)) {
+          awaited_table = &initial_table;
+        }
+        delete_removed_replicas(tablet, tablet_view);
+        instruct_leader(tablet, tablet_view, table, schema_version);
+      }
+    }
+    if (has_unfenced_tablets && awaited_table != nullptr) send_awaited_table(table, *awaited_table);
+    // Clients need the new routes for the available tablets, even if another cannot change yet.
+    if (!has_unfenced_tablets && is_view_complete_) place_new_ranges(table);
+  }
+
+  /// Clients already have the routes of `awaited_table`, so a fence can wait for a transaction that
+  /// needs one of its unstarted tablets.
+  void send_awaited_table(const pb::TableRecord& table, const pb::TableDefinition& awaited_table) {
+    for (const pb::RangeRecord& range : table.ranges()) {
+      for (const TabletId tablet_id : list_tablet_ids(table, range)) {
+        const ReplicaView* leader = view_.find_leader(view_.get_tablet(tablet_id));
+        if (leader != nullptr && leader->schema_version < get_schema_version(awaited_table) &&
+            find_lost_versions(table, leader->schema_version) == nullptr) {
+          add_command(leader->server_id, tablet_id, &awaited_table).mutable_alter_schema();
+        }
+      }
+    }
+  }
+
+  /// Returns a version that every placed tablet is known to have reached.
+  uint32_t find_min_schema_version(const pb::TableRecord& table) const {
+    uint32_t min_version = UINT32_MAX;
+    const auto add_tablet = [&](TabletId tablet_id, uint32_t version) {
+      for (const ReplicaView& replica : view_.get_tablet(tablet_id).replicas) {
+        version = std::max(version, replica.schema_version);
+      }
+      min_version = std::min(min_version, version);
+    };
+    for (const pb::RangeRecord& range : table.ranges()) {
+      if (!range.has_initial_table_index()) continue;
+      const uint32_t initial_version =
+          get_schema_version(table.initial_tables(range.initial_table_index()));
+      for (const TabletId tablet_id : list_tablet_ids(table, range)) {
+        add_tablet(tablet_id, initial_version);
+      }
+    }
+    const uint64_t table_id = table.definition().table_id();
+    if (!catalog_.has_unfenced_tablets({table_id})) return min_version;
+    // A dropped tablet serves reads until its fence.
+    for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) {
+      if (tablet.table_id() == table_id && tablet.is_dropped() && !tablet.is_fenced() &&
+          !tablet.is_closed_by_commit()) {
+        add_tablet(tablet_id, 0);
+      }
+    }
+    return min_version;
+  }
+
+  /// Returns true if the recorded membership is outdated.
+  bool record_membership(const pb::TabletRecord& tablet, const TabletView& tablet_view) {
+    if (!is_membership_newer(tablet_view.newest_membership, tablet_view.recovery_epoch, tablet)) {
+      return false;
+    }
+    // A restarted replica of the later epoch can report a membership from before the recovery.
+    if (tablet_view.newest_membership.index() <= tablet.membership().index() &&
+        !is_newest_membership_confirmed(tablet_view)) {
+      return false;
+    }
+    pb::TabletRecord& update = *plan_.update.add_memberships();
+    update.set_tablet_id(tablet.tablet_id());
+    *update.mutable_membership() = tablet_view.newest_membership;
+    update.set_recovery_epoch(tablet_view.recovery_epoch);
+    return true;
+  }
+
+  bool is_newest_membership_confirmed(const TabletView& tablet_view) const {
+    const ReplicaView* leader = view_.find_leader(tablet_view);
+    return leader != nullptr && leader->is_membership_latest &&
+           get_recovery_epoch(leader->last_term) == tablet_view.recovery_epoch &&
+           leader->membership_index == LogIndex{tablet_view.newest_membership.index()};
+  }
+
+  /// Once the membership has changed, the group is running and its leader copies to absent members.
+  void create_initial_replicas(const pb::TabletRecord& tablet, const TabletView& tablet_view,
+                               const pb::RangeRecord& range,
+                               const pb::TableDefinition& initial_table) {
+    if (tablet.membership().index() > 0) return;
+    for (const pb::Member& member : tablet.membership().members()) {
+      const ServerId server_id{member.server_id()};
+      const ReplicaView* replica = tablet_view.find_replica(server_id);
+      if (!is_missing(replica) || !load_.get_server(server_id).is_live) continue;
+      pb::CreateReplica& command =
+          *add_command(server_id, {tablet.tablet_id()}, &initial_table).mutable_create_replica();
+      command.mutable_partition()->set_bucket(tablet.tablet_id() - range.first_tablet_id());
+      *command.mutable_partition()->mutable_range() = range.bounds();
+      *command.mutable_membership() = tablet.membership();
+    }
+  }
+
+  void delete_removed_replicas(const pb::TabletRecord& tablet, const TabletView& tablet_view) {
+    const TabletId tablet_id{tablet.tablet_id()};
+    for (const ReplicaView& replica : tablet_view.replicas) {
+      if (find_member(tablet.membership(), replica.server_id) ||
+          !load_.get_server(replica.server_id).is_live) {
+        continue;
+      }
+      if (is_replica_abandoned(tablet, &replica)) {
+        discard_abandoned_replica(tablet, tablet_view, replica);
+        continue;
+      }
+      // A new learner may report before its leader does.
+      const auto move = state_.moves.replicas.find(tablet_id);
+      if (move != state_.moves.replicas.end() && move->second.target_id == replica.server_id) {
+        continue;
+      }
+      // Without a working group, a removed replica may be the last copy of the data.
+      const ReplicaView* leader = view_.find_leader(tablet_view);
+      if (leader == nullptr) continue;
+      // Recovered masters can have missed a `nyala recover`, which lowers the membership index.
+      if (leader->membership_index < LogIndex{tablet.membership().index()}) continue;
+      add_command(replica.server_id, tablet_id)
+          .mutable_delete_replica()
+          ->set_membership_index(tablet.membership().index());
+    }
+  }
+
+  /// Its membership index can be the higher one. It stays while neither group has a leader, since
+  /// it may be the last copy of the data.
+  void discard_abandoned_replica(const pb::TabletRecord& tablet, const TabletView& tablet_view,
+                                 const ReplicaView& replica) {
+    if (!replica.is_leader && view_.find_leader(tablet_view) == nullptr) return;
+    pb::DeleteReplica& command =
+        *add_command(replica.server_id, {tablet.tablet_id()}).mutable_delete_replica();
+    command.set_recovery_epoch(tablet.recovery_epoch());
+    // A server of version 0.3.0 reads only this.
+    command.set_membership_index(tablet.membership().index());
+  }
+
+  void instruct_leader(const pb::TabletRecord& tablet, const TabletView& tablet_view,
+                       const pb::TableRecord& record, uint32_t schema_version) {
+    const pb::TableDefinition& table = record.definition();
+    const ReplicaView* leader = view_.find_leader(tablet_view);
+    if (leader == nullptr) return;
+    const TabletId tablet_id{tablet.tablet_id()};
+    const auto* lost_versions = find_lost_versions(record, leader->schema_version);
+    if (lost_versions != nullptr &&
+        (!record.has_lost_changes() || get_schema_version(table) < lost_versions->end())) {
+      plan_.update.add_diverged_table_ids(table.table_id());
+    } else if (leader->schema_version < schema_version &&
+               (lost_versions == nullptr ||
+                lost_versions->max_column_id() == table.max_column_id())) {
+      add_command(leader->server_id, tablet_id, &table)
+          .mutable_alter_schema()
+          ->set_reverts_lost_changes(lost_versions != nullptr);
+    }
+    if (!is_view_complete_ || !planner_) return;
+    if (auto change = planner_->plan_change(tablet, *leader, table.replication_factor())) {
+      // The learner would continue from the entries that the abandoned group has committed.
+      if (change->has_add_learner() &&
+          is_replica_abandoned(tablet,
+                               tablet_view.find_replica({change->add_learner().server_id()}))) {
+        return;
+      }
+      *add_command(leader->server_id, tablet_id).mutable_change_membership() = *std::move(change);
+    }
+  }
+
+  bool is_membership_reported(TabletId tablet_id) const {
+    return !view_.get_tablet(tablet_id).newest_membership.members().empty();
+  }
+
+  /// A second placement of a tablet would start a second group with its ID.
+  bool may_have_unreported_tablets(const pb::TableRecord& table,
+                                   const pb::RangeRecord& range) const {
+    if (!range.may_have_lost_placement() ||
+        std::ranges::all_of(list_tablet_ids(table, range),
+                            [this](TabletId id) { return is_membership_reported(id); })) {
+      return false;
+    }
+    // Servers that the catalog does not know need time to register.
+    return view_.is_new() || std::ranges::any_of(catalog_.get_servers(), [this](const auto& entry) {
+             return is_master_witness(entry.second) && !view_.is_server_live(entry.first);
+           });
+  }
+
+  void place_new_ranges(const pb::TableRecord& table) {
+    if (std::ranges::all_of(table.ranges(), &pb::RangeRecord::has_initial_table_index)) return;
+    if (!planner_) add_table_counts(table);
+    for (const pb::RangeRecord& range : table.ranges()) {
+      if (range.has_initial_table_index() || may_have_unreported_tablets(table, range)) continue;
+      auto memberships = place_tablets(load_, table.definition(), {range.first_tablet_id()},
+                                       options_.copyset_width);
+      if (!memberships) return;
+      for (auto [tablet_id, membership] :
+           std::views::zip(list_tablet_ids(table, range), *memberships)) {
+        if (is_membership_reported(tablet_id)) {
+          membership = view_.get_tablet(tablet_id).newest_membership;
+        }
+      }
+      pb::CatalogEntry::PlaceRange& placement = *plan_.update.add_placements();
+      placement.set_table_id(table.definition().table_id());
+      placement.set_first_tablet_id(range.first_tablet_id());
+      placement.mutable_memberships()->Add(memberships->begin(), memberships->end());
+    }
+  }
+
+  /// The tablet is fenced when a majority of its recorded voters have dropped it. That majority
+  /// intersects every majority of the next membership too, so the group can neither commit nor
+  /// confirm a read, and the reported clocks cover every committed write. A lost server reports no
+  /// clock, so without such a majority every other voter must have dropped the tablet.
+  void reconcile_dropped_tablet(const pb::TabletRecord& tablet) {
+    const TabletId tablet_id{tablet.tablet_id()};
+    const TabletView& tablet_view = view_.get_tablet(tablet_id);
+    if (record_membership(tablet, tablet_view)) return;
+    const ServerList voters = load_.list_voters(tablet.membership());
+    size_t dropped_count = 0;
+    size_t remaining_count = 0;
+    const MonotonicTime drop_time =
+        state_.drop_times.try_emplace(tablet_id, view_.get_time()).first->second;
+    const bool must_drain = can_drain(tablet, tablet_view, voters, drop_time);
+    // The other participants of its transactions must know this before they find it deleted.
+    if (!must_drain && !voters.empty() && !has_dropped_replica(tablet_view) &&
+        !catalog_.is_tablet_undrained(tablet_id)) {
+      return plan_.update.add_undrained_tablet_ids(tablet_id.value);
+    }
+    for (const ServerLoad* server : voters) {
+      const ReplicaView* replica = tablet_view.find_replica(server->server_id);
+      if (replica != nullptr && replica->state == pb::REPLICA_STATE_DROPPED) {
+        ++dropped_count;
+        continue;
+      }
+      if (server->is_live) add_drop_command(server->server_id, tablet_id, must_drain);
+      if (!is_lost(*server, tablet)) ++remaining_count;
+    }
+    if (remaining_count == 0 || 2 * dropped_count > voters.size()) {
+      plan_.update.add_fenced_tablet_ids(tablet_id.value);
+    } else if (!tablet.is_fenced() &&
+               std::ranges::any_of(tablet_view.replicas, &ReplicaView::is_closed)) {
+      plan_.update.add_closed_tablet_ids(tablet_id.value);
+    }
+  }
+
+  /// A silent server may still serve clients. A declared loss can be wrong too, and a replaced disk
+  /// can be mounted again, so these count only for a dropped table: writes to the old tablets of
+  /// another table would be lost.
+  bool is_lost(const ServerLoad& server, const pb::TabletRecord& tablet) const {
+    if (!server.has_failed) return false;
+    return is_server_abandoned(*server.record) ||
+           ((server.record->is_replaced() || server.record->is_declared_lost()) &&
+            !catalog_.get_tables().contains({tablet.table_id()}));
+  }
+
+  /// True if the group has yet to resolve its transactions and can still get a majority to do so.
+  /// A replica drops itself only after that, so one dropped replica speaks for all.
+  bool can_drain(const pb::TabletRecord& tablet, const TabletView& tablet_view,
+                 const ServerList& voters, MonotonicTime drop_time) const {
+    if (has_dropped_replica(tablet_view)) return false;
+    // Only a table that still exists needs the records of its producers.
+    const bool awaits_failed_replicas = view_.get_time() - drop_time < kReopenTimeout &&
+                                        catalog_.get_tables().contains({tablet.table_id()});
+    const auto may_have_data = [&](const ServerLoad* server) {
+      if (!server->is_live) return !is_lost(*server, tablet);
+      if (!has_reported_since(*server, drop_time)) return true;
+      const ReplicaView* replica = tablet_view.find_replica(server->server_id);
+      return !is_missing(replica) &&
+             (replica->state != pb::REPLICA_STATE_FAILED || awaits_failed_replicas);
+    };
+    return view_.find_leader(tablet_view) != nullptr ||
+           (2 * std::ranges::count_if(voters, may_have_data) > std::ssize(voters) &&
+            (tablet.membership().index() > 0 ||
+             !is_creation_incomplete(tablet_view, voters, drop_time)));
+  }
+
+  /// Clients can write to a new tablet before any report of it has arrived.
+  bool has_reported_since(const ServerLoad& server, MonotonicTime time) const {
+    return server.is_live && view_.get_server(server.server_id).previous_heartbeat_time > time;
+  }
+
+  /// True if a live majority has never had an entry, and has too few replicas to elect a leader.
+  bool is_creation_incomplete(const TabletView& tablet_view, const ServerList& voters,
+                              MonotonicTime drop_time) const {
+    // A candidate has a term without an entry. A replica that does not run may have lost its log.
+    const auto may_have_had_entry = [this](const ReplicaView& replica) {
+      // The entries of a dead leader cannot have committed without the majority that is counted.
+      if (!view_.is_server_live(replica.server_id)) return false;
+      return replica.last_index || (replica.term && replica.state != pb::REPLICA_STATE_RUNNING);
+    };
+    if (std::ranges::any_of(tablet_view.replicas, may_have_had_entry)) return false;
+    size_t missing_count = 0;
+    size_t unstarted_count = 0;
+    for (const ServerLoad* server : voters) {
+      if (!has_reported_since(*server, drop_time)) continue;
+      const ReplicaView* replica = tablet_view.find_replica(server->server_id);
+      if (is_missing(replica)) {
+        ++missing_count;
+      } else if (replica->state == pb::REPLICA_STATE_RUNNING) {
+        ++unstarted_count;
+      }
+    }
+    return 2 * unstarted_count <= voters.size() &&
+           2 * (missing_count + unstarted_count) > voters.size();
+  }
+
+  void add_drop_command(ServerId server_id, TabletId tablet_id, bool must_drain = false) {
+    pb::DeleteReplica& command = *add_command(server_id, tablet_id).mutable_delete_replica();
+    command.set_is_dropped(true);
+    command.set_must_drain(must_drain);
+  }
+
+  /// A tablet ID that this catalog has not allocated is left alone: the catalog may be outdated.
+  void drop_orphan_replicas() {
+    std::vector<TabletId> orphan_ids;
+    for (const auto& [tablet_id, tablet_view] : view_.get_tablets()) {
+      if (!catalog_.is_id_allocated(tablet_id) || catalog_.get_tablets().contains(tablet_id)) {
+        continue;
+      }
+      orphan_ids.push_back(tablet_id);
+      for (const ReplicaView& replica : tablet_view.replicas) {
+        if (replica.state != pb::REPLICA_STATE_DROPPED && view_.is_server_live(replica.server_id)) {
+          add_drop_command(replica.server_id, tablet_id);
+        }
+      }
+    }
+    for (const TabletId tablet_id : orphan_ids) view_.remove_dropped_replicas(tablet_id);
+  }
+
+  void continue_recoveries() {
+    std::erase_if(state_.recoveries, [&](const auto& entry) {
+      const auto& [tablet_id, recovery] = entry;
+      const TabletView& tablet_view = view_.get_tablet(tablet_id);
+      return view_.find_leader(tablet_view) != nullptr ||
+             !view_.is_replica_healthy(tablet_view, recovery.server_id);
+    });
+    plan_.commands.append_range(state_.recoveries | std::views::values);
+  }
+
+  const Catalog& catalog_;
+  ClusterView& view_;
+  const MasterOptions& options_;
+  ReconcilerState& state_;
+  const bool is_view_complete_;
+  ClusterLoad load_;
+  /// Only in a full pass.
+  std::optional<MembershipPlanner> planner_;
+  ReconciliationPlan plan_;
+};
+
+}  // namespace
+
+ReconciliationPlan reconcile_cluster(const Catalog& catalog, ClusterView& view,
+                                     const MasterOptions& options, ReconcilerState& state) {
+  return ReconciliationPass(catalog, view, options, state, ClusterLoad::Scope::kServersAndTablets)
+      .run_full_pass();
+}
+
+ReconciliationPlan reconcile_tables(const Catalog& catalog, ClusterView& view,
+                                    const MasterOptions& options, ReconcilerState& state,
+                                    const std::set<TableId>& table_ids) {
+  return ReconciliationPass(catalog, view, options, state, ClusterLoad::Scope::kServers)
+      .run_table_pass(table_ids);
+}
+
+bool is_view_complete(const Catalog& catalog, const ClusterView& view) {
+  return std::ranges::all_of(catalog.get_servers(), [&](const auto& entry) {
+    const auto& [server_id, server] = entry;
+    return server.is_replaced() || view.is_server_live(server_id) ||
+           view.get_silence_duration(server_id) >= kReportTimeout;
+  });
+}
+
+}  // namespace nyala

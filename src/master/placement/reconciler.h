@@ -1,0 +1,54 @@
+// Compares the catalog with the servers' reports, and decides what brings them together. Sans-IO.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "master/placement/balancer.h"
+
+namespace nyala {
+
+struct PlannedCommand {
+  ServerId server_id;
+  pb::TabletCommand command;
+  /// For create_replica and alter_schema, whose table_index is not set. Refers to the catalog.
+  const pb::TableDefinition* table = nullptr;
+};
+
+struct ReconciliationPlan {
+  /// Every command that is still needed, including those of earlier passes. All are for live
+  /// servers.
+  std::vector<PlannedCommand> commands;
+  /// To be committed. Its `positions` are not set.
+  pb::CatalogEntry::UpdateCluster update;
+  /// Moves were chosen, whose first commands the next pass plans.
+  bool needs_next_pass = false;
+};
+
+/// The decisions that outlast a pass, within one term of the leading master.
+struct ReconcilerState {
+  PlannedMoves moves;
+  /// The operator's recoveries: a command for the surviving replica of each tablet.
+  std::map<TabletId, PlannedCommand> recoveries;
+  /// Each server's counts as of the last full pass, with the placements since.
+  std::map<ServerId, ReplicaCounts> server_totals;
+  /// When a pass first saw each dropped tablet. No replica of it is requested afterwards.
+  std::map<TabletId, MonotonicTime> drop_times;
+  /// When a pass first saw each server with is_declared_lost.
+  std::map<ServerId, MonotonicTime> declaration_times;
+};
+
+/// Runs one pass over every tablet, in time linear in their number.
+ReconciliationPlan reconcile_cluster(const Catalog& catalog, ClusterView& view,
+                                     const MasterOptions& options, ReconcilerState& state);
+
+/// Places, creates, alters and drops the tablets of `table_ids`, in time linear in their number.
+/// Changes no membership, and omits the commands for other tables.
+ReconciliationPlan reconcile_tables(const Catalog& catalog, ClusterView& view,
+                                    const MasterOptions& options, ReconcilerState& state,
+                                    const std::set<TableId>& table_ids);
+
+/// True once every server that may be running has had the time to report to this master.
+bool is_view_complete(const Catalog& catalog, const ClusterView& view);
+
+}  // namespace nyala

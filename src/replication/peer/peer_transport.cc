@@ -1,0 +1,591 @@
+#include "replication/peer/peer_transport.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "common/limits.h"
+#include "replication/rpc_methods.h"
+
+namespace nyala {
+namespace {
+
+constexpr uint8_t kFrameFormatVersion = 6;
+/// A longer body is sent in parts, each of which shows that the sender is alive.
+constexpr size_t kMaxPartBytes = 256 << 10;
+constexpr size_t kTicksPerPing = kTicksPerFailureTimeout / 4;
+/// The silence then lasts between 6 and 7 ticks, which leaves one for the election.
+constexpr size_t kMinFailureTicks = kTicksPerFailureTimeout - 1;
+/// A peer that has returned from a silence is overloaded. For this long it may be silent for twice
+/// as long again, which prevents election storms. See journal/design/failover-stalls.md.
+constexpr size_t kOverloadTicks = 10 * kTicksPerFailureTimeout;
+constexpr size_t kMaxFailureTicks = 2 * kTicksPerFailureTimeout;
+/// TCP backs off for minutes, so a connection across a partition is replaced instead.
+constexpr size_t kTicksPerReconnect = 2 * kTicksPerFailureTimeout;
+/// A server that shares no group with this one is forgotten after this much silence.
+constexpr size_t kTicksBeforeForgetting = 600 * kTicksPerFailureTimeout;
+constexpr size_t kProbesPerTick = 8;
+constexpr uint64_t kWalBytesPerSpaceMeasurement = 1 << 20;
+/// A response time below ReplicaHostOptions::failure_timeout over this is never an outlier.
+constexpr int kOutlierMarginDivisor = 100;
+constexpr Duration kDelayUnit = std::chrono::microseconds(100);
+
+enum FrameFlag : uint8_t {
+  kHearsTarget = 1,
+  kWantsPings = 2,
+  kDiskHung = 4,
+  kDiskFull = 8,
+  kCongested = 16,
+  /// The body is the sender's address, instead of messages.
+  kPing = 32,
+  kClockSynchronized = 64,
+  kSlow = 128,
+};
+
+/// Rounds up, since zero means unknown.
+uint16_t encode_delay(Duration delay) {
+  return static_cast<uint16_t>(
+      std::min<int64_t>((delay + kDelayUnit - Duration(1)) / kDelayUnit, UINT16_MAX));
+}
+
+Duration decode_delay(uint16_t value) { return value * kDelayUnit; }
+
+}  // namespace
+
+/// Each message in the body is a varint tablet ID and an encoded RaftMessage.
+struct [[gnu::packed]] PeerTransport::FrameHeader {
+  uint8_t format_version;
+  uint8_t flags;
+  uint8_t write_pressure_percent;
+  uint8_t is_wal_reserve_low;
+  uint32_t free_disk_mib;
+  uint16_t link_delay;
+  uint16_t round_trip;
+  uint16_t wal_write;
+  uint32_t session;
+  uint64_t boot_id;
+  uint64_t sender;
+  uint64_t lineage;
+  uint64_t target;
+  uint64_t wal_position;
+  uint64_t timestamp;
+  uint64_t gateway_fence;
+  ClockSample clock_sample;
+  uint32_t part_offset;
+  uint32_t body_bytes;
+};
+
+PeerTransport::PeerTransport(Environment& environment, const ReplicaHostOptions& options,
+                             ServerClock& clock, const WriteAheadLog& wal, Handler& handler)
+    : environment_(environment),
+      options_(options),
+      clock_(clock),
+      wal_(wal),
+      handler_(handler),
+      rpc_client_(environment),
+      boot_id_(environment.get_random().draw_uint64() | 1),
+      slow_detector_(options.server_id, options.failure_timeout / kOutlierMarginDivisor),
+      sent_frames_(get_counter(environment.get_metrics(), "nyala_raft_sent_frames_total",
+                               "Frames sent to Raft peers, pings included.")),
+      peer_failures_(get_counter(environment.get_metrics(), "nyala_raft_peer_failures_total",
+                                 "Times that a Raft peer went down.")),
+      slow_gauge_(get_gauge(environment.get_metrics(), "nyala_slow_server",
+                            "1 while this server is lastingly slower than its peers.")),
+      round_trip_gauge_(get_gauge(environment.get_metrics(), "nyala_peer_round_trip_seconds",
+                                  "Root mean square round trip of the second slowest link.")) {
+  rpc_client_.set_disconnect_callback(
+      [this](const Address& address, bool) { handle_disconnect(address); });
+  rpc_client_.enable_relays([this](const Address&) { return list_relay_addresses(); });
+}
+
+std::vector<Address> PeerTransport::list_relay_addresses() const {
+  std::vector<Address> addresses;
+  for (const auto& [server_id, peer] : peers_) {
+    if (peer.is_heard && !peer.is_relayed) addresses.push_back(peer.address);
+  }
+  for (const Address& address : relay_addresses_) {
+    if (address != options_.address && !std::ranges::contains(addresses, address)) {
+      addresses.push_back(address);
+    }
+  }
+  return addresses;
+}
+
+void PeerTransport::start_transport(RpcServer& rpc_server) {
+  rpc_server.register_handler(kPeerFrameMethod, PeerRole::kServer,
+                              [this](SharedBytes frame, RpcResponder) { handle_frame(frame); });
+  rpc_server_ = &rpc_server;
+  is_started_ = true;
+  start_time_ = environment_.get_loop().get_monotonic_time();
+  for (auto& [server_id, peer] : peers_) open_frame(peer);
+}
+
+PeerTransport::Peer* PeerTransport::find_peer(ServerId server_id) const {
+  const auto found = peer_index_.find(server_id);
+  return found == peer_index_.end() ? nullptr : found->second;
+}
+
+PeerTransport::Peer& PeerTransport::get_or_add_peer(ServerId server_id) {
+  Peer*& peer = peer_index_[server_id];
+  if (peer == nullptr) peer = &(peers_[server_id] = {.server_id = server_id});
+  return *peer;
+}
+
+void PeerTransport::set_group_members(std::span<const Member* const> members) {
+  std::vector<ServerId> monitored_ids;
+  for (auto& [server_id, peer] : peers_) {
+    if (std::exchange(peer.shares_group, false)) monitored_ids.push_back(server_id);
+  }
+  for (const Member* member : members) {
+    Peer& peer = get_or_add_peer(member->server_id);
+    if (std::exchange(peer.shares_group, true)) continue;
+    if (!peer.has_told_address) peer.address = member->address;
+    if (!std::ranges::binary_search(monitored_ids, peer.server_id)) open_frame(peer);
+  }
+}
+
+void PeerTransport::set_health(ServerHealth health) {
+  if (health == health_) return;
+  if (health.is_disk_hung != health_.is_disk_hung) {
+    spdlog::warn("the WAL {} progress", health.is_disk_hung ? "makes no" : "again makes");
+  }
+  health_ = health;
+  for (auto& [server_id, peer] : peers_) {
+    if (peer.is_heard) open_frame(peer);
+    update_peer_state(peer);
+  }
+}
+
+void PeerTransport::open_frame(Peer& peer) {
+  if (!peer.frame.empty() || !is_started_) return;
+  handler_.schedule_flush();
+  peer.frame.resize(sizeof(FrameHeader));
+  peers_with_frames_.push_back(&peer);
+}
+
+void PeerTransport::send_message(ServerId target, TabletId tablet_id, const RaftMessage& message) {
+  Peer* peer = find_peer(target);
+  if (peer == nullptr || !peer->is_up) return;
+  open_frame(*peer);
+  ByteWriter(peer->frame).write_varint(tablet_id.value);
+  encode_message(message, peer->frame, &peer->omitted_payloads);
+}
+
+size_t PeerTransport::Peer::get_frame_bytes() const {
+  size_t size_bytes = frame.size();
+  for (const OmittedPayload& payload : omitted_payloads) size_bytes += payload.bytes.get_size();
+  return size_bytes;
+}
+
+void PeerTransport::send_frames() {
+  for (Peer* peer : peers_with_frames_) send_frame(*peer);
+  peers_with_frames_.clear();
+}
+
+void PeerTransport::send_frame(Peer& peer) {
+  const bool is_ping = peer.frame.size() == sizeof(FrameHeader);
+  if (is_ping) peer.frame += options_.address;
+  const ClockReading now = clock_.read_clocks();
+  FrameHeader header{
+      .format_version = kFrameFormatVersion,
+      .flags = static_cast<uint8_t>(
+          peer.is_heard * kHearsTarget | peer.is_monitored() * kWantsPings |
+          health_.is_disk_hung * kDiskHung | health_.is_disk_full * kDiskFull |
+          health_.is_congested * kCongested | is_ping * kPing |
+          clock_.is_synchronized() * kClockSynchronized | slow_detector_.is_slow() * kSlow),
+      .write_pressure_percent = health_.write_pressure_percent,
+      .is_wal_reserve_low = health_.is_wal_reserve_low,
+      .free_disk_mib = static_cast<uint32_t>(
+          std::min<uint64_t>(get_free_disk_bytes(options_.server_id) >> 20, UINT32_MAX)),
+      .link_delay = encode_delay(peer.round_trip),
+      .round_trip = encode_delay(slow_detector_.get_times().round_trip),
+      .wal_write = encode_delay(slow_detector_.get_times().wal_write),
+      .session = peer.outgoing_session,
+      .boot_id = boot_id_,
+      .sender = options_.server_id.value,
+      .lineage = options_.get_lineage(),
+      .target = peer.server_id.value,
+      .wal_position = wal_.get_durable_position().value,
+      .timestamp = clock_.get_shared_timestamp(now).value,
+      .gateway_fence = rpc_server_->get_fence(),
+      .clock_sample = peer.clock.make_sample(now, boot_id_),
+      .body_bytes = static_cast<uint32_t>(peer.get_frame_bytes() - sizeof(FrameHeader))};
+  size_t frame_offset = sizeof header;
+  const auto send_copied_parts = [&](size_t end_offset) {
+    while (frame_offset < end_offset) {
+      const size_t size_bytes = std::min(end_offset - frame_offset, kMaxPartBytes);
+      // Each header overwrites bytes that were sent before it.
+      char* const part = peer.frame.data() + frame_offset - sizeof header;
+      std::memcpy(part, &header, sizeof header);
+      rpc_client_.send_message(peer.address, kPeerFrameMethod, {part, sizeof header + size_bytes});
+      frame_offset += size_bytes;
+      header.part_offset += size_bytes;
+    }
+  };
+  for (const auto& [offset, bytes] : peer.omitted_payloads) {
+    send_copied_parts(offset);
+    for (size_t position = 0; position < bytes.get_size(); position += kMaxPartBytes) {
+      const std::string_view part = bytes.get_view().substr(position, kMaxPartBytes);
+      rpc_client_.send_shared_message(peer.address, kPeerFrameMethod,
+                                      {reinterpret_cast<const char*>(&header), sizeof header},
+                                      bytes.make_slice(part));
+      header.part_offset += part.size();
+    }
+  }
+  send_copied_parts(peer.frame.size());
+  peer.queued_bytes += peer.get_frame_bytes();
+  peer.ticks_since_send = 0;
+  sent_frames_.Increment();
+  peer.frame.clear();
+  peer.omitted_payloads.clear();
+  if (is_ping || peer.frame.capacity() > 2 * options_.max_peer_queue_bytes)
+    peer.frame.shrink_to_fit();
+}
+
+void PeerTransport::handle_frame(const SharedBytes& frame) {
+  ByteReader reader(frame.get_view());
+  const auto header = reader.read_fixed<FrameHeader>();
+  const ServerId sender{header.sender};
+  const bool is_ping = (header.flags & kPing) != 0;
+  // The target differs when this server has replaced another one, or its own earlier identity.
+  if (header.format_version != kFrameFormatVersion || header.target != options_.server_id.value ||
+      sender == options_.server_id || !sender || header.timestamp > kMaxTimestamp.value ||
+      (!is_ping && find_peer(sender) == nullptr)) {
+    return;
+  }
+  rpc_server_->raise_fence(header.gateway_fence);
+  Peer& peer = get_or_add_peer(sender);
+  if (!admit_lineage(peer, header.lineage, is_ping ? reader.get_remaining() : "")) return;
+  if (is_ping) {
+    peer.address = reader.read_raw(reader.get_remaining().size());
+    peer.has_told_address = true;
+  }
+  if (!accept_header(peer, header) || !peer.is_up || is_ping) return;
+  const std::string_view part = reader.get_remaining();
+  if (part.size() == header.body_bytes) return handle_messages(peer, frame, reader);
+  if (header.part_offset == 0) {
+    peer.received_body.clear();
+    peer.received_body.reserve(std::min<size_t>(header.body_bytes, kMaxMessageBytes));
+  }
+  // A part is lost only while the peer is down, or together with its session.
+  if (header.part_offset != peer.received_body.size()) return;
+  peer.received_body += part;
+  if (peer.received_body.size() < header.body_bytes) return;
+  const SharedBytes body(std::exchange(peer.received_body, {}));
+  handle_messages(peer, body, ByteReader(body.get_view()));
+}
+
+void PeerTransport::handle_messages(Peer& peer, const SharedBytes& frame, ByteReader reader) {
+  const ServerId sender = peer.server_id;
+  clock_.extend_ceiling();
+  handler_.schedule_flush();
+  while (!reader.is_at_end()) {
+    const TabletId tablet_id{reader.read_varint()};
+    const RaftMessage message = decode_message(reader, frame, received_entries_);
+    // The response lets this lineage vote, so the previous one must be refused for good.
+    if (message.kind == MessageKind::kStateRequest && !peer.durable_lineage) continue;
+    if (!reader.has_failed()) handler_.handle_message(sender, tablet_id, message);
+  }
+  received_entries_.clear();
+  if (reader.has_failed()) {
+    spdlog::warn("malformed Raft frame: sender={} size={}", sender, frame.get_size());
+    peer.is_heard = false;
+    update_peer_state(peer);
+  }
+}
+
+bool PeerTransport::admit_lineage(Peer& peer, uint64_t lineage, std::string_view address) {
+  // Pings are always judged, because the verdict on an unchanged lineage can change.
+  if (lineage == peer.durable_lineage && address.empty()) return true;
+  const LineageVerdict verdict = options_.admit_lineage(peer.server_id, lineage, address);
+  if (verdict == LineageVerdict::kOutdated) return false;
+  peer.durable_lineage =
+      verdict == LineageVerdict::kDurable ? std::optional(lineage) : std::nullopt;
+  return true;
+}
+
+bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
+  if (header.boot_id == peer.boot_id && header.session < peer.incoming_session) return false;
+  const bool is_new_session =
+      header.boot_id != peer.boot_id || header.session != peer.incoming_session;
+  const bool was_heard = std::exchange(peer.is_heard, true);
+  peer.boot_id = header.boot_id;
+  peer.incoming_session = header.session;
+  const size_t silence = std::exchange(peer.silent_tick_count, 0);
+  if (was_heard && 2 * silence > kMinFailureTicks && silence >= peer.longest_silence) {
+    peer.longest_silence = silence;
+    peer.overload_tick_count = kOverloadTicks;
+  }
+  peer.hears_us = (header.flags & kHearsTarget) != 0;
+  peer.wants_pings = (header.flags & kWantsPings) != 0;
+  const bool was_disk_full = peer.health.is_disk_full;
+  peer.health = {.is_disk_hung = (header.flags & kDiskHung) != 0,
+                 .is_disk_full = (header.flags & kDiskFull) != 0,
+                 .is_congested = (header.flags & kCongested) != 0,
+                 .write_pressure_percent = header.write_pressure_percent,
+                 .is_wal_reserve_low = header.is_wal_reserve_low != 0};
+  peer.free_disk_bytes = uint64_t{header.free_disk_mib} << 20;
+  peer.timing = {peer.server_id,
+                 decode_delay(header.link_delay),
+                 {decode_delay(header.round_trip), decode_delay(header.wal_write)},
+                 (header.flags & kSlow) != 0};
+  peer.wal_position = std::max(peer.wal_position, WalPosition{header.wal_position});
+
+  clock_.observe_timestamp({header.timestamp});
+  // The later parts repeat the sample of the first, and their delay says nothing about the peer.
+  if (header.part_offset == 0) observe_clock_sample(peer, header);
+  if (is_new_session) std::string().swap(peer.received_body);
+  if (!was_heard || !peer.hears_us) open_frame(peer);
+  const bool was_up = peer.is_up;
+  update_peer_state(peer);
+  if (is_new_session && was_up && peer.is_up) {
+    handler_.handle_peer_down(peer.server_id);
+    handler_.handle_peer_up(peer.server_id);
+  }
+  if (was_disk_full != peer.health.is_disk_full) {
+    was_disk_full ? --full_peer_count_ : ++full_peer_count_;
+    if (peer.is_up) handler_.handle_peer_up(peer.server_id);
+  }
+  return true;
+}
+
+void PeerTransport::observe_clock_sample(Peer& peer, const FrameHeader& header) {
+  const ClockReading now = clock_.read_clocks();
+  const bool had_offset = peer.clock.get_offset().has_value();
+  const std::optional<Duration> max_delay =
+      peer.clock.observe_sample(header.clock_sample, now, boot_id_);
+  if (!max_delay) return;
+  if (peer.is_up) peer.round_trips.record_delay(*max_delay);
+  if (!had_offset) update_clock_reference();
+  if (!clock_.is_synchronized() && (header.flags & kClockSynchronized) != 0) {
+    clock_.synchronize_with_peer({header.timestamp}, *max_delay);
+  }
+}
+
+void PeerTransport::update_peer_state(Peer& peer) {
+  const bool is_up =
+      peer.is_heard && peer.hears_us && !peer.health.is_disk_hung && !health_.is_disk_hung;
+  if (is_up == std::exchange(peer.is_up, is_up)) return;
+  spdlog::debug("peer is {}: server_id={} address={}", is_up ? "up" : "down", peer.server_id,
+                peer.address);
+  // A former peer is expected to be silent. It would answer a frame, and so be up again.
+  const bool is_expected_silence = !peer.is_heard && !peer.is_monitored() && !peer.wants_pings;
+  if (!is_expected_silence) open_frame(peer);
+  if (is_up) {
+    ++peer.outgoing_session;
+    peer.down_tick_count = 0;
+    handler_.handle_peer_up(peer.server_id);
+  } else {
+    if (!peer.frame.empty()) peer.frame.resize(sizeof(FrameHeader));
+    peer.omitted_payloads.clear();
+    std::string().swap(peer.received_body);
+    if (!is_expected_silence) peer_failures_.Increment();
+    handler_.handle_peer_down(peer.server_id);
+  }
+}
+
+void PeerTransport::handle_disconnect(const Address& address) {
+  for (auto& [server_id, peer] : peers_) {
+    if (peer.address != address) continue;
+    peer.is_heard = false;
+    update_peer_state(peer);
+  }
+}
+
+void PeerTransport::reconnect_peer(const Peer& peer) {
+  // A wiped server's old and new identities have one address, and so one connection.
+  const bool is_address_in_use = std::ranges::any_of(peers_, [&](const auto& other) {
+    return other.second.is_up && other.second.address == peer.address;
+  });
+  if (!is_address_in_use) rpc_client_.close_connection(peer.address);
+}
+
+void PeerTransport::handle_tick() {
+  measured_position_.reset();
+  // After a pause of this server, its peers have been waiting for longer than the ticks say.
+  const MonotonicTime now = environment_.get_loop().get_monotonic_time();
+  const Duration tick_period = options_.failure_timeout / kTicksPerFailureTimeout;
+  const MonotonicTime previous_time = std::exchange(last_tick_time_, now);
+  const bool is_late = now - previous_time > tick_period * kTicksPerPing;
+  if (previous_time != MonotonicTime()) {
+    slow_detector_.record_tick_lag(std::max(now - previous_time - tick_period, Duration()));
+  }
+  for (auto& [server_id, peer] : peers_) {
+    if (peer.overload_tick_count > 0 && --peer.overload_tick_count == 0) peer.longest_silence = 0;
+    if (++peer.silent_tick_count >=
+        std::clamp(2 * peer.longest_silence, kMinFailureTicks, kMaxFailureTicks)) {
+      peer.is_heard = false;
+    }
+    update_peer_state(peer);
+    if (!peer.is_up && ++peer.down_tick_count % kTicksPerReconnect == 0) {
+      reconnect_peer(peer);
+      // A peer that moved while this server could not hear it is found through a configuration.
+      peer.has_told_address = peer.has_told_address && peer.is_heard;
+    }
+    peer.is_relayed = rpc_client_.is_relayed(peer.address);
+    const bool needs_pings = peer.is_monitored() || (peer.is_heard && peer.wants_pings);
+    if ((++peer.ticks_since_send >= kTicksPerPing || is_late) && needs_pings) open_frame(peer);
+  }
+  std::erase_if(peers_, [&](const auto& entry) {
+    const Peer& peer = entry.second;
+    if (peer.shares_group || peer.silent_tick_count <= kTicksBeforeForgetting ||
+        !peer.frame.empty()) {
+      return false;
+    }
+    full_peer_count_ -= peer.health.is_disk_full;
+    peer_index_.erase(peer.server_id);
+    return true;
+  });
+  update_clock_reference();
+  compare_response_times();
+  probe_slow_links(kProbesPerTick);
+}
+
+void PeerTransport::compare_response_times() {
+  // A write that takes longer than the window would leave it without a sample.
+  if (wal_.get_stalled_tick_count() > 1 && !wal_.get_blocking_error()) {
+    record_wal_write(options_.failure_timeout / kTicksPerFailureTimeout *
+                     (wal_.get_stalled_tick_count() - 1));
+  }
+  std::vector<PeerTiming> timings;
+  size_t impaired_count = 0;
+  for (auto& [server_id, peer] : peers_) {
+    peer.round_trip = peer.round_trips.finish_tick();
+    if (!peer.shares_group) continue;
+    impaired_count += !peer.is_up || peer.timing.is_slow || peer.health.is_disk_full;
+    if (!peer.is_up) continue;
+    timings.push_back(peer.timing);
+    timings.back().link_delay = std::max(peer.timing.link_delay, peer.round_trip);
+  }
+  const bool was_slow = slow_detector_.is_slow();
+  slow_detector_.handle_tick(timings);
+  const bool is_slow = slow_detector_.is_slow();
+  const ResponseTimes times = slow_detector_.get_times();
+  if (is_slow != was_slow) {
+    spdlog::warn("this server is {} slower than its peers: round_trip_ms={} wal_write_ms={}",
+                 is_slow ? "lastingly" : "no longer",
+                 times.round_trip / std::chrono::milliseconds(1),
+                 times.wal_write / std::chrono::milliseconds(1));
+  }
+  slow_gauge_.Set(is_slow);
+  round_trip_gauge_.Set(std::chrono::duration<double>(times.round_trip).count());
+
+  left_behind_id_ = {};
+  for (const PeerTiming& timing : timings) {
+    Peer& peer = *find_peer(timing.server_id);
+    peer.is_late =
+        timing.is_slow || slow_detector_.is_outlier({timing.link_delay, timing.times.wal_write});
+    if (timing.is_slow && peer.health.write_pressure_percent > 0 && impaired_count == 1 &&
+        !is_slow) {
+      left_behind_id_ = timing.server_id;
+    }
+  }
+}
+
+void PeerTransport::probe_slow_links(size_t remaining_count) {
+  bool has_slow_link = false;
+  for (auto& [server_id, peer] : peers_) {
+    if (!peer.is_up || !peer.shares_group) continue;
+    if (!peer.timing.is_slow && !slow_detector_.is_slow()) continue;
+    has_slow_link = true;
+    open_frame(peer);
+  }
+  if (!has_slow_link || remaining_count == 1) return;
+  environment_.get_loop().start_timer(
+      options_.failure_timeout / (kTicksPerFailureTimeout * kProbesPerTick),
+      [this, remaining_count] { probe_slow_links(remaining_count - 1); });
+}
+
+bool PeerTransport::is_server_slow(ServerId server_id) const {
+  if (server_id == options_.server_id) return slow_detector_.is_slow();
+  const Peer* peer = find_peer(server_id);
+  return peer != nullptr && peer->timing.is_slow;
+}
+
+bool PeerTransport::is_peer_late(ServerId server_id) const {
+  const Peer* peer = find_peer(server_id);
+  return peer != nullptr && peer->is_late;
+}
+
+bool PeerTransport::awaits_peer_clock() const {
+  return !clock_.is_synchronized() && !peers_.empty() &&
+         environment_.get_loop().get_monotonic_time() - start_time_ < options_.failure_timeout;
+}
+
+void PeerTransport::update_clock_reference() {
+  std::vector<Duration> offsets;
+  for (const auto& [server_id, peer] : peers_) {
+    if (const auto offset = peer.clock.get_offset()) offsets.push_back(*offset);
+  }
+  clock_.set_peer_offsets(std::move(offsets), 2 * options_.failure_timeout);
+}
+
+bool PeerTransport::is_peer_up(ServerId server_id) const {
+  const Peer* peer = find_peer(server_id);
+  return peer != nullptr && peer->is_up;
+}
+
+bool PeerTransport::has_send_capacity(ServerId server_id) {
+  Peer* peer = find_peer(server_id);
+  if (peer == nullptr || !peer->is_up || peer->health.is_congested) return false;
+  if (peer->queued_bytes + peer->get_frame_bytes() >= options_.max_peer_queue_bytes) {
+    peer->queued_bytes = rpc_client_.get_queued_bytes(peer->address);
+  }
+  return peer->queued_bytes + peer->get_frame_bytes() < options_.max_peer_queue_bytes;
+}
+
+bool PeerTransport::is_peer_disk_full(ServerId server_id) const {
+  const Peer* peer = find_peer(server_id);
+  return peer != nullptr && peer->health.is_disk_full;
+}
+
+bool PeerTransport::is_wal_reserve_low(ServerId server_id) const {
+  if (server_id == options_.server_id) return health_.is_wal_reserve_low;
+  const Peer* peer = find_peer(server_id);
+  return peer != nullptr && peer->is_up && peer->health.is_wal_reserve_low;
+}
+
+uint64_t PeerTransport::get_free_disk_bytes(ServerId server_id) {
+  if (server_id != options_.server_id) {
+    const Peer* peer = find_peer(server_id);
+    return peer == nullptr ? UINT64_MAX : peer->free_disk_bytes;
+  }
+  const WalPosition position = wal_.get_durable_position();
+  if (!measured_position_ || position - *measured_position_ > kWalBytesPerSpaceMeasurement) {
+    measured_position_ = position;
+    free_disk_bytes_ =
+        environment_.get_file_system().get_free_bytes(options_.directory).value_or(UINT64_MAX);
+  }
+  return free_disk_bytes_;
+}
+
+uint8_t PeerTransport::get_peer_write_pressure() const {
+  uint8_t percent = 0;
+  for (const auto& [server_id, peer] : peers_) {
+    if (peer.is_up && peer.shares_group && !is_peer_left_behind(server_id)) {
+      percent = std::max(percent, peer.health.write_pressure_percent);
+    }
+  }
+  return percent;
+}
+
+size_t PeerTransport::get_down_tick_count(ServerId server_id) const {
+  const Peer* peer = find_peer(server_id);
+  return peer == nullptr ? 0 : peer->down_tick_count;
+}
+
+Address PeerTransport::get_peer_address(ServerId server_id) const {
+  const Peer* peer = find_peer(server_id);
+  return peer == nullptr ? Address() : peer->address;
+}
+
+std::vector<PeerStatus> PeerTransport::get_peers() const {
+  std::vector<PeerStatus> statuses;
+  for (const auto& [server_id, peer] : peers_) {
+    statuses.push_back({server_id, peer.address, peer.is_up, peer.shares_group, peer.wal_position,
+                        peer.is_relayed, peer.health.is_disk_full});
+  }
+  return statuses;
+}
+
+}  // namespace nyala

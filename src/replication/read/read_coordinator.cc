@@ -1,0 +1,162 @@
+#include "replication/read/read_coordinator.h"
+
+#include <algorithm>
+
+namespace nyala {
+
+ReadCoordinator::ReadCoordinator(HostContext& context,
+                                 std::function<HostedReplica*(TabletId)> find_replica)
+    : context_(context), find_replica_(std::move(find_replica)) {}
+
+Result<void> ReadCoordinator::observe_client_timestamp(Timestamp timestamp) {
+  ServerClock& clock = *context_.clock;
+  if (timestamp <= clock.get_last_timestamp()) return {};
+  // A limit that included the lead of earlier requests would let a series of them set the time.
+  const Timestamp limit =
+      add_duration(clock.get_physical_timestamp(), context_.options.max_client_clock_lead);
+  if (timestamp > limit) {
+    // Before the synchronization, the limit stems from the wall clock alone, which can have any
+    // value.
+    return make_error(
+        clock.is_synchronized() ? ErrorCode::kInvalidArgument : ErrorCode::kReplicaLagging,
+        "timestamp is too far in the future: timestamp={} limit={}", timestamp, limit);
+  }
+  clock.observe_timestamp(timestamp);
+  return {};
+}
+
+ReadCoordinator::PendingRead ReadCoordinator::prepare_read(
+    std::span<const TabletId> tablet_ids) const {
+  PendingRead read;
+  read.start_tick = context_.tick_count;
+  read.replicas.reserve(tablet_ids.size());
+  read.start_counts.reserve(tablet_ids.size());
+  for (const TabletId tablet_id : tablet_ids) {
+    if (HostedReplica* replica = find_replica_(tablet_id)) {
+      read.replicas.push_back(replica);
+      read.start_counts.push_back(replica->get_start_count());
+    } else {
+      read.request.grant.refusals.push_back({tablet_id, ErrorCode::kNotFound});
+    }
+  }
+  return read;
+}
+
+Timestamp ReadCoordinator::choose_timestamp(std::span<HostedReplica* const> replicas) {
+  // A server that leads nothing may not have compared its wall clock with any peer's.
+  if (std::ranges::none_of(replicas, &HostedReplica::is_leader)) {
+    return context_.clock->peek_timestamp();
+  }
+  return context_.clock->issue_timestamp();
+}
+
+Timestamp ReadCoordinator::choose_committed_timestamp(std::span<HostedReplica* const> replicas) {
+  Timestamp timestamp = choose_timestamp(replicas);
+  Timestamp commit_bound;
+  for (const HostedReplica* replica : replicas) {
+    if (!replica->is_leader()) continue;
+    const RaftGroup& group = replica->get_group();
+    commit_bound = std::max(commit_bound, group.get_commit_timestamp_bound());
+    const auto uncommitted = group.get_log().get_cached_entries(group.get_commit_index() + 1);
+    if (!uncommitted.empty()) timestamp = std::min(timestamp, uncommitted.front().timestamp - 1);
+  }
+  return std::max(timestamp, commit_bound);
+}
+
+void ReadCoordinator::confirm_leadership(std::span<const TabletId> tablet_ids, Duration timeout,
+                                         ReadCallback on_done) {
+  PendingRead read = prepare_read(tablet_ids);
+  read.request.needs_confirmation = true;
+  read.request.grant.timestamp = choose_timestamp(read.replicas);
+  start_read(std::move(read), timeout, std::move(on_done));
+}
+
+void ReadCoordinator::close_timestamp(std::span<const TabletId> tablet_ids, Timestamp timestamp,
+                                      bool needs_safe_time, Duration timeout,
+                                      ReadCallback on_done) {
+  if (const Result<void> observed = observe_client_timestamp(timestamp); !observed) {
+    return complete_read(std::unexpected(observed.error()), std::move(on_done));
+  }
+  PendingRead read = prepare_read(tablet_ids);
+  read.request.needs_safe_time = needs_safe_time;
+  read.request.grant.timestamp = timestamp;
+  start_read(std::move(read), timeout, std::move(on_done));
+}
+
+void ReadCoordinator::wait_until_latest(std::span<const TabletId> tablet_ids, Duration timeout,
+                                        ReadCallback on_done) {
+  PendingRead read = prepare_read(tablet_ids);
+  read.request.needs_confirmation = read.request.needs_safe_time = true;
+  read.request.grant.timestamp = choose_committed_timestamp(read.replicas);
+  start_read(std::move(read), timeout, std::move(on_done));
+}
+
+VoterReport ReadCoordinator::report_voter_states(std::span<const TabletId> tablet_ids) {
+  ServerClock& clock = *context_.clock;
+  VoterReport report{.server_id = context_.options.server_id};
+  report.states.reserve(tablet_ids.size());
+  std::optional<Timestamp> physical_time;
+  for (const TabletId tablet_id : tablet_ids) {
+    const HostedReplica* replica = find_replica_(tablet_id);
+    report.states.push_back(replica != nullptr ? replica->get_voter_state() : VoterState{});
+    if (!report.states.back().is_leader) continue;
+    if (!physical_time) {
+      // Without peers or writes, the last timestamp could be older than the history window.
+      clock.issue_timestamp();
+      context_.schedule_flush();
+      physical_time = clock.get_physical_timestamp();
+    }
+    replica->get_read_waiters()->renew_promise(*physical_time);
+  }
+  report.timestamp = clock.get_last_timestamp();
+  return report;
+}
+
+void ReadCoordinator::start_read(PendingRead prepared, Duration timeout, ReadCallback on_done) {
+  const auto read = pending_reads_.insert(pending_reads_.end(), std::move(prepared));
+  read->request.on_complete = [this, read, on_done = std::move(on_done)]() mutable {
+    if (read->timer) context_.loop.cancel_timer(read->timer);
+    context_.loop.defer_task([this, read, on_done = std::move(on_done)]() mutable {
+      ReadGrant grant = finish_grant(*read);
+      pending_reads_.erase(read);
+      on_done(std::move(grant));
+    });
+  };
+  // The extra count keeps the request from completing before every replica has seen it.
+  read->request.pending_tablet_count = read->replicas.size() + 1;
+  for (HostedReplica* replica : read->replicas) {
+    replica->get_read_waiters()->add_request(read->request);
+  }
+  if (read->request.pending_tablet_count > 1) {
+    read->timer = context_.loop.start_timer(timeout, [read] {
+      for (HostedReplica* replica : read->replicas) {
+        if (ReadWaiters* waiters = replica->get_read_waiters()) {
+          waiters->expire_request(read->request);
+        }
+      }
+    });
+  }
+  read->request.finish_tablet();
+}
+
+ReadGrant ReadCoordinator::finish_grant(PendingRead& read) {
+  ReadGrant grant = std::move(read.request.grant);
+  for (size_t index = 0; index < read.replicas.size(); ++index) {
+    // While other tablets were awaited, this one may have been replaced by an older checkpoint.
+    const HostedReplica& replica = *read.replicas[index];
+    if ((!replica.is_running() || replica.get_start_count() != read.start_counts[index]) &&
+        !std::ranges::contains(grant.refusals, replica.get_tablet_id(),
+                               &TabletRefusal::tablet_id)) {
+      grant.refusals.push_back({replica.get_tablet_id(), ErrorCode::kNotFound});
+    }
+  }
+  return grant;
+}
+
+void ReadCoordinator::complete_read(Result<ReadGrant> result, ReadCallback on_done) {
+  context_.loop.defer_task([result = std::move(result), on_done = std::move(on_done)]() mutable {
+    on_done(std::move(result));
+  });
+}
+
+}  // namespace nyala

@@ -1,0 +1,249 @@
+#include "server/heartbeat/heartbeater.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/heartbeat/membership_conversion.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kHeartbeatInterval = 500ms;
+/// Lets the changes of many replicas share one heartbeat.
+constexpr Duration kReportDelay = 5ms;
+constexpr Duration kStatisticsInterval = 2s;
+constexpr Duration kHeartbeatTimeout = 5s;
+constexpr uint64_t kMinFreeBytes = 256 << 20;
+/// Below this, no replica can be created. An idle host does not notice that by itself.
+constexpr uint64_t kMinUsableBytes = 64 << 10;
+
+pb::ReplicaState convert_to_message(ReplicaState state) {
+  switch (state) {
+    case ReplicaState::kOpening:
+      return pb::REPLICA_STATE_OPENING;
+    case ReplicaState::kRunning:
+      return pb::REPLICA_STATE_RUNNING;
+    case ReplicaState::kCopying:
+      return pb::REPLICA_STATE_COPYING;
+    case ReplicaState::kFailed:
+      return pb::REPLICA_STATE_FAILED;
+    default:
+      return pb::REPLICA_STATE_ABSENT;
+  }
+}
+
+}  // namespace
+
+Heartbeater::Heartbeater(ServerCore& core, MasterClient& master_client, TabletService& service,
+                         std::function<void()> on_needs_registration)
+    : core_(core),
+      loop_(core.get_environment().get_loop()),
+      master_client_(master_client),
+      service_(service),
+      on_needs_registration_(std::move(on_needs_registration)),
+      fence_file_(core.get_environment(), core.get_rpc_server(),
+                  core.get_directory().get_path() + "/gateway-fence") {
+  core_.relay_to_tablet_servers(std::bind_front(&TabletService::is_tablet_server, &service));
+}
+
+void Heartbeater::start_heartbeats() {
+  needs_full_report_ = true;
+  schedule_heartbeat({});
+}
+
+void Heartbeater::report_tablet(TabletId tablet_id) {
+  changed_tablets_.insert(tablet_id);
+  if (timer_ && is_master_reachable_) schedule_heartbeat(kReportDelay);
+}
+
+void Heartbeater::report_dropped_tablet(TabletId tablet_id) {
+  dropped_tablets_.insert(tablet_id);
+  report_tablet(tablet_id);
+}
+
+void Heartbeater::resume_reports(TabletId tablet_id) {
+  suspended_tablets_.erase(tablet_id);
+  report_tablet(tablet_id);
+}
+
+void Heartbeater::schedule_heartbeat(Duration delay) {
+  const MonotonicTime deadline = loop_.get_monotonic_time() + delay;
+  if (timer_) {
+    if (timer_deadline_ <= deadline) return;
+    loop_.cancel_timer(timer_);
+  }
+  timer_deadline_ = deadline;
+  timer_ = loop_.start_timer(delay, [this] { send_heartbeat(); });
+}
+
+void Heartbeater::send_heartbeat() {
+  timer_ = {};
+  ReplicaHost& host = core_.get_host();
+  // A server that cannot write is as useless as a dead one, so it lets the master replace it.
+  if (host.is_disk_hung()) return schedule_heartbeat(kHeartbeatInterval);
+  pb::HeartbeatRequest request;
+  request.set_cluster_id(core_.get_cluster_id().value);
+  request.set_server_id(core_.get_server_id().value);
+  request.set_incarnation(core_.get_directory().get_identity().incarnation());
+  request.set_sequence(++sequence_);
+  request.set_durable_wal_position(host.get_wal_position().value);
+  request.set_timestamp(host.get_last_timestamp().value);
+  request.set_catalog_version(core_.get_witness().get_catalog_version());
+  request.set_recovery_count(core_.get_witness().get_recovery_count());
+  *request.mutable_master_positions() = core_.get_witness().get_master_positions();
+  request.set_gateway_fence(fence_file_.get_durable_fence());
+  request.set_is_full_report(std::exchange(needs_full_report_, false));
+  if (request.is_full_report()) {
+    led_tablets_.clear();
+    for (const ReplicaStatus& status : host.get_replica_statuses()) {
+      if (status.state != ReplicaState::kTombstone) add_report(request, status);
+    }
+  } else {
+    for (const TabletId tablet_id : changed_tablets_) {
+      if (suspended_tablets_.contains(tablet_id)) continue;
+      add_report(request, host.get_replica_status(tablet_id).value_or(
+                              ReplicaStatus{tablet_id, ReplicaState::kDropped}));
+    }
+  }
+  for (const TabletId tablet_id : dropped_tablets_) {
+    pb::TabletReport& report = *request.add_tablets();
+    report.set_tablet_id(tablet_id.value);
+    report.set_state(pb::REPLICA_STATE_DROPPED);
+  }
+  changed_tablets_.clear();
+  dropped_tablets_.clear();
+  if (request.is_full_report() || loop_.get_monotonic_time() >= next_statistics_time_) {
+    add_statistics(request);
+  }
+  request.set_is_disk_full(is_disk_full_ || host.is_disk_full());
+  request.set_is_slow(host.is_slow());
+  // The kernel answers this from memory.
+  const uint64_t free_bytes = core_.get_environment()
+                                  .get_file_system()
+                                  .get_free_bytes(core_.get_options().data_directory)
+                                  .value_or(UINT64_MAX);
+  request.set_refuses_replicas(free_bytes <
+                               (host.is_disk_full() ? kMinFreeBytes : kMinUsableBytes));
+  request.set_refuses_entries(host.is_disk_full());
+  request.set_retired_id_count(retired_id_count_);
+  request.mutable_open_scans()->Add(service_.get_open_scans().begin(),
+                                    service_.get_open_scans().end());
+  request.set_is_relayed(master_client_.is_relayed());
+  request.set_relayed_connection_count(core_.get_rpc_server().count_relayed_connections());
+  add_peers(request);
+  master_client_.send_call(kHeartbeatMethod, request, kHeartbeatTimeout,
+                           std::bind_front(&Heartbeater::handle_response, this));
+}
+
+void Heartbeater::add_report(pb::HeartbeatRequest& request, const ReplicaStatus& status) {
+  pb::TabletReport& report = *request.add_tablets();
+  report.set_tablet_id(status.tablet_id.value);
+  report.set_state(convert_to_message(status.state));
+  report.set_term(status.term.value);
+  report.set_is_leader(status.is_leader);
+  report.set_is_waiting(status.is_waiting);
+  report.set_is_catching_up(status.is_catching_up);
+  report.set_last_index(status.last_index.value);
+  report.set_last_term(status.last_term.value);
+  *report.mutable_membership() = convert_to_message(status.configuration);
+  report.set_is_membership_latest(!status.has_pending_configuration);
+  for (const MemberProgress& progress : status.progress) {
+    if (progress.is_caught_up) report.add_caught_up_ids(progress.server_id.value);
+  }
+  if (Replica* replica = core_.get_host().find_replica(status.tablet_id)) {
+    const TabletSummary summary = service_.get_tablet_summary(*replica);
+    report.set_schema_version(summary.schema_version);
+    report.set_is_closed(summary.is_closed);
+  }
+  spdlog::debug(
+      "replica: tablet_id={} state={} term={} is_leader={} last_index={} applied_index={} "
+      "membership_index={}",
+      status.tablet_id, std::string_view(pb::ReplicaState_Name(report.state())), status.term,
+      status.is_leader, status.last_index, status.applied_index, status.configuration.index);
+  if (status.is_leader) {
+    led_tablets_.insert(status.tablet_id);
+  } else {
+    led_tablets_.erase(status.tablet_id);
+  }
+}
+
+void Heartbeater::add_peers(pb::HeartbeatRequest& request) const {
+  for (const PeerStatus& peer : core_.get_host().get_peers()) {
+    if (!peer.shares_group && !peer.is_relayed) continue;
+    pb::PeerReport& report = *request.add_peers();
+    report.set_server_id(peer.server_id.value);
+    report.set_is_up(peer.is_alive);
+    report.set_is_relayed(peer.is_relayed);
+    report.set_wal_position(
+        std::max(peer.wal_position.value, core_.get_witness().get_wal_position(peer.server_id)));
+  }
+}
+
+void Heartbeater::add_statistics(pb::HeartbeatRequest& request) {
+  next_statistics_time_ = loop_.get_monotonic_time() + kStatisticsInterval;
+  core_.get_environment().get_executor().submit_task(TaskPriority::kLongScan, [this] {
+    const Result<uint64_t> free_bytes = core_.get_environment().get_file_system().get_free_bytes(
+        core_.get_options().data_directory);
+    is_disk_full_ = free_bytes.value_or(0) < kMinFreeBytes;
+  });
+  for (const TabletId tablet_id : led_tablets_) {
+    Replica* replica = core_.get_host().find_replica(tablet_id);
+    if (replica == nullptr) continue;
+    const TabletSummary summary = service_.get_tablet_summary(*replica);
+    pb::TabletStatistics& statistics = *request.add_statistics();
+    statistics.set_tablet_id(tablet_id.value);
+    statistics.set_row_count(summary.row_count);
+    statistics.set_disk_bytes(summary.disk_bytes);
+  }
+  if (!core_.get_options().http_address.empty()) {
+    const std::vector<pb::Metric> metrics = metrics_summary_.summarize_metrics(
+        core_.get_environment().get_metrics(), loop_.get_monotonic_time());
+    request.mutable_metrics()->Add(metrics.begin(), metrics.end());
+  }
+}
+
+void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
+  const bool was_reachable = std::exchange(is_master_reachable_, response.has_value());
+  if (!response) {
+    if (was_reachable) spdlog::warn("heartbeat failed: {}", response.error());
+    needs_full_report_ = true;
+    return schedule_heartbeat(kHeartbeatInterval);
+  }
+  if (!was_reachable) spdlog::info("heartbeats have resumed");
+  if (response->needs_registration()) return on_needs_registration_();
+
+  core_.get_host().observe_server_timestamp({response->timestamp()});
+  fence_file_.raise_fence(response->gateway_fence());
+  Witness& witness = core_.get_witness();
+  witness.observe_catalog_version(response->catalog_version());
+  witness.set_recovery_count(response->recovery_count());
+  witness.observe_master_positions(response->master_positions());
+  witness.set_lost_server_ids(
+      {response->lost_server_ids().begin(), response->lost_server_ids().end()});
+  witness.set_master_addresses(
+      {response->master_addresses().begin(), response->master_addresses().end()});
+  core_.set_relay_addresses(
+      {response->relay_addresses().begin(), response->relay_addresses().end()});
+  if (const auto& addresses = response->server_addresses(); !addresses.empty()) {
+    service_.set_server_lists(*response);
+    core_.relay_to_tablet_servers([&service = service_, addresses](const Address& target) {
+      return std::ranges::contains(addresses, target) || service.is_tablet_server(target);
+    });
+  }
+  master_client_.add_addresses(witness.get_master_addresses());
+  if (retired_id_count_ != response->retired_id_count()) {
+    retired_id_count_ = response->retired_id_count();
+    std::vector<TabletIdRange> ranges;
+    for (const pb::IdRange& range : response->retired_ids()) {
+      ranges.push_back({{range.first()}, {range.end()}});
+    }
+    core_.get_host().retire_tablets(ranges);
+  }
+  if (response->can_remove_suspect_data()) core_.get_directory().remove_suspect_data();
+  needs_full_report_ = response->needs_full_report();
+  const bool has_changes = needs_full_report_ || !changed_tablets_.empty();
+  schedule_heartbeat(has_changes ? kReportDelay : kHeartbeatInterval);
+}
+
+}  // namespace nyala

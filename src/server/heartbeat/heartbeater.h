@@ -1,0 +1,67 @@
+// A tablet server's heartbeats to the leading master.
+#pragma once
+
+#include <atomic>
+#include <set>
+
+#include "protocol/master_client.h"
+#include "server/cluster_member.h"
+#include "server/identity/fence_file.h"
+#include "server/process/metrics_summary.h"
+#include "server/server_core.h"
+
+namespace nyala {
+
+/// Sends a heartbeat twice a second, and a few milliseconds after a replica has changed. At most
+/// one is in flight. Thread ownership: the event loop.
+class Heartbeater {
+ public:
+  /// `on_needs_registration` runs when the master does not know this incarnation. Heartbeats then
+  /// stop until start_heartbeats is called again. All references must outlive this object.
+  Heartbeater(ServerCore& core, MasterClient& master_client, TabletService& service,
+              std::function<void()> on_needs_registration);
+
+  /// Requires that the server has registered and its host has started.
+  void start_heartbeats();
+  void report_tablet(TabletId tablet_id);
+  /// Reports that the replica is durably dropped.
+  void report_dropped_tablet(TabletId tablet_id);
+  /// These two enclose a drop. Until it is durable, the replica would be reported as absent, and
+  /// the masters would take a drained tablet for a lost one.
+  void suspend_reports(TabletId tablet_id) { suspended_tablets_.insert(tablet_id); }
+  void resume_reports(TabletId tablet_id);
+  FenceFile& get_fence_file() { return fence_file_; }
+
+ private:
+  void schedule_heartbeat(Duration delay);
+  void send_heartbeat();
+  void add_report(pb::HeartbeatRequest& request, const ReplicaStatus& status);
+  void add_peers(pb::HeartbeatRequest& request) const;
+  void add_statistics(pb::HeartbeatRequest& request);
+  void handle_response(Result<pb::HeartbeatResponse> response);
+
+  ServerCore& core_;
+  EventLoop& loop_;
+  MasterClient& master_client_;
+  TabletService& service_;
+  const std::function<void()> on_needs_registration_;
+  FenceFile fence_file_;
+
+  /// Absent while heartbeats are stopped or one is in flight.
+  TimerId timer_;
+  MonotonicTime timer_deadline_;
+  uint64_t sequence_ = 0;
+  uint64_t retired_id_count_ = 0;
+  bool needs_full_report_ = true;
+  bool is_master_reachable_ = true;
+  std::set<TabletId> changed_tablets_;
+  std::set<TabletId> dropped_tablets_;
+  std::set<TabletId> suspended_tablets_;
+  std::set<TabletId> led_tablets_;
+  MonotonicTime next_statistics_time_;
+  MetricsSummary metrics_summary_;
+  /// Written by the executor.
+  std::atomic<bool> is_disk_full_ = false;
+};
+
+}  // namespace nyala

@@ -1,0 +1,176 @@
+#include "server/identity/data_directory.h"
+
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "io/rpc.h"
+
+#include "io/file/reserved_metadata_file.h"
+#include "replication/log/wal_records.h"
+#include "server/server.h"
+
+namespace nyala {
+namespace {
+
+/// The version of the whole directory. Increase it whenever an older server must not open it.
+constexpr uint32_t kDirectoryFormatVersion = 2;
+constexpr std::string_view kReplicasPrefix = "replicas-";
+
+uint64_t draw_nonzero_id(Random& random) { return random.draw_below(Random::max()) + 1; }
+
+Result<std::vector<std::string>> list_suspect_paths(FileSystem& file_system,
+                                                    const std::string& path,
+                                                    const std::string& current_replicas_path) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(path));
+  std::vector<std::string> paths;
+  for (const std::string& name : names) {
+    std::string entry_path = fmt::format("{}/{}", path, name);
+    if (name.starts_with(kReplicasPrefix) && entry_path != current_replicas_path) {
+      paths.push_back(std::move(entry_path));
+    }
+  }
+  return paths;
+}
+
+Result<void> remove_suspect_paths(FileSystem& file_system, const std::string& path,
+                                  const std::string& current_replicas_path) {
+  ASSIGN_OR_RETURN(const auto paths, list_suspect_paths(file_system, path, current_replicas_path));
+  for (const std::string& suspect_path : paths) {
+    RETURN_IF_ERROR(file_system.remove_path(suspect_path));
+    spdlog::info("removed suspect data: path={}", suspect_path);
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string format_hex_id(uint64_t id) { return fmt::format("{:016x}", id); }
+
+Result<DataDirectory> DataDirectory::open_directory(Environment& environment, std::string path,
+                                                    pb::ServerIdentity::Role role) {
+  FileSystem& file_system = environment.get_file_system();
+  RETURN_IF_ERROR(file_system.create_directories(path));
+  RETURN_IF_ERROR(file_system.lock_directory(path));
+  DataDirectory directory(environment, std::move(path));
+  RETURN_IF_ERROR(directory.load_identity(role));
+  // An incarnation that was never accepted is claimed again, so that repeated starts without
+  // witnesses cannot raise an old disk's incarnation above the one that the witnesses know.
+  if (!directory.identity_.token() || directory.identity_.is_incarnation_accepted()) {
+    RETURN_IF_ERROR(directory.begin_incarnation());
+  } else {
+    // The last process may have ended before its token was durable. If witnesses learned a token
+    // that a power loss then removed, they would refuse the next one.
+    RETURN_IF_ERROR(directory.save_identity());
+  }
+  ASSIGN_OR_RETURN(const auto suspect_paths,
+                   list_suspect_paths(file_system, directory.path_, directory.get_replicas_path()));
+  directory.has_suspect_data_ = !suspect_paths.empty();
+  return directory;
+}
+
+Result<void> DataDirectory::load_identity(pb::ServerIdentity::Role role) {
+  Result<pb::ServerIdentity> stored =
+      read_reserved_metadata_file(environment_->get_file_system(), path_ + "/identity",
+                                  kDirectoryFormatVersion)
+          .and_then(parse_message<pb::ServerIdentity>);
+  if (stored) {
+    if (stored->role() != role) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "data directory belongs to another role: path={} expected={} actual={}",
+                        path_, pb::ServerIdentity::Role_Name(role),
+                        pb::ServerIdentity::Role_Name(stored->role()));
+    }
+    identity_ = *std::move(stored);
+    return {};
+  }
+  if (stored.error().code == ErrorCode::kCorruption) {
+    spdlog::error("replacing the damaged identity: {}", stored.error());
+  } else if (stored.error().code != ErrorCode::kNotFound) {
+    return add_context(stored.error(), "open data directory");
+  }
+  // The catalog may be the only one. If other masters exist, they refuse the claim.
+  ServerId server_id;
+  if (role == pb::ServerIdentity::ROLE_MASTER) {
+    ASSIGN_OR_RETURN(server_id, find_catalog_owner());
+  }
+  is_identity_new_ = !server_id;
+  identity_.set_role(role);
+  identity_.set_server_id(server_id ? server_id.value
+                                    : draw_nonzero_id(environment_->get_random()));
+  return {};
+}
+
+Result<ServerId> DataDirectory::find_catalog_owner() const {
+  FileSystem& file_system = environment_->get_file_system();
+  ASSIGN_OR_RETURN(const auto paths, list_suspect_paths(file_system, path_, {}));
+  ServerId server_id;
+  if (paths.size() != 1 ||
+      !absl::SimpleHexAtoi(paths[0].substr(paths[0].rfind('-') + 1), &server_id.value)) {
+    return ServerId{};
+  }
+  const auto names = file_system.list_directory(paths[0] + "/replicas");
+  if (!names && names.error().code == ErrorCode::kNotFound) return ServerId{};
+  RETURN_IF_ERROR(names);
+  const auto is_catalog = [](const std::string& name) {
+    const auto ids = parse_directory_name(name);
+    return ids && ids->first == kCatalogTabletId;
+  };
+  return std::ranges::any_of(*names, is_catalog) ? server_id : ServerId{};
+}
+
+std::string DataDirectory::get_replicas_path() const {
+  return fmt::format("{}/{}{}", path_, kReplicasPrefix, format_hex_id(identity_.server_id()));
+}
+
+Result<void> DataDirectory::begin_incarnation() {
+  identity_.set_incarnation(identity_.incarnation() + 1);
+  identity_.set_token(draw_nonzero_id(environment_->get_random()));
+  identity_.set_is_incarnation_accepted(false);
+  return save_identity();
+}
+
+Result<void> DataDirectory::accept_incarnation(ClusterId cluster_id) {
+  if (cluster_id) identity_.set_cluster_id(cluster_id.value);
+  identity_.set_is_incarnation_accepted(true);
+  return save_identity();
+}
+
+Result<void> DataDirectory::update_identity(
+    const std::function<void(pb::ServerIdentity&)>& update) {
+  update(identity_);
+  return save_identity();
+}
+
+Result<void> DataDirectory::replace_identity() {
+  is_identity_new_ = true;
+  identity_.set_predecessor_id(identity_.server_id());
+  identity_.set_server_id(draw_nonzero_id(environment_->get_random()));
+  identity_.set_incarnation(0);
+  identity_.clear_verification_horizon();
+  identity_.clear_refutation_horizon();
+  identity_.clear_is_refuted();
+  identity_.clear_lineage();
+  identity_.clear_is_recovery_pending();
+  has_suspect_data_ = true;
+  return begin_incarnation();
+}
+
+Result<void> DataDirectory::save_identity() const {
+  return write_reserved_metadata_file(environment_->get_file_system(), path_ + "/identity",
+                                      kDirectoryFormatVersion, identity_.SerializeAsString());
+}
+
+void DataDirectory::remove_suspect_data() {
+  if (!std::exchange(has_suspect_data_, false)) return;
+  environment_->get_executor().submit_task(
+      TaskPriority::kMaintenance, [&file_system = environment_->get_file_system(), path = path_,
+                                   replicas_path = get_replicas_path()] {
+        if (auto removed = remove_suspect_paths(file_system, path, replicas_path); !removed) {
+          spdlog::warn("cannot remove suspect data: {}", removed.error());
+        }
+      });
+}
+
+}  // namespace nyala

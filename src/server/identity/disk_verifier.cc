@@ -1,0 +1,145 @@
+#include "server/identity/disk_verifier.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "server/identity/disk_generation.h"
+#include "server/identity/trust_disk.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr TabletId kUnknownHorizon{UINT64_MAX};
+constexpr Duration kFirstWarningDelay = 5s;
+constexpr Duration kWarningInterval = 1min;
+constexpr size_t kMaxLoggedTabletCount = 20;
+
+}  // namespace
+
+DiskVerifier::DiskVerifier(Environment& environment, DataDirectory& directory, ReplicaHost& host,
+                           std::shared_ptr<BootRecord> boot_record)
+    : environment_(environment),
+      directory_(directory),
+      host_(host),
+      boot_record_(std::move(boot_record)) {}
+
+Result<void> DiskVerifier::save_refutation() {
+  if (host_.get_wal_position().value >= boot_record_->wal_position) return {};
+  spdlog::error("the disk has lost writes since this machine's boot: wal_position={} expected={}",
+                host_.get_wal_position(), boot_record_->wal_position.load());
+  return directory_.update_identity(
+      [](pb::ServerIdentity& stored) { stored.set_is_refuted(true); });
+}
+
+bool DiskVerifier::is_disk_current() const {
+  if (directory_.is_identity_new()) return true;
+  if (directory_.get_identity().is_refuted()) return false;
+  const uint64_t token = directory_.get_identity().boot_token();
+  return token != 0 && (token == boot_record_->token || token == boot_record_->previous_token) &&
+         host_.get_wal_position().value >= boot_record_->wal_position;
+}
+
+Result<void> DiskVerifier::start_verification(RpcServer& rpc_server, const Address& address) {
+  const pb::ServerIdentity& identity = directory_.get_identity();
+  const bool is_current = is_disk_current();
+  // Each process has its own token, because an image with an unacknowledged tail can reach the
+  // position of a later process with other contents. Both are valid while the identity changes.
+  const uint64_t token = environment_.get_random().draw_uint64() | 1;
+  boot_record_->previous_token = is_current ? identity.boot_token() : 0;
+  boot_record_->token = is_current ? token : 0;
+  record_wal_position(host_.get_wal_position());
+  RETURN_IF_ERROR(directory_.update_identity([&](pb::ServerIdentity& stored) {
+    stored.set_boot_token(token);
+    stored.set_last_path(directory_.get_path());
+    stored.set_last_address(address);
+    if (is_current) return;
+    stored.set_lineage(make_next_lineage(stored.lineage(), token));
+    stored.set_verification_horizon(kUnknownHorizon.value);
+    if (stored.is_refuted()) stored.set_refutation_horizon(kUnknownHorizon.value);
+  }));
+  boot_record_->previous_token = 0;
+
+  // On a full disk the ceiling advances while the WAL position does not, so an image can lack it.
+  host_.observe_server_timestamp({boot_record_->clock_ceiling});
+  apply_horizons();
+  if (!is_current) {
+    spdlog::info("no boot record shows that the disk is current: asking the other voters");
+    host_.begin_verification(identity.is_refuted(),
+                             [this, token] { handle_durable_verification_start(token); });
+  }
+  register_trust_handler(rpc_server, std::bind_front(&DiskVerifier::handle_trust_request, this));
+  schedule_warning(kFirstWarningDelay);
+  return {};
+}
+
+void DiskVerifier::handle_durable_verification_start(uint64_t token) {
+  boot_record_->token = token;
+  if (!directory_.get_identity().is_refuted()) return;
+  // After a failure, the next start refutes the replicas again.
+  const Result<void> saved =
+      directory_.update_identity([](pb::ServerIdentity& stored) { stored.clear_is_refuted(); });
+  if (!saved) spdlog::warn("cannot save the identity: {}", saved.error());
+}
+
+void DiskVerifier::apply_horizons() {
+  const pb::ServerIdentity& identity = directory_.get_identity();
+  host_.set_verification_horizon({identity.verification_horizon()},
+                                 {identity.refutation_horizon()});
+}
+
+bool DiskVerifier::has_finished() {
+  return has_finished_ = has_finished_ || list_waiting_tablets().empty();
+}
+
+void DiskVerifier::lower_horizon(TabletId next_tablet_id) {
+  if (next_tablet_id.value >= directory_.get_identity().verification_horizon()) return;
+  // The higher horizon that a failure leaves on the disk is safe.
+  const Result<void> saved = directory_.update_identity([&](pb::ServerIdentity& stored) {
+    stored.set_verification_horizon(next_tablet_id.value);
+    stored.set_refutation_horizon(std::min(stored.refutation_horizon(), next_tablet_id.value));
+  });
+  apply_horizons();
+  if (!saved) spdlog::warn("cannot save the verification horizon: {}", saved.error());
+}
+
+std::vector<uint64_t> DiskVerifier::list_waiting_tablets() const {
+  std::vector<uint64_t> tablet_ids;
+  for (const ReplicaStatus& status : host_.get_replica_statuses()) {
+    if (status.is_waiting) tablet_ids.push_back(status.tablet_id.value);
+  }
+  return tablet_ids;
+}
+
+pb::TrustDiskResponse DiskVerifier::handle_trust_request(bool accepts_data_loss) {
+  const std::vector<uint64_t> tablet_ids = list_waiting_tablets();
+  pb::TrustDiskResponse response;
+  response.set_awaits_only_down_servers(std::ranges::all_of(
+      host_.get_replica_statuses(),
+      [](const ReplicaStatus& status) { return !status.is_waiting || status.awaits_down_member; }));
+  if (accepts_data_loss && !tablet_ids.empty()) {
+    spdlog::warn("the operator trusts the disk: waiting_replica_count={}", tablet_ids.size());
+    lower_horizon({});
+    host_.trust_replicas();
+  }
+  response.mutable_tablet_ids()->Add(tablet_ids.begin(), tablet_ids.end());
+  return response;
+}
+
+void DiskVerifier::schedule_warning(Duration delay) {
+  environment_.get_loop().start_timer(delay, [this] {
+    const std::vector<uint64_t> tablet_ids = list_waiting_tablets();
+    if (tablet_ids.empty()) return;
+    spdlog::warn(
+        "{} replicas do not vote until their other voters show that the disk is current: start "
+        "those servers, or see `nyala trust-disk`: tablet_ids={}",
+        tablet_ids.size(), fmt::join(tablet_ids | std::views::take(kMaxLoggedTabletCount), ","));
+    schedule_warning(kWarningInterval);
+  });
+}
+
+}  // namespace nyala

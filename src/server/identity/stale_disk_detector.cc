@@ -1,0 +1,369 @@
+#include "server/identity/stale_disk_detector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "io/file/reserved_metadata_file.h"
+#include "io/resource_errors.h"
+#include "server/identity/disk_generation.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr RpcMethod kCheckClaimMethod{251};
+/// A one-way pb::IncarnationClaim with the recipient's ID and its refused lineage.
+constexpr RpcMethod kRefuseLineageMethod{253};
+/// A one-way pb::WitnessState whose claims have only IDs and lineages.
+constexpr RpcMethod kShareLineagesMethod{254};
+constexpr uint32_t kWitnessFormatVersion = 1;
+constexpr Duration kSaveInterval = 2s;
+constexpr Duration kGracePeriod = 1s;
+constexpr Duration kClaimTimeout = 5s;
+constexpr Duration kRetryDelay = 20ms;
+
+}  // namespace
+
+bool is_claim_outdated(const pb::IncarnationClaim& known, const pb::IncarnationClaim& claim) {
+  return claim.wal_position() < known.wal_position() || claim.incarnation() < known.incarnation() ||
+         (claim.incarnation() == known.incarnation() && claim.token() != known.token()) ||
+         is_lineage_outdated(known.lineage(), claim.lineage());
+}
+
+Witness::Witness(Environment& environment, RpcServer& rpc_server, std::string path,
+                 Callbacks callbacks)
+    : environment_(environment),
+      path_(std::move(path)),
+      callbacks_(std::move(callbacks)),
+      rpc_client_(environment) {
+  const Result<pb::WitnessState> state =
+      read_reserved_metadata_file(environment.get_file_system(), path_, kWitnessFormatVersion)
+          .and_then(parse_message<pb::WitnessState>);
+  if (state) {
+    for (const pb::IncarnationClaim& claim : state->claims()) {
+      claims_[ServerId{claim.server_id()}] = claim;
+    }
+    has_loaded_state_ = true;
+    record_durable_lineages(*state);
+    catalog_version_ = state->catalog_version();
+    recovery_count_ = state->recovery_count();
+    master_positions_ = state->master_positions();
+    master_addresses_.assign(state->master_addresses().begin(), state->master_addresses().end());
+    for (const pb::Member& server : state->tablet_servers()) {
+      tablet_servers_[{server.server_id()}] = server.address();
+    }
+    lost_server_ids_.assign_range(state->lost_server_ids());
+  } else if (is_resource_error(state.error())) {
+    // The state may be intact, and an empty one would accept an old disk.
+    environment.abort_process(add_context(state.error(), "read the witness state").error());
+  } else if (state.error().code != ErrorCode::kNotFound) {
+    spdlog::warn("discarding the witness state: {}", state.error());
+  }
+  rpc_server.register_handler(kCheckClaimMethod, PeerRole::kServer,
+                              std::bind_front(&Witness::handle_claim, this));
+  rpc_server.register_handler(kRefuseLineageMethod, PeerRole::kServer,
+                              std::bind_front(&Witness::handle_lineage_refusal, this));
+  rpc_server.register_handler(kShareLineagesMethod, PeerRole::kServer,
+                              std::bind_front(&Witness::handle_shared_lineages, this));
+  rpc_server.register_handler(kRecordMasterPositionsMethod, PeerRole::kServer,
+                              std::bind_front(&Witness::handle_master_positions, this));
+  // The first save creates the reserve file, without which a full disk could store no lineage.
+  is_dirty_ = !state;
+  environment_.get_loop().start_timer(state ? kSaveInterval : Duration(),
+                                      [this] { run_periodic_save(); });
+}
+
+LineageVerdict Witness::admit_lineage(ServerId server_id, uint64_t lineage,
+                                      std::string_view address) {
+  pb::IncarnationClaim& known = claims_[server_id];
+  known.set_server_id(server_id.value);
+  if (is_lineage_outdated(known.lineage(), lineage)) {
+    if (!address.empty()) {
+      pb::IncarnationClaim refused = known;
+      refused.set_lineage(lineage);
+      rpc_client_.send_message(Address(address), kRefuseLineageMethod, refused.SerializeAsString());
+    }
+    return LineageVerdict::kOutdated;
+  }
+  if (durable_lineages_[server_id] == lineage) return LineageVerdict::kDurable;
+  if (known.lineage() != lineage) {
+    known.set_lineage(lineage);
+    is_dirty_ = true;
+    start_save();
+  }
+  return LineageVerdict::kNotDurable;
+}
+
+void Witness::handle_lineage_refusal(const SharedBytes& claim_bytes, const RpcResponder&) const {
+  const auto claim = parse_message<pb::IncarnationClaim>(claim_bytes.get_view());
+  const pb::ServerIdentity& identity = callbacks_.get_identity();
+  if (claim && claim->server_id() == identity.server_id() &&
+      claim->lineage() == identity.lineage() && identity.is_incarnation_accepted()) {
+    callbacks_.on_lineage_refusal();
+  }
+}
+
+void Witness::share_lineages() {
+  const std::vector<PeerStatus> peers = callbacks_.get_peers();
+  pb::WitnessState shared;
+  for (const PeerStatus& peer : peers) {
+    const auto known = durable_lineages_.find(peer.server_id);
+    if (peer.is_alive || !peer.shares_group || known == durable_lineages_.end() ||
+        known->second == 0) {
+      continue;
+    }
+    pb::IncarnationClaim& claim = *shared.add_claims();
+    claim.set_server_id(peer.server_id.value);
+    claim.set_lineage(known->second);
+  }
+  if (shared.claims().empty()) return;
+  for (const PeerStatus& peer : peers) {
+    if (peer.is_alive && peer.shares_group) {
+      rpc_client_.send_message(peer.address, kShareLineagesMethod, shared.SerializeAsString());
+    }
+  }
+}
+
+void Witness::handle_shared_lineages(const SharedBytes& state_bytes, const RpcResponder&) {
+  const auto shared = parse_message<pb::WitnessState>(state_bytes.get_view());
+  if (!shared) return;
+  for (const pb::IncarnationClaim& claim : shared->claims()) {
+    admit_lineage({claim.server_id()}, claim.lineage(), {});
+  }
+}
+
+void Witness::record_durable_lineages(const pb::WitnessState& state) {
+  for (const pb::IncarnationClaim& claim : state.claims()) {
+    durable_lineages_[ServerId{claim.server_id()}] = claim.lineage();
+  }
+}
+
+void Witness::observe_catalog_version(uint64_t catalog_version) {
+  if (catalog_version <= catalog_version_) return;
+  catalog_version_ = catalog_version;
+  is_dirty_ = true;
+}
+
+void Witness::set_recovery_count(uint64_t recovery_count) {
+  if (std::exchange(recovery_count_, recovery_count) == recovery_count) return;
+  is_dirty_ = is_save_urgent_ = true;
+  start_save();
+}
+
+void Witness::set_master_addresses(std::vector<Address> addresses) {
+  if (addresses == master_addresses_) return;
+  master_addresses_ = std::move(addresses);
+  is_dirty_ = true;
+}
+
+void Witness::observe_master_positions(ClaimList positions) {
+  for (pb::IncarnationClaim& position : positions) {
+    const auto known = std::ranges::find(master_positions_, position.server_id(),
+                                         &pb::IncarnationClaim::server_id);
+    if (known == master_positions_.end() || known->wal_position() < position.wal_position()) {
+      is_dirty_ = true;
+    } else {
+      position = *known;
+    }
+  }
+  master_positions_ = std::move(positions);
+}
+
+void Witness::set_tablet_servers(std::map<ServerId, Address> tablet_servers) {
+  if (tablet_servers == tablet_servers_) return;
+  tablet_servers_ = std::move(tablet_servers);
+  is_dirty_ = is_save_urgent_ = true;
+  start_save();
+}
+
+void Witness::set_lost_server_ids(std::vector<uint64_t> server_ids) {
+  if (server_ids == lost_server_ids_) return;
+  lost_server_ids_ = std::move(server_ids);
+  is_dirty_ = is_save_urgent_ = true;
+  start_save();
+}
+
+void Witness::handle_master_positions(const SharedBytes& request_bytes, RpcResponder responder) {
+  const auto request = parse_message<pb::RecordMasterPositionsRequest>(request_bytes.get_view());
+  if (!request) return responder.send_error(request.error());
+  if (request->cluster_id() != callbacks_.get_identity().cluster_id()) {
+    return responder.send_error({ErrorCode::kUnavailable, "this server has another cluster_id"});
+  }
+  observe_catalog_version(request->catalog_version());
+  observe_master_positions(request->master_positions());
+  is_dirty_ = true;
+  pending_responses_.emplace_back(std::move(responder), "");
+  start_save();
+}
+
+void Witness::handle_claim(const SharedBytes& request_bytes, RpcResponder responder) {
+  const auto request = parse_message<pb::CheckClaimRequest>(request_bytes.get_view());
+  if (!request) return responder.send_error(request.error());
+  collect_peer_positions();
+  pb::IncarnationClaim& known = claims_[ServerId{request->claim().server_id()}];
+  pb::CheckClaimResponse response;
+  const pb::ServerIdentity& identity = callbacks_.get_identity();
+  response.set_cluster_id(identity.cluster_id());
+  response.set_has_started(identity.is_incarnation_accepted());
+  response.set_has_data(identity.cluster_id() != 0 || callbacks_.has_data());
+  const bool is_own_copy =
+      response.has_started() && request->claim().server_id() == identity.server_id();
+  // Two copies of a directory claim the same incarnation. The catalog chooses between those of a
+  // tablet server: peers that each kept the first token could refuse both.
+  if (identity.role() == pb::ServerIdentity::ROLE_TABLET_SERVER) {
+    known.set_token(request->claim().token());
+  }
+  response.set_is_disk_outdated(is_own_copy || is_claim_outdated(known, request->claim()));
+  if (response.is_disk_outdated()) return responder.send_response(response.SerializeAsString());
+  // Storing the claim of a copy would outdate the next start of its running original.
+  if (std::ranges::any_of(callbacks_.get_peers(), [&](const PeerStatus& peer) {
+        return peer.is_alive && peer.server_id.value == request->claim().server_id();
+      })) {
+    return responder.send_error(
+        {ErrorCode::kUnavailable, "a peer with the claimed server_id is still up"});
+  }
+  response.set_master_count(callbacks_.count_led_masters());
+  response.set_is_claimant_lost(
+      std::ranges::contains(lost_server_ids_, request->claim().server_id()));
+  known = request->claim();
+  is_dirty_ = true;
+  pending_responses_.emplace_back(std::move(responder), response.SerializeAsString());
+  start_save();
+}
+
+uint64_t Witness::get_wal_position(ServerId server_id) const {
+  const auto known = claims_.find(server_id);
+  return known == claims_.end() ? 0 : known->second.wal_position();
+}
+
+void Witness::collect_peer_positions() {
+  for (const PeerStatus& peer : callbacks_.get_peers()) {
+    pb::IncarnationClaim& known = claims_[peer.server_id];
+    known.set_server_id(peer.server_id.value);
+    if (peer.wal_position.value <= known.wal_position()) continue;
+    known.set_wal_position(peer.wal_position.value);
+    is_dirty_ = true;
+  }
+}
+
+void Witness::run_periodic_save() {
+  collect_peer_positions();
+  share_lineages();
+  start_save();
+  environment_.get_loop().start_timer(kSaveInterval, [this] { run_periodic_save(); });
+}
+
+void Witness::start_save() {
+  if (is_saving_ || !is_dirty_) return;
+  is_saving_ = true;
+  is_dirty_ = is_save_urgent_ = false;
+  const TaskPriority priority =
+      pending_responses_.empty() ? TaskPriority::kLongScan : TaskPriority::kWrite;
+  pb::WitnessState state;
+  for (const auto& [server_id, claim] : claims_) *state.add_claims() = claim;
+  state.set_catalog_version(catalog_version_);
+  state.set_recovery_count(recovery_count_);
+  *state.mutable_master_positions() = master_positions_;
+  state.mutable_master_addresses()->Add(master_addresses_.begin(), master_addresses_.end());
+  for (const auto& [server_id, address] : tablet_servers_) {
+    pb::Member& server = *state.add_tablet_servers();
+    server.set_server_id(server_id.value);
+    server.set_address(address);
+  }
+  state.mutable_lost_server_ids()->Add(lost_server_ids_.begin(), lost_server_ids_.end());
+  auto finish_save =
+      [this, state, responses = std::exchange(pending_responses_, {})](const Result<void>& saved) {
+        if (saved) record_durable_lineages(state);
+        is_saving_ = false;
+        is_dirty_ |= !saved;
+        for (const auto& [responder, response] : responses) {
+          saved ? responder.send_response(response) : responder.send_error(saved.error());
+        }
+        const auto has_unsaved_lineage = [&](const auto& entry) {
+          return entry.second.lineage() != durable_lineages_[entry.first];
+        };
+        if (!pending_responses_.empty() || is_save_urgent_ ||
+            (saved && std::ranges::any_of(claims_, has_unsaved_lineage))) {
+          start_save();
+        }
+      };
+  environment_.get_executor().submit_task(
+      priority,
+      [this, contents = state.SerializeAsString(), finish_save = std::move(finish_save)]() mutable {
+        Result<void> saved = write_reserved_metadata_file(environment_.get_file_system(), path_,
+                                                          kWitnessFormatVersion, contents);
+        environment_.get_loop().post_task(std::bind_front(std::move(finish_save), saved));
+      });
+}
+
+WitnessPoll::WitnessPoll(Environment& environment, const pb::CheckClaimRequest& request,
+                         std::vector<Address> addresses, std::function<void()> on_progress)
+    : loop_(environment.get_loop()),
+      rpc_client_(environment),
+      request_(request.SerializeAsString()),
+      claimed_cluster_id_{request.cluster_id()},
+      addresses_(std::move(addresses)),
+      on_progress_(std::move(on_progress)),
+      retry_timers_(addresses_.size()) {
+  rpc_client_.enable_relays([this](const Address&) { return addresses_; });
+  grace_timer_ = loop_.start_timer(kGracePeriod, [this] {
+    grace_timer_ = {};
+    report_progress();
+  });
+  for (size_t index = 0; index < addresses_.size(); ++index) send_claim(index);
+  report_progress();
+}
+
+WitnessPoll::~WitnessPoll() {
+  retry_timers_.insert(retry_timers_.end(), {grace_timer_, progress_timer_});
+  for (const TimerId timer : retry_timers_) {
+    if (timer) loop_.cancel_timer(timer);
+  }
+}
+
+bool WitnessPoll::has_waited_for_all() const {
+  return !grace_timer_ || acceptance_count_ + foreign_count_ == addresses_.size();
+}
+
+void WitnessPoll::send_claim(size_t index) {
+  rpc_client_.send_call(addresses_[index], kCheckClaimMethod, request_, kClaimTimeout,
+                        std::bind_front(&WitnessPoll::handle_response, this, index));
+}
+
+void WitnessPoll::handle_response(size_t index, Result<SharedBytes> response_bytes) {
+  const auto response = response_bytes.and_then([](const SharedBytes& bytes) {
+    return parse_message<pb::CheckClaimResponse>(bytes.get_view());
+  });
+  if (!response) {
+    const Duration delay = grace_timer_ ? kRetryDelay : 10 * kRetryDelay;
+    retry_timers_[index] = loop_.start_timer(delay, [this, index] { send_claim(index); });
+    return;
+  }
+  const ClusterId cluster_id{response->cluster_id()};
+  if (cluster_id && claimed_cluster_id_ && cluster_id != claimed_cluster_id_) {
+    ++foreign_count_;
+  } else if (response->is_disk_outdated()) {
+    is_disk_outdated_ = true;
+  } else {
+    ++acceptance_count_;
+    started_count_ += response->has_started();
+    is_claimant_lost_ |= response->is_claimant_lost();
+    has_witness_with_data_ |= response->has_data();
+    master_count_ = std::max<size_t>(master_count_, response->master_count());
+    if (cluster_id) cluster_id_ = cluster_id;
+  }
+  report_progress();
+}
+
+void WitnessPoll::report_progress() {
+  if (progress_timer_) return;
+  // A timer of its own, so that the callback does not destroy rpc_client_ inside an RPC callback.
+  progress_timer_ = loop_.start_timer({}, [this, on_progress = on_progress_] {
+    progress_timer_ = {};
+    on_progress();
+  });
+}
+
+}  // namespace nyala

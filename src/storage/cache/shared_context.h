@@ -1,0 +1,98 @@
+// The implementation of StorageContext.
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <mutex>
+
+#include "storage/cache/memory_account.h"
+#include "storage/format/column_layout.h"
+#include "storage/format/data_file.h"
+#include "storage/mutex.h"
+#include "storage/tablet_store.h"
+
+namespace nyala::storage {
+
+struct StorageMetrics {
+  explicit StorageMetrics(MetricRegistry& registry);
+
+  prometheus::Counter& page_loads;
+  prometheus::Counter& key_index_builds;
+  prometheus::Counter& deferred_writes;
+  prometheus::Counter& undo_reads;
+  prometheus::Counter& flushes;
+  prometheus::Counter& flush_bytes;
+  prometheus::Counter& flush_undo_bytes;
+  prometheus::Counter& merges;
+  prometheus::Counter& merge_bytes;
+};
+
+/// An owner of cached pages. The block cache has no table of its own: a cached page stays in its
+/// block, where readers and the writer reach it without a lookup.
+class CacheMember {
+ public:
+  /// Ages a few blocks and evicts what is old enough. Returns true after the last block, and then
+  /// starts over.
+  virtual bool sweep_cache() = 0;
+
+ protected:
+  ~CacheMember() = default;
+};
+
+/// Thread-safe. Lock order: shortage_mutex, the member list, then the mutex of a store.
+class SharedContext final : public StorageContext {
+ public:
+  using MemberHandle = std::list<CacheMember*>::iterator;
+
+  SharedContext(Environment& environment, const StorageOptions& options);
+
+  StorageMemoryUsage get_memory_usage() const override;
+  void set_block_cache_limit(size_t limit_bytes) override;
+  void set_dirty_page_limit(size_t limit_bytes) override { dirty_page_limit_bytes_ = limit_bytes; }
+  uint64_t get_written_bytes() const override;
+
+  MemberHandle add_cache_member(CacheMember& member);
+  void remove_cache_member(MemberHandle handle);
+  /// Evicts down to the limit, as far as pins allow. Requires that no store's mutex is held.
+  void evict_excess();
+  /// Sets `charge`, which is on working_memory, and evicts. Requires that no store's mutex is held.
+  void charge_working_memory(MemoryCharge& charge, size_t size_bytes) {
+    charge.set_bytes(size_bytes);
+    evict_excess();
+  }
+  /// Returns true if the cache can take pages that nobody has asked for.
+  bool has_spare_cache() const {
+    return accounts.cache.get_bytes() < cache_limit_bytes_ / 4 * 3 && !has_excess_heap();
+  }
+  bool has_excess_heap() const {
+    return options.read_heap_bytes() + announced_memory.get_bytes() > options.heap_limit_bytes;
+  }
+  bool has_excess_dirty_pages() const {
+    return accounts.dirty_pages.get_bytes() >= dirty_page_limit_bytes_;
+  }
+
+  Environment& environment;
+  const StorageOptions options;
+  StorageMetrics metrics;
+  MemoryAccounts accounts;
+  /// Of flushes and merges. It displaces up to half of the cache.
+  MemoryAccount working_memory;
+  /// For these two, see AllocationScope.
+  MemoryAccount announced_memory;
+  std::mutex shortage_mutex;
+  /// Part of the metadata.
+  MemoryAccount dictionary_memory{&accounts.metadata, options.dictionary_limit_bytes};
+  /// The OperationEvaluators that exist, which share one memory limit.
+  std::atomic<size_t> evaluator_count = 0;
+  OpenFileCache open_files;
+  LayoutRegistry layouts;
+
+ private:
+  std::atomic<size_t> cache_limit_bytes_;
+  std::atomic<size_t> dirty_page_limit_bytes_;
+  Mutex members_mutex_;
+  /// The first member is the next to be swept.
+  std::list<CacheMember*> members_ ABSL_GUARDED_BY(members_mutex_);
+};
+
+}  // namespace nyala::storage

@@ -1,0 +1,139 @@
+#include "storage/format/data_file.h"
+
+#include <limits>
+
+#include "common/bytes.h"
+
+namespace nyala::storage {
+namespace {
+
+/// Each part of this size is synced, because a WAL sync on the same disk waits behind it.
+constexpr uint64_t kSyncIntervalBytes = 1 << 20;
+
+uint32_t compute_checksum(std::string_view contents) {
+  return static_cast<uint32_t>(hash_bytes(contents));
+}
+
+}  // namespace
+
+Result<std::shared_ptr<File>> OpenFileCache::open_file(const DataFile& file) {
+  std::shared_ptr<File> evicted;  // Closed after the mutex is released.
+  StoreLock lock(mutex_);
+  if (file.handle_ == nullptr) {
+    lock.unlock();
+    Result<std::shared_ptr<File>> opened = file_system_.open_file(file.path, OpenMode::kRead);
+    if (!opened && opened.error().code == ErrorCode::kResourceExhausted) {
+      close_idle_files();
+      opened = file_system_.open_file(file.path, OpenMode::kRead);
+    }
+    if (!opened && opened.error().code == ErrorCode::kNotFound) {
+      return make_error(ErrorCode::kCorruption, "open_file: file is missing: path={}", file.path);
+    }
+    ASSIGN_OR_RETURN(std::shared_ptr<File> handle, std::move(opened));
+    lock.lock();
+    if (file.handle_ != nullptr) return handle;
+    if (!open_files_.empty() && open_files_.size() >= max_file_count_) {
+      evicted = std::move(open_files_.back()->handle_);
+      open_files_.pop_back();
+    }
+    file.handle_ = std::move(handle);
+    file.cache_position_ = open_files_.insert(open_files_.begin(), &file);
+  }
+  open_files_.splice(open_files_.begin(), open_files_, file.cache_position_);
+  return file.handle_;
+}
+
+void OpenFileCache::close_idle_files() {
+  std::vector<std::shared_ptr<File>> handles;  // Closed after the mutex is released.
+  const StoreLock lock(mutex_);
+  for (size_t count = (open_files_.size() + 1) / 2; count > 0; --count) {
+    handles.push_back(std::move(open_files_.back()->handle_));
+    open_files_.pop_back();
+  }
+}
+
+void OpenFileCache::close_file(const DataFile& file) {
+  const StoreLock lock(mutex_);
+  if (file.handle_ != nullptr) open_files_.erase(file.cache_position_);
+}
+
+std::string get_file_name(uint64_t number, FileKind kind) {
+  return fmt::format("{:012}.{}", number, kind == FileKind::kFlush ? "flush" : "merge");
+}
+
+Result<uint64_t> DataFile::read_size() const {
+  ASSIGN_OR_RETURN(const std::shared_ptr<File> handle, cache_.open_file(*this));
+  return handle->get_size();
+}
+
+Result<std::string> DataFile::read_range(uint64_t offset, size_t size) const {
+  ASSIGN_OR_RETURN(const std::shared_ptr<File> handle, cache_.open_file(*this));
+  std::string contents;
+  contents.resize_and_overwrite(size, [=](char*, size_t) { return size; });
+  RETURN_IF_ERROR(handle->read_bytes(offset, contents));
+  return contents;
+}
+
+Result<std::string> Extent::read_contents() const {
+  ASSIGN_OR_RETURN(std::string contents, file->read_range(offset, size));
+  if (const uint32_t actual = compute_checksum(contents); actual != checksum) {
+    return make_error(
+        ErrorCode::kCorruption,
+        "read_contents: checksum mismatch: path={} offset={} expected={:#010x} actual={:#010x}",
+        file->path, offset, checksum, actual);
+  }
+  return contents;
+}
+
+DataFileWriter::DataFileWriter(FileSystem& file_system, std::shared_ptr<DataFile> file)
+    : file_system_(file_system),
+      file_(std::move(file)),
+      temporary_path_(file_->path + std::string(kTemporarySuffix)) {}
+
+DataFileWriter::~DataFileWriter() {
+  // After a failure here, the next open_store removes the file.
+  if (handle_ != nullptr && !is_committed_) std::ignore = file_system_.remove_path(temporary_path_);
+}
+
+Result<Extent> DataFileWriter::append_extent(std::string_view contents) {
+  if (contents.size() > std::numeric_limits<uint32_t>::max()) {
+    return make_error(ErrorCode::kLimitExceeded, "append_extent: size={} exceeds 4 GiB: path={}",
+                      contents.size(), file_->path);
+  }
+  Extent extent{file_, file_->size_bytes + buffer_.size(), static_cast<uint32_t>(contents.size()),
+                compute_checksum(contents)};
+  const bool is_buffered = contents.size() < kMaxBufferBytes / 2;
+  if (is_buffered) buffer_.append(contents);
+  if (!is_buffered || buffer_.size() >= kMaxBufferBytes / 2) {
+    const uint64_t previous_size = file_->size_bytes;
+    RETURN_IF_ERROR(write_buffer());
+    if (!is_buffered) {
+      RETURN_IF_ERROR(handle_->write_bytes(file_->size_bytes, contents));
+      file_->size_bytes += contents.size();
+    }
+    if (file_->size_bytes / kSyncIntervalBytes != previous_size / kSyncIntervalBytes) {
+      RETURN_IF_ERROR(handle_->sync_data());
+    }
+  }
+  return extent;
+}
+
+Result<void> DataFileWriter::write_buffer() {
+  if (handle_ == nullptr) {
+    ASSIGN_OR_RETURN(handle_, file_system_.open_file(temporary_path_, OpenMode::kCreate));
+  }
+  if (!buffer_.empty()) RETURN_IF_ERROR(handle_->write_bytes(file_->size_bytes, buffer_));
+  file_->size_bytes += buffer_.size();
+  buffer_.clear();
+  return {};
+}
+
+Result<void> DataFileWriter::commit_file() {
+  RETURN_IF_ERROR(write_buffer());
+  RETURN_IF_ERROR(handle_->sync_data());
+  RETURN_IF_ERROR(file_system_.rename_file(temporary_path_, file_->path));
+  is_committed_ = true;
+  return {};
+}
+
+}  // namespace nyala::storage

@@ -1,0 +1,62 @@
+// The encoding of a store's metadata. docs/internals/formats/tablet-files.md specifies it.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "storage/cache/stored_block.h"
+#include "storage/format/column_layout.h"
+#include "storage/format/data_file.h"
+#include "storage/format/timestamp_map.h"
+#include "storage/history/history_retention.h"
+
+namespace nyala::storage {
+
+using StoredBlockList = std::vector<std::shared_ptr<const StoredBlock>>;
+
+struct RowsetEntry {
+  Timestamp created_at;
+  Timestamp retired_at;
+  bool is_clustered = false;
+  bool is_tail = false;
+  Extent directory;
+};
+
+/// The root of the state at one flush.
+struct Manifest {
+  Schema schema;
+  FlushMark mark;
+  Timestamp log_time;
+  TimestampSet servable;
+  TimestampMap timestamps;
+  /// See DeletedRows::encode_rows.
+  std::string deleted_rows;
+  /// Every referenced file, including the one that holds the manifest.
+  FileMap files;
+  std::vector<RowsetEntry> rowsets;
+};
+
+/// Ends the file of a flush with `manifest`.
+Result<void> write_manifest(DataFileWriter& writer, const Manifest& manifest);
+/// Ends the file of a merge, which has no manifest.
+Result<void> write_merge_footer(DataFileWriter& writer);
+/// Reads the manifest of the flush file `file_number`. Errors: kCorruption, kUnsupported, kIoError.
+Result<Manifest> read_manifest(OpenFileCache& open_files, const std::string& directory,
+                               uint64_t file_number);
+
+/// Encodes the manifest that the file `file_number` holds.
+std::string encode_manifest(const Manifest& manifest, uint64_t file_number);
+/// Decodes the manifest that `file` holds. Errors: kCorruption.
+Result<Manifest> decode_manifest(std::string_view encoded, OpenFileCache& open_files,
+                                 const std::string& directory,
+                                 const std::shared_ptr<const DataFile>& file);
+
+/// Encodes the blocks of one rowset.
+std::string encode_directory(const ColumnLayout& layout, const StoredBlockList& blocks);
+/// Errors: kCorruption.
+Result<StoredBlockList> decode_directory(std::string_view encoded, const ColumnLayout& layout,
+                                         const FileMap& files);
+
+}  // namespace nyala::storage

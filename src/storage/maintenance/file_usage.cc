@@ -1,0 +1,117 @@
+#include "storage/maintenance/file_usage.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace nyala::storage {
+namespace {
+
+/// A file is emptied when less than this share of it is referenced. Space amplification is thereby
+/// at most 1.5, and a byte that a flush frees costs at most two bytes of copying.
+constexpr double kMinLiveShare = 2.0 / 3;
+/// The same for a file with expiring history, which copying would usually only delay.
+constexpr double kMinLiveShareWithHistory = 0.2;
+/// Bounds the duration of a flush. One file is emptied whatever its size.
+constexpr uint64_t kMaxMovedBytes = 64 << 20;
+constexpr uint64_t kSmallFileBytes = 8 << 20;
+constexpr size_t kMaxSmallFileCount = 12;
+
+}  // namespace
+
+bool FileUsage::Entry::is_mostly_unreferenced() const {
+  const double min_share = expiring_bytes > data_bytes ? kMinLiveShareWithHistory : kMinLiveShare;
+  return static_cast<double>(get_live_bytes()) < min_share * static_cast<double>(file->size_bytes);
+}
+
+FileUsage::Entry& FileUsage::get_entry(const std::shared_ptr<const DataFile>& file) {
+  Entry& entry = files_[file->number];
+  if (entry.file == nullptr) entry.file = file;
+  return entry;
+}
+
+void FileUsage::add_file(const std::shared_ptr<const DataFile>& file) { get_entry(file); }
+
+void FileUsage::add_history(const std::shared_ptr<const DataFile>& file, uint64_t size_bytes,
+                            Timestamp expires_at, const TimestampSet& retained) {
+  Entry& entry = get_entry(file);
+  history_bytes_ += size_bytes;
+  if (expires_at <= retained.horizon) {
+    entry.data_bytes += size_bytes;
+    leased_bytes_ += size_bytes;
+  } else {
+    entry.expiring_bytes += size_bytes;
+    entry.expires_at = std::max(entry.expires_at, expires_at);
+  }
+}
+
+void FileUsage::add_rowset(const RowsetEntry& rowset, const StoredBlockList& blocks,
+                           const TimestampSet& retained) {
+  const auto add_data = [&](const std::shared_ptr<const DataFile>& file, uint64_t size_bytes) {
+    if (rowset.retired_at <= kMaxTimestamp) {
+      add_history(file, size_bytes, rowset.retired_at, retained);
+    } else {
+      get_entry(file).data_bytes += size_bytes;
+    }
+  };
+  add_data(rowset.directory.file, rowset.directory.size);
+  directory_bytes_ += rowset.directory.size;
+  for (const auto& block : blocks) {
+    for (const auto& [file, size_bytes] : block->pages.get_file_shares())
+      add_data(file, size_bytes);
+    if (block->bloom_filter) add_data(block->bloom_filter.file, block->bloom_filter.size);
+    for (const UndoSegment& segment : block->undo_segments) {
+      add_history(segment.extent.file, segment.extent.size, segment.last_timestamp, retained);
+    }
+  }
+}
+
+FileMap FileUsage::get_files() const {
+  FileMap files;
+  for (const auto& [number, entry] : files_) files.emplace(number, entry.file);
+  return files;
+}
+
+void FileUsage::compute_totals() {
+  for (const auto& [number, entry] : files_) {
+    disk_bytes_ += entry.file->size_bytes;
+    if (entry.expiring_bytes != 0) next_expiry_ = std::min(next_expiry_, entry.expires_at);
+    // The newest file always holds the manifest, which is not counted as referenced.
+    if (entry.is_mostly_unreferenced() && number != files_.rbegin()->first) {
+      reclaimable_bytes_ += entry.file->size_bytes - entry.get_live_bytes();
+    }
+  }
+  // Moving extents replaces directories, which leaves new unreferenced bytes behind.
+  reclaimable_bytes_ -= std::min(reclaimable_bytes_, 2 * directory_bytes_);
+}
+
+uint64_t FileUsage::get_expired_bytes(Timestamp horizon) const {
+  if (horizon < next_expiry_) return 0;
+  uint64_t size_bytes = 0;
+  for (const auto& [number, entry] : files_) {
+    if (entry.expires_at <= horizon) size_bytes += entry.expiring_bytes;
+  }
+  return size_bytes;
+}
+
+std::set<uint64_t> FileUsage::choose_files_to_empty() const {
+  std::vector<const Entry*> entries;
+  for (const auto& [number, entry] : files_) entries.push_back(&entry);
+  std::ranges::stable_sort(entries, {}, &Entry::get_live_bytes);
+  const auto is_small = [](const Entry* entry) {
+    return entry->get_live_bytes() < kSmallFileBytes;
+  };
+  const size_t small_file_count = std::ranges::count_if(entries, is_small);
+  // Emptying the smaller half at once keeps the copying logarithmic, as in a size-tiered merge.
+  const size_t surplus_count = small_file_count > kMaxSmallFileCount ? small_file_count / 2 : 0;
+
+  std::set<uint64_t> numbers;
+  uint64_t moved_bytes = 0;
+  for (size_t index = 0; index < entries.size() && moved_bytes < kMaxMovedBytes; ++index) {
+    if (index >= surplus_count && !entries[index]->is_mostly_unreferenced()) continue;
+    numbers.insert(entries[index]->file->number);
+    moved_bytes += entries[index]->get_live_bytes();
+  }
+  return numbers;
+}
+
+}  // namespace nyala::storage

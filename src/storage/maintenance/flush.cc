@@ -1,0 +1,209 @@
+#include "storage/maintenance/flush.h"
+
+#include "storage/maintenance/block_flusher.h"
+#include "storage/maintenance/merge.h"
+
+namespace nyala::storage {
+namespace {
+
+/// A rowset and what the flush has written of it.
+struct FlushedRowset {
+  std::shared_ptr<Rowset> rowset;
+  /// The blocks that existed at the flush's timestamp are the first `block_count`.
+  size_t block_count = 0;
+  RowsetEntry entry;
+  StoredBlockList blocks;
+};
+
+class Flush final : public FlushJob {
+ public:
+  Flush(std::shared_ptr<StoreState> state, FlushMark mark, CallerStateEncoder finish_state);
+
+  Result<void> run_flush() override;
+
+ private:
+  Result<void> write_file(DataFileWriter& writer);
+  Result<void> write_rowset(const FlushTarget& target, BlockFlusher& flusher,
+                            FlushedRowset& flushed);
+  void install_result();
+  void remove_obsolete_files();
+
+  const std::shared_ptr<StoreState> state_;
+  CallerStateEncoder finish_state_;
+  FlushMark mark_;
+  std::optional<Error> failure_;
+  std::shared_ptr<const ColumnLayout> layout_;
+  Timestamp timestamp_;
+  TimestampMap timestamps_;
+  std::string deleted_rows_;
+  TimestampSet servable_;
+  /// The store timestamps of servable_ and those of open snapshots.
+  TimestampSet retained_;
+  std::vector<FlushedRowset> rowsets_;
+  /// Destroyed by run_flush, off the writer's thread.
+  RowsetList expired_rowsets_;
+  DurableState result_;
+  /// The file's buffer, and the descriptions of blocks that are not installed yet.
+  MemoryCharge working_memory_{state_->context.working_memory};
+};
+
+Flush::Flush(std::shared_ptr<StoreState> shared_state, FlushMark mark,
+             CallerStateEncoder finish_state)
+    : state_(std::move(shared_state)),
+      finish_state_(std::move(finish_state)),
+      mark_(std::move(mark)) {
+  StoreState& state = *state_;
+  const StoreLock lock(state.mutex);
+  if (state.failure != nullptr) failure_ = *state.failure;
+  layout_ = state.flush_layout = state.layout;
+  timestamp_ = state.flush_time = state.log_time;
+  state.undo_cells.clear_cells();
+  state.deferred_cells.clear_cells();
+  servable_ = state.servable =
+      state.servable.apply_policy(state.policy, state.timestamps.get_log_time());
+  state.timestamps.discard_shifts(servable_, state.durable.log_time);
+  timestamps_ = state.timestamps;
+  deleted_rows_ = state.deleted_rows.encode_rows();
+  retained_ = timestamps_.map_timestamps(servable_);
+  // An open snapshot holds its own references to rowsets, and through them to their files.
+  for (std::shared_ptr<Rowset>& rowset : std::exchange(state.retired, {})) {
+    const bool is_needed = retained_.overlaps_interval(rowset->created_at, rowset->retired_at);
+    (is_needed ? state.retired : expired_rowsets_).push_back(std::move(rowset));
+  }
+  for (const Timestamp timestamp : state.open_snapshot_timestamps) {
+    retained_.add_timestamp(timestamp);
+  }
+  for (const std::shared_ptr<Rowset>& rowset : state.get_all_rowsets()) {
+    rowsets_.push_back({rowset,
+                        rowset->blocks.size(),
+                        {.created_at = rowset->created_at,
+                         .retired_at = rowset->retired_at,
+                         .is_clustered = rowset->is_clustered,
+                         .is_tail = rowset.get() == state.live->get_tail(),
+                         .directory = rowset->directory}});
+  }
+}
+
+Result<void> Flush::run_flush() {
+  if (failure_) return std::unexpected(*failure_);
+  expired_rowsets_.clear();
+  if (finish_state_) std::exchange(finish_state_, nullptr)(mark_.caller_state);
+  SharedContext& context = state_->context;
+  FileSystem& file_system = context.environment.get_file_system();
+  if (state_->get_durable_state().manifest_file_number == 0) {
+    RETURN_IF_ERROR(file_system.create_directories(state_->directory));
+  }
+  context.charge_working_memory(working_memory_, DataFileWriter::kMaxBufferBytes);
+  {
+    DataFileWriter writer(file_system, state_->create_file(FileKind::kFlush));
+    RETURN_IF_ERROR(write_file(writer));
+    RETURN_IF_ERROR(state_->commit_file(writer));
+    context.metrics.flush_bytes.Increment(static_cast<double>(writer.get_file()->size_bytes));
+  }
+  install_result();
+  working_memory_.set_bytes(0);
+  remove_obsolete_files();
+  update_merge_score(*state_);
+  context.metrics.flushes.Increment();
+  context.evict_excess();
+  return {};
+}
+
+Result<void> Flush::write_file(DataFileWriter& writer) {
+  const FlushTarget target{*layout_,
+                           timestamp_,
+                           timestamps_,
+                           retained_,
+                           state_->get_durable_state().file_usage.choose_files_to_empty(),
+                           writer};
+  BlockFlusher flusher(*state_, target);
+  Manifest manifest{layout_->get_schema(), std::move(mark_), timestamp_, servable_,
+                    timestamps_,           deleted_rows_};
+  result_.log_time = timestamp_;
+  result_.manifest_file_number = writer.get_file()->number;
+  result_.retained_timestamps = retained_.earlier_timestamps;
+  result_.file_usage = {};
+  result_.file_usage.add_file(writer.get_file());
+  for (FlushedRowset& flushed : rowsets_) {
+    RETURN_IF_ERROR(write_rowset(target, flusher, flushed));
+    result_.file_usage.add_rowset(flushed.entry, flushed.blocks, retained_);
+    manifest.rowsets.push_back(flushed.entry);
+  }
+  state_->context.metrics.flush_undo_bytes.Increment(static_cast<double>(flusher.get_undo_bytes()));
+  manifest.files = result_.file_usage.get_files();
+  return write_manifest(writer, manifest);
+}
+
+Result<void> Flush::write_rowset(const FlushTarget& target, BlockFlusher& flusher,
+                                 FlushedRowset& flushed) {
+  Extent& directory = flushed.entry.directory = flushed.rowset->directory;
+  bool is_changed = !directory || target.must_move(directory);
+  flushed.blocks.clear();
+  for (size_t index = 0; index < flushed.block_count; ++index) {
+    StoreLock lock(state_->mutex);
+    Block& block = *flushed.rowset->blocks[index];
+    lock.unlock();
+    const bool may_grow = flushed.entry.is_tail && index + 1 == flushed.block_count;
+    ASSIGN_OR_RETURN(auto stored, flusher.flush_block(block, may_grow));
+    if (stored != block.stored) {
+      is_changed = true;
+      state_->context.charge_working_memory(working_memory_,
+                                            working_memory_.get_bytes() + stored->get_size_bytes());
+    }
+    flushed.blocks.push_back(std::move(stored));
+  }
+  if (!is_changed) return {};
+  ASSIGN_OR_RETURN(directory,
+                   target.writer.append_extent(encode_directory(*layout_, flushed.blocks)));
+  return {};
+}
+
+void Flush::install_result() {
+  StoreState& state = *state_;
+  for (FlushedRowset& flushed : std::exchange(rowsets_, {})) {
+    flushed.rowset->directory = flushed.entry.directory;
+    for (size_t index = 0; index < flushed.block_count; ++index) {
+      std::shared_ptr<const StoredBlock> replaced;  // Destroyed after the lock is released.
+      const StoreLock lock(state.mutex);
+      Block& block = *flushed.rowset->blocks[index];
+      if (block.stored == flushed.blocks[index]) continue;
+      replaced = block.stored;
+      block.complete_flush(flushed.blocks[index], *layout_, timestamp_);
+    }
+  }
+  result_.file_usage.compute_totals();
+  const FileMap referenced_files = result_.file_usage.get_files();
+  const StoreLock lock(state.mutex);
+  state.unreferenced_files.merge(state.durable.file_usage.get_files());
+  for (const auto& [number, file] : referenced_files) state.unreferenced_files.erase(number);
+  state.durable = std::move(result_);
+  state.has_unsaved_merge = false;
+}
+
+void Flush::remove_obsolete_files() {
+  FileMap removed_files;  // Closed after the lock is released.
+  {
+    const StoreLock lock(state_->mutex);
+    FileMap& files = state_->unreferenced_files;
+    for (auto entry = files.begin(); entry != files.end();) {
+      const auto current = entry++;
+      if (current->second.use_count() == 1) removed_files.insert(files.extract(current));
+    }
+  }
+  FileSystem& file_system = state_->context.environment.get_file_system();
+  // After a crash before the removal is durable, open_store removes the file.
+  for (const auto& [number, file] : removed_files) {
+    if (file_system.remove_path(file->path)) continue;
+    const StoreLock lock(state_->mutex);
+    state_->unreferenced_files.emplace(number, file);
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<FlushJob> begin_flush(std::shared_ptr<StoreState> state, FlushMark mark,
+                                      CallerStateEncoder finish_state) {
+  return std::make_unique<Flush>(std::move(state), std::move(mark), std::move(finish_state));
+}
+
+}  // namespace nyala::storage

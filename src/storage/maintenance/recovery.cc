@@ -1,0 +1,118 @@
+#include "storage/maintenance/recovery.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "storage/maintenance/merge.h"
+
+namespace nyala::storage {
+namespace {
+
+struct DirectoryEntry {
+  std::string name;
+  uint64_t number = 0;
+};
+
+/// Returns the entries that a store has created, temporary ones included, by ascending number.
+Result<std::vector<DirectoryEntry>> list_data_files(FileSystem& file_system,
+                                                    const std::string& directory) {
+  ASSIGN_OR_RETURN(std::vector<std::string> names, file_system.list_directory(directory));
+  std::vector<DirectoryEntry> entries;
+  for (std::string& name : names) {
+    uint64_t number = 0;
+    std::from_chars(name.data(), name.data() + name.size(), number);
+    if (name.starts_with(get_file_name(number, FileKind::kFlush)) ||
+        name.starts_with(get_file_name(number, FileKind::kMerge))) {
+      entries.push_back({std::move(name), number});
+    }
+  }
+  return entries;
+}
+
+Result<void> restore_rowsets(StoreState& state, const Manifest& manifest) {
+  const TimestampSet retained = manifest.timestamps.map_timestamps(manifest.servable);
+  const ColumnLayout& layout = *state.get_writer_layout();
+  RowsetList live_rowsets;
+  Rowset* tail = nullptr;
+  for (const RowsetEntry& entry : manifest.rowsets) {
+    ASSIGN_OR_RETURN(const std::string encoded, entry.directory.read_contents());
+    ASSIGN_OR_RETURN(const StoredBlockList blocks,
+                     decode_directory(encoded, layout, manifest.files));
+    const auto rowset = std::make_shared<Rowset>(state.accounts);
+    rowset->created_at = entry.created_at;
+    rowset->retired_at = entry.retired_at;
+    rowset->is_clustered = entry.is_clustered;
+    rowset->directory = entry.directory;
+    for (const auto& stored : blocks) {
+      std::unique_ptr<Block> block = state.create_block(layout);
+      block->restore_from(stored);
+      rowset->add_block(std::move(block));
+    }
+    const StoreLock lock(state.mutex);
+    state.durable.file_usage.add_rowset(entry, blocks, retained);
+    state.last_merge_time = std::max(state.last_merge_time, entry.created_at);
+    if (entry.retired_at <= kMaxTimestamp) {
+      state.last_merge_time = std::max(state.last_merge_time, entry.retired_at);
+      state.retired.push_back(rowset);
+    } else {
+      live_rowsets.push_back(rowset);
+      if (entry.is_tail) tail = rowset.get();
+    }
+  }
+  const StoreLock lock(state.mutex);
+  state.live = std::make_shared<RowsetVersion>(std::move(live_rowsets), tail);
+  state.durable.file_usage.compute_totals();
+  return {};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<StoreState>> recover_state(SharedContext& context, std::string directory) {
+  FileSystem& file_system = context.environment.get_file_system();
+  ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries,
+                   list_data_files(file_system, directory));
+  // A file gets its name only after it is synced, so the newest one is complete or else damaged.
+  const auto newest = std::ranges::find_last_if(entries, [](const DirectoryEntry& entry) {
+    return entry.name == get_file_name(entry.number, FileKind::kFlush);
+  });
+  if (newest.empty()) {
+    return make_error(ErrorCode::kNotFound, "open_store: no flush file: directory={}", directory);
+  }
+  ASSIGN_OR_RETURN(Manifest manifest,
+                   read_manifest(context.open_files, directory, newest.front().number));
+
+  auto state = std::make_shared<StoreState>(context, std::move(directory),
+                                            context.layouts.get_layout(manifest.schema, nullptr));
+  StoreLock lock(state->mutex);
+  state->log_time = state->flush_time = manifest.log_time;
+  state->servable = manifest.servable;
+  state->timestamps = manifest.timestamps;
+  if (!state->deleted_rows.decode_rows(manifest.deleted_rows)) {
+    return make_error(ErrorCode::kCorruption,
+                      "the manifest's deleted rows are malformed: directory={}", state->directory);
+  }
+  state->last_file_number = entries.back().number;
+  state->durable = {.log_time = manifest.log_time,
+                    .manifest_file_number = newest.front().number,
+                    .retained_timestamps =
+                        manifest.timestamps.map_timestamps(manifest.servable).earlier_timestamps};
+  for (const auto& [number, file] : manifest.files) {
+    if (!std::ranges::contains(entries, get_file_name(number, file->kind), &DirectoryEntry::name)) {
+      return make_error(ErrorCode::kCorruption, "open_store: file is missing: path={}", file->path);
+    }
+    state->durable.file_usage.add_file(file);
+  }
+  lock.unlock();
+  RETURN_IF_ERROR(restore_rowsets(*state, manifest));
+  update_merge_score(*state);
+
+  // The process may have stopped between naming the newest file and syncing the directory.
+  RETURN_IF_ERROR(file_system.sync_directory(state->directory));
+  for (const DirectoryEntry& entry : entries) {
+    if (manifest.files.contains(entry.number)) continue;
+    RETURN_IF_ERROR(file_system.remove_path(state->directory + "/" + entry.name));
+  }
+  return state;
+}
+
+}  // namespace nyala::storage

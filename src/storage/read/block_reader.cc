@@ -1,0 +1,186 @@
+#include "storage/read/block_reader.h"
+
+#include <ranges>
+
+#include "storage/format/compression.h"
+
+namespace nyala::storage {
+namespace {
+
+/// With more columns, ignoring the others saves nothing.
+constexpr size_t kMaxSelectedColumnCount = 8;
+
+void revert_cells(const ColumnInfo& column, std::span<const RevertSet::Cell> cells, Page& page) {
+  const size_t row_count = page.get_row_count();
+  auto present_cells =
+      cells | std::views::filter([=](const auto& cell) { return cell.row < row_count; });
+  if (cells.empty() || !column.has_long_default()) {
+    for (const RevertSet::Cell& cell : present_cells) page.set_value(cell.row, cell.value);
+    return;
+  }
+  // Page::set_value would copy the default into each row.
+  std::vector<ValueView> values(row_count);
+  for (size_t row = 0; row < row_count; ++row) values[row] = page.get_value(row);
+  for (const RevertSet::Cell& cell : present_cells) values[cell.row] = cell.value;
+  page = column.create_page(values);
+}
+
+}  // namespace
+
+Result<std::string_view> read_undo_segment(const UndoSegment& segment, std::string& scratch) {
+  ASSIGN_OR_RETURN(const std::string contents, segment.extent.read_contents());
+  ByteReader reader(contents);
+  const std::string_view records = read_compressed(reader, scratch);
+  if (reader.has_failed()) {
+    return make_error(ErrorCode::kCorruption, "read_undo_segment: malformed segment: path={}",
+                      segment.extent.file->path);
+  }
+  if (records.data() != scratch.data()) scratch = records;
+  return scratch;
+}
+
+Result<size_t> BlockReader::open_block(StoreLock& lock, Block& block) {
+  lock.assert_held(state_.mutex);
+  block_ = &block;
+  reset_reverts();
+  expected_column_count_ = read_columns_.size();
+  row_count_ = block.summary.row_count;
+  if (block.summary.appended_at <= timestamp_) return row_count_;
+  if (block.summary.created_at > timestamp_) return row_count_ = 0;
+  if (const OldVersion* version = block.old_versions.find_version(timestamp_)) {
+    return row_count_ = version->row_count;
+  }
+  select_columns();
+  RETURN_IF_ERROR(update_reverts(lock));
+  row_count_ = std::min(row_count_, reverts_.get_row_limit());
+  if (is_worth_caching()) block.old_versions.add_page(timestamp_, row_count_, 0, {});
+  return row_count_;
+}
+
+Result<Page> BlockReader::read_page(const ColumnInfo& column) {
+  if (read_columns_.size() <= kMaxSelectedColumnCount &&
+      !std::ranges::contains(read_columns_, &column)) {
+    read_columns_.push_back(&column);
+  }
+  StoreLock lock(state_.mutex);
+  if (block_->slots[column.slot].updated_at > timestamp_) {
+    const OldVersion* version = block_->old_versions.find_version(timestamp_);
+    if (version != nullptr && column.slot < version->pages.size() && version->pages[column.slot]) {
+      return version->pages[column.slot];
+    }
+  }
+  const ColumnInfo* const columns[] = {&column};
+  RETURN_IF_ERROR(load_pages(state_, lock, *block_, columns, load_mode_));
+  const Slot& slot = block_->slots[column.slot];
+  Page page = slot.page;
+  if (!needs_reverts(slot)) return page;
+  if (!undo_version_) select_columns();
+  if (!reverts_.is_selected(column)) reset_reverts();
+  std::vector<UndoChunk> deferred;
+  if (!std::exchange(has_deferred_records_, true)) deferred = collect_deferred_chunks();
+  RETURN_IF_ERROR(update_reverts(lock));
+  lock.unlock();
+  RETURN_IF_ERROR(add_deferred_records(deferred));
+  revert_cells(column, reverts_.get_cells(column), page);
+  if (is_worth_caching()) {
+    state_.context.evict_excess();
+    lock.lock();
+    block_->old_versions.add_page(timestamp_, row_count_, column.slot, page);
+  }
+  return page;
+}
+
+Result<const RevertSet*> BlockReader::read_changes() {
+  StoreLock lock(state_.mutex);
+  // Collected first, because the writer may turn them into undo once the lock is released.
+  const std::vector<UndoChunk> deferred = collect_deferred_chunks();
+  RETURN_IF_ERROR(update_reverts(lock));
+  lock.unlock();
+  for (const UndoRecord& record : split_chunks(deferred, timestamp_, kMaxTimestamp)) {
+    RETURN_IF_ERROR(reverts_.add_record(record));
+  }
+  return &reverts_;
+}
+
+std::vector<UndoChunk> BlockReader::collect_deferred_chunks() const {
+  return block_->deferred != nullptr ? block_->deferred->collect_chunks()
+                                     : std::vector<UndoChunk>();
+}
+
+bool BlockReader::is_worth_caching() const {
+  return undo_record_count_ >= state_.context.options.rows_per_block / 2;
+}
+
+void BlockReader::reset_reverts() {
+  reverts_.clear_cells();
+  undo_record_count_ = 0;
+  has_deferred_records_ = false;
+  undo_version_.reset();
+  complete_through_ = timestamp_;
+}
+
+void BlockReader::select_columns() {
+  if (expected_column_count_ == 0 || expected_column_count_ > kMaxSelectedColumnCount) return;
+  absl::InlinedVector<const ColumnInfo*, kMaxSelectedColumnCount + 1> columns;
+  for (const ColumnInfo* column : read_columns_) {
+    if (needs_reverts(block_->slots[column->slot])) columns.push_back(column);
+  }
+  reverts_.select_columns(columns);
+}
+
+Result<void> BlockReader::update_reverts(StoreLock& lock) {
+  if (undo_version_ == block_->undo.get_version()) return {};
+  const uint64_t undo_version = block_->undo.get_version();
+  // A write that is in progress may add records, and a deferred one gets its record later. So the
+  // records after both are read again.
+  Timestamp complete_through = state_.log_time;
+  if (block_->deferred != nullptr) {
+    complete_through = std::min(complete_through, block_->deferred->get_first_timestamp() - 1);
+  }
+  const Timestamp after = complete_through_;
+  std::shared_ptr<const StoredBlock> stored;
+  if (after < state_.flush_time) stored = block_->stored;
+  block_->undo.collect_chunks(after, chunks_);
+
+  Result<void> result = run_unlocked(lock, [&]() -> Result<void> {
+    if (stored != nullptr) RETURN_IF_ERROR(add_saved_records(*stored, after));
+    for (const UndoChunk& chunk : chunks_) {
+      RETURN_IF_ERROR(add_records(chunk.records.get_view(), after));
+    }
+    return {};
+  });
+  chunks_.clear();
+  RETURN_IF_ERROR(std::move(result));
+  undo_version_ = undo_version;
+  complete_through_ = std::max(after, complete_through);
+  return {};
+}
+
+Result<void> BlockReader::add_saved_records(const StoredBlock& stored, Timestamp after) {
+  std::string scratch;
+  for (const UndoSegment& segment : stored.undo_segments) {
+    if (segment.last_timestamp <= after) continue;
+    if (load_mode_ == LoadMode::kCachedOnly) return make_not_cached_error();
+    state_.context.metrics.undo_reads.Increment();
+    ASSIGN_OR_RETURN(const std::string_view records, read_undo_segment(segment, scratch));
+    RETURN_IF_ERROR(add_records(records, after));
+  }
+  return {};
+}
+
+Result<void> BlockReader::add_deferred_records(std::span<const UndoChunk> chunks) {
+  // The set keeps the first value that it gets for a cell.
+  for (const UndoRecord& record : std::views::reverse(split_chunks(chunks, {}, timestamp_))) {
+    RETURN_IF_ERROR(reverts_.add_record(record));
+  }
+  return {};
+}
+
+Result<void> BlockReader::add_records(std::string_view records, Timestamp after) {
+  RETURN_IF_ERROR(split_records(records, after, records_));
+  undo_record_count_ += records_.size();
+  for (const UndoRecord& record : records_) RETURN_IF_ERROR(reverts_.add_record(record));
+  return {};
+}
+
+}  // namespace nyala::storage

@@ -1,0 +1,78 @@
+// Reads a block as it was at a timestamp.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "storage/cache/page_loader.h"
+#include "storage/history/undo_log.h"
+
+namespace nyala::storage {
+
+/// Returns the records of a saved segment, which refer to `scratch`. Blocks.
+Result<std::string_view> read_undo_segment(const UndoSegment& segment, std::string& scratch);
+
+/// Takes the latest page. In a private copy, it reverts the changes after its timestamp and applies
+/// the deferred writes up to it. A page without either is shared, not copied. Requires that the
+/// history of the timestamp is retained meanwhile, and that every write at or before it is
+/// complete. Not thread-safe.
+class BlockReader {
+ public:
+  /// `state` and `layout` must outlive the reader.
+  BlockReader(StoreState& state, const ColumnLayout& layout, Timestamp timestamp,
+              LoadMode load_mode = LoadMode::kMayBlock)
+      : state_(state), timestamp_(timestamp), load_mode_(load_mode), reverts_(layout) {}
+
+  /// Moves to `block` and returns its row count at the timestamp. May release `lock` meanwhile.
+  Result<size_t> open_block(StoreLock& lock, Block& block);
+  LoadMode get_load_mode() const { return load_mode_; }
+  Block& get_block() const { return *block_; }
+  /// Returns false if the page of `slot` has the values at the timestamp. Requires the mutex.
+  bool needs_reverts(const Slot& slot) const {
+    return slot.updated_at > timestamp_ || slot.has_deferred_cells;
+  }
+
+  // These take the store's mutex.
+
+  /// The page may have further rows, which were appended after the timestamp.
+  Result<Page> read_page(const ColumnInfo& column);
+  /// Returns the cells that have changed since the timestamp, with arbitrary values. Requires that
+  /// the reader reads no page.
+  Result<const RevertSet*> read_changes();
+
+ private:
+  std::vector<UndoChunk> collect_deferred_chunks() const;
+  void reset_reverts();
+  /// Restricts reverts_ to the expected columns that need it, if any are expected.
+  void select_columns();
+  /// Adds the undo records that were written since the last call. May release `lock`.
+  Result<void> update_reverts(StoreLock& lock) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
+  Result<void> add_saved_records(const StoredBlock& stored, Timestamp after);
+  Result<void> add_records(std::string_view records, Timestamp after);
+  /// Adds the latest value of each cell that `chunks` write at or before the timestamp.
+  Result<void> add_deferred_records(std::span<const UndoChunk> chunks);
+  /// Returns true if rebuilding the block's version has cost enough to cache the result.
+  bool is_worth_caching() const;
+
+  StoreState& state_;
+  const Timestamp timestamp_;
+  const LoadMode load_mode_;
+  Block* block_ = nullptr;
+  size_t row_count_ = 0;
+  /// The columns that read_page was called for. A scan reads the same ones from most blocks.
+  absl::InlinedVector<const ColumnInfo*, 8> read_columns_;
+  /// How many of them were known when the block was opened.
+  size_t expected_column_count_ = 0;
+  /// The values at the timestamp of the cells whose pages may have others.
+  RevertSet reverts_;
+  size_t undo_record_count_ = 0;
+  bool has_deferred_records_ = false;
+  /// reverts_ has every undo record in (timestamp_, complete_through_].
+  Timestamp complete_through_;
+  /// The version of the block's undo log at the last update, if there was one.
+  std::optional<uint64_t> undo_version_;
+  std::vector<UndoChunk> chunks_;
+  std::vector<UndoRecord> records_;
+};
+
+}  // namespace nyala::storage

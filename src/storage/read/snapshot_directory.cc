@@ -1,0 +1,85 @@
+#include "storage/read/snapshot_directory.h"
+
+#include "storage/read/snapshot_cursor.h"
+
+namespace nyala::storage {
+namespace {
+
+bool has_overlapping_range(std::span<const KeyRange> ranges, std::string_view min_key,
+                           std::string_view max_key) {
+  const auto range = find_range_ending_after(ranges, min_key);
+  return range != ranges.end() && range->lower <= max_key;
+}
+
+}  // namespace
+
+SnapshotDirectory::SnapshotDirectory(std::shared_ptr<const Snapshot> snapshot,
+                                     const RowSelection& selection)
+    : snapshot_(std::move(snapshot)), selection_(selection) {
+  NYALA_CHECK(selection.keys.empty());
+  for (uint32_t index = 0; index < snapshot_->version->get_rowsets().size(); ++index) {
+    const StoreLock lock(snapshot_->state->mutex);
+    add_selected_blocks(index);
+  }
+}
+
+void SnapshotDirectory::add_selected_blocks(uint32_t rowset_index) {
+  const Rowset& rowset = get_rowset(rowset_index);
+  const auto block_count = static_cast<uint32_t>(rowset.blocks.size());
+  const std::span<const KeyRange> key_ranges = selection_.key_ranges;
+  if (key_ranges.empty()) {
+    if (block_count != 0) ranges_.push_back({rowset_index, 0, block_count});
+    return;
+  }
+  if (!has_overlapping_range(key_ranges, rowset.min_key, rowset.max_key)) return;
+  for (uint32_t index = 0; index < block_count; ++index) {
+    const BlockSummary& summary = rowset.blocks[index]->summary;
+    if (!has_overlapping_range(key_ranges, summary.min_key, summary.max_key)) continue;
+    if (ranges_.empty() || ranges_.back().rowset_index != rowset_index ||
+        ranges_.back().end_block != index) {
+      ranges_.push_back({rowset_index, index, index});
+    }
+    ++ranges_.back().end_block;
+  }
+}
+
+RowsetId SnapshotDirectory::get_rowset_id(uint32_t rowset_index) const {
+  return {get_rowset(rowset_index).id, snapshot_->layout->get_id()};
+}
+
+BlockStatistics SnapshotDirectory::get_statistics(BlockRange range, ColumnId column_id,
+                                                  StringScratch& scratch) const {
+  const ColumnInfo* column = snapshot_->layout->find_column(column_id);
+  if (column == nullptr) return {};
+  const StoreLock lock(snapshot_->state->mutex);
+  const RowsetStatistics::SlotSummary summary =
+      get_rowset(range.rowset_index).statistics.summarize_slot(range, column->slot);
+  if (!snapshot_->is_within_bounds(summary.updated_at, snapshot_->state->flush_time)) return {};
+  return summary.bounds.get_statistics(column->physical_type, scratch);
+}
+
+void SnapshotDirectory::read_versions(BlockRange range, std::span<const ColumnId> columns,
+                                      std::span<BlockVersion> versions) const {
+  NYALA_CHECK(versions.size() == range.get_block_count());
+  absl::InlinedVector<uint32_t, 16> slot_indexes{ColumnLayout::kDeletedSlot};
+  for (const ColumnId column_id : columns) {
+    const ColumnInfo* column = snapshot_->layout->find_column(column_id);
+    if (column == nullptr) {
+      // Only a cursor reports the missing column.
+      std::ranges::fill(versions, BlockVersion{.changed_at = kMaxTimestamp + 1});
+      return;
+    }
+    slot_indexes.push_back(column->slot);
+  }
+  const StoreLock lock(snapshot_->state->mutex);
+  get_rowset(range.rowset_index).statistics.read_versions(range, slot_indexes, versions);
+}
+
+std::unique_ptr<BlockCursor> SnapshotDirectory::open_cursor(BlockRange range,
+                                                            bool reads_all_keys) const {
+  RowSelection selection = selection_;
+  if (reads_all_keys) selection.key_ranges = {};
+  return std::make_unique<SnapshotCursor>(snapshot_, selection, range);
+}
+
+}  // namespace nyala::storage

@@ -1,0 +1,102 @@
+// Compares aggregations that use block directories and a scan cache with those of plain cursors.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <set>
+#include <string>
+
+#include "exec/block_scan.h"
+#include "exec/scan_merger.h"
+#include "storage/testing/test_generator.h"
+#include "storage/testing/test_scan.h"
+
+namespace nyala::storage::testing {
+
+class AggregationChecker {
+ public:
+  explicit AggregationChecker(uint64_t seed)
+      : random_(seed),
+        shape_seed_(random_()),
+        cache_({.limit_bytes = size_t{16} << 20,
+                .min_block_age = std::chrono::milliseconds(random_.draw_bool(0.7) ? 0 : 500),
+                .entry_row_count = uint64_t{1} << random_.draw_below(8)}) {}
+
+  /// Runs a few plans of recurring shapes. `between_steps` may change the store, but not its
+  /// schema.
+  void check_snapshot(const TabletSnapshot& snapshot, const std::function<void()>& between_steps) {
+    constexpr uint64_t kShapeCount = 4;
+    for (uint64_t shape = 0; shape < kShapeCount; ++shape) {
+      const Schema& schema = snapshot.get_schema();
+      const auto plan = check_ok(compile_scan_plan(draw_plan(schema, shape), schema));
+      ScanExecutor expected(plan);
+      check_ok(expected.consume_blocks(*snapshot.open_cursor()));
+
+      exec::DirectoryList directories;
+      directories.push_back(snapshot.open_directory({.is_descending = random_.draw_bool(0.5)}));
+      const auto max_block_count = static_cast<uint32_t>(1 + random_.draw_below(4));
+      BlockScan scan(plan, std::move(directories),
+                     {.cache = &cache_, .max_task_block_count = max_block_count});
+      ScanExecutor actual(plan);
+      BlockScan::Worker worker(scan);
+      do between_steps();
+      while (!check_ok(worker.run_step(actual, 1 + random_.draw_below(4))));
+      EXPECT_EQ(take_groups(get_scan_plan(*plan), expected),
+                take_groups(get_scan_plan(*plan), actual))
+          << "shape=" << shape;
+      cached_row_count += scan.get_counters().cached_row_count;
+    }
+  }
+
+  uint64_t cached_row_count = 0;
+
+ private:
+  /// `shape` selects the columns and operations, and the constants are random.
+  ScanPlan draw_plan(const Schema& schema, uint64_t shape) {
+    Random shape_random(shape_seed_ + shape);
+    const auto draw_column = [&] {
+      // An index beyond the schema's columns becomes another column when one is added.
+      const size_t index = std::min(shape_random.draw_below(8), schema.columns.size() - 1);
+      return make_column_reference(schema.columns[index]);
+    };
+    ScanPlan plan{.aggregates = {{AggregateKind::kCount}}, .is_aggregation = true};
+    if (shape_random.draw_bool(0.7)) plan.projections.push_back(draw_column());
+    for (const AggregateKind kind : {AggregateKind::kCountDistinct, AggregateKind::kMax}) {
+      const Expression column = draw_column();
+      // The sign of a zero maximum depends on the order of the rows.
+      if (shape_random.draw_bool(0.5) && !is_float(column.type)) {
+        plan.aggregates.push_back({kind, column});
+      }
+    }
+    plan.filter = make_predicate(ExpressionKind::kAnd, {});
+    for (const ExpressionKind kind : {ExpressionKind::kGreaterOrEqual, ExpressionKind::kEqual}) {
+      const Expression column = draw_column();
+      if (shape_random.draw_bool(0.4)) {
+        plan.filter->arguments.push_back(
+            make_comparison(kind, column, draw_value(random_, column.type, /*style=*/0)));
+      }
+    }
+    return plan;
+  }
+
+  static std::multiset<std::string> take_groups(const ScanPlan& plan, ScanExecutor& executor) {
+    ScanMerger merger(plan);
+    check_ok(merger.add_partial_result(executor.take_partial_result()));
+    const ColumnBatch batch = check_ok(merger.take_result());
+    std::multiset<std::string> groups;
+    for (size_t row = 0; row < batch.row_count; ++row) {
+      std::string group;
+      ByteWriter writer(group);
+      for (const Column& column : batch.columns) write_value(writer, column.get_value(row));
+      groups.insert(std::move(group));
+    }
+    return groups;
+  }
+
+  Random random_;
+  const uint64_t shape_seed_;
+  ScanCache cache_;
+};
+
+}  // namespace nyala::storage::testing

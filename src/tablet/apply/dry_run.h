@@ -1,0 +1,47 @@
+// The check of a transaction's operations, which can stop and continue.
+#pragma once
+
+#include "tablet/transaction/sorted_chunk.h"
+#include "tablet/transaction/transaction_body.h"
+
+namespace nyala {
+
+/// Its result depends neither on where it stops nor on the number of passes that its memory
+/// requires. It is not saved: a replica that restarts begins again.
+class DryRun {
+ public:
+  DryRun(TransactionId id, Timestamp timestamp) : id_(id), timestamp_(timestamp) {}
+
+  TransactionId get_transaction_id() const { return id_; }
+  /// Returns false at the end of the store's slice. Then call it again with the same `body` and
+  /// unchanged rows. With kMustNotBlock, discard the object after false. Otherwise sets the
+  /// rejection or the error of `reply`, unless every row's outcome would be allowed.
+  Result<bool> verify_operations(const ExecutionContext& context, const TransactionBody& body,
+                                 TransactionReply& reply);
+
+ private:
+  /// Each of these two handles the chunk at chunk_index_.
+  Result<void> declare_chunk(const ExecutionContext& context, const TransactionBody& body,
+                             TransactionReply& reply);
+  Result<bool> evaluate_chunk(const ExecutionContext& context, const TransactionBody& body);
+
+  struct RejectedRow {
+    /// The index of its chunk, and its index in there.
+    std::pair<size_t, uint32_t> position;
+    RowRejection rejection;
+    std::optional<Error> error;
+  };
+
+  TransactionId id_;
+  Timestamp timestamp_;
+  std::unique_ptr<OperationEvaluator> evaluator_;
+  EvaluatorPass pass_ = EvaluatorPass::kDeclaration;
+  bool is_first_pass_ = true;
+  size_t chunk_index_ = 0;
+  std::optional<SortedChunk> chunk_;
+  size_t next_row_ = 0;
+  /// The first in the transaction's order, of those that have been evaluated.
+  std::optional<RejectedRow> rejected_row_;
+};
+
+}  // namespace nyala

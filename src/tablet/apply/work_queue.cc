@@ -1,0 +1,187 @@
+#include "tablet/apply/work_queue.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/check.h"
+#include "tablet/tablet_command.h"
+
+namespace nyala {
+namespace {
+
+KeyFootprint make_footprint(const Work& work) {
+  if (work.reserved_keys.get_size() != 0) {
+    // The leader has validated it.
+    return KeyFootprint::decode_footprint(work.reserved_keys.get_view()).value_or({});
+  }
+  if (!work.write_index && !work.locks_all_keys) return work.body.make_footprint();
+  KeyFootprint footprint;
+  if (work.locks_all_keys) {
+    footprint.add_all_keys(true);
+  } else {
+    footprint.add_operations(decode_held_write(work.write_command).operations, false);
+  }
+  return footprint;
+}
+
+bool are_conflicting(const Work& left, const Work& right) {
+  return checks_key_of(left, right) || checks_key_of(right, left);
+}
+
+bool has_precedence(const Work& waiter, const Work& work) {
+  return waiter.id.coordinator_id != work.id.coordinator_id &&
+         std::tie(waiter.age, waiter.id) < std::tie(work.age, work.id);
+}
+
+bool excludes_work(const Work& reservation, const Work& work) {
+  return has_precedence(reservation, work) && are_conflicting(reservation, work);
+}
+
+}  // namespace
+
+Work make_transaction_work(const TransactionHeader& header) {
+  return {.id = header.id,
+          .age = header.timestamp,
+          .locks_all_keys = header.locks_all_keys && header.step == TransactionStep::kPrepare,
+          .applied_catalog_time = header.applied_catalog_time,
+          .min_write_versions = header.min_write_versions};
+}
+
+bool checks_key_of(const Work& checker, const Work& other) {
+  return checker.has_checked_keys() && checker.get_footprint().checks_key_of(other.get_footprint());
+}
+
+bool reserves_key_of(const Work& reservation, const Work& other) {
+  return has_precedence(reservation, other) && checks_key_of(reservation, other);
+}
+
+const KeyFootprint& Work::get_footprint() const {
+  if (footprint == nullptr) footprint = std::make_shared<KeyFootprint>(make_footprint(*this));
+  return *footprint;
+}
+
+bool Work::has_checked_keys() const {
+  return locks_all_keys || body.has_checked_rows || body.removes_tablet ||
+         reserved_keys.get_size() != 0;
+}
+
+size_t Work::get_memory_bytes() const {
+  return sizeof(Work) + write_command.get_size() + reserved_keys.get_size() +
+         body.get_memory_bytes();
+}
+
+Timestamp WorkQueue::get_first_undecided_time() const {
+  return prepared_.empty() ? kMaxTimestamp : prepared_.begin()->first;
+}
+
+Timestamp WorkQueue::get_first_unexecuted_time() const {
+  return std::min(get_first_undecided_time(),
+                  ordered_.empty() ? kMaxTimestamp : ordered_.begin()->first.first);
+}
+
+bool WorkQueue::has_conflict(const Work& work) const {
+  const auto is_excluded_by = [&](const Work& reservation) {
+    return excludes_work(reservation, work);
+  };
+  // Otherwise overlapping votes could keep one of the keys of parked work locked forever.
+  const auto would_delay = [&](const Work& parked) {
+    return has_precedence(parked, work) && checks_key_of(work, parked);
+  };
+  return std::ranges::any_of(prepared_ | std::views::values,
+                             [&](const Work& other) { return are_conflicting(other, work); }) ||
+         std::ranges::any_of(parked_, would_delay) ||
+         std::ranges::any_of(reservations_ | std::views::values, is_excluded_by) ||
+         (work.has_checked_keys() &&
+          std::ranges::any_of(ordered_ | std::views::values,
+                              [&](const Work& other) { return checks_key_of(work, other); }));
+}
+
+uint8_t WorkQueue::count_preceding_reservations(const Work& work) const {
+  uint8_t count = 0;
+  for (const Work& reservation : reservations_ | std::views::values) {
+    if (excludes_work(reservation, work) && ++count == UINT8_MAX) break;
+  }
+  return count;
+}
+
+bool WorkQueue::is_locked_out(const Work& work) const {
+  return std::ranges::any_of(prepared_ | std::views::values,
+                             [&](const Work& voter) { return checks_key_of(voter, work); }) ||
+         std::ranges::any_of(reservations_ | std::views::values, [&](const Work& reservation) {
+           return reserves_key_of(reservation, work);
+         });
+}
+
+void WorkQueue::add_local_work(Timestamp timestamp, Work work) {
+  memory_bytes_ += work.get_memory_bytes();
+  if (is_locked_out(work)) {
+    parked_.push_back(std::move(work));
+  } else {
+    ordered_.emplace_hint(ordered_.end(), Position{timestamp, {}}, std::move(work));
+  }
+}
+
+void WorkQueue::add_prepared_work(Timestamp prepare_time, Work work) {
+  memory_bytes_ += work.get_memory_bytes();
+  prepared_.emplace(prepare_time, std::move(work));
+}
+
+Work WorkQueue::take_prepared_work(Timestamp prepare_time) {
+  auto entry = prepared_.extract(prepare_time);
+  NYALA_CHECK(!entry.empty(), "prepare_time={}", prepare_time);
+  memory_bytes_ -= entry.mapped().get_memory_bytes();
+  return std::move(entry.mapped());
+}
+
+void WorkQueue::add_committed_work(Timestamp commit_time, Work work) {
+  memory_bytes_ += work.get_memory_bytes();
+  const Position position{commit_time, work.id};
+  ordered_.emplace(position, std::move(work));
+}
+
+const Work& WorkQueue::add_reservation(Work work) {
+  const ClientId coordinator_id = work.id.coordinator_id;
+  remove_reservation(coordinator_id);
+  memory_bytes_ += work.get_memory_bytes();
+  return reservations_.emplace(coordinator_id, std::move(work)).first->second;
+}
+
+void WorkQueue::remove_reservation(ClientId coordinator_id) {
+  if (const auto entry = reservations_.extract(coordinator_id)) {
+    memory_bytes_ -= entry.mapped().get_memory_bytes();
+  }
+}
+
+void WorkQueue::resume_parked_work(Timestamp timestamp) {
+  for (auto work = parked_.begin(); work != parked_.end();) {
+    if (is_locked_out(*work)) {
+      ++work;
+      continue;
+    }
+    ordered_.emplace(Position{timestamp, {}}, std::move(*work));
+    work = parked_.erase(work);
+  }
+}
+
+bool WorkQueue::has_executable_work() const {
+  return !ordered_.empty() && ordered_.begin()->first.first < get_first_undecided_time();
+}
+
+WorkQueue::OrderedWork::value_type* WorkQueue::find_executable_work() {
+  return has_executable_work() ? &*ordered_.begin() : nullptr;
+}
+
+Work WorkQueue::take_executable_work() {
+  auto entry = ordered_.extract(ordered_.begin());
+  memory_bytes_ -= entry.mapped().get_memory_bytes();
+  return std::move(entry.mapped());
+}
+
+void WorkQueue::visit_work(const std::function<void(const Work&)>& visit) const {
+  for (const Work& work : prepared_ | std::views::values) visit(work);
+  for (const Work& work : ordered_ | std::views::values) visit(work);
+  for (const Work& work : parked_) visit(work);
+  for (const Work& work : reservations_ | std::views::values) visit(work);
+}
+
+}  // namespace nyala

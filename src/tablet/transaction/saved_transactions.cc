@@ -1,0 +1,60 @@
+#include "tablet/transaction/saved_transactions.h"
+
+#include "protocol/transaction_fields.h"
+
+namespace nyala {
+
+void visit_fields(auto& codec, MessageOf<ChunkLocation> auto& value) {
+  codec.code_fields(value.offset, value.size_bytes, value.checksum);
+}
+void visit_fields(auto& codec, MessageOf<TransactionBody::Chunk> auto& value) {
+  codec.code_fields(value.schema_version, value.groups, value.location);
+}
+void visit_fields(auto& codec, MessageOf<TransactionBody> auto& value) {
+  codec.code_fields(value.chunks, value.staged_chunk_count, value.first_sequence, value.file.index,
+                    value.file.size_bytes, value.has_checked_rows, value.removes_tablet,
+                    value.reports_row_outcomes, value.next_chunk_index, value.next_group_offset);
+  if (codec.has_version(4)) codec.code_fields(value.next_row_index);
+}
+void visit_fields(auto& codec, MessageOf<Work> auto& value) {
+  codec.code_fields(value.id, value.age, value.write_index, value.write_command,
+                    value.reserved_keys, value.body, value.needs_verification);
+  if (codec.has_version(3))
+    codec.code_fields(value.locks_all_keys, value.applied_catalog_time, value.min_write_versions);
+  if (codec.has_version(4)) codec.code_fields(value.write_outcomes);
+}
+void visit_fields(auto& codec, MessageOf<TransactionRecord> auto& value) {
+  codec.code_fields(value.sequence, value.attempt_time, value.expiry_time, value.last_index,
+                    value.reply, value.participants, value.is_fenced, value.is_executing);
+}
+
+void SavedTransactions::code_table(auto& codec, auto& table) {
+  auto& queue = table.queue_;
+  codec.code_fields(table.max_commit_time_, table.close_time_, table.unforgotten_count_,
+                    table.records_, table.staged_bodies_, queue.prepared_, queue.ordered_,
+                    queue.parked_, queue.reservations_);
+}
+
+std::string SavedTransactions::encode_table(const TransactionTable& table) {
+  std::string encoded;
+  FieldEncoder encoder(encoded);
+  code_table(encoder, table);
+  return encoded;
+}
+
+Result<TransactionTable> SavedTransactions::decode_table(std::string_view encoded,
+                                                         uint8_t format_version) {
+  const SharedBytes input{std::string(encoded)};
+  FieldDecoder decoder(input, format_version);
+  TransactionTable table;
+  code_table(decoder, table);
+  if (decoder.get_reader().has_failed() || !decoder.get_reader().is_at_end()) {
+    return make_error(ErrorCode::kCorruption, "decode_table: malformed transactions: size={}",
+                      encoded.size());
+  }
+  WorkQueue& queue = table.queue_;
+  queue.visit_work([&](const Work& work) { queue.memory_bytes_ += work.get_memory_bytes(); });
+  return table;
+}
+
+}  // namespace nyala

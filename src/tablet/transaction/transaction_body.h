@@ -1,0 +1,98 @@
+// The operations of one transaction on one tablet: their storage and their execution.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/read_write_set.h"
+#include "storage/tablet_store.h"
+#include "tablet/apply/command_result.h"
+#include "tablet/transaction/sorted_chunk.h"
+#include "tablet/transaction/staging_directory.h"
+
+namespace nyala {
+
+struct ExecutionContext {
+  TabletStore& store;
+  const Schema& schema;
+  const StagingDirectory& staging;
+  ApplyMode mode;
+  /// See StateSummary.
+  Timestamp catalog_commit_time;
+  /// No row has changed after it.
+  Timestamp& last_write_time;
+  /// last_write_time when the store was opened.
+  Timestamp restored_write_time;
+  /// See TabletDescriptor.
+  uint32_t min_logged_version = 0;
+  /// If false, the dry run and the execution of staged chunks stop before they start.
+  bool may_read_staged_chunks = true;
+  /// See TabletState::discard_later_writes.
+  bool discards_writes = false;
+  /// If false, a chunk that cannot be written to its file is not staged.
+  bool may_hold_unwritten_chunks = true;
+};
+
+/// The error of a logged write whose `schema_version` is below min_logged_version.
+Error make_outdated_rules_error(uint32_t schema_version);
+
+/// See TabletStore::apply_slice.
+Result<bool> apply_to_store(const ExecutionContext& context, Timestamp timestamp,
+                            std::string_view operations, size_t first_row_index,
+                            std::vector<RowOutcome>& outcomes);
+
+/// Where a chunk is stored differs between replicas, and affects no result. Methods that return a
+/// bool return false if they would have to block, and must then be called again with kMayBlock.
+struct TransactionBody {
+  /// OperationGroups, in memory or in `file`.
+  struct Chunk {
+    /// The version under which the leader validated the operations.
+    uint32_t schema_version = 0;
+    SharedBytes groups;
+    std::optional<ChunkLocation> location;
+    /// Stored nowhere. Only in a state that discards writes, which is never saved.
+    bool is_discarded = false;
+
+    size_t get_size() const { return location ? location->size_bytes : groups.get_size(); }
+  };
+
+  /// Blocks. Returns false if the chunk can neither be written nor stay in memory.
+  bool stage_chunk(const ExecutionContext& context, LogIndex index, const TabletStep& step);
+  /// Adds the operations of a kPrepare or kExecute step.
+  void add_last_chunk(const TabletStep& step);
+  /// Undoes add_last_chunk, for another attempt.
+  void remove_last_chunk();
+
+  KeyFootprint make_footprint() const;
+  size_t get_memory_bytes() const;
+  /// Includes the staged chunks.
+  uint64_t get_size_bytes() const;
+  /// Returns the bytes that the next execute_chunk applies.
+  size_t get_next_chunk_bytes() const;
+  bool is_executed() const { return next_chunk_index == chunks.size(); }
+
+  /// Blocks if the chunk is in `file`.
+  Result<SharedBytes> load_groups(const StagingDirectory& staging, size_t chunk_index) const;
+  /// Applies the rest of the next chunk and adds its outcomes to `reply`. Requires !is_executed().
+  /// Also returns false at the end of a slice.
+  Result<bool> execute_chunk(const ExecutionContext& context, Timestamp timestamp,
+                             TransactionReply& reply);
+
+  std::vector<Chunk> chunks;
+  uint32_t staged_chunk_count = 0;
+  /// See TransactionHeader.
+  uint64_t first_sequence = 0;
+  StagingFile file;
+  bool has_checked_rows = false;
+  bool removes_tablet = false;
+  bool reports_row_outcomes = false;
+  /// The position of the first row that has not been applied. The last one is an index into the
+  /// SortedChunk of the groups from next_group_offset on, which only state version 3 has set.
+  uint32_t next_chunk_index = 0;
+  uint64_t next_group_offset = 0;
+  uint64_t next_row_index = 0;
+  /// That SortedChunk between two slices, or null. Not saved.
+  std::shared_ptr<SortedChunk> sorted_chunk;
+};
+
+}  // namespace nyala

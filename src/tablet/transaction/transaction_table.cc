@@ -1,0 +1,447 @@
+#include "tablet/transaction/transaction_table.h"
+
+#include <ranges>
+
+namespace nyala {
+namespace {
+
+using enum TransactionState;
+
+/// A coordinator gets the result of slow work by repeating its step, so the record must outlast the
+/// work. A row of 20 bytes may load a page in the dry run and in the execution.
+constexpr Duration kRecordDurationPerByte = std::chrono::milliseconds(1);
+constexpr Duration kMaxRecordDuration = std::chrono::hours(24);
+
+CommandReply make_reply(TransactionReply reply) {
+  CommandReply result{{WriteStatus::kApplied}};
+  result.transaction = std::make_shared<const TransactionReply>(std::move(reply));
+  return result;
+}
+
+bool may_create_record(TransactionStep step) {
+  return has_operations(step) || step == TransactionStep::kAbort || step == TransactionStep::kFence;
+}
+
+void refuse_attempt(TransactionRecord& record, Error error) {
+  record.reply = {.state = kAborted, .error = std::move(error)};
+}
+
+Error make_lost_chunk_error(uint32_t expected_count, uint32_t actual_count) {
+  return {ErrorCode::kTimedOut,
+          fmt::format("the transaction's staged rows were discarded after {} s without a message: "
+                      "expected_chunk_count={} actual_chunk_count={}",
+                      kStagingTimeout / std::chrono::seconds(1), expected_count, actual_count)};
+}
+
+/// Returns false, and fills `reply`, if the gateway of `work` lacks DDL whose rows the tablet has.
+bool verify_catalog_time(const ExecutionContext& context, const Work& work,
+                         TransactionReply& reply) {
+  reply.error = find_stale_catalog_error(work.applied_catalog_time, context.catalog_commit_time);
+  if (reply.error) reply.timestamp = context.catalog_commit_time;
+  return !reply.error;
+}
+
+}  // namespace
+
+Error make_closed_error() { return {ErrorCode::kNotFound, "the tablet is being deleted"}; }
+
+std::optional<Error> find_stale_catalog_error(std::optional<Timestamp> applied_catalog_time,
+                                              Timestamp catalog_commit_time) {
+  if (!applied_catalog_time || *applied_catalog_time >= catalog_commit_time) return std::nullopt;
+  return Error{ErrorCode::kStaleCatalog,
+               fmt::format("a transaction with DDL has written the table: "
+                           "catalog_commit_time={} applied_catalog_time={}",
+                           catalog_commit_time, *applied_catalog_time)};
+}
+
+struct TransactionTable::Step {
+  const ExecutionContext& context;
+  const TransactionHeader& header;
+  const TabletStep& tablet_step;
+  LogIndex index;
+  Timestamp timestamp;
+  bool is_altering;
+  TransactionRecord& record;
+
+  ClientId get_coordinator_id() const { return header.id.coordinator_id; }
+  bool is_open() const { return record.reply.state == kOpen && !record.is_executing; }
+};
+
+bool TransactionTable::is_expired(ClientId coordinator_id, const TransactionRecord& record,
+                                  Timestamp log_time) const {
+  return log_time > record.expiry_time && record.reply.state != kPrepared && !record.is_executing &&
+         record.participants.get_size() == 0 && !staged_bodies_.contains(coordinator_id) &&
+         !queue_.get_reservations().contains(coordinator_id);
+}
+
+void TransactionTable::remove_expired_records(Timestamp log_time) {
+  if (log_time < next_sweep_time_) return;
+  next_sweep_time_ = add_duration(log_time, kRetryWindow / 4);
+  std::erase_if(records_,
+                [&](const auto& entry) { return is_expired(entry.first, entry.second, log_time); });
+}
+
+Result<TransactionRecord*> TransactionTable::find_record(const TransactionHeader& header,
+                                                         Timestamp timestamp) {
+  const auto [coordinator_id, sequence] = header.id;
+  auto entry = records_.find(coordinator_id);
+  if (entry != records_.end() && is_expired(coordinator_id, entry->second, timestamp)) {
+    records_.erase(entry);
+    entry = records_.end();
+  }
+  const uint64_t known_sequence = entry == records_.end() ? 0 : entry->second.sequence;
+  if (sequence < known_sequence) return nullptr;
+  const Timestamp expiry_time = add_duration(header.attempt_time, kRetryWindow);
+  if (sequence > known_sequence) {
+    if (!may_create_record(header.step) || timestamp > expiry_time) return nullptr;
+    if (entry == records_.end()) entry = records_.try_emplace(coordinator_id).first;
+    TransactionRecord& record = entry->second;
+    if (record.reply.state == kPrepared || record.is_executing) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "an earlier attempt is unfinished: sequence={} earlier_sequence={}",
+                        sequence, known_sequence);
+    }
+    forget_commit(record);
+    record = {.sequence = sequence, .expiry_time = record.expiry_time, .reply = {.state = kOpen}};
+  }
+  TransactionRecord& record = entry->second;
+  record.attempt_time = std::max(record.attempt_time, header.attempt_time);
+  record.expiry_time = std::max(record.expiry_time, expiry_time);
+  return &record;
+}
+
+Result<bool> TransactionTable::apply_step(const ExecutionContext& context,
+                                          const TransactionCommand& command, LogIndex index,
+                                          Timestamp timestamp, bool is_altering,
+                                          CommandResult& result) {
+  const TransactionStep kind = command.header.step;
+  const Result<TransactionRecord*> found = find_record(command.header, timestamp);
+  if (!found || *found == nullptr) {
+    result = found.transform([](const auto*) { return make_reply({.state = kUnknown}); });
+    return true;
+  }
+  TransactionRecord& record = **found;
+  const Step step{context, command.header, command.step, index, timestamp, is_altering, record};
+  if (kind == TransactionStep::kCommit || kind == TransactionStep::kForceCommit) {
+    if (Result<void> committed = commit_work(step); !committed) {
+      result = std::unexpected(std::move(committed).error());
+      return true;
+    }
+  } else {
+    ASSIGN_OR_RETURN(const bool is_done, dispatch_step(step));
+    if (!is_done) return false;
+  }
+  // A coordinator repeats its commit on a fenced tablet, which must not postpone the recovery.
+  if (!record.is_fenced || kind != TransactionStep::kCommit) record.last_index = index;
+  queue_.resume_parked_work(timestamp);
+  if (record.is_executing &&
+      (kind == TransactionStep::kCommit || kind == TransactionStep::kExecute)) {
+    record.waiting_indexes.push_back(index);
+    result->is_deferred = true;
+  } else {
+    TransactionReply reply = record.reply;
+    if (command.header.locks_all_keys) {
+      reply.last_write_time = context.last_write_time;
+      reply.last_row_growth_time =
+          std::max(context.restored_write_time, context.store.get_last_row_growth_time());
+    }
+    reply.is_unforgotten = kind == TransactionStep::kFence && reply.state == kCommitted &&
+                           record.participants.get_size() != 0;
+    result = make_reply(std::move(reply));
+  }
+  return true;
+}
+
+Result<bool> TransactionTable::dispatch_step(const Step& step) {
+  switch (step.header.step) {
+    case TransactionStep::kStage:
+      return !step.is_open() || stage_chunk(step);
+    case TransactionStep::kPrepare:
+      if (step.is_open()) return prepare_work(step);
+      break;
+    case TransactionStep::kExecute:
+      if (step.is_open()) enqueue_local_work(step);
+      break;
+    case TransactionStep::kAbort:
+      abort_attempt(step);
+      break;
+    case TransactionStep::kFence:
+      step.record.is_fenced = true;
+      if (step.is_open()) step.record.reply.state = kAborted;
+      break;
+    case TransactionStep::kForget:
+      forget_commit(step.record);
+      break;
+    case TransactionStep::kRelease:
+      queue_.remove_reservation(step.get_coordinator_id());
+      if (!step.header.keeps_staged_chunks) staged_bodies_.erase(step.get_coordinator_id());
+      break;
+    default:
+      break;
+  }
+  return true;
+}
+
+bool TransactionTable::stage_chunk(const Step& step) {
+  if (step.context.mode == ApplyMode::kMustNotBlock) return false;
+  if (step.timestamp >= close_time_) {
+    refuse_attempt(step.record, make_closed_error());
+    return true;
+  }
+  TransactionBody& body = staged_bodies_[step.get_coordinator_id()];
+  if (body.first_sequence != step.header.first_sequence) {
+    body = {.first_sequence = step.header.first_sequence};
+  }
+  const uint32_t chunk_index = step.tablet_step.staged_chunk_count;
+  if (chunk_index == body.staged_chunk_count) {
+    has_unwritten_chunk_ = !body.stage_chunk(step.context, step.index, step.tablet_step);
+    if (has_unwritten_chunk_) return false;
+  } else if (chunk_index > body.staged_chunk_count) {
+    refuse_attempt(step.record, make_lost_chunk_error(chunk_index, body.staged_chunk_count));
+  }
+  return true;
+}
+
+std::optional<Work> TransactionTable::make_work(const Step& step) {
+  Work work = make_transaction_work(step.header);
+  if (auto staged = staged_bodies_.extract(step.get_coordinator_id());
+      staged && staged.mapped().first_sequence == step.header.first_sequence) {
+    work.body = std::move(staged.mapped());
+  }
+  if (step.timestamp >= close_time_) {
+    refuse_attempt(step.record, make_closed_error());
+    return std::nullopt;
+  }
+  if (work.body.staged_chunk_count != step.tablet_step.staged_chunk_count) {
+    refuse_attempt(step.record, make_lost_chunk_error(step.tablet_step.staged_chunk_count,
+                                                      work.body.staged_chunk_count));
+    return std::nullopt;
+  }
+  work.body.reports_row_outcomes = step.header.reports_row_outcomes;
+  work.body.add_last_chunk(step.tablet_step);
+  const int64_t counted_bytes = std::min(static_cast<int64_t>(work.body.get_size_bytes()),
+                                         kMaxRecordDuration / kRecordDurationPerByte);
+  // The next slice of the same entry must find the record again.
+  step.record.expiry_time =
+      std::max({step.record.expiry_time, step.timestamp,
+                add_duration(step.header.attempt_time, counted_bytes * kRecordDurationPerByte)});
+  return work;
+}
+
+void TransactionTable::retain_staged_chunks(Work work) {
+  if (work.body.staged_chunk_count == 0) return;
+  work.body.remove_last_chunk();
+  staged_bodies_[work.id.coordinator_id] = std::move(work.body);
+}
+
+Result<bool> TransactionTable::verify_work(const ExecutionContext& context, const Work& work,
+                                           Timestamp timestamp, TransactionReply& reply) {
+  if (context.discards_writes && work.needs_verification) {
+    // Nothing but its rows and its reply depends on the result of a transaction with one tablet.
+    end_dry_run();
+    return true;
+  }
+  if (context.discards_writes && work.body.has_checked_rows) {
+    return make_error(ErrorCode::kDiskFull,
+                      "a vote of the dropped tablet needs its discarded rows");
+  }
+  if (dry_run_ == nullptr) dry_run_ = std::make_unique<DryRun>(work.id, timestamp);
+  ASSIGN_OR_RETURN(const bool is_done, dry_run_->verify_operations(context, work.body, reply));
+  if (is_done || context.mode == ApplyMode::kMustNotBlock) end_dry_run();
+  return is_done;
+}
+
+void TransactionTable::end_dry_run() {
+  dry_run_.reset();
+  abort_search_.reset();
+}
+
+std::optional<RunningWork> TransactionTable::find_running_work() const {
+  if (const auto* executable = queue_.find_executable_work()) {
+    const Work& work = executable->second;
+    return RunningWork{work.id, work.write_index, work.needs_verification,
+                       work.body.staged_chunk_count != 0};
+  }
+  if (dry_run_ == nullptr) return std::nullopt;
+  const TransactionId id = dry_run_->get_transaction_id();
+  return RunningWork{.transaction_id = id,
+                     .is_dry_run = true,
+                     .has_staged_chunks = staged_bodies_.contains(id.coordinator_id)};
+}
+
+void TransactionTable::skip_aborted_dry_run(std::span<const LogEntry> later_entries) {
+  if (abort_search_ == nullptr || !abort_search_->find_abort(later_entries)) return;
+  // The prepare has no effect on an attempt that is not open.
+  records_.at(dry_run_->get_transaction_id().coordinator_id).reply = {.state = kAborted};
+  end_dry_run();
+}
+
+Result<bool> TransactionTable::prepare_work(const Step& step) {
+  if (step.context.mode == ApplyMode::kMustNotBlock && step.tablet_step.staged_chunk_count != 0) {
+    return false;
+  }
+  std::optional<Work> work = make_work(step);
+  if (!work) return true;
+  TransactionReply reply{.state = kAborted};
+  if (dry_run_ == nullptr && (step.is_altering || queue_.has_conflict(*work))) {
+    reply.error = Error{ErrorCode::kConflict, "concurrent work uses the same rows"};
+  } else if (verify_catalog_time(step.context, *work, reply)) {
+    ASSIGN_OR_RETURN(const bool is_done, verify_work(step.context, *work, step.timestamp, reply));
+    if (!is_done) {
+      if (dry_run_ != nullptr && abort_search_ == nullptr) {
+        abort_search_ =
+            std::make_unique<AbortSearch>(queue_, *work, step.index, step.record.expiry_time);
+      }
+      retain_staged_chunks(*std::move(work));
+      return false;
+    }
+  }
+  if (reply.error || reply.rejection) {
+    step.record.reply = std::move(reply);
+    retain_staged_chunks(*std::move(work));
+    return true;
+  }
+  step.record.reply = {.state = kPrepared, .timestamp = step.timestamp};
+  step.record.participants = SharedBytes(std::string(step.tablet_step.participants.get_view()));
+  queue_.remove_reservation(step.get_coordinator_id());
+  queue_.add_prepared_work(step.timestamp, *std::move(work));
+  return true;
+}
+
+void TransactionTable::enqueue_local_work(const Step& step) {
+  std::optional<Work> work = make_work(step);
+  queue_.remove_reservation(step.get_coordinator_id());
+  if (!work) return;
+  work->needs_verification = true;
+  step.record.is_executing = true;
+  queue_.add_local_work(step.timestamp, *std::move(work));
+}
+
+Result<void> TransactionTable::commit_work(const Step& step) {
+  TransactionRecord& record = step.record;
+  if (record.reply.state != kPrepared) return {};
+  if (record.is_fenced && step.header.step == TransactionStep::kCommit) return {};
+  const Timestamp prepare_time = record.reply.timestamp;
+  const Timestamp commit_time = step.header.timestamp;
+  if (commit_time < prepare_time || commit_time >= step.timestamp) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the commit timestamp is out of range: commit={} prepare={} entry={}",
+                      commit_time, prepare_time, step.timestamp);
+  }
+  Work work = queue_.take_prepared_work(prepare_time);
+  if (work.body.removes_tablet) close_tablet(commit_time);
+  queue_.add_committed_work(commit_time, std::move(work));
+  max_commit_time_ = std::max(max_commit_time_, commit_time);
+  record.reply = {.state = kCommitted, .timestamp = commit_time};
+  record.is_executing = true;
+  if (record.participants.get_size() != 0) ++unforgotten_count_;
+  return {};
+}
+
+void TransactionTable::abort_attempt(const Step& step) {
+  TransactionRecord& record = step.record;
+  if (record.reply.state == kCommitted || record.is_executing) return;
+  if (record.reply.state == kPrepared) {
+    retain_staged_chunks(queue_.take_prepared_work(record.reply.timestamp));
+    record.participants = {};
+  }
+  record.reply.state = kAborted;
+  if (!step.header.keeps_staged_chunks) staged_bodies_.erase(step.get_coordinator_id());
+  record.reply.is_contended = false;
+  if (step.tablet_step.operations.get_size() == 0) {
+    return queue_.remove_reservation(step.get_coordinator_id());
+  }
+  const Work& reservation = queue_.add_reservation(
+      {.id = step.header.id,
+       .age = step.header.timestamp,
+       .reserved_keys = SharedBytes(std::string(step.tablet_step.operations.get_view()))});
+  record.reply.is_contended = step.is_altering || queue_.has_conflict(reservation);
+  record.reply.preceding_reservation_count = queue_.count_preceding_reservations(reservation);
+}
+
+void TransactionTable::forget_commit(TransactionRecord& record) {
+  if (record.reply.state != kCommitted || record.participants.get_size() == 0) return;
+  record.participants = {};
+  --unforgotten_count_;
+}
+
+Result<bool> TransactionTable::execute_chunk(const ExecutionContext& context,
+                                             std::vector<DeferredResult>& results) {
+  auto& [position, work] = *queue_.find_executable_work();
+  const Timestamp timestamp = position.first;
+  TransactionRecord& record = records_.at(work.id.coordinator_id);
+  if (work.needs_verification) {
+    TransactionReply reply{.timestamp = timestamp};
+    if (timestamp >= close_time_) {
+      reply.error = make_closed_error();
+    } else if (verify_catalog_time(context, work, reply)) {
+      ASSIGN_OR_RETURN(const bool is_done, verify_work(context, work, timestamp, reply));
+      if (!is_done) return false;
+    }
+    work.needs_verification = false;
+    reply.state = reply.error || reply.rejection ? kAborted : kCommitted;
+    record.reply = std::move(reply);
+  }
+  if (record.reply.state == kCommitted && !context.discards_writes) {
+    ASSIGN_OR_RETURN(const bool is_done, work.body.execute_chunk(context, timestamp, record.reply));
+    if (!is_done || !work.body.is_executed()) return is_done;
+  }
+  queue_.take_executable_work();
+  record.is_executing = false;
+  for (const LogIndex index : record.waiting_indexes) {
+    results.push_back({index, make_reply(record.reply)});
+  }
+  record.waiting_indexes.clear();
+  return true;
+}
+
+std::vector<UnresolvedTransaction> TransactionTable::list_unresolved(Timestamp commit_bound) const {
+  using Kind = UnresolvedTransaction::Kind;
+  std::vector<UnresolvedTransaction> transactions;
+  const auto add_transaction = [&](Kind kind, ClientId coordinator_id) {
+    const TransactionRecord& record = records_.at(coordinator_id);
+    transactions.push_back({kind,
+                            {coordinator_id, record.sequence},
+                            record.attempt_time,
+                            record.last_index,
+                            record.is_fenced,
+                            record.participants});
+  };
+  for (const Work& work : queue_.get_prepared_work() | std::views::values) {
+    add_transaction(Kind::kPrepared, work.id.coordinator_id);
+  }
+  for (const ClientId id : queue_.get_reservations() | std::views::keys) {
+    add_transaction(Kind::kReserved, id);
+  }
+  for (const ClientId id : staged_bodies_ | std::views::keys) add_transaction(Kind::kStaged, id);
+  if (!commit_bound || unforgotten_count_ == 0) return transactions;
+  for (const auto& [id, record] : records_) {
+    if (record.reply.state == kCommitted && record.participants.get_size() != 0 &&
+        record.attempt_time < commit_bound) {
+      add_transaction(Kind::kCommitted, id);
+    }
+  }
+  return transactions;
+}
+
+size_t TransactionTable::get_memory_bytes() const {
+  // The estimate includes the map's node and a typical reply and participant list.
+  constexpr size_t kRecordBytes = sizeof(TransactionRecord) + 200;
+  size_t size_bytes = records_.size() * kRecordBytes;
+  for (const TransactionBody& body : staged_bodies_ | std::views::values) {
+    size_bytes += body.get_memory_bytes();
+  }
+  return size_bytes;
+}
+
+std::vector<StagingFile> TransactionTable::list_staging_files() const {
+  std::vector<StagingFile> files;
+  const auto add_file = [&](const TransactionBody& body) {
+    if (body.file.size_bytes != 0) files.push_back(body.file);
+  };
+  for (const TransactionBody& body : staged_bodies_ | std::views::values) add_file(body);
+  queue_.visit_work([&](const Work& work) { add_file(work.body); });
+  return files;
+}
+
+}  // namespace nyala

@@ -1,0 +1,147 @@
+// A tablet's part in atomic commits: what each TransactionStep in its log means.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "tablet/apply/abort_search.h"
+#include "tablet/apply/dry_run.h"
+#include "tablet/apply/work_queue.h"
+#include "tablet/tablet_command.h"
+
+namespace nyala {
+
+/// What a tablet knows of a coordinator's latest attempt.
+struct TransactionRecord {
+  uint64_t sequence = 0;
+  Timestamp attempt_time;
+  /// Until then the record stays, whatever its state.
+  Timestamp expiry_time;
+  /// Of the last step, so that an observer can tell whether the coordinator is active.
+  LogIndex last_index;
+  TransactionReply reply;
+  /// Set while another participant may need this one's decision, or this one needs another's.
+  SharedBytes participants;
+  bool is_fenced = false;
+  /// Its work is ordered or parked.
+  bool is_executing = false;
+  /// The entries whose reply follows the execution. Not saved, since proposals end with a process.
+  std::vector<LogIndex> waiting_indexes;
+};
+
+/// State that only a message can end. Without the coordinator, the tablet's leader must send it.
+struct UnresolvedTransaction {
+  enum class Kind : uint8_t { kPrepared, kCommitted, kReserved, kStaged };
+
+  Kind kind;
+  TransactionId id;
+  Timestamp attempt_time;
+  LogIndex last_index;
+  bool is_fenced = false;
+  /// See TabletStep::participants.
+  SharedBytes participants;
+};
+
+struct RunningWork {
+  /// As in Work.
+  TransactionId transaction_id;
+  LogIndex write_index;
+  bool is_dry_run = false;
+  bool has_staged_chunks = false;
+
+  friend bool operator==(const RunningWork&, const RunningWork&) = default;
+};
+
+/// Every answer is a function of the log. Not thread-safe.
+/// Invariant: a record is kPrepared if and only if the queue has its prepared work.
+class TransactionTable {
+ public:
+  /// Sets `result`, or returns false without an effect if it would have to block or if the slice
+  /// ends. The next call must then repeat the step. While `is_altering`, every vote is a conflict,
+  /// so that the prepared transactions drain.
+  Result<bool> apply_step(const ExecutionContext& context, const TransactionCommand& command,
+                          LogIndex index, Timestamp timestamp, bool is_altering,
+                          CommandResult& result);
+  /// Executes one chunk of the queue's executable work, which must be a transaction. Returns false
+  /// if it would have to block or if the slice ends.
+  Result<bool> execute_chunk(const ExecutionContext& context, std::vector<DeferredResult>& results);
+  /// Frees memory. Visits the records at most four times per kRetryWindow of log time.
+  void remove_expired_records(Timestamp log_time);
+
+  /// From `timestamp` on, the tablet takes no new work, because it is being deleted.
+  void close_tablet(Timestamp timestamp) { close_time_ = std::min(close_time_, timestamp); }
+  Timestamp get_close_time() const { return close_time_; }
+  /// Returns the greatest timestamp that a decision in this log has committed.
+  Timestamp get_max_commit_time() const { return max_commit_time_; }
+
+  /// Returns the dry run or the executable work that must finish before the next entry.
+  std::optional<RunningWork> find_running_work() const;
+  /// Returns the index of the first entry that skip_aborted_dry_run needs, or zero.
+  LogIndex get_abort_search_index() const {
+    return abort_search_ != nullptr ? abort_search_->get_next_index() : LogIndex{};
+  }
+  /// Makes the unfinished prepare vote no if `later_entries`, which must be committed, show that
+  /// its vote has no effect. Only the replies to its steps then differ between replicas.
+  void skip_aborted_dry_run(std::span<const LogEntry> later_entries);
+
+  WorkQueue& get_queue() { return queue_; }
+  const WorkQueue& get_queue() const { return queue_; }
+  /// Includes the commits whose attempt_time is below `commit_bound`.
+  std::vector<UnresolvedTransaction> list_unresolved(Timestamp commit_bound) const;
+  /// The number of commits that other participants may still ask about.
+  size_t get_unforgotten_count() const { return unforgotten_count_; }
+  bool has_staged_chunks() const { return !staged_bodies_.empty(); }
+  /// The next entry stages a chunk, and its last write failed.
+  bool has_unwritten_chunk() const { return has_unwritten_chunk_; }
+  bool has_records() const { return !records_.empty(); }
+  /// Excludes the queue.
+  size_t get_memory_bytes() const;
+  std::vector<StagingFile> list_staging_files() const;
+
+ private:
+  friend struct SavedTransactions;
+
+  struct Step;
+
+  bool is_expired(ClientId coordinator_id, const TransactionRecord& record,
+                  Timestamp log_time) const;
+  /// Returns null if the step is to be answered with kUnknown.
+  Result<TransactionRecord*> find_record(const TransactionHeader& header, Timestamp timestamp);
+  Result<bool> dispatch_step(const Step& step);
+  bool stage_chunk(const Step& step);
+  /// Returns nothing, and aborts the attempt, if the tablet is closed or lacks a staged chunk.
+  std::optional<Work> make_work(const Step& step);
+  Result<bool> prepare_work(const Step& step);
+  /// Starts or continues dry_run_. See DryRun::verify_operations.
+  Result<bool> verify_work(const ExecutionContext& context, const Work& work, Timestamp timestamp,
+                           TransactionReply& reply);
+  void end_dry_run();
+  void enqueue_local_work(const Step& step);
+  Result<void> commit_work(const Step& step);
+  void abort_attempt(const Step& step);
+  void forget_commit(TransactionRecord& record);
+  /// Takes back the staged chunks of `work`, for another attempt.
+  void retain_staged_chunks(Work work);
+
+  std::map<ClientId, TransactionRecord> records_;
+  /// The chunks that no work in the queue owns.
+  std::map<ClientId, TransactionBody> staged_bodies_;
+  bool has_unwritten_chunk_ = false;
+  WorkQueue queue_;
+  /// Set between its slices. It belongs to the next entry, or to the executable work.
+  std::unique_ptr<DryRun> dry_run_;
+  /// Set while dry_run_ is that of a prepare.
+  std::unique_ptr<AbortSearch> abort_search_;
+  Timestamp max_commit_time_;
+  Timestamp close_time_ = kMaxTimestamp;
+  size_t unforgotten_count_ = 0;
+  Timestamp next_sweep_time_;
+};
+
+/// The error of work that a closed tablet refuses. It makes clients reload their routes.
+Error make_closed_error();
+/// Returns the refusal of a gateway that lacks DDL whose rows the tablet has, or nothing.
+std::optional<Error> find_stale_catalog_error(std::optional<Timestamp> applied_catalog_time,
+                                              Timestamp catalog_commit_time);
+
+}  // namespace nyala

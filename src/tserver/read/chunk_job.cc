@@ -1,0 +1,224 @@
+#include "tserver/read/chunk_job.h"
+
+#include <algorithm>
+
+#include "common/limits.h"
+#include "exec/plan/key_selection.h"
+#include "exec/plan/plan_codec.h"
+#include "exec/plan/plan_validation.h"
+
+namespace nyala {
+namespace {
+
+constexpr size_t kMaxTargetBytes = 32 << 20;
+constexpr size_t kMaxIntervalRowCount = 1 << 20;
+/// The guess for the first interval.
+constexpr size_t kBytesPerValue = 12;
+/// An interval that returns more than this, or than twice the target, is repeated with fewer rows.
+constexpr size_t kMinIntervalLimitBytes = 4 << 20;
+/// An interval of one row may return this much under any memory limit, so that every row is
+/// readable.
+constexpr size_t kMinRowLimitBytes = kMaxRowBytes + (2 << 20);
+/// A selective plan responds after this much work, even if its chunk is small.
+constexpr Duration kMaxCpuTime = std::chrono::milliseconds(200);
+constexpr size_t kStepBlockCount = 8;
+
+/// The part of a KeySelection within [start key, end).
+struct KeyInterval {
+  std::vector<KeyRange> ranges;
+  std::vector<std::string> keys;
+  /// Empty if nothing is selected after this interval.
+  std::string end;
+
+  bool is_empty() const { return ranges.empty() && keys.empty(); }
+};
+
+KeyInterval select_keys(const std::vector<std::string>& keys, const TabletDescriptor& descriptor,
+                        const std::string& start_key, size_t row_count) {
+  KeyInterval interval;
+  for (auto key = std::ranges::lower_bound(keys, start_key); key != keys.end(); ++key) {
+    if (!descriptor.contains_key(*key)) continue;
+    if (interval.keys.size() == row_count) {
+      interval.end = *key;
+      break;
+    }
+    interval.keys.push_back(*key);
+  }
+  return interval;
+}
+
+Result<KeyInterval> select_ranges(const std::vector<KeyRange>& ranges,
+                                  const TabletSnapshot& snapshot, const std::string& start_key,
+                                  size_t row_count) {
+  const auto ends_by = [](const KeyRange& range, const std::string& key) {
+    return !range.upper.empty() && range.upper <= key;
+  };
+  auto range = std::ranges::partition_point(
+      ranges, [&](const KeyRange& candidate) { return ends_by(candidate, start_key); });
+  KeyInterval interval;
+  if (range == ranges.end()) return interval;
+  const std::string& lower = std::max(start_key, range->lower);
+  ASSIGN_OR_RETURN(const std::string end, snapshot.find_chunk_end(lower, row_count));
+  for (; range != ranges.end() && (end.empty() || range->lower < end); ++range) {
+    interval.ranges.push_back(
+        {std::max(lower, range->lower), end.empty() || ends_by(*range, end) ? range->upper : end});
+  }
+  if (!ends_by(ranges.back(), end)) interval.end = end;
+  return interval;
+}
+
+/// A stream that has not ended with its first chunk is a long scan.
+TaskPriority choose_priority(const ReadChunkRequest& request) {
+  return std::ranges::all_of(request.start_keys, &std::string::empty) ? TaskPriority::kShortScan
+                                                                      : TaskPriority::kLongScan;
+}
+
+class ChunkJob final : public ReadJob {
+ public:
+  ChunkJob(ReadResources& resources, ReadInput input, ReadChunkRequest request)
+      : ReadJob(resources, std::move(input), choose_priority(request)),
+        request_(std::move(request)),
+        target_bytes_(std::clamp<size_t>(
+            request_.target_bytes, 1,
+            std::min(kMaxTargetBytes, resources.memory.get_limit_bytes() / 80))) {}
+
+ private:
+  class Worker;
+
+  std::string_view get_encoded_plan() const override { return request_.scan.plan.get_view(); }
+  Result<std::unique_ptr<ReadWorker>> prepare_job() override;
+
+  Result<std::string> encode_response() override {
+    const ReadInput& input = get_input();
+    return encode_message(ReadChunkResponse{input.server_clock, input.snapshot, std::move(chunks_),
+                                            input.errors, input.catalog_commit_time});
+  }
+
+  const ReadChunkRequest request_;
+  const size_t target_bytes_;
+  std::shared_ptr<const CompiledPlan> plan_;
+  KeySelection selection_;
+  /// One per target.
+  std::vector<TabletChunk> chunks_;
+};
+
+class ChunkJob::Worker final : public ReadWorker {
+ public:
+  Worker(ChunkJob& job, size_t interval_row_count)
+      : job_(job), interval_row_count_(interval_row_count) {}
+
+  Result<bool> run_step() override {
+    const ReadTarget& target = job_.get_input().targets[target_index_];
+    Result<bool> is_interval_read = read_interval(target);
+    if (!is_interval_read) {
+      if (is_interval_read.error().code != ErrorCode::kLimitExceeded || interval_row_count_ == 1) {
+        return job_.attribute_error(target, std::move(is_interval_read).error());
+      }
+      cursor_.reset();
+      interval_row_count_ = std::max<size_t>(1, interval_row_count_ / 8);
+      return false;
+    }
+    if (!*is_interval_read) return false;
+    finish_interval();
+    return target_index_ == job_.chunks_.size() || response_bytes_ >= job_.target_bytes_ ||
+           job_.get_cpu_time() >= kMaxCpuTime;
+  }
+
+  size_t get_size_bytes() const override {
+    return response_bytes_ + (executor_ ? executor_->get_size_bytes() : 0);
+  }
+  size_t get_scratch_bytes() const override {
+    return executor_ ? executor_->get_scratch_bytes() : 0;
+  }
+
+ private:
+  /// Returns true at the end of the interval.
+  Result<bool> read_interval(const ReadTarget& target) {
+    if (!cursor_) {
+      const KeySelection& selection = job_.selection_;
+      const std::string& start_key = *job_.chunks_[target_index_].next_key;
+      if (selection.keys) {
+        interval_ =
+            select_keys(*selection.keys, *target.descriptor, start_key, interval_row_count_);
+      } else {
+        ASSIGN_OR_RETURN(interval_, select_ranges(selection.ranges, *target.snapshot, start_key,
+                                                  interval_row_count_));
+      }
+      executor_.emplace(
+          job_.plan_, interval_row_count_ == 1
+                          ? std::max(job_.get_resources().get_max_state_bytes(), kMinRowLimitBytes)
+                          : std::max(kMinIntervalLimitBytes, 2 * job_.target_bytes_));
+      if (interval_.is_empty()) return true;
+      cursor_ = target.snapshot->open_cursor({interval_.ranges, interval_.keys});
+    }
+    ASSIGN_OR_RETURN(
+        const ScanProgress progress,
+        executor_->consume_blocks(*cursor_, job_.get_step_block_count(kStepBlockCount)));
+    return progress != ScanProgress::kPaused;
+  }
+
+  void finish_interval() {
+    cursor_.reset();
+    TabletChunk& chunk = job_.chunks_[target_index_];
+    job_.add_counters(executor_->get_counters());
+    const ColumnBatch rows = executor_->take_rows();
+    std::string encoded_rows;
+    if (rows.row_count != 0) {
+      encoded_rows.reserve(nyala::get_size_bytes(rows));
+      ByteWriter writer(encoded_rows);
+      write_column_batch(writer, rows);
+    }
+    const size_t interval_bytes = encoded_rows.size();
+    response_bytes_ += interval_bytes;
+    if (rows.row_count != 0) chunk.batches.emplace_back(std::move(encoded_rows));
+    if (interval_.end.empty()) {
+      chunk.next_key.reset();
+      ++target_index_;
+      return;
+    }
+    chunk.next_key = std::move(interval_.end);
+    // The next interval should fill the rest of the response.
+    const size_t remaining_bytes =
+        job_.target_bytes_ - std::min(job_.target_bytes_, response_bytes_);
+    const size_t scaled_row_count = interval_row_count_ * remaining_bytes / (interval_bytes + 1);
+    interval_row_count_ = std::min({scaled_row_count + scaled_row_count / 8 + 1,
+                                    interval_row_count_ * 8, kMaxIntervalRowCount});
+  }
+
+  ChunkJob& job_;
+  size_t target_index_ = 0;
+  size_t interval_row_count_;
+  size_t response_bytes_ = 0;
+  KeyInterval interval_;
+  std::optional<ScanExecutor> executor_;
+  std::unique_ptr<BlockCursor> cursor_;
+};
+
+Result<std::unique_ptr<ReadWorker>> ChunkJob::prepare_job() {
+  const std::vector<ReadTarget>& targets = get_input().targets;
+  const Schema& schema = targets.front().snapshot->get_schema();
+  ASSIGN_OR_RETURN(ScanPlan plan, decode_scan_plan(request_.scan.plan.get_view()));
+  if (!is_streaming_plan(plan)) {
+    return make_error(ErrorCode::kInvalidArgument, "a row stream cannot aggregate or sort");
+  }
+  plan.limit.reset();
+  estimate_memory(get_referenced_columns(plan), /*reads_keys=*/true, target_bytes_);
+  const size_t row_bytes = std::max(kBytesPerValue * std::max<size_t>(1, plan.projections.size()),
+                                    get_block_bytes() / kMaxBlockRows);
+  ASSIGN_OR_RETURN(plan_, compile_scan_plan(std::move(plan), schema));
+  selection_ = derive_key_selection(get_scan_plan(*plan_), schema);
+  for (const ReadTarget& target : targets) {
+    chunks_.push_back({target.tablet_id, request_.start_keys[target.request_index]});
+  }
+  return std::make_unique<Worker>(
+      *this, std::clamp<size_t>(target_bytes_ / row_bytes, 1, kMaxIntervalRowCount));
+}
+
+}  // namespace
+
+std::shared_ptr<ReadJob> create_chunk_job(ReadResources& resources, ReadInput input,
+                                          ReadChunkRequest request) {
+  return std::make_shared<ChunkJob>(resources, std::move(input), std::move(request));
+}
+
+}  // namespace nyala

@@ -1,0 +1,327 @@
+#include "tserver/read/read_job.h"
+
+#include <algorithm>
+
+#include "exec/plan/plan_codec.h"
+#include "tablet/empty_snapshot.h"
+#include "tserver/tablet_registry.h"
+
+namespace nyala {
+namespace {
+
+/// A job yields to lighter ones that start within this multiple of its CPU time.
+constexpr int kDueTimeFactor = 4;
+constexpr Duration kMaxTaskCpuTime = std::chrono::milliseconds(2);
+/// Ends a task whose steps wait for the disk, and so use little CPU time.
+constexpr size_t kMaxTaskStepCount = 64;
+/// A job below this size is never rejected because of the memory of other jobs.
+constexpr size_t kSmallJobBytes = 256 << 10;
+constexpr size_t kBytesPerColumn = kMaxBlockRows * sizeof(int64_t);
+/// A block is in memory as read from its file, as decoded, and in intermediate values.
+constexpr size_t kBlockCopyCount = 3;
+constexpr size_t kMaxStepBytes = 4 << 20;
+/// A smaller encoded plan is decoded without a reservation.
+constexpr size_t kLargePlanBytes = 16 << 10;
+
+size_t find_max_string_bytes(std::span<const ReadTarget> targets) {
+  size_t string_bytes = 0;
+  for (const ReadTarget& target : targets) {
+    string_bytes = std::max(string_bytes, target.snapshot->get_block_string_bytes());
+  }
+  return string_bytes;
+}
+
+}  // namespace
+
+void ReadJob::start_job(OutcomeCallback on_done) {
+  on_done_ = std::move(on_done);
+  // A refusal must not wait in the queue of an overloaded executor.
+  if (input_.targets.empty()) return finish_job();
+  if (input_.runs_on_event_loop) return run_on_event_loop();
+  ++worker_count_;
+  submit_worker({});
+}
+
+void ReadJob::run_on_event_loop() {
+  ++worker_count_;
+  WorkerState state;
+  Result<bool> is_finished = false;
+  if (resources_.memory.is_exhausted()) {
+    is_finished = make_error(ErrorCode::kResourceExhausted, "the read must wait for memory");
+  } else if (get_encoded_plan().size() >= kLargePlanBytes) {
+    is_finished = make_error(ErrorCode::kUnavailable, "the plan is too large for the event loop");
+  } else if (Result<bool> started = start_first_worker(state); !started) {
+    is_finished = std::unexpected(std::move(started).error());
+  }
+  while (!is_finished.value_or(true)) is_finished = run_step(state);
+  finish_worker(std::move(state.worker), std::move(is_finished));
+}
+
+void ReadJob::add_worker(std::unique_ptr<ReadWorker> worker) {
+  if (!resources_.memory.try_reserve_spare_bytes(get_worker_bytes())) return;
+  added_bytes_ += get_worker_bytes();
+  ++worker_count_;
+  submit_worker(make_worker_state(std::move(worker)));
+}
+
+MonotonicTime ReadJob::get_due_time() const {
+  Duration cpu_time = get_cpu_time() + Duration(remaining_nanoseconds_.load());
+  if (get_priority() == TaskPriority::kShortScan) cpu_time = std::min(cpu_time, kShortScanCpuTime);
+  return start_time_ + kDueTimeFactor * cpu_time;
+}
+
+ReadQueue& ReadJob::get_queue() const {
+  return get_priority() == TaskPriority::kShortScan ? resources_.short_queue
+                                                    : resources_.long_queue;
+}
+
+bool ReadJob::is_executor_saturated() const {
+  return get_queue().get_waiting_count() >=
+         resources_.environment.get_executor().get_thread_count();
+}
+
+void ReadJob::submit_worker(WorkerState state) {
+  get_queue().submit_task(get_due_time(),
+                          [self = shared_from_this(), state = std::move(state)] mutable {
+                            self->run_worker(std::move(state));
+                          });
+}
+
+void ReadJob::run_worker(WorkerState state) {
+  // Reading this clock is a system call, so a job of one step does it only twice.
+  const Executor& executor = resources_.environment.get_executor();
+  const Duration task_start = executor.get_thread_cpu_time();
+  Duration step_start = task_start;
+  if (!state.worker) {
+    Result<bool> is_started = start_first_worker(state);
+    if (!is_started) return finish_worker(nullptr, std::move(is_started));
+    if (!*is_started || (state.worker && !reserve_memory(state))) return;
+  }
+  for (size_t step = 1;; ++step) {
+    Result<bool> is_finished = run_step(state);
+    const bool has_more_steps = !is_finished.value_or(true);
+    if (!has_more_steps) finish_worker(std::move(state.worker), std::move(is_finished));
+    const Duration step_end = executor.get_thread_cpu_time();
+    cpu_nanoseconds_ += (step_end - std::exchange(step_start, step_end)).count();
+    if (has_more_steps && step < kMaxTaskStepCount && step_end - task_start < kMaxTaskCpuTime) {
+      continue;
+    }
+    resources_.metrics.scan_cpu_seconds.Increment(convert_to_seconds(step_end - task_start));
+    if (has_more_steps) submit_worker(std::move(state));
+    return;
+  }
+}
+
+void ReadJob::finish_worker(std::unique_ptr<ReadWorker> worker, Result<bool> last_step) {
+  if (!last_step) {
+    const std::scoped_lock lock(failure_mutex_);
+    if (!error_) error_ = std::move(last_step).error();
+    has_failed_ = true;
+  }
+  worker.reset();
+  if (--worker_count_ == 0) finish_job();
+}
+
+Result<void> ReadJob::check_call() const {
+  if (is_cancelled()) {
+    return make_error(ErrorCode::kCancelled, "the client has cancelled the read or disconnected");
+  }
+  if (resources_.environment.get_loop().get_monotonic_time() >= input_.deadline) {
+    return make_error(ErrorCode::kTimedOut, "the read did not finish within its timeout");
+  }
+  return {};
+}
+
+Result<bool> ReadJob::start_first_worker(WorkerState& state) {
+  RETURN_IF_ERROR(check_call());
+  if (plan_bytes_ == 0) {
+    open_snapshots();
+    if (input_.targets.empty()) return true;
+    ASSIGN_OR_RETURN(const bool is_reserved, reserve_plan_memory());
+    if (!is_reserved) return false;
+  }
+  ASSIGN_OR_RETURN(std::unique_ptr<ReadWorker> worker, prepare_job());
+  state = input_.runs_on_event_loop ? WorkerState{.worker = std::move(worker)}
+                                    : make_worker_state(std::move(worker));
+  return true;
+}
+
+Result<bool> ReadJob::reserve_plan_memory() {
+  if (get_encoded_plan().size() < kLargePlanBytes) return true;
+  ASSIGN_OR_RETURN(const size_t plan_bytes, estimate_plan_bytes(get_encoded_plan()));
+  if (plan_bytes <= ReadMemory::kSmallReservationBytes) return true;
+  if (plan_bytes > resources_.get_max_plan_bytes()) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the scan's constants and keys need {} bytes, and the server's memory limit "
+                      "allows {}",
+                      plan_bytes, resources_.get_max_plan_bytes());
+  }
+  // A second wait could deadlock, so this also covers the largest block, whichever columns are
+  // read.
+  plan_bytes_ = plan_bytes;
+  reserved_bytes_ = plan_bytes + kBlockCopyCount * find_max_string_bytes(input_.targets);
+  return resources_.memory.reserve_bytes(reserved_bytes_,
+                                         [self = shared_from_this()] { self->submit_worker({}); });
+}
+
+Result<bool> ReadJob::run_step(WorkerState& state) {
+  if (has_failed_ || !state.worker) return true;
+  RETURN_IF_ERROR(check_call());
+  ASSIGN_OR_RETURN(const bool is_finished, state.worker->run_step());
+  if (account_memory(state) && !is_finished) RETURN_IF_ERROR(check_memory());
+  return is_finished;
+}
+
+void ReadJob::estimate_memory(std::span<const ColumnId> columns, bool reads_keys,
+                              size_t result_bytes) {
+  const Schema& schema = input_.targets.front().snapshot->get_schema();
+  const auto has_strings = [&](ColumnId id) {
+    const ColumnSchema* column = schema.find_column(id);
+    return column != nullptr && get_physical_type(column->type) == PhysicalType::kBytes;
+  };
+  size_t string_bytes = 0;
+  if (std::ranges::any_of(columns, has_strings) ||
+      (reads_keys && std::ranges::any_of(schema.key_columns, has_strings))) {
+    string_bytes = find_max_string_bytes(input_.targets);
+  }
+  block_bytes_ = string_bytes + std::max<size_t>(columns.size(), 1) * kBytesPerColumn;
+  result_bytes_ = result_bytes;
+}
+
+size_t ReadJob::get_step_block_count(size_t max_count) const {
+  return std::clamp<size_t>(kMaxStepBytes / block_bytes_, 1, max_count);
+}
+
+size_t ReadJob::get_worker_bytes() const {
+  return kBlockCopyCount * block_bytes_ + 2 * result_bytes_;
+}
+
+ReadJob::WorkerState ReadJob::make_worker_state(std::unique_ptr<ReadWorker> worker) const {
+  return {.worker = std::move(worker),
+          .state_bytes = result_bytes_ + block_bytes_ / 2,
+          .scratch_bytes = block_bytes_};
+}
+
+bool ReadJob::reserve_memory(WorkerState& state) {
+  if (plan_bytes_ != 0) {
+    const size_t excess_bytes =
+        std::max(plan_bytes_ + get_worker_bytes(), reserved_bytes_) - reserved_bytes_;
+    added_bytes_ += excess_bytes;
+    resources_.memory.add_bytes(excess_bytes);
+    return true;
+  }
+  reserved_bytes_ = get_worker_bytes();
+  waiting_worker_ = std::move(state);
+  const bool is_reserved = resources_.memory.reserve_bytes(
+      reserved_bytes_,
+      [self = shared_from_this()] { self->submit_worker(std::move(self->waiting_worker_)); });
+  if (is_reserved) state = std::move(waiting_worker_);
+  return is_reserved;
+}
+
+bool ReadJob::account_memory(WorkerState& state) {
+  const auto raise_size = [](size_t& accounted_bytes, size_t size_bytes) {
+    return size_bytes > accounted_bytes ? size_bytes - std::exchange(accounted_bytes, size_bytes)
+                                        : 0;
+  };
+  const size_t state_growth_bytes = raise_size(state.state_bytes, state.worker->get_size_bytes());
+  const size_t growth_bytes =
+      2 * state_growth_bytes + raise_size(state.scratch_bytes, state.worker->get_scratch_bytes());
+  if (growth_bytes == 0) return false;
+  state_bytes_ += state_growth_bytes;
+  added_bytes_ += growth_bytes;
+  resources_.memory.add_bytes(growth_bytes);
+  return true;
+}
+
+Result<void> ReadJob::check_memory() {
+  ReadMemory& memory = resources_.memory;
+  if (const size_t state_bytes = state_bytes_; state_bytes > resources_.get_max_state_bytes()) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the scan's state has {} bytes, and the server's memory limit allows {}",
+                      state_bytes, resources_.get_max_state_bytes());
+  }
+  if (!memory.is_exhausted() || added_bytes_ <= kSmallJobBytes || memory.acquire_priority(this)) {
+    return {};
+  }
+  return make_error(ErrorCode::kResourceExhausted,
+                    "all scans need {} bytes, and the server's memory limit allows at most {}",
+                    memory.get_used_bytes(), memory.get_limit_bytes());
+}
+
+void ReadJob::prefetch_metadata(size_t depth, std::span<const ColumnId> columns) const {
+  if (input_.targets.size() == 1) return;
+  for (const ReadTarget& target : input_.targets) target.store->prefetch_metadata(depth, columns);
+}
+
+void ReadJob::open_snapshots() {
+  for (size_t depth = 0; depth < TabletStore::kColumnDepth; ++depth) prefetch_metadata(depth, {});
+  std::vector<ReadTarget> opened_targets;
+  opened_targets.reserve(input_.targets.size());
+  for (ReadTarget& target : input_.targets) {
+    if (Result<void> opened = open_snapshot(target)) {
+      opened_targets.push_back(std::move(target));
+    } else {
+      input_.errors.push_back(make_tablet_error(target.tablet_id, std::move(opened).error()));
+    }
+  }
+  input_.targets = std::move(opened_targets);
+}
+
+Result<void> ReadJob::open_snapshot(ReadTarget& target) const {
+  auto snapshot = target.is_empty ? create_empty_snapshot(target.store->get_schema())
+                                  : target.store->open_snapshot(input_.snapshot);
+  if (!snapshot) {
+    // Any other error has already failed the replica at apply or at a flush.
+    const bool is_too_old = snapshot.error().code == ErrorCode::kSnapshotTooOld;
+    return make_error(is_too_old ? ErrorCode::kSnapshotTooOld : ErrorCode::kUnavailable,
+                      "tablet {}: {}", target.tablet_id, snapshot.error().message);
+  }
+  target.snapshot = *std::move(snapshot);
+  const uint32_t version = target.snapshot->get_schema().version;
+  const uint32_t expected_version = input_.schema_version.value_or(version);
+  if (version == expected_version) return {};
+  return make_error(
+      version < expected_version ? ErrorCode::kReplicaLagging : ErrorCode::kSchemaMismatch,
+      "tablet {} has schema version {} and the request has version {}", target.tablet_id, version,
+      expected_version);
+}
+
+std::unexpected<Error> ReadJob::attribute_error(const ReadTarget& target, Error error) {
+  if (error.code == ErrorCode::kCorruption || error.code == ErrorCode::kIoError ||
+      error.code == ErrorCode::kNotFound) {
+    const std::scoped_lock lock(failure_mutex_);
+    if (!error_) {
+      error_ = error;
+      damaged_tablet_ = target.tablet_id;
+    }
+  }
+  return std::unexpected(std::move(error));
+}
+
+void ReadJob::add_counters(const ScanCounters& counters) {
+  resources_.metrics.scanned_rows.Increment(static_cast<double>(counters.scanned_row_count));
+  resources_.metrics.pruned_blocks.Increment(static_cast<double>(counters.pruned_block_count));
+  resources_.metrics.scan_cache_hit_rows.Increment(static_cast<double>(counters.cached_row_count));
+}
+
+void ReadJob::finish_job() {
+  Outcome outcome{.response = error_ ? std::unexpected(*std::move(error_)) : encode_response(),
+                  .damaged_tablet = damaged_tablet_,
+                  .cpu_time = get_cpu_time()};
+  // The last reference to a snapshot may free much memory, which the event loop should not do.
+  for (ReadTarget& target : input_.targets) target.snapshot.reset();
+  outcome.input = std::move(input_);
+  resources_.memory.release_priority(this);
+  resources_.environment.get_loop().post_task(
+      [&resources = resources_, reserved_bytes = reserved_bytes_, added_bytes = added_bytes_.load(),
+       on_done = std::move(on_done_), outcome = std::move(outcome)] mutable {
+        on_done(std::move(outcome));
+        // The response is now in the socket's queue.
+        resources.memory.set_response_bytes(
+            resources.environment.get_network().get_memory_usage().response_bytes);
+        resources.memory.release_bytes(reserved_bytes, added_bytes);
+      });
+}
+
+}  // namespace nyala

@@ -1,0 +1,222 @@
+// What scans, row stream chunks and checksums share: running on the executor in short tasks, with
+// priorities, cancellation and a common memory limit.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "exec/cache/scan_cache.h"
+#include "exec/scan_executor.h"
+#include "io/environment.h"
+#include "protocol/tserver_protocol.h"
+#include "storage/tablet_store.h"
+#include "tablet/tablet_descriptor.h"
+#include "tserver/read/read_memory.h"
+#include "tserver/read/read_queue.h"
+#include "tserver/tserver_metrics.h"
+
+namespace nyala {
+
+/// Shared by the reads of one server. Thread-safe.
+struct ReadResources {
+  Environment& environment;
+  TabletServerMetrics& metrics;
+  ReadMemory& memory;
+  /// Null if it is turned off.
+  ScanCache* scan_cache = nullptr;
+  ReadQueue short_queue{environment.get_executor(), TaskPriority::kShortScan};
+  ReadQueue long_queue{environment.get_executor(), TaskPriority::kLongScan};
+
+  /// The limit on the state of one read, which needs as much again to grow or to be encoded.
+  size_t get_max_state_bytes() const { return memory.get_limit_bytes() / 2; }
+  /// The limit on the decoded plan of one read. One above the reads' share runs alone.
+  size_t get_max_plan_bytes() const { return memory.get_limit_bytes() / 2 * 3; }
+};
+
+/// A replica that has applied every write up to the snapshot.
+struct ReadTarget {
+  TabletId tablet_id;
+  /// The position of the tablet in the request.
+  size_t request_index = 0;
+  std::shared_ptr<TabletStore> store;
+  std::shared_ptr<const TabletDescriptor> descriptor;
+  /// The snapshot is below StateSummary::empty_until.
+  bool is_empty = false;
+  /// Set by ReadJob before prepare_job.
+  std::shared_ptr<const TabletSnapshot> snapshot;
+};
+
+struct ReadInput {
+  /// From RpcResponder::track_call.
+  std::weak_ptr<void> call_token;
+  MonotonicTime deadline;
+  Timestamp server_clock;
+  Timestamp snapshot;
+  /// Nothing accepts every version.
+  std::optional<uint32_t> schema_version;
+  std::vector<ReadTarget> targets;
+  /// One for each requested tablet that is not a target.
+  std::vector<TabletError> errors;
+  /// The job tries to run on the event loop, which saves two thread wake-ups. It then fails unless
+  /// it only looks up a few cached rows.
+  bool runs_on_event_loop = false;
+  /// The job runs with TaskPriority::kLongScan from its start.
+  bool has_low_priority = false;
+  /// See ScanResponse.
+  Timestamp catalog_commit_time;
+  Duration snapshot_wait{};
+};
+
+/// One thread's share of a job. Its steps run one at a time, on any thread.
+class ReadWorker {
+ public:
+  virtual ~ReadWorker() = default;
+
+  /// Does well under a millisecond of work where it can. Returns true when it has finished.
+  virtual Result<bool> run_step() = 0;
+  /// The size of the result so far, and of the memory for intermediate values.
+  virtual size_t get_size_bytes() const = 0;
+  virtual size_t get_scratch_bytes() const = 0;
+};
+
+/// A job holds no thread for more than about two milliseconds at a time, and drops to
+/// TaskPriority::kLongScan once it has used kShortScanCpuTime. A job with one worker that ends
+/// within its first task costs one hand-off to the executor and one back.
+class ReadJob : public std::enable_shared_from_this<ReadJob> {
+ public:
+  static constexpr Duration kShortScanCpuTime = std::chrono::milliseconds(50);
+
+  struct Outcome {
+    Result<std::string> response;
+    /// If set, the error is a failure to read this tablet's files.
+    std::optional<TabletId> damaged_tablet;
+    /// Without the targets whose snapshot could not be opened, which have become errors.
+    ReadInput input;
+    /// Without the last step of the last worker.
+    Duration cpu_time{};
+  };
+  using OutcomeCallback = std::move_only_function<void(Outcome)>;
+
+  ReadJob(ReadResources& resources, ReadInput input, TaskPriority initial_priority)
+      : resources_(resources),
+        call_token_(input.call_token),
+        input_(std::move(input)),
+        initial_priority_(input_.has_low_priority ? TaskPriority::kLongScan : initial_priority),
+        start_time_(resources.environment.get_loop().get_monotonic_time()) {}
+  virtual ~ReadJob() = default;
+
+  /// `on_done` runs on the event loop.
+  void start_job(OutcomeCallback on_done);
+  /// These three are thread-safe. The priority is that of the job's next task.
+  TaskPriority get_priority() const {
+    return get_cpu_time() < kShortScanCpuTime ? initial_priority_ : TaskPriority::kLongScan;
+  }
+  /// Tasks run in this order: the job's start, plus a multiple of its estimated CPU time. So a
+  /// light job overtakes a heavy one, but not indefinitely, and equal jobs finish one after
+  /// another.
+  MonotonicTime get_due_time() const;
+  bool is_cancelled() const { return call_token_.expired(); }
+
+ protected:
+  /// The plan that prepare_job decodes. If it is large, its memory is reserved before that.
+  virtual std::string_view get_encoded_plan() const { return {}; }
+  /// Runs first, and calls estimate_memory. Returns the first worker, which continues in the same
+  /// task unless it has to wait for memory.
+  virtual Result<std::unique_ptr<ReadWorker>> prepare_job() = 0;
+  /// Runs after every worker has finished without an error.
+  virtual Result<std::string> encode_response() = 0;
+
+  /// Sets what each worker reserves: memory for a block of `columns` and of the key columns if
+  /// `reads_keys`, and for a result of `result_bytes`.
+  void estimate_memory(std::span<const ColumnId> columns, bool reads_keys, size_t result_bytes = 0);
+  /// The estimated size of those columns in one block.
+  size_t get_block_bytes() const { return block_bytes_; }
+  /// Returns how many blocks a step may read, so that its state grows by a few megabytes at most.
+  size_t get_step_block_count(size_t max_count) const;
+
+  // These are thread-safe, and require that prepare_job or a worker's step is running.
+  /// Drops `worker` if no memory is spare, so the other workers must be able to do its work.
+  void add_worker(std::unique_ptr<ReadWorker> worker);
+  /// Returns `error`, and blames `target` if it came from the tablet's files.
+  std::unexpected<Error> attribute_error(const ReadTarget& target, Error error);
+  void add_counters(const ScanCounters& counters);
+  /// TabletStore::prefetch_metadata of each target. All but kColumnDepth precede prepare_job.
+  void prefetch_metadata(size_t depth, std::span<const ColumnId> columns) const;
+  /// Sets the estimate of the CPU time that is yet to come.
+  void set_remaining_time(Duration time) { remaining_nanoseconds_ = time.count(); }
+  /// True if so many tasks wait for a thread that a further worker would only add a merge.
+  bool is_executor_saturated() const;
+  Duration get_elapsed_time() const {
+    return resources_.environment.get_loop().get_monotonic_time() - start_time_;
+  }
+  /// The CPU time of the steps that have ended.
+  Duration get_cpu_time() const { return Duration(cpu_nanoseconds_.load()); }
+
+  ReadResources& get_resources() const { return resources_; }
+  /// Constant from prepare_job on.
+  const ReadInput& get_input() const { return input_; }
+
+ private:
+  struct WorkerState {
+    std::unique_ptr<ReadWorker> worker;
+    /// The highest values so far, or what the reservation covers.
+    size_t state_bytes = 0;
+    size_t scratch_bytes = 0;
+  };
+
+  void open_snapshots();
+  Result<void> open_snapshot(ReadTarget& target) const;
+  void run_on_event_loop();
+  ReadQueue& get_queue() const;
+  void submit_worker(WorkerState state);
+  /// A null worker is the first one, which has yet to prepare the job.
+  void run_worker(WorkerState state);
+  Result<bool> run_step(WorkerState& state);
+  Result<void> check_call() const;
+  /// Leaves the worker null if no target remains. Returns false if the job waits for the memory of
+  /// its plan, after which this is called again.
+  Result<bool> start_first_worker(WorkerState& state);
+  Result<bool> reserve_plan_memory();
+  /// Returns false if `state` was moved into the queue of waiting reads.
+  bool reserve_memory(WorkerState& state);
+  WorkerState make_worker_state(std::unique_ptr<ReadWorker> worker) const;
+  size_t get_worker_bytes() const;
+  /// Returns true if the worker has outgrown its previous size.
+  bool account_memory(WorkerState& state);
+  Result<void> check_memory();
+  void finish_worker(std::unique_ptr<ReadWorker> worker, Result<bool> last_step);
+  void finish_job();
+
+  ReadResources& resources_;
+  /// A copy, because input_ is moved out when the job ends.
+  const std::weak_ptr<void> call_token_;
+  ReadInput input_;
+  const TaskPriority initial_priority_;
+  const MonotonicTime start_time_;
+  OutcomeCallback on_done_;
+  /// The first worker, while it waits for its reservation.
+  WorkerState waiting_worker_;
+
+  std::atomic<size_t> worker_count_ = 0;
+  std::atomic<Duration::rep> cpu_nanoseconds_ = 0;
+  std::atomic<Duration::rep> remaining_nanoseconds_ = 0;
+  size_t block_bytes_ = 0;
+  size_t result_bytes_ = 0;
+  /// Zero unless reserve_plan_memory has made the reservation.
+  size_t plan_bytes_ = 0;
+  /// This job's share of ReadMemory: the first worker's reservation, and everything else.
+  size_t reserved_bytes_ = 0;
+  std::atomic<size_t> added_bytes_ = 0;
+  /// The size of all workers' states beyond their reservations.
+  std::atomic<size_t> state_bytes_ = 0;
+  std::atomic<bool> has_failed_ = false;
+  std::mutex failure_mutex_;
+  std::optional<Error> error_;              ///< Guarded by failure_mutex_.
+  std::optional<TabletId> damaged_tablet_;  ///< Guarded by failure_mutex_.
+};
+
+}  // namespace nyala

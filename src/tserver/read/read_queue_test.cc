@@ -1,0 +1,43 @@
+#include "tserver/read/read_queue.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+namespace nyala {
+namespace {
+
+class ManualExecutor final : public Executor {
+ public:
+  void submit_task(TaskPriority, Task task) override { tasks_.push_back(std::move(task)); }
+  size_t get_thread_count() const override { return 1; }
+  Duration get_thread_cpu_time() const override { return {}; }
+
+  void run_tasks() {
+    for (; !tasks_.empty(); tasks_.pop_front()) tasks_.front()();
+  }
+
+ private:
+  std::deque<Task> tasks_;
+};
+
+TEST(ReadQueueTest, runs_tasks_by_due_time_and_then_by_submission) {
+  ManualExecutor executor;
+  ReadQueue queue(executor, TaskPriority::kShortScan);
+  std::vector<int> order;
+  const auto submit_task = [&](int due_milliseconds, int number) {
+    queue.submit_task(MonotonicTime(std::chrono::milliseconds(due_milliseconds)),
+                      [&order, number] { order.push_back(number); });
+  };
+  submit_task(200, 1);
+  submit_task(5, 2);
+  submit_task(200, 3);
+  queue.submit_task(MonotonicTime(), [&] { submit_task(100, 4); });
+  EXPECT_EQ(queue.get_waiting_count(), 4);
+  executor.run_tasks();
+  EXPECT_THAT(order, testing::ElementsAre(2, 4, 1, 3));
+  EXPECT_EQ(queue.get_waiting_count(), 0);
+}
+
+}  // namespace
+}  // namespace nyala

@@ -1,0 +1,389 @@
+#include "tserver/read/read_service.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "tserver/read/checksum_job.h"
+#include "tserver/read/chunk_job.h"
+#include "tserver/read/scan_job.h"
+#include "tserver/read/voter_states.h"
+
+namespace nyala {
+namespace {
+
+/// A replica that needs longer to make a snapshot safe is of no use to the client.
+constexpr Duration kMaxSnapshotWait = std::chrono::seconds(10);
+/// A read of an older snapshot has not just passed QueryAdmission. While queries wait there, it
+/// must not keep the server overloaded.
+constexpr Duration kMaxAdmittedSnapshotAge = std::chrono::seconds(2);
+/// Bounds the work of decoding a plan on the event loop.
+constexpr size_t kMaxPointReadPlanBytes = 2048;
+
+Result<void> validate_distinct_tablets(std::vector<TabletId> tablet_ids) {
+  std::ranges::sort(tablet_ids);
+  const auto duplicate = std::ranges::adjacent_find(tablet_ids);
+  if (duplicate == tablet_ids.end()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the request names tablet {} twice", *duplicate);
+}
+
+absl::flat_hash_set<TabletId> get_refused_tablets(const ReadGrant& grant) {
+  absl::flat_hash_set<TabletId> tablet_ids;
+  for (const TabletRefusal& refusal : grant.refusals) tablet_ids.insert(refusal.tablet_id);
+  return tablet_ids;
+}
+
+std::string_view describe_refusal(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kNotLeader:
+      return "is not the leader";
+    case ErrorCode::kSnapshotNotConfirmed:
+      return "is on a server that delays new queries";
+    case ErrorCode::kTimedOut:
+      return "did not reach a majority in time";
+    case ErrorCode::kConflict:
+      return "waits for the decision of a transaction";
+    default:
+      return "is behind the snapshot";
+  }
+}
+
+}  // namespace
+
+ReadService::ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
+                         TabletRegistry& registry, ReadMemory& memory, ScanCache* scan_cache,
+                         TabletServerMetrics& metrics)
+    : host_(host),
+      registry_(registry),
+      resources_{environment, metrics, memory, scan_cache},
+      admission_(environment, metrics),
+      warmer_(resources_, host, registry) {
+  const auto register_handler = [&](RpcMethod method, auto handler) {
+    rpc_server.register_handler(method, PeerRole::kReadOnly, std::bind_front(handler, this));
+  };
+  register_handler(kLatestSnapshotMethod, &ReadService::handle_latest_snapshot);
+  register_handler(kVoterStateMethod, &ReadService::handle_voter_state);
+  register_handler(kCloseTimestampMethod, &ReadService::handle_close_timestamp);
+  register_handler(kScanMethod, &ReadService::handle_scan);
+  register_handler(kReadChunkMethod, &ReadService::handle_read_chunk);
+  register_handler(kChecksumMethod, &ReadService::handle_checksum);
+}
+
+void ReadService::handle_latest_snapshot(const SharedBytes& encoded, RpcResponder responder) {
+  Result<LatestSnapshotRequest> request = decode_message<LatestSnapshotRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  if (!request->is_for_query) return confirm_leadership(*request, std::move(responder));
+  admission_.admit_query(responder.track_call(), [this, request = *std::move(request), responder] {
+    confirm_leadership(request, responder);
+  });
+}
+
+void ReadService::confirm_leadership(const LatestSnapshotRequest& request, RpcResponder responder) {
+  auto send_response = [this, tablet_ids = request.tablets, responder](
+                           ReadGrant grant, Timestamp max_commit_time) mutable {
+    const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(grant);
+    std::erase_if(tablet_ids, [&](TabletId id) { return refused_tablets.contains(id); });
+    const Timestamp clock =
+        tablet_ids.empty() ? host_.read_clock() : std::max(grant.timestamp, max_commit_time);
+    responder.send_response(encode_message(
+        LatestSnapshotResponse{clock, std::move(tablet_ids), convert_refusals(grant.refusals)}));
+  };
+  auto on_grant = [this, tablet_ids = request.tablets, responder = std::move(responder),
+                   send_response = std::move(send_response)](Result<ReadGrant> grant) mutable {
+    if (!grant) return responder.send_error(grant.error());
+    wait_for_decisions(resources_.environment.get_loop(), registry_, tablet_ids, *std::move(grant),
+                       WaitTarget::kDecided, std::move(send_response));
+  };
+  host_.confirm_leadership(request.tablets, std::min(request.timeout, kMaxSnapshotWait),
+                           std::move(on_grant));
+}
+
+void ReadService::handle_voter_state(const SharedBytes& encoded, RpcResponder responder) {
+  Result<VoterStateRequest> request = decode_message<VoterStateRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  collect_voter_states(resources_.environment.get_loop(), host_, registry_,
+                       std::move(request->tablets),
+                       [this, responder = std::move(responder)](VoterStateResponse response) {
+                         response.is_overloaded = admission_.must_wait();
+                         responder.send_response(encode_message(response));
+                       });
+}
+
+void ReadService::handle_close_timestamp(const SharedBytes& encoded, RpcResponder responder) {
+  const Result<CloseTimestampRequest> request = decode_message<CloseTimestampRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  auto send_response = [this, request = *request,
+                        responder = std::move(responder)](const Result<ReadGrant>& grant) {
+    if (!grant) return responder.send_error(grant.error());
+    CloseTimestampResponse response{.server_clock = host_.read_clock(),
+                                    .errors = convert_refusals(grant->refusals)};
+    const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(*grant);
+    for (const TabletId tablet_id : request.tablets) {
+      if (refused_tablets.contains(tablet_id)) continue;
+      const Tablet* tablet = registry_.find_tablet(tablet_id);
+      if (tablet == nullptr) {
+        response.errors.push_back(make_absent_tablet_error(host_, tablet_id));
+      } else if (const uint32_t version = tablet->get_summary().newest_schema_version;
+                 request.schema_version != 0 && version > request.schema_version) {
+        response.errors.push_back(make_tablet_error(
+            tablet_id,
+            {ErrorCode::kSchemaMismatch,
+             fmt::format("tablet {} has schema version {} and the routes have version {}",
+                         tablet_id, version, request.schema_version)}));
+      } else {
+        response.covered_tablets.push_back(tablet_id);
+      }
+    }
+    responder.send_response(encode_message(response));
+  };
+  const Duration timeout = std::min(request->timeout, kMaxSnapshotWait);
+  if (request->schema_version != 0) {
+    host_.wait_until_safe(request->tablets, request->timestamp, timeout, std::move(send_response));
+  } else {
+    host_.close_timestamp(request->tablets, request->timestamp, timeout, std::move(send_response));
+  }
+}
+
+void ReadService::handle_scan(const SharedBytes& encoded, RpcResponder responder) {
+  Result<ScanRequest> request = decode_message<ScanRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  warmer_.observe_scan(*request);
+  auto create_job = [this, plan = request->plan](ReadInput input) {
+    return create_scan_job(resources_, std::move(input), plan);
+  };
+  // An older snapshot may have to revert many writes.
+  const bool may_be_point_read = request->snapshot_mode == SnapshotMode::kLatest &&
+                                 request->tablets.size() == 1 &&
+                                 request->plan.get_size() <= kMaxPointReadPlanBytes;
+  start_read({.request = *std::move(request),
+              .may_be_point_read = may_be_point_read,
+              .create_job = std::move(create_job),
+              .responder = std::move(responder)});
+}
+
+void ReadService::handle_read_chunk(const SharedBytes& encoded, RpcResponder responder) {
+  Result<ReadChunkRequest> request = decode_message<ReadChunkRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  record_row_stream(*request);
+  Read read{.request = request->scan, .responder = std::move(responder)};
+  read.create_job = [this, request = *std::move(request)](ReadInput input) {
+    return create_chunk_job(resources_, std::move(input), request);
+  };
+  start_read(std::move(read));
+}
+
+void ReadService::record_row_stream(const ReadChunkRequest& request) {
+  if (request.scan.tablets.empty() ||
+      std::ranges::all_of(request.start_keys, &std::string::empty)) {
+    return;
+  }
+  const Tablet* tablet = registry_.find_tablet(request.scan.tablets.front());
+  if (tablet == nullptr) return;
+  const MonotonicTime now = resources_.environment.get_loop().get_monotonic_time();
+  const std::pair key(tablet->get_descriptor()->table_id, request.scan.timestamp);
+  row_streams_.try_emplace(key, now).first->second.last_time = now;
+}
+
+const ReadService::RowStreams& ReadService::collect_row_streams(MonotonicTime now) {
+  constexpr Duration kMaxIdleTime = std::chrono::seconds(3);
+  std::erase_if(row_streams_,
+                [&](const auto& stream) { return now - stream.second.last_time > kMaxIdleTime; });
+  return row_streams_;
+}
+
+void ReadService::handle_checksum(const SharedBytes& encoded, RpcResponder responder) {
+  Result<ChecksumRequest> request = decode_message<ChecksumRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  start_read({.request = {.timeout = request->timeout,
+                          .timestamp = request->timestamp,
+                          .tablets = std::move(request->tablets)},
+              .has_plan = false,
+              .create_job = std::bind_front(create_checksum_job, std::ref(resources_)),
+              .responder = std::move(responder)});
+}
+
+void ReadService::start_read(Read read) {
+  ++started_count_;
+  read.call_token = read.responder.track_call();
+  read.arrival_time = resources_.environment.get_loop().get_monotonic_time();
+  const std::vector<TabletId>& tablet_ids = read.request.tablets;
+  read.registration = running_reads_.emplace(running_reads_.end(), read.arrival_time,
+                                             tablet_ids.empty() ? TabletId{} : tablet_ids.front());
+  resources_.metrics.running_scans.Set(static_cast<double>(running_reads_.size()));
+  if (running_reads_.size() > kMaxReadCount) {
+    return finish_read(read, make_error(ErrorCode::kResourceExhausted,
+                                        "the server is running {} reads", kMaxReadCount));
+  }
+  if (const Result<void> valid = validate_distinct_tablets(read.request.tablets); !valid) {
+    return finish_read(read, std::unexpected(valid.error()));
+  }
+  auto owned_read = std::make_unique<Read>(std::move(read));
+  const ScanRequest& request = owned_read->request;
+  ReadCallback on_grant = [this, read = std::move(owned_read)](Result<ReadGrant> grant) mutable {
+    const bool must_be_latest = read->request.snapshot_mode != SnapshotMode::kAtTimestamp;
+    wait_for_execution(std::move(read), std::move(grant), must_be_latest);
+  };
+  const Duration timeout = std::min(request.timeout, kMaxSnapshotWait);
+  if (request.snapshot_mode == SnapshotMode::kAtTimestamp) {
+    host_.wait_until_safe(request.tablets, request.timestamp, timeout, std::move(on_grant));
+    return;
+  }
+  // A read of one tablet at the server's own timestamp is usually a cheap point read.
+  if (request.tablets.size() != 1 && admission_.must_wait()) {
+    return on_grant(refuse_snapshot(request));
+  }
+  host_.wait_until_latest(request.tablets, timeout, std::move(on_grant));
+}
+
+ReadGrant ReadService::refuse_snapshot(const ScanRequest& request) const {
+  ReadGrant grant{.timestamp = host_.read_clock()};
+  for (const TabletId tablet_id : request.tablets) {
+    grant.refusals.push_back({tablet_id, ErrorCode::kSnapshotNotConfirmed});
+  }
+  return grant;
+}
+
+void ReadService::wait_for_execution(std::unique_ptr<Read> read, Result<ReadGrant> grant,
+                                     bool must_be_latest) {
+  if (!grant) return handle_grant(std::move(read), std::move(grant));
+  const std::vector<TabletId>& tablet_ids = read->request.tablets;
+  auto on_executed = [this, read = std::move(read), must_be_latest](
+                         ReadGrant executed, Timestamp max_commit_time) mutable {
+    if (must_be_latest && max_commit_time > executed.timestamp) {
+      return raise_snapshot(std::move(read), std::move(executed), max_commit_time);
+    }
+    handle_grant(std::move(read), std::move(executed));
+  };
+  wait_for_decisions(resources_.environment.get_loop(), registry_, tablet_ids, *std::move(grant),
+                     WaitTarget::kExecuted, std::move(on_executed));
+}
+
+void ReadService::raise_snapshot(std::unique_ptr<Read> read, ReadGrant grant, Timestamp timestamp) {
+  const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(grant);
+  std::vector<TabletId> tablet_ids = read->request.tablets;
+  std::erase_if(tablet_ids, [&](TabletId id) { return refused_tablets.contains(id); });
+  const Duration timeout = std::min(read->request.timeout, kMaxSnapshotWait);
+  host_.wait_until_safe(tablet_ids, timestamp, timeout,
+                        [this, read = std::move(read),
+                         refusals = std::move(grant.refusals)](Result<ReadGrant> raised) mutable {
+                          if (raised) raised->refusals.append_range(refusals);
+                          wait_for_execution(std::move(read), std::move(raised), false);
+                        });
+}
+
+void ReadService::handle_grant(std::unique_ptr<Read> read, Result<ReadGrant> grant) {
+  read->snapshot_wait = resources_.environment.get_loop().get_monotonic_time() - read->arrival_time;
+  resources_.metrics.safe_time_wait.Observe(convert_to_seconds(read->snapshot_wait));
+  Result<ReadInput> input =
+      grant.and_then([&](const ReadGrant& granted) { return make_input(*read, granted); });
+  if (!input) return finish_read(*read, std::unexpected(std::move(input).error()));
+  start_job(std::move(read), *std::move(input));
+}
+
+Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& grant) {
+  ReadInput input{.call_token = read.call_token,
+                  .deadline = read.arrival_time + read.request.timeout,
+                  .server_clock = host_.read_clock(),
+                  .snapshot = grant.timestamp,
+                  .errors = convert_refusals(grant.refusals)};
+  input.snapshot_wait = read.snapshot_wait;
+  input.runs_on_event_loop = read.may_be_point_read;
+  input.has_low_priority =
+      grant.timestamp < add_duration(input.server_clock, -kMaxAdmittedSnapshotAge) &&
+      admission_.must_wait();
+  if (read.has_plan) input.schema_version = read.request.schema_version;
+  const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(grant);
+  input.targets.reserve(read.request.tablets.size());
+  for (size_t index = 0; index < read.request.tablets.size(); ++index) {
+    const TabletId tablet_id = read.request.tablets[index];
+    if (refused_tablets.contains(tablet_id)) continue;
+    const Tablet* tablet = registry_.find_tablet(tablet_id);
+    if (tablet == nullptr) {
+      input.errors.push_back(make_absent_tablet_error(host_, tablet_id));
+      continue;
+    }
+    input.targets.push_back({tablet_id, index, tablet->get_store(), tablet->get_descriptor(),
+                             grant.timestamp < tablet->get_summary().empty_until});
+    input.catalog_commit_time =
+        std::max(input.catalog_commit_time, tablet->get_summary().catalog_commit_time);
+    if (read.has_plan &&
+        tablet->get_descriptor()->table_id != input.targets.front().descriptor->table_id) {
+      return make_error(ErrorCode::kInvalidArgument, "tablets {} and {} are of different tables",
+                        input.targets.front().tablet_id, tablet_id);
+    }
+  }
+  return input;
+}
+
+void ReadService::start_job(std::unique_ptr<Read> read, ReadInput input) {
+  const std::shared_ptr<ReadJob> job = read->create_job(std::move(input));
+  admission_.track_job(job);
+  job->start_job([this, read = std::move(read)](ReadJob::Outcome outcome) mutable {
+    if (!outcome.response && std::exchange(outcome.input.runs_on_event_loop, false)) {
+      return start_job(std::move(read), std::move(outcome.input));
+    }
+    log_outcome(*read, outcome);
+    if (!outcome.damaged_tablet) return finish_read(*read, outcome.response);
+    exclude_damaged_tablet(outcome.input, *outcome.damaged_tablet, outcome.response.error());
+    start_job(std::move(read), std::move(outcome.input));
+  });
+}
+
+void ReadService::log_outcome(const Read& read, const ReadJob::Outcome& outcome) const {
+  if (!spdlog::should_log(spdlog::level::debug)) return;
+  const Duration total_time =
+      resources_.environment.get_loop().get_monotonic_time() - read.arrival_time;
+  spdlog::debug(
+      "read: snapshot={} tablets={} refused_tablets={} wait_seconds={:.4f} total_seconds={:.4f} "
+      "cpu_seconds={:.4f} response_bytes={}",
+      outcome.input.snapshot.value, outcome.input.targets.size(), outcome.input.errors.size(),
+      convert_to_seconds(read.snapshot_wait), convert_to_seconds(total_time),
+      convert_to_seconds(outcome.cpu_time), outcome.response ? outcome.response->size() : 0);
+}
+
+void ReadService::exclude_damaged_tablet(ReadInput& input, TabletId tablet_id, const Error& error) {
+  const auto target = std::ranges::find(input.targets, tablet_id, &ReadTarget::tablet_id);
+  // If the replica was deleted or rebuilt meanwhile, its files are missing and not damaged.
+  Tablet* tablet = registry_.find_tablet(tablet_id);
+  if (tablet != nullptr && tablet->get_store() == target->store) tablet->report_failure(error);
+  input.targets.erase(target);
+  input.errors.push_back(make_tablet_error(
+      tablet_id, {ErrorCode::kUnavailable,
+                  fmt::format("the replica of tablet {} is unreadable: {}", tablet_id, error)}));
+}
+
+void ReadService::finish_read(const Read& read, const Result<std::string>& response) {
+  TabletServerMetrics& metrics = resources_.metrics;
+  running_reads_.erase(read.registration);
+  metrics.running_scans.Set(static_cast<double>(running_reads_.size()));
+  metrics.scan_latency.Observe(convert_to_seconds(
+      resources_.environment.get_loop().get_monotonic_time() - read.arrival_time));
+  if (response) return read.responder.send_response(*response);
+  const ErrorCode code = response.error().code;
+  if (code == ErrorCode::kResourceExhausted) metrics.rejected_scans.Increment();
+  if (code == ErrorCode::kCancelled || code == ErrorCode::kTimedOut) {
+    metrics.cancelled_scans.Increment();
+  }
+  read.responder.send_error(response.error());
+}
+
+std::vector<TabletError> ReadService::convert_refusals(
+    const std::vector<TabletRefusal>& refusals) const {
+  std::vector<TabletError> errors;
+  errors.reserve(refusals.size());
+  for (const auto& [tablet_id, code, leader_hint] : refusals) {
+    if (code == ErrorCode::kNotFound) {
+      errors.push_back(make_absent_tablet_error(host_, tablet_id));
+      continue;
+    }
+    errors.push_back(make_tablet_error(
+        tablet_id,
+        {code == ErrorCode::kConflict ? ErrorCode::kReplicaLagging : code,
+         fmt::format("the replica of tablet {} {}", tablet_id, describe_refusal(code))},
+        leader_hint));
+  }
+  return errors;
+}
+
+}  // namespace nyala

@@ -1,0 +1,97 @@
+// The requests that read: latest snapshots, scans, row stream chunks and checksums.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+
+#include "tserver/flow/query_admission.h"
+#include "tserver/read/follower_warmer.h"
+#include "tserver/read/read_job.h"
+#include "tserver/tablet_registry.h"
+#include "tserver/transaction/decision_wait.h"
+
+namespace nyala {
+
+/// Waits, without a thread, until the replicas can serve a read's snapshot, and then starts a
+/// ReadJob. A tablet whose files turn out to be damaged is failed, and the job is repeated without
+/// it. Thread ownership: the event loop.
+class ReadService {
+ public:
+  /// Further reads are rejected with kResourceExhausted.
+  static constexpr size_t kMaxReadCount = 4096;
+
+  struct RunningRead {
+    MonotonicTime arrival_time;
+    /// One of its tablets, or 0 if it has none.
+    TabletId tablet_id;
+  };
+
+  /// The arrival times of the first and the last request that continued a row stream.
+  struct StreamTimes {
+    MonotonicTime first_time;
+    MonotonicTime last_time;
+  };
+  using RowStreams = std::map<std::pair<TableId, Timestamp>, StreamTimes>;
+
+  /// Registers its handlers with `rpc_server`.
+  ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
+              TabletRegistry& registry, ReadMemory& memory, ScanCache* scan_cache,
+              TabletServerMetrics& metrics);
+
+  uint64_t get_started_count() const { return started_count_; }
+  const std::list<RunningRead>& get_running_reads() const { return running_reads_; }
+  /// Forgets the streams that have had no request for some seconds, and returns the others.
+  const RowStreams& collect_row_streams(MonotonicTime now);
+
+ private:
+  struct Read {
+    /// Its plan is not used here.
+    ScanRequest request;
+    /// False for a checksum, which takes tablets of any table and schema version.
+    bool has_plan = true;
+    bool may_be_point_read = false;
+    std::function<std::shared_ptr<ReadJob>(ReadInput)> create_job;
+    RpcResponder responder;
+    std::weak_ptr<void> call_token;
+    MonotonicTime arrival_time;
+    Duration snapshot_wait{};
+    std::list<RunningRead>::iterator registration;
+  };
+
+  void handle_latest_snapshot(const SharedBytes& encoded, RpcResponder responder);
+  void handle_voter_state(const SharedBytes& encoded, RpcResponder responder);
+  void handle_close_timestamp(const SharedBytes& encoded, RpcResponder responder);
+  void handle_scan(const SharedBytes& encoded, RpcResponder responder);
+  void handle_read_chunk(const SharedBytes& encoded, RpcResponder responder);
+  void handle_checksum(const SharedBytes& encoded, RpcResponder responder);
+
+  void confirm_leadership(const LatestSnapshotRequest& request, RpcResponder responder);
+  void record_row_stream(const ReadChunkRequest& request);
+  void start_read(Read read);
+  /// Makes the client ask for the snapshot in a request of its own.
+  ReadGrant refuse_snapshot(const ScanRequest& request) const;
+  /// Continues with handle_grant once no held work precedes the snapshot. With `must_be_latest`,
+  /// the snapshot must also cover the transactions that were prepared before it.
+  void wait_for_execution(std::unique_ptr<Read> read, Result<ReadGrant> grant, bool must_be_latest);
+  void raise_snapshot(std::unique_ptr<Read> read, ReadGrant grant, Timestamp timestamp);
+  void handle_grant(std::unique_ptr<Read> read, Result<ReadGrant> grant);
+  Result<ReadInput> make_input(const Read& read, const ReadGrant& grant);
+  void start_job(std::unique_ptr<Read> read, ReadInput input);
+  void log_outcome(const Read& read, const ReadJob::Outcome& outcome) const;
+  void exclude_damaged_tablet(ReadInput& input, TabletId tablet_id, const Error& error);
+  void finish_read(const Read& read, const Result<std::string>& response);
+  std::vector<TabletError> convert_refusals(const std::vector<TabletRefusal>& refusals) const;
+
+  ReplicaHost& host_;
+  TabletRegistry& registry_;
+  ReadResources resources_;
+  QueryAdmission admission_;
+  FollowerWarmer warmer_;
+  std::list<RunningRead> running_reads_;
+  RowStreams row_streams_;
+  uint64_t started_count_ = 0;
+};
+
+}  // namespace nyala

@@ -1,0 +1,299 @@
+#include "tserver/read/scan_job.h"
+
+#include <algorithm>
+
+#include "common/limits.h"
+#include "exec/aggregate/top_groups.h"
+#include "exec/block_scan.h"
+#include "exec/plan/key_selection.h"
+#include "exec/plan/plan_codec.h"
+#include "exec/plan/plan_validation.h"
+
+namespace nyala {
+namespace {
+
+constexpr size_t kMorselKeyCount = 256;
+constexpr size_t kMaxEventLoopKeyCount = 4;
+/// A step ends after this many blocks, or when it has opened kStepMorselCount morsels of keys.
+constexpr size_t kStepBlockCount = 32;
+constexpr size_t kStepMorselCount = 8;
+/// Another worker costs a wake-up and a merge, so it must have at least this much to do.
+constexpr Duration kMinWorkerCpuTime = std::chrono::microseconds(800);
+/// The first step spends about this long on cold caches, which says nothing about the later ones.
+constexpr Duration kStartupCpuTime = std::chrono::microseconds(250);
+/// What each byte of a worker's state adds to that, for building and merging another copy.
+constexpr Duration kMergeTimePerByte = std::chrono::nanoseconds(1);
+
+size_t divide_rounding_up(size_t dividend, size_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
+
+/// A part of a key list.
+struct Morsel {
+  const ReadTarget* target = nullptr;
+  RowSelection selection;
+  size_t part_index = 0;
+  size_t part_count = 1;
+};
+
+class ScanJob final : public ReadJob {
+ public:
+  ScanJob(ReadResources& resources, ReadInput input, SharedBytes encoded_plan,
+          TaskPriority priority)
+      : ReadJob(resources, std::move(input), priority), encoded_plan_(std::move(encoded_plan)) {}
+
+ private:
+  class Worker;
+
+  std::string_view get_encoded_plan() const override { return encoded_plan_.get_view(); }
+  Result<std::unique_ptr<ReadWorker>> prepare_job() override;
+  Result<std::string> encode_response() override;
+
+  void add_morsels();
+  void start_block_scan(bool is_whole_table);
+  /// Returns null if there is none left.
+  const Morsel* claim_morsel();
+  BlockScan::Progress get_progress() const;
+  /// Starts workers until each has about kMinWorkerCpuTime of the estimated remaining work.
+  void adjust_worker_count(size_t state_bytes);
+  Result<void> merge_state(ScanExecutor executor);
+
+  const SharedBytes encoded_plan_;
+  Duration queue_wait_{};
+  std::shared_ptr<const CompiledPlan> plan_;
+  /// No other job has a part of this one's groups.
+  bool has_whole_groups_ = false;
+  KeySelection selection_;
+  /// With a key list: the keys of each target, and their morsels. Otherwise block_scan_ is set.
+  std::vector<std::vector<std::string>> target_keys_;
+  std::vector<Morsel> morsels_;
+  std::optional<BlockScan> block_scan_;
+
+  std::atomic<size_t> next_morsel_index_ = 0;
+  std::atomic<size_t> started_worker_count_ = 1;
+  std::mutex merge_mutex_;
+  /// The state of the workers that have finished. Guarded by merge_mutex_.
+  std::optional<ScanExecutor> merged_state_;
+};
+
+class ScanJob::Worker final : public ReadWorker {
+ public:
+  explicit Worker(ScanJob& job) : job_(job) {
+    if (job.block_scan_) block_worker_.emplace(*job.block_scan_);
+  }
+
+  Result<bool> run_step() override {
+    if (!executor_) executor_.emplace(job_.plan_, job_.get_resources().get_max_state_bytes());
+    job_.adjust_worker_count(executor_->get_size_bytes() + get_builder_bytes());
+    const size_t step_block_count = job_.get_step_block_count(kStepBlockCount);
+    return block_worker_ ? read_blocks(step_block_count) : read_morsels(step_block_count);
+  }
+
+  size_t get_size_bytes() const override {
+    return executor_ ? executor_->get_size_bytes() : final_size_bytes_;
+  }
+  size_t get_scratch_bytes() const override {
+    return executor_ ? executor_->get_scratch_bytes() + get_builder_bytes() : 0;
+  }
+
+ private:
+  size_t get_builder_bytes() const { return block_worker_ ? block_worker_->get_size_bytes() : 0; }
+
+  Result<bool> read_blocks(size_t step_block_count) {
+    Result<bool> is_finished = block_worker_->run_step(*executor_, step_block_count);
+    if (is_finished) return *is_finished ? finish_scan() : false;
+    return job_.attribute_error(job_.get_input().targets[block_worker_->get_directory_index()],
+                                std::move(is_finished).error());
+  }
+
+  Result<bool> read_morsels(size_t step_block_count) {
+    const uint64_t last_block_count =
+        executor_->get_counters().scanned_block_count + step_block_count;
+    for (size_t count = 0; count < kStepMorselCount; ++count) {
+      if (!cursor_) {
+        morsel_ = job_.claim_morsel();
+        if (morsel_ == nullptr) return finish_scan();
+        cursor_ = morsel_->target->snapshot->open_cursor(morsel_->selection, morsel_->part_index,
+                                                         morsel_->part_count);
+      }
+      Result<ScanProgress> progress = executor_->consume_blocks(*cursor_, step_block_count);
+      if (!progress) return job_.attribute_error(*morsel_->target, std::move(progress).error());
+      if (*progress == ScanProgress::kLimitReached) {
+        job_.next_morsel_index_ = job_.morsels_.size();
+        return finish_scan();
+      }
+      if (*progress == ScanProgress::kPaused) break;
+      cursor_.reset();
+      if (executor_->get_counters().scanned_block_count >= last_block_count) break;
+    }
+    return false;
+  }
+
+  Result<bool> finish_scan() {
+    final_size_bytes_ = executor_->get_size_bytes();
+    RETURN_IF_ERROR(job_.merge_state(*std::exchange(executor_, std::nullopt)));
+    return true;
+  }
+
+  ScanJob& job_;
+  std::optional<ScanExecutor> executor_;
+  size_t final_size_bytes_ = 0;
+  std::optional<BlockScan::Worker> block_worker_;
+  const Morsel* morsel_ = nullptr;
+  std::unique_ptr<BlockCursor> cursor_;
+};
+
+Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
+  queue_wait_ = get_elapsed_time();
+  const std::vector<ReadTarget>& targets = get_input().targets;
+  const Schema& schema = targets.front().snapshot->get_schema();
+  ASSIGN_OR_RETURN(ScanPlan plan, decode_scan_plan(encoded_plan_.get_view()));
+  const bool runs_on_event_loop = get_input().runs_on_event_loop;
+  if (runs_on_event_loop && (!plan.keys || plan.keys->size() > kMaxEventLoopKeyCount)) {
+    return make_error(ErrorCode::kUnavailable, "the scan is too large for the event loop");
+  }
+  ASSIGN_OR_RETURN(plan_, compile_scan_plan(std::move(plan), schema));
+  has_whole_groups_ = can_select_groups_by_tablet(get_scan_plan(*plan_), schema,
+                                                  targets.front().descriptor->partition_schema);
+  selection_ = derive_key_selection(get_scan_plan(*plan_), schema);
+  const std::vector<ColumnId> columns = get_referenced_columns(get_scan_plan(*plan_));
+  const bool is_whole_table =
+      !selection_.keys && !selection_.is_empty() && selection_.ranges.front() == KeyRange{};
+  estimate_memory(columns, /*reads_keys=*/!is_whole_table);
+
+  if (selection_.keys) {
+    add_morsels();
+  } else if (!selection_.is_empty()) {
+    prefetch_metadata(TabletStore::kColumnDepth, columns);
+    start_block_scan(is_whole_table);
+  }
+  return std::make_unique<Worker>(*this);
+}
+
+void ScanJob::add_morsels() {
+  const ReadInput& input = get_input();
+  target_keys_.reserve(input.targets.size());
+  for (const ReadTarget& target : input.targets) {
+    std::vector<std::string>& keys = target_keys_.emplace_back();
+    std::ranges::copy_if(*selection_.keys, std::back_inserter(keys),
+                         [&](const auto& key) { return target.descriptor->contains_key(key); });
+    const RowSelection selection{.keys = keys,
+                                 .is_cached_only = input.runs_on_event_loop,
+                                 .absent_since = get_scan_plan(*plan_).absent_since,
+                                 .checks_all_writes = get_scan_plan(*plan_).checks_all_writes};
+    const size_t part_count = divide_rounding_up(keys.size(), kMorselKeyCount);
+    for (size_t part_index = 0; part_index < part_count; ++part_index) {
+      morsels_.push_back({&target, selection, part_index, part_count});
+    }
+  }
+  // Consecutive morsels are of different tablets, so that workers do not share a store's mutex.
+  std::ranges::stable_sort(morsels_, {}, &Morsel::part_index);
+}
+
+void ScanJob::start_block_scan(bool is_whole_table) {
+  const std::vector<ReadTarget>& targets = get_input().targets;
+  RowSelection selection{.is_descending = prefers_descending_order(get_scan_plan(*plan_))};
+  if (!is_whole_table) selection.key_ranges = selection_.ranges;
+  exec::DirectoryList directories;
+  directories.reserve(targets.size());
+  for (const ReadTarget& target : targets) {
+    directories.push_back(target.snapshot->open_directory(selection));
+  }
+  // A background scan exists to load pages, which a hit would skip.
+  const bool is_background = get_priority() == TaskPriority::kLongScan;
+  BlockScanOptions options{.cache = is_background ? nullptr : get_resources().scan_cache,
+                           .table_id = targets.front().descriptor->table_id,
+                           .is_descending = selection.is_descending};
+  const bool uses_small_tasks =
+      get_resources().environment.should_inject_fault("tserver.small_morsels");
+  if (uses_small_tasks) options.max_task_block_count = 1;
+  block_scan_.emplace(plan_, std::move(directories), options);
+  if (uses_small_tasks) add_worker(std::make_unique<Worker>(*this));
+}
+
+const Morsel* ScanJob::claim_morsel() {
+  const size_t index = next_morsel_index_++;
+  return index < morsels_.size() ? &morsels_[index] : nullptr;
+}
+
+BlockScan::Progress ScanJob::get_progress() const {
+  if (block_scan_) return block_scan_->get_progress();
+  const size_t claimed_count = std::min(next_morsel_index_.load(), morsels_.size());
+  return {claimed_count, morsels_.size() - claimed_count, morsels_.size() - claimed_count};
+}
+
+void ScanJob::adjust_worker_count(size_t state_bytes) {
+  const BlockScan::Progress progress = get_progress();
+  const size_t unclaimed_count = progress.unclaimed_task_count;
+  if (progress.claimed_cost == 0 || unclaimed_count == 0) return;
+  const auto remaining_time = std::chrono::duration_cast<Duration>(
+      std::max(get_cpu_time() - kStartupCpuTime, {}) *
+      (static_cast<double>(progress.unclaimed_cost) / static_cast<double>(progress.claimed_cost)));
+  set_remaining_time(remaining_time);
+  if (is_executor_saturated()) return;
+  const auto worker_time = kMinWorkerCpuTime + kMergeTimePerByte * state_bytes;
+  const size_t useful_count =
+      std::min({static_cast<size_t>(remaining_time / worker_time), unclaimed_count,
+                get_resources().environment.get_executor().get_thread_count()});
+  size_t started_count = started_worker_count_;
+  if (useful_count <= started_count ||
+      !started_worker_count_.compare_exchange_strong(started_count, useful_count)) {
+    return;
+  }
+  for (; started_count < useful_count; ++started_count) add_worker(std::make_unique<Worker>(*this));
+}
+
+Result<void> ScanJob::merge_state(ScanExecutor executor) {
+  // Merging happens outside the lock, so the workers of a large aggregation merge in a tree.
+  while (true) {
+    if (!has_whole_groups_) executor.prune_groups(exec::PruningMode::kWhenSkewed);
+    std::unique_lock lock(merge_mutex_);
+    if (!merged_state_) {
+      merged_state_ = std::move(executor);
+      return {};
+    }
+    ScanExecutor other = *std::exchange(merged_state_, std::nullopt);
+    lock.unlock();
+    if (other.get_size_bytes() > executor.get_size_bytes()) std::swap(executor, other);
+    RETURN_IF_ERROR(executor.merge_executor(std::move(other)));
+  }
+}
+
+Result<std::string> ScanJob::encode_response() {
+  const ReadInput& input = get_input();
+  ScanResponse response{.server_clock = input.server_clock,
+                        .snapshot = input.snapshot,
+                        .errors = input.errors,
+                        .catalog_commit_time = input.catalog_commit_time};
+  for (const ReadTarget& target : input.targets)
+    response.covered_tablets.push_back(target.tablet_id);
+  if (block_scan_) {
+    add_counters(block_scan_->get_counters());
+    block_scan_.reset();
+  }
+  if (merged_state_) {
+    add_counters(merged_state_->get_counters());
+    if (has_whole_groups_) RETURN_IF_ERROR(merged_state_->keep_result_groups());
+    response.partial_result = SharedBytes(merged_state_->take_partial_result());
+    merged_state_.reset();
+  }
+  constexpr size_t kMaxResultBytes = kMaxMessageBytes - (8 << 20);
+  if (response.partial_result.get_size() > kMaxResultBytes) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the scan's result on one server has {} bytes; the limit is {}",
+                      response.partial_result.get_size(), kMaxResultBytes);
+  }
+  response.snapshot_wait = input.snapshot_wait;
+  response.queue_wait = queue_wait_;
+  response.scan_time = get_elapsed_time() - queue_wait_;
+  return encode_message(response);
+}
+
+}  // namespace
+
+std::shared_ptr<ReadJob> create_scan_job(ReadResources& resources, ReadInput input,
+                                         SharedBytes encoded_plan, TaskPriority priority) {
+  return std::make_shared<ScanJob>(resources, std::move(input), std::move(encoded_plan), priority);
+}
+
+}  // namespace nyala

@@ -1,0 +1,186 @@
+#include "tserver/transaction/decision_service.h"
+
+#include <numeric>
+#include <ranges>
+
+namespace nyala {
+namespace {
+
+/// About the shortest time for which a commit holds its reservation.
+constexpr Duration kDelayPerReservation = std::chrono::milliseconds(2);
+/// The repeated step also renews the reservation.
+constexpr Duration kMaxReservationDelay = kCoordinatorTimeout / 2;
+
+bool is_ambiguous(const TabletError& failure) {
+  return failure.error.code == ErrorCode::kOutcomeUnknown ||
+         failure.error.code == ErrorCode::kTimedOut;
+}
+
+/// Replaces each contended reply by an error whose retry_delay grows with the number of preceding
+/// reservations. Replies and errors keep the order of `tablet_ids`.
+TransactionResponse add_retry_delays(const TransactionResponse& response,
+                                     std::span<const TabletId> tablet_ids) {
+  TransactionResponse result{.server_clock = response.server_clock};
+  size_t reply_index = 0;
+  size_t error_index = 0;
+  for (const TabletId tablet_id : tablet_ids) {
+    if (error_index < response.errors.size() &&
+        response.errors[error_index].tablet_id == tablet_id) {
+      result.errors.push_back(response.errors[error_index++]);
+      continue;
+    }
+    if (reply_index == response.tablets.size() || response.tablets[reply_index] != tablet_id)
+      continue;
+    const TransactionReply& reply = response.replies[reply_index++];
+    if (reply.is_contended) {
+      result.errors.push_back(
+          {.tablet_id = tablet_id,
+           .error = make_contention_error(),
+           .retry_delay = std::min(kDelayPerReservation * (reply.preceding_reservation_count + 1),
+                                   kMaxReservationDelay)});
+    } else {
+      result.tablets.push_back(tablet_id);
+      result.replies.push_back(reply);
+    }
+  }
+  return result;
+}
+
+}  // namespace
+
+DecisionService::DecisionService(const CommandTarget& target, RpcServer& rpc_server,
+                                 TabletServerMetrics& metrics,
+                                 std::function<void(TransactionId)> on_ping)
+    : target_(target), metrics_(metrics), on_ping_(std::move(on_ping)) {
+  for (const auto& [method, role] :
+       {std::pair(kDecisionMethod, PeerRole::kReadWrite), {kRecoveryMethod, PeerRole::kServer}}) {
+    rpc_server.register_handler(method, role,
+                                std::bind_front(&DecisionService::handle_request, this, method));
+  }
+}
+
+Result<void> DecisionService::accept_request(RpcMethod method, const TransactionRequest& request) {
+  const TransactionHeader& header = request.header;
+  RETURN_IF_ERROR(validate_step_method(method, request));
+  for (const TabletStep& step : request.steps) {
+    if (step.operations.get_size() == 0) continue;
+    RETURN_IF_ERROR(KeyFootprint::decode_footprint(step.operations.get_view()));
+  }
+  // The decision's entry must be stamped above the commit timestamp.
+  if (header.step == TransactionStep::kForceCommit) {
+    target_.host.observe_server_timestamp(header.timestamp);
+  }
+  if (header.step != TransactionStep::kCommit) return {};
+  // If it is another participant's clock, that reaches this server in a frame, a heartbeat or the
+  // transaction's recovery, so the coordinator repeats the step.
+  return target_.host.observe_client_timestamp(header.timestamp).transform_error([](Error error) {
+    return Error{ErrorCode::kReplicaLagging, std::move(error.message)};
+  });
+}
+
+void DecisionService::handle_request(RpcMethod method, const SharedBytes& encoded,
+                                     RpcResponder responder) {
+  const Result<TransactionRequest> request = decode_message<TransactionRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  if (request->header.step == TransactionStep::kQueryProgress) {
+    return responder.send_response(encode_message(TransactionResponse{
+        .server_clock = target_.host.read_clock(),
+        .is_working = target_.registry.get_long_work().is_advancing(request->header.id)}));
+  }
+  if (request->header.step == TransactionStep::kPing) {
+    on_ping_(request->header.id);
+    TransactionResponse response{.server_clock = target_.host.read_clock()};
+    for (const TabletStep& step : request->steps) {
+      // Only a leader counts pings, so the coordinator has to find it.
+      const Tablet* tablet = target_.registry.find_tablet(step.tablet_id);
+      if (tablet == nullptr) {
+        response.errors.push_back(make_absent_tablet_error(target_.host, step.tablet_id));
+      } else if (!tablet->get_replica().is_leader()) {
+        response.errors.push_back(make_tablet_error(
+            step.tablet_id,
+            {ErrorCode::kNotLeader, fmt::format("not the leader of tablet {}", step.tablet_id)},
+            tablet->get_replica().get_leader_hint()));
+      } else {
+        response.tablets.push_back(step.tablet_id);
+      }
+    }
+    response.replies.resize(response.tablets.size());
+    return responder.send_response(encode_message(response));
+  }
+  if (const Result<void> accepted = accept_request(method, *request); !accepted) {
+    return responder.send_error(accepted.error());
+  }
+  std::vector<TabletId> reserving_ids;
+  if (request->header.step == TransactionStep::kAbort &&
+      std::ranges::any_of(request->steps,
+                          [](const TabletStep& step) { return step.operations.get_size() != 0; })) {
+    reserving_ids.append_range(request->steps | std::views::transform(&TabletStep::tablet_id));
+  }
+  auto send_response = [this, step = request->header.step, reserving_ids = std::move(reserving_ids),
+                        responder = std::move(responder)](const TransactionResponse& response) {
+    if (step == TransactionStep::kCommit) {
+      metrics_.written_rows.Increment(static_cast<double>(count_executed_rows(response)));
+    }
+    responder.send_response(reserving_ids.empty()
+                                ? encode_message(response)
+                                : encode_message(add_retry_delays(response, reserving_ids)));
+  };
+  const auto batch = create_step_batch(target_, *request, std::move(send_response));
+  for (const TabletStep& step : request->steps) {
+    batch->propose_command(
+        step.tablet_id,
+        [&](const Tablet&) -> Result<SharedBytes> {
+          return encode_command(TransactionCommand{request->header, step});
+        },
+        ProposalClass::kReserved);
+  }
+  batch->wait_for_results(request->timeout);
+}
+
+std::shared_ptr<CommandBatch<CommandReply>> create_step_batch(
+    const CommandTarget& target, const TransactionRequest& request,
+    std::move_only_function<void(const TransactionResponse&)> on_response) {
+  auto on_results = [&host = target.host,
+                     tablet_ids =
+                         std::vector(std::from_range,
+                                     request.steps | std::views::transform(&TabletStep::tablet_id)),
+                     on_response =
+                         std::move(on_response)](std::vector<CommandReply> results) mutable {
+    TransactionResponse response{.server_clock = host.read_clock()};
+    for (const auto& [tablet_id, result] : std::views::zip(tablet_ids, results)) {
+      // A tablet is deleted only after its transactions have resolved, like one that forgot
+      // them. A step that this server has logged may have taken effect before that.
+      if (result.failure && (is_ambiguous(*result.failure) || !host.is_tablet_retired(tablet_id))) {
+        response.errors.push_back(*std::move(result.failure));
+        continue;
+      }
+      response.tablets.push_back(tablet_id);
+      response.replies.push_back(result.failure ? TransactionReply{.error = make_closed_error()}
+                                                : *result.transaction);
+    }
+    on_response(response);
+  };
+  return std::make_shared<CommandBatch<CommandReply>>(target, request.steps.size(),
+                                                      std::move(on_results));
+}
+
+Result<void> validate_step_method(RpcMethod method, const TransactionRequest& request) {
+  if (get_step_method(request.header) == method &&
+      (method == kCatalogPrepareMethod ||
+       std::ranges::none_of(request.steps, &TabletStep::is_removed_by_commit))) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the request does not belong to its method: step={} method={}",
+                    std::to_underlying(request.header.step), method);
+}
+
+uint64_t count_executed_rows(const TransactionResponse& response) {
+  uint64_t row_count = 0;
+  for (const TransactionReply& reply : response.replies) {
+    row_count = std::reduce(reply.outcome_counts.begin(), reply.outcome_counts.end(), row_count);
+  }
+  return row_count;
+}
+
+}  // namespace nyala

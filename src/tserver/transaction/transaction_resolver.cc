@@ -1,0 +1,202 @@
+#include "tserver/transaction/transaction_resolver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPollInterval = 20ms;
+/// The home usually finishes within this time, which spares it a request from each participant.
+constexpr Duration kHomeHeadStart = 250ms;
+/// A coordinator's next attempt ends the earlier commit without a message. This is the wait for it.
+constexpr Duration kForgetDelay = kRetryWindow / 2;
+constexpr Duration kCommitPollInterval = 2s;
+constexpr Duration kMaxDrainWait = 5s;
+constexpr size_t kMaxRecoveryCount = 1024;
+constexpr size_t kMaxForgettingCount = 256;
+constexpr size_t kMaxPingCount = 1 << 16;
+
+bool is_closed(const StateSummary& summary) { return summary.close_time != kMaxTimestamp; }
+
+bool is_drained(const StateSummary& summary) {
+  return summary.first_undecided_time == kMaxTimestamp && summary.unforgotten_count == 0;
+}
+
+}  // namespace
+
+TransactionResolver::TransactionResolver(Environment& environment, const CommandTarget& target,
+                                         TabletServerMetrics& metrics, Address own_address,
+                                         std::vector<Address> master_addresses,
+                                         const RpcServer& rpc_server)
+    : environment_(environment),
+      target_(target),
+      metrics_(metrics),
+      own_address_(std::move(own_address)),
+      master_addresses_(std::move(master_addresses)),
+      rpc_server_(rpc_server) {}
+
+void TransactionResolver::watch_tablet(TabletId tablet_id) {
+  watched_tablets_.try_emplace(tablet_id);
+  if (std::exchange(is_timer_running_, true)) return;
+  target_.loop.start_timer(kPollInterval, [this] { poll_tablets(); });
+}
+
+void TransactionResolver::record_ping(TransactionId id) {
+  if (ping_times_.size() >= kMaxPingCount) {
+    // Running coordinators repeat their pings, so the older half is that of finished attempts.
+    std::vector times(std::from_range, ping_times_ | std::views::values);
+    const auto median = times.begin() + std::ssize(times) / 2;
+    std::ranges::nth_element(times, median);
+    std::erase_if(ping_times_, [&](const auto& ping) { return ping.second <= *median; });
+  }
+  ping_times_[id] = target_.loop.get_monotonic_time();
+}
+
+void TransactionResolver::drain_tablet(TabletId tablet_id, Task on_drained) {
+  Tablet* tablet = target_.registry.find_tablet(tablet_id);
+  if (tablet == nullptr) return;
+  if (tablet->get_replica().is_leader() && !is_closed(tablet->get_summary())) {
+    // After an error, the master repeats the command.
+    std::ignore = tablet->propose_command(
+        encode_command(CloseCommand{}), [](const CommandResult&) {}, ProposalClass::kReserved);
+  }
+  watch_tablet(tablet_id);
+  WatchedTablet& watched = watched_tablets_[tablet_id];
+  watched.on_drained = std::move(on_drained);
+  watched.drain_deadline = target_.loop.get_monotonic_time() + kMaxDrainWait;
+}
+
+void TransactionResolver::poll_tablets() {
+  for (auto entry = watched_tablets_.begin(); entry != watched_tablets_.end();) {
+    entry =
+        poll_tablet(entry->first, entry->second) ? std::next(entry) : watched_tablets_.erase(entry);
+  }
+  is_timer_running_ = !watched_tablets_.empty();
+  if (is_timer_running_) target_.loop.start_timer(kPollInterval, [this] { poll_tablets(); });
+}
+
+bool TransactionResolver::poll_tablet(TabletId tablet_id, WatchedTablet& watched) {
+  Tablet* tablet = target_.registry.find_tablet(tablet_id);
+  if (tablet == nullptr) return false;
+  const StateSummary& summary = tablet->get_summary();
+  if (is_closed(summary) && is_drained(summary)) {
+    if (watched.on_drained) target_.loop.post_task(std::move(watched.on_drained));
+    return false;
+  }
+  if (target_.loop.get_monotonic_time() > watched.drain_deadline) watched.on_drained = nullptr;
+  if (!summary.has_open_transactions && !is_closed(summary)) return watched.on_drained != nullptr;
+  if (tablet->has_applied_earlier_terms()) {
+    inspect_tablet(*tablet, is_closed(summary) ? kMaxTimestamp : Timestamp{});
+  } else {
+    watched.activities.clear();
+  }
+  return true;
+}
+
+void TransactionResolver::poll_commits() {
+  const MonotonicTime now = target_.loop.get_monotonic_time();
+  if (now < next_commit_poll_time_) return;
+  next_commit_poll_time_ = now + kCommitPollInterval;
+  std::erase_if(ping_times_, [&](const auto& ping) { return now - ping.second > kStagingTimeout; });
+  // Forgetting can wait, and would use up the WAL space that elections and deletions need.
+  if (target_.host.is_disk_full()) return;
+  const Timestamp commit_bound = add_duration(target_.host.read_clock(), -kForgetDelay);
+  for (const auto& [tablet_id, tablet] : target_.registry.get_tablets()) {
+    if (tablet->get_summary().unforgotten_count != 0 && tablet->has_applied_earlier_terms()) {
+      inspect_tablet(*tablet, commit_bound);
+    }
+  }
+}
+
+void TransactionResolver::inspect_tablet(Tablet& tablet, Timestamp commit_bound) {
+  tablet.inspect_transactions(
+      [this, tablet_id = tablet.get_tablet_id(), commit_bound](const TransactionTable& table) {
+        handle_unresolved(tablet_id, table.list_unresolved(commit_bound));
+      });
+}
+
+void TransactionResolver::handle_unresolved(
+    TabletId tablet_id, const std::vector<UnresolvedTransaction>& transactions) {
+  Tablet* tablet = target_.registry.find_tablet(tablet_id);
+  if (tablet == nullptr) return;
+  const MonotonicTime now = target_.loop.get_monotonic_time();
+  const auto watched = watched_tablets_.find(tablet_id);
+  std::map<ClientId, Activity> activities;
+  for (const UnresolvedTransaction& transaction : transactions) {
+    Activity activity{transaction.last_index, now};
+    if (transaction.kind != Kind::kCommitted && watched != watched_tablets_.end()) {
+      const auto known = watched->second.activities.find(transaction.id.coordinator_id);
+      if (known != watched->second.activities.end() &&
+          known->second.last_index == activity.last_index) {
+        activity = known->second;
+      }
+      activities[transaction.id.coordinator_id] = activity;
+    }
+    if (is_due(*tablet, transaction, activity.last_time)) start_recovery(*tablet, transaction);
+  }
+  if (watched != watched_tablets_.end()) watched->second.activities = std::move(activities);
+}
+
+bool TransactionResolver::is_due(const Tablet& tablet, const UnresolvedTransaction& transaction,
+                                 MonotonicTime last_time) const {
+  if (transaction.kind == Kind::kCommitted) return forgetting_count_ < kMaxForgettingCount;
+  if (const auto ping = ping_times_.find(transaction.id); ping != ping_times_.end()) {
+    last_time = std::max(last_time, ping->second);
+  }
+  const Duration idle_duration = target_.loop.get_monotonic_time() - last_time;
+  if (transaction.kind == Kind::kStaged) return idle_duration > kStagingTimeout;
+  if (transaction.kind == Kind::kReserved) return idle_duration > kCoordinatorTimeout;
+  if (environment_.should_inject_fault("tserver.resolve_early")) return true;
+  if (!transaction.is_fenced && idle_duration <= kCoordinatorTimeout) return false;
+  const auto list = decode_message<ParticipantList>(transaction.participants);
+  const bool has_other_home = list && list->participants[0].tablet_id != tablet.get_tablet_id();
+  return !has_other_home || idle_duration > kCoordinatorTimeout + kHomeHeadStart;
+}
+
+void TransactionResolver::start_recovery(Tablet& tablet, const UnresolvedTransaction& transaction) {
+  const Key key{tablet.get_tablet_id(), transaction.id.coordinator_id};
+  if (recoveries_.size() >= kMaxRecoveryCount || !recoveries_.insert(key).second) return;
+  if (transaction.kind == Kind::kReserved || transaction.kind == Kind::kStaged) {
+    const TransactionHeader header{.step = TransactionStep::kRelease,
+                                   .id = transaction.id,
+                                   .attempt_time = transaction.attempt_time,
+                                   .keeps_staged_chunks = transaction.kind == Kind::kReserved};
+    const Result<void> proposed = tablet.propose_command(
+        encode_command(TransactionCommand{header, {tablet.get_tablet_id()}}),
+        [this, key](const CommandResult&) { recoveries_.erase(key); }, ProposalClass::kReserved);
+    if (!proposed) recoveries_.erase(key);
+    return;
+  }
+  const bool is_committed = transaction.kind == Kind::kCommitted;
+  if (is_committed) {
+    ++forgetting_count_;
+  } else {
+    metrics_.recovered_transactions.Increment();
+  }
+  if (recovery_ == nullptr) {
+    recovery_ = std::make_unique<TransactionRecovery>(
+        environment_, master_addresses_, ClusterId{rpc_server_.get_cluster_id()}, own_address_);
+  }
+  recovery_->recover_transaction({.id = transaction.id,
+                                  .attempt_time = transaction.attempt_time,
+                                  .table_id = tablet.get_descriptor()->table_id,
+                                  .tablet_id = tablet.get_tablet_id(),
+                                  .participants = transaction.participants,
+                                  .is_committed = is_committed,
+                                  .is_closed = is_closed(tablet.get_summary())},
+                                 [this, key, is_committed](const Result<void>& recovered) {
+                                   recoveries_.erase(key);
+                                   if (is_committed) --forgetting_count_;
+                                   if (!recovered) {
+                                     spdlog::info("tablet {}: a transaction stays unresolved: {}",
+                                                  std::get<0>(key), recovered.error());
+                                   }
+                                 });
+}
+
+}  // namespace nyala

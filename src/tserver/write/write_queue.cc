@@ -1,0 +1,66 @@
+#include "tserver/write/write_queue.h"
+
+namespace nyala {
+namespace {
+
+/// A smaller write compresses poorly, and is validated in about the time of a hand-off.
+constexpr size_t kMinPreparedBytes = 8 << 10;
+
+}  // namespace
+
+WriteQueue::WriteQueue(Environment& environment, TabletRegistry& registry,
+                       const MemoryBudget& budget, std::function<void(ReceivedWrite)> on_ready)
+    : environment_(environment),
+      registry_(registry),
+      budget_(budget),
+      on_ready_(std::move(on_ready)) {}
+
+void WriteQueue::add_write(ReceivedWrite write) {
+  queued_bytes_ += write.size_bytes;
+  writes_.push_back(std::move(write));
+  // A full queue rejects writes, so waiting for the executor must not fill it.
+  if (queued_bytes_ <= budget_.get_throttled_write_bytes() / 2) {
+    prepare_large_payloads(writes_.back());
+  }
+  release_ready_writes();
+}
+
+void WriteQueue::prepare_large_payloads(ReceivedWrite& write) {
+  const size_t min_bytes =
+      environment_.should_inject_fault("tserver.prepare_small_writes") ? 0 : kMinPreparedBytes;
+  for (size_t index = 0; index < write.get_command_count(); ++index) {
+    if (write.get_operations(index).size() < min_bytes) continue;
+    const Tablet* tablet = registry_.find_tablet(write.get_tablet_id(index));
+    if (tablet == nullptr || !tablet->get_replica().is_leader()) continue;
+    write.payloads.resize(write.get_command_count());
+    ++write.pending_payload_count;
+    environment_.get_executor().submit_task(
+        TaskPriority::kWrite, [this, &write, index, descriptor = tablet->get_descriptor()] {
+          write.payloads[index] = write.make_compressed_payload(index, *descriptor);
+          environment_.get_loop().post_task([this, &write] {
+            if (--write.pending_payload_count == 0) release_ready_writes();
+          });
+        });
+  }
+}
+
+void WriteQueue::release_ready_writes() {
+  EventLoop& loop = environment_.get_loop();
+  while (!writes_.empty() && writes_.front().pending_payload_count == 0 && !is_timer_running_) {
+    const Duration delay = writes_.front().admission_time - loop.get_monotonic_time();
+    if (delay > Duration::zero()) {
+      is_timer_running_ = true;
+      loop.start_timer(delay, [this] {
+        is_timer_running_ = false;
+        release_ready_writes();
+      });
+      return;
+    }
+    ReceivedWrite write = std::move(writes_.front());
+    writes_.pop_front();
+    queued_bytes_ -= write.size_bytes;
+    on_ready_(std::move(write));
+  }
+}
+
+}  // namespace nyala

@@ -1,0 +1,38 @@
+// Write requests between their admission and their log entries.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "tserver/flow/memory_budget.h"
+#include "tserver/tablet_registry.h"
+#include "tserver/write/received_write.h"
+
+namespace nyala {
+
+/// Holds each request until its admission time. Meanwhile the executor validates and compresses its
+/// large writes. Requests leave in arrival order. Thread ownership: the event loop.
+class WriteQueue {
+ public:
+  WriteQueue(Environment& environment, TabletRegistry& registry, const MemoryBudget& budget,
+             std::function<void(ReceivedWrite)> on_ready);
+
+  /// May call `on_ready` at once.
+  void add_write(ReceivedWrite write);
+  size_t get_queued_bytes() const { return queued_bytes_; }
+
+ private:
+  void prepare_large_payloads(ReceivedWrite& write);
+  void release_ready_writes();
+
+  Environment& environment_;
+  TabletRegistry& registry_;
+  const MemoryBudget& budget_;
+  const std::function<void(ReceivedWrite)> on_ready_;
+  /// Executor tasks refer to the elements, which do not move.
+  std::deque<ReceivedWrite> writes_;
+  size_t queued_bytes_ = 0;
+  bool is_timer_running_ = false;
+};
+
+}  // namespace nyala

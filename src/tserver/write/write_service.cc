@@ -1,0 +1,261 @@
+#include "tserver/write/write_service.h"
+
+#include <algorithm>
+
+#include "tserver/transaction/decision_service.h"
+
+namespace nyala {
+namespace {
+
+/// The limit on a tablet's held work is its part of 1/16 of the memory limit, within this range.
+/// The minimum does not apply while the tablets together hold that much.
+constexpr size_t kMinHeldBytes = 2 << 20;
+constexpr size_t kMaxHeldBytes = 32 << 20;
+/// Beyond this many unapplied proposals of a tablet, backpressure applies to leases too.
+constexpr size_t kMaxLeaseBacklogCount = 1 << 16;
+/// Covers the WAL entries, the staging and the flush of a transaction's next two chunks. A large
+/// transaction needs as much again for WAL segments.
+constexpr uint64_t kStagingMarginBytes = 64 << 20;
+
+Duration get_max_delay(const WriteRequest& request) { return request.max_delay; }
+Duration get_max_delay(const TransactionRequest& request) { return request.timeout; }
+
+}  // namespace
+
+WriteService::WriteService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
+                           TabletRegistry& registry, const MaintenanceScheduler& scheduler,
+                           const MemoryBudget& budget, TabletServerMetrics& metrics,
+                           CommitOrder& commit_order)
+    : environment_(environment),
+      target_{environment.get_loop(), host, registry},
+      host_(host),
+      registry_(registry),
+      scheduler_(scheduler),
+      budget_(budget),
+      metrics_(metrics),
+      commit_order_(commit_order),
+      queue_(environment, registry, budget, std::bind_front(&WriteService::propose_request, this)) {
+  rpc_server.register_handler(
+      kWriteMethod, PeerRole::kReadWrite,
+      std::bind_front(&WriteService::handle_request<WriteRequest>, this, kWriteMethod));
+  for (const auto& [method, role] : {std::pair(kTransactionMethod, PeerRole::kReadWrite),
+                                     {kCatalogPrepareMethod, PeerRole::kAdmin}}) {
+    rpc_server.register_handler(
+        method, role,
+        std::bind_front(&WriteService::handle_request<TransactionRequest>, this, method));
+  }
+  rpc_server.register_handler(kSnapshotLeaseMethod, PeerRole::kReadOnly,
+                              std::bind_front(&WriteService::handle_lease, this));
+}
+
+template <class Request>
+void WriteService::handle_request(RpcMethod method, const SharedBytes& encoded,
+                                  RpcResponder responder) {
+  Result<Request> request = decode_message<Request>(encoded);
+  if (!request) return responder.send_error(request.error());
+  if constexpr (std::same_as<Request, TransactionRequest>) {
+    if (const Result<void> valid = validate_step_method(method, *request); !valid) {
+      return responder.send_error(valid.error());
+    }
+  }
+  ReceivedWrite write{.request = *std::move(request),
+                      .responder = std::move(responder),
+                      .size_bytes = encoded.get_size(),
+                      .arrival_time = environment_.get_loop().get_monotonic_time()};
+  if (const Result<void> admitted = commit_order_.admit_write(); !admitted) {
+    return reject_write(write, admitted.error());
+  }
+  // A timestamp from another server also reaches this one in a frame or a heartbeat.
+  if (const Result<void> observed =
+          host_.observe_client_timestamp(std::get<Request>(write.request).min_timestamp);
+      !observed) {
+    return reject_write(write, {ErrorCode::kReplicaLagging, observed.error().message});
+  }
+  if (const Result<void> capacity = budget_.check_pinned_bytes();
+      !capacity && write.stores_values()) {
+    return reject_write(write, capacity.error());
+  }
+  FlowState state = get_flow_state();
+  if (environment_.should_inject_fault("tserver.write_pressure")) {
+    state.buffer_pressure = 0.8 + environment_.get_random().draw_fraction() / 4;
+  }
+  const Result<MonotonicTime> admission_time = flow_.admit_request(
+      write.size_bytes, get_max_delay(std::get<Request>(write.request)), state, write.arrival_time);
+  if (!admission_time) return reject_write(write, admission_time.error());
+  write.admission_time = *admission_time;
+  if (write.admission_time > write.arrival_time) metrics_.throttled_writes.Increment();
+  queue_.add_write(std::move(write));
+}
+
+FlowState WriteService::get_flow_state() const {
+  return {.buffer_pressure = scheduler_.get_buffer_pressure(),
+          .peer_pressure_percent = host_.get_peer_write_pressure(),
+          .is_disk_full = scheduler_.is_disk_full(),
+          .is_queue_full = queue_.get_queued_bytes() >= budget_.get_throttled_write_bytes()};
+}
+
+void WriteService::report_pressure() {
+  const FlowState state = get_flow_state();
+  host_.set_write_pressure(flow_.get_reported_percent(state));
+  metrics_.write_pressure.Set(flow_.get_write_pressure(state));
+}
+
+void WriteService::reject_write(const ReceivedWrite& write, const Error& error) {
+  metrics_.rejected_writes.Increment();
+  std::vector<TabletError> failures;
+  for (size_t index = 0; index < write.get_command_count(); ++index) {
+    const TabletId tablet_id = write.get_tablet_id(index);
+    const Tablet* tablet = registry_.find_tablet(tablet_id);
+    if (tablet == nullptr) {
+      failures.push_back(make_absent_tablet_error(host_, tablet_id));
+      continue;
+    }
+    // With the hint, a client leaves this server as soon as it no longer leads the tablet. An
+    // isolated server has no hint.
+    const bool is_misdirected =
+        error.code == ErrorCode::kReplicaLagging && !tablet->get_replica().is_leader();
+    failures.push_back(make_tablet_error(
+        tablet_id,
+        is_misdirected
+            ? Error{ErrorCode::kNotLeader, fmt::format("not the leader of tablet {}", tablet_id)}
+            : error,
+        tablet->get_replica().get_leader_hint()));
+  }
+  if (std::holds_alternative<TransactionRequest>(write.request)) {
+    return write.responder.send_response(encode_message(
+        TransactionResponse{.server_clock = host_.read_clock(), .errors = std::move(failures)}));
+  }
+  WriteResponse response{.server_clock = host_.read_clock()};
+  for (TabletError& failure : failures) response.results.push_back({.failure = std::move(failure)});
+  write.responder.send_response(encode_message(response));
+}
+
+void WriteService::record_latency(MonotonicTime arrival_time, uint64_t row_count) {
+  metrics_.written_rows.Increment(static_cast<double>(row_count));
+  metrics_.write_latency.Observe(
+      convert_to_seconds(environment_.get_loop().get_monotonic_time() - arrival_time));
+}
+
+void WriteService::send_ordered_response(RpcResponder responder, Timestamp timestamp,
+                                         std::string response) {
+  commit_order_.wait_until_passed(
+      timestamp, [responder = std::move(responder), response = std::move(response)] {
+        responder.send_response(response);
+      });
+}
+
+void WriteService::propose_request(ReceivedWrite write) {
+  if (const auto* request = std::get_if<TransactionRequest>(&write.request)) {
+    auto on_results = [this, responder = std::move(write.responder),
+                       arrival_time = write.arrival_time](const TransactionResponse& response) {
+      record_latency(arrival_time, count_executed_rows(response));
+      // A commit timestamp is that of one of its prepares.
+      Timestamp timestamp;
+      for (const TransactionReply& reply : response.replies) {
+        timestamp = std::max(timestamp, reply.timestamp);
+      }
+      send_ordered_response(responder, timestamp, encode_message(response));
+    };
+    return propose_commands(write, *create_step_batch(target_, *request, std::move(on_results)),
+                            request->timeout);
+  }
+  auto send_response = [this, responder = std::move(write.responder),
+                        arrival_time = write.arrival_time](std::vector<TabletWriteResult> results) {
+    size_t row_count = 0;
+    Timestamp timestamp;
+    for (const TabletWriteResult& result : results) {
+      row_count += result.outcomes.size();
+      timestamp = std::max(timestamp, result.commit_timestamp);
+    }
+    record_latency(arrival_time, row_count);
+    send_ordered_response(responder, timestamp,
+                          encode_message(WriteResponse{host_.read_clock(), std::move(results)}));
+  };
+  const auto batch = std::make_shared<CommandBatch<TabletWriteResult>>(
+      target_, write.get_command_count(), std::move(send_response));
+  propose_commands(write, *batch, std::get<WriteRequest>(write.request).timeout);
+}
+
+// Only a flush removes staging files, and a commit cannot be undone if its rows do not fit. So a
+// transaction must leave the space for both.
+uint64_t WriteService::get_required_disk_bytes(const ReceivedWrite& write) const {
+  const auto* request = std::get_if<TransactionRequest>(&write.request);
+  if (request == nullptr || request->header.step != TransactionStep::kStage) return 0;
+  uint64_t staged_bytes = 0;
+  for (const auto& [tablet_id, tablet] : registry_.get_tablets()) {
+    staged_bytes += tablet->get_summary().staged_bytes;
+  }
+  return staged_bytes + kStagingMarginBytes + std::min(staged_bytes, kStagingMarginBytes);
+}
+
+template <class Batch>
+void WriteService::propose_commands(ReceivedWrite& write, Batch& batch, Duration timeout) {
+  const size_t tablet_share_bytes =
+      budget_.get_held_work_bytes() / (registry_.get_tablets().size() + 1);
+  const bool has_spare_share = registry_.get_held_bytes() < budget_.get_held_work_bytes();
+  const size_t max_held_bytes =
+      std::clamp(tablet_share_bytes, has_spare_share ? kMinHeldBytes : 0, kMaxHeldBytes);
+  const uint64_t required_disk_bytes = get_required_disk_bytes(write);
+  PayloadBuilder payloads(write);
+  for (size_t index = 0; index < write.get_command_count(); ++index) {
+    const auto make_payload = [&](const Tablet& tablet) -> Result<SharedBytes> {
+      if (tablet.get_summary().held_bytes > max_held_bytes) {
+        return make_error(ErrorCode::kResourceExhausted,
+                          "too much work waits for an undecided transaction: tablet_id={} "
+                          "held_bytes={} limit={}",
+                          tablet.get_tablet_id(), tablet.get_summary().held_bytes, max_held_bytes);
+      }
+      if (required_disk_bytes != 0 &&
+          !tablet.get_replica().has_free_disk_space(required_disk_bytes)) {
+        return make_error(
+            ErrorCode::kDiskFull,
+            "the replicas of tablet {} lack the disk space to commit the staged rows: "
+            "required_bytes={}",
+            tablet.get_tablet_id(), required_disk_bytes);
+      }
+      RETURN_IF_ERROR(flow_.admit_tablet_write(
+          tablet.get_tablet_id(), write.get_operations(index).size(), write.admission_time));
+      return payloads.make_payload(index, *tablet.get_descriptor());
+    };
+    batch.propose_command(write.get_tablet_id(index), make_payload);
+  }
+  batch.wait_for_results(timeout);
+}
+
+void WriteService::handle_lease(const SharedBytes& encoded, RpcResponder responder) {
+  const Result<SnapshotLeaseRequest> request = decode_message<SnapshotLeaseRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  if (request->duration > kMaxLeaseDuration) {
+    return responder.send_error(
+        {ErrorCode::kInvalidArgument, fmt::format("lease duration is {} s; the limit is {} s",
+                                                  convert_to_seconds(request->duration),
+                                                  convert_to_seconds(kMaxLeaseDuration))});
+  }
+  auto send_response = [this, tablet_ids = request->tablets,
+                        responder = std::move(responder)](auto results) {
+    SnapshotLeaseResponse response{.server_clock = host_.read_clock()};
+    for (TabletWriteResult& result : results) {
+      if (result.failure) response.errors.push_back(*std::move(result.failure));
+    }
+    for (const TabletId tablet_id : tablet_ids) {
+      const Tablet* tablet = registry_.find_tablet(tablet_id);
+      response.schema_versions.push_back(tablet ? tablet->get_summary().newest_schema_version : 0);
+    }
+    responder.send_response(encode_message(response));
+  };
+  const auto batch = std::make_shared<CommandBatch<TabletWriteResult>>(
+      target_, request->tablets.size(), std::move(send_response));
+  const Result<SharedBytes> payload =
+      encode_command(LeaseCommand{request->lease_id, request->timestamp, request->duration});
+  for (const TabletId tablet_id : request->tablets) {
+    // A backlog of writes must not cost a snapshot its lease.
+    const Tablet* tablet = registry_.find_tablet(tablet_id);
+    const bool ignores_backlog = tablet && tablet->get_proposal_count() < kMaxLeaseBacklogCount;
+    batch->propose_command(
+        tablet_id, [&](const Tablet&) { return payload; },
+        ignores_backlog ? ProposalClass::kIgnoresBacklog : ProposalClass::kNormal);
+  }
+  batch->wait_for_results(request->timeout);
+}
+
+}  // namespace nyala

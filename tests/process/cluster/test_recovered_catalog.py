@@ -1,0 +1,171 @@
+"""Masters that are recovered from one survivor lose only the DDL that it missed."""
+
+import re
+import subprocess
+from contextlib import contextmanager
+from pathlib import Path
+
+import psycopg
+from cluster_control import wait_until
+from process.cluster.checked_load import get_cluster_status, wait_until_healthy
+from sql.statements import try_statement
+
+LOST_MASTERS = ["master-0", "master-2"]
+
+
+def read_survivor_command(cluster):
+    path = Path(f"/proc/{cluster.get_node('master-1')['pid']}/cmdline")
+    return path.read_text().split("\0")[:-1]
+
+
+def connect_to_new_gateway(cluster):
+    cluster.stop_nodes("gateway-0")
+    cluster.start_nodes("gateway-0", wait=False)
+    dsn = cluster.get_dsn()
+    wait_until(lambda: psycopg.pq.PGconn.connect(dsn.encode()).status == psycopg.pq.ConnStatus.OK)
+    return cluster.open_connection()
+
+
+def start_recovery(cluster, survivor_command, **options):
+    cluster.stop_nodes("gateway-0")
+    for name in LOST_MASTERS:
+        cluster.wipe_node(name)
+    command = [*survivor_command, "--recover-incarnation"]
+    refusal = subprocess.run([*command, "0"], capture_output=True, text=True).stderr
+    return subprocess.Popen([*command, re.search(r"expected=(\d+)", refusal)[1]], **options)
+
+
+@contextmanager
+def recover_masters(cluster, survivor_command):
+    """Yields a session of the recovered cluster."""
+    with start_recovery(cluster, survivor_command) as survivor:
+        try:
+            wait_until(lambda: cluster.run_command("check", check=False).returncode == 0)
+            yield connect_to_new_gateway(cluster)
+        finally:
+            survivor.kill()
+
+
+def test_table_that_a_missed_transaction_wrote_stays_usable(create_cluster):
+    cluster = create_cluster(tservers=1)
+    session = cluster.open_connection()
+    # The survivor is in the majority for the table, and not for the migration.
+    cluster.stop_nodes("master-0")
+    session.execute("CREATE TABLE migrations (id int PRIMARY KEY) WITH (tablets = 1)")
+    cluster.start_nodes("master-0")
+    command = read_survivor_command(cluster)
+    cluster.stop_nodes("master-1")
+    session.execute("CREATE VIEW report AS SELECT 1; INSERT INTO migrations VALUES (1)")
+    # This tells the tablet server the catalog version.
+    session.execute("CREATE TABLE lost (id int PRIMARY KEY)")
+    with recover_masters(cluster, command) as session:
+        assert try_statement(session, "INSERT INTO migrations VALUES (2)") == "INSERT 0 1"
+        assert try_statement(session, "TABLE migrations ORDER BY id") == [(1,), (2,)]
+
+
+def test_older_sequences_return_no_value_until_setval(create_cluster):
+    cluster = create_cluster(tservers=1)
+    session = cluster.open_connection()
+    cluster.stop_nodes("master-0")
+    session.execute("CREATE TABLE orders (id serial PRIMARY KEY) WITH (tablets = 1)")
+    session.execute("INSERT INTO orders DEFAULT VALUES")
+    session.execute("CREATE SEQUENCE unused")
+    cluster.start_nodes("master-0")
+    command = read_survivor_command(cluster)
+    cluster.stop_nodes("master-1")
+    session.execute("INSERT INTO orders SELECT FROM generate_series(2, 3000)")
+    session.execute("SELECT nextval('unused')")
+    insert = "INSERT INTO orders DEFAULT VALUES RETURNING id"
+    with recover_masters(cluster, command) as session:
+        assert try_statement(session, insert) == "55000"
+        session.execute("SELECT setval('orders_id_seq', 3000)")
+        assert try_statement(session, insert) == [(3001,)]
+        session.execute("CREATE SEQUENCE later")
+        session = connect_to_new_gateway(cluster)
+        assert session.execute(insert).fetchone()[0] > 3001
+        assert try_statement(session, "SELECT nextval('later')") == [(1,)]
+        assert try_statement(session, "SELECT nextval('unused')") == "55000"
+
+
+def test_sequences_are_fenced_after_a_crash_during_the_recovery(create_cluster):
+    cluster = create_cluster(tservers=1)
+    session = cluster.open_connection()
+    cluster.stop_nodes("master-0")
+    session.execute("CREATE SEQUENCE ids")
+    cluster.start_nodes("master-0")
+    command = read_survivor_command(cluster)
+    cluster.stop_nodes("master-1")
+    session.execute("SELECT nextval('ids')")
+    with start_recovery(cluster, command, stderr=subprocess.PIPE, text=True) as survivor:
+        try:
+            assert any("started leading" in line for line in survivor.stderr)
+        finally:
+            survivor.kill()
+    cluster.start_nodes("master-1", *LOST_MASTERS, wait=False)
+    wait_until(lambda: cluster.run_command("check", check=False).returncode == 0)
+    assert try_statement(connect_to_new_gateway(cluster), "SELECT nextval('ids')") == "55000"
+
+
+def test_missed_column_changes_are_reverted_or_leave_the_table_unusable(create_cluster):
+    cluster = create_cluster(tservers=1)
+    session = cluster.open_connection()
+    cluster.stop_nodes("master-0")
+    for name in ("added", "dropped", "nullable", "unchanged"):
+        session.execute(f"CREATE TABLE {name} (id int PRIMARY KEY, size int NOT NULL)")
+        session.execute(f"INSERT INTO {name} VALUES (1, 10)")
+    cluster.start_nodes("master-0")
+    command = read_survivor_command(cluster)
+    cluster.stop_nodes("master-1")
+    session.execute("ALTER TABLE added ADD note text")
+    session.execute("UPDATE added SET note = 'lost'")
+    session.execute("ALTER TABLE dropped DROP size")
+    session.execute("ALTER TABLE nullable ALTER size DROP NOT NULL")
+
+    def list_unusable_tables():
+        problems = str(get_cluster_status(cluster)["problems"])
+        return re.findall(r'lost a change of table "(\w+)"', problems)
+
+    with recover_masters(cluster, command) as session:
+        wait_until(lambda: list_unusable_tables() == ["dropped", "nullable"])
+        assert try_statement(session, "ALTER TABLE added ADD weight bigint") == "0A000"
+        session.execute("INSERT INTO added VALUES (2, 20)")
+        assert try_statement(session, "TABLE added ORDER BY id") == [(1, 10), (2, 20)]
+        session.execute("ALTER TABLE unchanged ADD weight bigint")
+        assert try_statement(session, "TABLE unchanged") == [(1, 10, None)]
+        session.execute("TRUNCATE added")
+        session.execute("ALTER TABLE added ADD weight bigint")
+        session.execute("DROP TABLE dropped, nullable")
+        assert list_unusable_tables() == []
+
+
+def test_recovered_masters_adopt_a_missed_recovery_of_a_tablet(create_cluster):
+    cluster = create_cluster("--master-flag=--repair-grace-seconds=1")
+    session = cluster.open_connection()
+    session.execute("CREATE TABLE orders (id bigint PRIMARY KEY) WITH (tablets = 1)")
+    wait_until_healthy(cluster)
+    cluster.kill_nodes("tserver-0")
+    for order_id in range(100):
+        session.execute("INSERT INTO orders VALUES (%s)", [order_id])
+    # The recorded membership index passes the end of the surviving replica's log.
+    lost_names = ("tserver-1", "tserver-2")
+    for name in lost_names:
+        address = cluster.get_node(name)["address"]
+        cluster.run_command("server", "maintenance", "--no-wait", address)
+        wait_until(
+            lambda address=address: any(
+                server["leader_count"] and server["address"] != address
+                for server in get_cluster_status(cluster)["servers"]
+            )
+        )
+        cluster.run_command("server", "activate", address)
+    command = read_survivor_command(cluster)
+    cluster.kill_nodes("master-1", *lost_names)
+    cluster.start_nodes("tserver-0")
+    wait_until(lambda: "Recovered" in cluster.run_command("recover", "--accept-data-loss").stdout)
+    cluster.start_nodes(*lost_names)
+    wait_until_healthy(cluster)
+    with start_recovery(cluster, command) as survivor:
+        try:
+            wait_until(lambda: get_cluster_status(cluster)["health"]["unavailable_count"] == 0)
+        finally:
+            survivor.kill()

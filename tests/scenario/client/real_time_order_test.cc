@@ -1,0 +1,186 @@
+// The order of commits and snapshots on servers whose wall clocks differ.
+#include "scenario/client/client_fixture.h"
+
+namespace nyala {
+namespace {
+
+WriteBatch make_upsert(int64_t key, int64_t count) {
+  WriteBatch batch{{.assignments = {{kCountColumn}}}, {1, {Column(Type{}), Column(Type{})}}};
+  batch.rows.columns[0].append_int64(key);
+  batch.rows.columns[1].append_int64(count);
+  return batch;
+}
+
+/// The two tablets share no server, so only clients and heartbeats carry time between them.
+class RealTimeOrderTest : public ClientTest {
+ protected:
+  void SetUp() override {
+    CreateTable definition = make_count_table(2);
+    definition.replication_factor = 1;
+    start_cluster(definition);
+    ASSERT_NE(&find_leader(0), &find_leader(1));
+    find_leader(0).get_machine().set_wall_clock_offset(200ms);
+    fast_key_ = find_key(0);
+    slow_key_ = find_key(1);
+    slow_host_name_ = find_leader(1).get_host_name();
+    get_simulation().run_for(10s);
+  }
+
+  /// Returns the commit timestamp of a client that has seen no other timestamp.
+  Timestamp write_as_new_client(int64_t key, bool is_transaction = false) {
+    restart_client();
+    if (!is_transaction) return increment_rows(key, key + 1);
+    const auto transaction = client_->create_transaction();
+    check_ok(transaction->add_writes(table_, make_upsert(key, 1)));
+    return check_ok(run_operation<CommitResult>(
+                        [&](auto on_result) { transaction->commit_writes({}, on_result); }))
+        .commit_timestamp;
+  }
+
+  void expect_ordered_writes() {
+    Timestamp previous;
+    for (int index = 0; index < 40; ++index) {
+      const Timestamp timestamp =
+          write_as_new_client(index % 2 == 0 ? fast_key_ : slow_key_, index % 3 == 0);
+      ASSERT_GT(timestamp, std::exchange(previous, timestamp)) << "index=" << index;
+    }
+  }
+
+  /// The keys of the servers with the higher and the lower clock.
+  int64_t fast_key_ = 0;
+  int64_t slow_key_ = 0;
+  std::string slow_host_name_;
+};
+
+TEST_F(RealTimeOrderTest, a_write_follows_a_commit_that_another_tablet_has_shown) {
+  Environment& environment = cluster_->create_client_environment("committer");
+  Client committer(environment, client_options_);
+  const auto transaction = committer.create_transaction();
+  for (const int64_t key : {fast_key_, slow_key_})
+    check_ok(transaction->add_writes(table_, make_upsert(key, 1)));
+  // Each step reaches the slow tablet 20 ms after the other one.
+  get_simulation().set_link_blocked("committer", slow_host_name_, true);
+  std::optional<Result<CommitResult>> commit;
+  transaction->commit_writes({}, [&](Result<CommitResult> result) { commit = std::move(result); });
+  ScanPlan plan = make_plan();
+  append_key_column(plan.keys.emplace().emplace_back(), fast_key_);
+  get_simulation().run_for(20ms);
+  do {
+    const uint64_t call_count = committer.get_statistics().call_count;
+    get_simulation().set_link_blocked("committer", slow_host_name_, false);
+    wait_until([&] { return committer.get_statistics().call_count > call_count; });
+    get_simulation().set_link_blocked("committer", slow_host_name_, true);
+  } while (!collect_rows(plan, {.timeout = 20ms}));
+  ASSERT_EQ(check_ok(collect_rows(plan)).batches.size(), 1);
+
+  restart_client();
+  get_simulation().schedule_task(20ms, [this] { get_simulation().unblock_links(); });
+  ASSERT_FALSE(write_batches({make_upsert(slow_key_, 2)}).error);
+  wait_until([&] { return commit.has_value(); });
+  EXPECT_EQ(read_counts(), (Counts{{fast_key_, 1}, {slow_key_, 2}}));
+  environment.stop_tasks();
+}
+
+TEST_F(RealTimeOrderTest, a_snapshot_excludes_the_later_writes_of_other_clients) {
+  const Snapshot snapshot = get_latest_snapshot();
+  restart_client();
+  increment_rows(slow_key_, slow_key_ + 1);
+  EXPECT_EQ(read_counts({snapshot}), Counts{});
+}
+
+TEST_F(RealTimeOrderTest, the_writes_of_a_client_have_ascending_timestamps) {
+  const Timestamp first = increment_rows(fast_key_, fast_key_ + 1);
+  EXPECT_GT(increment_rows(slow_key_, slow_key_ + 1), first);
+}
+
+TEST_F(RealTimeOrderTest, the_writes_of_independent_clients_have_ascending_timestamps) {
+  expect_ordered_writes();
+  // The other clock now overtakes, by a burst and then by slewing.
+  find_leader(1).get_machine().set_wall_clock_offset(5h);
+  for (int round = 0; round < 20; ++round) expect_ordered_writes();
+}
+
+TEST_F(RealTimeOrderTest, a_server_learns_the_writes_that_it_missed_while_paused_or_down) {
+  // The other servers get replicas, and so become witnesses.
+  CreateTable definition = make_count_table(4);
+  definition.name = "replicated";
+  check_ok(run_operation<TableHandle>(
+      [&](auto on_result) { client_->create_table(definition, on_result); }));
+  SimulatedNode& fast_node = find_leader(0);
+  SimulatedNode& slow_node = find_leader(1);
+  for (SimulatedNode& node : cluster_->get_masters()) node.get_machine().set_paused(true);
+  slow_node.get_machine().set_paused(true);
+  get_simulation().run_for(5s);
+  fast_node.get_machine().set_wall_clock_offset(5h);
+  get_simulation().run_for(30s);
+  Timestamp first = write_as_new_client(fast_key_);
+  get_simulation().schedule_task(50ms, [&] { slow_node.get_machine().set_paused(false); });
+  EXPECT_GT(write_as_new_client(slow_key_), first);
+
+  for (SimulatedNode& node : cluster_->get_masters()) node.get_machine().set_paused(false);
+  slow_node.get_machine().kill_process();
+  get_simulation().run_for(30s);
+  first = write_as_new_client(fast_key_);
+  check_ok(slow_node.start_server());
+  EXPECT_GT(write_as_new_client(slow_key_), first);
+}
+
+TEST_F(RealTimeOrderTest, a_busy_client_writes_to_a_server_whose_clock_is_far_behind) {
+  find_leader(0).get_machine().set_wall_clock_offset(700ms);
+  get_simulation().run_for(60s);
+  const auto busy_session = client_->create_session();
+  const WriteBatch batch = make_upsert(fast_key_, 1);
+  std::function<void(const WriteResult&)> submit_next = [&](const WriteResult&) {
+    check_ok(busy_session->submit_write(table_, {&batch, 1}, {}, submit_next));
+  };
+  submit_next({});
+  get_simulation().run_for(1s);
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_FALSE(write_batches({make_upsert(slow_key_, 1)}, {.timeout = 100ms}).error);
+  }
+}
+
+TEST_F(RealTimeOrderTest, a_silent_server_delays_no_acknowledgement) {
+  find_leader(1).get_machine().set_paused(true);
+  for (int index = 0; index < 100; ++index) {
+    const MonotonicTime start_time = get_time();
+    increment_rows(fast_key_, fast_key_ + 1);
+    ASSERT_LT(get_time() - start_time, 10ms);
+    get_simulation().run_for(70ms);
+  }
+}
+
+TEST_F(RealTimeOrderTest, a_commit_follows_a_read_of_the_same_client) {
+  ScanPlan plan = make_plan();
+  append_key_column(plan.keys.emplace().emplace_back(), fast_key_);
+  const Timestamp snapshot = check_ok(collect_rows(plan)).timestamp;
+  const auto transaction = client_->create_transaction();
+  check_ok(transaction->add_writes(table_, make_upsert(slow_key_, 1)));
+  const auto commit = run_operation<CommitResult>(
+      [&](auto on_result) { transaction->commit_writes({}, on_result); });
+  EXPECT_GT(check_ok(commit).commit_timestamp, snapshot);
+}
+
+using RestartOrderTest = ClientTest;
+
+TEST_F(RestartOrderTest, servers_that_start_without_masters_order_their_writes) {
+  cluster_options_.tserver_count = 12;
+  start_cluster(make_count_table(2));
+  get_simulation().run_for(10s);
+  cluster_->get_masters()[0].get_machine().kill_process();
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().kill_process();
+  for (const Address& address : table_->tablets[0].replicas) {
+    find_node(address).get_machine().set_wall_clock_offset(300ms);
+  }
+  for (SimulatedNode& node : cluster_->get_tservers()) check_ok(node.start_server());
+  get_simulation().run_for(5s);
+  Timestamp previous;
+  for (size_t index = 0; index < 40; ++index) {
+    restart_client();
+    const Timestamp timestamp = increment_rows(find_key(index % 2), find_key(index % 2) + 1);
+    ASSERT_GT(timestamp, std::exchange(previous, timestamp)) << "index=" << index;
+  }
+}
+
+}  // namespace
+}  // namespace nyala

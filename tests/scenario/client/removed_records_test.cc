@@ -1,0 +1,231 @@
+// The records of producers survive a truncation under faults, and the departure of their servers.
+#include "protocol/master_conversion.h"
+#include "scenario/client/client_fixture.h"
+
+namespace nyala {
+namespace {
+
+constexpr uint64_t kSequenceCount = 3;
+
+/// The parameter is the replication factor.
+class RemovedRecordsTest : public ClientTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  void SetUp() override {
+    cluster_options_.tserver_count = GetParam();
+    CreateTable definition = make_count_table(1);
+    definition.replication_factor = GetParam();
+    definition.partition_schema.range_key_index = 0;
+    definition.ranges = {make_range(0, 1)};
+    start_cluster(definition);
+  }
+
+  /// Sends every sequence as a new process of each producer.
+  void send_sequences(bool expects_delivered, uint64_t producer_count = 1) {
+    restart_client();
+    for (uint64_t client_id = 1; client_id <= producer_count; ++client_id) {
+      session_ = client_->create_session({client_id});
+      for (uint64_t sequence = 1; sequence <= kSequenceCount; ++sequence) {
+        const WriteResult result =
+            write_batches({make_increments(0, 1)}, {.sequence = sequence, .timeout = 30s});
+        ASSERT_FALSE(result.error) << result.error.value_or(Error{}).message;
+        ASSERT_TRUE(expects_delivered || !result.was_already_delivered);
+      }
+    }
+  }
+
+  void expect_delivered_resends(uint64_t producer_count = 1) {
+    reopen_table();
+    send_sequences(true, producer_count);
+    EXPECT_EQ(read_counts(), Counts{});
+  }
+
+  void reopen_table() {
+    table_ = check_ok(run_operation<TableHandle>(
+        [&](auto on_result) { client_->open_table("counts", on_result); }));
+  }
+
+  /// Commits `change`, and waits at most `timeout` for its effect.
+  void start_change(pb::TableChange change, Duration timeout) {
+    change.set_table_id(table_->id.value);
+    pb::ChangeCatalogRequest request;
+    request.set_request_id(environment_->get_random().draw_uint64());
+    *request.add_changes() = std::move(change);
+    std::ignore = client_->get_master_client().run_call(kChangeCatalogMethod, request, timeout);
+  }
+
+  void start_truncation(Duration timeout = 1s) {
+    pb::TableChange change;
+    change.mutable_truncate_table();
+    start_change(change, timeout);
+  }
+
+  void set_file_errors(ErrorCode code, double probability) {
+    for (SimulatedNode& node : cluster_->get_tservers()) {
+      node.get_machine().set_file_errors(code, probability);
+    }
+  }
+
+  void set_disks_full(bool is_full) {
+    for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_disk_full(is_full);
+  }
+
+  /// Stops the server for good, as soon as `nyala server decommission` would allow that.
+  void decommission_server(SimulatedNode& node) {
+    MasterClient& masters = client_->get_master_client();
+    pb::SetServerModeRequest request;
+    request.set_address(node.get_address());
+    request.set_mode(pb::SERVER_MODE_DECOMMISSIONING);
+    check_ok(masters.run_call(kSetServerModeMethod, request, 1min));
+    const auto is_empty = [&](const pb::ServerStatus& server) {
+      return server.address() == node.get_address() &&
+             server.replica_count() + server.uncopied_archive_count() == 0;
+    };
+    const MonotonicTime deadline = get_time() + 2min;
+    while (std::ranges::none_of(
+        check_ok(masters.run_call(kGetClusterStatusMethod, {}, 1min)).servers(), is_empty)) {
+      ASSERT_LT(get_time(), deadline);
+      get_simulation().run_for(20ms);
+    }
+    node.get_machine().kill_process();
+  }
+};
+
+TEST_P(RemovedRecordsTest, survive_a_truncation_before_the_first_report_of_their_tablet) {
+  pb::TableChange drop;
+  *drop.mutable_drop_range() = convert_to_message(make_range(0, 1));
+  change_table(drop);
+  const std::string master_name = cluster_->get_masters()[0].get_host_name();
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    get_simulation().set_link_blocked(node.get_host_name(), master_name, true);
+  }
+  pb::TableChange addition;
+  *addition.mutable_add_range() = convert_to_message(make_range(0, 1));
+  start_change(addition, 100ms);
+  send_sequences(false);
+  start_truncation(200ms);
+  get_simulation().unblock_links();
+  expect_delivered_resends();
+}
+
+TEST_P(RemovedRecordsTest, survive_a_truncation_on_full_disks) {
+  send_sequences(false);
+  set_disks_full(true);
+  start_truncation(10s);
+  for (const SimulatedNode& node : cluster_->get_tservers()) {
+    ASSERT_EQ(node.get_metric("nyala_tserver_replicas"), 0);
+  }
+  set_disks_full(false);
+  get_simulation().run_for(1s);
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().cut_power();
+  for (SimulatedNode& node : cluster_->get_tservers()) check_ok(node.start_server());
+  expect_delivered_resends();
+}
+
+TEST_P(RemovedRecordsTest, survive_truncations_with_file_errors) {
+  for (uint64_t producer_count = 1; producer_count <= 12; ++producer_count) {
+    send_sequences(true, producer_count);
+    set_file_errors(producer_count % 2 == 0 ? ErrorCode::kIoError : ErrorCode::kResourceExhausted,
+                    0.4);
+    start_truncation();
+    get_simulation().run_for(producer_count % 3 == 0 ? 30s : 5s);
+    set_file_errors(ErrorCode::kIoError, 0);
+    expect_delivered_resends(producer_count);
+  }
+}
+
+TEST_P(RemovedRecordsTest, survive_the_decommissioning_of_all_their_servers) {
+  // The archive has several chunks.
+  constexpr uint64_t kProducerCount = 3000;
+  send_sequences(false, kProducerCount);
+  start_truncation(10s);
+  for (size_t index = 0; index < GetParam(); ++index) {
+    cluster_->add_tserver();
+    get_simulation().run_for(2s);
+    decommission_server(cluster_->get_tservers()[index]);
+  }
+  expect_delivered_resends(kProducerCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(ReplicationFactors, RemovedRecordsTest, testing::Values(1, 3));
+
+using ReplicatedRecordsTest = RemovedRecordsTest;
+
+TEST_P(ReplicatedRecordsTest, survive_a_truncation_after_a_report_of_an_empty_log) {
+  pb::TableChange drop;
+  *drop.mutable_drop_range() = convert_to_message(make_range(0, 1));
+  change_table(drop);
+  auto& nodes = cluster_->get_tservers();
+  const auto count_elections = [](const SimulatedNode& node) {
+    return node.get_metric("nyala_raft_elections_won_total");
+  };
+  const std::array election_counts{count_elections(nodes[0]), count_elections(nodes[1])};
+  const auto has_won_election = [&](size_t index) {
+    return count_elections(nodes[index]) > election_counts[index];
+  };
+  const auto set_send_delay = [&](Duration delay) {
+    for (const SimulatedNode& node : nodes) {
+      get_simulation().set_send_delay(node.get_host_name(), delay, 1);
+    }
+  };
+  nodes[2].get_machine().kill_process();
+  set_send_delay(15ms);
+  pb::TableChange addition;
+  *addition.mutable_add_range() = convert_to_message(make_range(0, 1));
+  start_change(addition, 10ms);
+  wait_until([&] { return has_won_election(0) || has_won_election(1); });
+  // The first append is lost, so the follower reports its leader before it has an entry.
+  const std::string leader_name = nodes[has_won_election(0) ? 0 : 1].get_host_name();
+  get_simulation().reset_connections(leader_name);
+  get_simulation().run_for(1s);
+  set_send_delay(0ms);
+  send_sequences(false);
+
+  // The masters do not hear the leader, and server 2 never hears of the tablet.
+  get_simulation().set_link_blocked(leader_name, cluster_->get_masters()[0].get_host_name(), true);
+  for (const size_t index : {0, 1}) {
+    get_simulation().set_link_blocked(nodes[index].get_host_name(), nodes[2].get_host_name(), true);
+  }
+  get_simulation().run_for(5s);
+  start_truncation();
+  check_ok(nodes[2].start_server());
+  get_simulation().run_for(5s);
+  get_simulation().unblock_links();
+  expect_delivered_resends();
+}
+
+TEST_P(ReplicatedRecordsTest, survive_the_loss_of_one_disk_after_another) {
+  send_sequences(false);
+  start_truncation(10s);
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    node.get_machine().kill_process();
+    node.get_machine().restore_disk(nullptr);
+    check_ok(node.start_server());
+    get_simulation().run_for(30s);
+  }
+  expect_delivered_resends();
+}
+
+INSTANTIATE_TEST_SUITE_P(ReplicationFactors, ReplicatedRecordsTest, testing::Values(3));
+
+using TruncationDrainTest = ClientTest;
+
+TEST_F(TruncationDrainTest, slow_deletions_do_not_mark_a_tablet_as_undrained) {
+  start_cluster(make_count_table(12));
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_disk_delay(100ms);
+  MasterClient& masters = client_->get_master_client();
+  pb::ChangeCatalogRequest truncation;
+  truncation.set_request_id(1);
+  truncation.add_changes()->set_table_id(table_->id.value);
+  truncation.mutable_changes(0)->mutable_truncate_table();
+  check_ok(masters.run_call(kChangeCatalogMethod, truncation, 60s));
+
+  for (const TabletRoute& tablet : table_->tablets) {
+    pb::LocateTabletsRequest request;
+    request.set_deleted_home_id(tablet.id.value);
+    // For an undrained home, the masters list every tablet.
+    EXPECT_EQ(check_ok(masters.run_call(kLocateTabletsMethod, request, 5s)).tablets_size(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace nyala

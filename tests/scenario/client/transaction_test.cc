@@ -1,0 +1,333 @@
+// Atomic commits against a simulated cluster. tests/simulation adds random faults.
+#include <list>
+
+#include "common/limits.h"
+#include "protocol/master_conversion.h"
+#include "scenario/client/client_fixture.h"
+
+namespace nyala {
+namespace {
+
+using enum RowOutcome;
+
+WriteBatch make_inserts(int64_t first_key, int64_t end_key) {
+  WriteBatch batch = make_increments(first_key, end_key);
+  batch.spec = {OperationKind::kInsert, {{kCountColumn}}};
+  return batch;
+}
+
+/// Upserts that set the count to 1, and so need no vote.
+WriteBatch make_blind_upserts(int64_t first_key, int64_t end_key) {
+  WriteBatch batch = make_increments(first_key, end_key);
+  batch.spec.assignments[0].update_action = UpdateAction::kSet;
+  return batch;
+}
+
+class TransactionTest : public ClientTest {
+ protected:
+  /// A client on a machine of its own, with one commit in progress.
+  struct Committer {
+    SimulatedMachine* machine = nullptr;
+    std::optional<Client> client;
+    std::unique_ptr<Transaction> transaction;
+    std::optional<Result<CommitResult>> result;
+  };
+
+  ~TransactionTest() override {
+    for (const Committer& committer : committers_) committer.machine->kill_process();
+  }
+
+  Result<CommitResult> commit_writes(Transaction& transaction, CommitOptions options = {}) {
+    return run_operation<CommitResult>(
+        [&](auto on_result) { transaction.commit_writes(std::move(options), on_result); });
+  }
+
+  Result<CommitResult> commit_batches(const std::vector<WriteBatch>& batches,
+                                      CommitOptions options = {}) {
+    const auto transaction = client_->create_transaction();
+    for (const WriteBatch& batch : batches) {
+      check_ok(transaction->add_writes(table_, batch));
+      if (!transaction->needs_staging()) continue;
+      RETURN_IF_ERROR(
+          run_operation<void>([&](auto on_result) { transaction->stage_writes(on_result); }));
+    }
+    return commit_writes(*transaction, std::move(options));
+  }
+
+  Committer& start_commit(const WriteBatch& batch, CommitOptions options = {},
+                          OutcomeSet allowed_outcomes = kSuccessfulOutcomes) {
+    Committer& committer = committers_.emplace_back();
+    committer.machine = &get_simulation().get_machine(fmt::format("writer{}", committers_.size()));
+    Environment& environment = committer.machine->start_process([&committer] {
+      committer.transaction.reset();
+      committer.client.reset();
+    });
+    committer.client.emplace(environment, client_options_);
+    committer.transaction = committer.client->create_transaction();
+    check_ok(committer.transaction->add_writes(client_->get_current_routes(table_), batch,
+                                               allowed_outcomes));
+    committer.transaction->commit_writes(
+        std::move(options),
+        [&committer](Result<CommitResult> result) { committer.result = std::move(result); });
+    return committer;
+  }
+
+  std::list<Committer> committers_;
+};
+
+TEST_F(TransactionTest, commits_all_tablets_at_one_timestamp) {
+  start_cluster();
+  const CommitResult result = check_ok(commit_batches(
+      {make_inserts(0, 50), make_increments(40, 60)}, {.reports_row_outcomes = true}));
+  std::vector<RowOutcome> expected(70, kInserted);
+  std::fill_n(expected.begin() + 50, 10, kUpdated);
+  EXPECT_EQ(result.outcomes, expected);
+  EXPECT_EQ(result.outcome_counts.get_applied_count(), 70);
+  EXPECT_EQ(check_ok(read_counts({.snapshot = Snapshot{result.commit_timestamp - 1}})), Counts{});
+  EXPECT_EQ(check_ok(read_counts({.snapshot = Snapshot{result.commit_timestamp}})).size(), 60);
+}
+
+TEST_F(TransactionTest, has_no_effect_if_one_row_is_rejected) {
+  start_cluster();
+  increment_rows(30, 31);
+  for (const int64_t first_key : {0, 30}) {
+    const CommitResult result =
+        check_ok(commit_batches({make_increments(30, 31), make_inserts(first_key, 31)}));
+    ASSERT_TRUE(result.rejected_row);
+    EXPECT_EQ(result.rejected_row->outcome, kDuplicateKey);
+    EXPECT_EQ(result.rejected_row->batch_index, 1);
+    EXPECT_EQ(check_ok(read_counts()), make_counts(30, 31, 1));
+  }
+}
+
+TEST_F(TransactionTest, takes_one_round_of_calls_for_one_tablet_and_three_for_more) {
+  start_cluster(make_count_table(2));
+  increment_rows(0, 10);
+  const size_t leader_count = &find_leader(0) == &find_leader(1) ? 1 : 2;
+  const uint64_t initial_count = client_->get_statistics().call_count;
+  check_ok(commit_batches({make_inserts(10, 11)}));
+  EXPECT_EQ(client_->get_statistics().call_count - initial_count, 1);
+  check_ok(commit_batches({make_inserts(11, 30)}));
+  // Only the tablet with the lower prepare has to close the commit timestamp.
+  EXPECT_EQ(client_->get_statistics().call_count - initial_count, 1 + 2 * leader_count + 1);
+}
+
+TEST_F(TransactionTest, never_repeats_unchecked_upserts_of_the_same_keys) {
+  start_cluster();
+  for (int index = 0; index < 20; ++index) start_commit(make_blind_upserts(0, 30));
+  for (const Committer& committer : committers_) {
+    wait_until([&] { return committer.result.has_value(); });
+    EXPECT_TRUE(*committer.result);
+    EXPECT_EQ(committer.client->get_statistics().commit_retry_count, 0);
+  }
+}
+
+TEST_F(TransactionTest, serializes_contended_increments_with_native_writes) {
+  start_cluster();
+  for (int index = 0; index < 20; ++index) start_commit(make_increments(0, 30));
+  for (int index = 0; index < 20; ++index) increment_rows(0, 30);
+  for (const Committer& committer : committers_) {
+    wait_until([&] { return committer.result.has_value(); });
+    EXPECT_TRUE(*committer.result);
+  }
+  EXPECT_EQ(check_ok(read_counts()), make_counts(0, 30, 40));
+}
+
+TEST_F(TransactionTest, a_long_queue_for_the_same_rows_does_not_time_out) {
+  constexpr int kCommitCount = 200;
+  start_cluster();
+  for (int index = 0; index < kCommitCount; ++index)
+    start_commit(make_increments(0, 30), {.timeout = 5s}, {kInserted, kUpdated});
+  for (const Committer& committer : committers_) {
+    wait_until([&] { return committer.result.has_value(); });
+    ASSERT_TRUE(*committer.result);
+  }
+  EXPECT_EQ(check_ok(read_counts()), make_counts(0, 30, kCommitCount));
+}
+
+TEST_F(TransactionTest, resolves_a_commit_whose_client_dies_at_any_time) {
+  start_cluster();
+  int64_t applied_count = 0;
+  int64_t aborted_count = 0;
+  for (Duration delay = 0us; delay < 20ms; delay += 250us) {
+    const Committer& committer = start_commit(make_increments(0, 30));
+    get_simulation().run_for(delay);
+    committer.machine->kill_process();
+    get_simulation().run_for(10ms);
+    const MonotonicTime start_time = get_time();
+    const Counts counts = check_ok(read_counts());
+    EXPECT_LT(get_time() - start_time, 1500ms);
+    const bool has_applied = !counts.empty() && counts.at(0) > applied_count;
+    ++(has_applied ? applied_count : aborted_count);
+    EXPECT_EQ(counts, applied_count == 0 ? Counts{} : make_counts(0, 30, applied_count));
+  }
+  EXPECT_GT(applied_count, 0);
+  EXPECT_GT(aborted_count, 0);
+}
+
+/// The parameter is the replication factor.
+class ShownCommitTest : public TransactionTest, public testing::WithParamInterface<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(ReplicationFactors, ShownCommitTest, testing::Values(1, 3));
+
+// The two groups share no server, so their clocks differ until a heartbeat spreads the greater one.
+TEST_P(ShownCommitTest, shows_a_commit_on_every_tablet_once_one_has_shown_it) {
+  CreateTable definition = make_count_table(2);
+  definition.replication_factor = GetParam();
+  if (GetParam() == 3) cluster_options_.tserver_count = 6;
+  start_cluster(definition);
+  const std::array keys{find_key(0), find_key(1)};
+  SimulatedNode& late_node = find_leader(1);
+  for (const Address& address : table_->tablets[1].replicas) {
+    ASSERT_FALSE(std::ranges::contains(table_->tablets[0].replicas, address));
+    get_simulation().set_link_blocked("master0", find_node(address).get_host_name(), true);
+  }
+  const auto read_count = [&](int64_t key, bool shares_snapshot) {
+    restart_client();
+    ScanPlan plan = make_plan();
+    append_key_column(plan.keys.emplace().emplace_back(), key);
+    ScanOptions options;
+    if (const SnapshotTarget target{table_, &plan}; shares_snapshot) {
+      options.snapshot = check_ok(run_operation<Snapshot>(
+          [&](auto on_result) { client_->get_latest_snapshot({&target, 1}, on_result); }));
+    }
+    Counts counts;
+    for (const auto& batch : check_ok(collect_rows(plan, options)).batches) add_rows(counts, batch);
+    return counts[key];
+  };
+  int64_t shown_count = 0;
+  for (Duration delay = 0us; delay < 10ms; delay += 250us) {
+    // A read at a future timestamp advances one server's clock.
+    const Timestamp now = check_ok(collect_rows(make_plan())).timestamp;
+    ScanOptions future{.snapshot = Snapshot{add_duration(now, 200ms)},
+                       .first_tablet = table_->tablets[0].id,
+                       .end_tablet = table_->tablets[0].id + 1};
+    check_ok(read_counts(future));
+    const Committer& committer = start_commit(make_increments(0, std::max(keys[0], keys[1]) + 1));
+    get_simulation().run_for(delay);
+    const std::string host_name = fmt::format("writer{}", committers_.size());
+    get_simulation().set_link_blocked(host_name, late_node.get_host_name(), true);
+    get_simulation().run_for(10ms);
+    get_simulation().schedule_task(20ms, [=, this, &late_node] {
+      get_simulation().set_link_blocked(host_name, late_node.get_host_name(), false);
+    });
+    const bool shares_snapshot = committers_.size() % 2 == 0;
+    shown_count = read_count(keys[0], shares_snapshot);
+    EXPECT_GE(read_count(keys[1], shares_snapshot), shown_count) << delay;
+    wait_until([&] { return committer.result.has_value(); });
+    get_simulation().run_for(300ms);
+  }
+  EXPECT_GT(shown_count, 0);
+}
+
+TEST_F(TransactionTest, stages_a_large_transaction_across_flushes_and_power_loss) {
+  client_options_.max_tablet_write_bytes = 500;
+  client_options_.max_transaction_buffer_bytes = 4000;
+  cluster_options_.tserver.maintenance.flush_threshold_bytes = 1000;
+  start_cluster();
+  const auto transaction = client_->create_transaction();
+  for (int64_t key = 0; key < 5000; key += 500) {
+    check_ok(transaction->add_writes(table_, make_inserts(key, key + 500)));
+    check_ok(run_operation<void>([&](auto on_result) { transaction->stage_writes(on_result); }));
+    get_simulation().run_for(300ms);
+  }
+  increment_rows(5000, 5001);
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().cut_power();
+  for (SimulatedNode& node : cluster_->get_tservers()) check_ok(node.start_server());
+  EXPECT_EQ(check_ok(read_counts()), make_counts(5000, 5001, 1));
+  EXPECT_EQ(check_ok(commit_writes(*transaction)).outcome_counts.get_count(kInserted), 5000);
+  EXPECT_EQ(check_ok(read_counts()), make_counts(0, 5001, 1));
+
+  const CommitResult repeated =
+      check_ok(commit_batches({make_inserts(6000, 9000), make_inserts(6000, 6001)}));
+  EXPECT_TRUE(repeated.rejected_row);
+  EXPECT_EQ(check_ok(read_counts()), make_counts(0, 5001, 1));
+}
+
+TEST_F(TransactionTest, keeps_a_rejected_key_unchanged_for_the_next_commit) {
+  start_cluster();
+  const Timestamp first_write = increment_rows(0, 1);
+  increment_rows(0, 1);
+  const auto transaction = client_->create_transaction();
+  const auto commit_if_unchanged = [&](Timestamp since) {
+    WriteBatch batch = make_increments(0, 1);
+    batch.spec.unchanged_since = since;
+    check_ok(transaction->add_writes(table_, batch));
+    return check_ok(commit_writes(*transaction, {.reserves_rejected_keys = true}));
+  };
+  EXPECT_EQ(commit_if_unchanged(first_write).rejected_row.value().outcome, kConflict);
+  const Timestamp read_time = check_ok(collect_rows(make_plan())).timestamp;
+  const Committer& other = start_commit(make_increments(0, 1));
+  get_simulation().run_for(100ms);
+  EXPECT_FALSE(other.result);
+  EXPECT_FALSE(commit_if_unchanged(read_time).rejected_row);
+  wait_until([&] { return other.result.has_value(); });
+  EXPECT_EQ(check_ok(read_counts()), make_counts(0, 1, 4));
+}
+
+TEST_F(TransactionTest, commits_no_part_if_a_column_that_it_lacks_makes_a_row_too_large) {
+  CreateTable definition = make_count_table(2);
+  definition.schema.columns.push_back({ColumnId{3}, "first", {TypeKind::kText}});
+  definition.schema.columns.push_back({ColumnId{4}, "second", {TypeKind::kText}});
+  start_cluster(definition);
+  pb::TableChange change;
+  pb::AddColumn& column = *change.mutable_add_column();
+  column.set_name("third");
+  ByteWriter type_writer(*column.mutable_type());
+  write_type(type_writer, {TypeKind::kText});
+  ByteWriter default_writer(*column.mutable_default_value());
+  write_value(default_writer, std::string_view(std::string(64 << 10, 'x')));
+  change_table(change);
+
+  WriteBatch large_row{{.assignments = {{ColumnId{3}}, {ColumnId{4}}}},
+                       {1, {Column(Type{}), Column({TypeKind::kText}), Column({TypeKind::kText})}}};
+  large_row.rows.columns[0].append_int64(100);
+  for (const size_t index : {1, 2}) {
+    large_row.rows.columns[index].append_bytes(std::string(kMaxRowBytes / 2, 'x'));
+  }
+  const std::vector<WriteBatch> batches{make_blind_upserts(0, 10), large_row};
+  EXPECT_EQ(get_error_code(commit_batches(batches)), ErrorCode::kSchemaMismatch);
+  EXPECT_EQ(check_ok(read_counts()), Counts{});
+  // The refusal has made the client load the new schema.
+  get_simulation().run_for(1s);
+  EXPECT_EQ(check_ok(commit_batches(batches)).rejected_row.value().outcome, kRowTooLarge);
+}
+
+TEST_F(TransactionTest, the_cleanup_of_commits_uses_no_space_of_a_full_disk) {
+  cluster_options_.tserver.maintenance.max_unflushed_age = 1s;
+  start_cluster();
+  for (int64_t key = 0; key < 600; key += 30, get_simulation().run_for(500ms)) {
+    restart_client();
+    check_ok(commit_batches({make_inserts(key, key + 30)}));
+  }
+  increment_rows(0, 30);
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_disk_full(true);
+  get_simulation().run_for(30s);
+  const SimulatedNode& leader = find_leader(0);
+  const double written_bytes = leader.get_metric("nyala_wal_written_bytes_total");
+  get_simulation().run_for(2min);
+  EXPECT_EQ(leader.get_metric("nyala_wal_written_bytes_total"), written_bytes);
+}
+
+TEST_F(TransactionTest, refuses_to_remove_tablets_without_a_catalog_change) {
+  start_cluster();
+  const auto transaction = client_->create_transaction();
+  transaction->remove_tablets(table_);
+  EXPECT_EQ(get_error_code(commit_writes(*transaction)), ErrorCode::kInvalidArgument);
+  increment_rows(0, 30);
+}
+
+TEST_F(TransactionTest, reports_no_effect_if_a_tablet_has_no_majority) {
+  start_cluster();
+  increment_rows(0, 30);
+  const std::vector<Address> replicas = table_->tablets[0].replicas;
+  find_node(replicas[0]).get_machine().kill_process();
+  find_node(replicas[1]).get_machine().kill_process();
+  EXPECT_EQ(get_error_code(commit_batches({make_increments(0, 30)}, {.timeout = 5s})),
+            ErrorCode::kTimedOut);
+  check_ok(find_node(replicas[0]).start_server());
+  check_ok(find_node(replicas[1]).start_server());
+  EXPECT_EQ(check_ok(read_counts()), make_counts(0, 30, 1));
+}
+
+}  // namespace
+}  // namespace nyala
