@@ -77,7 +77,7 @@ class SharedClient : public std::enable_shared_from_this<SharedClient> {
 Result<std::vector<WriteBatch>> convert_rows(const Table& table, const arrow::Table& rows,
                                              const ArrowWriteOptions& options);
 
-/// Returns `error`, with which the client refused batches[index]. A row that no range partition
+/// Returns `error`, with which the client rejected batches[index]. A row that no range partition
 /// covers gets its index among the rows of all `batches`.
 Error describe_batch_error(BlockingClient& client, const TableHandle& table,
                            std::span<const WriteBatch> batches, size_t index, Error error);

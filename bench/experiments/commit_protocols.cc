@@ -45,7 +45,7 @@ struct Transaction {
 struct Tablet {
   /// Ordered execution: the undecided prepares, and what waits until none is at or below its key.
   std::multiset<Time> undecided_times;
-  std::multimap<Time, std::function<void()>> held_work;
+  std::multimap<Time, std::function<void()>> blocked_work;
   /// Intents: the owner of each key, and what waits for the next release on this tablet, oldest
   /// first.
   absl::flat_hash_map<uint64_t, Transaction*> intents;
@@ -140,11 +140,11 @@ class Model {
   }
 
   static void hold_work(Tablet& tablet, Time timestamp, std::function<void()> finish) {
-    tablet.held_work.emplace(timestamp, std::move(finish));
-    while (!tablet.held_work.empty() &&
+    tablet.blocked_work.emplace(timestamp, std::move(finish));
+    while (!tablet.blocked_work.empty() &&
            (tablet.undecided_times.empty() ||
-            tablet.held_work.begin()->first < *tablet.undecided_times.begin())) {
-      tablet.held_work.extract(tablet.held_work.begin()).mapped()();
+            tablet.blocked_work.begin()->first < *tablet.undecided_times.begin())) {
+      tablet.blocked_work.extract(tablet.blocked_work.begin()).mapped()();
     }
   }
 

@@ -58,7 +58,7 @@ class CappedEnvironment final : public Environment, private Network {
     }
     size_t get_queued_bytes() const override { return base_->get_queued_bytes(); }
     PeerRole get_peer_role() const override { return base_->get_peer_role(); }
-    bool is_refused() const override { return base_->is_refused(); }
+    bool is_rejected() const override { return base_->is_rejected(); }
 
    private:
     CappedEnvironment& environment_;
@@ -135,7 +135,7 @@ class CopyExperiment {
     const Duration mean_gap = Duration(1s) * 2 * kEntryBytes / foreground_rate_;
     latencies_.clear();
     while (!is_done()) {
-      refused_write_count +=
+      rejected_write_count +=
           !hosts_[0]
                ->host->find_replica(kWrittenTabletId)
                ->propose_entry(payload_, [this, start_time = get_time()](Result<void>) {
@@ -162,7 +162,7 @@ class CopyExperiment {
   }
   MonotonicTime get_time() const { return simulation_->get_time(); }
 
-  size_t refused_write_count = 0;
+  size_t rejected_write_count = 0;
 
  private:
   const uint64_t foreground_rate_;
@@ -186,7 +186,7 @@ void copy_replicas(benchmark::State& state) {
         experiment.measure_writes([&] { return experiment.are_copies_complete(); });
     const double seconds = (experiment.get_time() - start_time) / 1.0s;
     state.counters["copy_seconds"] = seconds;
-    state.counters["refused_writes"] = static_cast<double>(experiment.refused_write_count);
+    state.counters["refused_writes"] = static_cast<double>(experiment.rejected_write_count);
     state.counters["spare_fraction"] = kCopiedGroupCount * kCheckpointFileCount *
                                        kCheckpointFileBytes / seconds /
                                        static_cast<double>(kLinkBytesPerSecond - foreground_rate);

@@ -154,8 +154,9 @@ bool has_immovable_replicas(MasterConnection& masters, const Address& address) {
 Result<void> decommission_server(MasterConnection& masters, const AdminArguments& arguments) {
   const Address& address = arguments.address;
   ASSIGN_OR_RETURN(const ProbeResult probe, masters.probe_tablet_server(address));
-  const bool is_declared_lost = probe == ProbeResult::kRefused ||
-                                (probe == ProbeResult::kSilent && arguments.accepts_data_loss);
+  const bool is_declared_lost =
+      probe == ProbeResult::kRejected ||
+      (probe == ProbeResult::kUnresponsive && arguments.accepts_data_loss);
   RETURN_IF_ERROR(
       set_server_mode(masters, address, pb::SERVER_MODE_DECOMMISSIONING, is_declared_lost));
   if (arguments.skips_wait) return {};

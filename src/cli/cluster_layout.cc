@@ -47,7 +47,7 @@ fs::path make_absolute_path(const std::string& directory) {
   return fs::weakly_canonical(fs::absolute(directory, error), error);
 }
 
-/// Appends a flag unless `overrides` has it: the servers refuse a repeated flag.
+/// Appends a flag unless `overrides` has it: the servers reject a repeated flag.
 void add_default_flag(std::vector<std::string>& arguments,
                       const std::vector<std::string>& overrides, const std::string& flag,
                       const auto& value) {

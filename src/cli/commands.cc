@@ -11,7 +11,7 @@ namespace {
 
 std::vector<char*> cleanup_arguments;
 
-/// Any thread, Arrow's too, can be refused a thread, memory or a descriptor. Unwinding would free
+/// Any thread, Arrow's too, can be rejected a thread, memory or a descriptor. Unwinding would free
 /// what the others still use, and every command tolerates an abrupt end.
 [[noreturn]] void exit_for_exception() {
   try {

@@ -163,7 +163,7 @@ void remove_shared_memory(const fs::path& data_directory) {
   }
 }
 
-/// Refuses a data directory that no gateway has created, or that one still uses.
+/// Rejects a data directory that no gateway has created, or that one still uses.
 Result<void> remove_data_directory(const fs::path& directory) {
   const fs::path data_directory = directory / kDataDirectoryName;
   const fs::path incomplete_directory = directory / kIncompleteDirectoryName;

@@ -33,18 +33,19 @@ class MasterConnection {
   /// through every other server.
   Result<ProbeResult> probe_tablet_server(const Address& address) {
     constexpr Duration kTimeout = std::chrono::seconds(3);
-    ProbeResult result = ProbeResult::kSilent;
+    ProbeResult result = ProbeResult::kUnresponsive;
     RpcClient rpc_client(*environment_);
-    rpc_client.set_disconnect_callback([&](const Address&, bool is_refused) {
-      if (is_refused) result = ProbeResult::kRefused;
+    rpc_client.set_disconnect_callback([&](const Address&, bool is_rejected) {
+      if (is_rejected) result = ProbeResult::kRejected;
     });
     rpc_client.send_call(address, kLatestSnapshotMethod,
                          encode_message(LatestSnapshotRequest{.timeout = kTimeout}), kTimeout,
                          [&](const Result<SharedBytes>& response) {
                            if (response) result = ProbeResult::kAnswered;
                          });
-    environment_->get_loop().run_until([&] { return result != ProbeResult::kSilent; }, kTimeout);
-    if (result != ProbeResult::kRefused) return result;
+    environment_->get_loop().run_until([&] { return result != ProbeResult::kUnresponsive; },
+                                       kTimeout);
+    if (result != ProbeResult::kRejected) return result;
     pb::GetClusterStatusRequest request;
     request.set_accepts_missing_reports(true);
     ASSIGN_OR_RETURN(const auto status, run_call(kGetClusterStatusMethod, request));

@@ -25,7 +25,7 @@
 
 namespace nyala {
 
-class AvoidanceTable;
+class CircuitBreakerTable;
 
 struct ClientOptions {
   /// At least one.
@@ -58,7 +58,7 @@ struct ClientOptions {
   std::function<uint64_t()> get_gateway_generation;
   /// If set, the clients of one machine that share this table learn of a slow or failed server from
   /// each other. It must outlive the client.
-  AvoidanceTable* avoidance_table = nullptr;
+  CircuitBreakerTable* circuit_breaker_table = nullptr;
   /// A client talks only to the first cluster that answers it. If this is set, it holds the ID of
   /// that cluster, or 0, for all clients that share it.
   std::shared_ptr<std::atomic<uint64_t>> cluster_pin;
@@ -82,7 +82,7 @@ struct ClientStatistics {
   uint64_t write_retry_count = 0;
   /// Attempts to commit a transaction that were aborted and repeated.
   uint64_t commit_retry_count = 0;
-  /// Tablets that a read reissued because their server was slow or silent.
+  /// Tablets that a read reissued because their server was slow or unresponsive.
   uint64_t hedged_tablet_count = 0;
   /// Choices of the latest snapshot that needed a confirmation by leaders after their first round.
   uint64_t leader_confirmation_count = 0;
@@ -145,7 +145,7 @@ class Client {
   /// taken modulo the number of tablets. Errors: kStaleCatalog, and those of a read.
   OperationId confirm_generation(const TableHandle& table, size_t tablet_index,
                                  Callback<void> on_result);
-  /// Succeeds if the tablet server at `address` does not refuse the gateway's generation.
+  /// Succeeds if the tablet server at `address` does not reject the gateway's generation.
   OperationId check_generation(const Address& address, Callback<void> on_result);
   /// Starts a scan. Errors, those of an invalid plan included, come from Scanner::read_batch.
   std::unique_ptr<Scanner> open_scanner(TableHandle table, ScanPlan plan, ScanOptions options = {});

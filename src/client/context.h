@@ -78,7 +78,7 @@ struct Context {
         scheduler(environment.get_loop()),
         clock(environment.get_loop(), options.shared_min_timestamp),
         master(environment, options.master_addresses),
-        servers(environment, scheduler, clock, options.avoidance_table),
+        servers(environment, scheduler, clock, options.circuit_breaker_table),
         router(scheduler, servers, master),
         writes(*this),
         start_lease(

@@ -107,7 +107,7 @@ class SnapshotLease {
  public:
   virtual ~SnapshotLease() = default;
 
-  /// Returns the error of a tablet that has refused the lease because it has too many, if any.
+  /// Returns the error of a tablet that has rejected the lease because it has too many, if any.
   virtual std::optional<Error> find_limit_error() const = 0;
 };
 

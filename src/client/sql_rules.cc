@@ -5,7 +5,7 @@
 namespace nyala {
 namespace {
 
-Result<void> refuse_affected_write(const SqlRules& rules, const Schema& schema,
+Result<void> reject_affected_write(const SqlRules& rules, const Schema& schema,
                                    const WriteSpec& spec) {
   const bool may_insert =
       spec.kind == OperationKind::kInsert || spec.kind == OperationKind::kUpsert;
@@ -52,9 +52,9 @@ std::vector<ColumnId> read_column_ids(ByteReader& reader) {
 
 }  // namespace
 
-Result<void> refuse_affected_writes(const SqlRules& rules, const Schema& schema,
+Result<void> reject_affected_writes(const SqlRules& rules, const Schema& schema,
                                     std::span<const WriteSpec> specs) {
-  for (const WriteSpec& spec : specs) RETURN_IF_ERROR(refuse_affected_write(rules, schema, spec));
+  for (const WriteSpec& spec : specs) RETURN_IF_ERROR(reject_affected_write(rules, schema, spec));
   return {};
 }
 

@@ -31,7 +31,7 @@ struct SqlRules {
 };
 
 /// Returns kUnsupported if a gateway would evaluate one of `rules` for a write with one of `specs`.
-Result<void> refuse_affected_writes(const SqlRules& rules, const Schema& schema,
+Result<void> reject_affected_writes(const SqlRules& rules, const Schema& schema,
                                     std::span<const WriteSpec> specs);
 
 void write_sql_rules(ByteWriter& writer, const SqlRules& rules);

@@ -40,7 +40,7 @@ struct Table {
   SqlRules sql_rules;
   /// The last commit timestamp of a transaction with DDL that removed tablets of the table.
   Timestamp catalog_commit_time;
-  /// Zero if unknown. A client of another cluster refuses the handle.
+  /// Zero if unknown. A client of another cluster rejects the handle.
   ClusterId cluster_id;
 };
 

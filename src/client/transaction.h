@@ -16,7 +16,7 @@
 
 namespace nyala {
 
-/// The largest transaction. Transaction::add_writes refuses more with kLimitExceeded.
+/// The largest transaction. Transaction::add_writes rejects more with kLimitExceeded.
 inline constexpr uint64_t kMaxTransactionRowCount = 200'000'000;
 inline constexpr uint64_t kMaxTransactionBytes = uint64_t{64} << 30;
 
@@ -55,11 +55,11 @@ struct CommitOptions {
   /// For a transaction with DDL. Its votes lock all keys of their tablets.
   CatalogDecider decide_in_catalog;
   /// For a gateway: the last commit with DDL under whose catalog the writes are valid. A tablet
-  /// that took part in a later one refuses them with kStaleCatalog, which raises
+  /// that took part in a later one rejects them with kStaleCatalog, which raises
   /// ClientStatistics::catalog_commit_time.
   std::optional<Timestamp> applied_catalog_time;
   /// For each table whose SQL rules or row sizes the DDL changes, its next schema version. From the
-  /// commit on, its participating tablets refuse the writes of earlier versions.
+  /// commit on, its participating tablets reject the writes of earlier versions.
   std::map<TableId, uint32_t> min_write_versions;
   /// For locked tables, the snapshot at which the DDL has checked the sizes of their rows. The
   /// commit gives kConflict if a later write may have stored a value that counts toward them.

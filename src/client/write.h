@@ -52,7 +52,7 @@ class WriteSession {
 
   /// Validates and encodes `batches`, which the caller may then reuse, and sends them when the loop
   /// next runs. On an error nothing is sent and `on_result` is dropped. Errors: those of
-  /// validate_write_batch and refuse_affected_writes, kNotFound for a row outside every range
+  /// validate_write_batch and reject_affected_writes, kNotFound for a row outside every range
   /// partition, and kResourceExhausted unless Client::has_write_capacity. A schema newer than that
   /// of `table` is accepted if the batches are valid under it.
   virtual Result<OperationId> submit_write(const TableHandle& table,

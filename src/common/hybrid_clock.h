@@ -30,7 +30,8 @@ class HybridClock {
   /// The clock gains at most 1% on the monotonic clock and loses at most 10%, plus this much.
   static constexpr Duration kMaxSlewBurst = std::chrono::milliseconds(250);
   /// The clock stands at an observed timestamp that is less far ahead, and otherwise continues from
-  /// it. Continuing from every timestamp would accumulate the margins of ceilings and promises.
+  /// it. Continuing from every timestamp would accumulate the margins of clock upper bounds and
+  /// promises.
   static constexpr Duration kMaxLead = std::chrono::seconds(1);
 
   /// Returns a timestamp above every issued or observed one.

@@ -9,7 +9,7 @@ namespace nyala {
 /// Set in the ID of a lease that a scan, a cursor or a transaction takes in the background.
 inline constexpr uint64_t kScheduledLeaseBit = 1;
 
-/// A tablet with this many leases refuses a further one that has kScheduledLeaseBit.
+/// A tablet with this many leases rejects a further one that has kScheduledLeaseBit.
 inline constexpr size_t kMaxLeaseCount = 4096;
 /// It accepts this many more without the bit, so that idle cursors cannot make a backup fail.
 inline constexpr size_t kReservedLeaseCount = 256;

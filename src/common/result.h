@@ -39,7 +39,7 @@ enum class ErrorCode : uint8_t {
   kDatetimeOverflow,
   kInternal,
   kTransactionFenced,  ///< The attempt was aborted after a timeout, and can be repeated.
-  kStaleCatalog,       ///< The request was planned under an outdated SQL catalog.
+  kStaleCatalog,       ///< The request was planned under a stale SQL catalog.
 };
 
 /// Returns the name in upper snake case, such as SNAPSHOT_TOO_OLD.

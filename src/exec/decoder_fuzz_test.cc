@@ -35,19 +35,19 @@ std::string mutate_bytes(std::string bytes, Random& random) {
   return bytes;
 }
 
-TEST(DecoderFuzzTest, mutated_plans_are_refused_or_run) {
+TEST(DecoderFuzzTest, mutated_plans_are_rejected_or_run) {
   Random random(1);
   const Table table = make_random_table(80, random);
   PlanGenerator generator(table, random);
   size_t accepted_count = 0;
-  size_t refused_count = 0;
+  size_t rejected_count = 0;
   for (int plan_index = 0; plan_index < 1000; ++plan_index) {
     const std::string encoded = encode_scan_plan(generator.draw_plan());
     ASSERT_EQ(encode_scan_plan(decode_scan_plan(encoded).value()), encoded);
     for (int mutation = 0; mutation < 50; ++mutation) {
       const Result<ScanPlan> plan = decode_scan_plan(mutate_bytes(encoded, random));
       if (!plan || !validate_scan_plan(*plan, table.schema)) {
-        ++refused_count;
+        ++rejected_count;
         continue;
       }
       const auto rows = run_scan(*plan, table, {random()});
@@ -56,13 +56,13 @@ TEST(DecoderFuzzTest, mutated_plans_are_refused_or_run) {
     }
   }
   EXPECT_GT(accepted_count, 1000);
-  EXPECT_GT(refused_count, 1000);
+  EXPECT_GT(rejected_count, 1000);
 }
 
-TEST(DecoderFuzzTest, mutated_partial_results_are_refused_or_merged) {
+TEST(DecoderFuzzTest, mutated_partial_results_are_rejected_or_merged) {
   Random random(2);
   size_t accepted_count = 0;
-  size_t refused_count = 0;
+  size_t rejected_count = 0;
   for (int plan_index = 0; plan_index < 600; ++plan_index) {
     const Table table = make_random_table(random.draw_below(150), random);
     const ScanPlan plan = PlanGenerator(table, random).draw_plan();
@@ -74,14 +74,14 @@ TEST(DecoderFuzzTest, mutated_partial_results_are_refused_or_merged) {
                                merger.add_partial_result(mutate_bytes(original, random)) &&
                                merger.add_partial_result(original) &&
                                (merger.plan_next_round(plan) || merger.take_result());
-      ++(is_accepted ? accepted_count : refused_count);
+      ++(is_accepted ? accepted_count : rejected_count);
     }
   }
   EXPECT_GT(accepted_count, 1000);
-  EXPECT_GT(refused_count, 1000);
+  EXPECT_GT(rejected_count, 1000);
 }
 
-TEST(DecoderFuzzTest, refuses_every_truncation_of_a_partial_result) {
+TEST(DecoderFuzzTest, rejects_every_truncation_of_a_partial_result) {
   Random random(3);
   const Table table = make_random_table(20, random);
   PlanGenerator generator(table, random);

@@ -156,7 +156,7 @@ TEST(ScanExecutorTest, counts_distinct_values_while_the_set_changes_its_form) {
   expect_reference_result(plan, table);
 }
 
-TEST(ScanExecutorTest, refuses_a_state_above_its_limits) {
+TEST(ScanExecutorTest, rejects_a_state_above_its_limits) {
   const Table table = make_sequence(100'000);
   ScanPlan plan{.projections = {make_column(table, 0)}, .is_aggregation = true};
   const auto rows = run_scan(plan, table, {.memory_limit_bytes = 500'000});

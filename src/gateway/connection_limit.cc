@@ -48,7 +48,7 @@ int read_connection_limit(const char* role_name) {
   return role.rolsuper || !role.rolcanlogin ? -1 : role.rolconnlimit;
 }
 
-/// Reports this gateway's sessions. False if only PostgreSQL's own check can refuse it.
+/// Reports this gateway's sessions. False if only PostgreSQL's own check can reject it.
 bool exceeds_cluster_limit(uint64_t role_hash, uint32_t limit) {
   pb::ReadDdlLogRequest request;
   request.set_after_position(kEndOfDdlLog);

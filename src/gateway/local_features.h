@@ -1,7 +1,7 @@
 // Restricts the features of PostgreSQL whose state is local to one gateway.
 //
 // Advisory locks, notifications and transaction IDs have PostgreSQL's meaning if all of their users
-// share one gateway. So the primary gateway serves them, and the others refuse with SQLSTATE 0A000.
+// share one gateway. So the primary gateway serves them, and the others reject with SQLSTATE 0A000.
 // Functions that would describe or change PostgreSQL's own storage instead of Nyala's are refused
 // on every gateway.
 #pragma once

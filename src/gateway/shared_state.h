@@ -80,7 +80,7 @@ struct SharedState {
   std::atomic<bool> must_replay_yield;
   /// Serializes the writers of the table cache.
   LWLock* table_cache_lock = nullptr;
-  AvoidanceTable avoidance_table;
+  CircuitBreakerTable circuit_breaker_table;
   /// See ClientOptions::shared_min_timestamp.
   std::atomic<Timestamp> min_write_timestamp;
   std::array<TableSlot, 16384> table_slots;

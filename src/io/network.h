@@ -57,7 +57,7 @@ class Connection {
   /// limits apply to either connection.
   virtual void couple_input(Connection& destination) {}
   /// True if the peer's machine answered that no process listens at the address.
-  virtual bool is_refused() const = 0;
+  virtual bool is_rejected() const = 0;
 };
 
 /// Destroying a listener stops accepting.

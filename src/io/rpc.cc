@@ -15,9 +15,9 @@ namespace nyala {
 namespace {
 
 /// A connection above the client limit is closed unless a server or an administrator uses it within
-/// this time, or else as soon as the refusal of its request has been sent.
+/// this time, or else as soon as the rejection of its request has been sent.
 constexpr Duration kAdmissionTimeout = std::chrono::seconds(2);
-constexpr Duration kRefusalCloseDelay = std::chrono::milliseconds(1);
+constexpr Duration kRejectionCloseDelay = std::chrono::milliseconds(1);
 
 Error make_size_error(size_t size) {
   return make_error(ErrorCode::kLimitExceeded, "message has {} bytes; the limit is {}", size,
@@ -119,12 +119,12 @@ class RpcClient::Impl {
 
   bool is_relayed(const Address& address) const { return routes_ && routes_->is_relayed(address); }
 
-  std::function<void(const Address&, bool is_refused)> on_disconnect;
+  std::function<void(const Address&, bool is_rejected)> on_disconnect;
   std::shared_ptr<ClusterPin> cluster_pin;
 
  private:
-  /// A channel that awaits a frame is pinged after the first count of silent ticks, and counts as
-  /// failing from the second.
+  /// A channel that awaits a frame is pinged after the first count of unresponsive ticks, and
+  /// counts as failing from the second.
   static constexpr uint32_t kTicksBeforePing = 3;
   static constexpr uint32_t kTicksBeforeFailure = 5;
 
@@ -138,7 +138,7 @@ class RpcClient::Impl {
     absl::btree_map<uint64_t, PendingCall> calls;
     /// A frame was sent after the last one arrived.
     bool has_unanswered_frame = true;
-    uint32_t silent_tick_count = 0;
+    uint32_t unresponsive_tick_count = 0;
   };
 
   /// Returns the channel on which to send a frame.
@@ -170,10 +170,10 @@ class RpcClient::Impl {
     for (const auto& [address, channel] : channels_) {
       if (!channel->has_unanswered_frame && channel->calls.empty()) continue;
       awaits_frame = true;
-      if (++channel->silent_tick_count == kTicksBeforePing) {
+      if (++channel->unresponsive_tick_count == kTicksBeforePing) {
         send_rpc_frame(*channel->connection, {FrameKind::kPing}, {});
       }
-      if (channel->silent_tick_count >= kTicksBeforeFailure) routes_->report_failure(address);
+      if (channel->unresponsive_tick_count >= kTicksBeforeFailure) routes_->report_failure(address);
     }
     const std::vector<Address> rerouted_addresses = routes_->handle_tick();
     if (awaits_frame || routes_->needs_ticks()) start_tick_timer();
@@ -185,7 +185,7 @@ class RpcClient::Impl {
 
   void handle_frame(Channel& channel, SharedBytes frame) {
     channel.has_unanswered_frame = false;
-    channel.silent_tick_count = 0;
+    channel.unresponsive_tick_count = 0;
     const FrameHeader header = split_header(frame);
     if (header.kind == FrameKind::kPong) return;
     const std::string_view body = frame.get_view();
@@ -212,10 +212,10 @@ class RpcClient::Impl {
 
   void handle_close(Channel& channel, const Error& error) {
     const Address address = std::move(channel.address);
-    const bool is_refused = channel.connection->is_refused() && !is_relayed(address);
+    const bool is_rejected = channel.connection->is_rejected() && !is_relayed(address);
     close_channel(address, error);
     if (error.code != ErrorCode::kPermissionDenied) report_failure(address);
-    if (on_disconnect) on_disconnect(address, is_refused);
+    if (on_disconnect) on_disconnect(address, is_rejected);
   }
 
   /// The callback may destroy `channel` and this client.
@@ -276,7 +276,7 @@ void RpcClient::close_connection(const Address& address) {
 }
 
 void RpcClient::set_disconnect_callback(
-    std::function<void(const Address&, bool is_refused)> on_disconnect) {
+    std::function<void(const Address&, bool is_rejected)> on_disconnect) {
   impl_->on_disconnect = std::move(on_disconnect);
 }
 
@@ -444,7 +444,7 @@ class RpcServer::Impl {
       responder.send_error(
           {ErrorCode::kUnavailable,
            "the server has too many connections for its descriptor or memory limit"});
-      close_unless_admitted(session_id, kRefusalCloseDelay);
+      close_unless_admitted(session_id, kRejectionCloseDelay);
     } else if (header.cluster_id != cluster_id && header.cluster_id != 0 && cluster_id != 0) {
       responder.send_error(
           make_cluster_error(ErrorCode::kUnavailable, header.cluster_id, cluster_id));

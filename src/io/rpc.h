@@ -27,9 +27,9 @@ using RelayFinder = std::function<std::vector<Address>(const Address& target)>;
 /// Makes a call fail with kStaleCatalog if the server's fence is above `generation`. Gateways use
 /// it; see master/gateway/gateway_registry.h.
 struct RpcFence {
-  /// 0 is never refused.
+  /// 0 is never rejected.
   uint64_t generation = 0;
-  /// Also refuses the call if the fence has risen when it is answered. For calls without effect.
+  /// Also rejects the call if the fence has risen when it is answered. For calls without effect.
   bool is_checked_at_response = false;
 };
 
@@ -58,13 +58,13 @@ class RpcClient {
   /// Fails the pending calls with kConnectionLost. The next send reconnects.
   void close_connection(const Address& address);
   /// `on_disconnect` runs when a connection is reset or cannot be established. Its second argument
-  /// is Connection::is_refused.
-  void set_disconnect_callback(std::function<void(const Address&, bool is_refused)> on_disconnect);
+  /// is Connection::is_rejected.
+  void set_disconnect_callback(std::function<void(const Address&, bool is_rejected)> on_disconnect);
   /// From now on, a server that answers through a relay but not directly is reached through the
   /// relay (io/rpc/route_selector.h). A change of route is a disconnection.
   void enable_relays(RelayFinder find_relays);
   bool is_relayed(const Address& address) const;
-  /// From now on, the servers of another cluster than that of `pin` refuse calls with kUnavailable.
+  /// From now on, the servers of another cluster than that of `pin` reject calls with kUnavailable.
   void set_cluster_pin(std::shared_ptr<ClusterPin> pin);
 
  private:
@@ -107,7 +107,7 @@ class RpcServer {
   /// See RpcFence. A lower value changes nothing.
   void raise_fence(uint64_t fence);
   uint64_t get_fence() const;
-  /// See RpcClient::set_cluster_pin. While it is 0, no call is refused.
+  /// See RpcClient::set_cluster_pin. While it is 0, no call is rejected.
   void set_cluster_id(uint64_t cluster_id);
   uint64_t get_cluster_id() const;
 

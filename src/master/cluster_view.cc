@@ -33,7 +33,7 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
   const bool has_arrived = !is_same_incarnation || !is_server_live(server_id);
   if (has_arrived) arrival_time_ = now_;
   apply_peer_reports(request);
-  if (!check_isolation(server) && !request.refuses_entries()) {
+  if (!check_isolation(server) && !request.rejects_entries()) {
     server.stall_start_time.reset();
   } else if (has_arrived || !server.stall_start_time) {
     server.stall_start_time = now_;
@@ -44,7 +44,7 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
       (server.has_full_report && is_same_incarnation && request.sequence() == server.sequence + 1);
   server.previous_heartbeat_time = std::exchange(server.heartbeat_time, now_);
   server.is_disk_full = request.is_disk_full();
-  server.refuses_replicas = request.refuses_replicas();
+  server.rejects_replicas = request.rejects_replicas();
   server.is_slow = request.is_slow();
   server.is_relayed = request.is_relayed();
   server.relayed_connection_count = request.relayed_connection_count();
@@ -176,7 +176,7 @@ void ClusterView::remove_replica(ServerId server_id, TabletId tablet_id) {
   }
 }
 
-void ClusterView::mark_server_silent(ServerId server_id) {
+void ClusterView::mark_server_unresponsive(ServerId server_id) {
   servers_[server_id].has_full_report = false;
 }
 
@@ -204,7 +204,7 @@ bool ClusterView::is_server_live(ServerId server_id) const {
 }
 
 bool ClusterView::is_server_unreachable(ServerId server_id) const {
-  return get_silence_duration(server_id) > options_.liveness_timeout &&
+  return get_idle_duration(server_id) > options_.liveness_timeout &&
          std::ranges::none_of(get_server(server_id).peer_observations, [&](const auto& entry) {
            return entry.second.is_up && now_ - entry.second.time <= options_.liveness_timeout;
          });
@@ -216,7 +216,7 @@ bool ClusterView::is_server_stalled(ServerId server_id) const {
          is_server_live(server_id);
 }
 
-Duration ClusterView::get_silence_duration(ServerId server_id) const {
+Duration ClusterView::get_idle_duration(ServerId server_id) const {
   return now_ - std::max(start_time_, get_server(server_id).heartbeat_time.value_or(start_time_));
 }
 

@@ -84,7 +84,7 @@ struct ServerView {
   /// The views of its replicas are complete.
   bool has_full_report = false;
   bool is_disk_full = false;
-  bool refuses_replicas = false;
+  bool rejects_replicas = false;
   bool is_slow = false;
   std::set<TabletId> tablet_ids;
   uint64_t gateway_fence = 0;
@@ -113,11 +113,11 @@ class ClusterView {
   void apply_gateway_report(const std::string& address,
                             const google::protobuf::RepeatedPtrField<pb::OpenScans>& open_scans);
   /// Adds a gateway that has reported to an earlier leader.
-  void add_silent_gateway(const std::string& address) {
+  void add_unresponsive_gateway(const std::string& address) {
     gateways_[address] = {.report_time = now_, .has_reported = false};
   }
   /// Makes the server not live until its next heartbeat, because another process has replaced it.
-  void mark_server_silent(ServerId server_id);
+  void mark_server_unresponsive(ServerId server_id);
   /// Forgets a membership that may have been reported by servers that are lost.
   void forget_membership(TabletId tablet_id) { tablets_[tablet_id].newest_membership.Clear(); }
   /// Forgets the dropped replicas of a tablet that the catalog no longer has.
@@ -136,7 +136,7 @@ class ClusterView {
   const TabletView& get_tablet(TabletId tablet_id) const;
   const std::map<TabletId, TabletView>& get_tablets() const { return tablets_; }
 
-  /// By address. Includes those that went silent in the last minutes.
+  /// By address. Includes those that went unresponsive in the last minutes.
   std::map<std::string, GatewayView> get_gateways() const;
 
   /// Returns the live peers to which a live server has had no direct link for `min_duration`.
@@ -150,7 +150,7 @@ class ClusterView {
   bool is_server_unreachable(ServerId server_id) const;
   /// The time since the server's last heartbeat. It starts again after a time in which no server
   /// was heard, because then this master was paused or cut off, or the whole cluster was down.
-  Duration get_silence_duration(ServerId server_id) const;
+  Duration get_idle_duration(ServerId server_id) const;
   /// True if the server is live, but for the whole grace period has had a full disk or has been cut
   /// off from most of its live peers.
   bool is_server_stalled(ServerId server_id) const;

@@ -33,8 +33,8 @@ bool has_changes(const pb::CatalogEntry::UpdateCluster& update) {
          update.has_listed_gateways() || !update.diverged_table_ids().empty();
 }
 
-pb::IncarnationClaim make_position(ServerId server_id, uint64_t wal_position) {
-  pb::IncarnationClaim position;
+pb::DiskStateReport make_position(ServerId server_id, uint64_t wal_position) {
+  pb::DiskStateReport position;
   position.set_server_id(server_id.value);
   position.set_wal_position(wal_position);
   return position;
@@ -102,7 +102,7 @@ void Coordinator::set_leadership(bool is_leader) {
     term_.emplace(ClusterView(options_, loop_.get_monotonic_time()));
     term_->examined_version = get_catalog().get_version();
     for (const Address& address : get_catalog().get_gateways().listed().addresses()) {
-      term_->view.add_silent_gateway(address);
+      term_->view.add_unresponsive_gateway(address);
     }
     return schedule_pass();
   }

@@ -15,8 +15,8 @@ struct MasterOptions {
   uint32_t copyset_width = 10;
   /// A tablet server without a heartbeat for this long is not live, and receives no replicas.
   Duration liveness_timeout = std::chrono::seconds(3);
-  /// The replicas of a server that is silent for this long are replaced. It can be short, because
-  /// the copies are cancelled if the server returns.
+  /// The replicas of a server that is unresponsive for this long are replaced. It can be short,
+  /// because the copies are cancelled if the server returns.
   Duration repair_grace_period = std::chrono::seconds(30);
   /// Balancing waits this long after a server has become live, in case more are starting.
   Duration balance_delay = std::chrono::seconds(5);

@@ -50,10 +50,10 @@ class MasterServer final : public Server {
         std::min(server_options.replication.max_segment_bytes, kMaxSegmentBytes);
     server_options.replication.wal_target_bytes =
         std::min(server_options.replication.wal_target_bytes, kWalTargetBytes);
-    const bool is_sole_master = server_options.master_addresses.size() == 1;
+    const bool is_single_master = server_options.master_addresses.size() == 1;
     ASSIGN_OR_RETURN(
         core_, ServerCore::open_core(environment_, server_options, pb::ServerIdentity::ROLE_MASTER,
-                                     is_sole_master, replica_, nullptr));
+                                     is_single_master, replica_, nullptr));
     const uint64_t incarnation = core_->get_directory().get_identity().incarnation();
     if (options_.recovery_incarnation && (*options_.recovery_incarnation != incarnation ||
                                           count_known_voters(core_->get_host()) == 0)) {
@@ -116,8 +116,8 @@ class MasterServer final : public Server {
     for (const auto& [server_id, server] : catalog.get_servers()) {
       if (is_master_witness(server)) tablet_servers[server_id] = server.address();
     }
-    core_->get_witness().observe_catalog_version(catalog.get_version());
-    core_->get_witness().set_tablet_servers(std::move(tablet_servers));
+    core_->get_stale_disk_detector().observe_catalog_version(catalog.get_version());
+    core_->get_stale_disk_detector().set_tablet_servers(std::move(tablet_servers));
   }
 
   /// Serves until the replica starts.
@@ -139,20 +139,20 @@ class MasterServer final : public Server {
   }
 
   void evaluate_disk_check() {
-    using enum MasterDiskCheck::Verdict;
-    const MasterDiskCheck::Verdict verdict = disk_check_->get_verdict();
-    if (verdict == kForeign) {
+    using enum MasterDiskCheck::CheckResult;
+    const MasterDiskCheck::CheckResult check_result = disk_check_->get_check_result();
+    if (check_result == kForeign) {
       environment_.abort_process(
           {ErrorCode::kInvalidArgument,
            fmt::format("the data directory belongs to cluster {}, and the other masters do not: "
                        "correct --masters or --data-directory",
                        format_hex_id(core_->get_cluster_id().value))});
-    } else if (verdict == kAccepted || options_.recovery_incarnation) {
+    } else if (check_result == kAccepted || options_.recovery_incarnation) {
       start_replica(disk_check_->get_cluster_id());
-    } else if (verdict == kOutdated) {
-      if (std::exchange(is_disk_outdated_, true)) return;
+    } else if (check_result == kStale) {
+      if (std::exchange(is_disk_stale_, true)) return;
       contact_log_->mark_incomplete();
-      replace_outdated_disk();
+      replace_stale_disk();
     } else if (const std::string wait = disk_check_->describe_wait(); !wait.empty()) {
       if (std::exchange(logged_wait_, wait) != wait) spdlog::warn("{}", wait);
     }
@@ -160,17 +160,17 @@ class MasterServer final : public Server {
 
   /// Keeps the identity until a leader exists that can rebuild this master. Until then, its old
   /// catalog may be the best one that an operator can recover from.
-  void replace_outdated_disk() {
+  void replace_stale_disk() {
     spdlog::error("the disk is older than what this master has reported: waiting for a leader");
     master_client_.send_call(
         kJoinMastersMethod, {}, kJoinTimeout,
         [this](const Result<pb::JoinMastersResponse>& response) {
           if (!response) {
             environment_.get_loop().start_timer(kMaxJoinStepDelay,
-                                                [this] { replace_outdated_disk(); });
+                                                [this] { replace_stale_disk(); });
             return;
           }
-          is_disk_outdated_ = false;
+          is_disk_stale_ = false;
           if (check_start_step(core_->replace_identity("the disk is outdated"))) start_disk_check();
         });
   }
@@ -193,7 +193,7 @@ class MasterServer final : public Server {
     if (options_.recovery_incarnation && !check_start_step(save_recovery_pending(true))) return;
     const Result<void> started = core_->start_replication(
         [this] {
-          if (options_.recovery_incarnation) force_sole_voter();
+          if (options_.recovery_incarnation) force_single_voter();
         },
         [this] {
           environment_.abort_process(
@@ -215,9 +215,9 @@ class MasterServer final : public Server {
     });
   }
 
-  void force_sole_voter() {
+  void force_single_voter() {
     ReplicaHost& host = core_->get_host();
-    host.force_sole_voter(
+    host.force_single_voter(
         kCatalogTabletId, host.get_replica_status(kCatalogTabletId)->configuration.index,
         [this](const Result<void>& forced) {
           if (forced) return;
@@ -229,7 +229,7 @@ class MasterServer final : public Server {
             return spdlog::warn("did not force the masters' membership: {}", forced.error());
           }
           // The replica is still being opened.
-          environment_.get_loop().start_timer(kMaxJoinStepDelay, [this] { force_sole_voter(); });
+          environment_.get_loop().start_timer(kMaxJoinStepDelay, [this] { force_single_voter(); });
         });
   }
 
@@ -343,7 +343,7 @@ class MasterServer final : public Server {
   std::optional<MasterDiskCheck> disk_check_;
   std::string logged_wait_;
   bool is_trusted_ = false;
-  bool is_disk_outdated_ = false;
+  bool is_disk_stale_ = false;
   std::optional<Services> services_;
   Duration join_step_delay_ = kJoinStepDelay;
   bool is_voter_ = false;

@@ -19,13 +19,13 @@ TEST(ddl_payload, round_trips_statements) {
   EXPECT_EQ(decode_statements(encode_statements(kStatements)).value(), kStatements);
 }
 
-TEST(ddl_payload, refuses_a_newer_format) {
+TEST(ddl_payload, rejects_a_newer_format) {
   std::string payload = encode_statements(kStatements);
   ++payload[0];
   EXPECT_EQ(decode_statements(payload).error().code, ErrorCode::kUnsupported);
 }
 
-TEST(ddl_payload, refuses_every_truncation) {
+TEST(ddl_payload, rejects_every_truncation) {
   const std::string payload = encode_statements(kStatements);
   for (size_t size = 0; size < payload.size(); ++size) {
     EXPECT_FALSE(decode_statements(payload.substr(0, size))) << "size=" << size;

@@ -12,8 +12,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Bounds the delay that a silent master causes. It doubles after each round of timeouts, so that
-/// a slow master is still reached.
+/// Bounds the delay that an unresponsive master causes. It doubles after each round of timeouts, so
+/// that a slow master is still reached.
 constexpr Duration kInitialAttemptTimeout = 1s;
 constexpr Duration kMaxAttemptTimeout = 8s;
 constexpr Duration kInitialRetryDelay = 5ms;
@@ -102,7 +102,7 @@ void MasterClient::send_attempt(uint64_t call_id) {
 void MasterClient::finish_attempt(uint64_t call_id, size_t address_index,
                                   Result<SharedBytes> response) {
   Call& call = *calls_.at(call_id);
-  // A learned address may belong to another cluster by now, whose refusal decides nothing.
+  // A learned address may belong to another cluster by now, whose rejection decides nothing.
   if (!response && response.error().code == ErrorCode::kPermissionDenied &&
       address_index >= configured_address_count_) {
     response.error().code = ErrorCode::kUnavailable;

@@ -27,7 +27,7 @@ ErrorCode get_final_error_code(std::vector<ErrorCode> codes) {
   return client.run_call(kChangeCatalogMethod, {}, 5s).error().code;
 }
 
-// The first attempt may be in the log, so a refusal to append the second one decides nothing.
+// The first attempt may be in the log, so a rejection to append the second one decides nothing.
 TEST(MasterClient, reports_an_unknown_outcome_if_a_full_disk_follows_an_ambiguous_attempt) {
   EXPECT_EQ(get_final_error_code({ErrorCode::kOutcomeUnknown, ErrorCode::kDiskFull}),
             ErrorCode::kTimedOut);
@@ -39,21 +39,21 @@ TEST(MasterClient, returns_an_error_that_proves_no_effect) {
             ErrorCode::kConflict);
 }
 
-TEST(MasterClient, skips_a_learned_address_that_refuses_its_credentials) {
+TEST(MasterClient, skips_a_learned_address_that_rejects_its_credentials) {
   const std::unique_ptr<Simulation> simulation = Simulation::create_simulation({});
   RpcServer master(simulation->get_machine("master").start_process([] {}));
   RpcServer foreign_master(simulation->get_machine("foreign").start_process([] {}));
-  bool has_refused = false;
+  bool has_rejected = false;
   master.register_handler(
       kChangeCatalogMethod.id, PeerRole::kAdmin,
       [&](const SharedBytes&, const RpcResponder& responder) {
         responder.send_error(
-            {has_refused ? ErrorCode::kConflict : ErrorCode::kUnavailable, "injected"});
+            {has_rejected ? ErrorCode::kConflict : ErrorCode::kUnavailable, "injected"});
       });
   foreign_master.register_handler(
       kChangeCatalogMethod.id, PeerRole::kAdmin,
       [&](const SharedBytes&, const RpcResponder& responder) {
-        has_refused = true;
+        has_rejected = true;
         responder.send_error({ErrorCode::kPermissionDenied, "injected"});
       });
   check_ok(master.start_listening("master:7051"));

@@ -6,7 +6,7 @@
 
 namespace nyala {
 
-void KeyFootprint::add_operations(std::string_view operations, bool is_checked) {
+void ReadWriteSet::add_operations(std::string_view operations, bool is_checked) {
   has_checked_key_ |= is_checked;
   if (has_all_keys_) return;
   OperationReader reader;
@@ -16,20 +16,20 @@ void KeyFootprint::add_operations(std::string_view operations, bool is_checked) 
   }
 }
 
-void KeyFootprint::add_groups(std::string_view groups) {
+void ReadWriteSet::add_groups(std::string_view groups) {
   for (ByteReader reader(groups); !reader.is_at_end();) {
     const OperationGroup group = read_group(reader);
     add_operations(group.operations, group.allowed_outcomes.has_value());
   }
 }
 
-void KeyFootprint::add_all_keys(bool is_checked) {
+void ReadWriteSet::add_all_keys(bool is_checked) {
   has_all_keys_ = true;
   has_checked_key_ |= is_checked;
   keys_.clear();
 }
 
-bool KeyFootprint::checks_key_of(const KeyFootprint& other) const {
+bool ReadWriteSet::checks_key_of(const ReadWriteSet& other) const {
   if (!has_checked_key_ || other.is_empty()) return false;
   if (has_all_keys_ || other.has_all_keys_) return true;
   if (keys_.size() <= other.keys_.size()) {
@@ -42,7 +42,7 @@ bool KeyFootprint::checks_key_of(const KeyFootprint& other) const {
   });
 }
 
-std::string KeyFootprint::encode_footprint() const {
+std::string ReadWriteSet::encode_read_write_set() const {
   std::vector<std::pair<uint64_t, bool>> keys(keys_.begin(), keys_.end());
   std::ranges::sort(keys);
   std::string encoded;
@@ -56,16 +56,16 @@ std::string KeyFootprint::encode_footprint() const {
   return encoded;
 }
 
-Result<KeyFootprint> KeyFootprint::decode_footprint(std::string_view encoded) {
-  KeyFootprint footprint;
+Result<ReadWriteSet> ReadWriteSet::decode_read_write_set(std::string_view encoded) {
+  ReadWriteSet read_write_set;
   ByteReader reader(encoded);
-  footprint.has_all_keys_ = reader.read_fixed<uint8_t>() != 0;
-  footprint.has_checked_key_ = reader.read_fixed<uint8_t>() != 0;
+  read_write_set.has_all_keys_ = reader.read_fixed<uint8_t>() != 0;
+  read_write_set.has_checked_key_ = reader.read_fixed<uint8_t>() != 0;
   while (!reader.is_at_end()) {
     const auto hash = reader.read_fixed<uint64_t>();
-    footprint.keys_[hash] = reader.read_fixed<uint8_t>() != 0;
+    read_write_set.keys_[hash] = reader.read_fixed<uint8_t>() != 0;
   }
-  if (!reader.has_failed()) return footprint;
+  if (!reader.has_failed()) return read_write_set;
   return make_error(ErrorCode::kInvalidArgument, "decode_footprint: malformed input: size={}",
                     encoded.size());
 }

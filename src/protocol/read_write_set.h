@@ -12,7 +12,7 @@ namespace nyala {
 
 /// A key is *checked* if the outcome of one of its operations decides a vote. Keys are compared by
 /// hash_bytes, which is the same on every replica; a collision only causes a retry.
-class KeyFootprint {
+class ReadWriteSet {
  public:
   /// Adds the keys of validated operations.
   void add_operations(std::string_view operations, bool is_checked);
@@ -23,13 +23,13 @@ class KeyFootprint {
 
   bool is_empty() const { return !has_all_keys_ && keys_.empty(); }
   /// True if `other` uses a key that is checked here.
-  bool checks_key_of(const KeyFootprint& other) const;
-  bool conflicts_with(const KeyFootprint& other) const {
+  bool checks_key_of(const ReadWriteSet& other) const;
+  bool conflicts_with(const ReadWriteSet& other) const {
     return checks_key_of(other) || other.checks_key_of(*this);
   }
 
-  std::string encode_footprint() const;
-  static Result<KeyFootprint> decode_footprint(std::string_view encoded);
+  std::string encode_read_write_set() const;
+  static Result<ReadWriteSet> decode_read_write_set(std::string_view encoded);
 
  private:
   /// From a key's hash to whether it is checked. Ignored with has_all_keys_.

@@ -13,7 +13,7 @@ void visit_fields(auto& codec, MessageOf<TransactionResponse> auto& value) {
                     value.is_working);
   codec.require_condition(value.tablets.size() == value.replies.size());
   for (auto& reply : value.replies) {
-    codec.code_fields(reply.last_write_time, reply.last_row_growth_time, reply.is_unforgotten);
+    codec.code_fields(reply.last_write_time, reply.last_row_growth_time, reply.is_unpurged);
   }
 }
 void visit_fields(auto& codec, MessageOf<Participant> auto& value) {
@@ -47,7 +47,7 @@ OperationGroup read_group(ByteReader& reader) {
   return group;
 }
 
-Result<void> validate_outdated_group(const Schema& schema, const OperationGroup& group) {
+Result<void> validate_stale_group(const Schema& schema, const OperationGroup& group) {
   if (group.allowed_outcomes) return {};
   OperationReader reader;
   reader.reset_input(group.operations);

@@ -20,9 +20,9 @@ inline constexpr RpcMethod kDecisionMethod{111};     ///< The same, but under an
 inline constexpr RpcMethod kRecoveryMethod{112};     ///< Requires PeerRole::kServer.
 inline constexpr RpcMethod kCatalogPrepareMethod{113};  ///< Requires PeerRole::kAdmin, as DDL does.
 
-/// A participant resolves a transaction whose coordinator has been silent for this long.
+/// A participant resolves a transaction whose coordinator has been unresponsive for this long.
 inline constexpr Duration kCoordinatorTimeout = std::chrono::milliseconds(700);
-/// A participant discards staged chunks whose coordinator has been silent for this long.
+/// A participant discards staged chunks whose coordinator has been unresponsive for this long.
 inline constexpr Duration kStagingTimeout = std::chrono::minutes(5);
 
 /// Each step before kPing is one log entry on each tablet, and is idempotent. The values are part
@@ -89,7 +89,7 @@ struct TabletStep {
   uint32_t schema_version = 0;
   /// The number of chunks that were staged before this step.
   uint32_t staged_chunk_count = 0;
-  /// With has_operations, OperationGroups. For kAbort, the KeyFootprint to reserve, or nothing.
+  /// With has_operations, OperationGroups. For kAbort, the ReadWriteSet to reserve, or nothing.
   SharedBytes operations;
   /// For kPrepare, an encoded ParticipantList. Empty if the decision is in the catalog.
   SharedBytes participants;
@@ -144,7 +144,7 @@ struct TransactionReply {
   /// The same for the writes of TabletStore::get_last_row_growth_time.
   Timestamp last_row_growth_time;
   /// The tablet still keeps its commit for other participants. It is not saved.
-  bool is_unforgotten = false;
+  bool is_unpurged = false;
 };
 
 /// A server sends this, with a retry_delay, instead of a reply with is_contended. Versions up to
@@ -192,6 +192,6 @@ void append_group(std::string& output, const OperationGroup& group);
 OperationGroup read_group(ByteReader& reader);
 /// For valid operations that a client encoded under an earlier schema. Returns kSchemaMismatch if
 /// they are unchecked although, with the columns that were added since, a row may be too large.
-Result<void> validate_outdated_group(const Schema& schema, const OperationGroup& group);
+Result<void> validate_stale_group(const Schema& schema, const OperationGroup& group);
 
 }  // namespace nyala

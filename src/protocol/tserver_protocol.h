@@ -40,7 +40,7 @@ inline constexpr RpcMethod kCloseTimestampMethod{107};
 ///   kOutcomeUnknown     Leadership was lost after the append. A write may still apply.
 ///   kSnapshotNotConfirmed  See SnapshotMode::kLatest.
 ///   kSnapshotTooOld     This replica has discarded the history.
-///   kSchemaMismatch     The client's table definition is outdated: reload it.
+///   kSchemaMismatch     The client's table definition is stale: reload it.
 ///   kInvalidArgument, kLimitExceeded  Permanent.
 ///
 /// Except with kTimedOut and kOutcomeUnknown, this attempt had no effect.
@@ -107,7 +107,7 @@ struct WriteRequest {
   /// Several may name one tablet; they are appended in this order.
   std::vector<TabletWrite> writes;
   /// The time until the client abandons the last of the writes. A request that the server cannot
-  /// admit by then is refused at once.
+  /// admit by then is rejected at once.
   Duration max_delay = std::chrono::minutes(1);
   /// The writes are stamped above it. It covers the client's earlier commits and snapshots.
   Timestamp min_timestamp;
@@ -127,7 +127,7 @@ enum class WriteStatus : uint8_t {
   kExpired,
   kFailed,          ///< See `failure`.
   kSequenceReused,  ///< The sequence has another fingerprint. Not applied.
-  kForgotten,       ///< The tablet no longer knows whether the sequence applied. Not applied now.
+  kPurged,          ///< The tablet no longer knows whether the sequence applied. Not applied now.
   /// Like kExpired, but only because time has stepped. No attempt has applied or ever will, so
   /// resend with a new first_attempt.
   kRenewable,
@@ -256,7 +256,7 @@ struct ScanRequest {
   Duration timeout{};
   SnapshotMode snapshot_mode = SnapshotMode::kAtTimestamp;
   Timestamp timestamp;  ///< Unused with kLatest.
-  /// A tablet with a newer version gives kSchemaMismatch, which also exposes outdated routes.
+  /// A tablet with a newer version gives kSchemaMismatch, which also exposes stale routes.
   uint32_t schema_version = 0;
   /// An encoded ScanPlan. Its `keys` may include keys of tablets that are not in the request.
   SharedBytes plan;

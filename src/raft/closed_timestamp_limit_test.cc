@@ -12,12 +12,12 @@ using enum MessageKind;
 
 constexpr ServerId kSelf{1};
 constexpr ServerId kPeer{2};
-constexpr Timestamp kCeiling{500};
+constexpr Timestamp kClockUpperBound{500};
 
-class PromiseTest : public testing::Test, public RaftDriver {
+class ClosedTimestampLimitTest : public testing::Test, public RaftDriver {
  protected:
   void send_message(ServerId, const RaftMessage& message) override {
-    if (message.kind == kHeartbeatAck) acknowledged_promise_ = message.timestamp;
+    if (message.kind == kHeartbeatAck) acknowledged_closed_timestamp_limit_ = message.timestamp;
     sent_clock_ = clock_;
   }
   void persist_state() override {}
@@ -25,7 +25,7 @@ class PromiseTest : public testing::Test, public RaftDriver {
   void fetch_entries(ServerId, LogIndex) override {}
   Timestamp issue_timestamp() override { return ++clock_; }
   void advance_clock(Timestamp timestamp) override { clock_ = std::max(clock_, timestamp); }
-  Timestamp get_clock_ceiling() override { return kCeiling; }
+  Timestamp get_clock_upper_bound() override { return kClockUpperBound; }
   bool is_peer_up(ServerId) const override { return true; }
   bool can_send_entries(ServerId) override { return true; }
   void schedule_election(ElectionTrigger) override {}
@@ -38,7 +38,7 @@ class PromiseTest : public testing::Test, public RaftDriver {
 
   Timestamp clock_;
   Timestamp sent_clock_;
-  Timestamp acknowledged_promise_;
+  Timestamp acknowledged_closed_timestamp_limit_;
   RaftGroup group_{*this,
                    kSelf,
                    {},
@@ -46,29 +46,30 @@ class PromiseTest : public testing::Test, public RaftDriver {
                    true};
 };
 
-TEST_F(PromiseTest, a_promise_ends_at_the_ceiling_and_does_not_move_the_clock) {
-  receive_round(kCeiling + 100);
-  EXPECT_EQ(acknowledged_promise_, kCeiling);
+TEST_F(ClosedTimestampLimitTest,
+       a_promise_ends_at_the_clock_upper_bound_and_does_not_move_the_clock) {
+  receive_round(kClockUpperBound + 100);
+  EXPECT_EQ(acknowledged_closed_timestamp_limit_, kClockUpperBound);
   EXPECT_EQ(clock_, Timestamp{});
 }
 
-TEST_F(PromiseTest, a_vote_carries_the_promise) {
+TEST_F(ClosedTimestampLimitTest, a_vote_carries_the_promise) {
   receive_round({200});
   group_.handle_message({3}, {.kind = kVoteRequest, .term = {2}});
   EXPECT_EQ(sent_clock_, Timestamp{200});
 }
 
-TEST_F(PromiseTest, a_response_to_an_unverified_replica_carries_the_promise) {
+TEST_F(ClosedTimestampLimitTest, a_response_to_an_unverified_replica_carries_the_promise) {
   receive_round({200});
   group_.handle_message({3}, {.kind = kStateRequest});
   EXPECT_EQ(sent_clock_, Timestamp{200});
 }
 
-TEST_F(PromiseTest, a_leader_counts_a_majority_after_it_has_committed_in_its_term) {
+TEST_F(ClosedTimestampLimitTest, a_leader_counts_a_majority_after_it_has_committed_in_its_term) {
   group_.start_campaign();
   group_.handle_message(kPeer, {.kind = kPreVoteGrant, .term = {1}});
   group_.handle_message(kPeer, {.kind = kVoteGrant, .term = {1}});
-  group_.request_promise({200});
+  group_.request_closed_timestamp_limit({200});
   group_.flush_messages();
   group_.handle_message(kPeer,
                         {.kind = kHeartbeatAck, .term = {1}, .round = 1, .timestamp = {150}});

@@ -51,7 +51,7 @@ struct ConfigurationChange {
   ServerId server_id;
   /// For kAddLearner and kSetAddress.
   std::string address;
-  /// The change is refused with kConflict unless this is the current Configuration::index.
+  /// The change is rejected with kConflict unless this is the current Configuration::index.
   LogIndex expected_index;
 };
 

@@ -10,7 +10,7 @@ using enum MessageKind;
 
 bool RaftGroup::can_lead() const {
   if (!(has_data_ ? may_campaign_ : is_handing_over_log_) || is_unverified() ||
-      log_.get_last_id() < hard_state_.vote_floor)
+      log_.get_last_id() < hard_state_.min_candidate_entry_id)
     return false;
   // A voter whose removal has not committed may hold the only log that can win (section 4.2.2),
   // but a leader never removes itself, so the leader that appended the removal has that log too.
@@ -18,7 +18,7 @@ bool RaftGroup::can_lead() const {
 }
 
 EntryId RaftGroup::get_voting_position() const {
-  return std::max(log_.get_last_id(), hard_state_.vote_floor);
+  return std::max(log_.get_last_id(), hard_state_.min_candidate_entry_id);
 }
 
 bool RaftGroup::has_majority(const std::vector<ServerId>& server_ids) const {
@@ -56,7 +56,7 @@ void RaftGroup::handle_pre_vote_request(ServerId sender, const RaftMessage& mess
   if (leader_id_ == sender && message.term > get_term()) set_leader({});
   if (message.term <= get_term()) return;
   if (leader_id_) {
-    refused_pre_vote_ = {sender, {.kind = message.kind, .term = message.term, .id = message.id}};
+    rejected_pre_vote_ = {sender, {.kind = message.kind, .term = message.term, .id = message.id}};
     return;
   }
   if (message.id < get_voting_position()) {
@@ -88,15 +88,15 @@ void RaftGroup::start_election() {
   role_ = Candidate{.votes = {server_id_}};
   driver_.schedule_election(ElectionTrigger::kVoteGranted);
   request_votes(kVoteRequest, get_term());
-  // Other voters are asked only once the term is durable. A sole voter must wait for that too, or
+  // Other voters are asked only once the term is durable. A single voter must wait for that too, or
   // it could lead the term again after a crash, with other entries than its learners have.
   if (has_majority({server_id_})) send_in_term(server_id_, {.kind = kVoteGrant});
 }
 
-LogIndex RaftGroup::force_sole_voter(std::string address) {
+LogIndex RaftGroup::force_single_voter(std::string address) {
   // No election has granted this term, so it must be one that the lost members never reached.
   if (is_unverified()) finish_verification();
-  hard_state_.vote_floor = {};
+  hard_state_.min_candidate_entry_id = {};
   advance_term(get_term() + kRecoveryTermGap);
   const LogIndex index = log_.get_last_index() + 1;
   const Configuration configuration{index, {{server_id_, std::move(address)}}, server_id_};

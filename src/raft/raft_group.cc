@@ -56,7 +56,7 @@ void RaftGroup::become_follower() {
 
 void RaftGroup::advance_term(Term term) {
   become_follower();
-  driver_.advance_clock(greatest_promise_);
+  driver_.advance_clock(greatest_closed_timestamp_limit_);
   hard_state_.term = term;
   hard_state_.voted_for = {};
   matched_index_ = acknowledged_index_ = {};
@@ -117,7 +117,7 @@ void RaftGroup::handle_message(ServerId sender, const RaftMessage& message) {
 }
 
 void RaftGroup::handle_leader_message(ServerId sender, const RaftMessage& message) {
-  refused_pre_vote_.reset();
+  rejected_pre_vote_.reset();
   if (leader_id_ != sender) {
     role_ = Follower{};
     set_leader(sender);
@@ -143,8 +143,8 @@ void RaftGroup::handle_leader_message(ServerId sender, const RaftMessage& messag
 }
 
 void RaftGroup::acknowledge_round(const RaftMessage& heartbeat) {
-  const Timestamp promise = std::min(heartbeat.timestamp, driver_.get_clock_ceiling());
-  greatest_promise_ = std::max(greatest_promise_, promise);
+  const Timestamp promise = std::min(heartbeat.timestamp, driver_.get_clock_upper_bound());
+  greatest_closed_timestamp_limit_ = std::max(greatest_closed_timestamp_limit_, promise);
   send_in_term(leader_id_, {.kind = kHeartbeatAck, .round = heartbeat.round, .timestamp = promise});
 }
 
@@ -201,7 +201,7 @@ void RaftGroup::handle_peer_down(ServerId server_id) {
   if (is_leader()) clear_deferrals();
   if (leader_id_ != server_id) return;
   set_leader({});
-  if (const auto request = std::exchange(refused_pre_vote_, std::nullopt)) {
+  if (const auto request = std::exchange(rejected_pre_vote_, std::nullopt)) {
     handle_pre_vote_request(request->first, request->second);
   }
 }
@@ -250,14 +250,14 @@ void RaftGroup::abandon_data() {
   }
 }
 
-void RaftGroup::end_log_handover() {
+void RaftGroup::end_log_transfer() {
   if (std::exchange(is_handing_over_log_, false) && (is_leader() || !leader_id_)) become_follower();
 }
 
 void RaftGroup::replace_log(RaftLog log, bool has_data) {
-  end_log_handover();
+  end_log_transfer();
   if (has_data_) abandon_data();
-  hard_state_.vote_floor = get_voting_position();
+  hard_state_.min_candidate_entry_id = get_voting_position();
   hard_state_.committed_configuration_index = {};
   log_ = std::move(log);
   has_data_ = has_data;

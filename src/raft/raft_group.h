@@ -23,12 +23,12 @@ struct HardState {
   ServerId voted_for;
   /// The end of a log that this replica has discarded. It may have acknowledged those entries, so
   /// it votes only for logs that reach them, and does not campaign until its own log does.
-  EntryId vote_floor;
+  EntryId min_candidate_entry_id;
   /// This state and the log may be older than the replica's votes and acknowledgements. The replica
   /// takes no part in its group until the other voters have bounded those.
   bool is_unverified = false;
   /// They are known to be older. Implies is_unverified.
-  bool is_refuted = false;
+  bool has_lost_writes = false;
   /// The configuration at this index is committed. A restart forgets the commit index itself.
   LogIndex committed_configuration_index;
 };
@@ -45,7 +45,7 @@ enum class ElectionTrigger : uint8_t {
 class RaftDriver {
  public:
   /// Unless is_sent_before_sync(message.kind), the message must wait until the hard state is
-  /// durable. A sole voter sends its kVoteGrant to itself.
+  /// durable. A single voter sends its kVoteGrant to itself.
   virtual void send_message(ServerId target, const RaftMessage& message) = 0;
   /// Makes the hard state and the log's base durable, in order with persist_entry.
   virtual void persist_state() = 0;
@@ -59,7 +59,7 @@ class RaftDriver {
   virtual void advance_clock(Timestamp timestamp) = 0;
   /// Returns a timestamp that the clock reaches at any restart after the next message that waits
   /// for the hard state has been sent.
-  virtual Timestamp get_clock_ceiling() = 0;
+  virtual Timestamp get_clock_upper_bound() = 0;
   virtual bool is_peer_up(ServerId server_id) const = 0;
   /// If false, the driver calls flush_messages again when it may have become true.
   virtual bool can_send_entries(ServerId server_id) = 0;
@@ -159,14 +159,14 @@ class RaftGroup {
   void request_leadership();
 
   /// Sets HardState::is_unverified without persisting it, unless the group has no other member and
-  /// `is_refuted` is false. Requires that no message has been handled.
-  void begin_verification(bool is_refuted);
+  /// `has_lost_writes` is false. Requires that no message has been handled.
+  void begin_verification(bool has_lost_writes);
   /// The driver calls it periodically while unverified. Voters that have responded are asked again
   /// less often, in case the configuration has changed.
   void repeat_state_requests(bool includes_responders);
   bool is_unverified() const { return hard_state_.is_unverified; }
   /// True if the replica is an unverified member, or knows no leader and lacks the entries up to
-  /// its vote floor.
+  /// its minimum candidate entry ID.
   bool is_waiting() const;
   /// True if the replica is waiting, and a member whose state or log it may need is down.
   bool awaits_down_member() const;
@@ -176,7 +176,7 @@ class RaftGroup {
   /// Appends a configuration whose only member is this replica, at `address`, and elects it.
   /// Entries that only other members have are lost. Requires has_data(). Returns the
   /// configuration's index.
-  LogIndex force_sole_voter(std::string address);
+  LogIndex force_single_voter(std::string address);
 
   /// Requires `index` <= commit_index.
   void discard_through(LogIndex index);
@@ -185,9 +185,9 @@ class RaftGroup {
   /// Marks the state machine as lost. The log is kept, but no longer grows.
   void abandon_data();
   /// Lets a replica without data campaign and lead, so that it can replicate its log.
-  void begin_log_handover() { is_handing_over_log_ = true; }
-  /// Reverts begin_log_handover, and ends its campaign or leadership.
-  void end_log_handover();
+  void begin_log_transfer() { is_handing_over_log_ = true; }
+  /// Reverts begin_log_transfer, and ends its campaign or leadership.
+  void end_log_transfer();
   /// Reverts abandon_data. The leader learns of it from the answer to its next copy offer.
   void restore_data() { has_data_ = true; }
   /// Replaces the log with an empty one, for a copied checkpoint or a tombstone.
@@ -241,8 +241,10 @@ class RaftGroup {
   /// entry of this term has committed.
   uint64_t get_confirmed_round() const;
   /// Starts a round in which the voters promise `timestamp`, which may be ahead of their clocks.
-  void request_promise(Timestamp timestamp);
-  Timestamp get_requested_promise() const { return get_leader().requested_promise; }
+  void request_closed_timestamp_limit(Timestamp timestamp);
+  Timestamp get_requested_closed_timestamp_limit() const {
+    return get_leader().requested_closed_timestamp_limit;
+  }
   /// Every later leader stamps above the result, or above this server's clock if that is lower.
   /// Zero until an entry of this term has committed.
   Timestamp get_promised_time() const;
@@ -267,7 +269,7 @@ class RaftGroup {
     Timestamp commit_timestamp_bound;
     uint64_t round = 0;
     bool is_round_requested = false;
-    Timestamp requested_promise;
+    Timestamp requested_closed_timestamp_limit;
     /// The size of the entries that were appended since send_deferred_messages.
     size_t deferred_bytes = 0;
     /// The last index and the round at the last call of hedge_majority.
@@ -281,11 +283,11 @@ class RaftGroup {
   struct MemberState {
     Term term;
     EntryId last_id;
-    EntryId vote_floor;
+    EntryId min_candidate_entry_id;
     Configuration configuration;
     /// Has no members if `configuration` is known to be committed.
     Configuration previous_configuration;
-    bool is_refuted = false;
+    bool has_lost_writes = false;
     bool is_established_leader = false;
   };
 
@@ -332,7 +334,7 @@ class RaftGroup {
   /// True if a leader that a majority has confirmed does not count this replica as a voter.
   bool is_verified_by_leader() const;
   /// True if the voters with refuted disks, this one included, can have committed by themselves.
-  bool has_refuted_majority() const;
+  bool has_majority_lost_writes() const;
   bool has_verification_quorum() const;
   void advance_verification();
   void finish_verification();
@@ -370,17 +372,18 @@ class RaftGroup {
   std::variant<Follower, Candidate, Leader> role_;
   ServerId leader_id_;
   uint64_t leader_epoch_ = 0;
-  /// The sender and the request of a pre-vote that was refused since the leader's last message. The
-  /// followers notice a silent leader at different ticks, and the last one answers it then.
-  std::optional<std::pair<ServerId, RaftMessage>> refused_pre_vote_;
+  /// The sender and the request of a pre-vote that was rejected since the leader's last message.
+  /// The followers notice an unresponsive leader at different ticks, and the last one answers it
+  /// then.
+  std::optional<std::pair<ServerId, RaftMessage>> rejected_pre_vote_;
 
   /// A follower's log is known to match that of the current term's leader through this index.
   LogIndex matched_index_;
   LogIndex acknowledged_index_;
   bool is_ack_requested_ = false;
-  /// The greatest promise that this replica has given or requested. It is at most the ceiling if it
-  /// was given, so it need not be durable.
-  Timestamp greatest_promise_;
+  /// The greatest promise that this replica has given or requested. It is at most the clock upper
+  /// bound if it was given, so it need not be durable.
+  Timestamp greatest_closed_timestamp_limit_;
 
   /// Both are empty unless is_unverified().
   std::map<ServerId, MemberState> member_states_;

@@ -145,7 +145,7 @@ void RaftGroup::handle_follower_message(Progress& progress, const RaftMessage& m
       progress.match_index = {};
       return set_mode(progress, Progress::Mode::kCopying);
     case kTransferQuery:
-      // A member that lags is refused, and asks again.
+      // A member that lags is rejected, and asks again.
       if (!get_transfer_target()) std::ignore = start_transfer(progress.server_id);
       return;
     default:
@@ -236,11 +236,12 @@ void RaftGroup::send_fetched_entries(ServerId target, std::span<const LogEntry> 
 }
 
 void RaftGroup::send_heartbeat(Progress& progress, uint64_t round) {
-  send_in_term(progress.server_id,
-               {.kind = kHeartbeat,
-                .index = commit_index_,
-                .round = round,
-                .timestamp = round != 0 ? get_leader().requested_promise : Timestamp{}});
+  send_in_term(
+      progress.server_id,
+      {.kind = kHeartbeat,
+       .index = commit_index_,
+       .round = round,
+       .timestamp = round != 0 ? get_leader().requested_closed_timestamp_limit : Timestamp{}});
   progress.sent_commit_index = std::min(commit_index_, progress.next_index - 1);
 }
 
@@ -327,11 +328,12 @@ uint64_t RaftGroup::get_confirmed_round() const {
   return get_majority_value(get_progress(), &Progress::acknowledged_round);
 }
 
-void RaftGroup::request_promise(Timestamp timestamp) {
+void RaftGroup::request_closed_timestamp_limit(Timestamp timestamp) {
   Leader& leader = get_leader();
-  leader.requested_promise = std::max(leader.requested_promise, timestamp);
-  greatest_promise_ = std::max(greatest_promise_, timestamp);
-  find_progress(server_id_)->promised_time = leader.requested_promise;
+  leader.requested_closed_timestamp_limit =
+      std::max(leader.requested_closed_timestamp_limit, timestamp);
+  greatest_closed_timestamp_limit_ = std::max(greatest_closed_timestamp_limit_, timestamp);
+  find_progress(server_id_)->promised_time = leader.requested_closed_timestamp_limit;
   request_round();
 }
 

@@ -61,9 +61,9 @@ void encode_message(const RaftMessage& message, std::string& output,
   if (message.kind == MessageKind::kStateResponse) {
     writer.write_string(message.configuration);
     writer.write_string(message.previous_configuration);
-    writer.write_varint(message.vote_floor.term.value);
-    writer.write_varint(message.vote_floor.index.value);
-    writer.write_fixed<uint8_t>(message.is_refuted);
+    writer.write_varint(message.min_candidate_entry_id.term.value);
+    writer.write_varint(message.min_candidate_entry_id.index.value);
+    writer.write_fixed<uint8_t>(message.has_lost_writes);
     writer.write_fixed<uint8_t>(message.is_established_leader);
   }
   if (message.kind != MessageKind::kAppend) return;
@@ -100,8 +100,8 @@ RaftMessage decode_message(ByteReader& reader, const SharedBytes& buffer,
   if (message.kind == MessageKind::kStateResponse) {
     message.configuration = reader.read_string();
     message.previous_configuration = reader.read_string();
-    message.vote_floor = {Term{read_counter(reader)}, LogIndex{read_counter(reader)}};
-    message.is_refuted = reader.read_fixed<uint8_t>() != 0;
+    message.min_candidate_entry_id = {Term{read_counter(reader)}, LogIndex{read_counter(reader)}};
+    message.has_lost_writes = reader.read_fixed<uint8_t>() != 0;
     message.is_established_leader = reader.read_fixed<uint8_t>() != 0;
   }
   if (message.kind == MessageKind::kAppend) decode_entries(reader, buffer, message, entry_storage);

@@ -33,11 +33,11 @@ enum class MessageKind : uint8_t {
   /// The sender is ready to take over. From a leader, it invites this message from the voters that
   /// have applied the entry at `index`.
   kTransferQuery,
-  kCloseRequest,  ///< Asks the leader to close `timestamp`.
-  kCloseGrant,    ///< No entry after `index` will commit at or below `timestamp`.
-  kCloseRefusal,  ///< `timestamp`.
-  kStateRequest,  ///< The sender is unverified. `round` is a nonce.
-  /// `round` is that of the request. `term`, `id` (the last entry), `vote_floor` and
+  kCloseRequest,    ///< Asks the leader to close `timestamp`.
+  kCloseGrant,      ///< No entry after `index` will commit at or below `timestamp`.
+  kCloseRejection,  ///< `timestamp`.
+  kStateRequest,    ///< The sender is unverified. `round` is a nonce.
+  /// `round` is that of the request. `term`, `id` (the last entry), `min_candidate_entry_id` and
   /// `configuration` (empty without a log) are durable on the sender. `previous_configuration` is
   /// empty if `configuration` is known to be committed. Also uses the two flags.
   kStateResponse,
@@ -57,9 +57,9 @@ struct RaftMessage {
   std::span<const LogEntry> entries;
   std::string_view configuration;
   std::string_view previous_configuration;
-  EntryId vote_floor;
+  EntryId min_candidate_entry_id;
   /// See HardState.
-  bool is_refuted = false;
+  bool has_lost_writes = false;
   /// The sender leads, and has committed its last configuration and an entry of its term.
   bool is_established_leader = false;
 };

@@ -16,7 +16,7 @@ class NullDriver final : public RaftDriver {
   void fetch_entries(ServerId, LogIndex) override {}
   Timestamp issue_timestamp() override { return ++last_timestamp_; }
   void advance_clock(Timestamp) override {}
-  Timestamp get_clock_ceiling() override { return last_timestamp_; }
+  Timestamp get_clock_upper_bound() override { return last_timestamp_; }
   bool is_peer_up(ServerId) const override { return true; }
   bool can_send_entries(ServerId) override { return true; }
   void schedule_election(ElectionTrigger) override {}
@@ -88,7 +88,7 @@ TEST(Configuration, round_trips_and_rejects_every_truncation) {
   }
 }
 
-TEST(Configuration, refuses_stale_and_invalid_changes) {
+TEST(Configuration, rejects_stale_and_invalid_changes) {
   using enum ConfigurationChange::Kind;
   const auto get_error_code = [](const ConfigurationChange& change) {
     return apply_configuration_change(kConfiguration, change).error().code;

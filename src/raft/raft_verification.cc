@@ -2,7 +2,8 @@
 //
 // Every vote that the replica has forgotten went to a candidate that stored the term, and every
 // committed entry that it has forgotten is in another voter's log. So it adopts the highest term of
-// the other voters, in which it no longer votes, and the end of their best log as its vote floor.
+// the other voters, in which it no longer votes, and the end of their best log as its minimum
+// candidate entry ID.
 #include <algorithm>
 #include <ranges>
 
@@ -24,14 +25,14 @@ Configuration decode_optional_configuration(std::string_view encoded) {
 
 }  // namespace
 
-void RaftGroup::begin_verification(bool is_refuted) {
-  hard_state_.is_refuted |= is_refuted;
-  if (is_refuted || !has_verification_quorum()) hard_state_.is_unverified = true;
+void RaftGroup::begin_verification(bool has_lost_writes) {
+  hard_state_.has_lost_writes |= has_lost_writes;
+  if (has_lost_writes || !has_verification_quorum()) hard_state_.is_unverified = true;
 }
 
 bool RaftGroup::is_waiting() const {
   if (is_unverified()) return find_newest_configuration().find_member(server_id_) != nullptr;
-  return has_data_ && !leader_id_ && log_.get_last_id() < hard_state_.vote_floor;
+  return has_data_ && !leader_id_ && log_.get_last_id() < hard_state_.min_candidate_entry_id;
 }
 
 bool RaftGroup::awaits_down_member() const {
@@ -42,7 +43,7 @@ bool RaftGroup::awaits_down_member() const {
 
 void RaftGroup::trust_state() {
   if (!is_unverified() && !is_waiting()) return;
-  if (has_data_) hard_state_.vote_floor = {};
+  if (has_data_) hard_state_.min_candidate_entry_id = {};
   ignores_down_voters_ = true;
   is_unverified() ? advance_verification() : finish_verification();
 }
@@ -72,10 +73,10 @@ void RaftGroup::handle_verification_message(ServerId sender, const RaftMessage& 
     member_states_[sender] = {
         .term = message.term,
         .last_id = message.id,
-        .vote_floor = message.vote_floor,
+        .min_candidate_entry_id = message.min_candidate_entry_id,
         .configuration = decode_optional_configuration(message.configuration),
         .previous_configuration = decode_optional_configuration(message.previous_configuration),
-        .is_refuted = message.is_refuted,
+        .has_lost_writes = message.has_lost_writes,
         .is_established_leader = message.is_established_leader};
     return advance_verification();
   }
@@ -92,12 +93,12 @@ void RaftGroup::send_state_request(ServerId target) {
 
 void RaftGroup::send_state_response(ServerId target, uint64_t nonce) {
   // The target may have forgotten its promises, and adopts this clock instead.
-  driver_.advance_clock(greatest_promise_);
+  driver_.advance_clock(greatest_closed_timestamp_limit_);
   // It may have forgotten its acknowledgements too.
   if (Progress* progress = is_leader() ? find_progress(target) : nullptr)
     progress->match_index = {};
-  // The response waits for this record, and so for all entries. A vote floor at an entry that a
-  // power loss then removes would block elections forever.
+  // The response waits for this record, and so for all entries. A minimum candidate entry ID at an
+  // entry that a power loss then removes would block elections forever.
   driver_.persist_state();
   const MemberState state = get_own_state();
   const std::string configuration = encode_optional_configuration(state.configuration);
@@ -107,8 +108,8 @@ void RaftGroup::send_state_response(ServerId target, uint64_t nonce) {
                         .round = nonce,
                         .configuration = configuration,
                         .previous_configuration = previous,
-                        .vote_floor = state.vote_floor,
-                        .is_refuted = state.is_refuted,
+                        .min_candidate_entry_id = state.min_candidate_entry_id,
+                        .has_lost_writes = state.has_lost_writes,
                         .is_established_leader = state.is_established_leader});
 }
 
@@ -118,11 +119,11 @@ RaftGroup::MemberState RaftGroup::get_own_state() const {
       index <= std::max(commit_index_, hard_state_.committed_configuration_index);
   return {.term = get_term(),
           .last_id = log_.get_last_id(),
-          .vote_floor = hard_state_.vote_floor,
+          .min_candidate_entry_id = hard_state_.min_candidate_entry_id,
           .configuration = get_configuration(),
           .previous_configuration =
               is_committed ? Configuration{} : log_.get_configuration_at(index - 1),
-          .is_refuted = hard_state_.is_refuted,
+          .has_lost_writes = hard_state_.has_lost_writes,
           .is_established_leader = is_leader() && has_committed_in_term() && is_committed};
 }
 
@@ -190,17 +191,17 @@ bool RaftGroup::is_verified_by_leader() const {
     const size_t count = std::ranges::count_if(member_states_, [&](const auto& entry) {
       const auto& [server_id, state] = entry;
       return leader.configuration.has_voter(server_id) && state.term <= leader.term &&
-             !state.is_refuted;
+             !state.has_lost_writes;
     });
     return 2 * count > leader.configuration.count_voters();
   });
 }
 
-bool RaftGroup::has_refuted_majority() const {
+bool RaftGroup::has_majority_lost_writes() const {
   const Configuration& configuration = find_newest_configuration();
-  if (!hard_state_.is_refuted || !configuration.has_voter(server_id_)) return false;
+  if (!hard_state_.has_lost_writes || !configuration.has_voter(server_id_)) return false;
   const size_t other_count = std::ranges::count_if(member_states_, [&](const auto& entry) {
-    return entry.second.is_refuted && configuration.has_voter(entry.first);
+    return entry.second.has_lost_writes && configuration.has_voter(entry.first);
   });
   return 2 * (other_count + 1) > configuration.count_voters();
 }
@@ -208,15 +209,15 @@ bool RaftGroup::has_refuted_majority() const {
 bool RaftGroup::has_verification_quorum() const {
   if (find_newest_configuration().members.empty()) return false;
   if (is_verified_by_leader()) return true;
-  if (has_refuted_majority() && !ignores_down_voters_) return false;
+  if (has_majority_lost_writes() && !ignores_down_voters_) return false;
   EntryId last_id = log_.get_last_id();
-  EntryId vote_floor;
+  EntryId min_candidate_entry_id;
   for (const auto& [server_id, state] : member_states_) {
     last_id = std::max(last_id, state.last_id);
-    vote_floor = std::max(vote_floor, state.vote_floor);
+    min_candidate_entry_id = std::max(min_candidate_entry_id, state.min_candidate_entry_id);
   }
   // A responder has discarded entries that no known log has, and they may have added voters.
-  if (vote_floor > last_id && !ignores_down_voters_) return false;
+  if (min_candidate_entry_id > last_id && !ignores_down_voters_) return false;
   // A majority is not enough: a missing voter may still count a forgotten vote or acknowledgement.
   return std::ranges::all_of(list_required_members(), [&](ServerId server_id) {
     return member_states_.contains(server_id) ||
@@ -237,17 +238,19 @@ void RaftGroup::finish_verification() {
   for (const auto& [server_id, state] : std::exchange(member_states_, {})) {
     if (state.term > get_term()) advance_term(state.term);
     if (ignores_down_voters_ && !driver_.is_peer_up(server_id)) continue;
-    hard_state_.vote_floor = std::max(hard_state_.vote_floor, state.vote_floor);
+    hard_state_.min_candidate_entry_id =
+        std::max(hard_state_.min_candidate_entry_id, state.min_candidate_entry_id);
     // After a power loss a learner can have the longest log, with which nobody could campaign. No
     // entry has committed by its acknowledgement (see advance_commit_index).
     const Member* member = state.configuration.find_member(server_id);
     if (member != nullptr && !member->is_voter) continue;
-    hard_state_.vote_floor = std::max(hard_state_.vote_floor, state.last_id);
+    hard_state_.min_candidate_entry_id =
+        std::max(hard_state_.min_candidate_entry_id, state.last_id);
   }
   requested_ids_.clear();
   ignores_down_voters_ = false;
   if (!hard_state_.voted_for) hard_state_.voted_for = server_id_;
-  hard_state_.is_unverified = hard_state_.is_refuted = false;
+  hard_state_.is_unverified = hard_state_.has_lost_writes = false;
   driver_.persist_state();
   for (const ServerId server_id : notified_ids) send_in_term(server_id, {.kind = kVerified});
   driver_.schedule_election(ElectionTrigger::kLeaderLost);

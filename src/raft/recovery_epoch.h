@@ -8,7 +8,7 @@
 
 namespace nyala {
 
-/// RaftGroup::force_sole_voter adds this to the term.
+/// RaftGroup::force_single_voter adds this to the term.
 inline constexpr uint64_t kRecoveryTermGap = 1'000'000;
 
 constexpr uint64_t get_recovery_epoch(Term term) { return term.value / kRecoveryTermGap; }

@@ -75,21 +75,21 @@ class Server final : public RaftDriver {
   void restart_group() {
     group_.emplace(*this, server_id_, durable_.hard_state, durable_.log, durable_.has_data,
                    options_);
-    held_packets_.clear();
+    buffered_packets_.clear();
     is_state_dirty_ = false;
   }
 
   void save_image() { image_ = durable_; }
-  void restore_image(bool is_refuted) {
+  void restore_image(bool has_lost_writes) {
     durable_ = image_;
     restart_group();
-    group_->begin_verification(is_refuted);
+    group_->begin_verification(has_lost_writes);
   }
 
   void sync_state() {
     durable_ = {group_->get_hard_state(), group_->get_log(), group_->has_data()};
     is_state_dirty_ = false;
-    for (Packet& packet : std::exchange(held_packets_, {})) send_packet(std::move(packet));
+    for (Packet& packet : std::exchange(buffered_packets_, {})) send_packet(std::move(packet));
     group_->set_durable_index(durable_.log.get_last_index());
     group_->flush_messages();
   }
@@ -130,7 +130,7 @@ class Server final : public RaftDriver {
     encode_message(message, bytes);
     Packet packet{server_id_, target, SharedBytes(std::move(bytes))};
     if (is_state_dirty_ && !is_sent_before_sync(message.kind)) {
-      return held_packets_.push_back(std::move(packet));
+      return buffered_packets_.push_back(std::move(packet));
     }
     send_packet(std::move(packet));
   }
@@ -139,7 +139,7 @@ class Server final : public RaftDriver {
   void fetch_entries(ServerId, LogIndex) override { FAIL() << "scenarios evict no entry"; }
   Timestamp issue_timestamp() override { return {++network_.last_timestamp}; }
   void advance_clock(Timestamp) override {}
-  Timestamp get_clock_ceiling() override { return {network_.last_timestamp}; }
+  Timestamp get_clock_upper_bound() override { return {network_.last_timestamp}; }
   bool is_peer_up(ServerId peer) const override { return network_.is_connected(server_id_, peer); }
   bool can_send_entries(ServerId peer) override { return is_peer_up(peer); }
   void schedule_election(ElectionTrigger) override {}
@@ -151,7 +151,7 @@ class Server final : public RaftDriver {
   DurableState durable_;
   DurableState image_;
   bool is_state_dirty_ = false;
-  std::vector<Packet> held_packets_;
+  std::vector<Packet> buffered_packets_;
   std::optional<RaftGroup> group_;
 };
 

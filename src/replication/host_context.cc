@@ -29,10 +29,12 @@ Result<std::unique_ptr<HostContext>> HostContext::open_context(
   RETURN_IF_ERROR(context->retired_tablets.load_ranges());
   replay.forget_dropped_replicas(context->retired_tablets);
   ASSIGN_OR_RETURN(replicas, replay.finish_replay());
-  ASSIGN_OR_RETURN(CeilingFile ceiling_file, CeilingFile::open_file(environment.get_file_system(),
-                                                                    context->options.directory));
-  context->clock = std::make_unique<ServerClock>(
-      context->loop, *context->wal, std::move(ceiling_file), replay.get_clock_ceiling());
+  ASSIGN_OR_RETURN(
+      ClockUpperBoundFile clock_upper_bound_file,
+      ClockUpperBoundFile::open_file(environment.get_file_system(), context->options.directory));
+  context->clock =
+      std::make_unique<ServerClock>(context->loop, *context->wal, std::move(clock_upper_bound_file),
+                                    replay.get_clock_upper_bound());
   return context;
 }
 

@@ -119,9 +119,9 @@ ReplicaStatus HostedReplica::get_status() const {
 VoterState HostedReplica::get_voter_state() const {
   const Configuration& configuration = group_.get_configuration();
   const RaftLog& log = group_.get_log();
-  // A server that follows no leader may be isolated, with a clock that the others would refuse.
+  // A server that follows no leader may be isolated, with a clock that the others would reject.
   if (!has_leader() || !group_.has_data() || group_.is_unverified() ||
-      log.get_last_id() < group_.get_hard_state().vote_floor ||
+      log.get_last_id() < group_.get_hard_state().min_candidate_entry_id ||
       configuration.index > group_.get_commit_index() ||
       !configuration.has_voter(context_.options.server_id)) {
     return {};
@@ -209,7 +209,7 @@ void HostedReplica::change_configuration(const ConfigurationChange& change,
   context_.defer_error(index.error(), std::move(on_done));
 }
 
-void HostedReplica::force_sole_voter(LogIndex expected_index, CompletionCallback on_done) {
+void HostedReplica::force_single_voter(LogIndex expected_index, CompletionCallback on_done) {
   const LogIndex actual_index = get_status().configuration.index;
   if (actual_index != expected_index || group_.get_leader_id()) {
     return context_.defer_error(
@@ -220,7 +220,7 @@ void HostedReplica::force_sole_voter(LogIndex expected_index, CompletionCallback
             .error(),
         std::move(on_done));
   }
-  get_applier()->add_proposal(group_.force_sole_voter(context_.options.address), 0,
+  get_applier()->add_proposal(group_.force_single_voter(context_.options.address), 0,
                               std::move(on_done));
   context_.schedule_worker(*this);
 }
@@ -304,7 +304,7 @@ void HostedReplica::handle_message(ServerId sender, const RaftMessage& message) 
       return;
     case MessageKind::kCloseRequest:
     case MessageKind::kCloseGrant:
-    case MessageKind::kCloseRefusal:
+    case MessageKind::kCloseRejection:
       if (get_read_waiters()) get_read_waiters()->handle_message(sender, message);
       return;
     default:
@@ -564,7 +564,8 @@ void HostedReplica::start_campaign() {
 void HostedReplica::send_message(ServerId target, const RaftMessage& message) {
   std::optional<WalPosition> awaited_position;
   if (!is_sent_before_sync(message.kind)) {
-    awaited_position = context_.clock->find_pending_ceiling(context_.clock->get_last_timestamp());
+    awaited_position =
+        context_.clock->find_pending_clock_upper_bound(context_.clock->get_last_timestamp());
     if (!is_record_durable()) awaited_position = std::max(awaited_position, record_position_);
   }
   if (!awaited_position) return context_.transport->send_message(target, tablet_id_, message);
@@ -667,7 +668,7 @@ bool HostedReplica::has_fast_majority() const {
 
 bool HostedReplica::can_send_entries(ServerId server_id) {
   // A full server keeps the rest of its WAL for votes and deletions. If it is needed, proposals are
-  // refused, so it gets only the entries that have to commit before reads can continue.
+  // rejected, so it gets only the entries that have to commit before reads can continue.
   if (context_.transport->has_full_peer() && context_.transport->is_peer_disk_full(server_id) &&
       !needs_full_voters()) {
     return false;

@@ -37,7 +37,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   Result<void> transfer_leadership(ServerId target) override;
 
   /// Requires is_running().
-  void force_sole_voter(LogIndex expected_index, CompletionCallback on_done);
+  void force_single_voter(LogIndex expected_index, CompletionCallback on_done);
 
   ReplicaState get_state() const { return phase_.get_reported_state(is_copying_); }
   bool is_running() const { return phase_.is_in<phase::Running>(); }
@@ -78,7 +78,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   bool resign_leadership();
 
   // Verification of the disk, in replica_verification.cc. See RaftGroup for the methods.
-  void begin_verification(bool is_refuted);
+  void begin_verification(bool has_lost_writes);
   void trust_state();
 
   // Log trimming, in replica_retention.cc.
@@ -133,7 +133,9 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void fetch_entries(ServerId target, LogIndex first_index) override;
   Timestamp issue_timestamp() override { return context_.clock->issue_timestamp(); }
   void advance_clock(Timestamp timestamp) override { context_.clock->observe_timestamp(timestamp); }
-  Timestamp get_clock_ceiling() override { return context_.clock->get_covering_ceiling(); }
+  Timestamp get_clock_upper_bound() override {
+    return context_.clock->get_covering_clock_upper_bound();
+  }
   bool is_peer_up(ServerId server_id) const override;
   bool can_send_entries(ServerId server_id) override;
   void schedule_election(ElectionTrigger trigger) override;
@@ -186,7 +188,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
 
   /// Queues `operation`, which must lead to one call of finish_operation.
   void enqueue_operation(Task operation);
-  /// The same for a request, which is refused if many are queued.
+  /// The same for a request, which is rejected if many are queued.
   void enqueue_request(std::move_only_function<void(CompletionCallback)> operation,
                        CompletionCallback on_done);
   void finish_operation();

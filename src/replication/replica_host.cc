@@ -71,7 +71,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
       dispose_of_directory(name);
     }
     // The WAL is written before any directory is, so that a missing WAL is recognized.
-    first_record_position_ = context_->clock->rewrite_ceiling();
+    first_record_position_ = context_->clock->rewrite_clock_upper_bound();
     Task join = [this, on_joined = std::move(on_joined)]() mutable {
       join_groups();
       if (on_joined) on_joined();
@@ -83,14 +83,14 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     handle_tick();
   }
 
-  void begin_verification(bool is_refuted, Task on_durable) override {
-    for (HostedReplica* replica : live_replicas_) replica->begin_verification(is_refuted);
-    context_->run_when_durable(context_->clock->rewrite_ceiling(), std::move(on_durable));
+  void begin_verification(bool has_lost_writes, Task on_durable) override {
+    for (HostedReplica* replica : live_replicas_) replica->begin_verification(has_lost_writes);
+    context_->run_when_durable(context_->clock->rewrite_clock_upper_bound(), std::move(on_durable));
   }
 
-  void set_verification_horizon(TabletId horizon, TabletId refutation_horizon) override {
+  void set_verification_horizon(TabletId horizon, TabletId lost_write_horizon) override {
     verification_horizon_ = horizon;
-    refutation_horizon_ = refutation_horizon;
+    lost_write_horizon_ = lost_write_horizon;
   }
 
   void trust_replicas() override {
@@ -155,10 +155,10 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     return context_->retired_tablets.has_received_id(tablet_id);
   }
 
-  void force_sole_voter(TabletId tablet_id, LogIndex expected_index,
-                        CompletionCallback on_done) override {
+  void force_single_voter(TabletId tablet_id, LogIndex expected_index,
+                          CompletionCallback on_done) override {
     if (HostedReplica* replica = find_running_replica(tablet_id)) {
-      return replica->force_sole_voter(expected_index, std::move(on_done));
+      return replica->force_single_voter(expected_index, std::move(on_done));
     }
     context_->defer_error(
         make_error(ErrorCode::kNotFound, "no replica of tablet_id={} is running", tablet_id)
@@ -287,7 +287,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
         {.record = {.tablet_id = tablet_id,
                     .state = is_retired ? StoredState::kDropped : StoredState::kVacant,
                     .hard_state = {.is_unverified = tablet_id < verification_horizon_,
-                                   .is_refuted = tablet_id < refutation_horizon_}}});
+                                   .has_lost_writes = tablet_id < lost_write_horizon_}}});
   }
 
   void create_checkpoint(TabletId tablet_id, CheckpointCallback on_done) {
@@ -330,7 +330,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
       context_->transport->send_message(sender, tablet_id,
                                         {.kind = MessageKind::kStateResponse,
                                          .round = message.round,
-                                         .is_refuted = tablet_id < refutation_horizon_});
+                                         .has_lost_writes = tablet_id < lost_write_horizon_});
     }
   }
 
@@ -407,7 +407,8 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     request_preferred_leaderships();
     // A host that knows a leader has compared its wall clock with its peers'.
     if (is_disk_full() && std::ranges::any_of(live_replicas_, &HostedReplica::has_leader)) {
-      context_->clock->extend_ceiling_in_place(context_->options.on_ceiling_write);
+      context_->clock->extend_clock_upper_bound_in_place(
+          context_->options.on_clock_upper_bound_write);
     }
     log_trimmer_.handle_tick();
     copy_source_.handle_tick();
@@ -417,13 +418,13 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     context_->schedule_flush();
   }
 
-  /// A WAL that only waits for space does not make the host hung, as long as the ceiling file lets
-  /// it confirm reads.
+  /// A WAL that only waits for space does not make the host hung, as long as the clock upper bound
+  /// file lets it confirm reads.
   void count_unresponsive_ticks() {
     ServerClock& clock = *context_->clock;
     const bool confirms_reads = context_->wal->is_awaiting_space() &&
                                 context_->count_tasks_awaiting_sync() < kMaxTasksAwaitingSpace &&
-                                !clock.find_pending_ceiling(clock.get_last_timestamp());
+                                !clock.find_pending_clock_upper_bound(clock.get_last_timestamp());
     unresponsive_tick_count_ = confirms_reads ? 0 : unresponsive_tick_count_ + 1;
   }
 
@@ -473,7 +474,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   std::set<std::string> unused_directory_names_;
   WalPosition first_record_position_;
   TabletId verification_horizon_;
-  TabletId refutation_horizon_;
+  TabletId lost_write_horizon_;
   uint8_t write_pressure_percent_ = 0;
   uint64_t stable_tick_count_ = 0;
   size_t unresponsive_tick_count_ = 0;

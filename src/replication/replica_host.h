@@ -73,12 +73,12 @@ struct ReplicaStatus {
 
 enum class ProposalClass : uint8_t {
   kNormal,
-  /// A small entry that is not refused for lack of memory, so the proposer must bound their number.
-  /// On full disks it may use half of ReplicaHostOptions::wal_reserve_bytes.
+  /// A small entry that is not rejected for lack of memory, so the proposer must bound their
+  /// number. On full disks it may use half of ReplicaHostOptions::wal_reserve_bytes.
   kIgnoresBacklog,
   /// The same with three quarters, because reads wait for it.
   kSchemaChange,
-  /// A small entry that reads or other entries wait for. It is never refused for lack of memory or
+  /// A small entry that reads or other entries wait for. It is never rejected for lack of memory or
   /// disk space, so the proposer must bound the number of these.
   kReserved,
 };
@@ -143,7 +143,7 @@ class Replica {
   ~Replica() = default;
 };
 
-struct TabletRefusal {
+struct TabletRejection {
   TabletId tablet_id;
   /// kNotFound: no running replica here. kNotLeader. kReplicaLagging: use another replica.
   /// kTimedOut.
@@ -151,12 +151,12 @@ struct TabletRefusal {
   LeaderHint leader_hint;
 };
 
-/// The outcome of a request on several tablets. It succeeded on those that are not refused. It
+/// The outcome of a request on several tablets. It succeeded on those that are not rejected. It
 /// holds for the state machines that run during the callback, and not for ones that later replace
 /// them.
 struct ReadGrant {
   Timestamp timestamp;
-  std::vector<TabletRefusal> refusals;
+  std::vector<TabletRejection> rejections;
 };
 
 /// The only error is kInvalidArgument, for a timestamp that is too far in the future.
@@ -197,9 +197,9 @@ struct PeerStatus {
 };
 
 /// See server/identity/disk_generation.h.
-enum class LineageVerdict : uint8_t {
-  kOutdated,
-  /// Accepted, but a restart of this server would accept the previous lineage again.
+enum class DiskGenerationCheckResult : uint8_t {
+  kStale,
+  /// Accepted, but a restart of this server would accept the previous disk generation again.
   kNotDurable,
   kDurable,
 };
@@ -217,17 +217,18 @@ struct ReplicaHostOptions {
   std::function<void(TabletId)> on_damaged_copy;
   /// Gets each new durable position, before any message depends on it. May be null.
   std::function<void(WalPosition)> on_wal_write;
-  /// The same for each clock ceiling that is written outside the WAL. May be null.
-  std::function<void(Timestamp)> on_ceiling_write;
-  /// Returns this server's lineage, which must not change once replication has started.
-  std::function<uint64_t()> get_lineage = [] { return 0; };
-  /// Judges the lineage in a peer's frame. `address` is empty unless the frame has it.
-  std::function<LineageVerdict(ServerId, uint64_t lineage, std::string_view address)>
-      admit_lineage = [](ServerId, uint64_t, std::string_view) { return LineageVerdict::kDurable; };
+  /// The same for each clock upper bound that is written outside the WAL. May be null.
+  std::function<void(Timestamp)> on_clock_upper_bound_write;
+  /// Returns this server's disk generation, which must not change once replication has started.
+  std::function<uint64_t()> get_disk_generation = [] { return 0; };
+  /// Judges the disk generation in a peer's frame. `address` is empty unless the frame has it.
+  std::function<DiskGenerationCheckResult(ServerId, uint64_t disk_generation,
+                                          std::string_view address)>
+      admit_disk_generation =
+          [](ServerId, uint64_t, std::string_view) { return DiskGenerationCheckResult::kDurable; };
 
-  /// A silent leader is replaced within this time, or twice that if it was overloaded just before.
-  /// Pings are sent at a
-  /// quarter of it.
+  /// An unresponsive leader is replaced within this time, or twice that if it was overloaded just
+  /// before. Pings are sent at a quarter of it.
   Duration failure_timeout = std::chrono::milliseconds(1000);
   /// A server gives up its leaderships when one WAL write has taken this long.
   Duration disk_hang_timeout = std::chrono::seconds(5);
@@ -236,7 +237,7 @@ struct ReplicaHostOptions {
   Duration hedge_delay = std::chrono::milliseconds(10);
   /// The longest that an idle WAL waits for more records, while they usually come.
   Duration max_commit_delay = std::chrono::microseconds(500);
-  /// A client's timestamp is refused if it is this far ahead of the local clock.
+  /// A client's timestamp is rejected if it is this far ahead of the local clock.
   Duration max_client_clock_lead = std::chrono::milliseconds(500);
 
   /// Segments start small and grow to this size.
@@ -273,15 +274,15 @@ class ReplicaHost {
   virtual ~ReplicaHost() = default;
 
   /// Registers the RPC handlers, opens the state machines and joins the groups.
-  /// `on_joined`, which may be null, runs after the wait for the clock ceiling.
+  /// `on_joined`, which may be null, runs after the wait for the clock upper bound.
   virtual void start_replication(Task on_joined = nullptr) = 0;
   /// Makes every replica unverified (see HardState), because the disk may be an old image. Call it
   /// just before start_replication. `on_durable` runs when the WAL has recorded that.
-  virtual void begin_verification(bool is_refuted, Task on_durable) = 0;
+  virtual void begin_verification(bool has_lost_writes, Task on_durable) = 0;
   /// A replica that is new to the host starts unverified if its ID is below `horizon`, since a
-  /// newer state of the disk may have had it, and refuted too below `refutation_horizon`, which
+  /// newer state of the disk may have had it, and refuted too below `lost_write_horizon`, which
   /// must not be higher. The defaults are zero.
-  virtual void set_verification_horizon(TabletId horizon, TabletId refutation_horizon) = 0;
+  virtual void set_verification_horizon(TabletId horizon, TabletId lost_write_horizon) = 0;
   /// Lets the waiting replicas vote without proof, which can lose acknowledged writes.
   virtual void trust_replicas() = 0;
   /// Stops campaigning and transfers every leadership, for a graceful shutdown. `on_done` runs when
@@ -298,8 +299,8 @@ class ReplicaHost {
   /// since.
   virtual void remove_replica(TabletId tablet_id, LogIndex configuration_index,
                               CompletionCallback on_done) = 0;
-  /// Like remove_replica, for a replica whose group was restarted by force_sole_voter elsewhere, so
-  /// that its configuration indexes are not comparable with the group's.
+  /// Like remove_replica, for a replica whose group was restarted by force_single_voter elsewhere,
+  /// so that its configuration indexes are not comparable with the group's.
   virtual void discard_replica(TabletId tablet_id, CompletionCallback on_done) = 0;
   /// Deletes the data because the whole group is deleted. The replica is never created again.
   virtual void drop_replica(TabletId tablet_id, CompletionCallback on_done) = 0;
@@ -313,8 +314,8 @@ class ReplicaHost {
   /// Writes that it lacks are lost, and the other members must never run with their old data again.
   /// Errors: kNotFound unless it is running; kConflict unless `expected_index` is that of
   /// ReplicaStatus::configuration and it knows no leader; kOutcomeUnknown.
-  virtual void force_sole_voter(TabletId tablet_id, LogIndex expected_index,
-                                CompletionCallback on_done) = 0;
+  virtual void force_single_voter(TabletId tablet_id, LogIndex expected_index,
+                                  CompletionCallback on_done) = 0;
 
   /// Returns null unless the replica is kRunning.
   virtual Replica* find_replica(TabletId tablet_id) = 0;
@@ -322,7 +323,7 @@ class ReplicaHost {
   virtual std::vector<ReplicaStatus> get_replica_statuses() const = 0;
   virtual std::optional<ReplicaStatus> get_replica_status(TabletId tablet_id) const = 0;
 
-  /// The first step of a read of the latest snapshot. For each tablet that is not refused, a
+  /// The first step of a read of the latest snapshot. For each tablet that is not rejected, a
   /// majority has confirmed after this call that the replica leads, and the granted timestamp is at
   /// or above every write that was acknowledged before this call.
   virtual void confirm_leadership(std::span<const TabletId> tablet_ids, Duration timeout,
@@ -352,7 +353,7 @@ class ReplicaHost {
   virtual Timestamp get_last_timestamp() const = 0;
   /// Returns the clock without the lead of any observed timestamp. Requires a nonzero read_clock.
   virtual Timestamp get_physical_timestamp() const = 0;
-  /// A sole voter that has no peer's time asks `find_time` before it campaigns. That returns the
+  /// A single voter that has no peer's time asks `find_time` before it campaigns. That returns the
   /// time of other running servers, zero if there are none, or nothing while that is unknown.
   virtual void set_time_source(std::function<std::optional<Timestamp>()> find_time) = 0;
   /// Advances the clock to a timestamp from another server, such as a master.
@@ -369,7 +370,7 @@ class ReplicaHost {
   virtual Result<void> check_health() const = 0;
   /// Reports whether the state machines lack the space to flush.
   virtual void set_storage_full(bool is_full) = 0;
-  /// True while the WAL or the state machines lack space. The host then refuses proposals, gives up
+  /// True while the WAL or the state machines lack space. The host then rejects proposals, gives up
   /// its leaderships and gets only the entries that no majority can commit without it.
   virtual bool is_disk_full() const = 0;
   /// Returns the durable position.

@@ -29,7 +29,7 @@ class ResourceErrors : public testing::Test {
 
   bool can_read() {
     SimulatedHost* leader = cluster_.find_leader(kTabletId);
-    return leader != nullptr && cluster_.run_read(*leader, kLatest, kTabletId)->refusals.empty();
+    return leader != nullptr && cluster_.run_read(*leader, kLatest, kTabletId)->rejections.empty();
   }
 
   /// No host may have exited or needed a copy.

@@ -34,14 +34,14 @@ bool may_be_copy(ServerCore& core) {
     return false;
   }
   // With other masters, the original belongs to another copy of the cluster.
-  const std::vector<Address>& last_masters = core.get_witness().get_master_addresses();
+  const std::vector<Address>& last_masters = core.get_stale_disk_detector().get_master_addresses();
   return last_masters.empty() ||
          std::ranges::find_first_of(last_masters, core.get_options().master_addresses) !=
              last_masters.end();
 }
 
 /// True if a process at a former address of this server may commit without any peer.
-bool may_have_sole_voter_elsewhere(ServerCore& core) {
+bool may_have_single_voter_elsewhere(ServerCore& core) {
   return std::ranges::any_of(core.get_host().get_replica_statuses(), [&](const auto& status) {
     const Member* member = status.configuration.find_member(core.get_server_id());
     // A passive host reports the first configuration of each log.
@@ -65,7 +65,7 @@ class ClusterMemberImpl final : public ClusterMember {
         core_, ServerCore::open_core(environment_, options, pb::ServerIdentity::ROLE_TABLET_SERVER,
                                      /*is_irreplaceable=*/false, factory,
                                      std::bind_front(&ClusterMemberImpl::report_tablet, this)));
-    master_client_.add_addresses(core_->get_witness().get_master_addresses());
+    master_client_.add_addresses(core_->get_stale_disk_detector().get_master_addresses());
     heartbeater_.emplace(*core_, master_client_, service_, [this] {
       claim_ = core_->make_claim();
       send_registration();
@@ -90,7 +90,7 @@ class ClusterMemberImpl final : public ClusterMember {
     pb::ProcessIdentity identity;
     identity.set_server_id(claim_.claim().server_id());
     identity.set_incarnation(claim_.claim().incarnation());
-    identity.set_recovery_count(core_->get_witness().get_recovery_count());
+    identity.set_recovery_count(core_->get_stale_disk_detector().get_recovery_count());
     identity.set_is_registered(registration_ == Registration::kAccepted);
     return identity;
   }
@@ -143,9 +143,9 @@ class ClusterMemberImpl final : public ClusterMember {
     }
     request.set_is_disk_unproven(poll_ && !core_->get_verifier().is_disk_current());
     request.set_predecessor_id(core_->get_directory().get_identity().predecessor_id());
-    request.set_catalog_version(core_->get_witness().get_catalog_version());
-    request.set_recovery_count(core_->get_witness().get_recovery_count());
-    *request.mutable_master_positions() = core_->get_witness().get_master_positions();
+    request.set_catalog_version(core_->get_stale_disk_detector().get_catalog_version());
+    request.set_recovery_count(core_->get_stale_disk_detector().get_recovery_count());
+    *request.mutable_master_positions() = core_->get_stale_disk_detector().get_master_positions();
     master_client_.send_call(
         kRegisterServerMethod, request, registration_timeout_,
         [this, server_id = get_server_id()](Result<pb::RegisterServerResponse> response) {
@@ -155,7 +155,7 @@ class ClusterMemberImpl final : public ClusterMember {
 
   void handle_registration(Result<pb::RegisterServerResponse> response) {
     if (!response) return handle_registration_error(response.error());
-    if (response->is_disk_outdated()) return handle_outdated_disk("refused by the masters");
+    if (response->is_disk_stale()) return handle_stale_disk("refused by the masters");
     if (response->awaits_operator() && may_be_copy_ && !std::exchange(awaits_operator_, true)) {
       spdlog::warn(
           "this directory may be a copy of the server at {}, which does not answer. If that can "
@@ -165,7 +165,7 @@ class ClusterMemberImpl final : public ClusterMember {
     if (!response->live_address().empty()) return repeat_claim(response->live_address());
     // Once the host runs, its peers see positions beyond the claim.
     if (poll_ && claim_.claim().wal_position() < response->witnessed_wal_position()) {
-      return handle_outdated_disk("a Raft peer has reported a later position to the masters");
+      return handle_stale_disk("a Raft peer has reported a later position to the masters");
     }
     registration_ = Registration::kAccepted;
     if (poll_) heartbeater_->get_fence_file().save_first_fence(response->gateway_fence());
@@ -178,7 +178,7 @@ class ClusterMemberImpl final : public ClusterMember {
     if (command_executor_) start_heartbeats();
   }
 
-  /// Repeats until the server at `live_address` refuses the claim, or the masters stop hearing it.
+  /// Repeats until the server at `live_address` rejects the claim, or the masters stop hearing it.
   void repeat_claim(const Address& live_address) {
     if (!std::exchange(has_repeated_claim_, true)) {
       spdlog::info("waiting for the end of another process with this server_id at address={}",
@@ -192,9 +192,9 @@ class ClusterMemberImpl final : public ClusterMember {
   }
 
   void handle_registration_error(const Error& error) {
-    const bool is_refusal =
+    const bool is_rejection =
         error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kPermissionDenied;
-    if (is_refusal && poll_) return environment_.abort_process(error);
+    if (is_rejection && poll_) return environment_.abort_process(error);
     if (std::exchange(registration_, Registration::kTimedOut) != Registration::kTimedOut) {
       spdlog::warn("cannot register with the masters: {}", error);
     }
@@ -207,7 +207,7 @@ class ClusterMemberImpl final : public ClusterMember {
   }
 
   void evaluate_claim() {
-    if (poll_->is_disk_outdated()) return handle_outdated_disk("refused by a Raft peer");
+    if (poll_->is_disk_stale()) return handle_stale_disk("refused by a Raft peer");
     if (!poll_->has_waited_for_all() || registration_ == Registration::kPending) return;
     // The peers come first, because a claim that the masters accept outdates the current disk.
     if (registration_ == Registration::kNotSent) {
@@ -216,21 +216,22 @@ class ClusterMemberImpl final : public ClusterMember {
     }
     if (registration_ == Registration::kAccepted) return start_service();
     if (heartbeater_->get_fence_file().get_durable_fence() == 0 || poll_->is_claimant_lost() ||
-        awaits_operator_ || (may_be_copy_ && may_have_sole_voter_elsewhere(*core_))) {
+        awaits_operator_ || (may_be_copy_ && may_have_single_voter_elsewhere(*core_))) {
       return;
     }
-    // A refusal after the start ends the process, so a disk that is probably old awaits every peer.
-    // So does a possible copy: a silent peer may have a copy too, and a majority with the original.
+    // A rejection after the start ends the process, so a disk that is probably old awaits every
+    // peer. So does a possible copy: an unresponsive peer may have a copy too, and a majority with
+    // the original.
     const bool needs_all_peers = may_be_copy_ || core_->get_verifier().is_disk_contradicted();
     const size_t required_count = needs_all_peers ? core_->list_peer_addresses().size() : 0;
     if (poll_->get_acceptance_count() >= std::max<size_t>(required_count, 1)) start_service();
   }
 
-  void handle_outdated_disk(std::string_view verdict) {
+  void handle_stale_disk(std::string_view check_result) {
     const std::string reason = fmt::format(
         "the disk is older than what this server has reported: incarnation={} "
         "wal_position={}: {}",
-        claim_.claim().incarnation(), claim_.claim().wal_position(), verdict);
+        claim_.claim().incarnation(), claim_.claim().wal_position(), check_result);
     if (!poll_) {
       // The host is running, so only the next process can use the new identity.
       const Result<void> replaced = core_->get_directory().replace_identity();
@@ -252,7 +253,7 @@ class ClusterMemberImpl final : public ClusterMember {
     service_.start_service(core_->get_rpc_server(), core_->get_host());
     const Result<void> started = core_->start_replication(
         [this] { finish_start(); },
-        [this] { handle_outdated_disk("a Raft peer has run with another copy of this disk"); });
+        [this] { handle_stale_disk("a Raft peer has run with another copy of this disk"); });
     if (!started) environment_.abort_process(started.error());
   }
 

@@ -41,7 +41,7 @@ ServerCore::ServerCore(Environment& environment, ServerOptions options, DataDire
       directory_(std::move(directory)),
       factory_(factory),
       rpc_server_(environment),
-      witness_(
+      stale_disk_detector_(
           environment, rpc_server_, directory_.get_path() + "/witness",
           {.get_identity = std::bind_front(&DataDirectory::get_identity, &directory_),
            .has_data =
@@ -50,7 +50,7 @@ ServerCore::ServerCore(Environment& environment, ServerOptions options, DataDire
                },
            .get_peers = [this] { return host_ ? host_->get_peers() : std::vector<PeerStatus>(); },
            .count_led_masters = std::bind_front(&ServerCore::count_led_masters, this),
-           .on_lineage_refusal =
+           .on_disk_generation_rejection =
                [this] {
                  if (on_superseded_) on_superseded_();
                }}) {}
@@ -70,20 +70,25 @@ Result<void> ServerCore::open_host() {
   host_options.on_wal_write = [this](WalPosition position) {
     verifier_->record_wal_position(position);
   };
-  host_options.on_ceiling_write = [this](Timestamp ceiling) { verifier_->record_ceiling(ceiling); };
-  host_options.get_lineage = [this] { return directory_.get_identity().lineage(); };
-  host_options.admit_lineage = std::bind_front(&Witness::admit_lineage, &witness_);
+  host_options.on_clock_upper_bound_write = [this](Timestamp clock_upper_bound) {
+    verifier_->record_clock_upper_bound(clock_upper_bound);
+  };
+  host_options.get_disk_generation = [this] { return directory_.get_identity().disk_generation(); };
+  host_options.admit_disk_generation =
+      std::bind_front(&StaleDiskDetector::admit_disk_generation, &stale_disk_detector_);
   ASSIGN_OR_RETURN(auto host, ReplicaHost::open_host(environment_, rpc_server_, factory_,
                                                      std::move(host_options)));
   const pb::ServerIdentity& identity = directory_.get_identity();
   const DiskState disk{host->get_wal_position().value, identity.last_path(), identity.boot_token()};
   ASSIGN_OR_RETURN(auto boot_record, options_.open_boot_record(get_server_id(), disk));
-  // Without its peers' lineages, this server could form a majority with the old copy of one.
-  if (!witness_.has_loaded_state()) boot_record->token = boot_record->previous_token = 0;
+  // Without its peers' disk generations, this server could form a majority with the old copy of
+  // one.
+  if (!stale_disk_detector_.has_loaded_state())
+    boot_record->token = boot_record->previous_token = 0;
   host_ = std::move(host);
   host_->set_relay_addresses(relay_addresses_);
   verifier_.emplace(environment_, directory_, *host_, std::move(boot_record));
-  return verifier_->save_refutation();
+  return verifier_->save_lost_writes();
 }
 
 Result<void> ServerCore::accept_incarnation(ClusterId cluster_id) {
@@ -110,11 +115,11 @@ pb::CheckClaimRequest ServerCore::make_claim() const {
   const pb::ServerIdentity& identity = directory_.get_identity();
   pb::CheckClaimRequest request;
   request.set_cluster_id(identity.cluster_id());
-  pb::IncarnationClaim& claim = *request.mutable_claim();
+  pb::DiskStateReport& claim = *request.mutable_claim();
   claim.set_server_id(identity.server_id());
   claim.set_incarnation(identity.incarnation());
   claim.set_token(identity.token());
-  claim.set_lineage(identity.lineage());
+  claim.set_disk_generation(identity.disk_generation());
   claim.set_wal_position(host_->get_wal_position().value);
   return request;
 }

@@ -28,12 +28,12 @@ class ServerCore {
   DataDirectory& get_directory() { return directory_; }
   RpcServer& get_rpc_server() { return rpc_server_; }
   ReplicaHost& get_host() { return *host_; }
-  Witness& get_witness() { return witness_; }
+  StaleDiskDetector& get_stale_disk_detector() { return stale_disk_detector_; }
   ServerId get_server_id() const { return {directory_.get_identity().server_id()}; }
   ClusterId get_cluster_id() const { return {directory_.get_identity().cluster_id()}; }
   DiskVerifier& get_verifier() { return *verifier_; }
 
-  /// Like DataDirectory::accept_incarnation, and also refuses the clients of other clusters.
+  /// Like DataDirectory::accept_incarnation, and also rejects the clients of other clusters.
   Result<void> accept_incarnation(ClusterId cluster_id);
   /// Starts the host. Its replicas wait unless the disk is known to be current. Blocks.
   /// `on_superseded` runs if a peer then shows that another copy of the disk has taken its place.
@@ -69,7 +69,7 @@ class ServerCore {
   std::function<void()> on_superseded_;
   RpcServer rpc_server_;
   std::unique_ptr<ReplicaHost> host_;
-  Witness witness_;
+  StaleDiskDetector stale_disk_detector_;
   std::optional<DiskVerifier> verifier_;
 };
 

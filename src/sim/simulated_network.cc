@@ -26,7 +26,7 @@ struct NetworkFabric::Endpoint {
   ConnectionCallbacks callbacks;
   EndpointPointer peer;  ///< Set from establishment until this end closes.
   bool is_closed = false;
-  bool is_refused = false;
+  bool is_rejected = false;
   std::vector<SharedBytes> early_frames;  ///< Sent before establishment.
   std::deque<Packet> input;
   size_t input_bytes = 0;
@@ -62,7 +62,7 @@ class NetworkFabric::SimulatedConnection final : public Connection {
   }
 
   PeerRole get_peer_role() const override { return PeerRole::kServer; }
-  bool is_refused() const override { return endpoint_->is_refused; }
+  bool is_rejected() const override { return endpoint_->is_rejected; }
 
  private:
   NetworkFabric& fabric_;
@@ -171,15 +171,16 @@ void NetworkFabric::attempt_connect(const EndpointPointer& client, MonotonicTime
   if (client->is_closed) return;
   const Host& target = hosts_[client->peer_host_name];
   const bool is_paused = target.process && target.process->is_alive && target.process->is_paused;
-  const bool is_silent = target.is_powered_off || is_paused ||
-                         is_link_blocked(client->host_name, client->peer_host_name) ||
-                         is_link_blocked(client->peer_host_name, client->host_name);
-  if (is_silent && scheduler_.get_time() < deadline) {
+  const bool is_unresponsive = target.is_powered_off || is_paused ||
+                               is_link_blocked(client->host_name, client->peer_host_name) ||
+                               is_link_blocked(client->peer_host_name, client->host_name);
+  if (is_unresponsive && scheduler_.get_time() < deadline) {
     scheduler_.schedule_event(client->process, scheduler_.draw_delay(kConnectRetryDelay),
                               [this, client, deadline] { attempt_connect(client, deadline); });
-  } else if (is_silent || !listeners_.contains(client->peer_address) || !target.process->is_alive ||
+  } else if (is_unresponsive || !listeners_.contains(client->peer_address) ||
+             !target.process->is_alive ||
              rejecting_links_.contains({client->host_name, client->peer_host_name})) {
-    client->is_refused = !is_silent;
+    client->is_rejected = !is_unresponsive;
     close_endpoint(client);
     client->callbacks.on_close(
         {ErrorCode::kUnavailable, "cannot connect to " + client->peer_address});

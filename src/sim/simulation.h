@@ -98,7 +98,7 @@ class Simulation {
   /// does.
   virtual void set_link_blocked(const std::string& source, const std::string& target,
                                 bool is_blocked) = 0;
-  /// Refuses the new connections between the two hosts, as a firewall can, until unblock_links.
+  /// Rejects the new connections between the two hosts, as a firewall can, until unblock_links.
   virtual void reject_connections(const std::string& first, const std::string& second) = 0;
   virtual void unblock_links() = 0;
   /// Adds `delay` to each frame that `host_name` sends, with `probability`. Later frames of the

@@ -49,7 +49,7 @@ class EchoCluster {
   std::unique_ptr<Simulation> simulation;
 };
 
-TEST(Simulation, kill_resets_connections_and_power_loss_is_silent) {
+TEST(Simulation, kill_resets_connections_and_power_loss_is_unresponsive) {
   EchoCluster cluster(1);
   EXPECT_EQ(cluster.call_server(), "echo");
   cluster.get_server_machine().kill_process();

@@ -236,9 +236,9 @@ class ModelRun {
   void check_snapshot() {
     if (const Timestamp timestamp = draw_timestamp();
         timestamp < get_horizon() && !std::ranges::contains(policy_.leased_timestamps, timestamp)) {
-      const auto refused = store_->open_snapshot(timestamp);
-      ASSERT_FALSE(refused);
-      EXPECT_EQ(ErrorCode::kSnapshotTooOld, refused.error().code);
+      const auto rejected = store_->open_snapshot(timestamp);
+      ASSERT_FALSE(rejected);
+      EXPECT_EQ(ErrorCode::kSnapshotTooOld, rejected.error().code);
     }
     const Timestamp timestamp = draw_servable_timestamp();
     last_read_time_ = std::max(last_read_time_, timestamp);

@@ -438,7 +438,7 @@ TEST_F(TabletStoreTest, every_damaged_bit_gives_corruption_or_the_right_rows) {
   EXPECT_GT(detected_count, 100);
 }
 
-TEST_F(TabletStoreTest, damaged_or_incomplete_checkpoint_is_refused) {
+TEST_F(TabletStoreTest, damaged_or_incomplete_checkpoint_is_rejected) {
   write_rows(kInsert, make_keys(0, 3000), 30);
   flush_store();
   write_rows(kUpdate, {1});

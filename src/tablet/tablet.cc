@@ -50,8 +50,8 @@ Result<AppliedBatch> apply_batch(TabletState& state, std::vector<LogEntry> entri
   size_t remaining_bytes = kMaxTaskBytes;
   while (true) {
     if (state.has_executable_work()) {
-      RETURN_IF_ERROR(
-          state.execute_held_work(ApplyMode::kMayBlock, remaining_bytes, batch.deferred_results));
+      RETURN_IF_ERROR(state.execute_blocked_work(ApplyMode::kMayBlock, remaining_bytes,
+                                                 batch.deferred_results));
     }
     if (state.has_executable_work() || batch.results.size() == batch.entries.size()) return batch;
     if (state.get_store()->has_slice_ended()) return batch;
@@ -284,7 +284,7 @@ size_t Tablet::apply_inline(std::span<const LogEntry> entries, size_t max_held_b
     if (!state_.has_executable_work()) continue;
     std::vector<DeferredResult> results;
     const Result<void> executed =
-        state_.execute_held_work(ApplyMode::kMustNotBlock, max_held_bytes, results);
+        state_.execute_blocked_work(ApplyMode::kMustNotBlock, max_held_bytes, results);
     if (!executed) report_failure(executed.error());
     finish_deferred_proposals(std::move(results));
     if (state_.has_executable_work()) break;
@@ -390,8 +390,8 @@ void Tablet::submit_flush() {
     if (environment_.get_loop().get_monotonic_time() >= *discard_deadline_) report_failure(error);
     return submit_work(
         flush.priority, [error] { return Result<void>(std::unexpected(error)); },
-        [this, on_done = std::move(flush.on_done)](Result<void> refusal) mutable {
-          finish_maintenance(std::move(refusal), std::move(on_done));
+        [this, on_done = std::move(flush.on_done)](Result<void> rejection) mutable {
+          finish_maintenance(std::move(rejection), std::move(on_done));
         });
   }
   auto run_job = [this, summary = summary_, flush = std::move(flush)](StateFlush job) mutable {

@@ -79,7 +79,7 @@ class Tablet final : public StateMachine {
   /// Replaces a pending call.
   void inspect_transactions(std::move_only_function<void(const TransactionTable&)> inspect);
   /// True while it checks or executes staged chunks, or other work that has outlasted a whole
-  /// slice. It then takes no entries and refuses writes, so that it holds none of the server's log
+  /// slice. It then takes no entries and rejects writes, so that it holds none of the server's log
   /// memory.
   bool has_long_work() const { return has_long_work_; }
   size_t get_proposal_count() const { return proposals_.size(); }

@@ -121,7 +121,7 @@ Result<TabletCommand> decode_command(std::string_view payload, std::string& scra
   return command;
 }
 
-WriteCommand decode_held_write(const SharedBytes& payload) {
+WriteCommand decode_blocked_write(const SharedBytes& payload) {
   ByteReader reader(payload.get_view());
   return std::get<WriteCommand>(check_ok(read_command(reader)));
 }

@@ -59,6 +59,6 @@ bool may_prepare_or_close(std::string_view payload);
 /// The result refers to `payload` or to `scratch`. Errors: kCorruption, kUnsupported.
 Result<TabletCommand> decode_command(std::string_view payload, std::string& scratch);
 /// Requires the result of encode_command for a WriteCommand, to which the result refers.
-WriteCommand decode_held_write(const SharedBytes& payload);
+WriteCommand decode_blocked_write(const SharedBytes& payload);
 
 }  // namespace nyala

@@ -296,8 +296,8 @@ uint32_t TabletState::find_min_write_version(TransactionId id) const {
   return 0;
 }
 
-Result<void> TabletState::execute_held_work(ApplyMode mode, size_t& remaining_bytes,
-                                            std::vector<DeferredResult>& results) {
+Result<void> TabletState::execute_blocked_work(ApplyMode mode, size_t& remaining_bytes,
+                                               std::vector<DeferredResult>& results) {
   RETURN_IF_ERROR(execute_queue(mode, remaining_bytes, results));
   if (!discards_writes()) return {};
   for (DeferredResult& deferred : results) deferred.result = make_discarded_result();
@@ -324,7 +324,7 @@ Result<void> TabletState::execute_queue(ApplyMode mode, size_t& remaining_bytes,
     }
     CommandResult result = CommandReply{{WriteStatus::kApplied}};
     ASSIGN_OR_RETURN(const bool is_done,
-                     apply_write(decode_held_write(work.write_command), position.first, mode,
+                     apply_write(decode_blocked_write(work.write_command), position.first, mode,
                                  work.write_outcomes, result));
     if (!is_done) return {};
     results.push_back({queue.take_executable_work().write_index, std::move(result)});
@@ -346,7 +346,7 @@ void TabletState::finish_entry() {
 std::optional<CommandResult> TabletState::check_write(const WriteCommand& command,
                                                       Timestamp timestamp) const {
   if (auto earlier_result = retry_records_.check_write(command.identity, timestamp)) {
-    if (earlier_result->status == WriteStatus::kForgotten &&
+    if (earlier_result->status == WriteStatus::kPurged &&
         is_never_rejected(*descriptor_->schema, command.operations)) {
       earlier_result = retry_records_.check_write(command.identity, timestamp, true);
     }
@@ -358,7 +358,7 @@ std::optional<CommandResult> TabletState::check_write(const WriteCommand& comman
     return std::unexpected(*std::move(error));
   }
   if (command.schema_version < descriptor_->min_logged_version) {
-    return std::unexpected(make_outdated_rules_error(command.schema_version));
+    return std::unexpected(make_stale_rules_error(command.schema_version));
   }
   // A schema change was appended before this write, and applied after its validation.
   if (command.schema_version != descriptor_->schema->version) {
@@ -378,8 +378,8 @@ Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp tim
     RETURN_IF_ERROR(retry_records_.load_records(command.identity, *producer_files_));
   }
   if (earlier_outcomes.empty()) {
-    if (std::optional<CommandResult> refusal = check_write(command, timestamp)) {
-      result = *std::move(refusal);
+    if (std::optional<CommandResult> rejection = check_write(command, timestamp)) {
+      result = *std::move(rejection);
       return true;
     }
   }
@@ -445,7 +445,7 @@ StateSummary TabletState::get_summary() const {
       .close_time = transactions_.get_close_time(),
       .held_bytes = queue.get_memory_bytes(),
       .staged_bytes = staged_bytes_,
-      .unforgotten_count = transactions_.get_unforgotten_count(),
+      .unpurged_count = transactions_.get_unpurged_count(),
       .has_open_transactions = !queue.is_empty() || transactions_.has_staged_chunks(),
       .has_executable_work = queue.has_executable_work(),
       .has_unwritten_chunk = transactions_.has_unwritten_chunk(),

@@ -35,7 +35,7 @@ struct StateSummary {
   Timestamp next_lease_expiry = kMaxTimestamp;
 
   /// No snapshot from this timestamp on is complete, because work waits for a decision or for
-  /// execute_held_work.
+  /// execute_blocked_work.
   Timestamp first_unexecuted_time = kMaxTimestamp;
   /// The timestamp of the first prepare without a decision.
   Timestamp first_undecided_time = kMaxTimestamp;
@@ -49,7 +49,7 @@ struct StateSummary {
   /// The size of the staging files, which may include executed ones until the next flush.
   uint64_t staged_bytes = 0;
   /// Commits that other participants may still ask about.
-  size_t unforgotten_count = 0;
+  size_t unpurged_count = 0;
   /// A prepare, a reservation or staged chunks wait for a coordinator.
   bool has_open_transactions = false;
   bool has_executable_work = false;
@@ -103,8 +103,8 @@ class TabletState {
   /// results of the entries that were deferred. It stops at the end of a slice and, with
   /// kMustNotBlock, before a file read. A flush may happen between two calls. Errors are those of
   /// apply_entry.
-  Result<void> execute_held_work(ApplyMode mode, size_t& remaining_bytes,
-                                 std::vector<DeferredResult>& results);
+  Result<void> execute_blocked_work(ApplyMode mode, size_t& remaining_bytes,
+                                    std::vector<DeferredResult>& results);
   /// See TransactionTable. Call it before the prepare is applied again.
   void skip_aborted_dry_run(std::span<const LogEntry> later_entries) {
     transactions_.skip_aborted_dry_run(later_entries);

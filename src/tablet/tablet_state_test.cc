@@ -99,7 +99,7 @@ TEST_F(TabletStateTest, loses_an_unflushed_write_together_with_its_retry_record)
   EXPECT_EQ(check_ok(apply_increment(1)).commit_timestamp, now_);
 }
 
-TEST_F(TabletStateTest, refuses_a_write_whose_column_was_dropped_after_its_validation) {
+TEST_F(TabletStateTest, rejects_a_write_whose_column_was_dropped_after_its_validation) {
   check_ok(apply_increment(1));
   const TabletDescriptor altered = make_descriptor([](auto& columns) { columns.pop_back(); });
   check_ok(apply_command(AlterCommand{altered}));
@@ -180,10 +180,10 @@ class TabletTransactionTest : public TabletStateTest {
     return *apply_step(kPrepare, id, age, {.operations = encode_checked_group(key)}).transaction;
   }
 
-  std::vector<DeferredResult> execute_held_work() {
+  std::vector<DeferredResult> execute_blocked_work() {
     std::vector<DeferredResult> results;
     size_t remaining_bytes = SIZE_MAX;
-    check_ok(state_->execute_held_work(ApplyMode::kMayBlock, remaining_bytes, results));
+    check_ok(state_->execute_blocked_work(ApplyMode::kMayBlock, remaining_bytes, results));
     return results;
   }
 
@@ -221,7 +221,7 @@ class SlicedApplyTest : public TabletTransactionTest {
       flush_and_reopen_state();
       EXPECT_EQ(state_->get_summary().first_unexecuted_time, now_);
       state_->get_store()->start_slice();
-      execute_held_work();
+      execute_blocked_work();
     }
     EXPECT_GE(slice_count, 3);
     EXPECT_EQ(state_->get_store()->get_status().row_count_bound, kRowCount);
@@ -263,17 +263,17 @@ TEST_F(TabletTransactionTest, does_not_let_younger_votes_starve_a_parked_write) 
   // If this vote passed, overlapping votes could keep one of the two keys locked forever.
   const Timestamp age = add_duration(now_, 1us);
   ASSERT_EQ(prepare_increment(kSecondId, age, 2).state, kAborted);
-  KeyFootprint footprint;
-  footprint.add_groups(encode_checked_group(2).get_view());
-  const TabletStep reservation{.operations = SharedBytes(footprint.encode_footprint())};
+  ReadWriteSet read_write_set;
+  read_write_set.add_groups(encode_checked_group(2).get_view());
+  const TabletStep reservation{.operations = SharedBytes(read_write_set.encode_read_write_set())};
   EXPECT_TRUE(apply_step(kAbort, kSecondId, age, reservation).transaction->is_contended);
 
   apply_step(kCommit, kFirstId, prepare_time);
-  EXPECT_TRUE(std::ranges::contains(execute_held_work(), write_index, &DeferredResult::index));
+  EXPECT_TRUE(std::ranges::contains(execute_blocked_work(), write_index, &DeferredResult::index));
   EXPECT_EQ(prepare_increment({kSecondId.coordinator_id, 2}, age, 2).state, kPrepared);
 }
 
-TEST_F(TabletTransactionTest, a_commit_with_ddl_refuses_the_outdated_work_that_waited_for_it) {
+TEST_F(TabletTransactionTest, a_commit_with_ddl_rejects_the_stale_work_that_waited_for_it) {
   const Timestamp write_time = check_ok(apply_increment(1)).commit_timestamp;
   flush_and_reopen_state();
   TransactionHeader ddl{.step = kPrepare,
@@ -297,10 +297,11 @@ TEST_F(TabletTransactionTest, a_commit_with_ddl_refuses_the_outdated_work_that_w
   ddl.timestamp = vote.timestamp;
   ddl.min_write_versions.clear();
   check_ok(apply_command(TransactionCommand{ddl}));
-  EXPECT_EQ(execute_held_work().back().result.error_or(Error{}).code, ErrorCode::kSchemaMismatch);
-  const TransactionReply refusal = *apply_step(kExecute, kSecondId, {}).transaction;
-  EXPECT_EQ(refusal.error.value_or(Error{}).code, ErrorCode::kStaleCatalog);
-  EXPECT_EQ(refusal.timestamp, vote.timestamp);
+  EXPECT_EQ(execute_blocked_work().back().result.error_or(Error{}).code,
+            ErrorCode::kSchemaMismatch);
+  const TransactionReply rejection = *apply_step(kExecute, kSecondId, {}).transaction;
+  EXPECT_EQ(rejection.error.value_or(Error{}).code, ErrorCode::kStaleCatalog);
+  EXPECT_EQ(rejection.timestamp, vote.timestamp);
 }
 
 TEST_F(TabletTransactionTest, accepts_a_vote_that_is_older_than_a_parked_write) {
@@ -324,7 +325,7 @@ TEST_F(TabletTransactionTest, reports_only_decisions_after_it_has_discarded_writ
   const Timestamp commit_time = prepare_increment(kFirstId, now_, 1).timestamp;
   apply_step(kCommit, kFirstId, commit_time);
   state_->discard_later_writes();
-  EXPECT_EQ(execute_held_work().at(0).result.error_or(Error{}).code, ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(execute_blocked_work().at(0).result.error_or(Error{}).code, ErrorCode::kOutcomeUnknown);
   EXPECT_EQ(apply_increment(2).error_or(Error{}).code, ErrorCode::kOutcomeUnknown);
   EXPECT_EQ(apply_step(kFence, kFirstId, {}).transaction->state, kCommitted);
   EXPECT_EQ(state_->get_store()->get_status().row_count_bound, 0);
@@ -376,11 +377,11 @@ TEST_F(TabletTransactionTest, keeps_a_staging_file_that_is_created_during_a_flus
   check_ok(flush.run_flush());
 
   apply_step(kExecute, kFirstId, now_, {.staged_chunk_count = 2});
-  const TransactionReply reply = *check_ok(execute_held_work().at(0).result).transaction;
+  const TransactionReply reply = *check_ok(execute_blocked_work().at(0).result).transaction;
   EXPECT_EQ(reply.outcome_counts.at(std::to_underlying(RowOutcome::kInserted)), 2);
 }
 
-TEST_F(TabletTransactionTest, refuses_an_unchecked_row_that_a_new_column_can_make_too_large) {
+TEST_F(TabletTransactionTest, rejects_an_unchecked_row_that_a_new_column_can_make_too_large) {
   const TabletDescriptor descriptor = make_descriptor([](auto& columns) {
     for (uint32_t id = 3; id <= 5; ++id) {
       columns.push_back({ColumnId{id}, fmt::format("text{}", id), {TypeKind::kText}});
@@ -402,7 +403,7 @@ TEST_F(TabletTransactionTest, refuses_an_unchecked_row_that_a_new_column_can_mak
   EXPECT_EQ(reply.error.value().code, ErrorCode::kSchemaMismatch);
 }
 
-TEST(TabletDescriptor, refuses_a_key_of_another_tablet) {
+TEST(TabletDescriptor, rejects_a_key_of_another_tablet) {
   TabletDescriptor descriptor = make_descriptor();
   descriptor.partition_schema.bucket_count = 4;
   for (int64_t key = 0; key < 20; ++key) {

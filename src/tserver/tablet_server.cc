@@ -95,7 +95,7 @@ class TabletServer final : public Server, public TabletService {
     replication.wal_target_bytes =
         std::min<uint64_t>(replication.wal_target_bytes, 2 * max_unflushed_bytes);
     replication.on_damaged_copy = std::bind_front(&Scrubber::prioritize_tablet, &scrubber_);
-    own_address_ = options.get_advertised_address();
+    local_address_ = options.get_advertised_address();
     master_addresses_ = options.master_addresses;
     data_directory_ = options.data_directory;
     ASSIGN_OR_RETURN(member_, ClusterMember::start_member(environment_, options, registry_, *this));
@@ -108,17 +108,18 @@ class TabletServer final : public Server, public TabletService {
 
   void start_service(RpcServer& rpc_server, ReplicaHost& host) override {
     host_ = &host;
-    commit_order_.emplace(environment_, rpc_server, host, registry_, *member_, own_address_,
+    commit_order_.emplace(environment_, rpc_server, host, registry_, *member_, local_address_,
                           data_directory_ + "/tablet-servers");
     write_service_.emplace(environment_, rpc_server, host, registry_, scheduler_, budget_, metrics_,
                            *commit_order_);
     read_service_.emplace(environment_, rpc_server, host, registry_, read_memory_,
                           scan_cache_.get(), metrics_);
-    producer_handover_.emplace(environment_, rpc_server, host, registry_,
+    producer_transfer_.emplace(environment_, rpc_server, host, registry_,
                                member_->get_master_client(), member_->get_server_id(),
                                data_directory_ + "/removed-tablets");
     const CommandTarget target{environment_.get_loop(), host, registry_};
-    resolver_.emplace(environment_, target, metrics_, own_address_, master_addresses_, rpc_server);
+    resolver_.emplace(environment_, target, metrics_, local_address_, master_addresses_,
+                      rpc_server);
     decision_service_.emplace(target, rpc_server, metrics_,
                               [this](TransactionId id) { resolver_->record_ping(id); });
     poll_tablets();
@@ -140,7 +141,7 @@ class TabletServer final : public Server, public TabletService {
     }
     resolver_->drain_tablet(tablet_id,
                             [this, tablet_id, on_drained = std::move(on_drained)]() mutable {
-                              producer_handover_->save_producers(tablet_id, std::move(on_drained));
+                              producer_transfer_->save_producers(tablet_id, std::move(on_drained));
                               closed_ids_.erase(tablet_id);
                             });
     report_closed_tablet(tablet_id);
@@ -191,11 +192,11 @@ class TabletServer final : public Server, public TabletService {
     const Tablet* tablet = registry_.find_tablet(tablet_id);
     if (tablet == nullptr || closed_ids_.contains(tablet_id)) return;
     const StateSummary& summary = tablet->get_summary();
-    if (summary.first_undecided_time != kMaxTimestamp || summary.unforgotten_count == 0 ||
+    if (summary.first_undecided_time != kMaxTimestamp || summary.unpurged_count == 0 ||
         summary.close_time > add_duration(host_->read_clock(), -kDrainTimeout)) {
       return;
     }
-    producer_handover_->save_producers(tablet_id, [this, tablet_id] {
+    producer_transfer_->save_producers(tablet_id, [this, tablet_id] {
       closed_ids_.insert(tablet_id);
       member_->report_tablet(tablet_id);
     });
@@ -326,7 +327,7 @@ class TabletServer final : public Server, public TabletService {
   /// The most that was free since the last release of free memory in balance_memory.
   size_t free_bytes_at_release_ = 0;
   bool is_sample_scheduled_ = false;
-  Address own_address_;
+  Address local_address_;
   std::string data_directory_;
   std::vector<Address> master_addresses_;
   /// These seven are set by start_service.
@@ -334,7 +335,7 @@ class TabletServer final : public Server, public TabletService {
   std::optional<CommitOrder> commit_order_;
   std::optional<WriteService> write_service_;
   std::optional<ReadService> read_service_;
-  std::optional<ProducerHandover> producer_handover_;
+  std::optional<ProducerTransfer> producer_transfer_;
   std::optional<TransactionResolver> resolver_;
   std::optional<DecisionService> decision_service_;
   /// Owns the tablets, so it is destroyed first.

@@ -160,7 +160,7 @@ TEST(WriteAheadLog, reports_a_missing_or_truncated_segment) {
   }
 }
 
-TEST(WriteAheadLog, refuses_a_newer_format) {
+TEST(WriteAheadLog, rejects_a_newer_format) {
   WalFixture fixture;
   const RecordLocation location =
       fixture.wal->locate_record(fixture.write_records(1).begin()->first);

@@ -42,40 +42,40 @@ void apply_profile(const std::string& name, BenchmarkOptions& options) {
 
 Result<void> complete_options(BenchmarkOptions& options) {
   const ConnectionOptions& existing = options.existing_cluster;
-  const auto refuse = [](std::string_view message) {
+  const auto reject = [](std::string_view message) {
     return make_error(ErrorCode::kInvalidArgument, "{}", message);
   };
   if (options.writes.active_row_count >= options.row_count)
-    return refuse("--active-rows must be less than --rows");
+    return reject("--active-rows must be less than --rows");
   if (options.load_part_index >= options.load_part_count)
-    return refuse("--load-part must be less than --load-parts");
+    return reject("--load-part must be less than --load-parts");
   if (options.writes.part_index >= options.writes.part_count)
-    return refuse("--write-part must be less than --write-parts");
+    return reject("--write-part must be less than --write-parts");
   if (options.writes.part_count > 1 &&
       (options.phase != Phase::kRun || options.writes.writer_count == 0 ||
        options.queries_per_second > 0 || options.long_scans.count > 0)) {
-    return refuse("--write-parts needs --phase run, --writers, --query-rate 0 and --long-scans 0");
+    return reject("--write-parts needs --phase run, --writers, --query-rate 0 and --long-scans 0");
   }
   if (!existing.is_specified() && (options.profile == "full" || options.phase != Phase::kAll)) {
-    return refuse("--profile full and --phase need an existing cluster: pass --masters and --dsn");
+    return reject("--profile full and --phase need an existing cluster: pass --masters and --dsn");
   }
   if (existing.is_specified() &&
       (options.fault.kind != FaultKind::kNone || !options.traffic_server_flags.empty())) {
-    return refuse(
+    return reject(
         "--fault and --traffic-tserver-flag need the benchmark's own cluster: omit --masters and "
         "--dir");
   }
   if (options.fault.start_seconds >= options.duration_seconds)
-    return refuse("--fault-start must be less than --duration");
+    return reject("--fault-start must be less than --duration");
   if (options.long_scans.row_count > options.row_count)
-    return refuse("--long-scan-rows must be at most --rows");
+    return reject("--long-scan-rows must be at most --rows");
   if (options.dsn.empty() && !existing.cluster_directory.empty()) {
     ASSIGN_OR_RETURN(const LocalClusterStatus cluster,
                      get_local_cluster_status(existing.cluster_directory));
     options.dsn = cluster.dsn;
   }
   if (options.dsn.empty() && existing.is_specified() && options.phase != Phase::kLoad) {
-    return refuse("--masters needs --dsn, the connection string of a gateway");
+    return reject("--masters needs --dsn, the connection string of a gateway");
   }
   return {};
 }

@@ -1,6 +1,7 @@
 """Writes a fixture with backups of versions 0.2.0 and 0.3.0, and restores their tables.
 
-In tests/: `python -m compatibility.stored_backups BUILD_OF_0_2_0 BUILD_OF_0_3_0`.
+In tests/:
+`PYTHONPATH=support python -m compatibility.stored_backups BUILD_OF_0_2_0 BUILD_OF_0_3_0`.
 """
 
 import sys

@@ -1,6 +1,7 @@
 """Writes a fixture whose DDL log has entries that versions 0.2.0 and 0.3.0 could not replay.
 
-As root, in tests/: `python -m compatibility.stored_ddl_log BUILD_OF_0_2_0 BUILD_OF_0_3_0`.
+As root, in tests/:
+`PYTHONPATH=support python -m compatibility.stored_ddl_log BUILD_OF_0_2_0 BUILD_OF_0_3_0`.
 """
 
 import sys

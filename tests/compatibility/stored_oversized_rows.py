@@ -1,6 +1,6 @@
 """Writes a fixture with backups of rows that ADD COLUMN took past 32 MiB in version 0.3.0.
 
-In tests/: `python -m compatibility.stored_oversized_rows BUILD_OF_0_3_0`.
+In tests/: `PYTHONPATH=support python -m compatibility.stored_oversized_rows BUILD_OF_0_3_0`.
 """
 
 import sys

@@ -1,6 +1,6 @@
 """Writes a fixture with the flushed records of a producer of version 0.3.0.
 
-In tests/, with that version in NYALA_BUILD and PYTHONPATH:
+In tests/, with that version in NYALA_BUILD, and its package and support/ in PYTHONPATH:
 `python -m compatibility.stored_producers`.
 """
 

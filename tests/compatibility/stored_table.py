@@ -1,6 +1,7 @@
 """The statements behind the data directory fixtures. Never change them: add to a new version.
 
-`python -m compatibility.stored_table VERSION`, in tests/, writes the fixture of the current build.
+`PYTHONPATH=support python -m compatibility.stored_table VERSION`, in tests/, writes the
+fixture of the current build.
 """
 
 import sys

@@ -1,6 +1,7 @@
 """Writes a fixture with jsonb and char(n) values in forms that only 0.2.0 could import.
 
-Usage, with NYALA_BUILD naming a build of 0.2.0: python -m compatibility.stored_text_forms
+Usage, with NYALA_BUILD naming a build of 0.2.0:
+PYTHONPATH=support python -m compatibility.stored_text_forms
 """
 
 import csv

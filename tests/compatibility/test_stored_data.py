@@ -15,7 +15,7 @@ from compatibility.stored_table import (
     GENERATED_ROWS,
     NODE_NAMES,
 )
-from process.interchange.table_helpers import assert_refused
+from process.interchange.table_helpers import assert_rejected
 
 
 def start_from_fixture(create_cluster, version):
@@ -37,7 +37,7 @@ def start_from_fixture(create_cluster, version):
 def test_every_stored_row_matches_a_heap_table(create_cluster, tmp_path, version):
     cluster = start_from_fixture(create_cluster, version)
     (tmp_path / "rows.csv").write_text("id,code,total\n1,c1,-1\n")
-    assert_refused(cluster, ["import", "stored", tmp_path / "rows.csv"], "stored_total_check")
+    assert_rejected(cluster, ["import", "stored", tmp_path / "rows.csv"], "stored_total_check")
 
     with cluster.open_connection() as connection:
         actual_rows = connection.execute("SELECT * FROM stored_view ORDER BY id").fetchall()
@@ -71,10 +71,12 @@ def test_a_prepared_transaction_that_the_master_committed_applies_once(create_cl
         assert connection.execute("DELETE FROM ledger WHERE id IN (1, 101)").rowcount == 2
 
 
-def test_the_first_start_upgrades_the_catalog_and_the_ceiling_files(create_cluster, tmp_path):
+def test_the_first_start_upgrades_the_catalog_and_the_clock_upper_bound_files(
+    create_cluster, tmp_path
+):
     cluster = start_from_fixture(create_cluster, "0.2.0")
     paths = list(cluster.directory.glob("*/replicas-*/ceiling"))
     assert [struct.unpack_from("<Q", path.read_bytes()) for path in paths] == [(2,), (2,)]
     (tmp_path / "rows.csv").write_text("id\n1\n")
     command = ["import", "--create", "--key=id", "stored_view", tmp_path / "rows.csv"]
-    assert_refused(cluster, command, "belongs to a SQL view or sequence")
+    assert_rejected(cluster, command, "belongs to a SQL view or sequence")

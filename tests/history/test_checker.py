@@ -216,7 +216,7 @@ def test_rejects_a_write_that_starts_and_succeeds_without_a_majority(start, expe
 
 
 @pytest.mark.parametrize(("age_seconds", "expected"), [(30, {Check.RETENTION}), (61, set())])
-def test_rejects_the_refusal_of_a_snapshot_in_the_history_window(age_seconds, expected):
+def test_rejects_the_rejection_of_a_snapshot_in_the_history_window(age_seconds, expected):
     reads = [
         make_read(50, [], is_latest=False, timestamp=21, error="SNAPSHOT_TOO_OLD: discarded"),
         make_read(60, [SECOND_ROW], timestamp=age_seconds * TIMESTAMP_UNITS_PER_SECOND),

@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
-from cluster_control import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, Cluster, wait_until
+from cluster_control import REPOSITORY_DIRECTORY, Cluster, wait_until
 
 from history.record import (
     REQUEST_TYPES,
@@ -123,7 +123,7 @@ def run_workload(cluster: Cluster, record_path: Path, *flags: str) -> Iterator[W
         *flags,
     ]
     record_path.touch(exist_ok=False)
-    environment = {**os.environ, "PYTHONPATH": str(BUILD_DIRECTORY / "python")}
+    environment = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
     with subprocess.Popen(command, cwd=REPOSITORY_DIRECTORY / "tests", env=environment) as process:
         try:
             workload = Workload(process, record_path, flags)

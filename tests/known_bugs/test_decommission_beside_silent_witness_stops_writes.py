@@ -8,7 +8,7 @@ from sql.statements import try_statement
 
 
 @timing_dependent_bug
-def test_decommissioned_servers_that_fall_silent_at_once_stop_no_write(create_cluster):
+def test_decommissioned_servers_that_fall_unresponsive_at_once_stop_no_write(create_cluster):
     cluster = create_cluster(
         "--master-flag=--replication-factor=1",
         "--master-flag=--balance-delay-seconds=3600",

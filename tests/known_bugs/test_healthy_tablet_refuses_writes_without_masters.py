@@ -14,7 +14,7 @@ from process.cluster.test_partitioned_commit_order import create_sole_voter_tabl
 
 @timing_dependent_bug
 @pytest.mark.usefixtures("network_namespace")
-def test_sole_voter_accepts_writes_without_masters(create_cluster):
+def test_single_voter_accepts_writes_without_masters(create_cluster):
     cluster = create_cluster(tservers=2, masters=1)
     table_name, _ = create_sole_voter_tables(cluster)
     table = nyala.connect(cluster.directory, timeout_seconds=5).open_table(table_name)

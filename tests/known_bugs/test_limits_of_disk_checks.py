@@ -15,7 +15,7 @@ from faults.disks import restore_images, save_images
 from known_bugs.marks import assert_equal, timing_dependent_bug
 from process.cluster.checked_load import get_cluster_status, wait_until_healthy
 from process.cluster.test_copied_servers import resume_original_beside_copy, write_to_dropped_table
-from process.cluster.test_unresponsive_servers import create_sole_replica_cluster
+from process.cluster.test_unresponsive_servers import create_single_replica_cluster
 
 
 @timing_dependent_bug
@@ -35,7 +35,7 @@ def test_a_majority_serves_after_a_graceful_reboot(create_cluster, runtime_direc
 
 
 @timing_dependent_bug
-def test_a_recent_image_of_a_sole_voter_is_refused_after_a_reboot(
+def test_a_recent_image_of_a_single_voter_is_rejected_after_a_reboot(
     create_cluster, runtime_directory
 ):
     cluster = create_cluster("--master-flag=--replication-factor=1", masters=1, tservers=1)
@@ -90,7 +90,7 @@ def test_abandoned_servers_do_not_serve_without_the_masters_and_the_survivor(cre
 def test_a_copy_with_the_address_of_its_paused_original_loses_no_write(
     create_cluster, free_addresses
 ):
-    cluster = create_sole_replica_cluster(create_cluster)
+    cluster = create_single_replica_cluster(create_cluster)
     orders = nyala.connect(cluster.directory).open_table("orders")
     orders.insert({"id": [2]})
     # No witness of the write lease remains that could refuse the original.
@@ -106,7 +106,7 @@ def test_a_copy_with_the_address_of_its_paused_original_loses_no_write(
 def test_a_server_that_rejects_all_new_connections_is_not_declared_lost(
     network_namespace, create_cluster
 ):
-    cluster = create_sole_replica_cluster(create_cluster)
+    cluster = create_single_replica_cluster(create_cluster)
     assert_equal(False, write_to_dropped_table(cluster, exempt_names=[]))
 
 

@@ -5,7 +5,7 @@ from sql.statements import try_statement
 
 
 @timing_dependent_bug
-def test_a_moved_sole_replica_is_found_without_masters(create_cluster):
+def test_a_moved_single_replica_is_found_without_masters(create_cluster):
     cluster = create_cluster("--master-flag=--replication-factor=1", masters=1, tservers=3)
     session = cluster.open_connection()
     session.execute("CREATE TABLE notes (id int PRIMARY KEY) WITH (tablets = 3)")

@@ -74,7 +74,7 @@ class EnforcementCheck {
     }
   }
 
-  /// The masters refuse it if too few servers would remain.
+  /// The masters reject it if too few servers would remain.
   void decommission_server(const Address& address) {
     pb::SetServerModeRequest request;
     request.set_address(address);

@@ -97,7 +97,7 @@ LastingLink draw_lasting_link(Random& random, const Scenario& scenario) {
 }
 
 /// Removes the faults that a table with one replica is not promised to survive.
-void use_sole_voters(Scenario& scenario) {
+void use_single_voters(Scenario& scenario) {
   using enum FaultKind;
   scenario.replication_factor = 1;
   std::erase_if(scenario.faults, [](FaultKind kind) {
@@ -110,13 +110,13 @@ void use_sole_voters(Scenario& scenario) {
   scenario.max_clock_skew = kMaxClockSkew;
 }
 
-void draw_variants(Random& random, bool has_sole_voters, Scenario& scenario) {
+void draw_variants(Random& random, bool has_single_voters, Scenario& scenario) {
   if (random.draw_bool(0.4)) scenario.max_clock_skew = kMaxClockSkew;
   if (random.draw_bool(0.3) && scenario.range_count > 0)
     scenario.has_truncation = scenario.drops_range = true;
-  if (!has_sole_voters) return;
+  if (!has_single_voters) return;
   random.draw_uint64();  // The scenarios of the regression seeds depend on this draw.
-  use_sole_voters(scenario);
+  use_single_voters(scenario);
   // Other faults often end a move early.
   if (random.draw_bool(0.6)) scenario.fault_interval = 1h;
 }
@@ -168,8 +168,8 @@ std::string_view format_as(FaultKind kind) {
 bool Scenario::has_fault(FaultKind kind) const { return std::ranges::contains(faults, kind); }
 
 Scenario draw_scenario(uint64_t seed) {
-  const bool has_sole_voters = seed / kFirstSoleVoterSeed == 1;
-  if (has_sole_voters) seed -= kFirstSoleVoterSeed;
+  const bool has_single_voters = seed / kFirstSingleVoterSeed == 1;
+  if (has_single_voters) seed -= kFirstSingleVoterSeed;
   Random random(hash_bytes("scenario", seed));
   Scenario scenario{.simulation = {.seed = seed}};
   draw_servers(random, scenario);
@@ -177,11 +177,11 @@ Scenario draw_scenario(uint64_t seed) {
   draw_faults(random, scenario);
   if (random.draw_bool(0.04)) stretch_time(random, scenario);
   if (Random link_random(hash_bytes("lasting link", seed));
-      !has_sole_voters && link_random.draw_bool(0.3)) {
+      !has_single_voters && link_random.draw_bool(0.3)) {
     scenario.lasting_link = draw_lasting_link(link_random, scenario);
   } else {
     Random variant_random(hash_bytes("variants", seed));
-    draw_variants(variant_random, has_sole_voters, scenario);
+    draw_variants(variant_random, has_single_voters, scenario);
   }
   scenario.has_final_repair = scenario.tablet_server_count > scenario.replication_factor &&
                               Random(hash_bytes("final repair", seed)).draw_bool(0.25);

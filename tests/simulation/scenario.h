@@ -14,7 +14,7 @@
 namespace nyala::simulation {
 
 /// The seeds from this one up to twice its value have tables with one replica.
-inline constexpr uint64_t kFirstSoleVoterSeed = 1'000'000'000;
+inline constexpr uint64_t kFirstSingleVoterSeed = 1'000'000'000;
 
 enum class FaultKind : uint8_t {
   kKill,

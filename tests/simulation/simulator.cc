@@ -112,12 +112,12 @@ class Simulator {
     injector_->break_lasting_link(clients_ | std::views::transform(&ClientHost::get_host_name) |
                                   std::ranges::to<std::vector>());
     injector_->start_faults();
-    if (scenario_.replication_factor == 1) sole_voter_mover_.emplace(*process_, cluster_);
+    if (scenario_.replication_factor == 1) single_voter_mover_.emplace(*process_, cluster_);
     if (simulation_.run_until([&] { return workload_.violation.has_value(); },
                               scenario_.fault_phase_duration)) {
       return {};
     }
-    sole_voter_mover_.reset();
+    single_voter_mover_.reset();
     injector_->stop_faults();
     simulation_.run_for(500ms);
     workload_.is_stopped = true;
@@ -312,12 +312,12 @@ class Simulator {
       return result;
     }
     // The clocks are still wrong, and cluster time jumps when the wrong ones become a server's
-    // median. The refusal is correct only if such a jump passed the whole history window.
-    const Timestamp refused_timestamp = final_scan_->get_timestamp();
+    // median. The rejection is correct only if such a jump passed the whole history window.
+    const Timestamp rejected_timestamp = final_scan_->get_timestamp();
     RETURN_IF_ERROR(run_scan());
     const bool has_expired =
-        refused_timestamp &&
-        final_scan_->get_timestamp() > add_duration(refused_timestamp, scenario_.history_window);
+        rejected_timestamp &&
+        final_scan_->get_timestamp() > add_duration(rejected_timestamp, scenario_.history_window);
     return has_expired ? Result<void>() : result;
   }
 
@@ -335,7 +335,7 @@ class Simulator {
   std::optional<FaultInjector> injector_;
   size_t running_server_count_ = scenario_.tablet_server_count;
   bool is_operator_present_ = true;
-  std::optional<SoleVoterMover> sole_voter_mover_;
+  std::optional<SingleVoterMover> single_voter_mover_;
 };
 
 }  // namespace

@@ -20,8 +20,8 @@ TEST_P(SimulatorSeedTest, keeps_the_promises_and_converges) {
 INSTANTIATE_TEST_SUITE_P(fixed_seeds, SimulatorSeedTest,
                          testing::Range<uint64_t>(1, 200, kSeedsPerTest),
                          testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(sole_voters, SimulatorSeedTest,
-                         testing::Range(kFirstSoleVoterSeed, kFirstSoleVoterSeed + 50,
+INSTANTIATE_TEST_SUITE_P(single_voters, SimulatorSeedTest,
+                         testing::Range(kFirstSingleVoterSeed, kFirstSingleVoterSeed + 50,
                                         kSeedsPerTest),
                          testing::PrintToStringParamName());
 
@@ -50,7 +50,7 @@ INSTANTIATE_TEST_SUITE_P(crash, SimulatorRegressionTest,
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(clock_jump, SimulatorRegressionTest,
                          testing::Values(477521, 73037897, 82013819, 83000007,
-                                         kFirstSoleVoterSeed + 620),
+                                         kFirstSingleVoterSeed + 620),
                          testing::PrintToStringParamName());
 
 TEST(SimulatorTest, equal_seeds_have_equal_traces) {

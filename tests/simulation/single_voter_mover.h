@@ -9,13 +9,13 @@
 namespace nyala::simulation {
 
 /// Destroying it ends its faults, except for the servers' modes, which FaultInjector resets.
-class SoleVoterMover {
+class SingleVoterMover {
  public:
-  SoleVoterMover(ClientProcess& process, SimulatedCluster& cluster);
-  ~SoleVoterMover() { undo_faults(); }
+  SingleVoterMover(ClientProcess& process, SimulatedCluster& cluster);
+  ~SingleVoterMover() { undo_faults(); }
 
  private:
-  void schedule_step(Duration min_delay, Duration max_delay, void (SoleVoterMover::*step)());
+  void schedule_step(Duration min_delay, Duration max_delay, void (SingleVoterMover::*step)());
   void start_move();
   void pause_masters();
   void restart_source();

@@ -18,7 +18,7 @@ void Workload::check_error(std::string_view operation, const Error& error) {
         return true;
       case ErrorCode::kTimedOut:
       case ErrorCode::kUnavailable:
-        // SoleVoterMover has faults of its own.
+        // SingleVoterMover has faults of its own.
         return has_had_failure || scenario.simulation.injects_faults ||
                (has_faults && scenario.replication_factor == 1);
       case ErrorCode::kSnapshotTooOld:

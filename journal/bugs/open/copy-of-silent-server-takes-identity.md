@@ -15,7 +15,7 @@ it. A copy with a sole replica does not start without the masters either, since 
 
 **Cost.** Moving a sole replica's directory to another machine needs `nyala trust-disk --accept-data-loss`.
 
-**Test.** `the_copy_of_a_paused_sole_voter_waits_and_then_joins_as_a_new_server` and `raft_peers_do_not_admit_the_copy_of_a_sole_voter`
+**Test.** `the_copy_of_a_paused_single_voter_waits_and_then_joins_as_a_new_server` and `raft_peers_do_not_admit_the_copy_of_a_single_voter`
 in `tests/scenario/master/silent_witness_test.cc`, and two in `tests/process/cluster/test_unresponsive_servers.py`.
 
 That fix left three cases, which were later reproduced on real processes.

@@ -12,4 +12,4 @@ for the silent servers ends the outage.
 **Failed fix.** Removing decommissioned servers from that list [reversed commits](../fixed/timestamps/decommission-in-partition-reverses-commits.md). The rule stays, since
 the wrong order was worse. Letting the command wait for the new list was not tried.
 
-**Test.** `tests/known_bugs/test_decommission_beside_silent_witness_stops_writes.py`.
+**Test.** `tests/known_bugs/test_decommission_beside_unresponsive_witness_stops_writes.py`.

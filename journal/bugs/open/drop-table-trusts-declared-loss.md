@@ -34,7 +34,7 @@ runs. Silence through a relay that itself answers counts as silence, and needs t
 affected, until the server reaches a master.
 
 Demanding `--accept-data-loss` after a refusal too was built. The expected failure then passed, and
-`test_decommissioning_a_lost_sole_replica_returns` failed: the plain command, which 0.3.0 documents for a dead server, no longer declared it lost.
+`test_decommissioning_a_lost_single_replica_returns` failed: the plain command, which 0.3.0 documents for a dead server, no longer declared it lost.
 The change was not kept. No change satisfies both. The command, the masters and the other servers get the same resets from a dead process,
 whose table must be dropped. The sole voter and its client get the same resets from dead masters, during which they must keep working.
 

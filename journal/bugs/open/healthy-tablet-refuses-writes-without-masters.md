@@ -12,4 +12,4 @@ or risk commits in reverse order.
 
 **Cost.** This is the cost of that fix.
 
-**Test.** `tests/known_bugs/test_healthy_tablet_refuses_writes_without_masters.py`.
+**Test.** `tests/known_bugs/test_healthy_tablet_rejects_writes_without_masters.py`.

@@ -25,7 +25,7 @@ promise, and so does use a witness.
 
 What is detected: any image without a reboot, and any image older than the last position that a master or peer outside M has stored.
 
-Test: `test_a_recent_image_of_a_sole_voter_is_refused_after_a_reboot`, an expected failure.
+Test: `test_a_recent_image_of_a_single_voter_is_rejected_after_a_reboot`, an expected failure.
 
 ## A resumed snapshot of a machine's memory
 

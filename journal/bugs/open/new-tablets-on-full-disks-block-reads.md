@@ -17,5 +17,5 @@ A complete fix needs a replica that runs without a file, which was not built.
 
 **Cost.** None.
 
-**Test.** `a_table_or_range_whose_tablets_cannot_be_created_is_refused` in `tests/scenario/master/full_disk_test.cc`, and the expected failure
+**Test.** `a_table_or_range_whose_tablets_cannot_be_created_is_rejected` in `tests/scenario/master/full_disk_test.cc`, and the expected failure
 `test_a_table_that_is_created_as_the_disk_fills_blocks_no_read`.

@@ -60,8 +60,8 @@ Four tests assumed what these costs remove:
 | Test | Change |
 |---|---|
 | `independent_clients_stay_ordered_while_no_server_reaches_another` | Replaced by `servers_that_reach_nobody_serve_only_reads` |
-| `raft_peers_do_not_admit_the_copy_of_a_sole_voter` | The isolated original must refuse its write, and takes it once it reaches its peers |
+| `raft_peers_do_not_admit_the_copy_of_a_single_voter` | The isolated original must refuse its write, and takes it once it reaches its peers |
 | `a_server_learns_the_writes_that_it_missed_while_paused_or_down` | The two idle servers get replicas, so that a majority of the witnesses runs |
 | `fails_over_quickly_after_a_crash_without_the_master` | It keeps its 100 ms, but first lets the promises expire. The original schedule no longer meets that limit. It remains as `a_failover_without_the_master_waits_for_the_rest_of_a_promise`, with 200 ms |
 
-`an_old_copy_is_refused_by_voters_that_joined_after_the_move` had passed by its random delays: it could copy a disk before the replica existed. It now waits for that.
+`an_old_copy_is_rejected_by_voters_that_joined_after_the_move` had passed by its random delays: it could copy a disk before the replica existed. It now waits for that.

@@ -25,7 +25,7 @@ constexpr Duration kSlowSmallCallLatency = 250ms;
 constexpr size_t kLargeResponseBytes = 16 << 10;
 constexpr size_t kMaxLargeReissueCount = 2;
 /// After this silence a server's calls are reissued whatever their size.
-constexpr Duration kLongSilence = 5s;
+constexpr Duration kLongIdleDuration = 5s;
 
 }  // namespace
 
@@ -123,9 +123,9 @@ void FanOut::receive_response(uint32_t call_id, const Result<SharedBytes>& respo
     if (finish_call(call_id, response) && reissue_count_ != 0) release_hedges(call_id);
     return;
   }
-  call.held_response = response;
+  call.buffered_response = response;
   const bool awaits_other_hedge = std::ranges::any_of(calls_, [&](const auto& entry) {
-    return entry.second.original_call_id == original_call_id && !entry.second.held_response;
+    return entry.second.original_call_id == original_call_id && !entry.second.buffered_response;
   });
   if (awaits_other_hedge) return;
   context_.servers.record_slowness(*calls_.at(original_call_id).server);
@@ -137,7 +137,7 @@ bool FanOut::release_hedges(uint32_t original_call_id) {
   for (auto& [call_id, call] : calls_) {
     if (call.original_call_id != original_call_id) continue;
     call.original_call_id = 0;
-    if (call.held_response) responses.emplace_back(call_id, *std::move(call.held_response));
+    if (call.buffered_response) responses.emplace_back(call_id, *std::move(call.buffered_response));
   }
   return std::ranges::all_of(
       responses, [&](const auto& entry) { return finish_call(entry.first, entry.second); });
@@ -151,7 +151,7 @@ bool FanOut::finish_call(uint32_t call_id, const Result<SharedBytes>& response) 
   current_positions_.clear();
   const size_t previous_unserved_count = unserved_count_;
   Result<std::vector<TabletError>> failures = handle_response(response);
-  // A server refuses a timestamp far ahead of its clock. If another server issued it, that clock is
+  // A server rejects a timestamp far ahead of its clock. If another server issued it, that clock is
   // merely behind, and will adopt the other's.
   if (!response && response.error().code == ErrorCode::kInvalidArgument && options_.snapshot &&
       options_.snapshot <= context_.clock.get_greatest_clock()) {
@@ -269,7 +269,7 @@ void FanOut::check_calls() {
   uint32_t stalled_race_id = 0;
   for (const auto& [call_id, call] : calls_) {  // Calls added meanwhile are too young to matter.
     if (now - call.start_time < min_latency) break;
-    if (call.held_response) continue;
+    if (call.buffered_response) continue;
     if (Result<void> result = check_call(call_id, call, now); !result) {
       return finish_fan_out(std::move(result));
     }
@@ -296,8 +296,9 @@ bool FanOut::is_call_slow(const Call& call, MonotonicTime now) const {
 Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTime now) {
   RemoteServer& server = *call.server;
   if (now - call.start_time >= ServerPool::kCheckDelay) context_.servers.check_server(server);
-  const bool is_silent = context_.servers.is_unresponsive(server);
-  if (!is_silent && !(is_call_slow(call, now) && context_.servers.has_hedge_budget())) return {};
+  const bool is_unresponsive = context_.servers.is_unresponsive(server);
+  if (!is_unresponsive && !(is_call_slow(call, now) && context_.servers.has_hedge_budget()))
+    return {};
   if (options_.routing == Routing::kLeaderOnce) {
     context_.servers.record_hedge(server);
     context_.servers.record_slowness(server);
@@ -306,25 +307,26 @@ Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTim
   }
 
   const bool may_reissue = !has_large_response_ || reissue_count_ < kMaxLargeReissueCount ||
-                           context_.servers.get_silence_duration(server) >= kLongSilence;
+                           context_.servers.get_idle_duration(server) >= kLongIdleDuration;
   std::vector<uint32_t> reissued_positions;
   for (const uint32_t position : call.positions) {
     TabletProgress& progress = progress_[position];
     if (progress.is_served || progress.call_id != call_id) continue;
     RemoteTablet& tablet = *tablets_.tablets[position];
-    if (is_silent &&
+    if (is_unresponsive &&
         now - progress.first_failure_time.value_or(call.start_time) >= options_.retry_timeout &&
-        context_.servers.get_silence_duration(server) * 2 >= options_.retry_timeout) {
+        context_.servers.get_idle_duration(server) * 2 >= options_.retry_timeout) {
       return make_error(ErrorCode::kTimedOut,
                         "tablet {} is unavailable: server {} does not respond", tablet.id,
                         server.address);
     }
-    if (is_silent && tablet.leader == &server) context_.router.probe_leader(tablet);
+    if (is_unresponsive && tablet.leader == &server) context_.router.probe_leader(tablet);
     if (!may_reissue) continue;
     // A tablet that is slow on a second replica too has more work, which a third would not change.
-    if (!is_silent && std::exchange(progress.is_hedged, true)) continue;
+    if (!is_unresponsive && std::exchange(progress.is_hedged, true)) continue;
     const RemoteServer& alternative = choose_server(position, &server);
-    // Overloaded servers are silent in turns, and would otherwise get the same tablet many times.
+    // Overloaded servers are unresponsive in turns, and would otherwise get the same tablet many
+    // times.
     if (!context_.servers.is_unresponsive(alternative) &&
         !has_pending_call(alternative, position)) {
       reissued_positions.push_back(position);
@@ -334,7 +336,7 @@ Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTim
   context_.servers.record_hedge(server);
   ++reissue_count_;
   context_.statistics.hedged_tablet_count += reissued_positions.size();
-  send_calls(reissued_positions, &server, is_silent ? 0 : call_id);
+  send_calls(reissued_positions, &server, is_unresponsive ? 0 : call_id);
   return {};
 }
 

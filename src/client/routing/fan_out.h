@@ -107,7 +107,7 @@ class FanOut {
     uint32_t original_call_id = 0;
     /// A partial result counts whole or not at all, so one hedge's response would void the original
     /// call's. It waits here until the race is decided.
-    std::optional<Result<SharedBytes>> held_response;
+    std::optional<Result<SharedBytes>> buffered_response;
   };
 
   RemoteServer& choose_server(uint32_t position, const RemoteServer* excluded);
@@ -148,7 +148,7 @@ class FanOut {
   MonotonicTime start_time_;
   /// The time that it took to serve half of the tablets, which defines a slow call.
   std::optional<Duration> median_latency_;
-  /// Calls whose tablets were sent to other replicas because the server was slow or silent.
+  /// Calls whose tablets were sent to other replicas because the server was slow or unresponsive.
   size_t reissue_count_ = 0;
   bool has_large_response_ = false;
   std::vector<uint32_t> retry_positions_;

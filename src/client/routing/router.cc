@@ -19,8 +19,8 @@ constexpr Duration kRefreshTimeout = 5s;
 constexpr Duration kPlacementWait = 200ms;
 /// A range drop that only needs an election ends within this time.
 constexpr Duration kMaxRangeDropWait = 5s;
-/// The refresh interval when a server says that the routes or the schema are outdated.
-constexpr Duration kOutdatedRefreshInterval = 50ms;
+/// The refresh interval when a server says that the routes or the schema are stale.
+constexpr Duration kStaleRefreshInterval = 50ms;
 /// Other failures are left to hints for this long, which is also their refresh interval.
 constexpr Duration kFailureRefreshInterval = 2s;
 
@@ -38,7 +38,7 @@ void link_successors(const TableRoutes& old_routes, const TableRoutes& routes) {
       continue;
     }
     tablet->successor = routes.tablets[successor - candidates.begin()];
-    tablet->successor->lineage_id = tablet->lineage_id;
+    tablet->successor->disk_generation_id = tablet->disk_generation_id;
   }
 }
 
@@ -119,7 +119,7 @@ void Router::install_routes(RemoteTable& remote_table, const TableHandle& table)
     auto tablet =
         old_tablet == old_tablets.end() ? std::make_shared<RemoteTablet>() : old_tablet->second;
     tablet->id = route.id;
-    if (!tablet->lineage_id) tablet->lineage_id = route.id;
+    if (!tablet->disk_generation_id) tablet->disk_generation_id = route.id;
     tablet->creation_timestamp = route.creation_timestamp;
     tablet->has_removed_producers = route.has_removed_producers;
     tablet->table = &remote_table;
@@ -247,7 +247,7 @@ void Router::handle_failure(RemoteTablet& tablet, RemoteServer& server, const Ta
                             Duration failure_duration) {
   const ErrorCode code = failure.error.code;
   if (code == ErrorCode::kNotFound || code == ErrorCode::kSchemaMismatch) {
-    refresh_table(*tablet.table, kOutdatedRefreshInterval);
+    refresh_table(*tablet.table, kStaleRefreshInterval);
   } else if (failure_duration > kFailureRefreshInterval) {
     refresh_table(*tablet.table, kFailureRefreshInterval);
   }
@@ -279,7 +279,7 @@ void Router::observe_configuration(RemoteTablet& tablet, LogIndex index) {
 }
 
 void Router::rotate_leader(RemoteTablet& tablet) {
-  // The rotation is independent of hints, so an outdated hint cannot hide a replica.
+  // The rotation is independent of hints, so a stale hint cannot hide a replica.
   const bool has_healthy_replica = std::ranges::any_of(tablet.replicas, [&](const auto* replica) {
     return replica != tablet.leader && !servers_.is_avoided(*replica);
   });
@@ -296,7 +296,7 @@ void Router::probe_leader(RemoteTablet& tablet) {
   const MonotonicTime now = scheduler_.get_time();
   if (now < tablet.next_probe_time) return;
   tablet.next_probe_time = now + kProbeInterval;
-  if (servers_.get_silence_duration(*tablet.leader) > kFailureRefreshInterval) {
+  if (servers_.get_idle_duration(*tablet.leader) > kFailureRefreshInterval) {
     refresh_table(*tablet.table, kFailureRefreshInterval);
   }
   if (tablets_to_probe_.empty()) {

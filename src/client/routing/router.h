@@ -30,7 +30,7 @@ struct RemoteTablet : std::enable_shared_from_this<RemoteTablet> {
 
   TabletId id;
   /// The ID of the first tablet that this client knew for the partition.
-  TabletId lineage_id;
+  TabletId disk_generation_id;
   /// The tablet that replaced this one in a truncation.
   std::shared_ptr<RemoteTablet> successor;
   Timestamp creation_timestamp;
@@ -91,7 +91,7 @@ class Router {
       : scheduler_(scheduler), servers_(servers), master_(master) {}
 
   void set_cluster_pin(std::shared_ptr<ClusterPin> pin) { cluster_pin_ = std::move(pin); }
-  /// Refuses a table of another cluster. Pins a client without a cluster to that of `table`.
+  /// Rejects a table of another cluster. Pins a client without a cluster to that of `table`.
   Result<void> check_cluster(const Table& table);
 
   /// Returns the routes of `table`, or of a newer version that is already known.
@@ -110,7 +110,7 @@ class Router {
   /// `failure_duration`.
   void handle_failure(RemoteTablet& tablet, RemoteServer& server, const TabletError& failure,
                       Duration failure_duration);
-  /// Asks the other replicas whether they have replaced the silent leader. Rate-limited and
+  /// Asks the other replicas whether they have replaced the unresponsive leader. Rate-limited and
   /// batched.
   void probe_leader(RemoteTablet& tablet);
   /// Requires distinct `addresses`, whose servers then also relay for each other.
@@ -134,7 +134,7 @@ class Router {
   ServerPool& servers_;
   MasterClient& master_;
   std::shared_ptr<ClusterPin> cluster_pin_;
-  /// The handles that check_cluster refuses, which must not replace the routes of a table here.
+  /// The handles that check_cluster rejects, which must not replace the routes of a table here.
   std::map<std::pair<ClusterId, TableId>, RemoteTable> foreign_tables_;
   std::map<TableId, RemoteTable> tables_;
   std::vector<std::shared_ptr<RemoteTablet>> tablets_to_probe_;

@@ -18,18 +18,18 @@ static_assert(std::atomic<MonotonicTime>::is_always_lock_free);
 
 }  // namespace
 
-void ServerAvoidance::expire_avoidance(MonotonicTime now) {
+void ServerCircuitBreaker::expire_circuit_breaker(MonotonicTime now) {
   MonotonicTime end_time = end_time_;
   if (end_time < now - kRecurrenceInterval) {
     end_time_.compare_exchange_strong(end_time, MonotonicTime::min());
   }
 }
 
-void ServerAvoidance::record_failure(MonotonicTime now) {
+void ServerCircuitBreaker::record_failure(MonotonicTime now) {
   end_time_ = std::max(end_time_.load(), now + kFailureDuration);
 }
 
-void ServerAvoidance::record_slowness(MonotonicTime now) {
+void ServerCircuitBreaker::record_slowness(MonotonicTime now) {
   if (is_avoided(now)) return;
   const Duration doubled =
       end_time_.load() < now - kRecurrenceInterval ? 0s : 2 * slowness_duration_.load();
@@ -38,13 +38,13 @@ void ServerAvoidance::record_slowness(MonotonicTime now) {
   end_time_ = now + duration;
 }
 
-ServerAvoidance* AvoidanceTable::find_or_add_server(std::string_view address) {
+ServerCircuitBreaker* CircuitBreakerTable::find_or_add_server(std::string_view address) {
   const size_t hash = std::max<size_t>(std::hash<std::string_view>{}(address), 1);
   for (size_t step = 0; step < slots_.size(); ++step) {
     Slot& slot = slots_[(hash + step) % slots_.size()];
     size_t slot_hash = 0;
     if (slot.address_hash.compare_exchange_strong(slot_hash, hash) || slot_hash == hash) {
-      return &slot.avoidance;
+      return &slot.circuit_breaker;
     }
   }
   return nullptr;

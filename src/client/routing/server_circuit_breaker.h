@@ -10,14 +10,14 @@
 namespace nyala {
 
 /// Lock-free. A race costs only the accuracy of an avoidance, on which no promise depends.
-class ServerAvoidance {
+class ServerCircuitBreaker {
  public:
   bool is_avoided(MonotonicTime now) const { return now < end_time_.load(); }
   /// False if is_avoided is false at any time. It spares the caller a clock reading.
   bool may_be_avoided() const { return end_time_.load() != MonotonicTime::min(); }
   /// Resets may_be_avoided once an avoidance can no longer lengthen the next one.
-  void expire_avoidance(MonotonicTime now);
-  /// For a server that has failed a call or is silent.
+  void expire_circuit_breaker(MonotonicTime now);
+  /// For a server that has failed a call or is unresponsive.
   void record_failure(MonotonicTime now);
   /// For a server that other replicas have overtaken. Most delays are brief, so the avoidance is
   /// short at first, and doubles while the server is slow again soon after its end.
@@ -29,16 +29,16 @@ class ServerAvoidance {
 };
 
 /// Has no pointers, so it can be constructed in shared memory.
-class AvoidanceTable {
+class CircuitBreakerTable {
  public:
   /// Returns null if the table is full.
-  ServerAvoidance* find_or_add_server(std::string_view address);
+  ServerCircuitBreaker* find_or_add_server(std::string_view address);
 
  private:
   struct Slot {
     /// Zero if the slot is free.
     std::atomic<size_t> address_hash = 0;
-    ServerAvoidance avoidance;
+    ServerCircuitBreaker circuit_breaker;
   };
 
   std::array<Slot, 4096> slots_;

@@ -9,17 +9,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kUnresponsiveSilence = 150ms;
+constexpr Duration kUnresponsiveIdleDuration = 150ms;
 /// Long enough for the largest request to pass a slow link ahead of the ping.
-constexpr Duration kMaxSilence = 10s;
+constexpr Duration kMaxIdleDuration = 10s;
 
 }  // namespace
 
 ServerPool::ServerPool(Environment& environment, Scheduler& scheduler, ClusterClock& clock,
-                       AvoidanceTable* avoidance_table)
+                       CircuitBreakerTable* circuit_breaker_table)
     : scheduler_(scheduler),
       clock_(clock),
-      avoidance_table_(avoidance_table),
+      circuit_breaker_table_(circuit_breaker_table),
       rpc_client_(environment) {
   rpc_client_.enable_relays([this](const Address& target) {
     std::vector<Address> addresses;
@@ -37,8 +37,9 @@ RemoteServer& ServerPool::get_server(const Address& address) {
   RemoteServer*& server = servers_by_address_[address];
   if (server != nullptr) return *server;
   server = &servers_.emplace_back(address, servers_.size(), scheduler_);
-  if (auto* shared = avoidance_table_ ? avoidance_table_->find_or_add_server(address) : nullptr) {
-    server->avoidance = shared;
+  if (auto* shared =
+          circuit_breaker_table_ ? circuit_breaker_table_->find_or_add_server(address) : nullptr) {
+    server->circuit_breaker = shared;
   }
   return *server;
 }
@@ -63,7 +64,7 @@ RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::str
         if (response) {
           server.last_response_time = scheduler_.get_time();
         } else if (is_transient(response.error().code)) {
-          server.avoidance->record_failure(scheduler_.get_loop().get_monotonic_time());
+          server.circuit_breaker->record_failure(scheduler_.get_loop().get_monotonic_time());
         } else if (response.error().code == ErrorCode::kStaleCatalog && get_generation_ &&
                    get_generation_() != fence.generation) {
           response.error().code = ErrorCode::kUnavailable;  // The next attempt has a later one.
@@ -77,47 +78,47 @@ void ServerPool::check_server(RemoteServer& server) {
   const MonotonicTime now = scheduler_.get_time();
   if (server.ping_time || now - server.last_response_time < kCheckDelay) return;
   server.ping_time = now;
-  enforce_silence_limit(server);
+  enforce_idle_limit(server);
   send_call(server, kLatestSnapshotMethod,
-            encode_message(LatestSnapshotRequest{.timeout = kMaxSilence}),
+            encode_message(LatestSnapshotRequest{.timeout = kMaxIdleDuration}),
             [&server](const Result<SharedBytes>&) {
               server.ping_time.reset();
               server.ping_timer.cancel_timer();
             });
 }
 
-void ServerPool::enforce_silence_limit(RemoteServer& server) {
-  const Duration remaining = kMaxSilence - get_silence_duration(server);
+void ServerPool::enforce_idle_limit(RemoteServer& server) {
+  const Duration remaining = kMaxIdleDuration - get_idle_duration(server);
   if (remaining <= 0s) return rpc_client_.close_connection(server.address);
-  server.ping_timer.start_timer(remaining, [this, &server] { enforce_silence_limit(server); });
+  server.ping_timer.start_timer(remaining, [this, &server] { enforce_idle_limit(server); });
 }
 
-Duration ServerPool::get_silence_duration(const RemoteServer& server) const {
+Duration ServerPool::get_idle_duration(const RemoteServer& server) const {
   if (!server.ping_time) return {};
   return scheduler_.get_time() - std::max(*server.ping_time, server.last_response_time);
 }
 
 bool ServerPool::is_unresponsive(const RemoteServer& server) const {
-  return get_silence_duration(server) > kUnresponsiveSilence;
+  return get_idle_duration(server) > kUnresponsiveIdleDuration;
 }
 
 void ServerPool::record_hedge(RemoteServer& server) {
   if (is_unresponsive(server)) {
-    server.avoidance->record_failure(scheduler_.get_loop().get_monotonic_time());
+    server.circuit_breaker->record_failure(scheduler_.get_loop().get_monotonic_time());
   } else {
     hedge_debt_ += kFanOutsPerHedge;
   }
 }
 
 void ServerPool::record_slowness(RemoteServer& server) {
-  server.avoidance->record_slowness(scheduler_.get_loop().get_monotonic_time());
+  server.circuit_breaker->record_slowness(scheduler_.get_loop().get_monotonic_time());
 }
 
 bool ServerPool::is_avoided(const RemoteServer& server) const {
-  if (server.avoidance->may_be_avoided()) {
+  if (server.circuit_breaker->may_be_avoided()) {
     const MonotonicTime now = scheduler_.get_loop().get_monotonic_time();
-    if (server.avoidance->is_avoided(now)) return true;
-    server.avoidance->expire_avoidance(now);
+    if (server.circuit_breaker->is_avoided(now)) return true;
+    server.circuit_breaker->expire_circuit_breaker(now);
   }
   return is_unresponsive(server);
 }

@@ -29,9 +29,9 @@ struct RemoteServer {
   std::optional<MonotonicTime> ping_time;
   Timer ping_timer;
   /// In the loop's time, which unlike the scheduler's goes on while the application is idle.
-  ServerAvoidance private_avoidance;
-  /// Points into the AvoidanceTable instead, if there is one.
-  ServerAvoidance* avoidance = &private_avoidance;
+  ServerCircuitBreaker private_circuit_breaker;
+  /// Points into the CircuitBreakerTable instead, if there is one.
+  ServerCircuitBreaker* circuit_breaker = &private_circuit_breaker;
 };
 
 /// Calls have no timeout of their own: a slow server may take as long as it needs, provided that it
@@ -43,7 +43,7 @@ class ServerPool {
   static constexpr Duration kMaxCallDuration = std::chrono::hours(24);
 
   ServerPool(Environment& environment, Scheduler& scheduler, ClusterClock& clock,
-             AvoidanceTable* avoidance_table = nullptr);
+             CircuitBreakerTable* circuit_breaker_table = nullptr);
 
   /// The result lives as long as the pool.
   RemoteServer& get_server(const Address& address);
@@ -88,10 +88,11 @@ class ServerPool {
     return response;
   }
 
-  /// Pings `server` if it has been silent. A long silence fails its calls with kConnectionLost.
+  /// Pings `server` if it has been unresponsive. A long silence fails its calls with
+  /// kConnectionLost.
   void check_server(RemoteServer& server);
   /// The time for which a ping has been unanswered without any other response.
-  Duration get_silence_duration(const RemoteServer& server) const;
+  Duration get_idle_duration(const RemoteServer& server) const;
   bool is_unresponsive(const RemoteServer& server) const;
 
   // When every server is overloaded, every call looks slow, and hedging them all would double the
@@ -110,11 +111,11 @@ class ServerPool {
   static constexpr int kMaxHedgeBurst = 8;
 
   RpcFence make_fence(RpcMethod method) const;
-  void enforce_silence_limit(RemoteServer& server);
+  void enforce_idle_limit(RemoteServer& server);
 
   Scheduler& scheduler_;
   ClusterClock& clock_;
-  AvoidanceTable* const avoidance_table_;
+  CircuitBreakerTable* const circuit_breaker_table_;
   std::deque<RemoteServer> servers_;
   absl::flat_hash_map<Address, RemoteServer*> servers_by_address_;
   uint64_t call_count_ = 0;

@@ -74,7 +74,7 @@ Duration TableScanner::get_retry_timeout() const {
   return options_.timeout.value_or(context_.options.default_timeout);
 }
 
-// A scan without tablets asks no server that could reveal that the routes are outdated.
+// A scan without tablets asks no server that could reveal that the routes are stale.
 void TableScanner::verify_routes() {
   is_preparing_ = true;
   pb::GetTableRequest request;

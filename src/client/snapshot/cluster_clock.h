@@ -23,7 +23,7 @@ class ClusterClock {
   /// Ignores zero, which a server reports until it has the cluster's time.
   void observe_clock(Timestamp server_clock);
 
-  /// Forgets the earlier observations, because a server has refused a timestamp based on them.
+  /// Forgets the earlier observations, because a server has rejected a timestamp based on them.
   void reset_clock(Timestamp server_clock);
 
   /// Returns a server's clock, if one was seen recently enough to leave a write most

@@ -205,7 +205,7 @@ void LatestSnapshotOperation::start_choice() {
       });
 }
 
-// A table without ranges has no tablet that could reveal that the routes are outdated. The other
+// A table without ranges has no tablet that could reveal that the routes are stale. The other
 // tables must not depend on the masters, so a failure only leaves these unconfirmed.
 void LatestSnapshotOperation::verify_empty_tables(const std::vector<TableHandle>& tables) {
   // A probe must not replace the choice that has succeeded.

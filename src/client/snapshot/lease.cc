@@ -44,8 +44,8 @@ TabletSet select_leased_tablets(Context& context, const LeaseDescription& lease)
 
 }  // namespace
 
-std::optional<Error> make_lease_limit_error(bool is_refused) {
-  if (!is_refused) return std::nullopt;
+std::optional<Error> make_lease_limit_error(bool is_rejected) {
+  if (!is_rejected) return std::nullopt;
   return Error{
       ErrorCode::kResourceExhausted,
       fmt::format("the snapshot could not be leased, because a tablet has reached its lease "
@@ -112,9 +112,9 @@ class LeaseRequest::Round : public FanOut {
     absl::flat_hash_set<TabletId> failed_ids;
     for (const TabletError& failure : response.errors) {
       if (failure.error.code == ErrorCode::kSnapshotTooOld) {
-        if (!owner_.refusal_) owner_.refusal_ = failure.error;
+        if (!owner_.rejection_) owner_.rejection_ = failure.error;
       } else if (failure.error.code == ErrorCode::kLimitExceeded) {
-        owner_.refusal_ = failure.error;
+        owner_.rejection_ = failure.error;
       } else {
         failed_ids.insert(failure.tablet_id);
       }
@@ -190,9 +190,9 @@ void RenewedLease::renew_lease() {
   request_ = std::make_unique<LeaseRequest>(context_, lease_, duration, duration, true);
   // After a failure, the next renewal is the retry.
   request_->start_calls([this, duration](const Result<void>& result) {
-    const std::optional<Error>& refusal = request_->get_refusal();
-    if (refusal && refusal->code == ErrorCode::kLimitExceeded) {
-      *lease_.is_refused = true;
+    const std::optional<Error>& rejection = request_->get_rejection();
+    if (rejection && rejection->code == ErrorCode::kLimitExceeded) {
+      *lease_.is_rejected = true;
     }
     if (!result) return;
     granted_duration_ = duration;
@@ -225,7 +225,7 @@ OperationId acquire_lease(Context& context, std::vector<TableHandle> tables, Tim
     request->start_calls([&request = *request, holder = context.start_lease(std::move(lease)),
                           on_done = std::move(on_done)](const Result<void>& result) mutable {
       if (!result) return on_done(std::unexpected(result.error()));
-      if (const auto& error = request.get_refusal()) return on_done(std::unexpected(*error));
+      if (const auto& error = request.get_rejection()) return on_done(std::unexpected(*error));
       on_done(std::move(holder));
     });
     return request;

@@ -29,14 +29,14 @@ struct LeaseDescription {
   Duration delay{};
   /// Some tablet may already hold the lease.
   bool is_requested = false;
-  /// Set when a tablet has refused the lease because it has too many. Shared between threads.
-  std::shared_ptr<std::atomic<bool>> is_refused = std::make_shared<std::atomic<bool>>();
+  /// Set when a tablet has rejected the lease because it has too many. Shared between threads.
+  std::shared_ptr<std::atomic<bool>> is_rejected = std::make_shared<std::atomic<bool>>();
   /// If set, the lease keeps this instead of a snapshot.
   std::optional<KeyReservation> reservation;
 };
 
-/// Implements SnapshotLease::find_limit_error for LeaseDescription::is_refused.
-std::optional<Error> make_lease_limit_error(bool is_refused);
+/// Implements SnapshotLease::find_limit_error for LeaseDescription::is_rejected.
+std::optional<Error> make_lease_limit_error(bool is_rejected);
 
 /// Returns a new lease that is due once `timestamp` has aged by a quarter of the history window.
 LeaseDescription describe_lease(Context& context, std::vector<TableHandle> tables,
@@ -55,7 +55,7 @@ class LeaseRequest {
   void start_calls(Callback<void> on_done);
   /// A tablet that has lost the snapshot or has too many leases does not fail the request, so the
   /// others still get it.
-  const std::optional<Error>& get_refusal() const { return refusal_; }
+  const std::optional<Error>& get_rejection() const { return rejection_; }
 
  private:
   class Round;
@@ -68,7 +68,7 @@ class LeaseRequest {
   const Duration duration_;
   const FanOutOptions options_;
   std::unique_ptr<Round> round_;
-  std::optional<Error> refusal_;
+  std::optional<Error> rejection_;
   Callback<void> on_done_;
   Lifetime lifetime_;
 };
@@ -81,7 +81,7 @@ class RenewedLease : public SnapshotLease {
   ~RenewedLease() override;
 
   std::optional<Error> find_limit_error() const override {
-    return make_lease_limit_error(*lease_.is_refused);
+    return make_lease_limit_error(*lease_.is_rejected);
   }
 
  private:

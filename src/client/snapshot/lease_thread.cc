@@ -16,7 +16,7 @@ class LeaseThread::Handle : public SnapshotLease {
       : owner_(owner),
         environment_(owner.environment_),
         lease_id_(lease.lease_id),
-        is_refused_(lease.is_refused) {}
+        is_rejected_(lease.is_rejected) {}
   ~Handle() override {
     const std::shared_ptr<Environment> environment = environment_.lock();
     if (!environment) return;  // The owner has released every lease.
@@ -25,14 +25,14 @@ class LeaseThread::Handle : public SnapshotLease {
   }
 
   std::optional<Error> find_limit_error() const override {
-    return make_lease_limit_error(*is_refused_);
+    return make_lease_limit_error(*is_rejected_);
   }
 
  private:
   LeaseThread& owner_;
   std::weak_ptr<Environment> environment_;
   uint64_t lease_id_;
-  std::shared_ptr<const std::atomic<bool>> is_refused_;
+  std::shared_ptr<const std::atomic<bool>> is_rejected_;
 };
 
 LeaseThread::LeaseThread(std::unique_ptr<Environment> environment, const ClientOptions& options)

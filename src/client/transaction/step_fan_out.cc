@@ -73,9 +73,9 @@ Result<std::vector<TabletError>> StepFanOut::handle_response(const Result<Shared
     } else if (error_index < error_count && errors[error_index].tablet_id == tablet.id) {
       const Error& error = errors[error_index++].error;
       const bool carries_rows = has_operations(step_options_.header.step);
-      // The rows were checked against outdated SQL rules, so repeating the step cannot help.
-      const bool is_outdated = carries_rows && error.code == ErrorCode::kSchemaMismatch;
-      if (!is_outdated && (carries_rows || !tablet.is_deleted)) continue;
+      // The rows were checked against stale SQL rules, so repeating the step cannot help.
+      const bool is_stale = carries_rows && error.code == ErrorCode::kSchemaMismatch;
+      if (!is_stale && (carries_rows || !tablet.is_deleted)) continue;
       context_.router.refresh_table(*tablet.table, {});
       TransactionReply reply{.error = error};
       RETURN_IF_ERROR(handle_reply(position, reply));

@@ -28,21 +28,22 @@ SharedBytes BufferedTablet::get_last_chunk() const {
   return chunks.empty() ? SharedBytes() : SharedBytes(nullptr, chunks.front());
 }
 
-std::string BufferedTablet::encode_footprint(bool reserves_all_keys) const {
-  KeyFootprint footprint;
+std::string BufferedTablet::encode_read_write_set(bool reserves_all_keys) const {
+  ReadWriteSet read_write_set;
   const bool checks_all_keys = locks_all_keys() || (reserves_all_keys && has_checked_rows);
   if (checks_all_keys || staged_chunk_count != 0) {
-    footprint.add_all_keys(checks_all_keys);
+    read_write_set.add_all_keys(checks_all_keys);
   } else {
-    footprint.add_groups(get_last_chunk().get_view());
+    read_write_set.add_groups(get_last_chunk().get_view());
   }
-  return footprint.encode_footprint();
+  return read_write_set.encode_read_write_set();
 }
 
 BufferedTablet& TransactionBuffer::find_or_add_tablet(const RoutesHandle& routes,
                                                       RemoteTablet& tablet) {
   // A native transaction's rows all move to the successor of a truncated tablet, in their order.
-  const TabletId id = context_.options.get_gateway_generation ? tablet.id : tablet.lineage_id;
+  const TabletId id =
+      context_.options.get_gateway_generation ? tablet.id : tablet.disk_generation_id;
   const auto [entry, is_new] = positions_.try_emplace(id, tablets_.size());
   if (!is_new) return tablets_[entry->second];
   if (owners_.empty() || owners_.back() != routes) owners_.push_back(routes);
@@ -56,7 +57,7 @@ Result<void> TransactionBuffer::add_writes(const TableHandle& table, const Write
   submission.routes = context_.router.resolve_table(table);
   const Table& newest = *submission.routes->table;
   if (!context_.options.ignores_sql_rules) {
-    RETURN_IF_ERROR(refuse_affected_writes(newest.sql_rules, newest.schema, {&batch.spec, 1}));
+    RETURN_IF_ERROR(reject_affected_writes(newest.sql_rules, newest.schema, {&batch.spec, 1}));
   }
   std::vector<WriteBatch> normalized;
   if (!context_.options.trusts_sql_values) {
@@ -150,7 +151,7 @@ Result<bool> TransactionBuffer::adopt_newest_routes() {
     const Table& newest = *routes->table;
     if (buffered.schema_version == newest.schema.version) continue;
     RETURN_IF_ERROR(
-        refuse_affected_writes(newest.sql_rules, newest.schema, checked_specs_[newest.id]));
+        reject_affected_writes(newest.sql_rules, newest.schema, checked_specs_[newest.id]));
     // The tablet checks the staged chunks.
     for (const std::string& chunk : buffered.chunks) {
       for (ByteReader reader(chunk); !reader.is_at_end();) {
@@ -159,7 +160,7 @@ Result<bool> TransactionBuffer::adopt_newest_routes() {
             !valid) {
           return std::unexpected(Error{ErrorCode::kSchemaMismatch, valid.error().message});
         }
-        RETURN_IF_ERROR(validate_outdated_group(newest.schema, group));
+        RETURN_IF_ERROR(validate_stale_group(newest.schema, group));
       }
     }
     buffered.schema_version = newest.schema.version;

@@ -36,8 +36,8 @@ struct BufferedTablet {
   }
   /// Requires at most one chunk.
   SharedBytes get_last_chunk() const;
-  /// Returns the KeyFootprint to reserve for another attempt. Requires at most one chunk.
-  std::string encode_footprint(bool reserves_all_keys) const;
+  /// Returns the ReadWriteSet to reserve for another attempt. Requires at most one chunk.
+  std::string encode_read_write_set(bool reserves_all_keys) const;
 };
 
 class TransactionBuffer {

@@ -300,29 +300,29 @@ void TransactionCoordinator::stage_chunks() {
     }
     ++position;
   }
-  refusal_.reset();
+  rejection_.reset();
   call_->replies.assign(buffer_.get_tablets().size(), {});
-  send_step(
-      buffer_.make_tablet_set(positions),
-      {.header = make_header(TransactionStep::kStage),
-       .fill_step = [this, positions](
-                        uint32_t index,
-                        TabletStep& step) { fill_operations(positions[index], step); },
-       .accept_reply =
-           [this, positions](uint32_t index, TransactionReply& reply) {
-             return accept_reply(positions[index], reply, kOpen);
-           }},
-      [this, positions](const Result<void>& result) {
-        if (result) {
-          for (const uint32_t position : positions) {
-            buffer_.mark_chunk_staged(buffer_.get_tablets()[position]);
-          }
-        } else if (!refusal_ || refusal_->second.state != kUnknown || refusal_->second.error) {
-          return handle_step_error(result.error());
-        }
-        // After kUnknown, attempt_time_ was too old, and the same chunks are sent again.
-        read_clock([this] { stage_chunks(); });
-      });
+  send_step(buffer_.make_tablet_set(positions),
+            {.header = make_header(TransactionStep::kStage),
+             .fill_step = [this, positions](
+                              uint32_t index,
+                              TabletStep& step) { fill_operations(positions[index], step); },
+             .accept_reply =
+                 [this, positions](uint32_t index, TransactionReply& reply) {
+                   return accept_reply(positions[index], reply, kOpen);
+                 }},
+            [this, positions](const Result<void>& result) {
+              if (result) {
+                for (const uint32_t position : positions) {
+                  buffer_.mark_chunk_staged(buffer_.get_tablets()[position]);
+                }
+              } else if (!rejection_ || rejection_->second.state != kUnknown ||
+                         rejection_->second.error) {
+                return handle_step_error(result.error());
+              }
+              // After kUnknown, attempt_time_ was too old, and the same chunks are sent again.
+              read_clock([this] { stage_chunks(); });
+            });
 }
 
 void TransactionCoordinator::fill_operations(uint32_t position, TabletStep& step) {
@@ -338,7 +338,7 @@ Result<bool> TransactionCoordinator::accept_reply(uint32_t position, Transaction
   RemoteTablet& tablet = *buffer_.get_tablets()[position].tablet;
   if (reply.state == kPrepared &&
       reply.last_write_time > buffer_.get_tablets()[position].unchanged_since) {
-    // Without a refusal_, no further attempt follows.
+    // Without a rejection_, no further attempt follows.
     return make_error(ErrorCode::kConflict,
                       "could not serialize DDL: table \"{}\" was written after this transaction "
                       "had read it. Pause its writers, and retry the transaction",
@@ -367,12 +367,12 @@ Result<bool> TransactionCoordinator::accept_reply(uint32_t position, Transaction
   if (error.code == ErrorCode::kStaleCatalog) {
     context_.servers.observe_catalog_commit_time(reply.timestamp);
   }
-  refusal_.emplace(position, std::move(reply));
+  rejection_.emplace(position, std::move(reply));
   return std::unexpected(std::move(error));
 }
 
 void TransactionCoordinator::start_attempt() {
-  refusal_.reset();
+  rejection_.reset();
   call_->commit_time = {};
   call_->replies.assign(buffer_.get_tablets().size(), {});
   if (call_->options.decide_in_catalog || buffer_.get_tablets().size() > 1) return collect_votes();
@@ -394,13 +394,13 @@ void TransactionCoordinator::execute_on_tablet() {
                 close_attempt();
                 return finish_call(make_commit_result());
               }
-              const bool is_aborted = refusal_ && refusal_->second.state == kAborted;
+              const bool is_aborted = rejection_ && rejection_->second.state == kAborted;
               if (!is_aborted && fan_out_->may_have_effect()) {
                 return finish_call(std::unexpected(make_unknown_error(result.error())));
               }
-              // The tablet keeps nothing of an attempt that it has refused.
+              // The tablet keeps nothing of an attempt that it has rejected.
               if (is_aborted) is_attempt_open_ = false;
-              handle_refusal(result.error());
+              handle_rejection(result.error());
             });
 }
 
@@ -455,10 +455,10 @@ void TransactionCoordinator::send_prepares(const SharedBytes& all, const SharedB
                    return accept_reply(positions[index], reply, kPrepared);
                  }},
             [this, all, home](const Result<void>& result) {
-              if (!result) return handle_refusal(result.error());
+              if (!result) return handle_rejection(result.error());
               if (!call_->unprepared_positions.empty()) return send_prepares(all, home);
               close_commit_time([this](const Result<void>& closed) {
-                if (!closed) return handle_refusal(closed.error());
+                if (!closed) return handle_rejection(closed.error());
                 vote_timer_.cancel_timer();
                 phase_ = Phase::kCommitting;
                 if (call_->options.decide_in_catalog) return decide_in_catalog();
@@ -482,18 +482,18 @@ void TransactionCoordinator::send_pings() {
   ping_timer_.start_timer(kPingInterval, [this] { send_pings(); });
 }
 
-void TransactionCoordinator::handle_refusal(const Error& error) {
+void TransactionCoordinator::handle_rejection(const Error& error) {
   phase_ = Phase::kUndecided;
   vote_timer_.cancel_timer();
-  if (refusal_ && refusal_->second.rejection) {
-    auto& [position, reply] = *refusal_;
+  if (rejection_ && rejection_->second.rejection) {
+    auto& [position, reply] = *rejection_;
     const TableId table_id = buffer_.get_tablets()[position].tablet->table->routes->table->id;
     return fail_call(
         CommitResult{.rejected_row = RejectedRow{
                          table_id, reply.rejection->batch_index, std::move(reply.rejection->key),
                          reply.rejection->outcome, std::move(reply.error)}});
   }
-  const bool is_conflict = refusal_ && error.code == ErrorCode::kConflict;
+  const bool is_conflict = rejection_ && error.code == ErrorCode::kConflict;
   if (!is_conflict && error.code != ErrorCode::kTransactionFenced) return handle_step_error(error);
   if (call_->interruption) return fail_call(std::unexpected(*call_->interruption));
   retry_attempt(is_conflict);
@@ -532,7 +532,7 @@ void TransactionCoordinator::decide_in_catalog() {
     if (commit_time.error().code == ErrorCode::kOutcomeUnknown) {
       return finish_call(std::unexpected(commit_time.error()));
     }
-    handle_refusal(commit_time.error());
+    handle_rejection(commit_time.error());
   };
   call_->options.decide_in_catalog(id_, std::max(call_->commit_time, Timestamp{1}),
                                    call_->lifetime.guard_callback(std::move(on_decision)));
@@ -558,8 +558,8 @@ void TransactionCoordinator::send_commit() {
                 close_attempt();
                 return finish_call(make_commit_result());
               }
-              if (refusal_ && refusal_->second.state == kAborted) {
-                return handle_refusal(result.error());
+              if (rejection_ && rejection_->second.state == kAborted) {
+                return handle_rejection(result.error());
               }
               finish_call(std::unexpected(make_unknown_error(result.error())));
             });
@@ -601,7 +601,7 @@ void TransactionCoordinator::send_abort(bool reserves_keys, bool keeps_staged_ch
     options.fill_step = [this, reserves_all_keys = call_->options.reserves_all_keys](
                             uint32_t position, TabletStep& step) {
       step.operations =
-          SharedBytes(buffer_.get_tablets()[position].encode_footprint(reserves_all_keys));
+          SharedBytes(buffer_.get_tablets()[position].encode_read_write_set(reserves_all_keys));
     };
     options.accept_reply = [](uint32_t, TransactionReply& reply) -> Result<bool> {
       return !reply.is_contended;

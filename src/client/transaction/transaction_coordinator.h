@@ -99,8 +99,8 @@ class TransactionCoordinator final : public Transaction {
   void renew_staged_chunks(Task on_done);
   /// Handles the error of a step with rows. If a table has changed, continues with its new version.
   void handle_step_error(const Error& error);
-  /// Handles the refusal or the error of a step that has had no effect.
-  void handle_refusal(const Error& error);
+  /// Handles the rejection or the error of a step that has had no effect.
+  void handle_rejection(const Error& error);
   void decide_in_catalog();
   void send_commit();
   CommitResult make_commit_result();
@@ -132,8 +132,8 @@ class TransactionCoordinator final : public Transaction {
   TabletSet reserving_tablets_;
   uint64_t reserving_sequence_ = 0;
   std::unique_ptr<SnapshotLease> reservation_renewal_;
-  /// The first reply that refused the current attempt.
-  std::optional<std::pair<uint32_t, TransactionReply>> refusal_;
+  /// The first reply that rejected the current attempt.
+  std::optional<std::pair<uint32_t, TransactionReply>> rejection_;
 
   /// When renew_staged_chunks last sent its pings, in the loop's time.
   MonotonicTime renewal_time_;

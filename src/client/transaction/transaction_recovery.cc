@@ -76,7 +76,7 @@ class TransactionRecovery::Run {
       addresses.insert_range(addresses.begin(), fetched->second);
     }
     // This server knows whether the tablet has been deleted, even if all its replicas are gone.
-    addresses.push_back(owner_.own_address_);
+    addresses.push_back(owner_.local_address_);
     std::vector<Address> distinct_addresses;
     for (const Address& address : addresses) {
       if (!std::ranges::contains(distinct_addresses, address))
@@ -99,7 +99,7 @@ class TransactionRecovery::Run {
       decision_ = {.state = reply.state,
                    .timestamp = reply.timestamp,
                    .error = reply.error,
-                   .is_unforgotten = reply.is_unforgotten};
+                   .is_unpurged = reply.is_unpurged};
       if (is_decision) return make_error(ErrorCode::kCancelled, "the decision is known");
       return true;
     };
@@ -149,7 +149,7 @@ class TransactionRecovery::Run {
               [this](const auto& reply) {
                 if (reply.state == kPrepared) return finish_recovery({});
                 // If the home is lost, a participant without the commit learns it from this one.
-                if (reply.is_unforgotten && request_.is_committed && !request_.is_closed) {
+                if (reply.is_unpurged && request_.is_committed && !request_.is_closed) {
                   return finish_recovery({});
                 }
                 is_from_deleted_tablet(reply) ? check_deleted_home() : adopt_decision(reply);
@@ -233,13 +233,13 @@ class TransactionRecovery::Run {
 
 TransactionRecovery::TransactionRecovery(Environment& environment,
                                          std::vector<Address> master_addresses,
-                                         ClusterId cluster_id, Address own_address)
+                                         ClusterId cluster_id, Address local_address)
     : unlisted_table_(std::make_unique<RemoteTable>(RemoteTable{.is_dropped = true})),
       context_(std::make_unique<Context>(
           environment,
           ClientOptions{.master_addresses = std::move(master_addresses),
                         .cluster_pin = std::make_shared<ClusterPin>(cluster_id.value)})),
-      own_address_(std::move(own_address)) {}
+      local_address_(std::move(local_address)) {}
 
 TransactionRecovery::~TransactionRecovery() = default;
 

@@ -39,7 +39,7 @@ struct RecoveryRequest {
 class TransactionRecovery {
  public:
   TransactionRecovery(Environment& environment, std::vector<Address> master_addresses,
-                      ClusterId cluster_id, Address own_address);
+                      ClusterId cluster_id, Address local_address);
   ~TransactionRecovery();
 
   /// Takes a few seconds at most. The transaction may still be unresolved after a success.
@@ -57,7 +57,7 @@ class TransactionRecovery {
   std::map<TabletId, std::vector<Address>> fetched_addresses_;
   std::set<TabletId> fetching_ids_;
   const std::unique_ptr<client_internal::Context> context_;
-  const Address own_address_;
+  const Address local_address_;
 };
 
 }  // namespace nyala

@@ -114,7 +114,7 @@ void RemovedWriteLookup::record_answer(const pb::FindArchivedWriteResponse& answ
   for (const char outcome : answer.outcomes()) {
     result.outcomes.push_back(static_cast<RowOutcome>(outcome));
   }
-  if (result.status == WriteStatus::kForgotten && !std::exchange(sends_operations_, true)) {
+  if (result.status == WriteStatus::kPurged && !std::exchange(sends_operations_, true)) {
     return ask_next_tablet();
   }
   auto& tablets = *removed_.mutable_tablets();
@@ -135,7 +135,7 @@ void RemovedWriteLookup::record_answer(const pb::FindArchivedWriteResponse& answ
   } else if (result.status != WriteStatus::kApplied &&
              result.status != WriteStatus::kAlreadyFinished) {
     const bool is_reused = result.status == WriteStatus::kSequenceReused;
-    return finish_lookup(TabletWriteResult{is_reused ? result.status : WriteStatus::kForgotten});
+    return finish_lookup(TabletWriteResult{is_reused ? result.status : WriteStatus::kPurged});
   } else if (rows.size() == outcomes_.size() && rows.size() == result.outcomes.size()) {
     return finish_lookup(std::move(result));
   } else {
@@ -156,7 +156,7 @@ RemovedWriteLookup::Outcome RemovedWriteLookup::make_outcome() const {
   std::ranges::replace(outcomes, RowOutcome{},
                        removed_.is_incomplete() ? RowOutcome::kUnknown : RowOutcome::kNotApplied);
   if (std::ranges::contains(outcomes, RowOutcome::kUnknown)) {
-    return TabletWriteResult{WriteStatus::kForgotten};
+    return TabletWriteResult{WriteStatus::kPurged};
   }
   if (commit_timestamp_) {
     return TabletWriteResult{WriteStatus::kAlreadyFinished, commit_timestamp_, std::move(outcomes)};

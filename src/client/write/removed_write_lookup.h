@@ -13,7 +13,7 @@ struct Context;
 /// so no tablet has a sequence above those of a later tablet with the same keys.
 class RemovedWriteLookup {
  public:
-  /// Nothing means that no removed tablet has applied or fenced the write, and kForgotten that the
+  /// Nothing means that no removed tablet has applied or fenced the write, and kPurged that the
   /// records are lost. With kAlreadyFinished, the rows that no tablet has applied are kNotApplied.
   /// An error is transient.
   using Outcome = std::optional<TabletWriteResult>;

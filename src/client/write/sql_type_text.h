@@ -21,7 +21,7 @@ struct SqlType {
 SqlType parse_sql_type(std::string_view text);
 
 /// Returns what PostgreSQL prints for the value `text` of `type`. Accepts every such output, and
-/// the common input forms. Refuses whatever PostgreSQL refuses.
+/// the common input forms. Rejects whatever PostgreSQL rejects.
 Result<std::string> make_canonical_text(const SqlType& type, std::string_view text);
 
 }  // namespace nyala

@@ -19,7 +19,7 @@ constexpr size_t kMaxNameBytes = 63;
 
 using NormalizedColumn = std::expected<std::optional<Column>, SqlValueError>;
 
-std::unexpected<SqlValueError> refuse_row(size_t row, std::string message) {
+std::unexpected<SqlValueError> reject_row(size_t row, std::string message) {
   return std::unexpected(SqlValueError{row, {ErrorCode::kInvalidArgument, std::move(message)}});
 }
 
@@ -45,11 +45,11 @@ NormalizedColumn round_timestamps(const Column& values, uint32_t precision, bool
     const int64_t value = output[row] = values.get_int64(row);
     if (values.is_null(row)) rounded.set_null(row);
     if (value == INT64_MIN || value == INT64_MAX || value % unit == 0) continue;
-    if (is_key) return refuse_row(row, fmt::format("a key holds {} fractional digits", precision));
+    if (is_key) return reject_row(row, fmt::format("a key holds {} fractional digits", precision));
     const Int128 offset = Int128{value} - kPostgresEpoch;
     const Int128 nearest =
         (offset + (offset < 0 ? -unit : unit) / 2) / unit * unit + kPostgresEpoch;
-    if (nearest >= INT64_MAX) return refuse_row(row, "out of range for timestamp");
+    if (nearest >= INT64_MAX) return reject_row(row, "out of range for timestamp");
     output[row] = static_cast<int64_t>(nearest);
   }
   return rounded;
@@ -103,7 +103,7 @@ NormalizedColumn normalize_sql_column(const SqlRules& rules, const Schema& schem
   if (is_datetime) {
     const size_t row = find_out_of_range_row(column.type, values.get_int64_values());
     if (row < values.get_row_count())
-      return refuse_row(row, fmt::format("out of range for {}", column.type));
+      return reject_row(row, fmt::format("out of range for {}", column.type));
   }
   const auto rule = std::ranges::find(rules.column_types, column.id, &SqlRules::ColumnType::column);
   if (rule == rules.column_types.end()) return std::nullopt;

@@ -17,7 +17,7 @@ struct SqlValueError {
 
 /// Returns `values` as PostgreSQL would store them in `column`, or nothing if they need no change:
 /// text in the canonical form of its SQL type, and timestamps rounded to the column's precision.
-/// Refuses invalid text, a date or timestamp outside PostgreSQL's range, and the rounding of a key.
+/// Rejects invalid text, a date or timestamp outside PostgreSQL's range, and the rounding of a key.
 /// Requires values of the column's physical type.
 std::expected<std::optional<Column>, SqlValueError> normalize_sql_column(const SqlRules& rules,
                                                                          const Schema& schema,
@@ -25,11 +25,11 @@ std::expected<std::optional<Column>, SqlValueError> normalize_sql_column(const S
                                                                          const Column& values);
 
 /// Applies normalize_sql_column to every value that `batches` can store. Returns no batch if none
-/// needs a change. Skips the columns that validate_write_batch refuses for their ID or type.
+/// needs a change. Skips the columns that validate_write_batch rejects for their ID or type.
 Result<std::vector<WriteBatch>> normalize_sql_values(const SqlRules& rules, const Schema& schema,
                                                      std::span<const WriteBatch> batches);
 
-/// Refuses a table that a gateway cannot represent under these names.
+/// Rejects a table that a gateway cannot represent under these names.
 Result<void> validate_sql_names(std::string_view table_name, const Schema& schema);
 
 }  // namespace nyala

@@ -56,7 +56,7 @@ uint64_t get_sequence(const PendingWrite& write) {
 }
 
 WriteQueue& get_queue(const PendingWrite& write) {
-  return write.submission->session->queues.find(write.tablet->lineage_id)->second;
+  return write.submission->session->queues.find(write.tablet->disk_generation_id)->second;
 }
 
 bool is_in_call(const PendingWrite& write, uint64_t call_id) {
@@ -120,17 +120,17 @@ void record_earlier_delivery(PendingWrite& write, const TabletWriteResult& deliv
 }
 
 Result<void> check_sql_rules(const Submission& submission, const TableRoutes& routes) {
-  return refuse_affected_writes(routes.table->sql_rules, routes.table->schema,
+  return reject_affected_writes(routes.table->sql_rules, routes.table->schema,
                                 submission.checked_specs);
 }
 
-/// Returns the newest version, unless its SQL rules refuse the write. The tablet then answers the
+/// Returns the newest version, unless its SQL rules reject the write. The tablet then answers the
 /// submission's own version with kSchemaMismatch, which ends the write.
 uint32_t choose_schema_version(const PendingWrite& write) {
   const TableRoutes& submitted = *write.submission->routes;
   const TableRoutes& newest = *write.tablet->table->routes;
-  const bool is_refused = &newest != &submitted && !check_sql_rules(*write.submission, newest);
-  return (is_refused ? submitted : newest).table->schema.version;
+  const bool is_rejected = &newest != &submitted && !check_sql_rules(*write.submission, newest);
+  return (is_rejected ? submitted : newest).table->schema.version;
 }
 
 /// True if a range of the newest routes covers a row of `write`.
@@ -144,7 +144,7 @@ bool has_current_range(const PendingWrite& write) {
   return false;
 }
 
-/// The tablets that a truncation creates have taken part in no commit, and so refuse nothing.
+/// The tablets that a truncation creates have taken part in no commit, and so reject nothing.
 bool lacks_truncating_ddl(const Submission& submission, const TableRoutes& routes) {
   return submission.applied_catalog_time.value_or(kMaxTimestamp) <
          routes.table->catalog_commit_time;
@@ -315,7 +315,7 @@ void WritePipeline::start_binding(Submission& submission) {
   submission.fingerprint = compute_fingerprint(submission);
   submission.legacy_fingerprint = hash_bytes(submission.operations.get_view()) | 1;
   submission.is_held = true;
-  session.held_submissions[submission.first_sequence] = &submission;
+  session.blocked_submissions[submission.first_sequence] = &submission;
   send_binding(submission, submission.routes);
 }
 
@@ -342,7 +342,7 @@ void WritePipeline::finish_binding(OperationId id, const WriteResult& result) {
   const RemoteTablet& tablet = *binding->writes[0].tablet;
   if (result.error) {
     if (!tablet.is_deleted || result.error->code != ErrorCode::kSchemaMismatch) {
-      return abandon_held_submission(submission, *result.error);
+      return abandon_blocked_submission(submission, *result.error);
     }
     // Its range was dropped, or is no longer the oldest. Without any range, no row can apply.
     const RoutesHandle& routes = tablet.table->routes;
@@ -353,7 +353,7 @@ void WritePipeline::finish_binding(OperationId id, const WriteResult& result) {
 
 void WritePipeline::release_submissions(SessionState& session) {
   const MonotonicTime now = context_.scheduler.get_time();
-  auto& held = session.held_submissions;
+  auto& held = session.blocked_submissions;
   while (!held.empty() && !held.begin()->second->binding) {
     Submission& submission = *held.extract(held.begin()).mapped();
     submission.is_held = false;
@@ -361,7 +361,7 @@ void WritePipeline::release_submissions(SessionState& session) {
   }
 }
 
-void WritePipeline::abandon_held_submission(Submission& submission, const Error& cause) {
+void WritePipeline::abandon_blocked_submission(Submission& submission, const Error& cause) {
   if (const auto binding = std::exchange(submission.binding, nullptr)) {
     cancel_submission(binding->id);
   }
@@ -370,13 +370,13 @@ void WritePipeline::abandon_held_submission(Submission& submission, const Error&
   std::ranges::fill(submission.result.outcomes,
                     is_unknown ? RowOutcome::kUnknown : RowOutcome::kNotApplied);
   submission.result.error = cause;
-  submission.session->held_submissions.erase(submission.first_sequence);
+  submission.session->blocked_submissions.erase(submission.first_sequence);
   finish_submission(submission);
   release_submissions(*submission.session);
 }
 
 void WritePipeline::enqueue_write(PendingWrite& write, MonotonicTime now) {
-  WriteQueue& queue = write.submission->session->queues[write.tablet->lineage_id];
+  WriteQueue& queue = write.submission->session->queues[write.tablet->disk_generation_id];
   write.previous = std::exchange(queue.last, &write);
   (write.previous ? write.previous->next : queue.first) = &write;
   if (!queue.is_recovering) dispatch_write(write, queue, now);
@@ -424,7 +424,7 @@ void WritePipeline::look_up_removed_write(PendingWrite& write) {
       write.submission->last_transient_error = outcome.error();
       return retry_write(write, kHealthyCallTimeout);
     }
-    if (*outcome && (was_deleted || (*outcome)->status != WriteStatus::kForgotten)) {
+    if (*outcome && (was_deleted || (*outcome)->status != WriteStatus::kPurged)) {
       return handle_result(write, *write.tablet->leader, **outcome);
     }
     write.is_report_only |= outcome->has_value();
@@ -512,10 +512,10 @@ void WritePipeline::flush_outboxes() {
 std::optional<Timestamp> WritePipeline::find_attempt_time(const RemoteServer& server,
                                                           const WriteList& list) const {
   if (const auto clock = outboxes_[server.index].clock->find_recent_clock()) return clock;
-  const bool has_sole_voter = std::ranges::any_of(list.writes, [](const PendingWrite* write) {
+  const bool has_single_voter = std::ranges::any_of(list.writes, [](const PendingWrite* write) {
     return write->state == WriteState::kQueued && write->tablet->replicas.size() == 1;
   });
-  return has_sole_voter ? std::nullopt : context_.clock.find_recent_clock();
+  return has_single_voter ? std::nullopt : context_.clock.find_recent_clock();
 }
 
 void WritePipeline::send_writes(RemoteServer& server, WriteList& list, bool is_isolated) {
@@ -637,7 +637,7 @@ void WritePipeline::handle_result(PendingWrite& write, RemoteServer& server,
           {ErrorCode::kInvalidArgument,
            fmt::format("the sequence number was used before for other rows: sequence={}",
                        get_sequence(write) / kMaxPartCount)});
-    case WriteStatus::kForgotten:
+    case WriteStatus::kPurged:
       write.is_ambiguous = true;
       return abandon_write(
           write, {ErrorCode::kOutcomeUnknown,
@@ -694,7 +694,7 @@ void WritePipeline::handle_failure(PendingWrite& write, RemoteServer& server,
   retry_write(write, failure.retry_delay);
 }
 
-// A silent leader's writes move as soon as another replica has taken over.
+// An unresponsive leader's writes move as soon as another replica has taken over.
 void WritePipeline::check_calls() {
   if (calls_.empty()) return ticker_.reset();
   const MonotonicTime now = context_.scheduler.get_time();
@@ -730,13 +730,13 @@ void WritePipeline::retry_write(PendingWrite& write, Duration min_delay) {
                                ? 0s
                                : get_retry_delay(now - queue.first_failure_time);
   queue.retry_time = std::max(queue.retry_time, now + std::max(min_delay, backoff));
-  advance_queue(write.submission->session, write.tablet->lineage_id);
+  advance_queue(write.submission->session, write.tablet->disk_generation_id);
 }
 
 // Requires a recovering queue that is not empty.
 void WritePipeline::advance_queue(const std::shared_ptr<SessionState>& session,
-                                  TabletId lineage_id) {
-  WriteQueue& queue = session->queues.find(lineage_id)->second;
+                                  TabletId disk_generation_id) {
+  WriteQueue& queue = session->queues.find(disk_generation_id)->second;
   if (queue.active_count > 0) return;
   const MonotonicTime now = context_.scheduler.get_time();
   if (std::exchange(queue.is_leader_known, false) || !queue.has_failed) {
@@ -749,7 +749,7 @@ void WritePipeline::advance_queue(const std::shared_ptr<SessionState>& session,
     queue.has_failed = false;
     dispatch_write(*queue.first, queue, now);
   } else if (!std::exchange(queue.is_retry_scheduled, true)) {
-    retries_.emplace(queue.retry_time, std::pair(session, lineage_id));
+    retries_.emplace(queue.retry_time, std::pair(session, disk_generation_id));
     if (!retry_timer_.is_pending() || queue.retry_time < retry_timer_.get_deadline()) {
       retry_timer_.start_timer(queue.retry_time - now, [this] { run_retries(); });
     }
@@ -759,11 +759,12 @@ void WritePipeline::advance_queue(const std::shared_ptr<SessionState>& session,
 void WritePipeline::run_retries() {
   const MonotonicTime now = context_.scheduler.get_time();
   while (!retries_.empty() && retries_.begin()->first <= now) {
-    const auto [session, lineage_id] = std::move(retries_.extract(retries_.begin()).mapped());
-    const auto queue = session->queues.find(lineage_id);
+    const auto [session, disk_generation_id] =
+        std::move(retries_.extract(retries_.begin()).mapped());
+    const auto queue = session->queues.find(disk_generation_id);
     if (queue != session->queues.end() && std::exchange(queue->second.is_retry_scheduled, false) &&
         queue->second.is_recovering) {
-      advance_queue(session, lineage_id);
+      advance_queue(session, disk_generation_id);
     }
   }
   if (retries_.empty()) return;
@@ -778,7 +779,7 @@ void WritePipeline::cancel_submission(OperationId id) {
 }
 
 void WritePipeline::abandon_submission(Submission& submission, const Error& cause) {
-  if (submission.is_held) return abandon_held_submission(submission, cause);
+  if (submission.is_held) return abandon_blocked_submission(submission, cause);
   for (PendingWrite& write : submission.writes | std::views::reverse) {
     if (write.state == WriteState::kFinished) continue;
     write.is_ambiguous |= write.state == WriteState::kInFlight;
@@ -804,7 +805,7 @@ void WritePipeline::finish_write(PendingWrite& write) {
   write.lookup.reset();
   Submission& submission = *write.submission;
   auto& queues = submission.session->queues;
-  const auto entry = queues.find(write.tablet->lineage_id);
+  const auto entry = queues.find(write.tablet->disk_generation_id);
   WriteQueue& queue = entry->second;
   if (std::exchange(write.state, WriteState::kFinished) != WriteState::kWaiting) {
     --queue.active_count;
@@ -814,7 +815,7 @@ void WritePipeline::finish_write(PendingWrite& write) {
   if (queue.first == nullptr) {
     queues.erase(entry);
   } else if (queue.is_recovering) {
-    advance_queue(submission.session, write.tablet->lineage_id);
+    advance_queue(submission.session, write.tablet->disk_generation_id);
   }
   if (--submission.unfinished_write_count == 0) finish_submission(submission);
 }

@@ -65,7 +65,7 @@ struct SessionState {
   /// Set if is_restartable and not is_binding.
   std::shared_ptr<SessionState> binding_session;
   /// The submissions with is_held, by first sequence number.
-  absl::btree_map<uint64_t, Submission*> held_submissions;
+  absl::btree_map<uint64_t, Submission*> blocked_submissions;
   /// The lowest sequence number that the next submission may have on the wire.
   uint64_t next_sequence = 1;
   /// The lowest that has ended with an error. A producer may continue from there.
@@ -76,7 +76,7 @@ struct SessionState {
   size_t unreported_count = 0;
   /// Counts submissions and cancellations.
   uint64_t request_count = 0;
-  /// By RemoteTablet::lineage_id, so that writes keep their order across a truncation.
+  /// By RemoteTablet::disk_generation_id, so that writes keep their order across a truncation.
   absl::flat_hash_map<TabletId, WriteQueue> queues;
 };
 
@@ -124,7 +124,7 @@ class WritePipeline {
   void send_binding(Submission& submission, RoutesHandle routes);
   void finish_binding(OperationId id, const WriteResult& result);
   void release_submissions(SessionState& session);
-  void abandon_held_submission(Submission& submission, const Error& cause);
+  void abandon_blocked_submission(Submission& submission, const Error& cause);
   void enqueue_write(PendingWrite& write, MonotonicTime now);
   void dispatch_write(PendingWrite& write, WriteQueue& queue, MonotonicTime now);
   /// Dispatches the RemovedWrites::waiting of the write's table once the masters have answered.
@@ -149,7 +149,7 @@ class WritePipeline {
   void check_calls();
 
   void retry_write(PendingWrite& write, Duration min_delay);
-  void advance_queue(const std::shared_ptr<SessionState>& session, TabletId lineage_id);
+  void advance_queue(const std::shared_ptr<SessionState>& session, TabletId disk_generation_id);
   void run_retries();
   void abandon_write(PendingWrite& write, const Error& cause);
   void fail_write(PendingWrite& write, RowOutcome outcome, const Error& cause);

@@ -1,5 +1,5 @@
 // PostgreSQL's rules for json and jsonb. A general JSON library does not fit them: it converts
-// numbers to doubles, and refuses some documents that PostgreSQL stores, such as 1e999.
+// numbers to doubles, and rejects some documents that PostgreSQL stores, such as 1e999.
 #pragma once
 
 #include <string>

@@ -24,7 +24,7 @@ constexpr uint8_t kHasExtensionFlag = 0x40;
 constexpr uint8_t kRewriteFlag = 1;
 constexpr uint8_t kLocksSkippedRowFlag = 2;
 constexpr uint8_t kChecksLocksFlag = 4;
-constexpr uint8_t kChecksForgottenKeysFlag = 8;
+constexpr uint8_t kChecksPurgedKeysFlag = 8;
 /// OperationReader::get_negative_zero_mask follows each key.
 constexpr uint8_t kHasNegativeZerosFlag = 16;
 
@@ -35,7 +35,7 @@ std::string encode_spec(const WriteSpec& spec, bool has_negative_zeros) {
   const uint8_t flags = (spec.is_rewrite ? kRewriteFlag : 0) |
                         (spec.locks_skipped_row ? kLocksSkippedRowFlag : 0) |
                         (spec.checks_locks ? kChecksLocksFlag : 0) |
-                        (spec.checks_forgotten_keys ? kChecksForgottenKeysFlag : 0) |
+                        (spec.checks_purged_keys ? kChecksPurgedKeysFlag : 0) |
                         (has_negative_zeros ? kHasNegativeZerosFlag : 0);
   const bool has_extension = flags != 0 || spec.inserted_by;
   writer.write_fixed<uint8_t>(
@@ -70,7 +70,7 @@ void read_spec(ByteReader& reader, WriteSpec& spec, bool& has_negative_zeros) {
   spec.is_rewrite = (flags & kRewriteFlag) != 0;
   spec.locks_skipped_row = (flags & kLocksSkippedRowFlag) != 0;
   spec.checks_locks = (flags & kChecksLocksFlag) != 0;
-  spec.checks_forgotten_keys = (flags & kChecksForgottenKeysFlag) != 0;
+  spec.checks_purged_keys = (flags & kChecksPurgedKeysFlag) != 0;
   has_negative_zeros = (flags & kHasNegativeZerosFlag) != 0;
   spec.inserted_by = {has_extension ? reader.read_varint() : 0};
   spec.unchanged_since = {reader.read_varint()};

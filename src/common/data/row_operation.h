@@ -82,7 +82,7 @@ struct WriteSpec {
   bool checks_locks = false;
   /// With checks_locks, every absent row gives kConflict if the tablet has forgotten a key that was
   /// inserted after unchanged_since. ScanPlan::absent_since then tells whether it was this one.
-  bool checks_forgotten_keys = false;
+  bool checks_purged_keys = false;
   /// If set, an update or delete gives kNotFound for a row that was inserted after this snapshot.
   Timestamp inserted_by;
 

@@ -58,26 +58,26 @@ Result<ColumnList> resolve_columns(const Schema& schema, const WriteSpec& spec) 
       return make_error(ErrorCode::kSchemaMismatch, "column ID {} is not in schema version {}",
                         assignment.column, schema.version);
     }
-    const auto refuse = [&](std::string_view reason) {
+    const auto reject = [&](std::string_view reason) {
       return make_error(ErrorCode::kInvalidArgument, "column \"{}\" {}", column->name, reason);
     };
     std::optional<uint8_t> key_index;
     if (schema.is_key_column(column->id)) {
       if (!is_sign_assignment(assignment, column->type))
-        return refuse("is a key column and cannot be assigned");
+        return reject("is a key column and cannot be assigned");
       key_index = std::ranges::find(schema.key_columns, column->id) - schema.key_columns.begin();
     }
     if (assignment.update_action > UpdateAction::kIncrement ||
         assignment.guard > VersionGuard::kUnchanged) {
-      return refuse("has an invalid update action or guard");
+      return reject("has an invalid update action or guard");
     }
     if (assignment.update_action == UpdateAction::kIncrement && !is_incrementable(column->type)) {
-      return refuse("is not numeric and cannot be incremented");
+      return reject("is not numeric and cannot be incremented");
     }
     const int use =
         int{assignment.sets_on_insert} | int{assignment.update_action != UpdateAction::kKeep} << 1;
     uint8_t& earlier_uses = uses[column - schema.columns.data()];
-    if ((earlier_uses & use) != 0) return refuse("is assigned twice");
+    if ((earlier_uses & use) != 0) return reject("is assigned twice");
     earlier_uses |= use;
     columns.push_back({column->name, column->type, key_index});
   }

@@ -29,7 +29,7 @@ constexpr size_t kMaxBlockCount = 8;
 /// MADV_POPULATE_WRITE, which the C library's headers may lack. It leaves the contents unchanged.
 constexpr int kPopulateAdvice = 23;
 
-/// A kernel that lacks `advice` refuses it, which costs only speed.
+/// A kernel that lacks `advice` rejects it, which costs only speed.
 void advise_range(uintptr_t begin, size_t size_bytes, int advice) {
   madvise(reinterpret_cast<void*>(begin), size_bytes, advice);
 }

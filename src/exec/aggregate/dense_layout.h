@@ -23,9 +23,9 @@ class DenseBudget {
         {clearable_bytes, std::max(kSparseBytes, entry_count * kBytesPerEntry), max_bytes_});
   }
 
-  /// After a refusal, the array is not reconsidered until the row count has doubled, which bounds
+  /// After a rejection, the array is not reconsidered until the row count has doubled, which bounds
   /// the cost of converting back and forth.
-  void record_refusal() { retry_row_count_ = 2 * row_count_; }
+  void record_rejection() { retry_row_count_ = 2 * row_count_; }
   bool is_retry_due() const { return row_count_ >= retry_row_count_; }
 
  private:

@@ -161,7 +161,7 @@ class DistinctAccumulator final : public Accumulator {
     min_pair_count_ = std::max(min_pair_count_, pairs_.get_min_pair_count());
     const UInt128 word_count = (UInt128{domain.get_span()} + 1) * (group_count_ + 1);
     if (word_count * sizeof(uint64_t) > budget_.get_allowed_bytes(min_pair_count_)) {
-      budget_.record_refusal();
+      budget_.record_rejection();
       store_pairs(list_pairs(std::exchange(matrix_, {})));
     } else if (matrix_.domain.contains_bounds(domain)) {
       matrix_.words.resize(static_cast<size_t>(word_count));

@@ -139,7 +139,7 @@ void GroupIndex::rebuild_index() {
     if (dimension.domain.is_empty()) continue;
     slot_count *= UInt128{dimension.domain.get_span()} + (dimension.has_null_digit ? 2 : 1);
     if (slot_count > max_slot_count) {
-      budget_.record_refusal();
+      budget_.record_rejection();
       if (is_dense()) rebuild_hash_table();
       return;
     }

@@ -146,7 +146,7 @@ TEST(RowProgramFormatTest, run_keeps_its_encoding) {
       fmt::format("{:02x}", fmt::join(std::as_bytes(std::span(encoded)), "")));
 }
 
-TEST(RowProgramFormatTest, invalid_programs_are_refused) {
+TEST(RowProgramFormatTest, invalid_programs_are_rejected) {
   const Schema schema{.columns = {{{1}, "id", kInteger, false}, {{2}, "a", kInteger}},
                       .key_columns = {{1}}};
   const auto validate_program = [&](const RowProgram& program, WriteSpec spec = {}) {

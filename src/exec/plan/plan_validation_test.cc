@@ -19,7 +19,7 @@ constexpr Type kMoney{TypeKind::kDecimal, 12, 2};
 
 Expression make_null(Type type) { return make_constant(type, {}); }
 
-TEST(PlanValidationTest, refuses_ill_typed_expressions) {
+TEST(PlanValidationTest, rejects_ill_typed_expressions) {
   const std::vector<Expression> expressions{
       make_predicate(kEqual, {make_null(kBigint), make_null(kText)}),
       make_predicate(kLess, {make_null(kMoney), make_null({TypeKind::kDecimal, 12, 3})}),
@@ -40,7 +40,7 @@ TEST(PlanValidationTest, refuses_ill_typed_expressions) {
   }
 }
 
-TEST(PlanValidationTest, refuses_an_invalid_structure) {
+TEST(PlanValidationTest, rejects_an_invalid_structure) {
   const std::vector<ScanPlan> plans{
       {.keys = {{"b", "a"}}},
       {.filter = make_null(kBigint)},

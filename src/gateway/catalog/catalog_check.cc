@@ -70,7 +70,7 @@ ClientStatistics get_statistics() {
   return get_backend_client().get_async_client().get_statistics();
 }
 
-[[noreturn]] void refuse_statement(std::string detail) {
+[[noreturn]] void reject_statement(std::string detail) {
   // With this SQLSTATE, libpq tries the next host of a connection string.
   throw SqlError{.sqlstate = ClientAuthInProgress ? ERRCODE_CANNOT_CONNECT_NOW
                                                   : ERRCODE_T_R_SERIALIZATION_FAILURE,
@@ -92,12 +92,12 @@ bool begin_check() {
   StatementCheck check{.call_count = get_statistics().call_count, .start_time = start_time};
   check.generation = registration.generation;
   check.registration_position = registration.position;
-  if (!get_shared_state().is_serving) refuse_statement("It is starting or stopping.");
+  if (!get_shared_state().is_serving) reject_statement("It is starting or stopping.");
   // No hook runs before the parser, which may have used the catalog from before a catch-up.
   const TimestampTz registration_time = registration.start_time;
   if (std::exchange(known_start_time, registration_time) != registration_time &&
       start_time <= registration_time) {
-    refuse_statement("It was still catching up when the statement began.");
+    reject_statement("It was still catching up when the statement began.");
   }
   if (current_check && !is_confirmed()) {
     check.generation = current_check->generation;
@@ -144,8 +144,8 @@ class GenerationProbe {
       }
       current_check->is_confirmed_without_tablet = answers_->is_confirmed_without_tablet;
       if (is_confirmed()) return;
-      if (answers_->is_fenced) refuse_statement("It has missed DDL, and has not caught up yet.");
-      if (Clock::now() > deadline) refuse_statement("It reaches neither a tablet nor the masters.");
+      if (answers_->is_fenced) reject_statement("It has missed DDL, and has not caught up yet.");
+      if (Clock::now() > deadline) reject_statement("It reaches neither a tablet nor the masters.");
       ++probe_index;
     }
   }
@@ -230,8 +230,8 @@ std::optional<SqlError> confirm_error(int sqlstate) {
   try {
     begin_check();
     if (!is_confirmed()) GenerationProbe().run_probe(get_error_probe_timeout());
-  } catch (const SqlError& refusal) {
-    return refusal;
+  } catch (const SqlError& rejection) {
+    return rejection;
   }
   return std::nullopt;
 }
@@ -392,7 +392,7 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
 }
 
 /// Only the planner replaces the built-in functions that would use the state of one gateway.
-void refuse_replaced_function(Oid function_id) {
+void reject_replaced_function(Oid function_id) {
   const Oid support_id = get_func_support(function_id);
   if (OidIsValid(support_id) &&
       get_func_namespace(support_id) == get_namespace_oid("nyala", true)) {
@@ -408,7 +408,7 @@ void check_function_call(ObjectAccessType access, Oid class_id, Oid object_id, i
                          void* argument) {
   if (access == OAT_FUNCTION_EXECUTE && debug_query_string == nullptr && serves_client() &&
       IsNormalProcessingMode()) {
-    refuse_replaced_function(object_id);
+    reject_replaced_function(object_id);
     if (!current_check) begin_confirmed_statement();
   }
   if (previous_object_access_hook != nullptr) {
@@ -418,7 +418,7 @@ void check_function_call(ObjectAccessType access, Oid class_id, Oid object_id, i
 
 void check_login(Port* port, int status) {
   if (previous_authentication_hook != nullptr) previous_authentication_hook(port, status);
-  // A refusal may stem from an outdated password.
+  // A rejection may stem from a stale password.
   if (status != STATUS_EOF) begin_confirmed_statement();
   install_error_filter(confirm_error);
 }
@@ -451,9 +451,9 @@ void mark_statement_confirmed() { confirmed_start_time = GetCurrentStatementStar
 uint64_t get_statement_generation() {
   const Registration& registration = get_registration();
   const uint64_t generation = registration.generation;
-  const bool is_outdated =
+  const bool is_stale =
       current_check && current_check->registration_position != registration.position;
-  return is_outdated ? current_check->generation : generation;
+  return is_stale ? current_check->generation : generation;
 }
 
 }  // namespace nyala

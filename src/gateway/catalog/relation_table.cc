@@ -129,7 +129,7 @@ std::shared_ptr<const RelationTable> get_relation_table(Relation relation) {
     const Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(relation), index);
     if (!attribute->attisdropped) table->schema.columns.push_back(read_column(relation, attribute));
   }
-  // After a rollback, an open relation keeps its outdated columns until it is opened again.
+  // After a rollback, an open relation keeps its stale columns until it is opened again.
   if (invalidation_count == initial_invalidation_count && relation->rd_isvalid) {
     relation_tables[relation_id] = table;
   }

@@ -1,6 +1,6 @@
 // The gateway-wide cache of table schemas and routes: one file per table, and a decoded copy in
-// each backend. With it a new backend reads and writes while every master is down. An outdated
-// entry is safe, because tablets refuse it and the client then fetches the table. Requires C++
+// each backend. With it a new backend reads and writes while every master is down. A stale
+// entry is safe, because tablets reject it and the client then fetches the table. Requires C++
 // mode.
 #pragma once
 

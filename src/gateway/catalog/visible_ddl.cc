@@ -43,7 +43,7 @@ std::vector<CatalogUse> write_uses;
 /// From the planning of a statement until its start.
 std::optional<CatalogVersion> planning_version;
 Timestamp own_commit_time;
-bool is_plan_outdated = false;
+bool is_plan_stale = false;
 
 planner_hook_type next_planner_hook = nullptr;
 ExecutorStart_hook_type next_start_hook = nullptr;
@@ -80,8 +80,8 @@ void wait_until_applied(Timestamp commit_time) {
     if (get_shared_state().applied_position >= last_position)
       return commits.add_commit(commit_time);
     const auto elapsed_time = std::chrono::steady_clock::now() - start_time;
-    is_plan_outdated = pg_call(is_blocking_catalog_worker);
-    if (is_plan_outdated || elapsed_time > kMaxWait) {
+    is_plan_stale = pg_call(is_blocking_catalog_worker);
+    if (is_plan_stale || elapsed_time > kMaxWait) {
       throw_concurrent_ddl(
           "The transaction uses rows of another, whose DDL this gateway has not applied yet.");
     }
@@ -100,7 +100,7 @@ void check_catalog_use(CatalogUse& use, Timestamp commit_time) {
   if (use.get_commit_time() < commit_time &&
       get_registration().applied_commits.may_have_commit(use.get_commit_time(), commit_time) &&
       !use.revalidate_objects()) {
-    is_plan_outdated = true;
+    is_plan_stale = true;
     throw_concurrent_ddl(
         "The transaction uses rows of another, which has changed a privilege, role, function or "
         "type that it depends on.");
@@ -232,24 +232,25 @@ void check_read_catalog(Timestamp snapshot) {
 }
 
 Timestamp check_write_catalog() {
-  is_plan_outdated = false;
+  is_plan_stale = false;
   const Timestamp commit_time = get_observed_commit_time();
   wait_until_applied(commit_time);
   Timestamp applied_time = get_registration().applied_commits.get_last_time();
   for (CatalogUse& use : write_uses) {
     check_catalog_use(use, commit_time);
-    // This saves a refusal. A changed object matters only if the DDL's transaction shares a tablet.
+    // This saves a rejection. A changed object matters only if the DDL's transaction shares a
+    // tablet.
     if (use.get_commit_time() < applied_time) use.revalidate_objects();
     applied_time = std::min(applied_time, use.get_commit_time());
   }
   return std::max(applied_time, commit_time);
 }
 
-bool has_outdated_plan() { return is_plan_outdated; }
+bool has_stale_plan() { return is_plan_stale; }
 
 void clear_write_uses() {
   write_uses.clear();
-  is_plan_outdated = false;
+  is_plan_stale = false;
 }
 
 bool has_later_catalog_commit(Timestamp applied_catalog_time) {

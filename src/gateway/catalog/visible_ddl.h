@@ -28,7 +28,7 @@ void check_read_catalog(Timestamp snapshot);
 /// CommitOptions::applied_catalog_time.
 Timestamp check_write_catalog();
 /// True if the last of these checks has failed, and new plans would pass it. Raises no error.
-bool has_outdated_plan();
+bool has_stale_plan();
 /// Call it before the transaction's only write is planned again. Raises no error.
 void clear_write_uses();
 /// True if a tablet has reported a commit with DDL after `applied_catalog_time`.

@@ -45,7 +45,7 @@ pb::ChangeCatalogRequest make_request(uint64_t request_id) {
   return request;
 }
 
-Error explain_refusal(Error error) {
+Error explain_rejection(Error error) {
   // The missing object is a range, or a table that is gone for good. No retry would find it.
   if (error.code == ErrorCode::kNotFound) return {ErrorCode::kInvalidArgument, error.message};
   if (error.code != ErrorCode::kConflict) return error;
@@ -63,7 +63,7 @@ pb::DdlEntry append_entry(const pb::ChangeCatalogRequest& request) {
   if (response) return response->entry();
   const ErrorCode code = response.error().code;
   if (code != ErrorCode::kCancelled && code != ErrorCode::kTimedOut) {
-    throw_error(explain_refusal(response.error()));
+    throw_error(explain_rejection(response.error()));
   }
   QueryCancelPending = false;
   throw SqlError{.sqlstate = ERRCODE_T_R_STATEMENT_COMPLETION_UNKNOWN,
@@ -79,7 +79,7 @@ bool changes_only_tablets(const pb::ChangeCatalogRequest& request) {
 }
 
 /// True if `change` drops or renames an existing table whose name the request gives to a new table.
-/// The new table must refuse every snapshot at which the old one had that name.
+/// The new table must reject every snapshot at which the old one had that name.
 bool releases_reused_name(const pb::ChangeCatalogRequest& request, const pb::TableChange& change) {
   if (change.table_id() == 0 || !(change.has_drop_table() || change.has_rename_table()))
     return false;
@@ -123,7 +123,7 @@ TableHandle fetch_participant(TableId id, Clock::time_point ready_deadline) {
   return get_or_throw(fetch_table(id, get_commit_timeout(), get_remaining_time(ready_deadline)));
 }
 
-/// A commit with DDL is sent only once, so it cannot follow outdated routes to new tablets.
+/// A commit with DDL is sent only once, so it cannot follow stale routes to new tablets.
 void refresh_written_tables() {
   std::set<Oid> relation_ids;
   for (const WriteChunk& chunk : get_transaction().get_writes().get_chunks()) {
@@ -197,19 +197,19 @@ DdlCommit CatalogCommit::prepare_commit() {
     const TableReadTimes times = get_table_read_times(relation_id);
     commit.locked_tables.emplace_back(table, times.locked_time);
     commit.row_size_check_times[table->id] = times.row_size_check_time;
-    const auto refuses_outdated_writes = [&](const pb::TableChange& change) {
+    const auto rejects_stale_writes = [&](const pb::TableChange& change) {
       return change.table_id() == table->id.value &&
              (change.has_set_sql_rules() ||
               (change.has_add_column() && times.row_size_check_time != kMaxTimestamp));
     };
-    if (std::ranges::any_of(state_->request.changes(), refuses_outdated_writes)) {
+    if (std::ranges::any_of(state_->request.changes(), rejects_stale_writes)) {
       commit.min_write_versions[table->id] = table->schema.version + 1;
     }
   }
   add_removed_tablets(commit, ready_deadline);
   for (const auto& [table, unchanged_since] : commit.locked_tables) {
     if (unchanged_since >= table->earliest_snapshot) continue;
-    throw_error(explain_refusal(
+    throw_error(explain_rejection(
         {ErrorCode::kConflict,
          fmt::format(
              "table \"{}\" was truncated or lost a range after this transaction had read it",
@@ -258,7 +258,7 @@ std::map<Oid, TableHandle> CatalogCommit::stage_tables() {
   *staging.mutable_changes() = state_->request.changes();
   const pb::ChangeCatalogResponse response = get_or_throw(
       call_master(get_backend_client(), kChangeCatalogMethod, staging, get_commit_timeout())
-          .transform_error(explain_refusal));
+          .transform_error(explain_rejection));
   for (const pb::DdlEntry::AppliedChange& staged : response.entry().changes()) {
     staged_table_ids_.push_back({staged.table().table_id()});
   }
@@ -312,7 +312,7 @@ CatalogDecider CatalogCommit::make_decider() const {
             state->entry = response->entry();
             return on_done(Timestamp{state->entry.commit_timestamp()});
           }
-          Error error = explain_refusal(std::move(response).error());
+          Error error = explain_rejection(std::move(response).error());
           if (error.code == ErrorCode::kTimedOut) error.code = ErrorCode::kOutcomeUnknown;
           on_done(std::unexpected(std::move(error)));
         });

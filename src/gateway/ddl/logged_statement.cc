@@ -116,7 +116,7 @@ void resolve_role_options(Node* statement, std::string& text, int text_offset) {
   }
 }
 
-/// Throws if the replay of `logged` would refuse `setting`, or store another value.
+/// Throws if the replay of `logged` would reject `setting`, or store another value.
 void check_stored_setting(const VariableSetStmt* setting, const LoggedStatement& logged) {
   if (setting->kind != VAR_SET_VALUE && setting->kind != VAR_SET_CURRENT) return;
   // PostgreSQL accepts only the running transaction's own level.

@@ -21,7 +21,7 @@ void replay_statement(const LoggedStatement& statement);
 /// Runs `function`, which defines objects, independently of the gateway's configuration.
 void run_with_standard_settings(const std::function<void()>& function);
 /// Call it just before a replayed statement runs. replay_statement forbids changes of the role, and
-/// PostgreSQL then refuses even to store the setting `role`. A statement that stores settings
+/// PostgreSQL then rejects even to store the setting `role`. A statement that stores settings
 /// evaluates no expression, and so does not need the restriction.
 void allow_stored_roles(Node* statement);
 /// Returns the ID of the statement that was last captured or replayed.

@@ -348,7 +348,7 @@ Datum make_numeric_datum(Int128 unscaled_value, int scale) {
 }
 
 char* format_datum(Oid type_oid, Datum datum) {
-  // AT TIME ZONE can produce an offset that the input function refuses.
+  // AT TIME ZONE can produce an offset that the input function rejects.
   if (type_oid == TIMETZOID && std::abs(int64_t{DatumGetTimeTzADTP(datum)->zone}) >= TZDISP_LIMIT) {
     ereport(ERROR, errcode(ERRCODE_INVALID_TIME_ZONE_DISPLACEMENT_VALUE),
             errmsg("time zone displacement out of range"),

@@ -61,7 +61,7 @@ PlannedStmt* plan_with_pushdown(Query* query, const char* query_string, int curs
 PlannedStmt* plan_query(Query* query, const char* query_string, int cursor_options,
                         ParamListInfo parameters) {
   const AggregatePrivileges privileges = get_aggregate_privileges(query);
-  // Without pushdown, the executor refuses exactly the aggregates that it would compute.
+  // Without pushdown, the executor rejects exactly the aggregates that it would compute.
   const bool previous_value = std::exchange(
       is_pushdown_planned, is_pushdown_enabled && privileges != AggregatePrivileges::kDenied);
   PlannedStmt* planned = nullptr;

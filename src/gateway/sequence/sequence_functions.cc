@@ -105,7 +105,7 @@ Node* replace_function_call(Node* request) {
   return reinterpret_cast<Node*>(call);
 }
 
-/// False for a temporary sequence, and for anything that the original function refuses.
+/// False for a temporary sequence, and for anything that the original function rejects.
 bool is_permanent_sequence(Oid relation_id) {
   return get_rel_relkind(relation_id) == RELKIND_SEQUENCE &&
          get_rel_persistence(relation_id) != RELPERSISTENCE_TEMP;

@@ -333,7 +333,7 @@ std::optional<ValueBlock> reserve_block(Relation sequence, const SequenceLabel& 
   }
 }
 
-/// Returns nothing if the sequence has a pb::SequenceLock, or `label` has become outdated.
+/// Returns nothing if the sequence has a pb::SequenceLock, or `label` has become stale.
 std::optional<int64_t> try_next_value(Relation sequence, const SequenceLabel& label) {
   const FormData_pg_sequence parameters = read_parameters(sequence);
   const int64_t epoch = get_block_epoch(label);

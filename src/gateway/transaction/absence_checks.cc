@@ -33,7 +33,7 @@ Result<Timestamp> confirm_absence(const TableHandle& table, std::vector<std::str
 
 std::shared_ptr<const WriteBatch> AbsenceChecks::load_batch(const WriteChunk& chunk) const {
   std::shared_ptr<const WriteBatch> batch = buffer_.load_batch(chunk);
-  if (!chunk.checks_forgotten_keys || !renewal_times_.contains(chunk.relation_id)) return batch;
+  if (!chunk.checks_purged_keys || !renewal_times_.contains(chunk.relation_id)) return batch;
   auto renewed = std::make_shared<WriteBatch>(*batch);
   renewed->spec.unchanged_since =
       std::max(batch->spec.unchanged_since, renewal_times_.at(chunk.relation_id));
@@ -54,7 +54,7 @@ Result<void> AbsenceChecks::renew_checks(Oid relation_id) {
     return {};
   };
   for (const WriteChunk& check : buffer_.get_checks()) {
-    if (!check.checks_forgotten_keys || check.relation_id != relation_id) continue;
+    if (!check.checks_purged_keys || check.relation_id != relation_id) continue;
     if (size_bytes >= kMaxRequestBytes) RETURN_IF_ERROR(confirm_keys());
     const std::shared_ptr<const WriteBatch> batch = load_batch(check);
     keys.append_range(encode_keys(batch->rows, check.key_column_count));
@@ -67,7 +67,7 @@ Result<void> AbsenceChecks::renew_checks(Oid relation_id) {
 }
 
 bool AbsenceChecks::renew_failed_check(const WriteChunk& chunk, bool can_retry) {
-  if (!chunk.checks_forgotten_keys || ++failure_counts_[chunk.relation_id] > kMaxFailureCount)
+  if (!chunk.checks_purged_keys || ++failure_counts_[chunk.relation_id] > kMaxFailureCount)
     return false;
   const Result<void> renewed = renew_checks(chunk.relation_id);
   if (renewed || can_retry) return renewed.has_value();
@@ -81,7 +81,7 @@ bool AbsenceChecks::renew_failed_check(const WriteChunk& chunk, bool can_retry) 
 void AbsenceChecks::renew_all_checks() {
   std::set<Oid> relation_ids;
   for (const WriteChunk& check : buffer_.get_checks()) {
-    if (!check.checks_forgotten_keys || !relation_ids.insert(check.relation_id).second) continue;
+    if (!check.checks_purged_keys || !relation_ids.insert(check.relation_id).second) continue;
     // After a failure, the checks keep their timestamps and the tablets decide.
     std::ignore = renew_checks(check.relation_id);
   }

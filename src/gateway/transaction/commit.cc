@@ -83,7 +83,7 @@ Result<bool> add_chunks(WriteBuffer& buffer, std::span<const WriteChunk* const> 
   return true;
 }
 
-bool is_outdated_route(const Result<CommitResult>& result) {
+bool is_stale_route(const Result<CommitResult>& result) {
   return !result && (result.error().code == ErrorCode::kSchemaMismatch ||
                      result.error().code == ErrorCode::kNotFound);
 }
@@ -110,7 +110,7 @@ void reserve_loaded_tablets(WriteBuffer& buffer) {
   SpillVector<WriteChunk> checks;
   size_t row_count = 0;
   for (const WriteChunk& check : buffer.get_checks()) {
-    if (!check.checks_forgotten_keys) continue;
+    if (!check.checks_purged_keys) continue;
     // Only a commit that is rejected reserves keys.
     checks.emplace_back(check).options.allowed_outcomes = {};
     row_count += check.row_count;
@@ -166,7 +166,7 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
         (!*added || has_read_truncated_rows(omit_rolled_back_tables(chunks, ddl.write_targets)))) {
       return std::nullopt;
     }
-    // The masters refuse DDL that lacks an earlier entry.
+    // The masters reject DDL that lacks an earlier entry.
     const auto catalog_time = has_ddl ? std::nullopt : std::optional(check_write_catalog());
     // If other writers outpace one renewal, they wait during the next.
     const bool reserves_all_keys = absence_checks.has_failed_check();
@@ -186,16 +186,16 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
                                  .min_write_versions = ddl.min_write_versions,
                                  .row_size_check_times = ddl.row_size_check_times});
     });
-    const bool is_outdated_catalog = !result && result.error().code == ErrorCode::kStaleCatalog &&
-                                     catalog_time && has_later_catalog_commit(*catalog_time);
-    if (is_outdated_catalog && std::chrono::steady_clock::now() < deadline) continue;
+    const bool is_stale_catalog = !result && result.error().code == ErrorCode::kStaleCatalog &&
+                                  catalog_time && has_later_catalog_commit(*catalog_time);
+    if (is_stale_catalog && std::chrono::steady_clock::now() < deadline) continue;
     if (!has_ddl && result && result->rejected_row &&
         result->rejected_row->outcome == RowOutcome::kConflict &&
         absence_checks.renew_failed_check(*chunks[result->rejected_row->batch_index],
                                           attempt_duration.has_value())) {
       continue;
     }
-    if (has_ddl || !is_outdated_route(result) || ++attempt_count == kMaxRouteAttemptCount) {
+    if (has_ddl || !is_stale_route(result) || ++attempt_count == kMaxRouteAttemptCount) {
       if (reserves_all_keys && !attempt_duration) release_reserved_keys();
       return get_commit_result(std::move(result));
     }
@@ -232,8 +232,8 @@ std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
   const std::optional<RejectedRow>& rejected = result->rejected_row;
   if (rejected && !is_conflict(*chunks[rejected->batch_index], rejected->outcome,
                                attempt_duration.has_value())) {
-    // Only the first refusal is reported. Another tablet may have refused the write that locks the
-    // key.
+    // Only the first rejection is reported. Another tablet may have rejected the write that locks
+    // the key.
     if (rejected->outcome == RowOutcome::kDuplicateKey &&
         chunks[rejected->batch_index]->options.is_predicted &&
         get_transaction().detect_concurrent_writes(

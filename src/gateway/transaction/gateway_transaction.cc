@@ -60,10 +60,10 @@ void GatewayTransaction::report_write_read(Timestamp timestamp, bool reveals_val
   rolled_back_.record_read(writes_.get_operation_count() + 1, timestamp, reveals_values);
 }
 
-void GatewayTransaction::begin_attempt(const PlannedStmt* sole_write) {
+void GatewayTransaction::begin_attempt(const PlannedStmt* single_write) {
   is_attempt_running_ = is_retriable_ = true;
   attempt_start_time_ = std::chrono::steady_clock::now();
-  sole_write_ = sole_write;
+  single_write_ = single_write;
   has_conflict_ = must_retry_ = false;
   rolled_back_.clear_writes();
   conflicts_.clear_writes();
@@ -71,7 +71,7 @@ void GatewayTransaction::begin_attempt(const PlannedStmt* sole_write) {
 
 void GatewayTransaction::end_attempts() {
   is_attempt_running_ = is_retriable_ = false;
-  sole_write_ = nullptr;
+  single_write_ = nullptr;
   if (std::exchange(has_reserved_keys_, false)) release_reserved_keys();
 }
 
@@ -174,7 +174,7 @@ std::optional<uint64_t> GatewayTransaction::try_send_changes() {
     return send_changes();
   } catch (const SqlError& error) {
     has_conflict_ =
-        is_retriable_ && error.sqlstate == ERRCODE_T_R_SERIALIZATION_FAILURE && has_outdated_plan();
+        is_retriable_ && error.sqlstate == ERRCODE_T_R_SERIALIZATION_FAILURE && has_stale_plan();
     if (!has_conflict_) throw;
     record_conflict();
     return std::nullopt;
@@ -184,7 +184,7 @@ std::optional<uint64_t> GatewayTransaction::try_send_changes() {
 std::optional<uint64_t> GatewayTransaction::commit_statement() {
   const bool has_ddl = ddl_.has_changes();
   // Only the rollback of a subtransaction can undo DDL after a conflict.
-  if (has_ddl && sole_write_ != nullptr) throw make_nested_write_error();
+  if (has_ddl && single_write_ != nullptr) throw make_nested_write_error();
   if (!has_changes()) return 0;
   const uint64_t operation_count = writes_.get_operation_count();
   const CommitScope commit_scope;

@@ -73,8 +73,8 @@ class GatewayTransaction {
   uint64_t get_value_read_count() const { return value_read_count_; }
 
   /// Declares that the transaction is one statement, which runs again after a conflict.
-  /// `sole_write` is its plan, if nothing but that plan's own node can write.
-  void begin_attempt(const PlannedStmt* sole_write);
+  /// `single_write` is its plan, if nothing but that plan's own node can write.
+  void begin_attempt(const PlannedStmt* single_write);
   void end_attempts();
   /// Makes the commit of the attempt a conflict, whatever is rolled back before it. After a
   /// procedure's ROLLBACK, that is the commit of its next transaction.
@@ -83,7 +83,7 @@ class GatewayTransaction {
   void require_retry(Relation relation, std::string_view key);
   bool must_retry() const { return must_retry_; }
   bool is_retriable() const { return is_retriable_; }
-  const PlannedStmt* get_sole_write() const { return sole_write_; }
+  const PlannedStmt* get_single_write() const { return single_write_; }
   /// True if the attempt's commit has failed because of a conflict.
   bool has_conflict() const { return has_conflict_; }
   /// True from the cluster's commit until the end of the local transaction.
@@ -114,7 +114,7 @@ class GatewayTransaction {
   std::optional<Duration> get_attempt_duration() const;
   /// Returns the number of operations that changed a row, or nothing after a conflict.
   std::optional<uint64_t> send_changes();
-  /// The same, but an outdated plan of a retriable statement counts as a conflict.
+  /// The same, but a stale plan of a retriable statement counts as a conflict.
   std::optional<uint64_t> try_send_changes();
 
   PendingDdl& ddl_;
@@ -128,7 +128,7 @@ class GatewayTransaction {
   bool is_attempt_running_ = false;
   bool is_retriable_ = false;
   std::chrono::steady_clock::time_point attempt_start_time_;
-  const PlannedStmt* sole_write_ = nullptr;
+  const PlannedStmt* single_write_ = nullptr;
   bool has_conflict_ = false;
   bool must_retry_ = false;
   /// A failing check for each key of require_retry.

@@ -39,7 +39,7 @@ class RowSender {
   uint64_t send_rows() {
     std::optional<SqlError> failure;
     try {
-      if (has_table_reads()) refuse_truncated_rows();
+      if (has_table_reads()) reject_truncated_rows();
       std::vector<ChunkRows> parts;
       for (const WriteChunk& chunk : buffer_.get_chunks()) parts.push_back({&chunk});
       while (!parts.empty()) parts = send_parts(std::move(parts));
@@ -70,7 +70,7 @@ class RowSender {
   };
 
   /// A write follows a truncation by itself, so a snapshot has to reveal one first.
-  void refuse_truncated_rows() const {
+  void reject_truncated_rows() const {
     std::map<Oid, TableHandle> tables;
     std::vector<SnapshotTarget> targets;
     for (const WriteChunk& chunk : buffer_.get_chunks()) {
@@ -81,7 +81,7 @@ class RowSender {
     if (has_read_truncated_rows(tables)) throw make_conflict_error();
   }
 
-  /// Returns the rows to send again after concurrent DDL. A tablet that has refused a row refuses
+  /// Returns the rows to send again after concurrent DDL. A tablet that has rejected a row refuses
   /// all later ones of the call, so their order is kept.
   std::vector<ChunkRows> send_parts(std::vector<ChunkRows> parts) {
     catalog_time_ = check_write_catalog();
@@ -89,20 +89,20 @@ class RowSender {
     wait_for_results();
     skip_dropped_rows(unrouted_parts_);
     if (!error_ && !unrouted_parts_.empty()) error_ = routing_error_;
-    if (failed_row_ || error_ || refused_parts_.empty()) return {};
+    if (failed_row_ || error_ || rejected_parts_.empty()) return {};
     if (!has_later_catalog_commit(catalog_time_)) observe_catalog_commits();
     if (!has_later_catalog_commit(catalog_time_)) {
       throw_error({ErrorCode::kStaleCatalog, "this gateway has missed DDL"});
     }
-    std::ranges::sort(refused_parts_, {},
+    std::ranges::sort(rejected_parts_, {},
                       [](const ChunkRows& part) { return part.chunk->first_operation; });
-    return std::exchange(refused_parts_, {});
+    return std::exchange(rejected_parts_, {});
   }
 
-  /// Only the response to a read has the timestamp of the commit that caused a refusal.
+  /// Only the response to a read has the timestamp of the commit that caused a rejection.
   void observe_catalog_commits() const {
     std::set<Oid> relation_ids;
-    for (const ChunkRows& part : refused_parts_) relation_ids.insert(part.chunk->relation_id);
+    for (const ChunkRows& part : rejected_parts_) relation_ids.insert(part.chunk->relation_id);
     for (const Oid relation_id : relation_ids) {
       get_or_throw(get_backend_client().collect_rows(open_table(relation_id), {.limit = 1}));
     }
@@ -178,28 +178,28 @@ class RowSender {
 
   void record_result(std::span<const ChunkRows> parts, const WriteResult& result) {
     record_commit_timestamp(result.max_commit_timestamp);
-    const bool is_refused = result.error && result.error->code == ErrorCode::kStaleCatalog &&
-                            !std::ranges::contains(result.outcomes, RowOutcome::kUnknown);
+    const bool is_rejected = result.error && result.error->code == ErrorCode::kStaleCatalog &&
+                             !std::ranges::contains(result.outcomes, RowOutcome::kUnknown);
     const bool is_unrouted = result.error && result.error->code == ErrorCode::kSchemaMismatch &&
                              !std::ranges::contains(result.outcomes, RowOutcome::kUnknown);
     if (is_unrouted) routing_error_ = result.error;
-    if (!error_ && !is_refused && !is_unrouted) error_ = result.error;
+    if (!error_ && !is_rejected && !is_unrouted) error_ = result.error;
     auto outcome = result.outcomes.begin();
     for (const ChunkRows& part : parts) {
-      ChunkRows refused{part.chunk};
+      ChunkRows rejected{part.chunk};
       for (uint32_t index = 0; index < part.get_row_count(); ++index, ++outcome) {
         if (part.chunk->options.allowed_outcomes.has_outcome(*outcome)) {
           ++(is_applied(*outcome) ? applied_count_ : skipped_count_);
         } else if (*outcome == RowOutcome::kUnknown) {
           ++unknown_count_;
         } else if (*outcome == RowOutcome::kNotApplied) {
-          if (is_refused || is_unrouted) refused.rows.push_back(part.get_row(index));
+          if (is_rejected || is_unrouted) rejected.rows.push_back(part.get_row(index));
         } else if (!failed_row_) {
           failed_row_ = {part.chunk, part.get_row(index), *outcome};
         }
       }
-      if (!refused.rows.empty())
-        (is_refused ? refused_parts_ : unrouted_parts_).push_back(std::move(refused));
+      if (!rejected.rows.empty())
+        (is_rejected ? rejected_parts_ : unrouted_parts_).push_back(std::move(rejected));
     }
   }
 
@@ -247,7 +247,7 @@ class RowSender {
   std::optional<Error> routing_error_;
   /// These two belong to the current call of send_parts.
   Timestamp catalog_time_;
-  std::vector<ChunkRows> refused_parts_;
+  std::vector<ChunkRows> rejected_parts_;
 };
 
 }  // namespace

@@ -197,7 +197,7 @@ void RolledBackWrites::append_checks(WriteBuffer& checks) {
       WriteSpec spec{.kind = OperationKind::kUpdate,
                      .unchanged_since = unchanged_since,
                      .checks_locks = true,
-                     .checks_forgotten_keys = !outcomes.has_outcome(RowOutcome::kSkipped)};
+                     .checks_purged_keys = !outcomes.has_outcome(RowOutcome::kSkipped)};
       checks.set_stored_table(group.relation_id, group.table);
       checks
           .append_check(group.relation_id, ChunkRole::kLockCheck,

@@ -55,7 +55,7 @@ void append_lock_checks(WriteBuffer& buffer, LockGroup group, Timestamp timestam
       .kind = OperationKind::kUpdate, .unchanged_since = timestamp, .checks_locks = true};
   append_check({version_check, decode_keys(table->schema, group.existing_keys)},
                {RowOutcome::kSkipped});
-  version_check.checks_forgotten_keys = static_cast<bool>(timestamp);
+  version_check.checks_purged_keys = static_cast<bool>(timestamp);
   append_check({version_check, decode_keys(table->schema, new_keys)}, {RowOutcome::kNotFound});
   version_check.unchanged_since = group.absence_time.value_or(timestamp);
   append_check({version_check, decode_keys(table->schema, group.absent_keys)},

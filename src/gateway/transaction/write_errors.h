@@ -19,7 +19,7 @@ SqlError make_conflict_error();
 SqlError make_missing_range_error(Relation relation);
 SqlError make_nested_write_error();
 
-/// Throws for writes to `table` that the client library refused with `error`.
+/// Throws for writes to `table` that the client library rejected with `error`.
 [[noreturn]] void throw_submission_error(Oid relation_id, const Table& table, const Error& error);
 
 }  // namespace nyala

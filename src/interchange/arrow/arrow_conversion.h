@@ -27,7 +27,7 @@ Result<T> convert_result(arrow::Result<T> result) {
 
 std::shared_ptr<arrow::DataType> get_arrow_type(Type type);
 Result<Type> get_column_type(const arrow::DataType& type);
-/// Refuses a field whose stored values mean something else, such as the ordinals of pandas periods.
+/// Rejects a field whose stored values mean something else, such as the ordinals of pandas periods.
 Result<void> check_extension_type(const arrow::Field& field);
 /// Returns the fields of `columns` in that order, or of all columns if `columns` is empty.
 std::shared_ptr<arrow::Schema> make_arrow_schema(const Schema& schema,
@@ -53,8 +53,8 @@ struct ConversionError {
 };
 
 /// Casts `array` to `type` as Arrow's safe cast does, so text is parsed and no integer or time is
-/// truncated. Refuses a number outside the range of `type`, and checks every value with
-/// validate_value. With `rounds_timestamps`, nanoseconds are rounded instead of refused.
+/// truncated. Rejects a number outside the range of `type`, and checks every value with
+/// validate_value. With `rounds_timestamps`, nanoseconds are rounded instead of rejected.
 std::expected<Column, ConversionError> convert_from_arrow(
     const std::shared_ptr<arrow::Array>& array, Type type, bool rounds_timestamps = false);
 

@@ -75,7 +75,7 @@ class Restoration {
     return {};
   }
 
-  /// Refuses an existing table, and a cluster in which the DDL log cannot be restored. Its
+  /// Rejects an existing table, and a cluster in which the DDL log cannot be restored. Its
   /// statements name objects that were dropped long ago, so it would alter a cluster's own objects
   /// of those names. Returns the catalog version that was inspected.
   Result<uint64_t> inspect_cluster() {
@@ -148,7 +148,7 @@ class Restoration {
     return call_master(client_, kListTablesMethod, request, kCatalogTimeout);
   }
 
-  /// Refuses a table that gateways could not define whole without the DDL log.
+  /// Rejects a table that gateways could not define whole without the DDL log.
   Result<void> check_sql_objects(const pb::ListTablesResponse& cluster) const {
     std::set<std::string> table_names;
     for (const auto& entry : cluster.tables()) table_names.insert(entry.table().name());

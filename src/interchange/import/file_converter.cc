@@ -215,7 +215,7 @@ Result<std::vector<WriteBatch>> FileConverter::convert_batch(const InputBatch& b
 }
 
 Result<void> FileConverter::check_sql_rules(const WriteSpec& spec) const {
-  const Result<void> is_allowed = refuse_affected_writes(sql_rules_, schema_, {&spec, 1});
+  const Result<void> is_allowed = reject_affected_writes(sql_rules_, schema_, {&spec, 1});
   if (is_allowed || options_.ignores_sql_rules) return {};
   return make_error(is_allowed.error().code,
                     "{}. \\copy in psql evaluates it, and --ignore-sql-rules skips it",

@@ -30,7 +30,7 @@ class TextParser {
 std::expected<Column, ConversionError> convert_input_column(
     const std::shared_ptr<arrow::Array>& array, Type type, const TextFormat& format);
 
-/// As convert_from_arrow, except that it refuses a value which the cast would round or truncate.
+/// As convert_from_arrow, except that it rejects a value which the cast would round or truncate.
 /// For keys and filter operands, whose neighboring value would select other rows.
 std::expected<Column, ConversionError> convert_without_rounding(
     const std::shared_ptr<arrow::Array>& array, Type type);

@@ -15,7 +15,7 @@ struct BootRecord {
   std::atomic<uint64_t> token;
   std::atomic<uint64_t> previous_token;
   std::atomic<uint64_t> wal_position;
-  std::atomic<uint64_t> clock_ceiling;
+  std::atomic<uint64_t> clock_upper_bound;
 };
 
 /// What a data directory has stored about its last process.

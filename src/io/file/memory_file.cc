@@ -17,16 +17,16 @@ class MemoryFile final : public File {
   }
   Result<uint64_t> get_size() const override { return contents_.size(); }
 
-  Result<void> write_bytes(uint64_t, std::string_view) override { return refuse_write(); }
-  Result<void> sync_data() override { return refuse_write(); }
-  Result<void> resize_file(uint64_t) override { return refuse_write(); }
+  Result<void> write_bytes(uint64_t, std::string_view) override { return reject_write(); }
+  Result<void> sync_data() override { return reject_write(); }
+  Result<void> resize_file(uint64_t) override { return reject_write(); }
   void write_durably(uint64_t, SharedBytes,
                      std::move_only_function<void(Result<void>)> on_durable) override {
-    on_durable(refuse_write());
+    on_durable(reject_write());
   }
 
  private:
-  static Result<void> refuse_write() {
+  static Result<void> reject_write() {
     return make_error(ErrorCode::kUnsupported, "a memory file is read-only");
   }
 

@@ -137,7 +137,7 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
   }
 
   /// Otherwise btrfs allocates for each overwrite, which fails on a full disk. Other file systems
-  /// refuse the flag.
+  /// reject the flag.
   void disable_copy_on_write() const {
     if (int flags = 0; ioctl(descriptor_.get_number(), FS_IOC_GETFLAGS, &flags) == 0) {
       flags |= FS_NOCOW_FL;
@@ -163,7 +163,7 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
       // The file may have been renamed since it was opened.
       const std::string path = fmt::format("/proc/self/fd/{}", descriptor_.get_number());
       ASSIGN_OR_RETURN(direct_descriptor_, open_descriptor(path, O_WRONLY | O_DSYNC));
-      // A file system without O_DIRECT refuses this; O_DSYNC alone is as durable.
+      // A file system without O_DIRECT rejects this; O_DSYNC alone is as durable.
       fcntl(direct_descriptor_.get_number(), F_SETFL, O_DIRECT);
     }
     struct alignas(kDiskBlockBytes) DiskBlock {

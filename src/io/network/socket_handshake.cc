@@ -15,7 +15,7 @@ constexpr uint32_t kMagic = 0x4c41594e;  // "NYAL"
 constexpr uint16_t kProtocolVersion = 4;
 constexpr char kAcceptedByte = 'A';
 
-enum class Authentication : uint8_t { kNone, kCredentials, kUserRefused };
+enum class Authentication : uint8_t { kNone, kCredentials, kUserRejected };
 
 struct Greeting {
   uint32_t magic = kMagic;
@@ -31,7 +31,7 @@ Authentication choose_authentication(const SecureSocket& secure_socket, bool has
   const Result<bool> is_trusted = is_peer_user_trusted(secure_socket.socket.local_endpoint(),
                                                        secure_socket.socket.remote_endpoint());
   if (!is_trusted) throw asio::system_error(asio::error::not_connected);
-  return *is_trusted ? Authentication::kNone : Authentication::kUserRefused;
+  return *is_trusted ? Authentication::kNone : Authentication::kUserRejected;
 }
 
 std::optional<PeerRole> find_peer_role(SSL* session) {
@@ -62,14 +62,15 @@ asio::awaitable<Result<void>> authenticate_peer(SecureSocket& secure_socket,
   }
   secure_socket.peer_role = *role;
   // The client sends nothing before this byte, so the TLS layer cannot have buffered a plain frame.
-  char verdict = kAcceptedByte;
+  char check_result = kAcceptedByte;
   if (is_client) {
-    co_await asio::async_read(secure_socket.socket, asio::buffer(&verdict, 1), asio::use_awaitable);
+    co_await asio::async_read(secure_socket.socket, asio::buffer(&check_result, 1),
+                              asio::use_awaitable);
   } else {
-    co_await asio::async_write(secure_socket.socket, asio::buffer(&verdict, 1),
+    co_await asio::async_write(secure_socket.socket, asio::buffer(&check_result, 1),
                                asio::use_awaitable);
   }
-  if (verdict != kAcceptedByte) {
+  if (check_result != kAcceptedByte) {
     co_return make_error(ErrorCode::kPermissionDenied, "the server refused these credentials");
   }
   co_return Result<void>{};
@@ -119,7 +120,7 @@ asio::awaitable<Result<void>> perform_handshake(SecureSocket& secure_socket,
     co_return make_error(ErrorCode::kUnsupported,
                          "the peer does not speak Nyala protocol version {}", kProtocolVersion);
   }
-  if (std::max(local.authentication, remote.authentication) == Authentication::kUserRefused) {
+  if (std::max(local.authentication, remote.authentication) == Authentication::kUserRejected) {
     co_return make_error(ErrorCode::kPermissionDenied,
                          "without --credentials or --insecure, a server serves only its own user");
   }

@@ -1,7 +1,7 @@
 // Establishes a connection: the version exchange, then mutual TLS. Internal to src/io.
 //
 // Each end sends a greeting of 8 bytes: "NYAL", a 16-bit protocol version, whether it has
-// credentials or refuses the peer's user, and whether it requires encryption. With credentials, a
+// credentials or rejects the peer's user, and whether it requires encryption. With credentials, a
 // TLS 1.3 handshake follows, and the server sends one plain byte to accept the client. The frames
 // after it are encrypted if either end requires that, which an end does unless its peer is on
 // loopback.

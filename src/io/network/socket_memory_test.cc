@@ -89,7 +89,7 @@ TEST_F(SocketMemoryTest, receives_large_requests_in_turn) {
   EXPECT_LT(peak_bytes_, 10 * kMebibyte);
 }
 
-TEST_F(SocketMemoryTest, refuses_an_oversized_request_of_a_client_and_keeps_the_connection) {
+TEST_F(SocketMemoryTest, rejects_an_oversized_request_of_a_client_and_keeps_the_connection) {
   get_network().limit_memory({.max_request_bytes = 100'000});
   Client& client = clients_.emplace_back();
   client.send_call(address_, kMeasure, 8 * kMebibyte);
@@ -123,7 +123,7 @@ TEST_F(SocketMemoryTest, disconnects_a_client_that_does_not_read_its_responses) 
   EXPECT_EQ(run_call(stalled, kDownload, 0), std::string(16, 'd'));
 }
 
-TEST_F(SocketMemoryTest, refuses_clients_but_not_servers_above_the_connection_limit) {
+TEST_F(SocketMemoryTest, rejects_clients_but_not_servers_above_the_connection_limit) {
   EXPECT_EQ(run_call(clients_.emplace_back(), kMeasure, 1), "1");
   get_network().limit_memory({.connection_bytes = 1});
   EXPECT_EQ(run_call(clients_.emplace_back(), kMeasure, 1), "UNAVAILABLE");

@@ -34,7 +34,7 @@ class SocketConnection final : public Connection {
     stream_->couple_input(static_cast<SocketConnection&>(destination).stream_);
   }
   PeerRole get_peer_role() const override { return stream_->get_peer_role(); }
-  bool is_refused() const override { return stream_->is_refused(); }
+  bool is_rejected() const override { return stream_->is_rejected(); }
 
  private:
   const std::shared_ptr<SocketStream> stream_;

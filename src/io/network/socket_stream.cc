@@ -18,7 +18,7 @@ using FrameLength = uint32_t;
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(10);
 /// The first timeout for one of a host's several IP addresses. It grows with each attempt.
 constexpr Duration kEndpointTimeout = std::chrono::milliseconds(200);
-constexpr int kSilenceTimeoutSeconds = 10;
+constexpr int kIdleTimeoutSeconds = 10;
 constexpr size_t kInputBufferBytes = 32 << 10;
 constexpr size_t kMaxFrameBytes = kMaxMessageBytes + 64;
 /// A peer that lets this much accumulate is disconnected.
@@ -38,9 +38,9 @@ void configure_socket(tcp::socket& socket) {
   // Without these, retransmission backs off for minutes after a partition, and the connections of
   // a machine that lost power stay open forever.
   socket.set_option(tcp::socket::keep_alive(true));
-  set_tcp_option(TCP_KEEPIDLE, 3 * kSilenceTimeoutSeconds);
-  set_tcp_option(TCP_KEEPINTVL, kSilenceTimeoutSeconds);
-  set_tcp_option(TCP_USER_TIMEOUT, kSilenceTimeoutSeconds * 1000);
+  set_tcp_option(TCP_KEEPIDLE, 3 * kIdleTimeoutSeconds);
+  set_tcp_option(TCP_KEEPINTVL, kIdleTimeoutSeconds);
+  set_tcp_option(TCP_USER_TIMEOUT, kIdleTimeoutSeconds * 1000);
 }
 
 }  // namespace
@@ -104,7 +104,7 @@ asio::awaitable<Result<void>> SocketStream::establish_connection(asio::ssl::cont
     configure_socket(socket);
     co_return co_await perform_handshake(secure_socket_, tls_context, is_client);
   } catch (const asio::system_error& error) {
-    is_refused_ = error.code() == asio::error::connection_refused;
+    is_rejected_ = error.code() == asio::error::connection_refused;
     co_return make_error(ErrorCode::kUnavailable, "{}", error.code().message());
   }
 }

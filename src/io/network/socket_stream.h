@@ -38,7 +38,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   PeerRole get_peer_role() const { return secure_socket_.peer_role; }
   /// See SecureSocket. Call it before start_stream.
   void enable_peer_user_check() { secure_socket_.checks_peer_user = true; }
-  bool is_refused() const { return is_refused_; }
+  bool is_rejected() const { return is_rejected_; }
   void exempt_from_limits();
   void couple_input(const std::shared_ptr<SocketStream>& destination);
 
@@ -92,7 +92,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   const Address peer_address_;
   ConnectionCallbacks callbacks_;
   State state_ = State::kConnecting;
-  bool is_refused_ = false;
+  bool is_rejected_ = false;
   TimerId handshake_timer_;
   /// NetworkMemoryLimits apply. At first they do to an accepted socket.
   bool is_limited_;

@@ -16,7 +16,7 @@ class Ping {
       : connection_(open_routed_connection(
             network, target, relay,
             {.on_frame = [this](const SharedBytes&) { finish_ping(ProbeResult::kAnswered); },
-             .on_close = [this](const Error&) { finish_ping(ProbeResult::kRefused); }})) {
+             .on_close = [this](const Error&) { finish_ping(ProbeResult::kRejected); }})) {
     send_rpc_frame(*connection_, {FrameKind::kPing}, {});
   }
 
@@ -28,7 +28,7 @@ class Ping {
     connection_.reset();
   }
 
-  ProbeResult result_ = ProbeResult::kSilent;
+  ProbeResult result_ = ProbeResult::kUnresponsive;
   std::unique_ptr<Connection> connection_;
 };
 
@@ -46,13 +46,14 @@ ProbeResult probe_through_relays(Environment& environment, const Address& target
   const auto has_result = [&](ProbeResult result) {
     return std::ranges::contains(target_pings, result, &Ping::get_result);
   };
-  environment.get_loop().run_until([&] { return has_result(kAnswered) || !has_result(kSilent); },
-                                   timeout);
+  environment.get_loop().run_until(
+      [&] { return has_result(kAnswered) || !has_result(kUnresponsive); }, timeout);
   if (has_result(kAnswered)) return kAnswered;
   for (const auto& [relay_ping, target_ping] : std::views::zip(relay_pings, target_pings)) {
-    if (relay_ping.get_result() == kAnswered && target_ping.get_result() == kSilent) return kSilent;
+    if (relay_ping.get_result() == kAnswered && target_ping.get_result() == kUnresponsive)
+      return kUnresponsive;
   }
-  return kRefused;
+  return kRejected;
 }
 
 }  // namespace nyala

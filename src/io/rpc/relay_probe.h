@@ -10,13 +10,13 @@ namespace nyala {
 enum class ProbeResult : uint8_t {
   kAnswered,
   /// No process listens at the address, or a firewall rejects the connection.
-  kRefused,
+  kRejected,
   /// It may be paused or cut off.
-  kSilent,
+  kUnresponsive,
 };
 
 /// Pings `target` through each of `relays`, and runs the event loop for at most `timeout`. Returns
-/// kRefused if every relay that answers a ping itself has closed the connection to `target`.
+/// kRejected if every relay that answers a ping itself has closed the connection to `target`.
 ProbeResult probe_through_relays(Environment& environment, const Address& target,
                                  const std::vector<Address>& relays, Duration timeout);
 

@@ -26,7 +26,7 @@ class RouteSelector {
   Address get_relay(const Address& target) const;
   bool is_relayed(const Address& target) const { return !get_relay(target).empty(); }
 
-  /// Reports that the connection to `target` has ended or is silent.
+  /// Reports that the connection to `target` has ended or is unresponsive.
   void report_failure(const Address& target) { routes_[target].has_failure = true; }
   /// Returns the targets whose route has changed.
   std::vector<Address> handle_tick();

@@ -247,7 +247,7 @@ TEST_F(RealEnvironmentTest, a_relay_for_a_client_takes_no_descriptor_that_storag
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-TEST_F(RealEnvironmentTest, refuses_public_address_without_credentials) {
+TEST_F(RealEnvironmentTest, rejects_public_address_without_credentials) {
   const auto environment = check_ok(create_real_environment({}));
   EXPECT_EQ(RpcServer(*environment).start_listening("0.0.0.0:0").error().code,
             ErrorCode::kPermissionDenied);

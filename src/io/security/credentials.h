@@ -17,7 +17,7 @@ struct x509_st;
 
 namespace nyala {
 
-/// The certificates that the holder refuses, concatenated.
+/// The certificates that the holder rejects, concatenated.
 inline constexpr char kRevocationFileName[] = "revoked.pem";
 
 /// The same as a CRL in the authority directory, for SQL drivers.

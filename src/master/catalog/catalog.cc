@@ -157,14 +157,14 @@ class Catalog::Transaction {
 
   void raise_earliest_snapshots(uint64_t timestamp) {
     for (auto& [table_id, table] : changed_tables_) {
-      if (table) refuse_snapshots_through(*table->mutable_definition(), timestamp - 1);
+      if (table) reject_snapshots_through(*table->mutable_definition(), timestamp - 1);
     }
   }
 
-  void refuse_earlier_snapshots(const std::string& table_name) {
+  void reject_earlier_snapshots(const std::string& table_name) {
     const auto table = changed_tables_.find(find_table_id(table_name));
     if (table == changed_tables_.end() || !table->second) return;
-    refuse_snapshots_through(*table->second->mutable_definition(), timestamp_);
+    reject_snapshots_through(*table->second->mutable_definition(), timestamp_);
   }
 
   void commit_changes() {
@@ -518,7 +518,7 @@ Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry)
     transaction.raise_earliest_snapshots(request.min_timestamp());
   }
   for (const std::string& name : entry.reused_table_names()) {
-    transaction.refuse_earlier_snapshots(name);
+    transaction.reject_earlier_snapshots(name);
   }
   transaction.commit_changes();
   if (checked_objects) sql_objects_ = *std::move(checked_objects);
@@ -679,13 +679,13 @@ std::vector<pb::IdRange> Catalog::list_retired_ids() const {
 }
 
 void Catalog::update_cluster(const pb::CatalogEntry::UpdateCluster& entry) {
-  for (const pb::IncarnationClaim& position : entry.positions()) {
+  for (const pb::DiskStateReport& position : entry.positions()) {
     if (const auto server = servers_.find({position.server_id()}); server != servers_.end()) {
-      pb::IncarnationClaim& claim = *server->second.mutable_claim();
+      pb::DiskStateReport& claim = *server->second.mutable_claim();
       claim.set_wal_position(std::max(claim.wal_position(), position.wal_position()));
     }
   }
-  for (const pb::IncarnationClaim& position : entry.witnessed_positions()) {
+  for (const pb::DiskStateReport& position : entry.witnessed_positions()) {
     if (const auto server = servers_.find({position.server_id()}); server != servers_.end()) {
       server->second.set_witnessed_wal_position(
           std::max(server->second.witnessed_wal_position(), position.wal_position()));
@@ -760,7 +760,7 @@ bool Catalog::fence_tablet(TabletId tablet_id, uint64_t timestamp) {
   if (table == tables_.end()) return true;
   if (!has_unfenced_tablets(table_id)) table->second.clear_before_range_drop();
   if (!tablet.is_closed_by_commit()) {
-    refuse_snapshots_through(*table->second.mutable_definition(), timestamp);
+    reject_snapshots_through(*table->second.mutable_definition(), timestamp);
   }
   return true;
 }
@@ -769,7 +769,7 @@ Result<void> Catalog::register_server(const pb::RegisterServerRequest& request) 
   const ServerId server_id{request.claim().server_id()};
   const auto [entry, is_new] = servers_.try_emplace(server_id);
   pb::ServerRecord& server = entry->second;
-  if (!is_new && is_claim_outdated(server.claim(), request.claim())) {
+  if (!is_new && is_claim_stale(server.claim(), request.claim())) {
     return make_error(ErrorCode::kConflict, "the disk is outdated");
   }
   if (server.claim().incarnation() != request.claim().incarnation())

@@ -18,9 +18,9 @@ namespace nyala {
 /// Invariants:
 /// 1. Every tablet ID of a table's ranges has a record that is not dropped.
 /// 2. IDs are never reused, so an allocated ID without a record belongs to a dropped tablet. That
-///    holds even in an outdated copy of the catalog, which may therefore drop such replicas.
+///    holds even in a stale copy of the catalog, which may therefore drop such replicas.
 /// 3. A transaction's commit is part of its DDL log entry, and lasts forever. Its abort is stored
-///    until the next entry without is_staging, after which its expected_position refuses it.
+///    until the next entry without is_staging, after which its expected_position rejects it.
 class Catalog {
  public:
   /// The latest entries of the DDL log stay whole, for the responses to retries.
@@ -35,7 +35,7 @@ class Catalog {
   pb::CatalogState make_state() const;
 
   /// Deterministic. An entry that returns an error has changed nothing. kConflict for a
-  /// register_server entry means that the server's disk is outdated, and for an update_sequence
+  /// register_server entry means that the server's disk is stale, and for an update_sequence
   /// entry that the sequence does not have the expected value.
   Result<void> apply_entry(const pb::CatalogEntry& entry);
 

@@ -94,7 +94,7 @@ class CatalogTest : public testing::Test {
                                            uint64_t wal_position, const std::string& address) {
     pb::CatalogEntry entry;
     entry.mutable_register_server()->set_address(address);
-    pb::IncarnationClaim& claim = *entry.mutable_register_server()->mutable_claim();
+    pb::DiskStateReport& claim = *entry.mutable_register_server()->mutable_claim();
     claim.set_server_id(server_id);
     claim.set_incarnation(incarnation);
     claim.set_token(token);
@@ -158,7 +158,7 @@ TEST_F(DecisionTest, keeps_a_commit_and_an_abort_in_checkpoints) {
   EXPECT_EQ(resolve_transaction({{5}, 1}), Timestamp{700});
 }
 
-TEST_F(DecisionTest, refuses_an_aborted_transaction_after_its_record_is_discarded) {
+TEST_F(DecisionTest, rejects_an_aborted_transaction_after_its_record_is_discarded) {
   const pb::CatalogEntry delayed = make_decision({{5}, 1}, make_creation("events"));
   for (uint64_t sequence = 1; sequence < 3 * Catalog::kMaxAbortedTransactionCount; ++sequence) {
     resolve_transaction({{5}, sequence});
@@ -318,7 +318,7 @@ TEST_F(CatalogTest, retires_the_ids_of_a_dropped_table_once_its_tablets_are_gone
   EXPECT_EQ(catalog_.count_retired_ids(), 4);
 }
 
-TEST_F(CatalogTest, refuses_invalid_changes) {
+TEST_F(CatalogTest, rejects_invalid_changes) {
   ASSERT_FALSE(apply_changes({make_creation("events")}));
   EXPECT_EQ(apply_changes({make_creation("")}), ErrorCode::kInvalidArgument);
   EXPECT_EQ(apply_changes({make_creation("large", kMaxTabletsPerTable + 1)}),
@@ -354,7 +354,7 @@ TEST_F(CatalogTest, keeps_ranges_ordered_and_disjoint) {
   EXPECT_EQ(catalog_.get_tablets().size(), 8);
 }
 
-TEST_F(CatalogTest, refuses_an_outdated_claim) {
+TEST_F(CatalogTest, rejects_a_stale_claim) {
   ASSERT_FALSE(register_server(5, 2, 77, 100, "a:1"));
   EXPECT_FALSE(register_server(5, 2, 77, 100, "a:1"));
   EXPECT_EQ(register_server(5, 2, 78, 100, "a:1"), ErrorCode::kConflict);

@@ -7,7 +7,7 @@
 
 namespace nyala {
 
-/// Refuses a change that would remove what an object uses, and follows renames and drops. `table`
+/// Rejects a change that would remove what an object uses, and follows renames and drops. `table`
 /// is the definition before the change.
 Result<void> update_sql_dependencies(const pb::TableChange& change,
                                      const pb::TableDefinition& table, pb::SqlObjectNames& objects);

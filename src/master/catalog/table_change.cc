@@ -251,7 +251,7 @@ Result<void> alter_table_record(pb::TableRecord& table, Schema& schema,
   definition.set_change_timestamp(std::max(definition.change_timestamp(), timestamp));
   const pb::SqlRules previous_rules = definition.sql_rules();
   RETURN_IF_ERROR(apply_change(table, schema, change, next_id));
-  // Every change needs a new version, so that the tablets refuse clients that have not seen it.
+  // Every change needs a new version, so that the tablets reject clients that have not seen it.
   schema.version = skip_lost_versions(table, schema.version + 1);
   if (changes_ranges(change)) {
     // One request can have thousands of these, during which the master answers nobody.
@@ -263,7 +263,7 @@ Result<void> alter_table_record(pb::TableRecord& table, Schema& schema,
   if (change.has_set_sql_rules() && !differ_only_in_details(previous_rules, definition.sql_rules()))
     definition.set_min_write_version(schema.version);
   if (change.has_truncate_table() || change.has_drop_range()) {
-    refuse_snapshots_through(definition, timestamp);
+    reject_snapshots_through(definition, timestamp);
   }
   return {};
 }
@@ -351,7 +351,7 @@ void record_lost_changes(pb::TableRecord& table) {
                        skip_lost_versions(table, get_schema_version(table.definition())));
 }
 
-void refuse_snapshots_through(pb::TableDefinition& table, uint64_t timestamp) {
+void reject_snapshots_through(pb::TableDefinition& table, uint64_t timestamp) {
   table.set_earliest_snapshot(std::max(table.earliest_snapshot(), timestamp + 1));
 }
 

@@ -27,7 +27,7 @@ Result<void> attach_staged_ranges(pb::TableRecord& table, const pb::TableRecord&
 void compact_initial_tables(pb::TableRecord& table);
 
 /// Raises earliest_snapshot above `timestamp`.
-void refuse_snapshots_through(pb::TableDefinition& table, uint64_t timestamp);
+void reject_snapshots_through(pb::TableDefinition& table, uint64_t timestamp);
 
 uint32_t get_schema_version(const pb::TableDefinition& table);
 bool is_range_below(const pb::RangeBounds& left, const pb::RangeBounds& right);

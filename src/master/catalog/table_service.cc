@@ -426,7 +426,7 @@ void TableService::read_ddl_log(const pb::ReadDdlLogRequest& request,
     coordinator_.wait_until(
         [this, request] {
           return replica_.get_catalog().get_version() != request.after_position() ||
-                 gateways_.is_generation_outdated(request);
+                 gateways_.is_generation_stale(request);
         },
         get_wait_duration(request.wait_ms()),
         [this, request, reply](const Result<void>& waited) {

@@ -9,7 +9,8 @@
 
 namespace nyala {
 
-/// Returns kUnavailable while a new leading master cannot tell whether a silent process is down.
+/// Returns kUnavailable while a new leading master cannot tell whether an unresponsive process is
+/// down.
 Result<void> check_status_is_known(const Catalog& catalog, const ClusterView& view,
                                    const MasterOptions& options);
 

@@ -52,8 +52,10 @@ void serve_json(MasterClient& masters, ProtobufMethod<Request, Response> method,
 }  // namespace
 
 Console::Console(Environment& environment, const ServerOptions& options, MasterClient& masters)
-    : masters_(masters), own_address_(options.get_advertised_address()), rpc_client_(environment) {
-  record_console(own_address_, options.http_address);
+    : masters_(masters),
+      local_address_(options.get_advertised_address()),
+      rpc_client_(environment) {
+  record_console(local_address_, options.http_address);
 }
 
 void Console::record_console(const Address& master_address, const Address& http_address) {
@@ -83,7 +85,7 @@ HttpResponse Console::list_consoles() {
     pb::ConsoleList::Console& console = *list.add_consoles();
     console.set_master_address(master_address);
     console.set_http_address(http_address);
-    console.set_is_local(master_address == own_address_);
+    console.set_is_local(master_address == local_address_);
   }
   return make_json_response(encode_json(list));
 }

@@ -22,7 +22,7 @@ class Console {
   void record_console(const Address& master_address, const Address& http_address);
 
   MasterClient& masters_;
-  const Address own_address_;
+  const Address local_address_;
   RpcClient rpc_client_;
   /// By the address of the master.
   std::map<Address, Address> http_addresses_;

@@ -14,14 +14,14 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTickInterval = 250ms;
 /// A running gateway polls at least every second, also while a lock blocks its replay.
-constexpr Duration kSilenceTimeout = 4s;
+constexpr Duration kIdleTimeout = 4s;
 /// A gateway ends the transactions that block its replay long before this.
 constexpr Duration kStallTimeout = 15s;
 /// The silence of a gateway after which its staged tables are dropped.
 constexpr Duration kStagingTimeout = 10s;
 constexpr Duration kFenceCallTimeout = 2s;
 /// A firewall refuses connections too. This many calls, one per tick, outlast a search for a relay.
-constexpr size_t kMinRefusalCount = 12;
+constexpr size_t kMinRejectionCount = 12;
 constexpr int kMaxGatewayCount = 4096;
 
 /// A majority with the fence passes it to every later leader with its votes, and to an earlier one
@@ -60,14 +60,14 @@ bool is_decommissioning(const Catalog& catalog, uint64_t server_id) {
 /// A gateway that knows no tablet needs the confirmation of each of its probe servers.
 bool is_probe_fenced(const Catalog& catalog, const pb::GatewayRecords::Gateway& gateway,
                      const ClusterView& view, uint64_t fence,
-                     const std::set<Address>& refusing_addresses) {
+                     const std::set<Address>& rejecting_addresses) {
   const auto has_fence = [&](uint64_t id) { return view.get_server({id}).gateway_fence >= fence; };
   const auto is_lost = [&](uint64_t id) {
     const auto server = catalog.get_servers().find({id});
     return server == catalog.get_servers().end() || server->second.is_replaced() ||
            server->second.is_declared_lost() ||
            (is_decommissioning(catalog, id) &&
-            refusing_addresses.contains(server->second.address()));
+            rejecting_addresses.contains(server->second.address()));
   };
   return std::ranges::any_of(gateway.probe_server_ids(), has_fence) ||
          std::ranges::all_of(gateway.probe_server_ids(), is_lost);
@@ -76,9 +76,9 @@ bool is_probe_fenced(const Catalog& catalog, const pb::GatewayRecords::Gateway& 
 }  // namespace
 
 bool is_fence_in_force(const Catalog& catalog, const ClusterView& view, uint64_t fence,
-                       const std::set<Address>& refusing_addresses) {
+                       const std::set<Address>& rejecting_addresses) {
   for (const pb::GatewayRecords::Gateway& gateway : catalog.get_gateways().unfenced_gateways()) {
-    if (!is_probe_fenced(catalog, gateway, view, fence, refusing_addresses)) return false;
+    if (!is_probe_fenced(catalog, gateway, view, fence, rejecting_addresses)) return false;
   }
   return std::ranges::all_of(catalog.get_tablets() | std::views::values, [&](const auto& tablet) {
     return is_tablet_fenced(catalog, tablet, view, fence);
@@ -94,8 +94,8 @@ GatewayRegistry::GatewayRegistry(Environment& environment, CatalogReplica& repli
       rpc_client_(environment),
       tick_time_(loop_.get_monotonic_time()) {
   rpc_client_.enable_relays(std::bind_front(&Coordinator::list_peer_addresses, &coordinator));
-  rpc_client_.set_disconnect_callback([this](const Address& address, bool is_refused) {
-    refusal_counts_[address] = is_refused ? refusal_counts_[address] + 1 : 0;
+  rpc_client_.set_disconnect_callback([this](const Address& address, bool is_rejected) {
+    rejection_counts_[address] = is_rejected ? rejection_counts_[address] + 1 : 0;
   });
   loop_.start_timer(kTickInterval, [this] { handle_tick(); });
 }
@@ -111,7 +111,7 @@ void GatewayRegistry::check_term() {
   const Term term = replica_.get_replica().get_status().term;
   if (std::exchange(term_, term) == term) return;
   progress_.clear();
-  refusal_counts_.clear();
+  rejection_counts_.clear();
   required_position_ = 0;
 }
 
@@ -163,7 +163,7 @@ void GatewayRegistry::claim_primary(const pb::ReadDdlLogRequest& request,
   if (primary.primary_id() != 0 && primary.primary_id() != request.primary_id()) {
     if (request.was_primary()) return;
     if (find_gateway(primary.reader_id()) != nullptr) {
-      if (now - get_progress(primary.reader_id()).contact_time <= kSilenceTimeout) return;
+      if (now - get_progress(primary.reader_id()).contact_time <= kIdleTimeout) return;
       spdlog::warn("replacing the silent primary gateway: reader_id={:016x}", primary.reader_id());
       update.add_removed_ids(primary.reader_id());
       update.set_is_eviction(true);
@@ -190,7 +190,7 @@ void GatewayRegistry::describe_primary(const pb::ReadDdlLogRequest& request,
   response.set_has_other_primary(request.was_primary() || is_running);
 }
 
-bool GatewayRegistry::is_generation_outdated(const pb::ReadDdlLogRequest& request) const {
+bool GatewayRegistry::is_generation_stale(const pb::ReadDdlLogRequest& request) const {
   return request.reader_id() != 0 && request.gateway_generation() < get_generation();
 }
 
@@ -272,7 +272,7 @@ void GatewayRegistry::handle_tick() {
   propose_update(update, [this](const Result<void>&) { is_tick_proposal_pending_ = false; });
 }
 
-// A silent gateway that has missed nothing stays registered, and so goes on serving.
+// An unresponsive gateway that has missed nothing stays registered, and so goes on serving.
 void GatewayRegistry::evict_late_gateways(pb::UpdateGateways& update) {
   const MonotonicTime now = loop_.get_monotonic_time();
   const pb::GatewayRecords& records = get_records();
@@ -286,12 +286,12 @@ void GatewayRegistry::evict_late_gateways(pb::UpdateGateways& update) {
     } else if (!progress.stall_start_time) {
       progress.stall_start_time = now;
     }
-    const bool is_silent = now - progress.contact_time > kSilenceTimeout;
+    const bool is_unresponsive = now - progress.contact_time > kIdleTimeout;
     // The fence must reach such a server before it is shut down.
     const bool needs_leaving_server = std::ranges::any_of(
         gateway.probe_server_ids(),
         [this](uint64_t id) { return is_decommissioning(replica_.get_catalog(), id); });
-    if ((is_silent &&
+    if ((is_unresponsive &&
          (is_behind || needs_leaving_server || records.gateways_size() >= kMaxGatewayCount)) ||
         now - progress.stall_start_time.value_or(now) > kStallTimeout) {
       spdlog::warn("evicting a gateway: reader_id={:016x} position={} required_position={}",
@@ -314,19 +314,19 @@ void GatewayRegistry::advance_fence(pb::UpdateGateways& update) {
     }
   }
   if (get_records().fenced_eviction_count() == get_records().eviction_count()) {
-    return refusal_counts_.clear();
+    return rejection_counts_.clear();
   }
-  // An earlier fence would refuse the gateways that are still registered.
+  // An earlier fence would reject the gateways that are still registered.
   if (!is_generation_acknowledged()) return;
   view.set_gateway_fence(get_generation());
-  std::set<Address> refusing_addresses;
+  std::set<Address> rejecting_addresses;
   for (const auto& [server_id, server] : catalog.get_servers()) {
-    if (view.is_server_live(server_id)) refusal_counts_.erase(server.address());
+    if (view.is_server_live(server_id)) rejection_counts_.erase(server.address());
   }
-  for (const auto& [address, count] : refusal_counts_) {
-    if (count >= kMinRefusalCount) refusing_addresses.insert(address);
+  for (const auto& [address, count] : rejection_counts_) {
+    if (count >= kMinRejectionCount) rejecting_addresses.insert(address);
   }
-  if (is_fence_in_force(catalog, view, get_generation(), refusing_addresses)) {
+  if (is_fence_in_force(catalog, view, get_generation(), rejecting_addresses)) {
     return update.set_fenced_eviction_count(get_records().eviction_count());
   }
   for (const auto& [server_id, server] : catalog.get_servers()) {

@@ -25,7 +25,7 @@ class GatewayRegistry {
   /// inside this call, and this master still leads if it gets no error.
   void handle_poll(const pb::ReadDdlLogRequest& request, CompletionCallback on_done);
   /// True if the gateway must be told of a new generation.
-  bool is_generation_outdated(const pb::ReadDdlLogRequest& request) const;
+  bool is_generation_stale(const pb::ReadDdlLogRequest& request) const;
   void describe_registration(uint64_t reader_id, pb::ReadDdlLogResponse& response);
   void describe_primary(const pb::ReadDdlLogRequest& request, pb::ReadDdlLogResponse& response);
 
@@ -79,8 +79,8 @@ class GatewayRegistry {
   RpcClient rpc_client_;
   /// The servers with a pending call of send_fence.
   std::set<ServerId> called_server_ids_;
-  /// The number of such calls in a row that each address has refused.
-  std::map<Address, size_t> refusal_counts_;
+  /// The number of such calls in a row that each address has rejected.
+  std::map<Address, size_t> rejection_counts_;
   MonotonicTime tick_time_;
   Term term_;
   std::map<uint64_t, Progress> progress_;
@@ -89,8 +89,8 @@ class GatewayRegistry {
 };
 
 /// True if no tablet can accept a write, or confirm a snapshot, for a generation below `fence`.
-/// A decommissioned server counts as stopped if it is among `refusing_addresses`.
+/// A decommissioned server counts as stopped if it is among `rejecting_addresses`.
 bool is_fence_in_force(const Catalog& catalog, const ClusterView& view, uint64_t fence,
-                       const std::set<Address>& refusing_addresses = {});
+                       const std::set<Address>& rejecting_addresses = {});
 
 }  // namespace nyala

@@ -45,7 +45,7 @@ void LeaderGate::confirm_leadership(CompletionCallback on_done) {
   core_.get_host().confirm_leadership(
       {&kCatalogTabletId, 1}, kConfirmationTimeout,
       [this, on_done = std::move(on_done)](const Result<ReadGrant>& grant) mutable {
-        if (grant && grant->refusals.empty() && replica_.is_leader()) return on_done({});
+        if (grant && grant->rejections.empty() && replica_.is_leader()) return on_done({});
         on_done(make_error(ErrorCode::kNotLeader, "no majority of the masters is reachable"));
       });
 }

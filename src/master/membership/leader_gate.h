@@ -18,7 +18,7 @@ enum class Admission : uint8_t {
   kAnyMaster,
   /// This master believes that it leads. The other masters may not have joined yet.
   kBootstrapping,
-  /// They have, but no tablet server may have confirmed yet that the catalog is not outdated.
+  /// They have, but no tablet server may have confirmed yet that the catalog is not stale.
   kUnverified,
   /// Enough for a handler that proposes an entry.
   kLeader,
@@ -63,7 +63,7 @@ class LeaderGate {
   void confirm_leadership(CompletionCallback on_done);
   /// Records that a tablet server has seen no later catalog version than this master.
   void mark_catalog_verified() { is_catalog_verified_ = true; }
-  /// While set, requests above kUnverified are refused. So are those at kBootstrapping, because a
+  /// While set, requests above kUnverified are rejected. So are those at kBootstrapping, because a
   /// master that has joined could lead without recording the recovery.
   void set_recovery_pending(bool is_pending) { is_recovery_pending_ = is_pending; }
 

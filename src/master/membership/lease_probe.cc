@@ -19,7 +19,7 @@ void probe_write_lease(RpcClient& rpc_client, const Address& address,
                       [on_result = std::move(on_result)](const ProbeResponses& responses) {
                         on_result(std::ranges::any_of(responses, [](const auto& response) {
                           return response && !response->abstains() &&
-                                 response->silent_addresses().empty();
+                                 response->unresponsive_addresses().empty();
                         }));
                       });
 }

@@ -12,7 +12,7 @@ namespace nyala {
 /// that the server at `address` has called it within kWriteLeaseDuration.
 void probe_write_lease(RpcClient& rpc_client, const Address& address,
                        const std::vector<Address>& witness_addresses,
-                       std::function<void(bool is_heard)> on_result);
+                       std::function<void(bool is_inbound_alive)> on_result);
 
 using ProbeResponses = std::vector<Result<pb::ContactResponse>>;
 

@@ -32,7 +32,7 @@ MasterDiskCheck::MasterDiskCheck(ServerCore& core, std::vector<Address> master_a
       claim_(core.make_claim().claim()),
       other_master_addresses_(exclude_address(std::move(master_addresses),
                                               core.get_options().get_advertised_address())),
-      unheard_tablet_servers_(core.get_witness().get_tablet_servers()),
+      unreported_tablet_servers_(core.get_stale_disk_detector().get_tablet_servers()),
       self_(std::make_shared<MasterDiskCheck*>(this)) {
   poll_masters();
   start_evidence_timer(kEvidenceTimeout);
@@ -59,7 +59,7 @@ MasterDiskCheck::~MasterDiskCheck() {
 void MasterDiskCheck::poll_masters() {
   poll_timer_ =
       core_.get_environment().get_loop().start_timer(kEvidenceTimeout, [this] { poll_masters(); });
-  if (poll_ && (poll_->is_disk_outdated() || poll_->get_acceptance_count() == 0 ||
+  if (poll_ && (poll_->is_disk_stale() || poll_->get_acceptance_count() == 0 ||
                 (has_heard_tablet_server_ && !may_majority_be_old()))) {
     return;
   }
@@ -89,22 +89,22 @@ void MasterDiskCheck::listen_to_tablet_servers(ProtobufMethod<Request, Response>
 void MasterDiskCheck::observe_positions(ServerId server_id, const ClaimList& positions) {
   // The tablet servers that are newer than this disk get their time as well.
   if (!std::exchange(has_heard_tablet_server_, true)) start_evidence_timer(kEvidenceTimeout);
-  if (unheard_tablet_servers_.erase(server_id) > 0 && !evidence_timer_) start_evidence_timer({});
-  const bool is_outdated = std::ranges::any_of(positions, [&](const pb::IncarnationClaim& known) {
+  if (unreported_tablet_servers_.erase(server_id) > 0 && !evidence_timer_) start_evidence_timer({});
+  const bool is_stale = std::ranges::any_of(positions, [&](const pb::DiskStateReport& known) {
     return known.server_id() == claim_.server_id() && known.wal_position() > claim_.wal_position();
   });
-  if (is_outdated && !std::exchange(is_refused_by_tablet_server_, true)) start_evidence_timer({});
+  if (is_stale && !std::exchange(is_rejected_by_tablet_server_, true)) start_evidence_timer({});
 }
 
-MasterDiskCheck::Verdict MasterDiskCheck::get_verdict() const {
-  if (poll_->is_disk_outdated() || is_refused_by_tablet_server_) {
-    return Verdict::kOutdated;
+MasterDiskCheck::CheckResult MasterDiskCheck::get_check_result() const {
+  if (poll_->is_disk_stale() || is_rejected_by_tablet_server_) {
+    return CheckResult::kStale;
   }
-  if (2 * poll_->get_foreign_count() >= count_masters()) return Verdict::kForeign;
-  if (may_majority_be_old() && !has_heard_all_tablet_servers()) return Verdict::kPending;
+  if (2 * poll_->get_foreign_count() >= count_masters()) return CheckResult::kForeign;
+  if (may_majority_be_old() && !has_heard_all_tablet_servers()) return CheckResult::kPending;
   return have_all_masters_accepted() || (has_master_quorum() && has_tablet_server_evidence())
-             ? Verdict::kAccepted
-             : Verdict::kPending;
+             ? CheckResult::kAccepted
+             : CheckResult::kPending;
 }
 
 bool MasterDiskCheck::have_all_masters_accepted() const {
@@ -117,27 +117,27 @@ bool MasterDiskCheck::may_majority_be_old() const {
 }
 
 bool MasterDiskCheck::has_heard_all_tablet_servers() const {
-  return !evidence_timer_ && has_heard_tablet_server_ && unheard_tablet_servers_.empty();
+  return !evidence_timer_ && has_heard_tablet_server_ && unreported_tablet_servers_.empty();
 }
 
 bool MasterDiskCheck::awaits_tablet_servers() const {
-  return get_verdict() == Verdict::kPending && may_majority_be_old() &&
-         (!has_heard_tablet_server_ || !unheard_tablet_servers_.empty());
+  return get_check_result() == CheckResult::kPending && may_majority_be_old() &&
+         (!has_heard_tablet_server_ || !unreported_tablet_servers_.empty());
 }
 
 void MasterDiskCheck::excuse_tablet_servers() {
   has_heard_tablet_server_ = true;
-  unheard_tablet_servers_.clear();
+  unreported_tablet_servers_.clear();
   if (!evidence_timer_) start_evidence_timer({});
 }
 
 std::string MasterDiskCheck::describe_missing_witnesses() const {
   if (evidence_timer_ || !poll_->has_waited_for_all()) return {};
-  if (may_majority_be_old() && !unheard_tablet_servers_.empty()) {
-    return fmt::format(
-        "the tablet servers at {}",
-        fmt::join(unheard_tablet_servers_ | std::views::values | std::views::take(kMaxNamedCount),
-                  ", "));
+  if (may_majority_be_old() && !unreported_tablet_servers_.empty()) {
+    return fmt::format("the tablet servers at {}",
+                       fmt::join(unreported_tablet_servers_ | std::views::values |
+                                     std::views::take(kMaxNamedCount),
+                                 ", "));
   }
   if (have_all_masters_accepted() || has_master_quorum()) return "a tablet server";
   return core_.get_cluster_id() ? "a majority of the masters" : "all masters";
@@ -145,7 +145,7 @@ std::string MasterDiskCheck::describe_missing_witnesses() const {
 
 std::string MasterDiskCheck::describe_wait() const {
   const std::string missing = describe_missing_witnesses();
-  if (missing.empty() || get_verdict() != Verdict::kPending) return {};
+  if (missing.empty() || get_check_result() != CheckResult::kPending) return {};
   return fmt::format("waiting for {} to start{}", missing,
                      awaits_tablet_servers() ? ", or for `nyala trust-disk`" : "");
 }
@@ -154,8 +154,8 @@ size_t MasterDiskCheck::count_masters() const {
   // The configured addresses may include masters that were removed.
   if (poll_->get_master_count() != 0) return poll_->get_master_count();
   const size_t voter_count = count_known_voters(core_.get_host());
-  const bool is_confirmed =
-      !core_.get_witness().get_tablet_servers().empty() && has_heard_all_tablet_servers();
+  const bool is_confirmed = !core_.get_stale_disk_detector().get_tablet_servers().empty() &&
+                            has_heard_all_tablet_servers();
   if (voter_count > 0 && (core_.get_verifier().is_disk_current() || is_confirmed)) {
     return core_.list_peer_addresses().size() + 1;
   }
@@ -174,7 +174,7 @@ bool MasterDiskCheck::has_tablet_server_evidence() const {
   // nothing. If the other masters have a leader, though, no tablet server comes here.
   return !evidence_timer_ &&
          (has_heard_tablet_server_ || poll_->get_acceptance_count() * 2 > count_masters() ||
-          core_.get_witness().get_catalog_version() == 0);
+          core_.get_stale_disk_detector().get_catalog_version() == 0);
 }
 
 size_t count_known_voters(ReplicaHost& host) {

@@ -19,10 +19,10 @@ namespace nyala {
 /// Thread ownership: the event loop.
 class MasterDiskCheck {
  public:
-  enum class Verdict : uint8_t {
+  enum class CheckResult : uint8_t {
     kPending,
     kAccepted,
-    kOutdated,
+    kStale,
     /// Most other masters belong to another cluster.
     kForeign,
   };
@@ -34,7 +34,7 @@ class MasterDiskCheck {
                   std::function<void()> on_progress);
   ~MasterDiskCheck();
 
-  Verdict get_verdict() const;
+  CheckResult get_check_result() const;
   /// Names the witnesses that a pending check needs, or is empty while it has only just begun.
   std::string describe_wait() const;
   /// The cluster of the other masters, or 0 if none of those that answered has joined one.
@@ -64,17 +64,17 @@ class MasterDiskCheck {
 
   ServerCore& core_;
   const std::function<void()> on_progress_;
-  const pb::IncarnationClaim claim_;
+  const pb::DiskStateReport claim_;
   const std::vector<Address> other_master_addresses_;
   /// Always present.
   std::optional<WitnessPoll> poll_;
   TimerId poll_timer_;
-  std::map<ServerId, Address> unheard_tablet_servers_;
+  std::map<ServerId, Address> unreported_tablet_servers_;
   /// Lets the RPC handlers outlive this object.
   const std::shared_ptr<MasterDiskCheck*> self_;
   TimerId evidence_timer_;
   bool has_heard_tablet_server_ = false;
-  bool is_refused_by_tablet_server_ = false;
+  bool is_rejected_by_tablet_server_ = false;
 };
 
 /// Returns the number of voters in the last configuration that the replica knows to be committed,

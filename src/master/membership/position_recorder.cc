@@ -89,7 +89,7 @@ ClaimList list_master_positions(ServerCore& core, const std::vector<Member>& mas
       {.server_id = core.get_server_id(), .wal_position = core.get_host().get_wal_position()});
   ClaimList positions;
   for (const Member& master : masters) {
-    pb::IncarnationClaim& position = *positions.Add();
+    pb::DiskStateReport& position = *positions.Add();
     position.set_server_id(master.server_id.value);
     const auto status = std::ranges::find(known, master.server_id, &PeerStatus::server_id);
     if (status != known.end()) position.set_wal_position(status->wal_position.value);

@@ -1,4 +1,4 @@
-// Refuses table changes whose replicas and schemas alone would fill the tablet servers' memory.
+// Rejects table changes whose replicas and schemas alone would fill the tablet servers' memory.
 #pragma once
 
 #include "master/catalog/catalog.h"

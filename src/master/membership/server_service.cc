@@ -26,7 +26,7 @@ pb::WaitingReplica make_waiting_replica(const Catalog& catalog, const pb::Tablet
 }
 
 /// Returns the replicas of `server_id`, now at `address`, whose tablets could still commit at
-/// former addresses. In the other tablets, voters that have not moved refuse its former process.
+/// former addresses. In the other tablets, voters that have not moved reject its former process.
 std::vector<pb::WaitingReplica> list_unfenced_replicas(const Catalog& catalog, ServerId server_id,
                                                        const Address& address) {
   std::vector<pb::WaitingReplica> replicas;
@@ -59,7 +59,7 @@ std::vector<uint64_t> list_abandoned_tablet_ids(const Catalog& catalog,
   for (const uint64_t tablet_id : request.tablet_ids()) {
     const auto tablet = catalog.get_tablets().find({tablet_id});
     if (tablet == catalog.get_tablets().end() || !tablet->second.is_recovered()) continue;
-    // It may be recorded as a learner until its first report as the sole voter.
+    // It may be recorded as a learner until its first report as the single voter.
     if (tablet->second.survivor_id() == request.claim().server_id()) continue;
     const pb::Member* member =
         find_member(tablet->second.membership(), {request.claim().server_id()});
@@ -172,10 +172,10 @@ void ServerService::probe_original(const pb::RegisterServerRequest& request,
   for (const auto& [server_id, server] : replica_.get_catalog().get_servers()) {
     if (coordinator_.get_view().is_server_live(server_id)) addresses.push_back(server.address());
   }
-  probe_write_lease(rpc_client_, request.address(), addresses, [=, this](bool is_heard) {
+  probe_write_lease(rpc_client_, request.address(), addresses, [=, this](bool is_inbound_alive) {
     gate_.confirm_leadership([=, this](const Result<void>& confirmed) {
       if (!confirmed) return reply(std::unexpected(confirmed.error()));
-      process_registration(request, reply, is_heard);
+      process_registration(request, reply, is_inbound_alive);
     });
   });
 }
@@ -207,7 +207,7 @@ void ServerService::process_registration(const pb::RegisterServerRequest& reques
   // The view has positions that are not yet in the catalog.
   if (request.claim().wal_position() < coordinator_.get_view().get_server(server_id).wal_position ||
       has_only_abandoned_replicas) {
-    response.set_is_disk_outdated(true);
+    response.set_is_disk_stale(true);
     return reply(response);
   }
   const auto& records = replica_.get_catalog().get_servers();
@@ -217,7 +217,7 @@ void ServerService::process_registration(const pb::RegisterServerRequest& reques
     const bool has_moved = record->second.address() != request.address();
     const bool may_original_run =
         has_moved
-            ? view.get_silence_duration(server_id) < coordinator_.get_options().liveness_timeout
+            ? view.get_idle_duration(server_id) < coordinator_.get_options().liveness_timeout
             : request.is_disk_unproven() && (view.is_server_live(server_id) || view.is_new() ||
                                              is_lease_renewed.value_or(false));
     if (may_original_run) {
@@ -254,12 +254,12 @@ void ServerService::process_registration(const pb::RegisterServerRequest& reques
                  format_hex_id(server_id.value), request.claim().incarnation());
     if (applied && replica_.is_leader()) {
       for (const auto& [other_id, other] : replica_.get_catalog().get_servers()) {
-        if (other.is_replaced()) coordinator_.get_view().mark_server_silent(other_id);
+        if (other.is_replaced()) coordinator_.get_view().mark_server_unresponsive(other_id);
       }
       const std::vector<pb::IdRange> ranges = replica_.get_catalog().list_retired_ids();
       response.mutable_retired_ids()->Add(ranges.begin(), ranges.end());
     }
-    response.set_is_disk_outdated(!applied);
+    response.set_is_disk_stale(!applied);
     reply(response);
   });
 }
@@ -269,7 +269,7 @@ bool ServerService::hold_possible_copy(const pb::RegisterServerRequest& request,
   const ServerId server_id{request.claim().server_id()};
   held_copies_.erase(server_id);
   if (!request.may_be_copy() || record.address() == request.address() ||
-      is_claim_outdated(record.claim(), request.claim())) {
+      is_claim_stale(record.claim(), request.claim())) {
     return false;
   }
   auto replicas = list_unfenced_replicas(replica_.get_catalog(), server_id, request.address());

@@ -91,7 +91,7 @@ RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
     reset.set_survivor_id(survivor->server_id.value);
     PlannedCommand& planned = plan.commands[tablet_id] = {survivor->server_id};
     planned.command.set_tablet_id(tablet_id.value);
-    pb::ForceSoleVoter& command = *planned.command.mutable_force_sole_voter();
+    pb::ForceSingleVoter& command = *planned.command.mutable_force_single_voter();
     command.set_expected_index(survivor->membership_index.value_or(LogIndex{}).value);
     for (const ServerLoad* voter : voters) {
       if (voter->has_failed) command.add_abandoned_server_ids(voter->server_id.value);

@@ -16,11 +16,11 @@ constexpr size_t kMaxRunningCount = 8;
 
 bool has_server_left(ServerId server_id, const pb::ServerRecord& server, const ClusterView& view,
                      const MasterOptions& options) {
-  const Duration max_silence = server.mode() == pb::SERVER_MODE_DECOMMISSIONING
-                                   ? options.liveness_timeout
-                                   : options.repair_grace_period;
-  return server.is_replaced() ||
-         (!view.is_server_live(server_id) && view.get_silence_duration(server_id) >= max_silence);
+  const Duration max_idle_duration = server.mode() == pb::SERVER_MODE_DECOMMISSIONING
+                                         ? options.liveness_timeout
+                                         : options.repair_grace_period;
+  return server.is_replaced() || (!view.is_server_live(server_id) &&
+                                  view.get_idle_duration(server_id) >= max_idle_duration);
 }
 
 std::vector<ArchiveCopy> plan_archive_copies(const Catalog& catalog, const ClusterView& view,
@@ -33,7 +33,7 @@ std::vector<ArchiveCopy> plan_archive_copies(const Catalog& catalog, const Clust
       continue;
     }
     staying_ids.insert(server_id.value);
-    if (view.is_server_live(server_id) && !view.get_server(server_id).refuses_replicas) {
+    if (view.is_server_live(server_id) && !view.get_server(server_id).rejects_replicas) {
       target_ids.push_back(server_id.value);
     }
   }

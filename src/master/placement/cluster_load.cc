@@ -59,7 +59,7 @@ ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
     const bool is_live = view.is_server_live(server_id);
     const bool is_repairable = record.mode() != pb::SERVER_MODE_MAINTENANCE;
     const bool is_overdue =
-        is_repairable && view.get_silence_duration(server_id) > options.repair_grace_period;
+        is_repairable && view.get_idle_duration(server_id) > options.repair_grace_period;
     const auto owner = address_owners.find(record.address());
     const bool has_lost_address = owner != address_owners.end() && owner->second != server_id;
     const bool is_superseded = (record.is_replaced() || (has_lost_address && is_repairable)) &&
@@ -75,7 +75,7 @@ ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
          .has_failed = !is_live && (is_superseded || is_overdue),
          .is_stalled = is_repairable && view.is_server_stalled(server_id),
          .is_disk_full = view.get_server(server_id).is_disk_full,
-         .refuses_replicas = is_live && view.get_server(server_id).refuses_replicas});
+         .rejects_replicas = is_live && view.get_server(server_id).rejects_replicas});
   }
   for (ServerLoad& server : servers_) {
     for (const ServerId peer_id :

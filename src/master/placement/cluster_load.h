@@ -31,14 +31,14 @@ struct ServerLoad {
   bool is_live = false;
   /// Another identity has reported from its address since, as after a change of the disk.
   bool has_lost_address = false;
-  /// Its replicas must be replaced: it has been silent beyond the grace period, or it has a
+  /// Its replicas must be replaced: it has been unresponsive beyond the grace period, or it has a
   /// successor and nobody reaches it.
   bool has_failed = false;
   /// Its replicas must be replaced although it is live: see ClusterView::is_server_stalled.
   bool is_stalled = false;
   bool is_disk_full = false;
   /// It is live, and its disk is too full to create a replica.
-  bool refuses_replicas = false;
+  bool rejects_replicas = false;
   /// It has the address of a replaced server that a tablet needs for its majority. It may run on an
   /// empty mount point, whose replicas disappear when the disk is mounted.
   bool is_provisional = false;

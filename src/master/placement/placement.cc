@@ -26,7 +26,7 @@ std::vector<ServerLoad*> list_candidates(ClusterLoad& load, uint32_t replication
     }
   }
   std::ranges::stable_sort(others, {}, [](const ServerLoad* server) {
-    return std::tuple(server->has_failed, !server->is_live, server->refuses_replicas,
+    return std::tuple(server->has_failed, !server->is_live, server->rejects_replicas,
                       server->is_provisional);
   });
   for (ServerLoad* server : others) {
@@ -134,7 +134,7 @@ Result<void> check_placement_capacity(ClusterLoad& load, uint32_t replication_fa
 Result<void> check_placement_space(ClusterLoad& load, uint32_t replication_factor) {
   const std::vector<ServerLoad*> candidates = list_candidates(load, replication_factor);
   const size_t live_count = std::ranges::count_if(candidates, &ServerLoad::is_live);
-  const size_t full_count = std::ranges::count_if(candidates, &ServerLoad::refuses_replicas);
+  const size_t full_count = std::ranges::count_if(candidates, &ServerLoad::rejects_replicas);
   if (full_count == 0 || 2 * (live_count - full_count) > replication_factor) return {};
   return make_error(ErrorCode::kDiskFull,
                     "too few tablet servers have disk space for a new tablet: "

@@ -202,7 +202,7 @@ class ReconciliationPass {
     return min_version;
   }
 
-  /// Returns true if the recorded membership is outdated.
+  /// Returns true if the recorded membership is stale.
   bool record_membership(const pb::TabletRecord& tablet, const TabletView& tablet_view) {
     if (!is_membership_newer(tablet_view.newest_membership, tablet_view.recovery_epoch, tablet)) {
       return false;
@@ -386,9 +386,9 @@ class ReconciliationPass {
     }
   }
 
-  /// A silent server may still serve clients. A declared loss can be wrong too, and a replaced disk
-  /// can be mounted again, so these count only for a dropped table: writes to the old tablets of
-  /// another table would be lost.
+  /// An unresponsive server may still serve clients. A declared loss can be wrong too, and a
+  /// replaced disk can be mounted again, so these count only for a dropped table: writes to the old
+  /// tablets of another table would be lost.
   bool is_lost(const ServerLoad& server, const pb::TabletRecord& tablet) const {
     if (!server.has_failed) return false;
     return is_server_abandoned(*server.record) ||
@@ -453,7 +453,7 @@ class ReconciliationPass {
     command.set_must_drain(must_drain);
   }
 
-  /// A tablet ID that this catalog has not allocated is left alone: the catalog may be outdated.
+  /// A tablet ID that this catalog has not allocated is left alone: the catalog may be stale.
   void drop_orphan_replicas() {
     std::vector<TabletId> orphan_ids;
     for (const auto& [tablet_id, tablet_view] : view_.get_tablets()) {
@@ -510,7 +510,7 @@ bool is_view_complete(const Catalog& catalog, const ClusterView& view) {
   return std::ranges::all_of(catalog.get_servers(), [&](const auto& entry) {
     const auto& [server_id, server] = entry;
     return server.is_replaced() || view.is_server_live(server_id) ||
-           view.get_silence_duration(server_id) >= kReportTimeout;
+           view.get_idle_duration(server_id) >= kReportTimeout;
   });
 }
 

@@ -14,78 +14,86 @@ constexpr Timestamp kMinTimestamp = make_timestamp(std::chrono::seconds(1'577'83
 
 }  // namespace
 
-ServerClock::ServerClock(EventLoop& loop, WriteAheadLog& wal, CeilingFile ceiling_file,
-                         Timestamp wal_ceiling)
+ServerClock::ServerClock(EventLoop& loop, WriteAheadLog& wal,
+                         ClockUpperBoundFile clock_upper_bound_file,
+                         Timestamp wal_clock_upper_bound)
     : loop_(loop),
       wal_(wal),
-      ceiling_file_(std::move(ceiling_file)),
-      latest_ceiling_(std::max(wal_ceiling, ceiling_file_.get_recovered_ceiling())),
-      durable_ceiling_(latest_ceiling_) {
-  observe_timestamp(std::max(latest_ceiling_, kMinTimestamp));
+      clock_upper_bound_file_(std::move(clock_upper_bound_file)),
+      latest_clock_upper_bound_(std::max(
+          wal_clock_upper_bound, clock_upper_bound_file_.get_recovered_clock_upper_bound())),
+      durable_clock_upper_bound_(latest_clock_upper_bound_) {
+  observe_timestamp(std::max(latest_clock_upper_bound_, kMinTimestamp));
 }
 
 Timestamp ServerClock::issue_timestamp() {
   const Timestamp timestamp = clock_.issue_timestamp(read_clocks());
-  extend_ceiling();
+  extend_clock_upper_bound();
   return timestamp;
 }
 
-void ServerClock::extend_ceiling() {
-  if (add_duration(get_last_timestamp(), kCeilingMargin / 2) <= latest_ceiling_) return;
-  retire_durable_ceilings();
-  latest_ceiling_ = add_duration(get_last_timestamp(), kCeilingMargin);
-  pending_ceilings_.push_back({latest_ceiling_, rewrite_ceiling()});
+void ServerClock::extend_clock_upper_bound() {
+  if (add_duration(get_last_timestamp(), kClockUpperBoundMargin / 2) <= latest_clock_upper_bound_)
+    return;
+  retire_durable_clock_upper_bounds();
+  latest_clock_upper_bound_ = add_duration(get_last_timestamp(), kClockUpperBoundMargin);
+  pending_clock_upper_bounds_.push_back({latest_clock_upper_bound_, rewrite_clock_upper_bound()});
 }
 
-void ServerClock::extend_ceiling_in_place(std::function<void(Timestamp)> on_write) {
-  const Timestamp ceiling = add_duration(peek_timestamp(), kCeilingMargin);
-  if (ceiling <= latest_ceiling_ || std::exchange(is_writing_ceiling_file_, true)) return;
-  ceiling_file_.write_ceiling(
-      ceiling, [this, ceiling, on_write = std::move(on_write)](const Result<void>& written) {
-        is_writing_ceiling_file_ = false;
+void ServerClock::extend_clock_upper_bound_in_place(std::function<void(Timestamp)> on_write) {
+  const Timestamp clock_upper_bound = add_duration(peek_timestamp(), kClockUpperBoundMargin);
+  if (clock_upper_bound <= latest_clock_upper_bound_ ||
+      std::exchange(is_writing_clock_upper_bound_file_, true))
+    return;
+  clock_upper_bound_file_.write_clock_upper_bound(
+      clock_upper_bound,
+      [this, clock_upper_bound, on_write = std::move(on_write)](const Result<void>& written) {
+        is_writing_clock_upper_bound_file_ = false;
         if (!written) {
-          // The WAL takes the ceilings meanwhile.
-          if (std::exchange(has_ceiling_file_failed_, true)) return;
+          // The WAL takes the clock upper bounds meanwhile.
+          if (std::exchange(has_clock_upper_bound_file_failed_, true)) return;
           return spdlog::warn("cannot write the ceiling file: {}", written.error());
         }
-        if (on_write) on_write(ceiling);
-        latest_ceiling_ = std::max(latest_ceiling_, ceiling);
-        durable_ceiling_ = std::max(durable_ceiling_, ceiling);
+        if (on_write) on_write(clock_upper_bound);
+        latest_clock_upper_bound_ = std::max(latest_clock_upper_bound_, clock_upper_bound);
+        durable_clock_upper_bound_ = std::max(durable_clock_upper_bound_, clock_upper_bound);
       });
 }
 
-WalPosition ServerClock::rewrite_ceiling() {
-  return wal_.append_record(encode_ceiling_record(latest_ceiling_));
+WalPosition ServerClock::rewrite_clock_upper_bound() {
+  return wal_.append_record(encode_clock_upper_bound_record(latest_clock_upper_bound_));
 }
 
-void ServerClock::retire_durable_ceilings() {
-  while (!pending_ceilings_.empty() &&
-         pending_ceilings_.front().position < wal_.get_durable_position()) {
-    durable_ceiling_ = std::max(durable_ceiling_, pending_ceilings_.front().ceiling);
-    pending_ceilings_.pop_front();
+void ServerClock::retire_durable_clock_upper_bounds() {
+  while (!pending_clock_upper_bounds_.empty() &&
+         pending_clock_upper_bounds_.front().position < wal_.get_durable_position()) {
+    durable_clock_upper_bound_ =
+        std::max(durable_clock_upper_bound_, pending_clock_upper_bounds_.front().clock_upper_bound);
+    pending_clock_upper_bounds_.pop_front();
   }
 }
 
-std::optional<WalPosition> ServerClock::find_pending_ceiling(Timestamp timestamp) {
-  extend_ceiling();
-  if (timestamp > durable_ceiling_) retire_durable_ceilings();
-  if (timestamp <= durable_ceiling_) return std::nullopt;
-  return std::ranges::lower_bound(pending_ceilings_, timestamp, {}, &PendingCeiling::ceiling)
+std::optional<WalPosition> ServerClock::find_pending_clock_upper_bound(Timestamp timestamp) {
+  extend_clock_upper_bound();
+  if (timestamp > durable_clock_upper_bound_) retire_durable_clock_upper_bounds();
+  if (timestamp <= durable_clock_upper_bound_) return std::nullopt;
+  return std::ranges::lower_bound(pending_clock_upper_bounds_, timestamp, {},
+                                  &PendingClockUpperBound::clock_upper_bound)
       ->position;
 }
 
-Timestamp ServerClock::get_covering_ceiling() {
-  extend_ceiling();
-  retire_durable_ceilings();
-  if (get_last_timestamp() <= durable_ceiling_) return durable_ceiling_;
-  return std::ranges::lower_bound(pending_ceilings_, get_last_timestamp(), {},
-                                  &PendingCeiling::ceiling)
-      ->ceiling;
+Timestamp ServerClock::get_covering_clock_upper_bound() {
+  extend_clock_upper_bound();
+  retire_durable_clock_upper_bounds();
+  if (get_last_timestamp() <= durable_clock_upper_bound_) return durable_clock_upper_bound_;
+  return std::ranges::lower_bound(pending_clock_upper_bounds_, get_last_timestamp(), {},
+                                  &PendingClockUpperBound::clock_upper_bound)
+      ->clock_upper_bound;
 }
 
 Duration ServerClock::get_restart_delay() const {
-  const auto lead = get_physical_time(latest_ceiling_) - loop_.get_wall_time();
-  return std::clamp<Duration>(lead, {}, kCeilingMargin);
+  const auto lead = get_physical_time(latest_clock_upper_bound_) - loop_.get_wall_time();
+  return std::clamp<Duration>(lead, {}, kClockUpperBoundMargin);
 }
 
 }  // namespace nyala

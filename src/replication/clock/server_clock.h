@@ -1,4 +1,4 @@
-// The hybrid clock with its durable ceiling.
+// The hybrid clock with its durable clock upper bound.
 #pragma once
 
 #include <deque>
@@ -11,17 +11,20 @@
 
 namespace nyala {
 
-/// A restarted server resumes at its ceiling, so a promise never to stamp or accept a leader at or
-/// below T survives a restart once a ceiling at or above T is durable.
+/// A restarted server resumes at its clock upper bound, so a promise never to stamp or accept a
+/// leader at or below T survives a restart once a clock upper bound at or above T is durable.
 /// Thread ownership: the event loop.
 class ServerClock {
  public:
-  /// How far ahead of the clock the ceiling is set. It is extended when half of that is left.
-  static constexpr Duration kCeilingMargin = std::chrono::milliseconds(500);
+  /// How far ahead of the clock the clock upper bound is set. It is extended when half of that is
+  /// left.
+  static constexpr Duration kClockUpperBoundMargin = std::chrono::milliseconds(500);
 
-  ServerClock(EventLoop& loop, WriteAheadLog& wal, CeilingFile ceiling_file, Timestamp wal_ceiling);
+  ServerClock(EventLoop& loop, WriteAheadLog& wal, ClockUpperBoundFile clock_upper_bound_file,
+              Timestamp wal_clock_upper_bound);
 
-  /// Also extends the ceiling, in a record that precedes whatever the caller then appends.
+  /// Also extends the clock upper bound, in a record that precedes whatever the caller then
+  /// appends.
   Timestamp issue_timestamp();
   Timestamp peek_timestamp() const { return clock_.peek_timestamp(read_clocks()); }
   Timestamp get_physical_timestamp() const { return clock_.get_physical_timestamp(read_clocks()); }
@@ -47,43 +50,46 @@ class ServerClock {
     clock_.set_peer_offsets(std::move(peer_offsets), read_clocks());
   }
 
-  /// Appends a ceiling record if the clock is near the latest one. The caller has it submitted.
-  void extend_ceiling();
-  /// Moves the ceiling ahead of the current time without using disk space. While this is called on
-  /// every tick, extend_ceiling appends no record. `on_write`, which may be null, gets the ceiling
-  /// before it counts as durable.
-  void extend_ceiling_in_place(std::function<void(Timestamp)> on_write);
-  /// Appends the current ceiling again, so that the segment that holds it can be released.
-  WalPosition rewrite_ceiling();
-  /// Returns nothing if the durable ceiling covers `timestamp`, and otherwise the position of the
-  /// record that will. Requires `timestamp` <= get_last_timestamp().
-  std::optional<WalPosition> find_pending_ceiling(Timestamp timestamp);
-  /// Returns a ceiling that is durable once find_pending_ceiling(get_last_timestamp()) is.
-  Timestamp get_covering_ceiling();
+  /// Appends a clock upper bound record if the clock is near the latest one. The caller has it
+  /// submitted.
+  void extend_clock_upper_bound();
+  /// Moves the clock upper bound ahead of the current time without using disk space. While this is
+  /// called on every tick, extend_clock_upper_bound appends no record. `on_write`, which may be
+  /// null, gets the clock upper bound before it counts as durable.
+  void extend_clock_upper_bound_in_place(std::function<void(Timestamp)> on_write);
+  /// Appends the current clock upper bound again, so that the segment that holds it can be
+  /// released.
+  WalPosition rewrite_clock_upper_bound();
+  /// Returns nothing if the durable clock upper bound covers `timestamp`, and otherwise the
+  /// position of the record that will. Requires `timestamp` <= get_last_timestamp().
+  std::optional<WalPosition> find_pending_clock_upper_bound(Timestamp timestamp);
+  /// Returns a clock upper bound that is durable once
+  /// find_pending_clock_upper_bound(get_last_timestamp()) is.
+  Timestamp get_covering_clock_upper_bound();
   /// Returns how long a restarted server waits before it replicates, so that a crash loop does not
   /// push cluster time ahead by one margin per restart.
   Duration get_restart_delay() const;
 
  private:
-  struct PendingCeiling {
-    Timestamp ceiling;
+  struct PendingClockUpperBound {
+    Timestamp clock_upper_bound;
     WalPosition position;
   };
 
   bool has_paused() const { return loop_.get_monotonic_time() > pause_deadline_; }
-  void retire_durable_ceilings();
+  void retire_durable_clock_upper_bounds();
 
   EventLoop& loop_;
   WriteAheadLog& wal_;
-  CeilingFile ceiling_file_;
-  bool is_writing_ceiling_file_ = false;
-  bool has_ceiling_file_failed_ = false;
+  ClockUpperBoundFile clock_upper_bound_file_;
+  bool is_writing_clock_upper_bound_file_ = false;
+  bool has_clock_upper_bound_file_failed_ = false;
   HybridClock clock_;
   MonotonicTime pause_deadline_ = MonotonicTime::max();
   uint64_t pause_count_ = 0;
-  Timestamp latest_ceiling_;
-  Timestamp durable_ceiling_;
-  std::deque<PendingCeiling> pending_ceilings_;
+  Timestamp latest_clock_upper_bound_;
+  Timestamp durable_clock_upper_bound_;
+  std::deque<PendingClockUpperBound> pending_clock_upper_bounds_;
 };
 
 }  // namespace nyala

@@ -22,9 +22,9 @@ constexpr uint64_t kFailureCountResetTicks = 600 * kTicksPerFailureTimeout;
 /// Damaged files are opened again if the group has had no leader, and so no copy, for this long.
 constexpr uint64_t kCopySourceTimeoutTicks = 5 * kTicksPerFailureTimeout;
 /// A damaged replica campaigns for this long before it opens its files again.
-constexpr uint64_t kHandoverCampaignTicks = 2 * kTicksPerFailureTimeout;
-constexpr uint64_t kTicksPerHandoverCampaign = kTicksPerFailureTimeout / 2;
-constexpr uint64_t kMaxHandoverLeaderTicks = 5 * kTicksPerFailureTimeout;
+constexpr uint64_t kTransferCampaignTicks = 2 * kTicksPerFailureTimeout;
+constexpr uint64_t kTicksPerTransferCampaign = kTicksPerFailureTimeout / 2;
+constexpr uint64_t kMaxTransferLeaderTicks = 5 * kTicksPerFailureTimeout;
 
 }  // namespace
 
@@ -108,7 +108,7 @@ void HostedReplica::stop_state_machine(Task on_stopped) {
   if (runtime == nullptr) return on_stopped();
   group_.set_may_campaign(false);
   if (is_leader() || !has_leader()) group_.step_down();
-  runtime->read_waiters->refuse_requests();
+  runtime->read_waiters->reject_requests();
   runtime->applier->abandon_proposals({});
   runtime->read_waiters.reset();
   runtime->applier.reset();
@@ -155,15 +155,15 @@ void HostedReplica::enter_failure(Error failure) {
 void HostedReplica::hand_over_log(phase::Failed& failed) {
   context_.schedule_worker(*this);
   if (is_leader()) {
-    if (++failed.leader_tick_count > kMaxHandoverLeaderTicks || group_.has_committed_in_term()) {
-      group_.end_log_handover();
+    if (++failed.leader_tick_count > kMaxTransferLeaderTicks || group_.has_committed_in_term()) {
+      group_.end_log_transfer();
     }
   } else if (has_leader() || failed.leader_tick_count > 0 || context_.is_resigning) {
-    group_.end_log_handover();
-  } else if (context_.tick_count + kHandoverCampaignTicks >= failed.reopen_tick &&
-             context_.tick_count % kTicksPerHandoverCampaign == 0 &&
+    group_.end_log_transfer();
+  } else if (context_.tick_count + kTransferCampaignTicks >= failed.reopen_tick &&
+             context_.tick_count % kTicksPerTransferCampaign == 0 &&
              group_.get_configuration().count_voters() > 1) {
-    group_.begin_log_handover();
+    group_.begin_log_transfer();
     start_campaign();
   }
 }
@@ -174,7 +174,7 @@ void HostedReplica::reopen_if_due(phase::Failed& failed) {
         std::max(failed.reopen_tick, context_.tick_count + kCopySourceTimeoutTicks);
   }
   if (context_.tick_count < failed.reopen_tick || !operations_.is_empty()) return;
-  group_.end_log_handover();
+  group_.end_log_transfer();
   phase_.enter_phase(phase::Opening{std::move(failed.failure)});
   open_replica();
 }
@@ -194,8 +194,8 @@ void HostedReplica::replace_data(StoredState state, CopiedReplica data, Task on_
     context_.remove_directory(
         context_.get_replica_directory(tablet_id_, std::exchange(old_directory_id, {})));
   }
-  // The ceiling must cover the timestamps in a checkpoint before the checkpoint counts.
-  context_.clock->extend_ceiling();
+  // The clock upper bound must cover the timestamps in a checkpoint before the checkpoint counts.
+  context_.clock->extend_clock_upper_bound();
   store_.reset_store(data.id.index);
   group_.replace_log(RaftLog(data.id, std::move(data.configuration)),
                      /*has_data=*/state == StoredState::kPresent);

@@ -385,7 +385,7 @@ TEST(Membership, the_only_survivor_can_be_forced_to_lead_and_the_group_grows_aga
   SmallLogHosts cluster;
   SimulatedHost& survivor = cluster.get_host(1);
   const auto force_survivor = [&](CompletionCallback on_done) {
-    survivor.host->force_sole_voter(kTabletId, {}, std::move(on_done));
+    survivor.host->force_single_voter(kTabletId, {}, std::move(on_done));
   };
   EXPECT_EQ(cluster.wait_for_result(force_survivor).error().code, ErrorCode::kConflict);
   cluster.wipe_host(cluster.get_host(0));
@@ -425,9 +425,10 @@ TEST(Recovery, arbitrary_records_give_errors_or_valid_logs) {
   size_t valid_count = 0;
   for (size_t round = 0; round < 20'000; ++round) {
     std::vector<std::string> records = {
-        encode_ceiling_record({5}), encode_replica_record({.tablet_id = kTabletId,
-                                                           .state = StoredState::kPresent,
-                                                           .configuration = {.members = {{{1}}}}})};
+        encode_clock_upper_bound_record({5}),
+        encode_replica_record({.tablet_id = kTabletId,
+                               .state = StoredState::kPresent,
+                               .configuration = {.members = {{{1}}}}})};
     for (uint64_t index = 1; index <= 3; ++index) {
       encode_entry_prefix(kTabletId, {{1}, {index}, {index}}, records.emplace_back());
     }

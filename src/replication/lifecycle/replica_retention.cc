@@ -106,7 +106,7 @@ void HostedReplica::open_checkpoint(CheckpointCallback on_done) {
           return on_done(make_stopped_error());
         }
         if (!checkpoint) {
-          // A sole voter cannot be rebuilt, and its rows may still be readable.
+          // A single voter cannot be rebuilt, and its rows may still be readable.
           if (checkpoint.error().code == ErrorCode::kCorruption &&
               group_.get_configuration().count_voters() > 1) {
             report_failure(checkpoint.error());

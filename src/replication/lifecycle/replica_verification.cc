@@ -9,9 +9,9 @@ constexpr uint64_t kTicksPerStateRefresh = 10 * kTicksPerStateRequest;
 
 }  // namespace
 
-void HostedReplica::begin_verification(bool is_refuted) {
+void HostedReplica::begin_verification(bool has_lost_writes) {
   if (get_state() == ReplicaState::kDropped) return;
-  group_.begin_verification(is_refuted);
+  group_.begin_verification(has_lost_writes);
   if (group_.is_unverified()) persist_state();
 }
 

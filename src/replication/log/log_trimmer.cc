@@ -136,7 +136,7 @@ bool LogTrimmer::trim_oldest_segment() {
 void LogTrimmer::release_oldest_segment() {
   const WalPosition end = context_.wal->get_segments().front().end_position;
   for (const auto& replica : replicas_ | std::views::values) replica->rewrite_record_before(end);
-  context_.clock->rewrite_ceiling();
+  context_.clock->rewrite_clock_upper_bound();
   context_.wal->release_oldest_segment();
   context_.schedule_flush();
   waiting_tick_count_ = 0;

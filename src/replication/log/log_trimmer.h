@@ -13,7 +13,7 @@ using ReplicaMap = std::map<TabletId, std::unique_ptr<HostedReplica>>;
 
 /// Releases the oldest segment when the WAL is too large or too old: it asks the replicas that pin
 /// the segment to flush, moves the entries that are still needed to a spill file, and appends the
-/// replica records and the clock ceiling again. Thread ownership: the event loop.
+/// replica records and the clock upper bound again. Thread ownership: the event loop.
 class LogTrimmer {
  public:
   LogTrimmer(HostContext& context, const ReplicaMap& replicas);

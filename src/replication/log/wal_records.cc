@@ -6,11 +6,11 @@
 namespace nyala {
 namespace {
 
-enum class RecordKind : uint8_t { kEntry = 1, kReplica, kClockCeiling };
+enum class RecordKind : uint8_t { kEntry = 1, kReplica, kClockUpperBound };
 
 /// These hold the flags of HardState in the byte of a replica record's StoredState.
 constexpr uint8_t kUnverifiedFlag = 0x80;
-constexpr uint8_t kRefutedFlag = 0x40;
+constexpr uint8_t kHasLostWritesFlag = 0x40;
 
 void write_entry_id(ByteWriter& writer, EntryId id) {
   writer.write_varint(id.term.value);
@@ -32,13 +32,13 @@ ReplicaRecord read_replica_record(ByteReader& reader) {
   ReplicaRecord record;
   record.tablet_id = {reader.read_varint()};
   const auto state_byte = reader.read_fixed<uint8_t>();
-  record.state = static_cast<StoredState>(state_byte & ~(kUnverifiedFlag | kRefutedFlag));
+  record.state = static_cast<StoredState>(state_byte & ~(kUnverifiedFlag | kHasLostWritesFlag));
   record.hard_state.is_unverified = (state_byte & kUnverifiedFlag) != 0;
-  record.hard_state.is_refuted = (state_byte & kRefutedFlag) != 0;
+  record.hard_state.has_lost_writes = (state_byte & kHasLostWritesFlag) != 0;
   record.directory_id = reader.read_fixed<DirectoryId>();
   record.hard_state.term = {reader.read_varint()};
   record.hard_state.voted_for = reader.read_fixed<ServerId>();
-  record.hard_state.vote_floor = read_entry_id(reader);
+  record.hard_state.min_candidate_entry_id = read_entry_id(reader);
   record.base = read_entry_id(reader);
   record.last_index = {reader.read_varint()};
   if (record.state < StoredState::kVacant || record.state > StoredState::kDropped) {
@@ -78,11 +78,11 @@ std::string encode_replica_record(const ReplicaRecord& record) {
   writer.write_varint(record.tablet_id.value);
   writer.write_fixed(static_cast<uint8_t>(std::to_underlying(record.state) |
                                           record.hard_state.is_unverified * kUnverifiedFlag |
-                                          record.hard_state.is_refuted * kRefutedFlag));
+                                          record.hard_state.has_lost_writes * kHasLostWritesFlag));
   writer.write_fixed(record.directory_id);
   writer.write_varint(record.hard_state.term.value);
   writer.write_fixed(record.hard_state.voted_for);
-  write_entry_id(writer, record.hard_state.vote_floor);
+  write_entry_id(writer, record.hard_state.min_candidate_entry_id);
   write_entry_id(writer, record.base);
   writer.write_varint(record.last_index.value);
   if (record.state == StoredState::kPresent) {
@@ -95,11 +95,11 @@ std::string encode_replica_record(const ReplicaRecord& record) {
   return bytes;
 }
 
-std::string encode_ceiling_record(Timestamp ceiling) {
+std::string encode_clock_upper_bound_record(Timestamp clock_upper_bound) {
   std::string bytes;
   ByteWriter writer(bytes);
-  writer.write_fixed(RecordKind::kClockCeiling);
-  writer.write_fixed(ceiling);
+  writer.write_fixed(RecordKind::kClockUpperBound);
+  writer.write_fixed(clock_upper_bound);
   return bytes;
 }
 
@@ -178,8 +178,8 @@ Result<void> WalReplay::replay_record(WalPosition position, std::string_view con
       history.replica.record_position = position;
       break;
     }
-    case RecordKind::kClockCeiling:
-      clock_ceiling_ = std::max(clock_ceiling_, reader.read_fixed<Timestamp>());
+    case RecordKind::kClockUpperBound:
+      clock_upper_bound_ = std::max(clock_upper_bound_, reader.read_fixed<Timestamp>());
       break;
     default:
       reader.mark_failed();

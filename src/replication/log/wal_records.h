@@ -43,7 +43,7 @@ struct ReplicaRecord {
 };
 
 std::string encode_replica_record(const ReplicaRecord& record);
-std::string encode_ceiling_record(Timestamp ceiling);
+std::string encode_clock_upper_bound_record(Timestamp clock_upper_bound);
 /// Replaces `output` with the part of an entry's record that precedes the payload.
 void encode_entry_prefix(TabletId tablet_id, const LogEntry& entry, std::string& output);
 /// Returns kCorruption unless `record` holds the entry of `tablet_id` at `index`.
@@ -66,7 +66,7 @@ class WalReplay {
   void forget_dropped_replicas(const RetiredTablets& retired_tablets);
   /// Returns the replicas in the order of their IDs. Fails if any lacks entries that it had.
   Result<std::vector<RecoveredReplica>> finish_replay();
-  Timestamp get_clock_ceiling() const { return clock_ceiling_; }
+  Timestamp get_clock_upper_bound() const { return clock_upper_bound_; }
 
  private:
   struct StoredEntry {
@@ -88,7 +88,7 @@ class WalReplay {
   };
 
   std::map<TabletId, ReplicaHistory> histories_;
-  Timestamp clock_ceiling_;
+  Timestamp clock_upper_bound_;
 };
 
 }  // namespace nyala

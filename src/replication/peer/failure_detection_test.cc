@@ -173,7 +173,7 @@ TEST(FailureDetection, writes_commit_through_the_deferred_follower_when_the_othe
   }
 }
 
-TEST(FailureDetection, silence_elects_successors_after_the_failure_timeout) {
+TEST(FailureDetection, idle_duration_elects_successors_after_the_failure_timeout) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     BalancedHosts cluster({.seed = seed});
     cluster.get_host(0).machine->set_paused(true);
@@ -235,7 +235,7 @@ TEST(FailureDetection, a_follower_that_cannot_hear_the_leader_does_not_depose_it
   EXPECT_EQ(cluster.get_host(0).find_replica(kFirstTabletId)->get_term(), term);
 }
 
-TEST(FailureDetection, a_leader_without_a_majority_fails_its_writes_and_refuses_more) {
+TEST(FailureDetection, a_leader_without_a_majority_fails_its_writes_and_rejects_more) {
   BalancedHosts cluster;
   cluster.isolate_host(cluster.get_host(0));
   std::optional<Result<void>> outcome;
@@ -257,13 +257,13 @@ TEST(FailureDetection, a_hung_disk_costs_a_host_its_leaderships) {
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_balanced(); }));
 }
 
-TEST(FailureDetection, full_disks_refuse_writes_until_space_returns) {
+TEST(FailureDetection, full_disks_reject_writes_until_space_returns) {
   BalancedHosts cluster;
   for (SimulatedHost& host : cluster.get_hosts()) host.machine->set_disk_full(true);
   Result<void> proposed;
   for (size_t step = 0; step < 10'000 && proposed; ++step) {
     proposed = cluster.start_write(cluster.wait_for_leader(kFirstTabletId), kFirstTabletId, 1000);
-    // The leader hands over to a follower whose WAL is not yet full, which must refuse in turn.
+    // The leader hands over to a follower whose WAL is not yet full, which must reject in turn.
     if (!proposed && proposed.error().code == ErrorCode::kNotLeader) proposed = {};
     cluster.get_simulation().run_for(5ms);
   }
@@ -276,7 +276,7 @@ TEST(FailureDetection, full_disks_refuse_writes_until_space_returns) {
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_balanced(); }));
 }
 
-TEST(FailureDetection, an_overloaded_host_may_be_silent_for_longer_until_it_has_recovered) {
+TEST(FailureDetection, an_overloaded_host_may_be_unresponsive_for_longer_until_it_has_recovered) {
   BalancedHosts cluster;
   SimulatedMachine& machine = *cluster.get_host(0).machine;
   for (const Duration pause : {500ms, 650ms, 800ms, 950ms, 1200ms}) {

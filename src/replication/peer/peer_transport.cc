@@ -16,8 +16,8 @@ constexpr size_t kMaxPartBytes = 256 << 10;
 constexpr size_t kTicksPerPing = kTicksPerFailureTimeout / 4;
 /// The silence then lasts between 6 and 7 ticks, which leaves one for the election.
 constexpr size_t kMinFailureTicks = kTicksPerFailureTimeout - 1;
-/// A peer that has returned from a silence is overloaded. For this long it may be silent for twice
-/// as long again, which prevents election storms. See journal/design/failover-stalls.md.
+/// A peer that has returned from a silence is overloaded. For this long it may be unresponsive for
+/// twice as long again, which prevents election storms. See journal/design/failover-stalls.md.
 constexpr size_t kOverloadTicks = 10 * kTicksPerFailureTimeout;
 constexpr size_t kMaxFailureTicks = 2 * kTicksPerFailureTimeout;
 /// TCP backs off for minutes, so a connection across a partition is replaced instead.
@@ -31,7 +31,7 @@ constexpr int kOutlierMarginDivisor = 100;
 constexpr Duration kDelayUnit = std::chrono::microseconds(100);
 
 enum FrameFlag : uint8_t {
-  kHearsTarget = 1,
+  kReceivesFromTarget = 1,
   kWantsPings = 2,
   kDiskHung = 4,
   kDiskFull = 8,
@@ -65,7 +65,7 @@ struct [[gnu::packed]] PeerTransport::FrameHeader {
   uint32_t session;
   uint64_t boot_id;
   uint64_t sender;
-  uint64_t lineage;
+  uint64_t disk_generation;
   uint64_t target;
   uint64_t wal_position;
   uint64_t timestamp;
@@ -101,7 +101,7 @@ PeerTransport::PeerTransport(Environment& environment, const ReplicaHostOptions&
 std::vector<Address> PeerTransport::list_relay_addresses() const {
   std::vector<Address> addresses;
   for (const auto& [server_id, peer] : peers_) {
-    if (peer.is_heard && !peer.is_relayed) addresses.push_back(peer.address);
+    if (peer.is_inbound_alive && !peer.is_relayed) addresses.push_back(peer.address);
   }
   for (const Address& address : relay_addresses_) {
     if (address != options_.address && !std::ranges::contains(addresses, address)) {
@@ -151,7 +151,7 @@ void PeerTransport::set_health(ServerHealth health) {
   }
   health_ = health;
   for (auto& [server_id, peer] : peers_) {
-    if (peer.is_heard) open_frame(peer);
+    if (peer.is_inbound_alive) open_frame(peer);
     update_peer_state(peer);
   }
 }
@@ -189,7 +189,7 @@ void PeerTransport::send_frame(Peer& peer) {
   FrameHeader header{
       .format_version = kFrameFormatVersion,
       .flags = static_cast<uint8_t>(
-          peer.is_heard * kHearsTarget | peer.is_monitored() * kWantsPings |
+          peer.is_inbound_alive * kReceivesFromTarget | peer.is_monitored() * kWantsPings |
           health_.is_disk_hung * kDiskHung | health_.is_disk_full * kDiskFull |
           health_.is_congested * kCongested | is_ping * kPing |
           clock_.is_synchronized() * kClockSynchronized | slow_detector_.is_slow() * kSlow),
@@ -203,7 +203,7 @@ void PeerTransport::send_frame(Peer& peer) {
       .session = peer.outgoing_session,
       .boot_id = boot_id_,
       .sender = options_.server_id.value,
-      .lineage = options_.get_lineage(),
+      .disk_generation = options_.get_disk_generation(),
       .target = peer.server_id.value,
       .wal_position = wal_.get_durable_position().value,
       .timestamp = clock_.get_shared_timestamp(now).value,
@@ -255,7 +255,8 @@ void PeerTransport::handle_frame(const SharedBytes& frame) {
   }
   rpc_server_->raise_fence(header.gateway_fence);
   Peer& peer = get_or_add_peer(sender);
-  if (!admit_lineage(peer, header.lineage, is_ping ? reader.get_remaining() : "")) return;
+  if (!admit_disk_generation(peer, header.disk_generation, is_ping ? reader.get_remaining() : ""))
+    return;
   if (is_ping) {
     peer.address = reader.read_raw(reader.get_remaining().size());
     peer.has_told_address = true;
@@ -277,30 +278,33 @@ void PeerTransport::handle_frame(const SharedBytes& frame) {
 
 void PeerTransport::handle_messages(Peer& peer, const SharedBytes& frame, ByteReader reader) {
   const ServerId sender = peer.server_id;
-  clock_.extend_ceiling();
+  clock_.extend_clock_upper_bound();
   handler_.schedule_flush();
   while (!reader.is_at_end()) {
     const TabletId tablet_id{reader.read_varint()};
     const RaftMessage message = decode_message(reader, frame, received_entries_);
-    // The response lets this lineage vote, so the previous one must be refused for good.
-    if (message.kind == MessageKind::kStateRequest && !peer.durable_lineage) continue;
+    // The response lets this disk generation vote, so the previous one must be rejected for good.
+    if (message.kind == MessageKind::kStateRequest && !peer.durable_disk_generation) continue;
     if (!reader.has_failed()) handler_.handle_message(sender, tablet_id, message);
   }
   received_entries_.clear();
   if (reader.has_failed()) {
     spdlog::warn("malformed Raft frame: sender={} size={}", sender, frame.get_size());
-    peer.is_heard = false;
+    peer.is_inbound_alive = false;
     update_peer_state(peer);
   }
 }
 
-bool PeerTransport::admit_lineage(Peer& peer, uint64_t lineage, std::string_view address) {
-  // Pings are always judged, because the verdict on an unchanged lineage can change.
-  if (lineage == peer.durable_lineage && address.empty()) return true;
-  const LineageVerdict verdict = options_.admit_lineage(peer.server_id, lineage, address);
-  if (verdict == LineageVerdict::kOutdated) return false;
-  peer.durable_lineage =
-      verdict == LineageVerdict::kDurable ? std::optional(lineage) : std::nullopt;
+bool PeerTransport::admit_disk_generation(Peer& peer, uint64_t disk_generation,
+                                          std::string_view address) {
+  // Pings are always judged, because the verdict on an unchanged disk generation can change.
+  if (disk_generation == peer.durable_disk_generation && address.empty()) return true;
+  const DiskGenerationCheckResult check_result =
+      options_.admit_disk_generation(peer.server_id, disk_generation, address);
+  if (check_result == DiskGenerationCheckResult::kStale) return false;
+  peer.durable_disk_generation = check_result == DiskGenerationCheckResult::kDurable
+                                     ? std::optional(disk_generation)
+                                     : std::nullopt;
   return true;
 }
 
@@ -308,15 +312,16 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
   if (header.boot_id == peer.boot_id && header.session < peer.incoming_session) return false;
   const bool is_new_session =
       header.boot_id != peer.boot_id || header.session != peer.incoming_session;
-  const bool was_heard = std::exchange(peer.is_heard, true);
+  const bool was_inbound_alive = std::exchange(peer.is_inbound_alive, true);
   peer.boot_id = header.boot_id;
   peer.incoming_session = header.session;
-  const size_t silence = std::exchange(peer.silent_tick_count, 0);
-  if (was_heard && 2 * silence > kMinFailureTicks && silence >= peer.longest_silence) {
-    peer.longest_silence = silence;
+  const size_t idle_duration = std::exchange(peer.unresponsive_tick_count, 0);
+  if (was_inbound_alive && 2 * idle_duration > kMinFailureTicks &&
+      idle_duration >= peer.longest_idle_duration) {
+    peer.longest_idle_duration = idle_duration;
     peer.overload_tick_count = kOverloadTicks;
   }
-  peer.hears_us = (header.flags & kHearsTarget) != 0;
+  peer.is_outbound_alive = (header.flags & kReceivesFromTarget) != 0;
   peer.wants_pings = (header.flags & kWantsPings) != 0;
   const bool was_disk_full = peer.health.is_disk_full;
   peer.health = {.is_disk_hung = (header.flags & kDiskHung) != 0,
@@ -335,7 +340,7 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
   // The later parts repeat the sample of the first, and their delay says nothing about the peer.
   if (header.part_offset == 0) observe_clock_sample(peer, header);
   if (is_new_session) std::string().swap(peer.received_body);
-  if (!was_heard || !peer.hears_us) open_frame(peer);
+  if (!was_inbound_alive || !peer.is_outbound_alive) open_frame(peer);
   const bool was_up = peer.is_up;
   update_peer_state(peer);
   if (is_new_session && was_up && peer.is_up) {
@@ -363,14 +368,15 @@ void PeerTransport::observe_clock_sample(Peer& peer, const FrameHeader& header) 
 }
 
 void PeerTransport::update_peer_state(Peer& peer) {
-  const bool is_up =
-      peer.is_heard && peer.hears_us && !peer.health.is_disk_hung && !health_.is_disk_hung;
+  const bool is_up = peer.is_inbound_alive && peer.is_outbound_alive && !peer.health.is_disk_hung &&
+                     !health_.is_disk_hung;
   if (is_up == std::exchange(peer.is_up, is_up)) return;
   spdlog::debug("peer is {}: server_id={} address={}", is_up ? "up" : "down", peer.server_id,
                 peer.address);
-  // A former peer is expected to be silent. It would answer a frame, and so be up again.
-  const bool is_expected_silence = !peer.is_heard && !peer.is_monitored() && !peer.wants_pings;
-  if (!is_expected_silence) open_frame(peer);
+  // A former peer is expected to be unresponsive. It would answer a frame, and so be up again.
+  const bool is_idleness_expected =
+      !peer.is_inbound_alive && !peer.is_monitored() && !peer.wants_pings;
+  if (!is_idleness_expected) open_frame(peer);
   if (is_up) {
     ++peer.outgoing_session;
     peer.down_tick_count = 0;
@@ -379,7 +385,7 @@ void PeerTransport::update_peer_state(Peer& peer) {
     if (!peer.frame.empty()) peer.frame.resize(sizeof(FrameHeader));
     peer.omitted_payloads.clear();
     std::string().swap(peer.received_body);
-    if (!is_expected_silence) peer_failures_.Increment();
+    if (!is_idleness_expected) peer_failures_.Increment();
     handler_.handle_peer_down(peer.server_id);
   }
 }
@@ -387,7 +393,7 @@ void PeerTransport::update_peer_state(Peer& peer) {
 void PeerTransport::handle_disconnect(const Address& address) {
   for (auto& [server_id, peer] : peers_) {
     if (peer.address != address) continue;
-    peer.is_heard = false;
+    peer.is_inbound_alive = false;
     update_peer_state(peer);
   }
 }
@@ -411,24 +417,25 @@ void PeerTransport::handle_tick() {
     slow_detector_.record_tick_lag(std::max(now - previous_time - tick_period, Duration()));
   }
   for (auto& [server_id, peer] : peers_) {
-    if (peer.overload_tick_count > 0 && --peer.overload_tick_count == 0) peer.longest_silence = 0;
-    if (++peer.silent_tick_count >=
-        std::clamp(2 * peer.longest_silence, kMinFailureTicks, kMaxFailureTicks)) {
-      peer.is_heard = false;
+    if (peer.overload_tick_count > 0 && --peer.overload_tick_count == 0)
+      peer.longest_idle_duration = 0;
+    if (++peer.unresponsive_tick_count >=
+        std::clamp(2 * peer.longest_idle_duration, kMinFailureTicks, kMaxFailureTicks)) {
+      peer.is_inbound_alive = false;
     }
     update_peer_state(peer);
     if (!peer.is_up && ++peer.down_tick_count % kTicksPerReconnect == 0) {
       reconnect_peer(peer);
       // A peer that moved while this server could not hear it is found through a configuration.
-      peer.has_told_address = peer.has_told_address && peer.is_heard;
+      peer.has_told_address = peer.has_told_address && peer.is_inbound_alive;
     }
     peer.is_relayed = rpc_client_.is_relayed(peer.address);
-    const bool needs_pings = peer.is_monitored() || (peer.is_heard && peer.wants_pings);
+    const bool needs_pings = peer.is_monitored() || (peer.is_inbound_alive && peer.wants_pings);
     if ((++peer.ticks_since_send >= kTicksPerPing || is_late) && needs_pings) open_frame(peer);
   }
   std::erase_if(peers_, [&](const auto& entry) {
     const Peer& peer = entry.second;
-    if (peer.shares_group || peer.silent_tick_count <= kTicksBeforeForgetting ||
+    if (peer.shares_group || peer.unresponsive_tick_count <= kTicksBeforeForgetting ||
         !peer.frame.empty()) {
       return false;
     }

@@ -124,12 +124,12 @@ class PeerTransport {
     bool is_up = false;
     bool is_relayed = false;
     /// A frame has arrived within the failure timeout, and no connection has been reset since.
-    bool is_heard = false;
-    size_t silent_tick_count = 0;
+    bool is_inbound_alive = false;
+    size_t unresponsive_tick_count = 0;
     size_t down_tick_count = 0;
     /// In ticks, of the recent silences that ended in time. `overload_tick_count` counts down to
     /// when it is forgotten.
-    size_t longest_silence = 0;
+    size_t longest_idle_duration = 0;
     size_t overload_tick_count = 0;
     /// Of the frames from the peer, and their result at the last tick.
     DelayWindow round_trips;
@@ -137,7 +137,7 @@ class PeerTransport {
     bool is_late = false;
 
     // From the peer's latest frame.
-    bool hears_us = false;
+    bool is_outbound_alive = false;
     bool wants_pings = false;
     ServerHealth health;
     /// Its `link_delay` is the peer's `round_trip` for this server. Only the receiver of a frame
@@ -158,8 +158,8 @@ class PeerTransport {
     std::string received_body;
     size_t ticks_since_send = 0;
     uint64_t free_disk_bytes = UINT64_MAX;
-    /// That of its last frame, if ReplicaHostOptions::admit_lineage has found it durable.
-    std::optional<uint64_t> durable_lineage;
+    /// That of its last frame, if ReplicaHostOptions::admit_disk_generation has found it durable.
+    std::optional<uint64_t> durable_disk_generation;
     /// An upper bound on RpcClient::get_queued_bytes.
     size_t queued_bytes = 0;
   };
@@ -172,7 +172,7 @@ class PeerTransport {
   void handle_frame(const SharedBytes& frame);
   /// `reader` has the body of `frame`.
   void handle_messages(Peer& peer, const SharedBytes& frame, ByteReader reader);
-  bool admit_lineage(Peer& peer, uint64_t lineage, std::string_view address);
+  bool admit_disk_generation(Peer& peer, uint64_t disk_generation, std::string_view address);
   /// Returns false for a frame of an earlier session.
   bool accept_header(Peer& peer, const FrameHeader& header);
   void observe_clock_sample(Peer& peer, const FrameHeader& header);

@@ -50,7 +50,7 @@ void SlowServerDetector::handle_tick(std::span<const PeerTiming> peers) {
             wal_writes_.finish_tick()};
   limits_ = {compute_limit(peers, &ResponseTimes::round_trip),
              compute_limit(peers, &ResponseTimes::wal_write)};
-  update_verdict(peers);
+  update_check_result(peers);
 }
 
 Duration SlowServerDetector::compute_limit(std::span<const PeerTiming> peers,
@@ -67,7 +67,7 @@ bool SlowServerDetector::is_outlier(ResponseTimes times) const {
   return times.round_trip > limits_.round_trip || times.wal_write > limits_.wal_write;
 }
 
-void SlowServerDetector::update_verdict(std::span<const PeerTiming> peers) {
+void SlowServerDetector::update_check_result(std::span<const PeerTiming> peers) {
   if (is_outlier(times_)) {
     outlier_tick_count_ = std::min(outlier_tick_count_ + 1, kOutlierTickCount);
     normal_tick_count_ = 0;

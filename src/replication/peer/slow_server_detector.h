@@ -72,7 +72,7 @@ class SlowServerDetector {
 
  private:
   Duration compute_limit(std::span<const PeerTiming> peers, Duration ResponseTimes::* field) const;
-  void update_verdict(std::span<const PeerTiming> peers);
+  void update_check_result(std::span<const PeerTiming> peers);
 
   const ServerId server_id_;
   const Duration margin_;

@@ -47,7 +47,7 @@ TEST_F(SlowServerDetectorTest, occasional_stalls_do_not_make_a_server_slow) {
   }
 }
 
-TEST_F(SlowServerDetectorTest, recovery_time_doubles_with_each_relapse_and_is_then_forgotten) {
+TEST_F(SlowServerDetectorTest, recovery_time_doubles_with_each_relapse_and_is_then_purged) {
   add_peers(2);
   const auto measure_recovery = [&] {
     EXPECT_EQ(count_ticks_until_change(90ms), SlowServerDetector::kOutlierTickCount);

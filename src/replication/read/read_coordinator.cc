@@ -36,7 +36,7 @@ ReadCoordinator::PendingRead ReadCoordinator::prepare_read(
       read.replicas.push_back(replica);
       read.start_counts.push_back(replica->get_start_count());
     } else {
-      read.request.grant.refusals.push_back({tablet_id, ErrorCode::kNotFound});
+      read.request.grant.rejections.push_back({tablet_id, ErrorCode::kNotFound});
     }
   }
   return read;
@@ -106,7 +106,7 @@ VoterReport ReadCoordinator::report_voter_states(std::span<const TabletId> table
       context_.schedule_flush();
       physical_time = clock.get_physical_timestamp();
     }
-    replica->get_read_waiters()->renew_promise(*physical_time);
+    replica->get_read_waiters()->renew_closed_timestamp_limit(*physical_time);
   }
   report.timestamp = clock.get_last_timestamp();
   return report;
@@ -145,9 +145,9 @@ ReadGrant ReadCoordinator::finish_grant(PendingRead& read) {
     // While other tablets were awaited, this one may have been replaced by an older checkpoint.
     const HostedReplica& replica = *read.replicas[index];
     if ((!replica.is_running() || replica.get_start_count() != read.start_counts[index]) &&
-        !std::ranges::contains(grant.refusals, replica.get_tablet_id(),
-                               &TabletRefusal::tablet_id)) {
-      grant.refusals.push_back({replica.get_tablet_id(), ErrorCode::kNotFound});
+        !std::ranges::contains(grant.rejections, replica.get_tablet_id(),
+                               &TabletRejection::tablet_id)) {
+      grant.rejections.push_back({replica.get_tablet_id(), ErrorCode::kNotFound});
     }
   }
   return grant;

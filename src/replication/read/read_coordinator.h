@@ -37,7 +37,7 @@ class ReadCoordinator {
     uint64_t start_tick = 0;
   };
 
-  /// Looks the replicas up, and refuses the tablets that have none.
+  /// Looks the replicas up, and rejects the tablets that have none.
   PendingRead prepare_read(std::span<const TabletId> tablet_ids) const;
   /// Returns the clock, which it advances only if this server leads one of `replicas`.
   Timestamp choose_timestamp(std::span<HostedReplica* const> replicas);
@@ -45,7 +45,7 @@ class ReadCoordinator {
   /// the read need not wait for the WAL.
   Timestamp choose_committed_timestamp(std::span<HostedReplica* const> replicas);
   void start_read(PendingRead read, Duration timeout, ReadCallback on_done);
-  /// Returns the grant, with the replicas that have stopped meanwhile refused.
+  /// Returns the grant, with the replicas that have stopped meanwhile rejected.
   static ReadGrant finish_grant(PendingRead& read);
   void complete_read(Result<ReadGrant> result, ReadCallback on_done);
 

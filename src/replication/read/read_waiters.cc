@@ -8,11 +8,12 @@ namespace {
 /// After this, another replica is likely to answer sooner than this follower.
 constexpr uint64_t kMaxFollowerWaitTicks = kTicksPerFailureTimeout / 2;
 constexpr size_t kMaxWaiterCount = 100'000;
-/// Below the least lead of a ceiling. An election moves cluster time ahead by at most this much. A
-/// promise starts from physical time, so that a series of elections does not accumulate it.
-constexpr Duration kPromiseLead = ServerClock::kCeilingMargin * 2 / 5;
+/// Below the least lead of a clock upper bound. An election moves cluster time ahead by at most
+/// this much. A promise starts from physical time, so that a series of elections does not
+/// accumulate it.
+constexpr Duration kClosedTimestampLimitLead = ServerClock::kClockUpperBoundMargin * 2 / 5;
 /// Limits the rounds of a leader whose clock stands ahead of its physical time.
-constexpr Duration kMinPromiseExtension = kPromiseLead / 4;
+constexpr Duration kMinLimitExtension = kClosedTimestampLimitLead / 4;
 
 }  // namespace
 
@@ -31,11 +32,11 @@ void ReadWaiters::send_message(ServerId target, MessageKind kind, Timestamp time
       {.kind = kind, .term = group_.get_term(), .index = index, .timestamp = timestamp});
 }
 
-bool ReadWaiters::refuse_waiter(const Waiter& waiter, ErrorCode code) {
+bool ReadWaiters::reject_waiter(const Waiter& waiter, ErrorCode code) {
   if (waiter.request == nullptr) {
-    send_message(waiter.follower, MessageKind::kCloseRefusal, waiter.timestamp);
+    send_message(waiter.follower, MessageKind::kCloseRejection, waiter.timestamp);
   } else {
-    waiter.request->grant.refusals.push_back(
+    waiter.request->grant.rejections.push_back(
         {replica_.get_tablet_id(), code, replica_.get_leader_hint()});
     waiter.request->finish_tablet();
   }
@@ -52,20 +53,21 @@ void ReadWaiters::add_request(ReadRequest& request) {
 void ReadWaiters::add_waiter(Waiter waiter) {
   waiter.start_tick = context_.tick_count;
   if (waiters_.size() >= kMaxWaiterCount) {
-    refuse_waiter(waiter, ErrorCode::kReplicaLagging);
+    reject_waiter(waiter, ErrorCode::kReplicaLagging);
   } else if (!request_closure(waiter)) {
     waiters_.push_back(waiter);
   }
 }
 
-void ReadWaiters::renew_promise(Timestamp physical_time) {
-  const Timestamp requested = group_.get_requested_promise();
-  const Timestamp promise = add_duration(physical_time, kPromiseLead);
-  if (requested > add_duration(context_.clock->get_last_timestamp(), kPromiseLead / 2) ||
-      promise < add_duration(requested, kMinPromiseExtension)) {
+void ReadWaiters::renew_closed_timestamp_limit(Timestamp physical_time) {
+  const Timestamp requested = group_.get_requested_closed_timestamp_limit();
+  const Timestamp promise = add_duration(physical_time, kClosedTimestampLimitLead);
+  if (requested >
+          add_duration(context_.clock->get_last_timestamp(), kClosedTimestampLimitLead / 2) ||
+      promise < add_duration(requested, kMinLimitExtension)) {
     return;
   }
-  group_.request_promise(promise);
+  group_.request_closed_timestamp_limit(promise);
   context_.schedule_worker(owner_);
 }
 
@@ -84,10 +86,10 @@ bool ReadWaiters::request_closure(Waiter& waiter) {
     return false;
   }
   if (waiter.request == nullptr || waiter.request->needs_confirmation) {
-    return refuse_waiter(waiter, ErrorCode::kNotLeader);
+    return reject_waiter(waiter, ErrorCode::kNotLeader);
   }
   if (!group_.get_leader_id() || applier_.is_replaying()) {
-    return refuse_waiter(waiter, ErrorCode::kReplicaLagging);
+    return reject_waiter(waiter, ErrorCode::kReplicaLagging);
   }
   waiter.stage = Stage::kAwaitingLeader;
   if (requested_epoch_ != waiter.leader_epoch || requested_timestamp_ < waiter.timestamp) {
@@ -107,12 +109,13 @@ bool ReadWaiters::advance_waiter(Waiter& waiter, uint64_t confirmed_round) {
   }
   if (waiter.leader_epoch != group_.get_leader_epoch()) {
     // The timestamp was chosen or checked under the earlier leadership, so it may be stale.
-    if (needs_confirmation) return refuse_waiter(waiter, ErrorCode::kNotLeader);
+    if (needs_confirmation) return reject_waiter(waiter, ErrorCode::kNotLeader);
     return request_closure(waiter);
   }
   if (waiter.stage == Stage::kAwaitingRound) {
-    // This server is part of the majority, so its own ceiling must cover the timestamp too.
-    if (context_.clock->find_pending_ceiling(waiter.timestamp)) {
+    // This server is part of the majority, so its own clock upper bound must cover the timestamp
+    // too.
+    if (context_.clock->find_pending_clock_upper_bound(waiter.timestamp)) {
       context_.schedule_after_sync(owner_);
     } else if (waiter.round <= confirmed_round || is_promised(waiter)) {
       waiter.stage = Stage::kClosed;
@@ -162,7 +165,7 @@ void ReadWaiters::handle_message(ServerId sender, const RaftMessage& message) {
   };
   if (!is_granted) {
     std::erase_if(waiters_, [&](const Waiter& waiter) {
-      return is_answered(waiter) && refuse_waiter(waiter, ErrorCode::kReplicaLagging);
+      return is_answered(waiter) && reject_waiter(waiter, ErrorCode::kReplicaLagging);
     });
     return;
   }
@@ -177,18 +180,18 @@ void ReadWaiters::handle_tick() {
   if (group_.is_leader()) return;
   std::erase_if(waiters_, [&](const Waiter& waiter) {
     return context_.tick_count - waiter.start_tick > kMaxFollowerWaitTicks &&
-           refuse_waiter(waiter, ErrorCode::kReplicaLagging);
+           reject_waiter(waiter, ErrorCode::kReplicaLagging);
   });
 }
 
 void ReadWaiters::expire_request(const ReadRequest& request) {
   std::erase_if(waiters_, [&](const Waiter& waiter) {
-    return waiter.request == &request && refuse_waiter(waiter, ErrorCode::kTimedOut);
+    return waiter.request == &request && reject_waiter(waiter, ErrorCode::kTimedOut);
   });
 }
 
-void ReadWaiters::refuse_requests() {
-  for (const Waiter& waiter : waiters_) refuse_waiter(waiter, ErrorCode::kNotFound);
+void ReadWaiters::reject_requests() {
+  for (const Waiter& waiter : waiters_) reject_waiter(waiter, ErrorCode::kNotFound);
   waiters_.clear();
 }
 

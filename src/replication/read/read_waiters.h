@@ -25,7 +25,7 @@ struct ReadRequest {
 
 /// A timestamp T is closed at index i once no entry after i can commit at or below T. A leader
 /// whose clock has reached T closes it with one confirmation round: each acknowledgement promises a
-/// durable clock ceiling at or above T, and every later leader needs a vote, and so adopts the
+/// durable clock upper bound at or above T, and every later leader needs a vote, and so adopts the
 /// clock, of a server that acknowledged. It needs no round if a majority has promised T in advance
 /// (RaftGroup::get_promised_time). A follower asks its leader. T is safe once i is applied.
 ///
@@ -35,23 +35,23 @@ class ReadWaiters {
   ReadWaiters(HostContext& context, BatchedWorker& owner, const Replica& replica, RaftGroup& group,
               const LogApplier& applier);
 
-  /// Calls request.finish_tablet exactly once, possibly inside this call, after adding a refusal if
-  /// there is one. Requires that the clock has reached the request's timestamp.
+  /// Calls request.finish_tablet exactly once, possibly inside this call, after adding a rejection
+  /// if there is one. Requires that the clock has reached the request's timestamp.
   void add_request(ReadRequest& request);
-  /// Refuses `request` with kTimedOut if it still waits here.
+  /// Rejects `request` with kTimedOut if it still waits here.
   void expire_request(const ReadRequest& request);
-  /// Refuses everything, because the replica stops.
-  void refuse_requests();
+  /// Rejects everything, because the replica stops.
+  void reject_requests();
 
   /// Has the voters promise a timestamp ahead of `physical_time`, unless the last promise will last
   /// long enough. Requires a leader.
-  void renew_promise(Timestamp physical_time);
+  void renew_closed_timestamp_limit(Timestamp physical_time);
 
   /// Handles the kClose kinds of message.
   void handle_message(ServerId sender, const RaftMessage& message);
   /// Completes what the latest events allow.
   void process_waiters();
-  /// Refuses the requests that have waited too long on a follower.
+  /// Rejects the requests that have waited too long on a follower.
   void handle_tick();
   bool has_waiters() const { return !waiters_.empty(); }
 
@@ -75,10 +75,10 @@ class ReadWaiters {
   Timestamp get_safe_time() const;
   /// Requires a leader.
   bool is_promised(const Waiter& waiter) const;
-  /// Each returns true if the waiter has been completed or refused.
+  /// Each returns true if the waiter has been completed or rejected.
   bool request_closure(Waiter& waiter);
   bool advance_waiter(Waiter& waiter, uint64_t confirmed_round);
-  bool refuse_waiter(const Waiter& waiter, ErrorCode code);
+  bool reject_waiter(const Waiter& waiter, ErrorCode code);
   void add_waiter(Waiter waiter);
   void send_message(ServerId target, MessageKind kind, Timestamp timestamp, LogIndex index = {});
 

@@ -23,12 +23,12 @@ class SnapshotRead : public testing::Test {
     cluster_.get_simulation().run_for(2s);
   }
 
-  /// Returns "granted" or the name of the refusal.
+  /// Returns "granted" or the name of the rejection.
   std::string_view get_outcome(SimulatedHost& host, SimulatedHosts::ReadKind kind,
                                Timestamp timestamp = {}) {
     const Result<ReadGrant> grant = cluster_.run_read(host, kind, kTabletId, timestamp);
     if (!grant) return get_error_name(grant.error().code);
-    return grant->refusals.empty() ? "granted" : get_error_name(grant->refusals.front().code);
+    return grant->rejections.empty() ? "granted" : get_error_name(grant->rejections.front().code);
   }
 
   Timestamp get_acknowledged_timestamp() {
@@ -36,7 +36,7 @@ class SnapshotRead : public testing::Test {
   }
 
   /// Returns a future timestamp that the leader has granted after it was isolated.
-  Timestamp close_by_promise() {
+  Timestamp close_within_limit() {
     leader_.host->report_voter_states({&kTabletId, 1});
     cluster_.get_simulation().run_for(5ms);
     cluster_.isolate_host(leader_);
@@ -53,10 +53,11 @@ class SnapshotRead : public testing::Test {
 TEST_F(SnapshotRead, only_the_leader_confirms_and_a_follower_names_it) {
   EXPECT_EQ(get_outcome(leader_, kConfirm), "granted");
   EXPECT_EQ(get_outcome(leader_, kLatest), "granted");
-  const TabletRefusal refusal = cluster_.run_read(follower_, kConfirm, kTabletId)->refusals.at(0);
-  EXPECT_EQ(refusal.code, ErrorCode::kNotLeader);
-  EXPECT_EQ(refusal.leader_hint.address, "host0:1");
-  EXPECT_EQ(cluster_.run_read(leader_, kSafe, TabletId{9})->refusals.at(0).code,
+  const TabletRejection rejection =
+      cluster_.run_read(follower_, kConfirm, kTabletId)->rejections.at(0);
+  EXPECT_EQ(rejection.code, ErrorCode::kNotLeader);
+  EXPECT_EQ(rejection.leader_hint.address, "host0:1");
+  EXPECT_EQ(cluster_.run_read(leader_, kSafe, TabletId{9})->rejections.at(0).code,
             ErrorCode::kNotFound);
 }
 
@@ -72,7 +73,7 @@ TEST_F(SnapshotRead, a_deposed_leader_grants_nothing) {
 }
 
 TEST_F(SnapshotRead, a_later_leader_stamps_above_a_timestamp_that_was_closed_by_a_promise) {
-  const Timestamp closed = close_by_promise();
+  const Timestamp closed = close_within_limit();
   leader_.machine->kill_process();
   cluster_.get_simulation().unblock_links();
   for (SimulatedHost& host : cluster_.get_hosts()) {
@@ -84,7 +85,7 @@ TEST_F(SnapshotRead, a_later_leader_stamps_above_a_timestamp_that_was_closed_by_
 }
 
 TEST_F(SnapshotRead, a_promise_survives_power_loss_and_clocks_that_jump_back) {
-  const Timestamp closed = close_by_promise();
+  const Timestamp closed = close_within_limit();
   for (SimulatedHost& host : cluster_.get_hosts()) {
     host.machine->cut_power();
     host.machine->set_wall_clock_offset(-1h);
@@ -118,11 +119,11 @@ TEST_F(SnapshotRead, a_voter_abstains_while_its_last_configuration_is_not_commit
   EXPECT_EQ(get_voter_count(), 2);
 }
 
-TEST_F(SnapshotRead, a_voter_abstains_below_its_vote_floor) {
+TEST_F(SnapshotRead, a_voter_abstains_below_its_min_candidate_entry_id) {
   follower_.machine->kill_process();
   ASSERT_TRUE(cluster_.write_value(kTabletId));
   check_ok(cluster_.start_host(follower_));
-  follower_.host->begin_verification(/*is_refuted=*/false, [] {});
+  follower_.host->begin_verification(/*has_lost_writes=*/false, [] {});
   // The leader sends no entries to a full server.
   follower_.host->set_storage_full(true);
   const auto get_voter_count = [&] {
@@ -140,11 +141,11 @@ TEST_F(SnapshotRead, a_read_of_the_latest_snapshot_does_not_wait_for_uncommitted
   for (SimulatedHost& host : cluster_.get_hosts()) host.machine->set_disk_hung(true);
   check_ok(cluster_.start_write(leader_, kTabletId));
   const ReadGrant grant = *cluster_.run_read(leader_, kLatest, kTabletId);
-  EXPECT_TRUE(grant.refusals.empty());
+  EXPECT_TRUE(grant.rejections.empty());
   EXPECT_GE(grant.timestamp, get_acknowledged_timestamp());
 }
 
-TEST_F(SnapshotRead, a_timestamp_far_in_the_future_is_refused_and_not_adopted) {
+TEST_F(SnapshotRead, a_timestamp_far_in_the_future_is_rejected_and_not_adopted) {
   const Timestamp future = add_duration(leader_.host->read_clock(), 1h);
   EXPECT_EQ(get_outcome(leader_, kSafe, future), "INVALID_ARGUMENT");
   EXPECT_EQ(get_outcome(follower_, kSafe, future), "INVALID_ARGUMENT");
@@ -184,13 +185,13 @@ TEST_F(SnapshotRead, a_closed_timestamp_survives_power_loss_and_clocks_that_jump
   }
 }
 
-TEST_F(SnapshotRead, a_follower_acknowledges_no_round_above_its_durable_ceiling) {
+TEST_F(SnapshotRead, a_follower_acknowledges_no_round_above_its_durable_clock_upper_bound) {
   follower_.machine->set_disk_hung(true);
   cluster_.get_host(2).machine->set_disk_hung(true);
   EXPECT_EQ(get_outcome(leader_, kConfirm), "TIMED_OUT");
 }
 
-TEST_F(SnapshotRead, a_leader_grants_nothing_above_its_durable_ceiling) {
+TEST_F(SnapshotRead, a_leader_grants_nothing_above_its_durable_clock_upper_bound) {
   leader_.machine->set_disk_hung(true);
   EXPECT_EQ(get_outcome(leader_, kConfirm), "TIMED_OUT");
 }
@@ -245,7 +246,7 @@ TEST_F(SnapshotRead, a_timestamp_that_was_closed_on_full_disks_survives_power_lo
   SimulatedHost& leader = cluster_.wait_for_leader(kTabletId);
   const WalPosition position = leader.host->get_wal_position();
   const ReadGrant grant = check_ok(cluster_.run_read(leader, kLatest, kTabletId));
-  ASSERT_TRUE(grant.refusals.empty());
+  ASSERT_TRUE(grant.rejections.empty());
   EXPECT_EQ(leader.host->get_wal_position(), position);
   for (SimulatedHost& host : cluster_.get_hosts()) {
     host.machine->cut_power();

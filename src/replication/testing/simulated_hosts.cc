@@ -191,7 +191,8 @@ void SimulatedHosts::start_read(SimulatedHost& host, ReadKind kind,
   auto check_grant = [this, &host, kind, acknowledged = std::move(acknowledged),
                       on_done = std::move(on_done)](Result<ReadGrant> grant) mutable {
     for (const auto& [tablet_id, acknowledged_timestamp] : acknowledged) {
-      if (!grant || std::ranges::contains(grant->refusals, tablet_id, &TabletRefusal::tablet_id)) {
+      if (!grant ||
+          std::ranges::contains(grant->rejections, tablet_id, &TabletRejection::tablet_id)) {
         continue;
       }
       if (kind != ReadKind::kSafe) {

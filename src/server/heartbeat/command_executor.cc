@@ -36,7 +36,7 @@ void CommandExecutor::raise_fence(const SharedBytes& bytes, RpcResponder respond
 }
 
 void CommandExecutor::execute_commands(pb::ExecuteCommandsRequest request) {
-  core_.get_witness().observe_catalog_version(request.catalog_version());
+  core_.get_stale_disk_detector().observe_catalog_version(request.catalog_version());
   // New tablets must stamp their writes above those of the tablets that they replace or extend.
   core_.get_host().observe_server_timestamp({request.timestamp()});
   std::vector<SharedTable> tables;
@@ -68,16 +68,17 @@ Result<void> CommandExecutor::execute_command(std::span<const SharedTable> table
     case pb::TabletCommand::kChangeMembership: {
       ASSIGN_OR_RETURN(const auto change, convert_from_message(command.change_membership()));
       ASSIGN_OR_RETURN(Replica * leader, find_leader(tablet_id));
-      if (command.change_membership().has_promote_learner()) core_.get_witness().share_lineages();
+      if (command.change_membership().has_promote_learner())
+        core_.get_stale_disk_detector().share_disk_generations();
       leader->change_configuration(change, make_completion(tablet_id));
       return {};
     }
-    case pb::TabletCommand::kForceSoleVoter:
-      for (const uint64_t server_id : command.force_sole_voter().abandoned_server_ids()) {
-        core_.get_witness().refuse_server({server_id});
+    case pb::TabletCommand::kForceSingleVoter:
+      for (const uint64_t server_id : command.force_single_voter().abandoned_server_ids()) {
+        core_.get_stale_disk_detector().reject_server({server_id});
       }
-      core_.get_host().force_sole_voter(tablet_id, {command.force_sole_voter().expected_index()},
-                                        make_completion(tablet_id));
+      core_.get_host().force_single_voter(
+          tablet_id, {command.force_single_voter().expected_index()}, make_completion(tablet_id));
       return {};
     default:
       return make_error(ErrorCode::kUnsupported, "unknown command");

@@ -22,12 +22,14 @@ pb::ContactResponse ContactLog::record_contact(const pb::ContactRequest& request
   for (const Address& address : request.suspected_addresses()) {
     const auto found = contacts_.find(address);
     const Contact contact = found == contacts_.end() ? earlier_contact_ : found->second;
-    const bool is_silent = now - contact.time >= kWriteLeaseDuration;
-    if (is_silent) {
-      response.add_silent_addresses(address);
-      response.set_silent_timestamp(std::max(response.silent_timestamp(), contact.timestamp));
+    const bool is_unresponsive = now - contact.time >= kWriteLeaseDuration;
+    if (is_unresponsive) {
+      response.add_unresponsive_addresses(address);
+      response.set_unresponsive_timestamp(
+          std::max(response.unresponsive_timestamp(), contact.timestamp));
     }
-    if (found == contacts_.end() && (!is_silent || is_incomplete)) response.set_abstains(true);
+    if (found == contacts_.end() && (!is_unresponsive || is_incomplete))
+      response.set_abstains(true);
   }
   return response;
 }

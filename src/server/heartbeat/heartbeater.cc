@@ -89,9 +89,9 @@ void Heartbeater::send_heartbeat() {
   request.set_sequence(++sequence_);
   request.set_durable_wal_position(host.get_wal_position().value);
   request.set_timestamp(host.get_last_timestamp().value);
-  request.set_catalog_version(core_.get_witness().get_catalog_version());
-  request.set_recovery_count(core_.get_witness().get_recovery_count());
-  *request.mutable_master_positions() = core_.get_witness().get_master_positions();
+  request.set_catalog_version(core_.get_stale_disk_detector().get_catalog_version());
+  request.set_recovery_count(core_.get_stale_disk_detector().get_recovery_count());
+  *request.mutable_master_positions() = core_.get_stale_disk_detector().get_master_positions();
   request.set_gateway_fence(fence_file_.get_durable_fence());
   request.set_is_full_report(std::exchange(needs_full_report_, false));
   if (request.is_full_report()) {
@@ -123,9 +123,9 @@ void Heartbeater::send_heartbeat() {
                                   .get_file_system()
                                   .get_free_bytes(core_.get_options().data_directory)
                                   .value_or(UINT64_MAX);
-  request.set_refuses_replicas(free_bytes <
+  request.set_rejects_replicas(free_bytes <
                                (host.is_disk_full() ? kMinFreeBytes : kMinUsableBytes));
-  request.set_refuses_entries(host.is_disk_full());
+  request.set_rejects_entries(host.is_disk_full());
   request.set_retired_id_count(retired_id_count_);
   request.mutable_open_scans()->Add(service_.get_open_scans().begin(),
                                     service_.get_open_scans().end());
@@ -175,8 +175,8 @@ void Heartbeater::add_peers(pb::HeartbeatRequest& request) const {
     report.set_server_id(peer.server_id.value);
     report.set_is_up(peer.is_alive);
     report.set_is_relayed(peer.is_relayed);
-    report.set_wal_position(
-        std::max(peer.wal_position.value, core_.get_witness().get_wal_position(peer.server_id)));
+    report.set_wal_position(std::max(
+        peer.wal_position.value, core_.get_stale_disk_detector().get_wal_position(peer.server_id)));
   }
 }
 
@@ -215,7 +215,7 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
 
   core_.get_host().observe_server_timestamp({response->timestamp()});
   fence_file_.raise_fence(response->gateway_fence());
-  Witness& witness = core_.get_witness();
+  StaleDiskDetector& witness = core_.get_stale_disk_detector();
   witness.observe_catalog_version(response->catalog_version());
   witness.set_recovery_count(response->recovery_count());
   witness.observe_master_positions(response->master_positions());

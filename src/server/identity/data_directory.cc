@@ -61,7 +61,7 @@ Result<DataDirectory> DataDirectory::open_directory(Environment& environment, st
     RETURN_IF_ERROR(directory.begin_incarnation());
   } else {
     // The last process may have ended before its token was durable. If witnesses learned a token
-    // that a power loss then removed, they would refuse the next one.
+    // that a power loss then removed, they would reject the next one.
     RETURN_IF_ERROR(directory.save_identity());
   }
   ASSIGN_OR_RETURN(const auto suspect_paths,
@@ -90,7 +90,7 @@ Result<void> DataDirectory::load_identity(pb::ServerIdentity::Role role) {
   } else if (stored.error().code != ErrorCode::kNotFound) {
     return add_context(stored.error(), "open data directory");
   }
-  // The catalog may be the only one. If other masters exist, they refuse the claim.
+  // The catalog may be the only one. If other masters exist, they reject the claim.
   ServerId server_id;
   if (role == pb::ServerIdentity::ROLE_MASTER) {
     ASSIGN_OR_RETURN(server_id, find_catalog_owner());
@@ -149,9 +149,9 @@ Result<void> DataDirectory::replace_identity() {
   identity_.set_server_id(draw_nonzero_id(environment_->get_random()));
   identity_.set_incarnation(0);
   identity_.clear_verification_horizon();
-  identity_.clear_refutation_horizon();
-  identity_.clear_is_refuted();
-  identity_.clear_lineage();
+  identity_.clear_lost_write_horizon();
+  identity_.clear_has_lost_writes();
+  identity_.clear_disk_generation();
   identity_.clear_is_recovery_pending();
   has_suspect_data_ = true;
   return begin_incarnation();

@@ -28,17 +28,17 @@ DiskVerifier::DiskVerifier(Environment& environment, DataDirectory& directory, R
       host_(host),
       boot_record_(std::move(boot_record)) {}
 
-Result<void> DiskVerifier::save_refutation() {
+Result<void> DiskVerifier::save_lost_writes() {
   if (host_.get_wal_position().value >= boot_record_->wal_position) return {};
   spdlog::error("the disk has lost writes since this machine's boot: wal_position={} expected={}",
                 host_.get_wal_position(), boot_record_->wal_position.load());
   return directory_.update_identity(
-      [](pb::ServerIdentity& stored) { stored.set_is_refuted(true); });
+      [](pb::ServerIdentity& stored) { stored.set_has_lost_writes(true); });
 }
 
 bool DiskVerifier::is_disk_current() const {
   if (directory_.is_identity_new()) return true;
-  if (directory_.get_identity().is_refuted()) return false;
+  if (directory_.get_identity().has_lost_writes()) return false;
   const uint64_t token = directory_.get_identity().boot_token();
   return token != 0 && (token == boot_record_->token || token == boot_record_->previous_token) &&
          host_.get_wal_position().value >= boot_record_->wal_position;
@@ -58,18 +58,19 @@ Result<void> DiskVerifier::start_verification(RpcServer& rpc_server, const Addre
     stored.set_last_path(directory_.get_path());
     stored.set_last_address(address);
     if (is_current) return;
-    stored.set_lineage(make_next_lineage(stored.lineage(), token));
+    stored.set_disk_generation(make_next_disk_generation(stored.disk_generation(), token));
     stored.set_verification_horizon(kUnknownHorizon.value);
-    if (stored.is_refuted()) stored.set_refutation_horizon(kUnknownHorizon.value);
+    if (stored.has_lost_writes()) stored.set_lost_write_horizon(kUnknownHorizon.value);
   }));
   boot_record_->previous_token = 0;
 
-  // On a full disk the ceiling advances while the WAL position does not, so an image can lack it.
-  host_.observe_server_timestamp({boot_record_->clock_ceiling});
+  // On a full disk the clock upper bound advances while the WAL position does not, so an image can
+  // lack it.
+  host_.observe_server_timestamp({boot_record_->clock_upper_bound});
   apply_horizons();
   if (!is_current) {
     spdlog::info("no boot record shows that the disk is current: asking the other voters");
-    host_.begin_verification(identity.is_refuted(),
+    host_.begin_verification(identity.has_lost_writes(),
                              [this, token] { handle_durable_verification_start(token); });
   }
   register_trust_handler(rpc_server, std::bind_front(&DiskVerifier::handle_trust_request, this));
@@ -79,17 +80,17 @@ Result<void> DiskVerifier::start_verification(RpcServer& rpc_server, const Addre
 
 void DiskVerifier::handle_durable_verification_start(uint64_t token) {
   boot_record_->token = token;
-  if (!directory_.get_identity().is_refuted()) return;
+  if (!directory_.get_identity().has_lost_writes()) return;
   // After a failure, the next start refutes the replicas again.
-  const Result<void> saved =
-      directory_.update_identity([](pb::ServerIdentity& stored) { stored.clear_is_refuted(); });
+  const Result<void> saved = directory_.update_identity(
+      [](pb::ServerIdentity& stored) { stored.clear_has_lost_writes(); });
   if (!saved) spdlog::warn("cannot save the identity: {}", saved.error());
 }
 
 void DiskVerifier::apply_horizons() {
   const pb::ServerIdentity& identity = directory_.get_identity();
   host_.set_verification_horizon({identity.verification_horizon()},
-                                 {identity.refutation_horizon()});
+                                 {identity.lost_write_horizon()});
 }
 
 bool DiskVerifier::has_finished() {
@@ -101,7 +102,7 @@ void DiskVerifier::lower_horizon(TabletId next_tablet_id) {
   // The higher horizon that a failure leaves on the disk is safe.
   const Result<void> saved = directory_.update_identity([&](pb::ServerIdentity& stored) {
     stored.set_verification_horizon(next_tablet_id.value);
-    stored.set_refutation_horizon(std::min(stored.refutation_horizon(), next_tablet_id.value));
+    stored.set_lost_write_horizon(std::min(stored.lost_write_horizon(), next_tablet_id.value));
   });
   apply_horizons();
   if (!saved) spdlog::warn("cannot save the verification horizon: {}", saved.error());

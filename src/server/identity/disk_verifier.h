@@ -21,7 +21,7 @@ class DiskVerifier {
 
   /// Saves in the identity that the disk is refuted, if it is, before a reboot or this process can
   /// erase the evidence. Requires that the host is passive. Blocks.
-  Result<void> save_refutation();
+  Result<void> save_lost_writes();
   /// True if the identity is new, or the boot record shows that the disk is current. Requires that
   /// the host is passive.
   bool is_disk_current() const;
@@ -36,8 +36,10 @@ class DiskVerifier {
   bool has_finished();
   /// Implements ReplicaHostOptions::on_wal_write.
   void record_wal_position(WalPosition position) { boot_record_->wal_position = position.value; }
-  /// Implements ReplicaHostOptions::on_ceiling_write.
-  void record_ceiling(Timestamp ceiling) { boot_record_->clock_ceiling = ceiling.value; }
+  /// Implements ReplicaHostOptions::on_clock_upper_bound_write.
+  void record_clock_upper_bound(Timestamp clock_upper_bound) {
+    boot_record_->clock_upper_bound = clock_upper_bound.value;
+  }
   /// Records that no tablet from `next_tablet_id` on existed when this process started.
   void lower_horizon(TabletId next_tablet_id);
 

@@ -14,11 +14,11 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr RpcMethod kCheckClaimMethod{251};
-/// A one-way pb::IncarnationClaim with the recipient's ID and its refused lineage.
-constexpr RpcMethod kRefuseLineageMethod{253};
-/// A one-way pb::WitnessState whose claims have only IDs and lineages.
-constexpr RpcMethod kShareLineagesMethod{254};
-constexpr uint32_t kWitnessFormatVersion = 1;
+/// A one-way pb::DiskStateReport with the recipient's ID and its rejected disk generation.
+constexpr RpcMethod kRejectDiskGenerationMethod{253};
+/// A one-way pb::WitnessState whose claims have only IDs and disk generations.
+constexpr RpcMethod kShareDiskGenerationsMethod{254};
+constexpr uint32_t kDetectorFileFormatVersion = 1;
 constexpr Duration kSaveInterval = 2s;
 constexpr Duration kGracePeriod = 1s;
 constexpr Duration kClaimTimeout = 5s;
@@ -26,27 +26,27 @@ constexpr Duration kRetryDelay = 20ms;
 
 }  // namespace
 
-bool is_claim_outdated(const pb::IncarnationClaim& known, const pb::IncarnationClaim& claim) {
+bool is_claim_stale(const pb::DiskStateReport& known, const pb::DiskStateReport& claim) {
   return claim.wal_position() < known.wal_position() || claim.incarnation() < known.incarnation() ||
          (claim.incarnation() == known.incarnation() && claim.token() != known.token()) ||
-         is_lineage_outdated(known.lineage(), claim.lineage());
+         is_disk_generation_stale(known.disk_generation(), claim.disk_generation());
 }
 
-Witness::Witness(Environment& environment, RpcServer& rpc_server, std::string path,
-                 Callbacks callbacks)
+StaleDiskDetector::StaleDiskDetector(Environment& environment, RpcServer& rpc_server,
+                                     std::string path, Callbacks callbacks)
     : environment_(environment),
       path_(std::move(path)),
       callbacks_(std::move(callbacks)),
       rpc_client_(environment) {
   const Result<pb::WitnessState> state =
-      read_reserved_metadata_file(environment.get_file_system(), path_, kWitnessFormatVersion)
+      read_reserved_metadata_file(environment.get_file_system(), path_, kDetectorFileFormatVersion)
           .and_then(parse_message<pb::WitnessState>);
   if (state) {
-    for (const pb::IncarnationClaim& claim : state->claims()) {
+    for (const pb::DiskStateReport& claim : state->claims()) {
       claims_[ServerId{claim.server_id()}] = claim;
     }
     has_loaded_state_ = true;
-    record_durable_lineages(*state);
+    record_durable_disk_generations(*state);
     catalog_version_ = state->catalog_version();
     recovery_count_ = state->recovery_count();
     master_positions_ = state->master_positions();
@@ -62,106 +62,116 @@ Witness::Witness(Environment& environment, RpcServer& rpc_server, std::string pa
     spdlog::warn("discarding the witness state: {}", state.error());
   }
   rpc_server.register_handler(kCheckClaimMethod, PeerRole::kServer,
-                              std::bind_front(&Witness::handle_claim, this));
-  rpc_server.register_handler(kRefuseLineageMethod, PeerRole::kServer,
-                              std::bind_front(&Witness::handle_lineage_refusal, this));
-  rpc_server.register_handler(kShareLineagesMethod, PeerRole::kServer,
-                              std::bind_front(&Witness::handle_shared_lineages, this));
+                              std::bind_front(&StaleDiskDetector::handle_claim, this));
+  rpc_server.register_handler(
+      kRejectDiskGenerationMethod, PeerRole::kServer,
+      std::bind_front(&StaleDiskDetector::handle_disk_generation_rejection, this));
+  rpc_server.register_handler(
+      kShareDiskGenerationsMethod, PeerRole::kServer,
+      std::bind_front(&StaleDiskDetector::handle_shared_disk_generations, this));
   rpc_server.register_handler(kRecordMasterPositionsMethod, PeerRole::kServer,
-                              std::bind_front(&Witness::handle_master_positions, this));
-  // The first save creates the reserve file, without which a full disk could store no lineage.
+                              std::bind_front(&StaleDiskDetector::handle_master_positions, this));
+  // The first save creates the reserve file, without which a full disk could store no disk
+  // generation.
   is_dirty_ = !state;
   environment_.get_loop().start_timer(state ? kSaveInterval : Duration(),
                                       [this] { run_periodic_save(); });
 }
 
-LineageVerdict Witness::admit_lineage(ServerId server_id, uint64_t lineage,
-                                      std::string_view address) {
-  pb::IncarnationClaim& known = claims_[server_id];
+DiskGenerationCheckResult StaleDiskDetector::admit_disk_generation(ServerId server_id,
+                                                                   uint64_t disk_generation,
+                                                                   std::string_view address) {
+  pb::DiskStateReport& known = claims_[server_id];
   known.set_server_id(server_id.value);
-  if (is_lineage_outdated(known.lineage(), lineage)) {
+  if (is_disk_generation_stale(known.disk_generation(), disk_generation)) {
     if (!address.empty()) {
-      pb::IncarnationClaim refused = known;
-      refused.set_lineage(lineage);
-      rpc_client_.send_message(Address(address), kRefuseLineageMethod, refused.SerializeAsString());
+      pb::DiskStateReport rejected = known;
+      rejected.set_disk_generation(disk_generation);
+      rpc_client_.send_message(Address(address), kRejectDiskGenerationMethod,
+                               rejected.SerializeAsString());
     }
-    return LineageVerdict::kOutdated;
+    return DiskGenerationCheckResult::kStale;
   }
-  if (durable_lineages_[server_id] == lineage) return LineageVerdict::kDurable;
-  if (known.lineage() != lineage) {
-    known.set_lineage(lineage);
+  if (durable_disk_generations_[server_id] == disk_generation)
+    return DiskGenerationCheckResult::kDurable;
+  if (known.disk_generation() != disk_generation) {
+    known.set_disk_generation(disk_generation);
     is_dirty_ = true;
     start_save();
   }
-  return LineageVerdict::kNotDurable;
+  return DiskGenerationCheckResult::kNotDurable;
 }
 
-void Witness::handle_lineage_refusal(const SharedBytes& claim_bytes, const RpcResponder&) const {
-  const auto claim = parse_message<pb::IncarnationClaim>(claim_bytes.get_view());
+void StaleDiskDetector::handle_disk_generation_rejection(const SharedBytes& claim_bytes,
+                                                         const RpcResponder&) const {
+  const auto claim = parse_message<pb::DiskStateReport>(claim_bytes.get_view());
   const pb::ServerIdentity& identity = callbacks_.get_identity();
   if (claim && claim->server_id() == identity.server_id() &&
-      claim->lineage() == identity.lineage() && identity.is_incarnation_accepted()) {
-    callbacks_.on_lineage_refusal();
+      claim->disk_generation() == identity.disk_generation() &&
+      identity.is_incarnation_accepted()) {
+    callbacks_.on_disk_generation_rejection();
   }
 }
 
-void Witness::share_lineages() {
+void StaleDiskDetector::share_disk_generations() {
   const std::vector<PeerStatus> peers = callbacks_.get_peers();
   pb::WitnessState shared;
   for (const PeerStatus& peer : peers) {
-    const auto known = durable_lineages_.find(peer.server_id);
-    if (peer.is_alive || !peer.shares_group || known == durable_lineages_.end() ||
+    const auto known = durable_disk_generations_.find(peer.server_id);
+    if (peer.is_alive || !peer.shares_group || known == durable_disk_generations_.end() ||
         known->second == 0) {
       continue;
     }
-    pb::IncarnationClaim& claim = *shared.add_claims();
+    pb::DiskStateReport& claim = *shared.add_claims();
     claim.set_server_id(peer.server_id.value);
-    claim.set_lineage(known->second);
+    claim.set_disk_generation(known->second);
   }
   if (shared.claims().empty()) return;
   for (const PeerStatus& peer : peers) {
     if (peer.is_alive && peer.shares_group) {
-      rpc_client_.send_message(peer.address, kShareLineagesMethod, shared.SerializeAsString());
+      rpc_client_.send_message(peer.address, kShareDiskGenerationsMethod,
+                               shared.SerializeAsString());
     }
   }
 }
 
-void Witness::handle_shared_lineages(const SharedBytes& state_bytes, const RpcResponder&) {
+void StaleDiskDetector::handle_shared_disk_generations(const SharedBytes& state_bytes,
+                                                       const RpcResponder&) {
   const auto shared = parse_message<pb::WitnessState>(state_bytes.get_view());
   if (!shared) return;
-  for (const pb::IncarnationClaim& claim : shared->claims()) {
-    admit_lineage({claim.server_id()}, claim.lineage(), {});
+  for (const pb::DiskStateReport& claim : shared->claims()) {
+    admit_disk_generation({claim.server_id()}, claim.disk_generation(), {});
   }
 }
 
-void Witness::record_durable_lineages(const pb::WitnessState& state) {
-  for (const pb::IncarnationClaim& claim : state.claims()) {
-    durable_lineages_[ServerId{claim.server_id()}] = claim.lineage();
+void StaleDiskDetector::record_durable_disk_generations(const pb::WitnessState& state) {
+  for (const pb::DiskStateReport& claim : state.claims()) {
+    durable_disk_generations_[ServerId{claim.server_id()}] = claim.disk_generation();
   }
 }
 
-void Witness::observe_catalog_version(uint64_t catalog_version) {
+void StaleDiskDetector::observe_catalog_version(uint64_t catalog_version) {
   if (catalog_version <= catalog_version_) return;
   catalog_version_ = catalog_version;
   is_dirty_ = true;
 }
 
-void Witness::set_recovery_count(uint64_t recovery_count) {
+void StaleDiskDetector::set_recovery_count(uint64_t recovery_count) {
   if (std::exchange(recovery_count_, recovery_count) == recovery_count) return;
   is_dirty_ = is_save_urgent_ = true;
   start_save();
 }
 
-void Witness::set_master_addresses(std::vector<Address> addresses) {
+void StaleDiskDetector::set_master_addresses(std::vector<Address> addresses) {
   if (addresses == master_addresses_) return;
   master_addresses_ = std::move(addresses);
   is_dirty_ = true;
 }
 
-void Witness::observe_master_positions(ClaimList positions) {
-  for (pb::IncarnationClaim& position : positions) {
-    const auto known = std::ranges::find(master_positions_, position.server_id(),
-                                         &pb::IncarnationClaim::server_id);
+void StaleDiskDetector::observe_master_positions(ClaimList positions) {
+  for (pb::DiskStateReport& position : positions) {
+    const auto known =
+        std::ranges::find(master_positions_, position.server_id(), &pb::DiskStateReport::server_id);
     if (known == master_positions_.end() || known->wal_position() < position.wal_position()) {
       is_dirty_ = true;
     } else {
@@ -171,21 +181,22 @@ void Witness::observe_master_positions(ClaimList positions) {
   master_positions_ = std::move(positions);
 }
 
-void Witness::set_tablet_servers(std::map<ServerId, Address> tablet_servers) {
+void StaleDiskDetector::set_tablet_servers(std::map<ServerId, Address> tablet_servers) {
   if (tablet_servers == tablet_servers_) return;
   tablet_servers_ = std::move(tablet_servers);
   is_dirty_ = is_save_urgent_ = true;
   start_save();
 }
 
-void Witness::set_lost_server_ids(std::vector<uint64_t> server_ids) {
+void StaleDiskDetector::set_lost_server_ids(std::vector<uint64_t> server_ids) {
   if (server_ids == lost_server_ids_) return;
   lost_server_ids_ = std::move(server_ids);
   is_dirty_ = is_save_urgent_ = true;
   start_save();
 }
 
-void Witness::handle_master_positions(const SharedBytes& request_bytes, RpcResponder responder) {
+void StaleDiskDetector::handle_master_positions(const SharedBytes& request_bytes,
+                                                RpcResponder responder) {
   const auto request = parse_message<pb::RecordMasterPositionsRequest>(request_bytes.get_view());
   if (!request) return responder.send_error(request.error());
   if (request->cluster_id() != callbacks_.get_identity().cluster_id()) {
@@ -198,11 +209,11 @@ void Witness::handle_master_positions(const SharedBytes& request_bytes, RpcRespo
   start_save();
 }
 
-void Witness::handle_claim(const SharedBytes& request_bytes, RpcResponder responder) {
+void StaleDiskDetector::handle_claim(const SharedBytes& request_bytes, RpcResponder responder) {
   const auto request = parse_message<pb::CheckClaimRequest>(request_bytes.get_view());
   if (!request) return responder.send_error(request.error());
   collect_peer_positions();
-  pb::IncarnationClaim& known = claims_[ServerId{request->claim().server_id()}];
+  pb::DiskStateReport& known = claims_[ServerId{request->claim().server_id()}];
   pb::CheckClaimResponse response;
   const pb::ServerIdentity& identity = callbacks_.get_identity();
   response.set_cluster_id(identity.cluster_id());
@@ -211,12 +222,12 @@ void Witness::handle_claim(const SharedBytes& request_bytes, RpcResponder respon
   const bool is_own_copy =
       response.has_started() && request->claim().server_id() == identity.server_id();
   // Two copies of a directory claim the same incarnation. The catalog chooses between those of a
-  // tablet server: peers that each kept the first token could refuse both.
+  // tablet server: peers that each kept the first token could reject both.
   if (identity.role() == pb::ServerIdentity::ROLE_TABLET_SERVER) {
     known.set_token(request->claim().token());
   }
-  response.set_is_disk_outdated(is_own_copy || is_claim_outdated(known, request->claim()));
-  if (response.is_disk_outdated()) return responder.send_response(response.SerializeAsString());
+  response.set_is_disk_stale(is_own_copy || is_claim_stale(known, request->claim()));
+  if (response.is_disk_stale()) return responder.send_response(response.SerializeAsString());
   // Storing the claim of a copy would outdate the next start of its running original.
   if (std::ranges::any_of(callbacks_.get_peers(), [&](const PeerStatus& peer) {
         return peer.is_alive && peer.server_id.value == request->claim().server_id();
@@ -233,14 +244,14 @@ void Witness::handle_claim(const SharedBytes& request_bytes, RpcResponder respon
   start_save();
 }
 
-uint64_t Witness::get_wal_position(ServerId server_id) const {
+uint64_t StaleDiskDetector::get_wal_position(ServerId server_id) const {
   const auto known = claims_.find(server_id);
   return known == claims_.end() ? 0 : known->second.wal_position();
 }
 
-void Witness::collect_peer_positions() {
+void StaleDiskDetector::collect_peer_positions() {
   for (const PeerStatus& peer : callbacks_.get_peers()) {
-    pb::IncarnationClaim& known = claims_[peer.server_id];
+    pb::DiskStateReport& known = claims_[peer.server_id];
     known.set_server_id(peer.server_id.value);
     if (peer.wal_position.value <= known.wal_position()) continue;
     known.set_wal_position(peer.wal_position.value);
@@ -248,14 +259,14 @@ void Witness::collect_peer_positions() {
   }
 }
 
-void Witness::run_periodic_save() {
+void StaleDiskDetector::run_periodic_save() {
   collect_peer_positions();
-  share_lineages();
+  share_disk_generations();
   start_save();
   environment_.get_loop().start_timer(kSaveInterval, [this] { run_periodic_save(); });
 }
 
-void Witness::start_save() {
+void StaleDiskDetector::start_save() {
   if (is_saving_ || !is_dirty_) return;
   is_saving_ = true;
   is_dirty_ = is_save_urgent_ = false;
@@ -275,17 +286,17 @@ void Witness::start_save() {
   state.mutable_lost_server_ids()->Add(lost_server_ids_.begin(), lost_server_ids_.end());
   auto finish_save =
       [this, state, responses = std::exchange(pending_responses_, {})](const Result<void>& saved) {
-        if (saved) record_durable_lineages(state);
+        if (saved) record_durable_disk_generations(state);
         is_saving_ = false;
         is_dirty_ |= !saved;
         for (const auto& [responder, response] : responses) {
           saved ? responder.send_response(response) : responder.send_error(saved.error());
         }
-        const auto has_unsaved_lineage = [&](const auto& entry) {
-          return entry.second.lineage() != durable_lineages_[entry.first];
+        const auto has_unsaved_disk_generation = [&](const auto& entry) {
+          return entry.second.disk_generation() != durable_disk_generations_[entry.first];
         };
         if (!pending_responses_.empty() || is_save_urgent_ ||
-            (saved && std::ranges::any_of(claims_, has_unsaved_lineage))) {
+            (saved && std::ranges::any_of(claims_, has_unsaved_disk_generation))) {
           start_save();
         }
       };
@@ -293,7 +304,7 @@ void Witness::start_save() {
       priority,
       [this, contents = state.SerializeAsString(), finish_save = std::move(finish_save)]() mutable {
         Result<void> saved = write_reserved_metadata_file(environment_.get_file_system(), path_,
-                                                          kWitnessFormatVersion, contents);
+                                                          kDetectorFileFormatVersion, contents);
         environment_.get_loop().post_task(std::bind_front(std::move(finish_save), saved));
       });
 }
@@ -344,8 +355,8 @@ void WitnessPoll::handle_response(size_t index, Result<SharedBytes> response_byt
   const ClusterId cluster_id{response->cluster_id()};
   if (cluster_id && claimed_cluster_id_ && cluster_id != claimed_cluster_id_) {
     ++foreign_count_;
-  } else if (response->is_disk_outdated()) {
-    is_disk_outdated_ = true;
+  } else if (response->is_disk_stale()) {
+    is_disk_stale_ = true;
   } else {
     ++acceptance_count_;
     started_count_ += response->has_started();

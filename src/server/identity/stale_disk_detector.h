@@ -1,7 +1,7 @@
 // Detection of old disks. A server that was restored from an image has the right identity and has
 // forgotten acknowledgements and votes, so before it joins its Raft groups it presents a claim (its
 // incarnation and WAL position) to servers that remember what it reported earlier. A witness can
-// refuse a claim, but its acceptance is no proof: see disk_verifier.h.
+// reject a claim, but its acceptance is no proof: see disk_verifier.h.
 //
 // Thread ownership: everything here belongs to the event loop.
 #pragma once
@@ -18,16 +18,16 @@
 
 namespace nyala {
 
-using ClaimList = google::protobuf::RepeatedPtrField<pb::IncarnationClaim>;
+using ClaimList = google::protobuf::RepeatedPtrField<pb::DiskStateReport>;
 
 /// Takes a pb::RecordMasterPositionsRequest.
 inline constexpr RpcMethod kRecordMasterPositionsMethod{249};
 
 /// Returns true if `claim` comes from an older disk than the one that reported `known`.
-bool is_claim_outdated(const pb::IncarnationClaim& known, const pb::IncarnationClaim& claim);
+bool is_claim_stale(const pb::DiskStateReport& known, const pb::DiskStateReport& claim);
 
 /// Answers the claims of this server's Raft peers, and persists what it has seen of them.
-class Witness {
+class StaleDiskDetector {
  public:
   struct Callbacks {
     std::function<const pb::ServerIdentity&()> get_identity;
@@ -36,27 +36,30 @@ class Witness {
     std::function<std::vector<PeerStatus>()> get_peers;
     /// Returns 0 unless this server leads the masters.
     std::function<size_t()> count_led_masters;
-    /// Runs when a peer refuses the frames of this server, because it knows a later lineage.
-    std::function<void()> on_lineage_refusal;
+    /// Runs when a peer rejects the frames of this server, because it knows a later disk
+    /// generation.
+    std::function<void()> on_disk_generation_rejection;
   };
 
   /// Loads the state from `path`, blocking. An absent or damaged file is an empty state.
-  Witness(Environment& environment, RpcServer& rpc_server, std::string path, Callbacks callbacks);
+  StaleDiskDetector(Environment& environment, RpcServer& rpc_server, std::string path,
+                    Callbacks callbacks);
 
   /// False if the file was absent or damaged.
   bool has_loaded_state() const { return has_loaded_state_; }
   /// Returns the highest position of a peer as of the last save, or 0.
   uint64_t get_wal_position(ServerId server_id) const;
 
-  /// Implements ReplicaHostOptions::admit_lineage, and tells an outdated peer at `address`.
-  LineageVerdict admit_lineage(ServerId server_id, uint64_t lineage, std::string_view address);
-  /// Sends the lineages of the silent group members to the others, which may have joined later and
-  /// never have heard them.
-  void share_lineages();
-  /// Makes every claim and lineage of `server_id` outdated.
-  void refuse_server(ServerId server_id) { admit_lineage(server_id, UINT64_MAX, {}); }
+  /// Implements ReplicaHostOptions::admit_disk_generation, and tells a stale peer at `address`.
+  DiskGenerationCheckResult admit_disk_generation(ServerId server_id, uint64_t disk_generation,
+                                                  std::string_view address);
+  /// Sends the disk generations of the unresponsive group members to the others, which may have
+  /// joined later and never have heard them.
+  void share_disk_generations();
+  /// Makes every claim and disk generation of `server_id` stale.
+  void reject_server(ServerId server_id) { admit_disk_generation(server_id, UINT64_MAX, {}); }
 
-  /// The highest catalog version seen, by which a master detects that its catalog is outdated.
+  /// The highest catalog version seen, by which a master detects that its catalog is stale.
   uint64_t get_catalog_version() const { return catalog_version_; }
   void observe_catalog_version(uint64_t catalog_version);
   /// See pb::HeartbeatResponse.
@@ -76,9 +79,9 @@ class Witness {
  private:
   void handle_master_positions(const SharedBytes& request_bytes, RpcResponder responder);
   void handle_claim(const SharedBytes& request_bytes, RpcResponder responder);
-  void handle_lineage_refusal(const SharedBytes& claim_bytes, const RpcResponder&) const;
-  void handle_shared_lineages(const SharedBytes& state_bytes, const RpcResponder&);
-  void record_durable_lineages(const pb::WitnessState& state);
+  void handle_disk_generation_rejection(const SharedBytes& claim_bytes, const RpcResponder&) const;
+  void handle_shared_disk_generations(const SharedBytes& state_bytes, const RpcResponder&);
+  void record_durable_disk_generations(const pb::WitnessState& state);
   void collect_peer_positions();
   void run_periodic_save();
   void start_save();
@@ -87,8 +90,8 @@ class Witness {
   const std::string path_;
   const Callbacks callbacks_;
   RpcClient rpc_client_;
-  std::map<ServerId, pb::IncarnationClaim> claims_;
-  std::map<ServerId, uint64_t> durable_lineages_;
+  std::map<ServerId, pb::DiskStateReport> claims_;
+  std::map<ServerId, uint64_t> durable_disk_generations_;
   uint64_t catalog_version_ = 0;
   uint64_t recovery_count_ = 0;
   std::vector<Address> master_addresses_;
@@ -112,7 +115,7 @@ class WitnessPoll {
               std::vector<Address> addresses, std::function<void()> on_progress);
   ~WitnessPoll();
 
-  bool is_disk_outdated() const { return is_disk_outdated_; }
+  bool is_disk_stale() const { return is_disk_stale_; }
   size_t get_witness_count() const { return addresses_.size(); }
   size_t get_acceptance_count() const { return acceptance_count_; }
   /// The number of witnesses that belong to another cluster.
@@ -143,7 +146,7 @@ class WitnessPoll {
   std::vector<TimerId> retry_timers_;
   TimerId grace_timer_;
   TimerId progress_timer_;
-  bool is_disk_outdated_ = false;
+  bool is_disk_stale_ = false;
   bool is_claimant_lost_ = false;
   bool has_witness_with_data_ = false;
   size_t started_count_ = 0;

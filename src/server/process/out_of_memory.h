@@ -1,4 +1,4 @@
-// What a server does when the operating system refuses memory. See
+// What a server does when the operating system rejects memory. See
 // journal/design/resource-errors.md.
 #pragma once
 

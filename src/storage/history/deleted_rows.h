@@ -24,7 +24,7 @@ class DeletedRows {
   /// True if a deleted row with this key was inserted after `timestamp`, and is not forgotten.
   bool was_inserted_after(uint64_t key_hash, Timestamp timestamp) const;
   /// True if the key of a deleted row that was inserted after `timestamp` is forgotten.
-  bool has_forgotten_key(Timestamp timestamp) const { return horizon_ > timestamp; }
+  bool has_purged_key(Timestamp timestamp) const { return horizon_ > timestamp; }
 
   std::string encode_rows() const;
   /// Returns false if `encoded` is malformed. Requires an object without rows.

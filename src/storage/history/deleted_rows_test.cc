@@ -18,8 +18,8 @@ TEST(DeletedRows, keeps_the_keys_that_were_inserted_last) {
     EXPECT_FALSE(each->was_inserted_after(0, {10}));
     EXPECT_TRUE(each->was_inserted_after(11, {10}));
     EXPECT_FALSE(each->was_inserted_after(11, {11}));
-    EXPECT_TRUE(each->has_forgotten_key({9}));
-    EXPECT_FALSE(each->has_forgotten_key({10}));
+    EXPECT_TRUE(each->has_purged_key({9}));
+    EXPECT_FALSE(each->has_purged_key({10}));
   }
 }
 

@@ -13,7 +13,7 @@ RowOutcome RowDecision::decide_absent_row(const ColumnLayout& layout, const RowO
     const bool is_conflict =
         plan.spec.checks_locks && timestamp &&
         (deleted_rows.was_inserted_after(operation.key.hash, timestamp) ||
-         (plan.spec.checks_forgotten_keys && deleted_rows.has_forgotten_key(timestamp)));
+         (plan.spec.checks_purged_keys && deleted_rows.has_purged_key(timestamp)));
     return is_conflict ? RowOutcome::kConflict : RowOutcome::kNotFound;
   }
   inserted_values_.resize(plan.insert_sources.size());

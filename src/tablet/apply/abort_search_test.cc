@@ -43,9 +43,9 @@ TabletStep make_checked_insert(int64_t key, uint32_t staged_chunk_count = 0) {
 }
 
 TabletStep make_reservation() {
-  KeyFootprint footprint;
-  footprint.add_all_keys(true);
-  return {.operations = SharedBytes(footprint.encode_footprint())};
+  ReadWriteSet read_write_set;
+  read_write_set.add_all_keys(true);
+  return {.operations = SharedBytes(read_write_set.encode_read_write_set())};
 }
 
 std::string format_result(const CommandResult& result) {
@@ -161,7 +161,7 @@ class AbortSearchTest : public testing::Test {
         EXPECT_TRUE(replay.has_skipped || apply_slice(true));
       }
       size_t remaining_bytes = SIZE_MAX;
-      check_ok(state->execute_held_work(ApplyMode::kMayBlock, remaining_bytes, results));
+      check_ok(state->execute_blocked_work(ApplyMode::kMayBlock, remaining_bytes, results));
       for (const auto& [index, result] : results) replay.results[index] = format_result(result);
     }
     for (const LogIndex index : aborted_indexes_) replay.results.erase(index);

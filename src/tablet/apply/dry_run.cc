@@ -20,7 +20,7 @@ Result<bool> DryRun::verify_operations(const ExecutionContext& context, const Tr
   if (evaluator_ == nullptr) {
     // The coordinator has checked the staged chunks against the rules of the last one.
     if (body.chunks.back().schema_version < context.min_logged_version) {
-      reply.error = make_outdated_rules_error(body.chunks.back().schema_version);
+      reply.error = make_stale_rules_error(body.chunks.back().schema_version);
       return true;
     }
     const auto is_current = [&](const TransactionBody::Chunk& chunk) {
@@ -68,7 +68,7 @@ Result<void> DryRun::declare_chunk(const ExecutionContext& context, const Transa
     if (needs_validation) {
       const Result<void> valid =
           validate_operations(context.schema, group.operations).and_then([&](size_t) {
-            return validate_outdated_group(context.schema, group);
+            return validate_stale_group(context.schema, group);
           });
       if (!valid) {
         reply.error = Error{ErrorCode::kSchemaMismatch, valid.error().message};

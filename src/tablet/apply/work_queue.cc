@@ -9,19 +9,19 @@
 namespace nyala {
 namespace {
 
-KeyFootprint make_footprint(const Work& work) {
+ReadWriteSet make_read_write_set(const Work& work) {
   if (work.reserved_keys.get_size() != 0) {
     // The leader has validated it.
-    return KeyFootprint::decode_footprint(work.reserved_keys.get_view()).value_or({});
+    return ReadWriteSet::decode_read_write_set(work.reserved_keys.get_view()).value_or({});
   }
-  if (!work.write_index && !work.locks_all_keys) return work.body.make_footprint();
-  KeyFootprint footprint;
+  if (!work.write_index && !work.locks_all_keys) return work.body.make_read_write_set();
+  ReadWriteSet read_write_set;
   if (work.locks_all_keys) {
-    footprint.add_all_keys(true);
+    read_write_set.add_all_keys(true);
   } else {
-    footprint.add_operations(decode_held_write(work.write_command).operations, false);
+    read_write_set.add_operations(decode_blocked_write(work.write_command).operations, false);
   }
-  return footprint;
+  return read_write_set;
 }
 
 bool are_conflicting(const Work& left, const Work& right) {
@@ -48,16 +48,18 @@ Work make_transaction_work(const TransactionHeader& header) {
 }
 
 bool checks_key_of(const Work& checker, const Work& other) {
-  return checker.has_checked_keys() && checker.get_footprint().checks_key_of(other.get_footprint());
+  return checker.has_checked_keys() &&
+         checker.get_read_write_set().checks_key_of(other.get_read_write_set());
 }
 
 bool reserves_key_of(const Work& reservation, const Work& other) {
   return has_precedence(reservation, other) && checks_key_of(reservation, other);
 }
 
-const KeyFootprint& Work::get_footprint() const {
-  if (footprint == nullptr) footprint = std::make_shared<KeyFootprint>(make_footprint(*this));
-  return *footprint;
+const ReadWriteSet& Work::get_read_write_set() const {
+  if (read_write_set == nullptr)
+    read_write_set = std::make_shared<ReadWriteSet>(make_read_write_set(*this));
+  return *read_write_set;
 }
 
 bool Work::has_checked_keys() const {

@@ -21,7 +21,7 @@ struct Work {
   SharedBytes write_command;
   /// Of a native write: those of the leading rows that earlier slices have applied.
   RowOutcomes write_outcomes;
-  /// Of a reservation: an encoded KeyFootprint.
+  /// Of a reservation: an encoded ReadWriteSet.
   SharedBytes reserved_keys;
   TransactionBody body;
   /// The body's checks still have to pass.
@@ -31,9 +31,9 @@ struct Work {
   std::optional<Timestamp> applied_catalog_time;
   std::map<TableId, uint32_t> min_write_versions;
   /// Computed when it is first needed, which a stream of unchecked rows never does.
-  mutable std::shared_ptr<const KeyFootprint> footprint;
+  mutable std::shared_ptr<const ReadWriteSet> read_write_set;
 
-  const KeyFootprint& get_footprint() const;
+  const ReadWriteSet& get_read_write_set() const;
   bool has_checked_keys() const;
   size_t get_memory_bytes() const;
 };

@@ -64,7 +64,7 @@ ProducerHistories::Match ProducerHistories::match_write(const WriteIdentity& ide
     return Match::kNoHistory;
   }
   const History& history = found->second;
-  if (identity.sequence <= history.forgotten_sequence) return Match::kForgotten;
+  if (identity.sequence <= history.purged_sequence) return Match::kPurged;
   const auto entry =
       std::ranges::lower_bound(history.entries, identity.sequence, {}, &Entry::sequence);
   if (entry == history.entries.end() || entry->sequence != identity.sequence) return Match::kAbsent;
@@ -74,7 +74,7 @@ ProducerHistories::Match ProducerHistories::match_write(const WriteIdentity& ide
   // The hash of version 0.3.0 also depends on batch boundaries and on the order of columns.
   const bool may_be_same_rows = identity.legacy_fingerprint != 0 &&
                                 (stored % 2 == 1 || stored >> 32 == identity.fingerprint >> 32);
-  return may_be_same_rows ? Match::kForgotten : Match::kOtherRows;
+  return may_be_same_rows ? Match::kPurged : Match::kOtherRows;
 }
 
 RowOutcomes ProducerHistories::get_outcomes(const WriteIdentity& identity) const {
@@ -93,7 +93,7 @@ void ProducerHistories::record_write(const WriteIdentity& identity, uint64_t hig
   binding_count_ += is_new && identity.is_binding;
   heap_bytes_ -= history.get_heap_bytes();
   if (is_new || now_seconds > history.expiry_seconds) {
-    history = {.creation_seconds = now_seconds, .forgotten_sequence = highest_sequence};
+    history = {.creation_seconds = now_seconds, .purged_sequence = highest_sequence};
   }
   history.expiry_seconds = std::max(history.expiry_seconds, expiry_seconds);
   history.insert_entry({identity.sequence, identity.fingerprint}, summarize_outcomes(outcomes));
@@ -150,9 +150,9 @@ void ProducerHistories::write_histories(ByteWriter& writer) const {
     writer.write_fixed(key.first);
     writer.write_fixed<uint8_t>(key.second);
     writer.write_fixed(history.expiry_seconds);
-    writer.write_varint(history.forgotten_sequence);
+    writer.write_varint(history.purged_sequence);
     writer.write_varint(history.entries.size());
-    uint64_t previous_sequence = history.forgotten_sequence;
+    uint64_t previous_sequence = history.purged_sequence;
     for (const Entry& entry : history.entries) {
       writer.write_varint(entry.sequence - std::exchange(previous_sequence, entry.sequence));
       writer.write_fixed(entry.fingerprint);
@@ -169,7 +169,7 @@ ProducerHistories ProducerHistories::read_histories(ByteReader& reader) {
     if (!is_new) reader.mark_failed();
     History& history = found->second;
     history.expiry_seconds = reader.read_fixed<uint32_t>();
-    uint64_t sequence = history.forgotten_sequence = reader.read_varint();
+    uint64_t sequence = history.purged_sequence = reader.read_varint();
     history.entries.resize(reader.read_count());
     for (Entry& entry : history.entries) {
       entry.sequence = sequence += reader.read_varint();
@@ -243,10 +243,10 @@ void ProducerHistories::read_file_states(ByteReader& reader) {
 void ProducerHistories::forget_expired_entries(uint32_t now_seconds, uint32_t skipped_seconds) {
   for (History& history : histories_ | std::views::values) {
     if (int64_t{now_seconds} - skipped_seconds <= history.expiring_seconds) continue;
-    const uint64_t sequence = std::max(history.forgotten_sequence, history.expiring_sequence);
+    const uint64_t sequence = std::max(history.purged_sequence, history.expiring_sequence);
     history.expiring_sequence = history.stored_sequence = history.get_highest_sequence();
     history.expiring_seconds = int64_t{history.expiry_seconds} - skipped_seconds;
-    history.forgotten_sequence = sequence;
+    history.purged_sequence = sequence;
     std::erase_if(history.entries, [&](const Entry& entry) { return entry.sequence <= sequence; });
   }
 }
@@ -257,7 +257,7 @@ void ProducerHistories::write_summary(ClientId client_id, ByteWriter& writer) co
   for (const auto& [key, history] : histories) {
     writer.write_fixed<uint8_t>(key.second);
     writer.write_fixed(history.expiry_seconds);
-    writer.write_varint(history.forgotten_sequence);
+    writer.write_varint(history.purged_sequence);
     writer.write_varint(history.unrecorded_sequence);
     history.write_file_state(writer, history.get_highest_sequence());
   }
@@ -270,7 +270,7 @@ void ProducerHistories::read_summary(ClientId client_id, ByteReader& reader,
     binding_count_ += is_binding;
     History& history = histories_[{client_id, is_binding}];
     history.expiry_seconds = extend_expiry(reader.read_fixed<uint32_t>());
-    history.forgotten_sequence = reader.read_varint();
+    history.purged_sequence = reader.read_varint();
     history.unrecorded_sequence = reader.read_varint();
     history.read_file_state(reader);
   }
@@ -309,7 +309,7 @@ std::optional<RecordKey> ProducerHistories::find_missing_entry(
 
 bool ProducerHistories::is_current_entry(const RecordKey& key, std::string_view value) const {
   const auto found = histories_.find({key.client_id, key.kind == RecordKind::kBinding});
-  return found != histories_.end() && key.sequence > found->second.forgotten_sequence &&
+  return found != histories_.end() && key.sequence > found->second.purged_sequence &&
          ByteReader(value).read_fixed<uint32_t>() == found->second.creation_seconds;
 }
 

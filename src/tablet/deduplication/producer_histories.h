@@ -17,7 +17,7 @@ namespace nyala {
 /// are whole seconds of log time. Not thread-safe.
 class ProducerHistories {
  public:
-  enum class Match : uint8_t { kNoHistory, kAbsent, kForgotten, kSameRows, kOtherRows };
+  enum class Match : uint8_t { kNoHistory, kAbsent, kPurged, kSameRows, kOtherRows };
 
   Match match_write(const WriteIdentity& identity, uint32_t now_seconds) const;
   /// For rows with kSameRows. Returns the outcome of each row, or one for all rows, with kSkipped
@@ -81,12 +81,12 @@ class ProducerHistories {
     uint32_t expiry_seconds = 0;
     /// Tells its stored entries from those of an expired history with the same key.
     uint32_t creation_seconds = 0;
-    uint64_t forgotten_sequence = 0;
-    /// The writes above forgotten_sequence, in ascending order. The files have those that are
+    uint64_t purged_sequence = 0;
+    /// The writes above purged_sequence, in ascending order. The files have those that are
     /// missing, none of which is above stored_sequence.
     std::vector<Entry> entries;
     uint64_t stored_sequence = 0;
-    /// Becomes forgotten_sequence after `expiring_seconds`, which excludes all skipped time.
+    /// Becomes purged_sequence after `expiring_seconds`, which excludes all skipped time.
     uint64_t expiring_sequence = 0;
     int64_t expiring_seconds = INT64_MIN;
     /// The outcomes of the entries through this one were not recorded.

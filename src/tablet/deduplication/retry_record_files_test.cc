@@ -82,7 +82,7 @@ TEST_F(RetryRecordFilesTest, keeps_every_sequence_of_a_week_and_frees_older_ones
   }
   EXPECT_LT(records_.get_size_bytes(), 100);
   EXPECT_LT(count_file_bytes(), 5 * week_bytes);
-  EXPECT_EQ(send_write(records_, make_identity(1, 1)).value().status, WriteStatus::kForgotten);
+  EXPECT_EQ(send_write(records_, make_identity(1, 1)).value().status, WriteStatus::kPurged);
 }
 
 TEST_F(RetryRecordFilesTest, decides_like_a_replica_that_keeps_everything_in_memory) {
@@ -105,10 +105,10 @@ TEST_F(RetryRecordFilesTest, decides_like_a_replica_that_keeps_everything_in_mem
     RowOutcomes outcomes(1 + identity.sequence % 3, RowOutcome::kDuplicateKey);
     if (identity.sequence % 2 == 0) outcomes[0] = RowOutcome::kInserted;
     const auto actual = send_write(records_, identity, outcomes);
-    if (identity.is_binding && actual && actual->status == WriteStatus::kForgotten) continue;
+    if (identity.is_binding && actual && actual->status == WriteStatus::kPurged) continue;
     const auto expected = send_write(memory_records, identity, outcomes);
     ASSERT_EQ(actual.has_value(), expected.has_value()) << "step=" << step;
-    if (!actual || actual->status == WriteStatus::kForgotten) continue;
+    if (!actual || actual->status == WriteStatus::kPurged) continue;
     ASSERT_EQ(actual->status, expected->status) << "step=" << step;
     ASSERT_EQ(actual->commit_timestamp, expected->commit_timestamp) << "step=" << step;
     ASSERT_EQ(actual->outcomes, expected->outcomes) << "step=" << step;

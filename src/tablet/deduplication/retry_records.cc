@@ -22,7 +22,7 @@ uint32_t convert_to_seconds(Timestamp timestamp) {
   return static_cast<uint32_t>(std::clamp<int64_t>(seconds.count(), 0, UINT32_MAX));
 }
 
-/// A first_attempt in the future is refused too, or its record would have no bounded lifetime.
+/// A first_attempt in the future is rejected too, or its record would have no bounded lifetime.
 bool is_within_retry_window(Timestamp first_attempt, Timestamp log_time) {
   return log_time <= add_duration(first_attempt, kRetryWindow) &&
          first_attempt <= add_duration(log_time, kRetryWindow);
@@ -111,7 +111,7 @@ std::optional<TabletWriteResult> RetryRecords::check_write(const WriteIdentity& 
   const bool is_recorded = result && (result->status == WriteStatus::kApplied ||
                                       result->status == WriteStatus::kAlreadyFinished ||
                                       result->status == WriteStatus::kSequenceReused);
-  if (identity.is_report_only && !is_recorded) return TabletWriteResult{WriteStatus::kForgotten};
+  if (identity.is_report_only && !is_recorded) return TabletWriteResult{WriteStatus::kPurged};
   return result;
 }
 
@@ -164,12 +164,12 @@ std::optional<TabletWriteResult> RetryRecords::check_history(const WriteIdentity
   if (identity.is_binding) {
     // Only a binding that is new has a commit timestamp.
     if (match == kSameRows) return make_applied_result({}, {});
-    if (match == kForgotten) return TabletWriteResult{WriteStatus::kForgotten};
+    if (match == kPurged) return TabletWriteResult{WriteStatus::kPurged};
     return std::nullopt;
   }
   if (record == nullptr || identity.sequence > record->highest_sequence) return std::nullopt;
   if (match == kAbsent) return TabletWriteResult{WriteStatus::kFenced};
-  if (match != kSameRows) return TabletWriteResult{WriteStatus::kForgotten};
+  if (match != kSameRows) return TabletWriteResult{WriteStatus::kPurged};
   if (auto result = record->find_result(identity.sequence)) return result;
   // kAlreadyFinished attributes the rows to an earlier submission. An attempt that is outside the
   // retry window may have applied them itself, and have lost its result since, unless only a step
@@ -180,7 +180,7 @@ std::optional<TabletWriteResult> RetryRecords::check_history(const WriteIdentity
   }
   RowOutcomes outcomes = histories_.get_outcomes(identity);
   if (outcomes.empty() && is_never_rejected) outcomes = {RowOutcome::kSkipped};
-  if (outcomes.empty()) return TabletWriteResult{WriteStatus::kForgotten};
+  if (outcomes.empty()) return TabletWriteResult{WriteStatus::kPurged};
   return TabletWriteResult{WriteStatus::kAlreadyFinished, log_time, std::move(outcomes)};
 }
 

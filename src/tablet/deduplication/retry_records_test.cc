@@ -99,9 +99,9 @@ TEST_F(ProducerRecordsTest, binds_sequences_in_any_order_and_apart_from_rows) {
 
 TEST_F(ProducerRecordsTest, does_not_vouch_for_a_write_without_a_fingerprint) {
   send_rows(1, 0);
-  EXPECT_EQ(send_rows(1, 101), WriteStatus::kForgotten);
+  EXPECT_EQ(send_rows(1, 101), WriteStatus::kPurged);
   EXPECT_EQ(send_rows(2, 102), WriteStatus::kApplied);
-  EXPECT_EQ(send_rows(1, 101), WriteStatus::kForgotten);
+  EXPECT_EQ(send_rows(1, 101), WriteStatus::kPurged);
 }
 
 TEST_F(ProducerRecordsTest, does_not_report_rejected_rows_as_delivered) {
@@ -134,10 +134,10 @@ TEST_F(ProducerRecordsTest, matches_the_records_of_version_0_3_0) {
     return records_.check_write(identity, log_time_, is_never_rejected).value().status;
   };
   EXPECT_EQ(resend_rows(3, 3), WriteStatus::kApplied);
-  EXPECT_EQ(resend_rows(3, 5), WriteStatus::kForgotten);
-  EXPECT_EQ(resend_rows(1, 1), WriteStatus::kForgotten);
+  EXPECT_EQ(resend_rows(3, 5), WriteStatus::kPurged);
+  EXPECT_EQ(resend_rows(1, 1), WriteStatus::kPurged);
   EXPECT_EQ(resend_rows(1, 1, true), WriteStatus::kAlreadyFinished);
-  EXPECT_EQ(resend_rows(1, 5, true), WriteStatus::kForgotten);
+  EXPECT_EQ(resend_rows(1, 5, true), WriteStatus::kPurged);
   EXPECT_EQ(apply_count_, 2);
 }
 

@@ -30,7 +30,7 @@ void visit_fields(auto& codec, MessageOf<TransactionRecord> auto& value) {
 
 void SavedTransactions::code_table(auto& codec, auto& table) {
   auto& queue = table.queue_;
-  codec.code_fields(table.max_commit_time_, table.close_time_, table.unforgotten_count_,
+  codec.code_fields(table.max_commit_time_, table.close_time_, table.unpurged_count_,
                     table.records_, table.staged_bodies_, queue.prepared_, queue.ordered_,
                     queue.parked_, queue.reservations_);
 }

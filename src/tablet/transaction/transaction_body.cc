@@ -13,7 +13,7 @@ TransactionBody::Chunk copy_chunk(const TabletStep& step) {
 
 }  // namespace
 
-Error make_outdated_rules_error(uint32_t schema_version) {
+Error make_stale_rules_error(uint32_t schema_version) {
   return {
       ErrorCode::kSchemaMismatch,
       fmt::format("the table's SQL rules have changed since schema_version={}", schema_version)};
@@ -59,14 +59,14 @@ void TransactionBody::add_last_chunk(const TabletStep& step) {
 
 void TransactionBody::remove_last_chunk() { chunks.resize(staged_chunk_count); }
 
-KeyFootprint TransactionBody::make_footprint() const {
-  KeyFootprint footprint;
+ReadWriteSet TransactionBody::make_read_write_set() const {
+  ReadWriteSet read_write_set;
   if (staged_chunk_count != 0 || removes_tablet) {
-    footprint.add_all_keys(has_checked_rows || removes_tablet);
+    read_write_set.add_all_keys(has_checked_rows || removes_tablet);
   } else {
-    footprint.add_groups(chunks.back().groups.get_view());
+    read_write_set.add_groups(chunks.back().groups.get_view());
   }
-  return footprint;
+  return read_write_set;
 }
 
 size_t TransactionBody::get_memory_bytes() const {

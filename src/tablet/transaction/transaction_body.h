@@ -34,7 +34,7 @@ struct ExecutionContext {
 };
 
 /// The error of a logged write whose `schema_version` is below min_logged_version.
-Error make_outdated_rules_error(uint32_t schema_version);
+Error make_stale_rules_error(uint32_t schema_version);
 
 /// See TabletStore::apply_slice.
 Result<bool> apply_to_store(const ExecutionContext& context, Timestamp timestamp,
@@ -63,7 +63,7 @@ struct TransactionBody {
   /// Undoes add_last_chunk, for another attempt.
   void remove_last_chunk();
 
-  KeyFootprint make_footprint() const;
+  ReadWriteSet make_read_write_set() const;
   size_t get_memory_bytes() const;
   /// Includes the staged chunks.
   uint64_t get_size_bytes() const;

@@ -22,7 +22,7 @@ bool may_create_record(TransactionStep step) {
   return has_operations(step) || step == TransactionStep::kAbort || step == TransactionStep::kFence;
 }
 
-void refuse_attempt(TransactionRecord& record, Error error) {
+void reject_attempt(TransactionRecord& record, Error error) {
   record.reply = {.state = kAborted, .error = std::move(error)};
 }
 
@@ -145,8 +145,8 @@ Result<bool> TransactionTable::apply_step(const ExecutionContext& context,
       reply.last_row_growth_time =
           std::max(context.restored_write_time, context.store.get_last_row_growth_time());
     }
-    reply.is_unforgotten = kind == TransactionStep::kFence && reply.state == kCommitted &&
-                           record.participants.get_size() != 0;
+    reply.is_unpurged = kind == TransactionStep::kFence && reply.state == kCommitted &&
+                        record.participants.get_size() != 0;
     result = make_reply(std::move(reply));
   }
   return true;
@@ -185,7 +185,7 @@ Result<bool> TransactionTable::dispatch_step(const Step& step) {
 bool TransactionTable::stage_chunk(const Step& step) {
   if (step.context.mode == ApplyMode::kMustNotBlock) return false;
   if (step.timestamp >= close_time_) {
-    refuse_attempt(step.record, make_closed_error());
+    reject_attempt(step.record, make_closed_error());
     return true;
   }
   TransactionBody& body = staged_bodies_[step.get_coordinator_id()];
@@ -197,7 +197,7 @@ bool TransactionTable::stage_chunk(const Step& step) {
     has_unwritten_chunk_ = !body.stage_chunk(step.context, step.index, step.tablet_step);
     if (has_unwritten_chunk_) return false;
   } else if (chunk_index > body.staged_chunk_count) {
-    refuse_attempt(step.record, make_lost_chunk_error(chunk_index, body.staged_chunk_count));
+    reject_attempt(step.record, make_lost_chunk_error(chunk_index, body.staged_chunk_count));
   }
   return true;
 }
@@ -209,11 +209,11 @@ std::optional<Work> TransactionTable::make_work(const Step& step) {
     work.body = std::move(staged.mapped());
   }
   if (step.timestamp >= close_time_) {
-    refuse_attempt(step.record, make_closed_error());
+    reject_attempt(step.record, make_closed_error());
     return std::nullopt;
   }
   if (work.body.staged_chunk_count != step.tablet_step.staged_chunk_count) {
-    refuse_attempt(step.record, make_lost_chunk_error(step.tablet_step.staged_chunk_count,
+    reject_attempt(step.record, make_lost_chunk_error(step.tablet_step.staged_chunk_count,
                                                       work.body.staged_chunk_count));
     return std::nullopt;
   }
@@ -334,7 +334,7 @@ Result<void> TransactionTable::commit_work(const Step& step) {
   max_commit_time_ = std::max(max_commit_time_, commit_time);
   record.reply = {.state = kCommitted, .timestamp = commit_time};
   record.is_executing = true;
-  if (record.participants.get_size() != 0) ++unforgotten_count_;
+  if (record.participants.get_size() != 0) ++unpurged_count_;
   return {};
 }
 
@@ -362,7 +362,7 @@ void TransactionTable::abort_attempt(const Step& step) {
 void TransactionTable::forget_commit(TransactionRecord& record) {
   if (record.reply.state != kCommitted || record.participants.get_size() == 0) return;
   record.participants = {};
-  --unforgotten_count_;
+  --unpurged_count_;
 }
 
 Result<bool> TransactionTable::execute_chunk(const ExecutionContext& context,
@@ -414,7 +414,7 @@ std::vector<UnresolvedTransaction> TransactionTable::list_unresolved(Timestamp c
     add_transaction(Kind::kReserved, id);
   }
   for (const ClientId id : staged_bodies_ | std::views::keys) add_transaction(Kind::kStaged, id);
-  if (!commit_bound || unforgotten_count_ == 0) return transactions;
+  if (!commit_bound || unpurged_count_ == 0) return transactions;
   for (const auto& [id, record] : records_) {
     if (record.reply.state == kCommitted && record.participants.get_size() != 0 &&
         record.attempt_time < commit_bound) {

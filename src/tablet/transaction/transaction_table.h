@@ -89,7 +89,7 @@ class TransactionTable {
   /// Includes the commits whose attempt_time is below `commit_bound`.
   std::vector<UnresolvedTransaction> list_unresolved(Timestamp commit_bound) const;
   /// The number of commits that other participants may still ask about.
-  size_t get_unforgotten_count() const { return unforgotten_count_; }
+  size_t get_unpurged_count() const { return unpurged_count_; }
   bool has_staged_chunks() const { return !staged_bodies_.empty(); }
   /// The next entry stages a chunk, and its last write failed.
   bool has_unwritten_chunk() const { return has_unwritten_chunk_; }
@@ -134,13 +134,13 @@ class TransactionTable {
   std::unique_ptr<AbortSearch> abort_search_;
   Timestamp max_commit_time_;
   Timestamp close_time_ = kMaxTimestamp;
-  size_t unforgotten_count_ = 0;
+  size_t unpurged_count_ = 0;
   Timestamp next_sweep_time_;
 };
 
-/// The error of work that a closed tablet refuses. It makes clients reload their routes.
+/// The error of work that a closed tablet rejects. It makes clients reload their routes.
 Error make_closed_error();
-/// Returns the refusal of a gateway that lacks DDL whose rows the tablet has, or nothing.
+/// Returns the rejection of a gateway that lacks DDL whose rows the tablet has, or nothing.
 std::optional<Error> find_stale_catalog_error(std::optional<Timestamp> applied_catalog_time,
                                               Timestamp catalog_commit_time);
 

@@ -57,11 +57,11 @@ class FlowController {
   uint8_t get_reported_percent(const FlowState& state) const;
 
   /// Returns the time at which the request may proceed, which is at most `max_delay` from `now`.
-  /// The times never decrease, so admitted requests stay in order. A refused request uses none of
+  /// The times never decrease, so admitted requests stay in order. A rejected request uses none of
   /// the rate. Errors: kDiskFull, kResourceExhausted.
   Result<MonotonicTime> admit_request(size_t size_bytes, Duration max_delay, const FlowState& state,
                                       MonotonicTime now);
-  /// Paces the writes of a tablet by its merge backlog, on the same scale. It refuses instead of
+  /// Paces the writes of a tablet by its merge backlog, on the same scale. It rejects instead of
   /// delaying, because a delay would hold up the later requests for other tablets.
   /// Errors: kResourceExhausted.
   Result<void> admit_tablet_write(TabletId tablet_id, size_t size_bytes, MonotonicTime now);

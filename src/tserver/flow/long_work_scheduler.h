@@ -10,10 +10,10 @@
 
 namespace nyala {
 
-/// See Tablet::has_long_work. Such work is committed, so it cannot be refused as a write can. It is
-/// delayed instead, before its backlog makes the server refuse the writes of other tables. It keeps
-/// memory between its slices, so only a tablet with a *slot* runs. There is one for each thread,
-/// and at least one for each table. Thread ownership: the event loop.
+/// See Tablet::has_long_work. Such work is committed, so it cannot be rejected as a write can. It
+/// is delayed instead, before its backlog makes the server reject the writes of other tables. It
+/// keeps memory between its slices, so only a tablet with a *slot* runs. There is one for each
+/// thread, and at least one for each table. Thread ownership: the event loop.
 class LongWorkScheduler {
  public:
   /// `get_write_pressure` is TabletRegistry::get_write_pressure.

@@ -34,7 +34,7 @@ bool has_same_files(const Tablet& tablet, const std::vector<RecordFile>& files) 
 
 }  // namespace
 
-ProducerHandover::ProducerHandover(Environment& environment, RpcServer& rpc_server,
+ProducerTransfer::ProducerTransfer(Environment& environment, RpcServer& rpc_server,
                                    ReplicaHost& host, TabletRegistry& registry,
                                    MasterClient& master, ServerId server_id, std::string directory)
     : environment_(environment),
@@ -47,19 +47,19 @@ ProducerHandover::ProducerHandover(Environment& environment, RpcServer& rpc_serv
       copier_(environment, rpc_server, directory_,
               [this](const Address&) { return master_.get_addresses(); }) {
   rpc_server.register_handler(kCopyArchiveMethod, PeerRole::kServer,
-                              std::bind_front(&ProducerHandover::handle_copy, this));
+                              std::bind_front(&ProducerTransfer::handle_copy, this));
   rpc_server.register_handler(kFindArchivedWriteMethod, PeerRole::kReadWrite,
-                              std::bind_front(&ProducerHandover::handle_lookup, this));
+                              std::bind_front(&ProducerTransfer::handle_lookup, this));
   environment_.get_loop().start_timer(kExpiryInterval, [this] { remove_expired_archives(); });
 }
 
-void ProducerHandover::save_producers(TabletId tablet_id, Task on_saved) {
+void ProducerTransfer::save_producers(TabletId tablet_id, Task on_saved) {
   std::vector<Task>& callbacks = pending_saves_[tablet_id];
   callbacks.push_back(std::move(on_saved));
   if (callbacks.size() == 1) create_archive(tablet_id);
 }
 
-void ProducerHandover::create_archive(TabletId tablet_id) {
+void ProducerTransfer::create_archive(TabletId tablet_id) {
   const Tablet* tablet = registry_.find_tablet(tablet_id);
   // The replica may have been replaced by an older checkpoint meanwhile.
   if (tablet == nullptr || tablet->get_summary().close_time == kMaxTimestamp) {
@@ -120,7 +120,7 @@ void ProducerHandover::create_archive(TabletId tablet_id) {
   environment_.get_executor().submit_task(TaskPriority::kWrite, std::move(read_records));
 }
 
-void ProducerHandover::write_archive(TabletId tablet_id, Task on_attempt) {
+void ProducerTransfer::write_archive(TabletId tablet_id, Task on_attempt) {
   UnwrittenArchive& archive = unwritten_archives_.at(tablet_id);
   auto handle_result = [this, tablet_id, &archive,
                         on_attempt = std::move(on_attempt)](const Result<void>& created) mutable {
@@ -151,7 +151,7 @@ void ProducerHandover::write_archive(TabletId tablet_id, Task on_attempt) {
       });
 }
 
-void ProducerHandover::register_archive(Registration registration) {
+void ProducerTransfer::register_archive(Registration registration) {
   const TabletId tablet_id{registration.request.tablet_id()};
   if (registration.request.server_id() == 0 && !unwritten_archives_.contains(tablet_id)) {
     registration.request.set_server_id(server_id_.value);
@@ -189,7 +189,7 @@ void ProducerHandover::register_archive(Registration registration) {
   master_.send_call(kSaveRemovedProducersMethod, request, kSaveTimeout, std::move(on_response));
 }
 
-bool ProducerHandover::may_delete_replica(const Registration& registration,
+bool ProducerTransfer::may_delete_replica(const Registration& registration,
                                           size_t archive_count) const {
   if (archive_count >= registration.required_count) return true;
   const auto unwritten = unwritten_archives_.find({registration.request.tablet_id()});
@@ -200,18 +200,18 @@ bool ProducerHandover::may_delete_replica(const Registration& registration,
          (awaits_first_archive ? kFirstArchiveTimeout : kMajorityTimeout);
 }
 
-void ProducerHandover::remove_archive(std::string path) {
+void ProducerTransfer::remove_archive(std::string path) {
   environment_.get_executor().submit_task(TaskPriority::kWrite, [this, path = std::move(path)] {
     std::ignore = environment_.get_file_system().remove_path(path);
   });
 }
 
-void ProducerHandover::finish_saving(TabletId tablet_id) {
+void ProducerTransfer::finish_saving(TabletId tablet_id) {
   auto entry = pending_saves_.extract(tablet_id);
   for (Task& on_saved : entry.mapped()) on_saved();
 }
 
-void ProducerHandover::handle_lookup(const SharedBytes& bytes, RpcResponder responder) {
+void ProducerTransfer::handle_lookup(const SharedBytes& bytes, RpcResponder responder) {
   const auto request = parse_message<pb::FindArchivedWriteRequest>(bytes.get_view());
   if (!request) return responder.send_error(request.error());
   ByteReader reader(request->identity());
@@ -250,7 +250,7 @@ void ProducerHandover::handle_lookup(const SharedBytes& bytes, RpcResponder resp
   environment_.get_executor().submit_task(TaskPriority::kWrite, std::move(find_write));
 }
 
-void ProducerHandover::handle_copy(const SharedBytes& bytes, RpcResponder responder) {
+void ProducerTransfer::handle_copy(const SharedBytes& bytes, RpcResponder responder) {
   auto request = parse_message<pb::CopyArchiveRequest>(bytes.get_view());
   if (!request) return responder.send_error(request.error());
   if (request->server_id() != server_id_.value || request->source_addresses().empty()) {
@@ -265,7 +265,7 @@ void ProducerHandover::handle_copy(const SharedBytes& bytes, RpcResponder respon
   copier_.start_copy(*std::move(request), std::move(responder));
 }
 
-void ProducerHandover::remove_expired_archives() {
+void ProducerTransfer::remove_expired_archives() {
   const Duration uptime = environment_.get_loop().get_monotonic_time() - start_time_;
   const Timestamp min_close_time = add_duration(
       host_.read_clock(), uptime > kArchiveLifetime ? -kArchiveLifetime : -kMaxArchiveLifetime);

@@ -12,10 +12,10 @@ namespace nyala {
 
 /// Each replica makes a ProducerArchive, and tells the masters where it is.
 /// Thread ownership: the event loop.
-class ProducerHandover {
+class ProducerTransfer {
  public:
   /// Registers its handler with `rpc_server`. The archives are below `directory`.
-  ProducerHandover(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
+  ProducerTransfer(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
                    TabletRegistry& registry, MasterClient& master, ServerId server_id,
                    std::string directory);
 

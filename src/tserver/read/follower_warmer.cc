@@ -81,7 +81,7 @@ void FollowerWarmer::start_job(std::span<const TabletId> tablet_ids, const ReadG
   for (const TabletId tablet_id : tablet_ids) {
     const Tablet* tablet = registry_.find_tablet(tablet_id);
     if (tablet == nullptr || grant.timestamp < tablet->get_summary().empty_until ||
-        std::ranges::contains(grant.refusals, tablet_id, &TabletRefusal::tablet_id)) {
+        std::ranges::contains(grant.rejections, tablet_id, &TabletRejection::tablet_id)) {
       continue;
     }
     input.targets.push_back(

@@ -35,7 +35,7 @@ size_t find_max_string_bytes(std::span<const ReadTarget> targets) {
 
 void ReadJob::start_job(OutcomeCallback on_done) {
   on_done_ = std::move(on_done);
-  // A refusal must not wait in the queue of an overloaded executor.
+  // A rejection must not wait in the queue of an overloaded executor.
   if (input_.targets.empty()) return finish_job();
   if (input_.runs_on_event_loop) return run_on_event_loop();
   ++worker_count_;

@@ -28,13 +28,13 @@ Result<void> validate_distinct_tablets(std::vector<TabletId> tablet_ids) {
   return make_error(ErrorCode::kInvalidArgument, "the request names tablet {} twice", *duplicate);
 }
 
-absl::flat_hash_set<TabletId> get_refused_tablets(const ReadGrant& grant) {
+absl::flat_hash_set<TabletId> get_rejected_tablets(const ReadGrant& grant) {
   absl::flat_hash_set<TabletId> tablet_ids;
-  for (const TabletRefusal& refusal : grant.refusals) tablet_ids.insert(refusal.tablet_id);
+  for (const TabletRejection& rejection : grant.rejections) tablet_ids.insert(rejection.tablet_id);
   return tablet_ids;
 }
 
-std::string_view describe_refusal(ErrorCode code) {
+std::string_view describe_rejection(ErrorCode code) {
   switch (code) {
     case ErrorCode::kNotLeader:
       return "is not the leader";
@@ -82,12 +82,12 @@ void ReadService::handle_latest_snapshot(const SharedBytes& encoded, RpcResponde
 void ReadService::confirm_leadership(const LatestSnapshotRequest& request, RpcResponder responder) {
   auto send_response = [this, tablet_ids = request.tablets, responder](
                            ReadGrant grant, Timestamp max_commit_time) mutable {
-    const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(grant);
-    std::erase_if(tablet_ids, [&](TabletId id) { return refused_tablets.contains(id); });
+    const absl::flat_hash_set<TabletId> rejected_tablets = get_rejected_tablets(grant);
+    std::erase_if(tablet_ids, [&](TabletId id) { return rejected_tablets.contains(id); });
     const Timestamp clock =
         tablet_ids.empty() ? host_.read_clock() : std::max(grant.timestamp, max_commit_time);
-    responder.send_response(encode_message(
-        LatestSnapshotResponse{clock, std::move(tablet_ids), convert_refusals(grant.refusals)}));
+    responder.send_response(encode_message(LatestSnapshotResponse{
+        clock, std::move(tablet_ids), convert_rejections(grant.rejections)}));
   };
   auto on_grant = [this, tablet_ids = request.tablets, responder = std::move(responder),
                    send_response = std::move(send_response)](Result<ReadGrant> grant) mutable {
@@ -117,10 +117,10 @@ void ReadService::handle_close_timestamp(const SharedBytes& encoded, RpcResponde
                         responder = std::move(responder)](const Result<ReadGrant>& grant) {
     if (!grant) return responder.send_error(grant.error());
     CloseTimestampResponse response{.server_clock = host_.read_clock(),
-                                    .errors = convert_refusals(grant->refusals)};
-    const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(*grant);
+                                    .errors = convert_rejections(grant->rejections)};
+    const absl::flat_hash_set<TabletId> rejected_tablets = get_rejected_tablets(*grant);
     for (const TabletId tablet_id : request.tablets) {
-      if (refused_tablets.contains(tablet_id)) continue;
+      if (rejected_tablets.contains(tablet_id)) continue;
       const Tablet* tablet = registry_.find_tablet(tablet_id);
       if (tablet == nullptr) {
         response.errors.push_back(make_absent_tablet_error(host_, tablet_id));
@@ -231,15 +231,15 @@ void ReadService::start_read(Read read) {
   }
   // A read of one tablet at the server's own timestamp is usually a cheap point read.
   if (request.tablets.size() != 1 && admission_.must_wait()) {
-    return on_grant(refuse_snapshot(request));
+    return on_grant(reject_snapshot(request));
   }
   host_.wait_until_latest(request.tablets, timeout, std::move(on_grant));
 }
 
-ReadGrant ReadService::refuse_snapshot(const ScanRequest& request) const {
+ReadGrant ReadService::reject_snapshot(const ScanRequest& request) const {
   ReadGrant grant{.timestamp = host_.read_clock()};
   for (const TabletId tablet_id : request.tablets) {
-    grant.refusals.push_back({tablet_id, ErrorCode::kSnapshotNotConfirmed});
+    grant.rejections.push_back({tablet_id, ErrorCode::kSnapshotNotConfirmed});
   }
   return grant;
 }
@@ -260,14 +260,14 @@ void ReadService::wait_for_execution(std::unique_ptr<Read> read, Result<ReadGran
 }
 
 void ReadService::raise_snapshot(std::unique_ptr<Read> read, ReadGrant grant, Timestamp timestamp) {
-  const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(grant);
+  const absl::flat_hash_set<TabletId> rejected_tablets = get_rejected_tablets(grant);
   std::vector<TabletId> tablet_ids = read->request.tablets;
-  std::erase_if(tablet_ids, [&](TabletId id) { return refused_tablets.contains(id); });
+  std::erase_if(tablet_ids, [&](TabletId id) { return rejected_tablets.contains(id); });
   const Duration timeout = std::min(read->request.timeout, kMaxSnapshotWait);
   host_.wait_until_safe(tablet_ids, timestamp, timeout,
-                        [this, read = std::move(read),
-                         refusals = std::move(grant.refusals)](Result<ReadGrant> raised) mutable {
-                          if (raised) raised->refusals.append_range(refusals);
+                        [this, read = std::move(read), rejections = std::move(grant.rejections)](
+                            Result<ReadGrant> raised) mutable {
+                          if (raised) raised->rejections.append_range(rejections);
                           wait_for_execution(std::move(read), std::move(raised), false);
                         });
 }
@@ -286,18 +286,18 @@ Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& gra
                   .deadline = read.arrival_time + read.request.timeout,
                   .server_clock = host_.read_clock(),
                   .snapshot = grant.timestamp,
-                  .errors = convert_refusals(grant.refusals)};
+                  .errors = convert_rejections(grant.rejections)};
   input.snapshot_wait = read.snapshot_wait;
   input.runs_on_event_loop = read.may_be_point_read;
   input.has_low_priority =
       grant.timestamp < add_duration(input.server_clock, -kMaxAdmittedSnapshotAge) &&
       admission_.must_wait();
   if (read.has_plan) input.schema_version = read.request.schema_version;
-  const absl::flat_hash_set<TabletId> refused_tablets = get_refused_tablets(grant);
+  const absl::flat_hash_set<TabletId> rejected_tablets = get_rejected_tablets(grant);
   input.targets.reserve(read.request.tablets.size());
   for (size_t index = 0; index < read.request.tablets.size(); ++index) {
     const TabletId tablet_id = read.request.tablets[index];
-    if (refused_tablets.contains(tablet_id)) continue;
+    if (rejected_tablets.contains(tablet_id)) continue;
     const Tablet* tablet = registry_.find_tablet(tablet_id);
     if (tablet == nullptr) {
       input.errors.push_back(make_absent_tablet_error(host_, tablet_id));
@@ -368,11 +368,11 @@ void ReadService::finish_read(const Read& read, const Result<std::string>& respo
   read.responder.send_error(response.error());
 }
 
-std::vector<TabletError> ReadService::convert_refusals(
-    const std::vector<TabletRefusal>& refusals) const {
+std::vector<TabletError> ReadService::convert_rejections(
+    const std::vector<TabletRejection>& rejections) const {
   std::vector<TabletError> errors;
-  errors.reserve(refusals.size());
-  for (const auto& [tablet_id, code, leader_hint] : refusals) {
+  errors.reserve(rejections.size());
+  for (const auto& [tablet_id, code, leader_hint] : rejections) {
     if (code == ErrorCode::kNotFound) {
       errors.push_back(make_absent_tablet_error(host_, tablet_id));
       continue;
@@ -380,7 +380,7 @@ std::vector<TabletError> ReadService::convert_refusals(
     errors.push_back(make_tablet_error(
         tablet_id,
         {code == ErrorCode::kConflict ? ErrorCode::kReplicaLagging : code,
-         fmt::format("the replica of tablet {} {}", tablet_id, describe_refusal(code))},
+         fmt::format("the replica of tablet {} {}", tablet_id, describe_rejection(code))},
         leader_hint));
   }
   return errors;

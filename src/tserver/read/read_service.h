@@ -71,7 +71,7 @@ class ReadService {
   void record_row_stream(const ReadChunkRequest& request);
   void start_read(Read read);
   /// Makes the client ask for the snapshot in a request of its own.
-  ReadGrant refuse_snapshot(const ScanRequest& request) const;
+  ReadGrant reject_snapshot(const ScanRequest& request) const;
   /// Continues with handle_grant once no held work precedes the snapshot. With `must_be_latest`,
   /// the snapshot must also cover the transactions that were prepared before it.
   void wait_for_execution(std::unique_ptr<Read> read, Result<ReadGrant> grant, bool must_be_latest);
@@ -82,7 +82,7 @@ class ReadService {
   void log_outcome(const Read& read, const ReadJob::Outcome& outcome) const;
   void exclude_damaged_tablet(ReadInput& input, TabletId tablet_id, const Error& error);
   void finish_read(const Read& read, const Result<std::string>& response);
-  std::vector<TabletError> convert_refusals(const std::vector<TabletRefusal>& refusals) const;
+  std::vector<TabletError> convert_rejections(const std::vector<TabletRejection>& rejections) const;
 
   ReplicaHost& host_;
   TabletRegistry& registry_;

@@ -34,12 +34,12 @@ void collect_voter_states(EventLoop& loop, ReplicaHost& host, TabletRegistry& re
       loop, registry, undecided_ids, {report.timestamp}, WaitTarget::kDecided,
       [tablet_ids = std::move(tablet_ids), response = std::move(response),
        on_done = std::move(on_done)](const ReadGrant& grant, Timestamp max_commit_time) mutable {
-        absl::flat_hash_set<TabletId> refused_ids;
-        for (const TabletRefusal& refusal : grant.refusals) {
-          refused_ids.insert(refusal.tablet_id);
+        absl::flat_hash_set<TabletId> rejected_ids;
+        for (const TabletRejection& rejection : grant.rejections) {
+          rejected_ids.insert(rejection.tablet_id);
         }
         for (auto [id, voter] : std::views::zip(tablet_ids, response.voters)) {
-          if (refused_ids.contains(id)) voter = {};
+          if (rejected_ids.contains(id)) voter = {};
         }
         response.server_clock = std::max(response.server_clock, max_commit_time);
         on_done(std::move(response));

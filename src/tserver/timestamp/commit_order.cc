@@ -23,8 +23,8 @@ constexpr size_t kSuspectedTickCount = 2;
 constexpr size_t kUnreachableTickCount = kWriteLeaseDuration / CommitOrder::kTickInterval + 1;
 /// Every running server calls a starting one within this many ticks.
 constexpr size_t kDiscoveryTickCount = 2;
-/// The floor follows the clock of a silent server for this long, so that both sides of a partition
-/// keep the same time.
+/// The floor follows the clock of an unresponsive server for this long, so that both sides of a
+/// partition keep the same time.
 constexpr size_t kMaxFollowedTickCount = 10min / CommitOrder::kTickInterval;
 /// How far a write may be above the last timestamp that its server has told a witness. A report of
 /// silence comes later than this, so adding it moves no clock that is right.
@@ -57,7 +57,7 @@ Timestamp CommitOrder::Peer::get_passed_timestamp(MonotonicTime now) const {
 
 CommitOrder::CommitOrder(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
                          const TabletRegistry& registry, const ClusterMember& member,
-                         Address own_address, std::string list_path)
+                         Address local_address, std::string list_path)
     : environment_(environment),
       list_path_(std::move(list_path)),
       saved_list_(read_metadata_file(environment.get_file_system(), list_path_, kListFormatVersion)
@@ -67,22 +67,22 @@ CommitOrder::CommitOrder(Environment& environment, RpcServer& rpc_server, Replic
       registry_(registry),
       member_(member),
       own_id_(member.get_server_id()),
-      own_address_(std::move(own_address)),
+      local_address_(std::move(local_address)),
       process_id_(environment.get_random().draw_uint64() | 1),
       rpc_client_(environment),
       contact_log_(loop_),
       grant_change_time_(loop_.get_monotonic_time()) {
   rpc_client_.set_cluster_pin(std::make_shared<ClusterPin>(rpc_server.get_cluster_id()));
   rpc_client_.enable_relays(std::bind_front(&CommitOrder::find_relays, this));
-  rpc_client_.set_disconnect_callback([this](const Address& address, bool is_refused) {
+  rpc_client_.set_disconnect_callback([this](const Address& address, bool is_rejected) {
     if (const auto peer = peers_.find(address); peer != peers_.end()) {
-      peer->second.has_lost_connection = !is_refused;
+      peer->second.has_lost_connection = !is_rejected;
     }
   });
   load_server_list();
   // The start counts as a tick.
-  for (Peer& peer : peers_ | std::views::values) peer.silent_tick_count = 1;
-  // Reads need no lease, so a sole voter does not wait for one.
+  for (Peer& peer : peers_ | std::views::values) peer.unresponsive_tick_count = 1;
+  // Reads need no lease, so a single voter does not wait for one.
   host_.set_time_source([this] {
     const bool has_waited =
         loop_.get_monotonic_time() < admission_expiry_ || tick_count_ >= kUnreachableTickCount;
@@ -100,7 +100,7 @@ void CommitOrder::handle_call(const SharedBytes& bytes, const RpcResponder& resp
   if (!report) return responder.send_error(report.error());
   const pb::ContactResponse contact = contact_log_.record_contact(report->contact_request());
   if (const Address& address = report->contact_request().address();
-      address != own_address_ && !contact.is_superseded()) {
+      address != local_address_ && !contact.is_superseded()) {
     Peer& peer = peers_[address];
     const bool has_returned = peer.is_excused || report->process_id() != peer.report.process_id();
     observe_report(peer, *report);
@@ -164,7 +164,7 @@ void CommitOrder::set_server_lists(const pb::HeartbeatResponse& response) {
   former_witness_addresses_.assign_range(response.former_witness_addresses());
   listed_witness_count_ = response.replica_server_ids().size();
   std::erase_if(peers_, [&](const auto& entry) {
-    return entry.second.silent_tick_count > kMaxFollowedTickCount &&
+    return entry.second.unresponsive_tick_count > kMaxFollowedTickCount &&
            !std::ranges::contains(listed_addresses_, entry.first);
   });
   add_listed_peers();
@@ -192,7 +192,8 @@ void CommitOrder::set_server_lists(const pb::HeartbeatResponse& response) {
 
 void CommitOrder::add_listed_peers() {
   for (const Address& address : listed_addresses_) {
-    if (address != own_address_ && !peers_.contains(address)) send_report(address, peers_[address]);
+    if (address != local_address_ && !peers_.contains(address))
+      send_report(address, peers_[address]);
   }
 }
 
@@ -242,7 +243,7 @@ void CommitOrder::observe_report(Peer& peer, const pb::ClockReport& report) {
   if (is_new_process || report.monotonic_time_ns() >= peer.report.monotonic_time_ns()) {
     peer.report = report;
   }
-  peer.silent_tick_count = 0;
+  peer.unresponsive_tick_count = 0;
   peer.is_excused = false;
   peer.may_get_replicas = true;
   if (report.has_own_offset_ns() && report.server_id() != own_id_.value) {
@@ -254,7 +255,8 @@ void CommitOrder::observe_report(Peer& peer, const pb::ClockReport& report) {
 
 // A floor that followed the other floors could never slew back.
 void CommitOrder::raise_floor(const Peer& peer) {
-  if (!peer.report.has_own_offset_ns() || peer.silent_tick_count > kMaxFollowedTickCount) return;
+  if (!peer.report.has_own_offset_ns() || peer.unresponsive_tick_count > kMaxFollowedTickCount)
+    return;
   const Duration peer_time = peer.anchor_peer_time + Duration(peer.report.own_offset_ns());
   floor_offset_ =
       std::max(floor_offset_, std::optional(peer_time - peer.anchor_time.time_since_epoch()));
@@ -279,15 +281,15 @@ void CommitOrder::send_report(const Address& address, Peer& peer) {
         called.report.Clear();
       }
       observe_report(called, *report);
-      observe_silent_timestamp(report->contact_response());
+      observe_unresponsive_timestamp(report->contact_response());
       is_superseded_ |= report->contact_response().is_superseded();
       called.confirmed_time = std::max(called.confirmed_time, start_time);
       const MonotonicTime now = loop_.get_monotonic_time();
       if (server_witnesses_.record_grant(report->server_id(), address, contact,
                                          report->contact_response(), start_time, now)) {
         grant_change_time_ = now;
-        // The witness's floor covers the writes of the servers that it reports as silent.
-        if (!report->contact_response().silent_addresses().empty()) {
+        // The witness's floor covers the writes of the servers that it reports as unresponsive.
+        if (!report->contact_response().unresponsive_addresses().empty()) {
           host_.observe_server_timestamp(called.get_passed_timestamp(now));
         }
       }
@@ -311,19 +313,20 @@ void CommitOrder::send_report(const Address& address, Peer& peer) {
 
 pb::ContactRequest CommitOrder::make_contact_request() const {
   pb::ContactRequest request;
-  request.set_address(own_address_);
+  request.set_address(local_address_);
   *request.mutable_caller() = member_.get_process_identity();
   request.set_is_probe(is_releasing_lease_);
   request.set_timestamp(std::max(host_.get_last_timestamp(), get_floor()).value);
   for (const auto& [address, peer] : peers_) {
-    if (peer.silent_tick_count >= kSuspectedTickCount) request.add_suspected_addresses(address);
+    if (peer.unresponsive_tick_count >= kSuspectedTickCount)
+      request.add_suspected_addresses(address);
   }
   request.set_needs_durable_timestamp(!server_witnesses_.get_members().empty());
   return request;
 }
 
-void CommitOrder::observe_silent_timestamp(const pb::ContactResponse& response) {
-  if (const Timestamp timestamp{response.silent_timestamp()};
+void CommitOrder::observe_unresponsive_timestamp(const pb::ContactResponse& response) {
+  if (const Timestamp timestamp{response.unresponsive_timestamp()};
       timestamp && timestamp < kMaxTimestamp) {
     host_.observe_server_timestamp(add_duration(timestamp, kMaxUnwitnessedLead));
   }
@@ -351,7 +354,7 @@ void CommitOrder::call_master(const Address& address) {
     failed_master_addresses_.erase(address);
     const auto response = parse_message<pb::ContactResponse>(bytes->get_view());
     if (!response) return;
-    observe_silent_timestamp(*response);
+    observe_unresponsive_timestamp(*response);
     is_superseded_ |= response->is_superseded();
     const MonotonicTime now = loop_.get_monotonic_time();
     if (master_witnesses_.record_grant(hash_bytes(address), address, request, *response, start_time,
@@ -384,7 +387,7 @@ void CommitOrder::handle_tick() {
     earlier_floor_offsets_.pop_front();
   }
   for (Peer& peer : peers_ | std::views::values) {
-    ++peer.silent_tick_count;
+    ++peer.unresponsive_tick_count;
     peer.failure_count = 0;
     raise_floor(peer);
   }
@@ -454,9 +457,9 @@ void CommitOrder::update_lease() {
   const MonotonicTime now = loop_.get_monotonic_time();
   MonotonicTime confirmed_time = now;
   for (auto& [address, peer] : peers_) {
-    peer.is_excused = peer.silent_tick_count >= kUnreachableTickCount &&
-                      server_witnesses_.is_reported_silent(address, now) &&
-                      master_witnesses_.is_reported_silent(address, now);
+    peer.is_excused = peer.unresponsive_tick_count >= kUnreachableTickCount &&
+                      server_witnesses_.is_reported_unresponsive(address, now) &&
+                      master_witnesses_.is_reported_unresponsive(address, now);
     // A majority of the current witnesses may share none with the lease of this peer.
     if (peer.is_excused && !former_witness_addresses_.empty()) {
       peer.is_excused = server_witnesses_.list_witnesses_hearing(address, now).empty();
@@ -490,7 +493,7 @@ Result<void> CommitOrder::admit_write() {
     return make_error(ErrorCode::kReplicaLagging,
                       "{} admits no write while it reaches too few masters and tablet servers. If "
                       "the others are lost, see `nyala server decommission --accept-data-loss`",
-                      own_address_);
+                      local_address_);
   }
   if (now >= admission_expiry_) {
     return make_error(ErrorCode::kReplicaLagging,

@@ -30,7 +30,7 @@ class CommitOrder {
   /// Registers its handler with `rpc_server`. The file `list_path` keeps the list of servers, for a
   /// start without masters.
   CommitOrder(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
-              const TabletRegistry& registry, const ClusterMember& member, Address own_address,
+              const TabletRegistry& registry, const ClusterMember& member, Address local_address,
               std::string list_path);
 
   /// Takes the masters' lists. A tablet server that they lack is added by its first call.
@@ -57,15 +57,15 @@ class CommitOrder {
     /// The peer's monotonic time was at least `anchor_peer_time` at `anchor_time`.
     Duration anchor_peer_time{};
     MonotonicTime anchor_time;
-    size_t silent_tick_count = 0;
-    /// The witnesses report it as silent. Valid until CommitOrder::lease_expiry_.
+    size_t unresponsive_tick_count = 0;
+    /// The witnesses report it as unresponsive. Valid until CommitOrder::lease_expiry_.
     bool is_excused = false;
     /// It was not excused when the last list arrived, so the masters may have given it replicas.
     bool may_get_replicas = false;
     bool has_pending_call = false;
-    /// The connection of the last call ended for another reason than a refusal.
+    /// The connection of the last call ended for another reason than a rejection.
     bool has_lost_connection = false;
-    /// Its machine has refused the last call. This excuses nobody, since a firewall can do that
+    /// Its machine has rejected the last call. This excuses nobody, since a firewall can do that
     /// too.
     bool appears_stopped = false;
     /// Since the last tick.
@@ -103,7 +103,7 @@ class CommitOrder {
   /// Returns the greatest timestamp that a peer learns from a witness that reports this server as
   /// silent.
   Timestamp get_witnessed_timestamp(bool are_all_peers_awaited) const;
-  void observe_silent_timestamp(const pb::ContactResponse& response);
+  void observe_unresponsive_timestamp(const pb::ContactResponse& response);
   MonotonicTime get_lease_expiry(MonotonicTime start_time) const;
   /// Computes Peer::is_excused, lease_expiry_ and admission_expiry_.
   void update_lease();
@@ -123,7 +123,7 @@ class CommitOrder {
   const TabletRegistry& registry_;
   const ClusterMember& member_;
   const ServerId own_id_;
-  const Address own_address_;
+  const Address local_address_;
   const uint64_t process_id_;
   RpcClient rpc_client_;
   std::map<Address, Peer> peers_;

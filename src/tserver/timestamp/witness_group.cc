@@ -20,10 +20,10 @@ bool WitnessGroup::record_grant(uint64_t witness_id, const Address& address,
   if (has_gap) grant.start_time = now;
   grant.report_expiry_time = call_time + kWriteLeaseDuration - kWriteLeaseDuration / kDriftDivisor;
   if (!request.is_probe()) grant.expiry_time = grant.report_expiry_time;
-  const std::set<Address> earlier_addresses =
-      std::exchange(grant.silent_addresses,
-                    {response.silent_addresses().begin(), response.silent_addresses().end()});
-  return has_gap || earlier_addresses != grant.silent_addresses;
+  const std::set<Address> earlier_addresses = std::exchange(
+      grant.unresponsive_addresses,
+      {response.unresponsive_addresses().begin(), response.unresponsive_addresses().end()});
+  return has_gap || earlier_addresses != grant.unresponsive_addresses;
 }
 
 Timestamp WitnessGroup::get_recorded_timestamp() const {
@@ -66,20 +66,20 @@ std::vector<Address> WitnessGroup::list_witnesses_hearing(const Address& target,
   std::vector<Address> addresses;
   for (const Grant& grant : grants_ | std::views::values) {
     if (grant.address != target && now < grant.report_expiry_time &&
-        !grant.silent_addresses.contains(target)) {
+        !grant.unresponsive_addresses.contains(target)) {
       addresses.push_back(grant.address);
     }
   }
   return addresses;
 }
 
-bool WitnessGroup::is_reported_silent(const Address& target, MonotonicTime now) const {
-  const auto silent_count = std::ranges::count_if(grants_, [&](const auto& entry) {
+bool WitnessGroup::is_reported_unresponsive(const Address& target, MonotonicTime now) const {
+  const auto unresponsive_count = std::ranges::count_if(grants_, [&](const auto& entry) {
     const auto& [witness_id, grant] = entry;
     return member_ids_.contains(witness_id) && now < grant.expiry_time &&
-           grant.silent_addresses.contains(target);
+           grant.unresponsive_addresses.contains(target);
   });
-  return std::cmp_greater_equal(silent_count, get_required_count()) ||
+  return std::cmp_greater_equal(unresponsive_count, get_required_count()) ||
          list_witnesses_hearing(target, now).empty();
 }
 

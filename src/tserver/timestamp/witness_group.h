@@ -12,7 +12,7 @@ namespace nyala {
 
 /// Either the tablet servers that have replicas, or the masters. Each answer of a *witness* is a
 /// *grant* that lasts for kWriteLeaseDuration, and enough grants are a *lease*. While
-/// its grant to a server lasts, a witness does not report that server as silent.
+/// its grant to a server lasts, a witness does not report that server as unresponsive.
 ///
 /// It reads no clock and sends nothing. Not thread-safe.
 class WitnessGroup {
@@ -25,7 +25,7 @@ class WitnessGroup {
   void add_member(uint64_t witness_id) { member_ids_.insert(witness_id); }
   const std::set<uint64_t>& get_members() const { return member_ids_; }
   /// Takes the answer to a call that began at `call_time`. Returns true if it follows a gap in the
-  /// witness's grants, or changes the servers that the witness reports as silent.
+  /// witness's grants, or changes the servers that the witness reports as unresponsive.
   bool record_grant(uint64_t witness_id, const Address& address, const pb::ContactRequest& request,
                     const pb::ContactResponse& response, MonotonicTime call_time,
                     MonotonicTime now);
@@ -41,11 +41,11 @@ class WitnessGroup {
   }
   /// The same for half of the members, towards which `stopped_count` need no grant.
   MonotonicTime get_half_expiry(MonotonicTime start_time, size_t stopped_count) const;
-  /// Returns the witnesses with a current grant that have not reported `target` as silent.
+  /// Returns the witnesses with a current grant that have not reported `target` as unresponsive.
   std::vector<Address> list_witnesses_hearing(const Address& target, MonotonicTime now) const;
-  /// True if a majority, or else every witness with a current grant, reports `target` as silent.
-  /// Requires that this server has not heard `target` for kWriteLeaseDuration.
-  bool is_reported_silent(const Address& target, MonotonicTime now) const;
+  /// True if a majority, or else every witness with a current grant, reports `target` as
+  /// unresponsive. Requires that this server has not heard `target` for kWriteLeaseDuration.
+  bool is_reported_unresponsive(const Address& target, MonotonicTime now) const;
 
  private:
   struct Grant {
@@ -53,8 +53,8 @@ class WitnessGroup {
     /// The arrival of the first answer after the last gap.
     MonotonicTime start_time;
     MonotonicTime expiry_time = MonotonicTime::min();
-    std::set<Address> silent_addresses;
-    /// Of silent_addresses, which a probe renews too.
+    std::set<Address> unresponsive_addresses;
+    /// Of unresponsive_addresses, which a probe renews too.
     MonotonicTime report_expiry_time = MonotonicTime::min();
     Timestamp recorded_timestamp;
   };

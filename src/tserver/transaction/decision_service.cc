@@ -64,7 +64,7 @@ Result<void> DecisionService::accept_request(RpcMethod method, const Transaction
   RETURN_IF_ERROR(validate_step_method(method, request));
   for (const TabletStep& step : request.steps) {
     if (step.operations.get_size() == 0) continue;
-    RETURN_IF_ERROR(KeyFootprint::decode_footprint(step.operations.get_view()));
+    RETURN_IF_ERROR(ReadWriteSet::decode_read_write_set(step.operations.get_view()));
   }
   // The decision's entry must be stamped above the commit timestamp.
   if (header.step == TransactionStep::kForceCommit) {

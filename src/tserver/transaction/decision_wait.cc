@@ -33,7 +33,7 @@ LogIndex get_min_applied_index(const Tablet& tablet, WaitTarget target) {
 void accept_tablet(const Tablet& tablet, ReadGrant& grant, Timestamp& max_commit_time) {
   const StateSummary& summary = tablet.get_summary();
   if (summary.close_time <= grant.timestamp) {
-    grant.refusals.push_back({tablet.get_tablet_id(), ErrorCode::kNotFound});
+    grant.rejections.push_back({tablet.get_tablet_id(), ErrorCode::kNotFound});
   } else {
     max_commit_time = std::max(max_commit_time, summary.max_commit_time);
   }
@@ -82,11 +82,11 @@ class DecisionWait : public std::enable_shared_from_this<DecisionWait> {
     for (const auto& [tablet_id, store, min_index] : tablets_) {
       const Tablet* tablet = registry_.find_tablet(tablet_id);
       if (tablet == nullptr || tablet->get_store() != store.lock()) {
-        grant_.refusals.push_back({tablet_id, ErrorCode::kNotFound});
+        grant_.rejections.push_back({tablet_id, ErrorCode::kNotFound});
       } else if (has_reached_target(tablet->get_summary(), min_index, grant_.timestamp, target_)) {
         accept_tablet(*tablet, grant_, max_commit_time);
       } else {
-        grant_.refusals.push_back(
+        grant_.rejections.push_back(
             {tablet_id, ErrorCode::kConflict, tablet->get_replica().get_leader_hint()});
       }
     }
@@ -109,15 +109,16 @@ class DecisionWait : public std::enable_shared_from_this<DecisionWait> {
 void wait_for_decisions(EventLoop& loop, TabletRegistry& registry,
                         std::span<const TabletId> tablet_ids, ReadGrant grant, WaitTarget target,
                         DecisionCallback on_done) {
-  absl::flat_hash_set<TabletId> refused_ids;
-  for (const TabletRefusal& refusal : grant.refusals) refused_ids.insert(refusal.tablet_id);
+  absl::flat_hash_set<TabletId> rejected_ids;
+  for (const TabletRejection& rejection : grant.rejections)
+    rejected_ids.insert(rejection.tablet_id);
   absl::InlinedVector<Tablet*, 64> tablets;
   bool must_wait = false;
   for (const TabletId tablet_id : tablet_ids) {
-    if (refused_ids.contains(tablet_id)) continue;
+    if (rejected_ids.contains(tablet_id)) continue;
     Tablet* tablet = registry.find_tablet(tablet_id);
     if (tablet == nullptr) {
-      grant.refusals.push_back({tablet_id, ErrorCode::kNotFound});
+      grant.rejections.push_back({tablet_id, ErrorCode::kNotFound});
       continue;
     }
     tablets.push_back(tablet);

@@ -20,8 +20,8 @@ enum class WaitTarget : uint8_t {
 using DecisionCallback = std::move_only_function<void(ReadGrant, Timestamp)>;
 
 /// Call it inside the callback that received `grant`. `on_done` runs inside this call if no tablet
-/// has to wait. Further refusals are kConflict after a second, and kNotFound for a tablet that has
-/// stopped or is closed at the grant's timestamp.
+/// has to wait. Further rejections are kConflict after a second, and kNotFound for a tablet that
+/// has stopped or is closed at the grant's timestamp.
 void wait_for_decisions(EventLoop& loop, TabletRegistry& registry,
                         std::span<const TabletId> tablet_ids, ReadGrant grant, WaitTarget target,
                         DecisionCallback on_done);

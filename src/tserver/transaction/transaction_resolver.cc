@@ -24,19 +24,19 @@ constexpr size_t kMaxPingCount = 1 << 16;
 bool is_closed(const StateSummary& summary) { return summary.close_time != kMaxTimestamp; }
 
 bool is_drained(const StateSummary& summary) {
-  return summary.first_undecided_time == kMaxTimestamp && summary.unforgotten_count == 0;
+  return summary.first_undecided_time == kMaxTimestamp && summary.unpurged_count == 0;
 }
 
 }  // namespace
 
 TransactionResolver::TransactionResolver(Environment& environment, const CommandTarget& target,
-                                         TabletServerMetrics& metrics, Address own_address,
+                                         TabletServerMetrics& metrics, Address local_address,
                                          std::vector<Address> master_addresses,
                                          const RpcServer& rpc_server)
     : environment_(environment),
       target_(target),
       metrics_(metrics),
-      own_address_(std::move(own_address)),
+      local_address_(std::move(local_address)),
       master_addresses_(std::move(master_addresses)),
       rpc_server_(rpc_server) {}
 
@@ -107,7 +107,7 @@ void TransactionResolver::poll_commits() {
   if (target_.host.is_disk_full()) return;
   const Timestamp commit_bound = add_duration(target_.host.read_clock(), -kForgetDelay);
   for (const auto& [tablet_id, tablet] : target_.registry.get_tablets()) {
-    if (tablet->get_summary().unforgotten_count != 0 && tablet->has_applied_earlier_terms()) {
+    if (tablet->get_summary().unpurged_count != 0 && tablet->has_applied_earlier_terms()) {
       inspect_tablet(*tablet, commit_bound);
     }
   }
@@ -180,7 +180,7 @@ void TransactionResolver::start_recovery(Tablet& tablet, const UnresolvedTransac
   }
   if (recovery_ == nullptr) {
     recovery_ = std::make_unique<TransactionRecovery>(
-        environment_, master_addresses_, ClusterId{rpc_server_.get_cluster_id()}, own_address_);
+        environment_, master_addresses_, ClusterId{rpc_server_.get_cluster_id()}, local_address_);
   }
   recovery_->recover_transaction({.id = transaction.id,
                                   .attempt_time = transaction.attempt_time,

@@ -15,7 +15,7 @@ namespace nyala {
 class TransactionResolver {
  public:
   TransactionResolver(Environment& environment, const CommandTarget& target,
-                      TabletServerMetrics& metrics, Address own_address,
+                      TabletServerMetrics& metrics, Address local_address,
                       std::vector<Address> master_addresses, const RpcServer& rpc_server);
 
   /// See TabletOwner::handle_unresolved_state.
@@ -55,7 +55,7 @@ class TransactionResolver {
   Environment& environment_;
   const CommandTarget target_;
   TabletServerMetrics& metrics_;
-  const Address own_address_;
+  const Address local_address_;
   const std::vector<Address> master_addresses_;
   const RpcServer& rpc_server_;
 

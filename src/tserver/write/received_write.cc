@@ -44,7 +44,7 @@ Result<void> append_step(std::string& output, const TabletDescriptor& descriptor
     }
     RETURN_IF_ERROR(validate_tablet_operations(descriptor, group.operations));
     if (step.schema_version != descriptor.schema->version) {
-      RETURN_IF_ERROR(validate_outdated_group(*descriptor.schema, group));
+      RETURN_IF_ERROR(validate_stale_group(*descriptor.schema, group));
     }
   }
   step.schema_version = descriptor.schema->version;

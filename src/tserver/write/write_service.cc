@@ -191,8 +191,8 @@ uint64_t WriteService::get_required_disk_bytes(const ReceivedWrite& write) const
 template <class Batch>
 void WriteService::propose_commands(ReceivedWrite& write, Batch& batch, Duration timeout) {
   const size_t tablet_share_bytes =
-      budget_.get_held_work_bytes() / (registry_.get_tablets().size() + 1);
-  const bool has_spare_share = registry_.get_held_bytes() < budget_.get_held_work_bytes();
+      budget_.get_blocked_work_bytes() / (registry_.get_tablets().size() + 1);
+  const bool has_spare_share = registry_.get_held_bytes() < budget_.get_blocked_work_bytes();
   const size_t max_held_bytes =
       std::clamp(tablet_share_bytes, has_spare_share ? kMinHeldBytes : 0, kMaxHeldBytes);
   const uint64_t required_disk_bytes = get_required_disk_bytes(write);

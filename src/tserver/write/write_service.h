@@ -28,7 +28,7 @@ class WriteService {
   size_t get_throttled_bytes() const { return queue_.get_queued_bytes(); }
 
  private:
-  /// Returns the free disk space without which `write` is refused, or 0 if it stages nothing.
+  /// Returns the free disk space without which `write` is rejected, or 0 if it stages nothing.
   uint64_t get_required_disk_bytes(const ReceivedWrite& write) const;
   template <class Request>
   void handle_request(RpcMethod method, const SharedBytes& encoded, RpcResponder responder);

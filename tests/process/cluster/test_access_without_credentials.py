@@ -42,7 +42,7 @@ def fetch_status_as_other_user(address, path):
         return int(connection.makefile().readline().split()[1])
 
 
-def test_another_user_is_refused(free_addresses, tmp_path):
+def test_another_user_is_rejected(free_addresses, tmp_path):
     address, http_address = free_addresses
     with run_master(tmp_path, free_addresses):
         wait_until(lambda: fetch_page(http_address, "/health")[0] == 200)

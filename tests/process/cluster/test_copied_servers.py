@@ -13,7 +13,7 @@ from faults.network import assign_group_ids, break_link, reject_connections, res
 from process.cluster.checked_load import get_cluster_status, wait_until_healthy
 from process.cluster.test_unresponsive_servers import (
     count_orders,
-    create_sole_replica_cluster,
+    create_single_replica_cluster,
     list_lost_tablets,
     wait_for_log,
 )
@@ -44,14 +44,14 @@ def write_to_dropped_table(cluster, exempt_names):
 
 
 def test_a_server_that_another_one_reaches_is_not_declared_lost(network_namespace, create_cluster):
-    cluster = create_sole_replica_cluster(create_cluster)
+    cluster = create_single_replica_cluster(create_cluster)
     assert not write_to_dropped_table(cluster, exempt_names=["tserver-1"])
 
 
 def test_a_copy_with_the_address_of_its_running_original_does_not_evict_it(
     create_cluster, free_addresses
 ):
-    cluster = create_sole_replica_cluster(create_cluster)
+    cluster = create_single_replica_cluster(create_cluster)
     orders = nyala.connect(cluster.directory, timeout_seconds=120).open_table("orders")
     cluster.pause_nodes("tserver-0")
     save_images(cluster, "tserver-0")
@@ -81,7 +81,7 @@ def resume_original_beside_copy(cluster, listen_address):
 def test_a_paused_original_admits_no_write_after_its_copy_has_registered(
     create_cluster, free_addresses
 ):
-    cluster = create_sole_replica_cluster(create_cluster)
+    cluster = create_single_replica_cluster(create_cluster)
     orders = nyala.connect(cluster.directory, timeout_seconds=15).open_table("orders")
     witness_address = cluster.get_node("tserver-1")["address"].encode()
     list_path = cluster.directory / "tserver-0" / "tablet-servers"
@@ -94,7 +94,7 @@ def test_a_paused_original_admits_no_write_after_its_copy_has_registered(
 def test_a_copy_waits_while_its_original_has_a_lease_without_the_masters(
     network_namespace, create_cluster, free_addresses
 ):
-    cluster = create_sole_replica_cluster(create_cluster)
+    cluster = create_single_replica_cluster(create_cluster)
     assign_group_ids(cluster, "master-0", "tserver-0", "tserver-1")
     orders = nyala.connect(cluster.directory, timeout_seconds=120).open_table("orders")
     orders.insert({"id": [2]})

@@ -22,7 +22,7 @@ def list_tables_as(cluster, credentials):
     return cluster.run_command("tables", "--credentials", credentials, check=False)
 
 
-def test_only_the_revoked_certificates_are_refused(create_cluster, tmp_path):
+def test_only_the_revoked_certificates_are_rejected(create_cluster, tmp_path):
     cluster = create_cluster(masters=1, tservers=1)
     secrets = cluster.directory / "credentials"
     for name in ("departed", "stolen", "analyst"):

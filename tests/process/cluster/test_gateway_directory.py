@@ -20,7 +20,7 @@ def run_gateway_command(action, directory):
 
 @pytest.mark.parametrize("action", ["start", "stop"])
 @pytest.mark.parametrize("file_name", ["identity", "PG_VERSION"])
-def test_a_foreign_data_directory_is_refused(tmp_path, action, file_name):
+def test_a_foreign_data_directory_is_rejected(tmp_path, action, file_name):
     (tmp_path / "data").mkdir()
     (tmp_path / "data" / file_name).write_text("18")
     result = run_gateway_command(action, tmp_path)
@@ -29,7 +29,7 @@ def test_a_foreign_data_directory_is_refused(tmp_path, action, file_name):
     assert (tmp_path / "data" / file_name).read_text() == "18"
 
 
-def test_a_gateway_refuses_the_directory_of_a_server(cluster):
+def test_a_gateway_rejects_the_directory_of_a_server(cluster):
     result = run_gateway_command("start", cluster.directory / "master-0")
     assert "data directory of a master or tablet server" in result.stderr
     assert not (cluster.directory / "master-0" / "data").exists()

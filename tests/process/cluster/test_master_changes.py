@@ -8,7 +8,7 @@ from cluster_control import wait_until
 from process.cluster.checked_load import get_cluster_status
 
 
-def test_a_sole_master_is_replaced_and_new_sessions_find_its_successor(create_cluster):
+def test_a_single_master_is_replaced_and_new_sessions_find_its_successor(create_cluster):
     cluster = create_cluster(masters=1)
     cluster.open_connection().execute("CREATE TABLE orders (id serial PRIMARY KEY)")
     cluster.start_cluster(masters=2)
@@ -48,7 +48,7 @@ def test_a_gateway_takes_no_sequence_values_from_a_master_without_its_disk(creat
     assert cluster.open_connection().execute("SELECT nextval('numbers')").fetchone()[0] > 1000
 
 
-def test_a_sole_master_without_its_identity_file_keeps_its_catalog(create_cluster):
+def test_a_single_master_without_its_identity_file_keeps_its_catalog(create_cluster):
     cluster = create_cluster(masters=1, gateways=0)
     cluster_id = get_cluster_status(cluster)["cluster_id"]
     cluster.stop_nodes("master-0")

@@ -114,7 +114,7 @@ def test_a_master_is_replaced_by_one_at_another_address(create_cluster):
     assert addresses == set(cluster.get_status()["masters"]) - {old_address}
 
 
-def test_a_directory_from_another_cluster_is_refused(create_cluster):
+def test_a_directory_from_another_cluster_is_rejected(create_cluster):
     first, second = (create_cluster(tservers=1, gateways=0) for _ in range(2))
     for name in ("tserver-0", "master-0"):
         first.stop_nodes(name)

@@ -23,7 +23,7 @@ def restart_with_small_limit(cluster):
     wait_until(lambda: cluster.run_command("check", check=False).returncode == 0)
 
 
-def test_tables_that_cannot_fit_are_refused(create_cluster):
+def test_tables_that_cannot_fit_are_rejected(create_cluster):
     cluster = create_cluster(tservers=1, masters=1, memory_limit=f"{LIMIT_MIB}MiB")
     session = cluster.open_connection()
     with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="--memory-limit"):
@@ -67,7 +67,7 @@ def test_tablets_share_a_large_schema(create_cluster):
     assert_nodes_within(cluster, LIMIT_MIB)
 
 
-def test_server_with_too_many_wide_tablets_refuses_further_rows(create_cluster):
+def test_server_with_too_many_wide_tablets_rejects_further_rows(create_cluster):
     cluster = create_cluster(tservers=1, masters=1, memory_limit="1GiB")
     session = cluster.open_connection()
     create_wide_table(session, "readings", 3000)

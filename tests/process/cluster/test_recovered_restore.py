@@ -83,7 +83,7 @@ def lose_reservation(cluster):
     return command
 
 
-def test_outdated_counter_cannot_be_read(create_cluster):
+def test_stale_counter_cannot_be_read(create_cluster):
     cluster = create_cluster(tservers=1)
     with recover_masters(cluster, lose_reservation(cluster)) as session:
         warnings = []

@@ -5,7 +5,7 @@ import json
 from cluster_control import run_nyala
 
 
-def test_gateway_start_refuses_options_that_a_running_gateway_lacks(cluster, tmp_path):
+def test_gateway_start_rejects_options_that_a_running_gateway_lacks(cluster, tmp_path):
     status, node = cluster.get_status(), cluster.get_node("gateway-0")
     command = [
         *("gateway", "start", "--data-directory", node["data_directory"]),

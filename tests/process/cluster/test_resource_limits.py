@@ -97,7 +97,7 @@ def test_restore_without_descriptors_leaves_no_staging_table(create_cluster, tmp
     assert "notes" in cluster.run_command("tables").stdout
 
 
-def test_clients_are_refused_before_storage_and_peers_lack_descriptors(create_cluster):
+def test_clients_are_rejected_before_storage_and_peers_lack_descriptors(create_cluster):
     cluster = create_cluster(masters=1, tservers=3)
     create_counters(cluster)
     names = cluster.list_node_names("tserver")
@@ -152,7 +152,7 @@ def test_servers_recover_in_place_from_a_time_without_any_descriptor(create_clus
 
 
 @pytest.mark.parametrize("is_lasting", [False, True])
-def test_a_server_that_is_refused_memory_waits_and_then_restarts(create_cluster, is_lasting):
+def test_a_server_that_is_rejected_memory_waits_and_then_restarts(create_cluster, is_lasting):
     cluster = create_cluster(masters=1, tservers=1, memory_limit=512 << 20)
     node = cluster.get_node("tserver-0")
     log_path = Path(node["log_path"])

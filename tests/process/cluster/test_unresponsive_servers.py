@@ -11,7 +11,7 @@ from faults.network import assign_group_ids, break_link, restore_links
 from process.cluster.checked_load import get_cluster_status
 
 
-def create_sole_replica_cluster(create_cluster):
+def create_single_replica_cluster(create_cluster):
     """Two tablet servers. The first has the only replica of `orders`, with one row."""
     cluster = create_cluster(
         "--master-flag=--balance-delay-seconds=3600",
@@ -28,8 +28,8 @@ def create_sole_replica_cluster(create_cluster):
 
 
 @pytest.fixture
-def sole_replica_cluster(create_cluster):
-    return create_sole_replica_cluster(create_cluster)
+def single_replica_cluster(create_cluster):
+    return create_single_replica_cluster(create_cluster)
 
 
 def wait_for_log(cluster, name, text):
@@ -90,8 +90,8 @@ def test_the_operator_excuses_a_tablet_server_after_a_reboot(create_cluster, run
     assert count_orders(cluster) == 1
 
 
-def test_the_copy_of_a_paused_sole_voter_loses_none_of_its_writes(sole_replica_cluster):
-    cluster = sole_replica_cluster
+def test_the_copy_of_a_paused_single_voter_loses_none_of_its_writes(single_replica_cluster):
+    cluster = single_replica_cluster
     orders = nyala.connect(cluster.directory, timeout_seconds=120).open_table("orders")
     orders.insert({"id": [2]})
     cluster.pause_nodes("tserver-0")
@@ -105,8 +105,10 @@ def test_the_copy_of_a_paused_sole_voter_loses_none_of_its_writes(sole_replica_c
     assert count_orders(cluster) == 3
 
 
-def test_the_operator_confirms_the_move_of_a_sole_voter(runtime_directory, sole_replica_cluster):
-    cluster = sole_replica_cluster
+def test_the_operator_confirms_the_move_of_a_single_voter(
+    runtime_directory, single_replica_cluster
+):
+    cluster = single_replica_cluster
     cluster.kill_nodes("tserver-0")
     shutil.rmtree(runtime_directory)
     start_copy(cluster)
@@ -116,8 +118,8 @@ def test_the_operator_confirms_the_move_of_a_sole_voter(runtime_directory, sole_
     assert count_orders(cluster) == 1
 
 
-def test_a_drop_waits_for_a_paused_server_until_its_loss_is_accepted(sole_replica_cluster):
-    cluster = sole_replica_cluster
+def test_a_drop_waits_for_a_paused_server_until_its_loss_is_accepted(single_replica_cluster):
+    cluster = single_replica_cluster
     decommission = ("server", "decommission", cluster.get_node("tserver-0")["address"])
     session = cluster.open_connection()
     cluster.pause_nodes("tserver-0")
@@ -146,8 +148,8 @@ def test_recover_refuses_to_abandon_running_servers(network_namespace, create_cl
     restore_links()
 
 
-def test_decommissioning_a_lost_sole_replica_returns(sole_replica_cluster):
-    cluster = sole_replica_cluster
+def test_decommissioning_a_lost_single_replica_returns(single_replica_cluster):
+    cluster = single_replica_cluster
     decommission = ("server", "decommission", cluster.get_node("tserver-0")["address"])
     cluster.kill_nodes("tserver-0")
     result = cluster.run_command(*decommission, check=False)

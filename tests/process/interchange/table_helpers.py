@@ -44,7 +44,7 @@ def read_rows(connection, table):
     return sorted(row[0] for row in connection.execute(f"SELECT t::text FROM {table} t"))
 
 
-def assert_refused(cluster, arguments, *expected_fragments):
+def assert_rejected(cluster, arguments, *expected_fragments):
     result = cluster.run_command(*arguments, check=False)
     assert result.returncode == 1, result.stdout + result.stderr
     for fragment in expected_fragments:

@@ -14,7 +14,7 @@ import pytest
 from cluster_control import BUILD_DIRECTORY, wait_until
 from compatibility.stored_oversized_rows import restore_oversized_rows
 from process.interchange.table_helpers import (
-    assert_refused,
+    assert_rejected,
     create_extreme_table,
     create_table,
     make_table_name,
@@ -142,7 +142,7 @@ def test_a_chosen_table_keeps_its_checks_and_defaults(cluster, connection, tmp_p
     wait_until(lambda: list_tables(connection, name))
     assert read_definitions() == expected_definitions
     (tmp_path / "rows.csv").write_text("id\n1\n")
-    assert_refused(cluster, ["import", name, tmp_path / "rows.csv"], "CHECK constraint")
+    assert_rejected(cluster, ["import", name, tmp_path / "rows.csv"], "CHECK constraint")
 
 
 @pytest.mark.parametrize("removal", ["DROP TABLE {}", "ALTER TABLE {0} RENAME TO {0}_old"])
@@ -175,7 +175,7 @@ def test_a_chosen_table_keeps_its_sequences_and_types(cluster, connection, tmp_p
     assert connection.execute(query, [f"{name}%"]).fetchall() == []
 
 
-def test_a_chosen_table_is_refused_without_the_objects_of_its_rules(cluster, connection, tmp_path):
+def test_a_chosen_table_is_rejected_without_the_objects_of_its_rules(cluster, connection, tmp_path):
     schema = make_table_name()
     function = f'''{schema}."It's ""odd"""'''
     definitions = {
@@ -192,10 +192,10 @@ def test_a_chosen_table_is_refused_without_the_objects_of_its_rules(cluster, con
     cluster.run_command("backup", tmp_path / "backup", name)
     connection.execute(f"DROP TABLE {name}; DROP SCHEMA {schema} CASCADE; CREATE SCHEMA {schema}")
     connection.execute(f"CREATE VIEW {name} AS SELECT")
-    assert_refused(cluster, ["restore", tmp_path / "backup"], "a view or sequence is named")
+    assert_rejected(cluster, ["restore", tmp_path / "backup"], "a view or sequence is named")
     connection.execute(f"DROP VIEW {name}")
     for kind, definition in definitions.items():
-        assert_refused(cluster, ["restore", tmp_path / "backup"], f'lacks the {kind} "{schema}.')
+        assert_rejected(cluster, ["restore", tmp_path / "backup"], f'lacks the {kind} "{schema}.')
         assert not list_tables(connection, name)
         connection.execute(definition)
     cluster.run_command("restore", tmp_path / "backup")
@@ -249,7 +249,7 @@ def test_a_long_ddl_log_is_restored_whole(create_cluster, tmp_path):
         for _ in range(9):
             connection.execute(f"COMMENT ON VIEW answer IS '{'x' * 1_000_000}'")
     assert source.run_command("backup", tmp_path / "backup").stderr == ""
-    assert_refused(source, ["restore", tmp_path / "backup"], "new cluster", "--tables-only")
+    assert_rejected(source, ["restore", tmp_path / "backup"], "new cluster", "--tables-only")
     source.run_command("restore", "--tables-only", tmp_path / "backup")
     source.destroy_cluster()
 
@@ -344,10 +344,10 @@ def test_damaged_backup_or_existing_table_changes_nothing(cluster, connection, t
     expected_rows = read_rows(connection, tables[0])
     backup, copy = tmp_path / "backup", tmp_path / "copy"
     cluster.run_command("backup", backup, *tables)
-    assert_refused(cluster, ["backup", backup], "not empty")
-    assert_refused(cluster, ["backup", copy, "absent"], '"absent" does not exist')
+    assert_rejected(cluster, ["backup", backup], "not empty")
+    assert_rejected(cluster, ["backup", copy, "absent"], '"absent" does not exist')
     connection.execute(f"DROP TABLE {tables[0]}")
-    assert_refused(cluster, ["restore", backup], f'"{tables[1]}" already exists')
+    assert_rejected(cluster, ["restore", backup], f'"{tables[1]}" already exists')
     connection.execute(f"DROP TABLE {tables[1]}")
     initial_tables = list_tables(connection)
     assert tables[0] not in initial_tables
@@ -356,7 +356,7 @@ def test_damaged_backup_or_existing_table_changes_nothing(cluster, connection, t
         for damage_file in [flip_middle_byte, truncate_file, lambda path: path.unlink()]:
             shutil.copytree(backup, copy, dirs_exist_ok=True)
             damage_file(copy / name)
-            assert_refused(cluster, ["restore", copy], name)
+            assert_rejected(cluster, ["restore", copy], name)
             assert list_tables(connection) == initial_tables
     cluster.run_command("restore", backup)
     assert read_rows(connection, tables[0]) == expected_rows

@@ -15,7 +15,7 @@ import pytest
 from cluster_control import BUILD_DIRECTORY
 from process.interchange.table_helpers import (
     ALL_TYPES_COLUMNS,
-    assert_refused,
+    assert_rejected,
     create_extreme_table,
     create_table,
     make_table_name,
@@ -112,7 +112,7 @@ def test_bad_input_is_located_and_nothing_is_imported(
     valid_file = write_file("valid.csv", "id\n7\n")
     bad_file = write_file("bad.jsonl" if text.startswith("{") else "bad.csv", text)
     arguments = ["import", empty_table, valid_file, bad_file]
-    assert_refused(cluster, arguments, str(bad_file), "Nothing was imported", *expected_fragments)
+    assert_rejected(cluster, arguments, str(bad_file), "Nothing was imported", *expected_fragments)
     assert read_rows(connection, empty_table) == []
 
 
@@ -132,7 +132,7 @@ def test_parquet_values_are_not_rounded_or_reinterpreted(
 ):
     pq.write_table(pa.table({"id": [1, 2], column: values}), tmp_path / "bad.parquet")
     arguments = ["import", empty_table, tmp_path / "bad.parquet"]
-    assert_refused(cluster, arguments, f'row 2, column "{column}"', expected_fragment)
+    assert_rejected(cluster, arguments, f'row 2, column "{column}"', expected_fragment)
 
 
 def test_parquet_values_convert_to_other_types(cluster, connection, tmp_path):
@@ -186,7 +186,7 @@ def test_last_row_of_a_key_wins_across_blocks_and_files(cluster, connection, tmp
 def test_line_number_is_exact_after_many_blocks(cluster, connection, write_file, empty_table):
     rows = "".join(f'{key},"two\r\nlines"\r\n\r\n' for key in range(200_000))
     path = write_file("long.csv", f"id,note\r\n{rows}x,y\r\n")
-    assert_refused(cluster, ["import", empty_table, path], 'line 600002, column "id"')
+    assert_rejected(cluster, ["import", empty_table, path], 'line 600002, column "id"')
     assert read_rows(connection, empty_table) == []
 
 
@@ -196,13 +196,13 @@ def test_row_outside_every_range_is_found_before_writing(cluster, connection, wr
     )
     connection.execute(f"SELECT nyala.add_range_partition('{table}', '2024-01-01', '2024-02-01')")
     path = write_file("days.csv", "id,day\n1,2024-01-31\n2,2024-02-01\n")
-    assert_refused(cluster, ["import", table, path], 'line 3, column "day"', "range partition")
+    assert_rejected(cluster, ["import", table, path], 'line 3, column "day"', "range partition")
     assert read_rows(connection, table) == []
 
 
-def test_missing_required_column_is_refused(cluster, connection, write_file):
+def test_missing_required_column_is_rejected(cluster, connection, write_file):
     table = create_table(connection, "id int PRIMARY KEY, name text NOT NULL")
-    assert_refused(cluster, ["import", table, write_file("ids.csv", "id\n1\n")], '"name"')
+    assert_rejected(cluster, ["import", table, write_file("ids.csv", "id\n1\n")], '"name"')
 
 
 def test_create_infers_types_that_lose_nothing(cluster, connection, write_file):
@@ -214,7 +214,7 @@ def test_create_infers_types_that_lose_nothing(cluster, connection, write_file):
         "2024-01-02 03:04Z,\n"
         "2,99999,2,1,1,false,2024-01-03,2024-01-02 03:04,2024-01-02 03:04+01,\n",
     )
-    assert_refused(cluster, ["import", table, path], "--create")
+    assert_rejected(cluster, ["import", table, path], "--create")
     result = cluster.run_command("import", "--create", "--key", "shop id,ZIP", table, path)
     assert (
         "(shop_id bigint, zip text, ratio double precision, huge numeric(38,0), "
@@ -248,10 +248,10 @@ def test_json_keeps_strings_nested_values_and_absent_keys(cluster, connection, w
     ]
 
 
-def test_refused_import_creates_no_table(cluster, connection, write_file):
+def test_rejected_import_creates_no_table(cluster, connection, write_file):
     table = make_table_name()
     path = write_file("new.csv", "id,day\n1,01/02/2024\n")
-    assert_refused(cluster, ["import", "--create", "--key", "id", table, path], "--date-order")
+    assert_rejected(cluster, ["import", "--create", "--key", "id", table, path], "--date-order")
     assert connection.execute("SELECT to_regclass(%s)", [table]).fetchone() == (None,)
 
 
@@ -289,7 +289,7 @@ def test_progress_bar_is_drawn_only_on_a_terminal(cluster, connection, write_fil
 
 def test_export_replaces_only_regular_files(cluster, tmp_path, empty_table):
     (tmp_path / "rows.csv").mkdir()
-    assert_refused(cluster, ["export", empty_table, tmp_path / "rows.csv"], "not a regular file")
+    assert_rejected(cluster, ["export", empty_table, tmp_path / "rows.csv"], "not a regular file")
 
 
 @pytest.mark.parametrize("name", ["american.csv", "lines.jsonl", "orders.parquet"])

@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 from cluster_control import BUILD_DIRECTORY
 from process.interchange.table_helpers import (
-    assert_refused,
+    assert_rejected,
     create_table,
     make_table_name,
     read_rows,
@@ -34,7 +34,7 @@ def test_one_cell_does_not_rescale_its_column(cluster, connection, write_file):
         ("\t", ["1,250", "2,250", "0,5"]),
     ]:
         arguments = ["import", table, write_weights(delimiter, weights)]
-        assert_refused(cluster, arguments, "line 2", "--decimal-separator")
+        assert_rejected(cluster, arguments, "line 2", "--decimal-separator")
     for delimiter, separator in (";,", "\t.", ",."):
         weights = [text.replace(".", separator) for text in ("1.250", "0.5", "0.25")]
         cluster.run_command("import", table, write_weights(delimiter, weights))
@@ -45,7 +45,7 @@ def test_bytea_escapes_are_not_stored_literally(cluster, connection, write_file)
     table = create_table(connection, "id int PRIMARY KEY, payload bytea")
     for text in (r"\001", r"a\\b", r"a\b"):
         path = write_file("rows.csv", f"id,payload\n1,{text}\n")
-        assert_refused(cluster, ["import", table, path], "line 2", "backslash")
+        assert_rejected(cluster, ["import", table, path], "line 2", "backslash")
     cluster.run_command("import", table, write_file("rows.csv", "id,payload\n1,\\x5c01\n2,abc\n"))
     assert sorted(connection.execute(f"TABLE {table}")) == [(1, b"\\\1"), (2, b"abc")]
 
@@ -54,7 +54,7 @@ def test_one_cell_does_not_decide_the_date_order(cluster, connection, write_file
     table = create_table(connection, "day date PRIMARY KEY")
     months = [f"{month:02}/01/{year}" for year in (2023, 2024) for month in range(1, 13)]
     path = write_file("months.csv", "\n".join(["day", *months, "13/01/2024"]))
-    assert_refused(cluster, ["import", table, path], "--date-order")
+    assert_rejected(cluster, ["import", table, path], "--date-order")
     for date_format in ("%d/%m/%Y", "%m/%d/%Y"):
         days = [datetime.date(2024, 1, day) for day in range(1, 14)]
         lines = ["day", *(day.strftime(date_format) for day in days)]
@@ -63,7 +63,9 @@ def test_one_cell_does_not_decide_the_date_order(cluster, connection, write_file
 
 
 @pytest.mark.parametrize("is_renamed", [True, False])
-def test_a_file_that_changes_between_passes_is_refused(cluster, connection, write_file, is_renamed):
+def test_a_file_that_changes_between_passes_is_rejected(
+    cluster, connection, write_file, is_renamed
+):
     table = create_table(connection, "id int PRIMARY KEY, quantity int, price int")
     path = write_file("feed.csv", "id,quantity,price\n1,10,500\n")
     os.utime(path, (0, 0))
@@ -86,18 +88,18 @@ def test_quotes_do_not_merge_complete_rows(cluster, connection, write_file, deli
     table = create_table(connection, "id int PRIMARY KEY, note text")
     path = write_file("rows.txt", 'id,note\n1,"\n2,dry\n\n3,"\n'.replace(",", delimiter))
     query = f"SELECT * FROM {table} ORDER BY id"
-    assert_refused(cluster, ["import", table, path], "line 2", "--quoting")
+    assert_rejected(cluster, ["import", table, path], "line 2", "--quoting")
     cluster.run_command("import", table, path, "--quoting=csv")
     assert connection.execute(query).fetchall() == [(1, f"\n2{delimiter}dry\n\n3{delimiter}")]
     cluster.run_command("import", table, path, "--quoting=none")
     assert connection.execute(query).fetchall() == [(1, '"'), (2, "dry"), (3, '"')]
 
 
-def test_a_repeated_header_is_refused_in_any_spelling(cluster, connection, write_file):
+def test_a_repeated_header_is_rejected_in_any_spelling(cluster, connection, write_file):
     table = create_table(connection, "code text PRIMARY KEY, home_city text")
     for header in ('"code","home_city"', "Code,Home City", "code, home_city"):
         path = write_file("rows.csv", f'code,home_city\nOSL,Oslo\n{header}\n"BER","Berlin"\n')
-        assert_refused(cluster, ["import", table, path], "line 3", "repeats the header")
+        assert_rejected(cluster, ["import", table, path], "line 3", "repeats the header")
 
 
 @pytest.mark.parametrize("extension", ["csv", "tsv"])
@@ -128,18 +130,18 @@ def test_int96_timestamps_keep_their_nanoseconds_and_range(cluster, connection, 
         pq.write_table(pa.table(columns), path, use_deprecated_int96_timestamps=True)
 
     write_columns(id=precise_times)
-    assert_refused(cluster, ["import", table, path], "row 2", "fraction of a microsecond")
+    assert_rejected(cluster, ["import", table, path], "row 2", "fraction of a microsecond")
     created_table = make_table_name()
     cluster.run_command("import", "--create", "--key=id", created_table, path)
     assert len(read_rows(connection, created_table)) == 2
     write_columns(id=precise_times, end_time=distant_times)
-    assert_refused(cluster, ["import", table, path], '"end_time" has a time outside')
+    assert_rejected(cluster, ["import", table, path], '"end_time" has a time outside')
     write_columns(id=distant_times)
     cluster.run_command("import", table, path)
     assert read_rows(connection, table) == [f'("{time}")' for time in distant_times]
 
 
-def test_offsets_that_sql_reads_otherwise_are_refused(cluster, connection, write_file):
+def test_offsets_that_sql_reads_otherwise_are_rejected(cluster, connection, write_file):
     table = create_table(connection, "id timestamptz PRIMARY KEY")
     causes = {
         "2024-03-04 14:00-18:00": "16 hours",
@@ -148,7 +150,7 @@ def test_offsets_that_sql_reads_otherwise_are_refused(cluster, connection, write
         "0000-01-01 00:00:00Z": "year 0",
     }
     for text, cause in causes.items():
-        assert_refused(cluster, ["import", table, write_file("rows.csv", f"id\n{text}\n")], cause)
+        assert_rejected(cluster, ["import", table, write_file("rows.csv", f"id\n{text}\n")], cause)
     texts, table = (*causes, "2024-03-04 08:00-12:00"), make_table_name()
     path = write_file("rows.csv", "a,b,c,d,e\n" + ",".join(texts))
     cluster.run_command("import", "--create", "--key=a", table, path)

@@ -15,7 +15,7 @@ import pyarrow.parquet as pq
 import pytest
 from cluster_control import BUILD_DIRECTORY
 from process.interchange.table_helpers import (
-    assert_refused,
+    assert_rejected,
     create_table,
     make_table_name,
     read_rows,
@@ -94,9 +94,9 @@ def test_no_column_decides_how_another_is_read(cluster, connection, write_file):
     cluster.run_command("import", table, write_file("rows.csv", 'id,a,b\n1,"0,5",2.750\n'))
     assert read_rows(connection, table) == ["(1,0.5,2.75,,)"]
     path = write_file("rows.csv", "id;a;b\n1;0,5;2.750\n")
-    assert_refused(cluster, ["import", table, path], 'column "b"', "--decimal-separator")
+    assert_rejected(cluster, ["import", table, path], 'column "b"', "--decimal-separator")
     path = write_file("rows.csv", "id,c,d\n1,31/01/2024,02/03/2024\n")
-    assert_refused(cluster, ["import", table, path], 'column "d"', "--date-order")
+    assert_rejected(cluster, ["import", table, path], 'column "d"', "--date-order")
 
 
 @pytest.mark.parametrize(
@@ -116,7 +116,7 @@ def test_an_ambiguous_file_creates_nothing(
 ):
     table = make_table_name()
     arguments = ["import", "--create", "--key=id", table, write_file("rows.csv", text)]
-    assert_refused(cluster, arguments, "Nothing was imported", *expected_fragments)
+    assert_rejected(cluster, arguments, "Nothing was imported", *expected_fragments)
     assert table not in cluster.run_command("tables").stdout
 
 
@@ -128,7 +128,7 @@ def test_encoding_option_decodes_every_block(cluster, connection, tmp_path, enco
     table = import_new_table(cluster, path, "--encoding", encoding)
     query = f"SELECT straße, count(*) FROM {table} GROUP BY 1"
     assert connection.execute(query).fetchall() == [("München, €", 100_000)]
-    assert_refused(cluster, ["import", table, path, "--encoding=absent"], "unknown encoding")
+    assert_rejected(cluster, ["import", table, path, "--encoding=absent"], "unknown encoding")
 
 
 def test_json_accepts_numbers_that_are_not_finite(cluster, connection, write_file):
@@ -179,7 +179,7 @@ def test_timestamps_are_rounded_as_copy_rounds_them(cluster, connection, write_f
     )
     keyed_table = create_table(connection, "id timestamp(0) PRIMARY KEY")
     path = write_file("keys.csv", "id\n2024-01-01 00:00:00.2\n")
-    assert_refused(cluster, ["import", keyed_table, path], "line 2", "fractional digits")
+    assert_rejected(cluster, ["import", keyed_table, path], "line 2", "fractional digits")
 
 
 def test_infinities_cross_to_and_from_duckdb(cluster, connection, tmp_path):
@@ -196,13 +196,13 @@ def test_infinities_cross_to_and_from_duckdb(cluster, connection, tmp_path):
     assert duckdb.sql(query.format(f"'{path}'")).fetchall() == expected
 
 
-def test_dates_outside_the_sql_range_are_refused(cluster, connection, write_file, tmp_path):
+def test_dates_outside_the_sql_range_are_rejected(cluster, connection, write_file, tmp_path):
     table = create_table(connection, "id int PRIMARY KEY, d date, t timestamp")
     for text in ("id,d\n1,9999-01-01 BC\n", "id,d\n1,5874898-01-01\n", "id,t\n1,4715-01-01 BC\n"):
-        assert_refused(cluster, ["import", table, write_file("rows.csv", text)], "out of range")
+        assert_rejected(cluster, ["import", table, write_file("rows.csv", text)], "out of range")
     path = tmp_path / "rows.parquet"
     pq.write_table(pa.table({"id": [1], "t": pa.array([-(2**62)], pa.timestamp("us"))}), path)
-    assert_refused(cluster, ["import", table, path], "row 1", "out of range")
+    assert_rejected(cluster, ["import", table, path], "row 1", "out of range")
 
 
 def test_nested_and_time_parquet_columns_are_text(cluster, connection, tmp_path):
@@ -246,7 +246,7 @@ def test_extreme_times_and_nested_extension_types_keep_their_text(cluster, conne
     cluster.run_command("import", table, path)
     assert read_column(connection, table, "value")[1][0] == "2262-04-12 05:17:16.854775806+0530"
     pq.write_table(pa.table({"id": [1], "value": pa.array([10**11], pa.time64("us"))}), path)
-    assert_refused(cluster, ["import", table, path], "out of range")
+    assert_rejected(cluster, ["import", table, path], "out of range")
 
 
 @pytest.mark.parametrize(
@@ -276,7 +276,7 @@ def test_pandas_metadata_is_not_lost(cluster, connection, tmp_path):
     table = import_new_table(cluster, path)
     assert read_rows(connection, table) == ["(1,10)", "(2,20)"]
     pd.DataFrame({"id": [1], "v": pd.period_range("2024-01", periods=1, freq="M")}).to_parquet(path)
-    assert_refused(cluster, ["import", table, path], '"v"', "periods")
+    assert_rejected(cluster, ["import", table, path], '"v"', "periods")
 
 
 @pytest.mark.parametrize(

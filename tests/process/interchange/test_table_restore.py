@@ -5,7 +5,7 @@ import uuid
 
 import pytest
 from cluster_control import BUILD_DIRECTORY, wait_until
-from process.interchange.table_helpers import assert_refused, make_table_name
+from process.interchange.table_helpers import assert_rejected, make_table_name
 from sql.statements import execute_statements, try_statement
 
 
@@ -169,14 +169,14 @@ def test_a_second_restore_keeps_the_position(backups, connection):
 
 @pytest.mark.parametrize("rule", ["CHECK (get_limit(1) > amount)", "DEFAULT get_limit(1)"])
 @pytest.mark.parametrize("signature", ["(int, text) RETURNS int", "(int) RETURNS date"])
-def test_a_function_with_another_signature_is_refused(backups, connection, rule, signature):
+def test_a_function_with_another_signature_is_rejected(backups, connection, rule, signature):
     connection.execute("CREATE FUNCTION get_limit(int) RETURNS int RETURN 7")
     connection.execute(f"CREATE TABLE orders (id int PRIMARY KEY, amount int {rule})")
     path = backups.back_up_and_drop("orders")
     connection.execute("DROP FUNCTION get_limit")
     connection.execute(f"CREATE FUNCTION get_limit{signature} LANGUAGE plpgsql AS 'BEGIN END'")
     arguments = ["restore", path, "--tables-only"]
-    assert_refused(backups.cluster, arguments, "get_limit(integer) RETURNS integer")
+    assert_rejected(backups.cluster, arguments, "get_limit(integer) RETURNS integer")
 
 
 def test_a_rule_that_gateways_cannot_create_blocks_writes(backups, connection):

@@ -170,7 +170,7 @@ REFUSED_COLUMNS = {
 
 
 @pytest.mark.parametrize("type_name", REFUSED_COLUMNS)
-def test_values_that_would_change_are_refused(open_new_table, type_name):
+def test_values_that_would_change_are_rejected(open_new_table, type_name):
     table, _ = open_new_table(f"id int PRIMARY KEY, value {type_name}")
     for values in REFUSED_COLUMNS[type_name]:
         with pytest.raises(nyala.Error, match='column "value"'):

@@ -7,7 +7,7 @@ import pytest
 ROWS = pa.table({"id": range(10)})
 
 
-def test_a_table_of_another_cluster_is_refused(create_cluster):
+def test_a_table_of_another_cluster_is_rejected(create_cluster):
     source, target = (create_cluster(masters=1, tservers=1, gateways=0) for _ in range(2))
     orders = nyala.connect(source.directory).create_table("orders", ROWS.schema, "id")
     target_client = nyala.connect(target.directory)

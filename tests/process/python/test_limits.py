@@ -13,7 +13,7 @@ def client(cluster):
     return nyala.connect(cluster.directory)
 
 
-def test_the_largest_row_is_stored_and_larger_ones_are_refused(client):
+def test_the_largest_row_is_stored_and_larger_ones_are_rejected(client):
     schema = pa.schema(dict.fromkeys("kabc", pa.string()))
     table = client.create_table(make_table_name(), schema, "k", tablet_count=1)
     largest_row = {"k": "k" * 16_000, "a": "a" * 16 * MIB, "b": "b" * 16 * MIB, "c": "c" * 16_384}
@@ -38,7 +38,7 @@ def test_an_update_cannot_grow_a_row_past_the_limit(client):
 
 
 @pytest.mark.parametrize(("column_count", "key_count"), [(1001, 32), (1000, 33)])
-def test_a_table_with_too_many_columns_is_refused(client, column_count, key_count):
+def test_a_table_with_too_many_columns_is_rejected(client, column_count, key_count):
     name = make_table_name()
     names = [f"c{index}" for index in range(column_count)]
     with pytest.raises(nyala.Error, match="the limits are 1000 and 32"):

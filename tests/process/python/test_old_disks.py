@@ -92,7 +92,7 @@ def test_a_majority_restarts_after_a_kill_and_waits_after_a_reboot(
     wait_until(lambda: not list_waiting_addresses(cluster))
 
 
-def test_a_sole_replica_without_its_last_wal_segment_does_not_serve(create_cluster):
+def test_a_single_replica_without_its_last_wal_segment_does_not_serve(create_cluster):
     cluster = create_cluster(masters=1, tservers=1)
     cluster.open_connection().execute(
         "CREATE TABLE orders (id bigint PRIMARY KEY, payload bytea) "

@@ -231,7 +231,7 @@ def test_floats_are_rounded_to_a_numeric_as_in_sql(cluster, client, table_name):
             table.upsert([{"id": 1, "price": price}])
 
 
-def test_numbers_outside_the_range_of_their_column_are_refused(client, table_name):
+def test_numbers_outside_the_range_of_their_column_are_rejected(client, table_name):
     types = {"small": "int16", "day": "date32", "single": "float32", "double": "float64"}
     table = client.create_table(table_name, pa.schema({"id": "int32", **types}), "id")
     for column, values in [

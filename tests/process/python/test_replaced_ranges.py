@@ -18,7 +18,7 @@ def cluster(create_cluster):
     return cluster
 
 
-def open_outdated_table(cluster):
+def open_stale_table(cluster):
     table = nyala.connect(cluster.directory).open_table("events")
     session = cluster.open_connection()
     session.execute("SELECT nyala.drop_range_partition('events', '10', NULL)")
@@ -34,7 +34,7 @@ def fetch_totals(cluster):
 @pytest.mark.parametrize("repeat_count", [1, 20_000])
 def test_each_row_applies_once_in_the_new_ranges(cluster, repeat_count):
     rows = [{"id": 1, "day": day, "total": 1} for day in (15, 5, 25)] * repeat_count
-    result = open_outdated_table(cluster).upsert(rows, increment="total")
+    result = open_stale_table(cluster).upsert(rows, increment="total")
     expected = [RowOutcome.INSERTED] * 3 + [RowOutcome.UPDATED] * (len(rows) - 3)
     assert list(result.outcomes) == expected
     assert fetch_totals(cluster) == dict.fromkeys((5, 15, 25), repeat_count)
@@ -42,7 +42,7 @@ def test_each_row_applies_once_in_the_new_ranges(cluster, repeat_count):
 
 def test_the_last_write_to_a_row_applies_last(cluster):
     rows = [{"id": 1, "day": 15, "total": total} for total in range(60_000)]
-    open_outdated_table(cluster).upsert(rows)
+    open_stale_table(cluster).upsert(rows)
     assert fetch_totals(cluster) == {15: 59_999}
 
 
@@ -52,13 +52,13 @@ def test_a_sequence_applies_once_across_the_new_ranges(cluster, is_resend):
     if is_resend:
         table = nyala.connect(cluster.directory).open_table("events")
         table.create_writer(7).upsert(rows, increment="total", sequence=1)
-    open_outdated_table(cluster).create_writer(7).upsert(rows, increment="total", sequence=1)
+    open_stale_table(cluster).create_writer(7).upsert(rows, increment="total", sequence=1)
     assert fetch_totals(cluster) == ({5: 1} if is_resend else {5: 1, 15: 1, 25: 1})
 
 
 def test_a_row_without_a_new_range_is_not_applied(cluster):
     with pytest.raises(nyala.WriteError) as raised:
-        open_outdated_table(cluster).insert({"id": [1, 1], "day": [5, 35], "total": [1, 1]})
+        open_stale_table(cluster).insert({"id": [1, 1], "day": [5, 35], "total": [1, 1]})
     assert raised.value.code == "SCHEMA_MISMATCH"
     assert list(raised.value.result.outcomes) == [RowOutcome.INSERTED, RowOutcome.NOT_APPLIED]
     assert fetch_totals(cluster) == {5: 1}

@@ -2,14 +2,14 @@
 
 import nyala
 import pytest
-from process.interchange.table_helpers import assert_refused, create_table, read_rows
+from process.interchange.table_helpers import assert_rejected, create_table, read_rows
 
 
 def open_table(cluster, name, **options):
     return nyala.connect(cluster.directory, **options).open_table(name)
 
 
-def test_a_check_refuses_only_the_writes_that_it_applies_to(cluster, connection):
+def test_a_check_rejects_only_the_writes_that_it_applies_to(cluster, connection):
     name = create_table(connection, "id int PRIMARY KEY, speed int CHECK (speed >= 0), note text")
     connection.execute(f"INSERT INTO {name} VALUES (1, 1, 'a'), (2, 2, 'b')")
     table = open_table(cluster, name)
@@ -53,7 +53,7 @@ def test_a_check_applies_to_a_table_that_was_opened_earlier(cluster, connection)
         ("other int", "ADD value timestamptz DEFAULT now()", []),
     ],
 )
-def test_an_omitted_column_gets_its_sql_default_or_is_refused(
+def test_an_omitted_column_gets_its_sql_default_or_is_rejected(
     cluster, connection, column, alteration, expected_rows
 ):
     name = create_table(connection, f"id int PRIMARY KEY DEFAULT random(1, 9), {column}")
@@ -69,7 +69,7 @@ def test_an_omitted_column_gets_its_sql_default_or_is_refused(
     table.upsert([{"id": 2, "value": None}])
 
 
-def test_a_text_stored_column_refuses_only_invalid_text(cluster, connection):
+def test_a_text_stored_column_rejects_only_invalid_text(cluster, connection):
     name = create_table(connection, "id int PRIMARY KEY, speed int")
     old_table = open_table(cluster, name)
     connection.execute(f"ALTER TABLE {name} ADD document jsonb, ADD code char(2) DEFAULT 'a'")
@@ -81,10 +81,10 @@ def test_a_text_stored_column_refuses_only_invalid_text(cluster, connection):
     assert read_rows(connection, name) == ['(1,1,,"a ")']
 
 
-def test_import_refuses_a_check_unless_it_is_told_to_ignore_it(cluster, connection, tmp_path):
+def test_import_rejects_a_check_unless_it_is_told_to_ignore_it(cluster, connection, tmp_path):
     name = create_table(connection, "id int PRIMARY KEY CHECK (id > 0)")
     path = tmp_path / "rows.csv"
     path.write_text("id\n1\n")
-    assert_refused(cluster, ["import", name, path], f"{name}_id_check", "Nothing was imported")
+    assert_rejected(cluster, ["import", name, path], f"{name}_id_check", "Nothing was imported")
     cluster.run_command("import", "--ignore-sql-rules", name, path)
     assert read_rows(connection, name) == ["(1)"]

@@ -84,7 +84,7 @@ def test_stored_text_is_what_postgresql_prints(cluster, connection, type_name):
         ("jsonb", ["[" + "1e131000," * 1000 + "1]"]),
     ],
 )
-def test_a_value_that_would_change_is_refused(cluster, connection, type_name, values):
+def test_a_value_that_would_change_is_rejected(cluster, connection, type_name, values):
     table, name = open_new_table(cluster, connection, f"value {type_name}")
     with pytest.raises(nyala.Error, match='"value"'):
         table.upsert({"id": [1], "value": values})
@@ -114,7 +114,7 @@ def test_a_named_range_index_is_a_column(cluster, connection):
     assert read_rows(connection, name) == ["(1,10)", "(2,20)"]
 
 
-def test_names_that_sql_cannot_use_are_refused(cluster):
+def test_names_that_sql_cannot_use_are_rejected(cluster):
     client, name = nyala.connect(cluster.directory), make_table_name()
     with pytest.raises(nyala.Error, match="system column"):
         client.create_table(name, pa.schema({"ctid": pa.int32()}), "ctid")

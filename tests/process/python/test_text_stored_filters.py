@@ -45,7 +45,7 @@ def test_filters_match_sql(cluster, connection, type_name, values, has_order):
             scan_keys(operator, values[0])
 
 
-def test_operands_without_a_comparable_text_are_refused(cluster, connection):
+def test_operands_without_a_comparable_text_are_rejected(cluster, connection):
     name = create_table(connection, "id int PRIMARY KEY, a jsonb, b json, c time")
     table = nyala.connect(cluster.directory).open_table(name)
     for column, operand in [("a", '{"a": 1.0}'), ("b", "{}"), ("c", "garbage")]:

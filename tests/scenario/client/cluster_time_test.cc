@@ -36,7 +36,7 @@ TEST_F(ClusterTimeTest, a_lease_survives_a_full_disk) {
   expect_lease_survives(&SimulatedMachine::set_disk_full);
 }
 
-TEST_F(ClusterTimeTest, a_restarted_sole_voter_takes_the_time_of_its_peers) {
+TEST_F(ClusterTimeTest, a_restarted_single_voter_takes_the_time_of_its_peers) {
   start_cluster();
   CreateTable definition = make_count_table(30);
   definition.name = "scratch";

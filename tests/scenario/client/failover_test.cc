@@ -73,7 +73,7 @@ TEST_F(FailoverTest, a_crash_stalls_only_its_tablets_and_only_briefly) {
   EXPECT_LT(stalls.without_replica, 20ms);
 }
 
-TEST_F(FailoverTest, a_silent_failure_stalls_only_its_tablets_for_about_a_second) {
+TEST_F(FailoverTest, an_unresponsive_failure_stalls_only_its_tablets_for_about_a_second) {
   const Stalls stalls = measure_stalls([](SimulatedMachine& machine) { machine.cut_power(); });
   EXPECT_LT(stalls.with_replica, 1s);
   EXPECT_LT(stalls.without_replica, 20ms);
@@ -145,15 +145,15 @@ TEST_F(FailoverTest, scans_avoid_a_slow_server_that_answers_pings) {
 }
 
 TEST_F(FailoverTest, a_slow_server_delays_one_scan_of_the_clients_that_share_a_table) {
-  const auto avoidance_table = std::make_unique<AvoidanceTable>();
-  client_options_.avoidance_table = avoidance_table.get();
+  const auto circuit_breaker_table = std::make_unique<CircuitBreakerTable>();
+  client_options_.circuit_breaker_table = circuit_breaker_table.get();
   find_leader(0).get_machine().set_executor_delay(3s);
   for (const bool is_first : {true, false}) {
     restart_client();
     EXPECT_LT(measure_scan(count_plan_), is_first ? 30ms : 15ms);
     EXPECT_EQ(client_->get_statistics().hedged_tablet_count != 0, is_first);
   }
-  client_options_.avoidance_table = nullptr;
+  client_options_.circuit_breaker_table = nullptr;
   restart_client();
 }
 

@@ -5,7 +5,7 @@ namespace {
 
 using ForeignTableTest = ClientTest;
 
-TEST_F(ForeignTableTest, refuses_a_handle_of_another_cluster) {
+TEST_F(ForeignTableTest, rejects_a_handle_of_another_cluster) {
   start_cluster();
   Table copy = *table_;
   ++copy.cluster_id.value;

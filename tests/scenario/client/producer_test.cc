@@ -303,7 +303,7 @@ TEST_F(ProducerTest, bindings_survive_the_drops_of_the_oldest_ranges) {
   definition.ranges = {make_range(0, 1), make_range(1, 2), make_range(2, 3), make_range(3, 4)};
   start_cluster(definition);
   restart_producer();
-  const auto expect_refusal = [this](uint64_t sequence) {
+  const auto expect_rejection = [this](uint64_t sequence) {
     EXPECT_EQ(increment_key(3, sequence).error.value_or(Error{}).code, ErrorCode::kInvalidArgument);
   };
   for (const int64_t key : {0, 1}) {
@@ -314,8 +314,8 @@ TEST_F(ProducerTest, bindings_survive_the_drops_of_the_oldest_ranges) {
     change_table(change);
     // The first attempt has the handle with the dropped range.
     restart_producer();
-    expect_refusal(sequence);
-    expect_refusal(sequence);
+    expect_rejection(sequence);
+    expect_rejection(sequence);
     EXPECT_FALSE(increment_key(2, sequence).error);
   }
   EXPECT_EQ(read_counts(), (Counts{{2, 2}}));

@@ -140,7 +140,7 @@ TEST_F(RealTimeOrderTest, a_busy_client_writes_to_a_server_whose_clock_is_far_be
   }
 }
 
-TEST_F(RealTimeOrderTest, a_silent_server_delays_no_acknowledgement) {
+TEST_F(RealTimeOrderTest, an_unresponsive_server_delays_no_acknowledgement) {
   find_leader(1).get_machine().set_paused(true);
   for (int index = 0; index < 100; ++index) {
     const MonotonicTime start_time = get_time();

@@ -395,7 +395,7 @@ TEST_F(ClientScanTest, parts_of_a_scan_cover_each_row_once) {
   EXPECT_EQ(counts, make_counts(0, kRowCount, 1));
 }
 
-TEST_F(ClientScanTest, a_part_refuses_a_range_that_its_snapshot_did_not_confirm) {
+TEST_F(ClientScanTest, a_part_rejects_a_range_that_its_snapshot_did_not_confirm) {
   CreateTable definition = make_count_table(2);
   definition.partition_schema.range_key_index = 0;
   start_cluster(definition);

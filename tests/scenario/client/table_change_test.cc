@@ -92,14 +92,14 @@ TEST_P(TableChangeTest, a_transaction_commits_after_its_client_has_seen_a_trunca
   EXPECT_EQ(read_counts(), GetParam().is_staged ? Counts{} : make_counts(0, 30, 2));
 }
 
-TEST_P(TableChangeTest, a_check_constraint_refuses_a_transaction) {
+TEST_P(TableChangeTest, a_check_constraint_rejects_a_transaction) {
   check_ok(add_increments());
   change_table(make_check_change());
   EXPECT_EQ(commit_increments(), ErrorCode::kUnsupported);
   EXPECT_EQ(read_counts(), Counts{});
 }
 
-TEST_P(TableChangeTest, a_dropped_table_refuses_a_transaction) {
+TEST_P(TableChangeTest, a_dropped_table_rejects_a_transaction) {
   pb::TableChange change;
   change.mutable_drop_table();
   change_table(change);

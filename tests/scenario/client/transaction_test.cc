@@ -287,7 +287,7 @@ TEST_F(TransactionTest, commits_no_part_if_a_column_that_it_lacks_makes_a_row_to
   const std::vector<WriteBatch> batches{make_blind_upserts(0, 10), large_row};
   EXPECT_EQ(get_error_code(commit_batches(batches)), ErrorCode::kSchemaMismatch);
   EXPECT_EQ(check_ok(read_counts()), Counts{});
-  // The refusal has made the client load the new schema.
+  // The rejection has made the client load the new schema.
   get_simulation().run_for(1s);
   EXPECT_EQ(check_ok(commit_batches(batches)).rejected_row.value().outcome, kRowTooLarge);
 }

@@ -8,7 +8,7 @@ namespace {
 
 using NodeList = std::vector<SimulatedNode*>;
 
-/// Each tablet server is the sole voter of one tablet, so that Raft alone would let all commit.
+/// Each tablet server is the single voter of one tablet, so that Raft alone would let all commit.
 class WriteLeaseTest : public ClientTest {
  protected:
   void start_servers(uint32_t tserver_count, uint32_t master_count) {
@@ -160,7 +160,7 @@ TEST_F(WriteLeaseTest, the_masters_grant_no_lease_against_a_majority_of_the_tabl
   expect_writable_servers({1, 2});
 }
 
-TEST_F(WriteLeaseTest, the_last_server_admits_writes_once_a_silent_one_is_declared_lost) {
+TEST_F(WriteLeaseTest, the_last_server_admits_writes_once_an_unresponsive_one_is_declared_lost) {
   start_servers(3, 1);
   for (const size_t index : {1, 2}) servers_[index]->get_machine().cut_power();
   get_simulation().run_for(5s);
@@ -181,7 +181,7 @@ TEST_F(WriteLeaseTest, witnesses_that_are_added_in_a_partition_do_not_outvote_th
   expect_writable_servers({1, 2});
 }
 
-TEST_F(WriteLeaseTest, added_witnesses_count_once_a_silent_one_is_declared_lost) {
+TEST_F(WriteLeaseTest, added_witnesses_count_once_an_unresponsive_one_is_declared_lost) {
   start_servers(3, 1);
   for (const size_t index : {1, 2}) servers_[index]->get_machine().cut_power();
   add_witness();

@@ -92,7 +92,7 @@ TEST_F(ClientWriteTest, splits_a_large_submission_and_keeps_its_order) {
   EXPECT_EQ(read_counts(), (Counts{{7, 199}}));
 }
 
-TEST_F(ClientWriteTest, refuses_submissions_while_the_buffer_is_full) {
+TEST_F(ClientWriteTest, rejects_submissions_while_the_buffer_is_full) {
   client_options_.max_buffered_write_bytes = 1000;
   start_cluster();
   const WriteBatch batch = make_increments(0, 1000);
@@ -137,7 +137,7 @@ TEST_F(ClientWriteTest, a_failover_after_a_read_waits_only_for_the_promised_time
   EXPECT_EQ(read_counts(), make_counts(0, 50, submission_count_));
 }
 
-TEST_F(ClientWriteTest, fails_over_after_a_silent_failure) {
+TEST_F(ClientWriteTest, fails_over_after_an_unresponsive_failure) {
   start_cluster();
   schedule_fault([&leader = find_leader(0)] { leader.get_machine().cut_power(); });
   EXPECT_LT(run_pipelined_increments(0, 50, 3s), 1500ms);
@@ -192,9 +192,9 @@ TEST_F(ClientWriteTest, distinguishes_unknown_from_not_applied) {
 
   for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().kill_process();
   get_simulation().run_for(1s);
-  const WriteResult refused = write_batches({make_increments(0, 2)}, {.timeout = 1s});
-  EXPECT_THAT(refused.outcomes, Each(RowOutcome::kNotApplied));
-  EXPECT_THAT(refused.error->message, testing::HasSubstr("UNAVAILABLE"));
+  const WriteResult rejected = write_batches({make_increments(0, 2)}, {.timeout = 1s});
+  EXPECT_THAT(rejected.outcomes, Each(RowOutcome::kNotApplied));
+  EXPECT_THAT(rejected.error->message, testing::HasSubstr("UNAVAILABLE"));
 }
 
 TEST_F(ClientWriteTest, cancellation_before_sending_applies_nothing) {

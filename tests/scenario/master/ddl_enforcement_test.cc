@@ -87,7 +87,7 @@ TEST_F(DdlEnforcementTest, restrictions_are_not_acknowledged_while_the_master_is
   }
 }
 
-TEST_F(DdlEnforcementTest, a_silent_server_that_is_being_decommissioned_is_not_lost) {
+TEST_F(DdlEnforcementTest, an_unresponsive_server_that_is_being_decommissioned_is_not_lost) {
   for (const SimulatedNode* node : start_with_spare_servers()) {
     set_disconnected(*node, cluster_->get_masters(), true);
     set_server_mode(*node, pb::SERVER_MODE_DECOMMISSIONING);

@@ -27,7 +27,7 @@ class DiskEvidenceTest : public DiskTest {
   }
 };
 
-TEST_F(DiskEvidenceTest, a_sole_voter_serves_after_a_reboot_but_waits_with_a_refuted_image) {
+TEST_F(DiskEvidenceTest, a_single_voter_serves_after_a_reboot_but_waits_with_a_refuted_image) {
   start_cluster(1, 1);
   table_ = create_replicated_table("events", 1);
   add_rows();
@@ -47,7 +47,7 @@ TEST_F(DiskEvidenceTest, a_sole_voter_serves_after_a_reboot_but_waits_with_a_ref
   EXPECT_EQ(count_rows(table_), 100);
 }
 
-TEST_F(DiskEvidenceTest, a_refutation_survives_a_reboot_before_the_replicas_start) {
+TEST_F(DiskEvidenceTest, a_lost_write_survives_a_reboot_before_the_replicas_start) {
   start_cluster(1, 1);
   table_ = create_replicated_table("events", 1);
   restore_servers(1);
@@ -56,7 +56,7 @@ TEST_F(DiskEvidenceTest, a_refutation_survives_a_reboot_before_the_replicas_star
   EXPECT_EQ(get_status().waiting_replicas_size(), 1);
 }
 
-TEST_F(DiskEvidenceTest, a_refuted_image_does_not_recreate_a_sole_replica_empty) {
+TEST_F(DiskEvidenceTest, a_refuted_image_does_not_recreate_a_single_replica_empty) {
   start_cluster(1, 1);
   run_for(3s);
   const auto image = get_tserver(0).get_machine().save_disk();
@@ -86,7 +86,7 @@ TEST_F(DiskEvidenceTest, two_refuted_voters_of_five_catch_up) {
   EXPECT_TRUE(wait_until_healthy());
 }
 
-TEST_F(DiskEvidenceTest, an_old_copy_is_refused_after_the_disk_has_run_on_another_machine) {
+TEST_F(DiskEvidenceTest, an_old_copy_is_rejected_after_the_disk_has_run_on_another_machine) {
   start_with_rows(1);
   SimulatedNode& node = get_tserver(1);
   const uint64_t old_id = get_server_status(node).server_id();
@@ -118,7 +118,7 @@ TEST_F(DiskEvidenceTest, an_old_copy_is_refused_after_the_disk_has_run_on_anothe
   expect_rebuilt(node, old_id);
 }
 
-TEST_F(DiskEvidenceTest, an_old_copy_is_refused_by_voters_that_joined_after_the_move) {
+TEST_F(DiskEvidenceTest, an_old_copy_is_rejected_by_voters_that_joined_after_the_move) {
   options_.master.repair_grace_period = 1h;
   start_cluster(1, 5);
   table_ = create_replicated_table("events", 5);
@@ -191,9 +191,9 @@ TEST_F(DiskEvidenceTest, the_copy_of_a_running_server_joins_as_a_new_one) {
   run_for(5s);
   SimulatedNode& original = get_tserver(0);
   const uint64_t server_id = get_server_status(original).server_id();
-  for (const bool is_copy_outdated : {true, false}) {
+  for (const bool is_copy_stale : {true, false}) {
     const auto image = original.get_machine().save_disk();
-    if (is_copy_outdated) add_rows();
+    if (is_copy_stale) add_rows();
     SimulatedNode& copy = cluster_->add_tserver();
     restart_with_disk(copy, image);
     run_for(20s);
@@ -238,7 +238,7 @@ TEST_F(DiskEvidenceTest, the_copy_of_a_running_server_without_peers_joins_as_a_n
   EXPECT_EQ(count_rows(table_), row_count_);
 }
 
-TEST_F(DiskEvidenceTest, a_refused_copy_does_not_outdate_the_next_start_of_its_original) {
+TEST_F(DiskEvidenceTest, a_rejected_copy_does_not_outdate_the_next_start_of_its_original) {
   options_.master.balance_delay = 1h;
   start_with_rows(1);
   SimulatedNode& original = get_tserver(0);
@@ -314,7 +314,7 @@ TEST_F(DiskEvidenceTest, masters_that_were_all_restored_and_rebooted_do_not_serv
   EXPECT_FALSE(run_call(kUpdateSequenceMethod, reservation, 20s));
 }
 
-TEST_F(DiskEvidenceTest, a_sole_master_with_a_damaged_identity_keeps_its_catalog) {
+TEST_F(DiskEvidenceTest, a_single_master_with_a_damaged_identity_keeps_its_catalog) {
   start_with_rows(1);
   const uint64_t cluster_id = get_status().cluster_id();
   kill_masters();
@@ -342,7 +342,7 @@ TEST_F(DiskEvidenceTest, a_server_with_a_damaged_fence_file_does_not_vote_withou
   EXPECT_EQ(count_rows(table_), row_count_);
 }
 
-TEST_F(DiskEvidenceTest, a_new_cluster_refuses_the_clients_of_its_predecessor) {
+TEST_F(DiskEvidenceTest, a_new_cluster_rejects_the_clients_of_its_predecessor) {
   start_with_rows(1);
   restart_with_disk(get_master(0), nullptr);
   for (SimulatedNode& node : cluster_->get_tservers()) restart_with_disk(node, nullptr);

@@ -177,7 +177,7 @@ TEST_F(DiskTest, a_peer_that_was_cut_off_does_not_vouch_for_an_old_image) {
   // The frames that the partition held back would reveal the later position.
   cluster_->get_simulation().reset_connections(get_tserver(0).get_host_name());
   cluster_->get_simulation().unblock_links();
-  run_for(5s);  // Its connections are refused now, which says nothing about the time before.
+  run_for(5s);  // Its connections are rejected now, which says nothing about the time before.
   check_ok(get_tserver(1).start_server());
   EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
 
@@ -363,7 +363,7 @@ TEST_F(DiskTest, an_image_of_a_full_disk_does_not_reopen_closed_timestamps) {
   for (SimulatedNode& node : cluster_->get_tservers()) {
     images.push_back(node.get_machine().save_disk());
   }
-  // Only the ceiling files change until the read.
+  // Only the clock upper bound files change until the read.
   run_for(20s);
   ASSERT_EQ(count_rows(table_), 101);
   for (SimulatedNode& node : cluster_->get_tservers()) {
@@ -428,7 +428,7 @@ TEST_F(DiskTest, each_master_is_replaced_after_an_empty_or_old_disk) {
     for (SimulatedNode& master : cluster_->get_masters()) {
       const uint64_t old_id = get_master_id(master);
       const auto image = is_empty ? nullptr : master.get_machine().save_disk();
-      // Without one follower, the change needs `master`, so its image is certainly outdated.
+      // Without one follower, the change needs `master`, so its image is certainly stale.
       const SimulatedNode& leader = find_leading_master();
       const SimulatedNode& follower = *std::ranges::find_if(
           cluster_->get_masters(),
@@ -531,7 +531,7 @@ TEST_F(DiskTest, an_empty_first_master_creates_no_cluster_while_the_others_are_d
   EXPECT_EQ(get_status().cluster_id(), cluster_id);
 }
 
-TEST_F(DiskTest, a_sole_master_with_an_old_catalog_stops_and_deletes_nothing) {
+TEST_F(DiskTest, a_single_master_with_an_old_catalog_stops_and_deletes_nothing) {
   start_with_rows(1);
   const auto image = get_master(0).get_machine().save_disk();
   const TableHandle newer_table = create_table("newer", 2);
@@ -555,7 +555,7 @@ TEST_F(DiskTest, a_sole_master_with_an_old_catalog_stops_and_deletes_nothing) {
   EXPECT_EQ(count_rows(newer_table), 5);
 }
 
-TEST_F(DiskTest, a_server_refuses_the_masters_of_another_cluster) {
+TEST_F(DiskTest, a_server_rejects_the_masters_of_another_cluster) {
   start_with_rows(1);
   restart_with_disk(get_master(0), nullptr);
   run_for(60s);
@@ -568,7 +568,7 @@ TEST_F(DiskTest, a_server_refuses_the_masters_of_another_cluster) {
   EXPECT_TRUE(wait_until([&] { return !get_tserver(0).get_machine().is_running(); }));
 }
 
-TEST_F(DiskTest, a_tablet_server_refuses_the_directory_of_a_master) {
+TEST_F(DiskTest, a_tablet_server_rejects_the_directory_of_a_master) {
   start_with_rows(1);
   get_tserver(0).get_machine().kill_process();
   get_tserver(0).get_machine().restore_disk(get_master(0).get_machine().save_disk());

@@ -23,7 +23,7 @@ class FullDiskTest : public DiskTest {
   }
 
   /// The servers notice a full disk only once they need space.
-  void write_until_refused() {
+  void write_until_rejected() {
     while (insert_rows(table_, row_count_, 1)) ++row_count_;
   }
 
@@ -61,7 +61,7 @@ TEST_F(FullDiskTest, a_write_that_fits_only_on_the_leader_is_overwritten) {
 TEST_F(FullDiskTest, a_table_stays_readable_after_a_schema_change) {
   start_with_one_tablet();
   fill_disks();
-  write_until_refused();
+  write_until_rejected();
   pb::TableChange change;
   change.set_table_name("events");
   change.set_set_history_window_ms(1000);
@@ -69,17 +69,17 @@ TEST_F(FullDiskTest, a_table_stays_readable_after_a_schema_change) {
   expect_scan_and_drop();
 }
 
-TEST_F(FullDiskTest, a_table_or_range_whose_tablets_cannot_be_created_is_refused) {
+TEST_F(FullDiskTest, a_table_or_range_whose_tablets_cannot_be_created_is_rejected) {
   start_with_one_tablet();
   pb::TableChange change = make_create_table("ranges", 1);
   change.mutable_create_table()->mutable_partition_schema()->set_range_key_index(0);
   check_ok(change_table(change));
   fill_disks();
-  write_until_refused();
+  write_until_rejected();
   run_for(2s);
   change.mutable_add_range();
-  for (const pb::TableChange& refused : {change, make_create_table("new", 1)}) {
-    EXPECT_EQ(change_table(refused).error_or(Error{}).code, ErrorCode::kDiskFull);
+  for (const pb::TableChange& rejected : {change, make_create_table("new", 1)}) {
+    EXPECT_EQ(change_table(rejected).error_or(Error{}).code, ErrorCode::kDiskFull);
   }
   EXPECT_EQ(count_rows(open_table("ranges")), 0);
   for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_disk_full(false);
@@ -90,7 +90,7 @@ TEST_F(FullDiskTest, restarts_continue_in_the_reserve) {
   options_.replication.wal_reserve_bytes = 8 << 20;
   start_with_rows(1);
   fill_disks();
-  write_until_refused();
+  write_until_rejected();
   for (size_t restart_count = 0; restart_count < 60; ++restart_count, run_for(5s)) {
     get_tserver(restart_count % 3).get_machine().kill_process();
     check_ok(get_tserver(restart_count % 3).start_server());
@@ -98,7 +98,7 @@ TEST_F(FullDiskTest, restarts_continue_in_the_reserve) {
   expect_scan_and_drop();
 }
 
-TEST_F(FullDiskTest, commits_are_not_forgotten_at_the_expense_of_the_reserve) {
+TEST_F(FullDiskTest, commits_are_not_purged_at_the_expense_of_the_reserve) {
   start_with_rows(1);
   Environment& environment = cluster_->create_client_environment("writer");
   for (int client_count = 0; client_count < 100; ++client_count, run_for(500ms)) {
@@ -112,7 +112,7 @@ TEST_F(FullDiskTest, commits_are_not_forgotten_at_the_expense_of_the_reserve) {
     ASSERT_TRUE(wait_until([&] { return is_committed; }));
   }
   fill_disks();
-  write_until_refused();
+  write_until_rejected();
   run_for(2min);
   expect_scan_and_drop();
 }

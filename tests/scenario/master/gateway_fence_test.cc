@@ -1,4 +1,4 @@
-// Acknowledged DDL is in force on every gateway: the masters wait for one, or have it refused.
+// Acknowledged DDL is in force on every gateway: the masters wait for one, or have it rejected.
 #include "protocol/ddl_entry.h"
 #include "protocol/tserver_protocol.h"
 #include "scenario/master/master_fixture.h"
@@ -78,26 +78,26 @@ class GatewayFenceTest : public MasterTest {
   std::deque<Client> clients_;
 };
 
-TEST_F(GatewayFenceTest, a_silent_gateway_is_served_until_it_misses_ddl) {
+TEST_F(GatewayFenceTest, an_unresponsive_gateway_is_served_until_it_misses_ddl) {
   start_cluster(3, 5);
   const TableHandle table = create_table("events", 10);
   const Gateway& running = start_gateway();
-  Gateway& silent = start_gateway();
-  silent.is_polling = false;
+  Gateway& unresponsive = start_gateway();
+  unresponsive.is_polling = false;
   run_for(30s);
-  EXPECT_EQ(count_serving_tablets(table, silent.request.gateway_generation()), 10);
+  EXPECT_EQ(count_serving_tablets(table, unresponsive.request.gateway_generation()), 10);
   ASSERT_TRUE(run_ddl());
-  EXPECT_EQ(count_serving_tablets(table, silent.request.gateway_generation()), 0);
+  EXPECT_EQ(count_serving_tablets(table, unresponsive.request.gateway_generation()), 0);
   EXPECT_EQ(count_serving_tablets(table, running.request.gateway_generation()), 10);
   EXPECT_TRUE(run_ddl(1s));
 }
 
 TEST_F(GatewayFenceTest, ddl_waits_for_a_server_that_a_gateway_without_tablets_asks) {
   start_cluster(1, 3);
-  Gateway& silent = start_gateway();
-  ASSERT_TRUE(set_probe_server(silent, get_tserver(0), 2));
-  EXPECT_FALSE(set_probe_server(silent, get_tserver(1), 1));
-  silent.is_polling = false;
+  Gateway& unresponsive = start_gateway();
+  ASSERT_TRUE(set_probe_server(unresponsive, get_tserver(0), 2));
+  EXPECT_FALSE(set_probe_server(unresponsive, get_tserver(1), 1));
+  unresponsive.is_polling = false;
   set_disconnected(get_tserver(0), cluster_->get_masters(), true);
   // Otherwise they would relay the fence.
   set_disconnected(get_tserver(0), cluster_->get_tservers(), true);
@@ -134,9 +134,9 @@ TEST_F(GatewayFenceTest, ddl_does_not_wait_for_a_decommissioned_server_that_has_
   start_cluster(1, 3);
   for (const bool is_stopped_at_once : {true, false}) {
     SimulatedNode& server = get_tserver(is_stopped_at_once);
-    Gateway& silent = start_gateway();
-    ASSERT_TRUE(set_probe_server(silent, server, 1));
-    silent.is_polling = false;
+    Gateway& unresponsive = start_gateway();
+    ASSERT_TRUE(set_probe_server(unresponsive, server, 1));
+    unresponsive.is_polling = false;
     pb::SetServerModeRequest request;
     request.set_address(get_server_status(server).address());
     request.set_mode(pb::SERVER_MODE_DECOMMISSIONING);
@@ -154,9 +154,9 @@ TEST_F(GatewayFenceTest, ddl_does_not_wait_for_a_decommissioned_server_that_has_
 TEST_F(GatewayFenceTest, a_decommissioned_server_behind_a_rejecting_link_gets_the_fence) {
   start_cluster(1, 3);
   SimulatedNode& server = get_tserver(0);
-  Gateway& silent = start_gateway();
-  ASSERT_TRUE(set_probe_server(silent, server, 1));
-  silent.is_polling = false;
+  Gateway& unresponsive = start_gateway();
+  ASSERT_TRUE(set_probe_server(unresponsive, server, 1));
+  unresponsive.is_polling = false;
   set_server_mode(server, pb::SERVER_MODE_DECOMMISSIONING);
   Simulation& simulation = cluster_->get_simulation();
   simulation.reject_connections(server.get_host_name(), get_master(0).get_host_name());
@@ -166,7 +166,7 @@ TEST_F(GatewayFenceTest, a_decommissioned_server_behind_a_rejecting_link_gets_th
   std::optional<ErrorCode> code;
   rpc_client.send_call(server.get_address(), kLatestSnapshotMethod, {}, 1s,
                        [&](const auto& response) { code = response.error_or(Error{}).code; },
-                       {.generation = silent.request.gateway_generation()});
+                       {.generation = unresponsive.request.gateway_generation()});
   ASSERT_TRUE(wait_until([&] { return code.has_value(); }));
   EXPECT_EQ(code, ErrorCode::kStaleCatalog);
 }
@@ -206,13 +206,13 @@ TEST_F(GatewayFenceTest, ddl_does_not_wait_for_dead_servers_without_replicas) {
   for (size_t index = 0; index < 3; ++index) get_tserver(index).get_machine().kill_process();
   run_for(2 * options_.master.repair_grace_period);
   const TableHandle table = create_table("events", 4);
-  Gateway& silent = start_gateway();
-  silent.is_polling = false;
+  Gateway& unresponsive = start_gateway();
+  unresponsive.is_polling = false;
   ASSERT_TRUE(run_ddl(10s));
-  EXPECT_EQ(count_serving_tablets(table, silent.request.gateway_generation()), 0);
+  EXPECT_EQ(count_serving_tablets(table, unresponsive.request.gateway_generation()), 0);
 }
 
-TEST_F(GatewayFenceTest, a_gateway_that_polls_without_applying_is_refused) {
+TEST_F(GatewayFenceTest, a_gateway_that_polls_without_applying_is_rejected) {
   start_cluster(1, 3);
   const TableHandle table = create_table("events", 4);
   Gateway& stalled = start_gateway();
@@ -239,11 +239,11 @@ TEST_F(GatewayFenceTest, a_new_leading_master_knows_the_gateways) {
   start_cluster(3, 3);
   const TableHandle table = create_table("events", 4);
   const Gateway& running = start_gateway();
-  Gateway& silent = start_gateway();
-  silent.is_polling = false;
+  Gateway& unresponsive = start_gateway();
+  unresponsive.is_polling = false;
   find_leading_master().get_machine().cut_power();
   ASSERT_TRUE(run_ddl());
-  EXPECT_EQ(count_serving_tablets(table, silent.request.gateway_generation()), 0);
+  EXPECT_EQ(count_serving_tablets(table, unresponsive.request.gateway_generation()), 0);
   EXPECT_EQ(count_serving_tablets(table, running.request.gateway_generation()), 4);
 }
 
@@ -251,14 +251,14 @@ TEST_F(GatewayFenceTest, the_fence_outlasts_power_loss_without_the_masters) {
   start_cluster(1, 3);
   const TableHandle table = create_table("events", 4);
   const Gateway& running = start_gateway();
-  Gateway& silent = start_gateway();
-  silent.is_polling = false;
+  Gateway& unresponsive = start_gateway();
+  unresponsive.is_polling = false;
   ASSERT_TRUE(run_ddl());
   get_master(0).get_machine().cut_power();
   for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().cut_power();
   for (SimulatedNode& node : cluster_->get_tservers()) check_ok(node.start_server());
   run_for(10s);
-  EXPECT_EQ(count_serving_tablets(table, silent.request.gateway_generation()), 0);
+  EXPECT_EQ(count_serving_tablets(table, unresponsive.request.gateway_generation()), 0);
   EXPECT_EQ(count_serving_tablets(table, running.request.gateway_generation()), 4);
 }
 
@@ -266,15 +266,15 @@ TEST_F(GatewayFenceTest, a_server_that_missed_the_fence_learns_it_from_its_peers
   start_cluster(1, 3);
   const TableHandle table = create_table("events", 6);
   const Gateway& running = start_gateway();
-  Gateway& silent = start_gateway();
-  silent.is_polling = false;
+  Gateway& unresponsive = start_gateway();
+  unresponsive.is_polling = false;
   set_disconnected(get_tserver(0), cluster_->get_masters(), true);
   set_disconnected(get_tserver(0), cluster_->get_tservers(), true);
   ASSERT_TRUE(run_ddl());
   get_master(0).get_machine().cut_power();
   set_disconnected(get_tserver(0), cluster_->get_tservers(), false);
   run_for(10s);
-  EXPECT_EQ(count_serving_tablets(table, silent.request.gateway_generation()), 0);
+  EXPECT_EQ(count_serving_tablets(table, unresponsive.request.gateway_generation()), 0);
   EXPECT_EQ(count_serving_tablets(table, running.request.gateway_generation()), 6);
 }
 
@@ -297,7 +297,7 @@ TEST_F(GatewayFenceTest, a_tablet_whose_majority_was_wiped_does_not_block_ddl) {
   EXPECT_TRUE(run_ddl());
 }
 
-TEST_F(GatewayFenceTest, the_staged_tables_of_a_silent_gateway_are_dropped) {
+TEST_F(GatewayFenceTest, the_staged_tables_of_an_unresponsive_gateway_are_dropped) {
   start_cluster(1, 3);
   Gateway& owner = start_gateway();
   pb::ChangeCatalogRequest request;

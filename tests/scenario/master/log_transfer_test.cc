@@ -6,7 +6,7 @@
 namespace nyala {
 namespace {
 
-class LogHandoverTest : public DiskTest {
+class LogTransferTest : public DiskTest {
  protected:
   void SetUp() override {
     options_.master.repair_grace_period = 1h;
@@ -34,7 +34,7 @@ class LogHandoverTest : public DiskTest {
   std::vector<SimulatedNode*> followers_;
 };
 
-TEST_F(LogHandoverTest, the_group_resumes_after_a_power_loss_of_all_voters) {
+TEST_F(LogTransferTest, the_group_resumes_after_a_power_loss_of_all_voters) {
   for (SimulatedNode* follower : followers_) follower->get_machine().cut_power();
   // Only the leader logs this write. Its key exists, so it adds no row if it commits.
   EXPECT_FALSE(insert_rows(table_, 0, 1));
@@ -46,7 +46,7 @@ TEST_F(LogHandoverTest, the_group_resumes_after_a_power_loss_of_all_voters) {
   EXPECT_GT(leader_->get_metric("nyala_replica_failures_total"), 0);
 }
 
-TEST_F(LogHandoverTest, a_lagging_voter_receives_the_acknowledged_rows_while_the_third_is_down) {
+TEST_F(LogTransferTest, a_lagging_voter_receives_the_acknowledged_rows_while_the_third_is_down) {
   followers_[0]->get_machine().kill_process();
   add_rows();
   followers_[1]->get_machine().kill_process();

@@ -82,7 +82,7 @@ class RandomOperationsTest : public MasterTest, public testing::WithParamInterfa
     pb::SetServerModeRequest request;
     request.set_address(pick_node(cluster_->get_tservers()).get_address());
     request.set_mode(static_cast<pb::ServerMode>(random_.draw_below(pb::ServerMode_ARRAYSIZE)));
-    // Refused if too few servers would remain.
+    // Rejected if too few servers would remain.
     std::ignore = run_call(kSetServerModeMethod, request);
   }
 

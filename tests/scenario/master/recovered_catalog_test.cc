@@ -145,7 +145,7 @@ class AbandonedServersTest : public RecoveredCatalogTest,
 
 INSTANTIATE_TEST_SUITE_P(Restarts, AbandonedServersTest, testing::Bool());
 
-TEST_P(AbandonedServersTest, that_the_surviving_master_never_knew_are_refused) {
+TEST_P(AbandonedServersTest, that_the_surviving_master_never_knew_are_rejected) {
   start_cluster(3, 3);
   const TableHandle table = create_table("events", 1);
   run_for(1s);
@@ -190,7 +190,7 @@ TEST_F(RecoveredCatalogTest, an_abandoned_group_does_not_depose_the_survivor) {
   for (const size_t index : {1, 2})
     set_disconnected(get_tserver(index), cluster_->get_masters(), true);
   set_disconnected(get_tserver(0), cluster_->get_tservers(), true);
-  // The survivor then reports an earlier membership, and is not told to refuse servers 1 and 2.
+  // The survivor then reports an earlier membership, and is not told to reject servers 1 and 2.
   get_tserver(0).get_machine().kill_process();
   for (int64_t key = -20; key < 0; ++key) check_ok(insert_rows(table, key, 1));
   check_ok(get_tserver(0).start_server());

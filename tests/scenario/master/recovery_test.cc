@@ -107,7 +107,7 @@ TEST_F(RecoveryTest, restarts_a_tablet_from_a_learner) {
   EXPECT_EQ(count_rows(table_), row_count_);
 }
 
-TEST_F(RecoveryTest, the_survivor_refuses_the_lost_servers_while_the_masters_are_down) {
+TEST_F(RecoveryTest, the_survivor_rejects_the_lost_servers_while_the_masters_are_down) {
   start_cluster(1, 3);
   table_ = create_table("events", 6);
   add_rows();

@@ -1,10 +1,10 @@
-// Starts and registrations while the server that could refute them is silent.
+// Starts and registrations while the server that could refute them is unresponsive.
 #include "scenario/master/disk_fixture.h"
 
 namespace nyala {
 namespace {
 
-class SilentWitnessTest : public DiskTest {
+class UnresponsiveWitnessTest : public DiskTest {
  protected:
   using Images = std::vector<std::shared_ptr<const DiskImage>>;
 
@@ -32,7 +32,7 @@ class SilentWitnessTest : public DiskTest {
     return response && response->is_updated();
   }
 
-  void start_with_sole_replica(size_t tserver_count) {
+  void start_with_single_replica(size_t tserver_count) {
     options_.master.balance_delay = options_.master.repair_grace_period = 1h;
     start_cluster(1, 1);
     table_ = create_replicated_table("events", 1);
@@ -52,7 +52,7 @@ class SilentWitnessTest : public DiskTest {
   }
 };
 
-TEST_F(SilentWitnessTest, a_restored_master_waits_for_the_only_server_that_saw_its_changes) {
+TEST_F(UnresponsiveWitnessTest, a_restored_master_waits_for_the_only_server_that_saw_its_changes) {
   start_cluster(1, 3);
   for (const size_t index : {1, 2}) get_tserver(index).get_machine().kill_process();
   run_for(5s);
@@ -74,7 +74,7 @@ TEST_F(SilentWitnessTest, a_restored_master_waits_for_the_only_server_that_saw_i
   EXPECT_FALSE(reserve_first_block());
 }
 
-TEST_F(SilentWitnessTest, an_empty_mount_point_does_not_vouch_for_a_restored_master) {
+TEST_F(UnresponsiveWitnessTest, an_empty_mount_point_does_not_vouch_for_a_restored_master) {
   start_cluster(1, 3);
   for (const size_t index : {1, 2}) get_tserver(index).get_machine().kill_process();
   run_for(5s);
@@ -86,7 +86,7 @@ TEST_F(SilentWitnessTest, an_empty_mount_point_does_not_vouch_for_a_restored_mas
   EXPECT_FALSE(reserve_first_block());
 }
 
-TEST_F(SilentWitnessTest, a_lagging_master_does_not_vouch_for_a_restored_majority) {
+TEST_F(UnresponsiveWitnessTest, a_lagging_master_does_not_vouch_for_a_restored_majority) {
   start_cluster(3, 3);
   set_disconnected(get_master(2), cluster_->get_masters(), true);
   run_for(10s);
@@ -102,7 +102,7 @@ TEST_F(SilentWitnessTest, a_lagging_master_does_not_vouch_for_a_restored_majorit
   EXPECT_FALSE(reserve_first_block());
 }
 
-TEST_F(SilentWitnessTest, images_of_the_masters_from_just_before_a_change_are_refused) {
+TEST_F(UnresponsiveWitnessTest, images_of_the_masters_from_just_before_a_change_are_rejected) {
   start_cluster(3, 3);
   run_for(5s);
   const Images images = save_master_images(3);
@@ -112,7 +112,7 @@ TEST_F(SilentWitnessTest, images_of_the_masters_from_just_before_a_change_are_re
   EXPECT_FALSE(reserve_first_block());
 }
 
-TEST_F(SilentWitnessTest, a_rebooted_master_does_not_wait_for_a_decommissioned_server) {
+TEST_F(UnresponsiveWitnessTest, a_rebooted_master_does_not_wait_for_a_decommissioned_server) {
   start_cluster(1, 4);
   set_server_mode(get_tserver(3), pb::SERVER_MODE_DECOMMISSIONING);
   get_tserver(3).get_machine().cut_power();
@@ -121,7 +121,7 @@ TEST_F(SilentWitnessTest, a_rebooted_master_does_not_wait_for_a_decommissioned_s
   EXPECT_TRUE(reserve_first_block());
 }
 
-TEST_F(SilentWitnessTest, a_rebooted_master_does_not_wait_for_the_identity_of_a_mount_point) {
+TEST_F(UnresponsiveWitnessTest, a_rebooted_master_does_not_wait_for_the_identity_of_a_mount_point) {
   start_cluster(1, 3);
   get_tserver(0).get_machine().kill_process();
   for (const auto& disk : Images{nullptr, get_tserver(0).get_machine().save_disk()}) {
@@ -132,8 +132,9 @@ TEST_F(SilentWitnessTest, a_rebooted_master_does_not_wait_for_the_identity_of_a_
   EXPECT_TRUE(reserve_first_block());
 }
 
-TEST_F(SilentWitnessTest, the_copy_of_a_paused_sole_voter_waits_and_then_joins_as_a_new_server) {
-  start_with_sole_replica(1);
+TEST_F(UnresponsiveWitnessTest,
+       the_copy_of_a_paused_single_voter_waits_and_then_joins_as_a_new_server) {
+  start_with_single_replica(1);
   const uint64_t server_id = get_server_status(get_tserver(0)).server_id();
   const SimulatedNode& copy = start_copy_of_paused_server();
   const pb::GetClusterStatusResponse status = get_status();
@@ -150,8 +151,8 @@ TEST_F(SilentWitnessTest, the_copy_of_a_paused_sole_voter_waits_and_then_joins_a
   EXPECT_TRUE(get_server_status(copy).is_live());
 }
 
-TEST_F(SilentWitnessTest, raft_peers_do_not_admit_the_copy_of_a_sole_voter) {
-  start_with_sole_replica(3);
+TEST_F(UnresponsiveWitnessTest, raft_peers_do_not_admit_the_copy_of_a_single_voter) {
+  start_with_single_replica(3);
   kill_masters();
   EXPECT_FALSE(start_copy_of_paused_server().get_server()->is_ready());
   set_disconnected(get_tserver(0), cluster_->get_tservers(), true);
@@ -164,7 +165,7 @@ TEST_F(SilentWitnessTest, raft_peers_do_not_admit_the_copy_of_a_sole_voter) {
   EXPECT_EQ(count_rows(open_table("events")), row_count_);
 }
 
-TEST_F(SilentWitnessTest, a_server_that_was_declared_lost_does_not_serve_its_dropped_table) {
+TEST_F(UnresponsiveWitnessTest, a_server_that_was_declared_lost_does_not_serve_its_dropped_table) {
   options_.master.balance_delay = 1h;
   start_cluster(1, 1);
   table_ = create_replicated_table("events", 1);
@@ -190,8 +191,8 @@ TEST_F(SilentWitnessTest, a_server_that_was_declared_lost_does_not_serve_its_dro
   EXPECT_FALSE(insert_rows(table_, row_count_, 1));
 }
 
-TEST_F(SilentWitnessTest, a_disk_that_was_not_mounted_does_not_serve_its_dropped_table) {
-  start_with_sole_replica(3);
+TEST_F(UnresponsiveWitnessTest, a_disk_that_was_not_mounted_does_not_serve_its_dropped_table) {
+  start_with_single_replica(3);
   get_tserver(0).get_machine().kill_process();
   const auto disk = get_tserver(0).get_machine().save_disk();
   restart_with_disk(get_tserver(0), nullptr);
@@ -203,7 +204,8 @@ TEST_F(SilentWitnessTest, a_disk_that_was_not_mounted_does_not_serve_its_dropped
   EXPECT_FALSE(insert_rows(table_, row_count_, 1));
 }
 
-TEST_F(SilentWitnessTest, no_tablet_moves_to_empty_mount_points_while_others_wait_for_the_disks) {
+TEST_F(UnresponsiveWitnessTest,
+       no_tablet_moves_to_empty_mount_points_while_others_wait_for_the_disks) {
   start_cluster(1, 6);
   table_ = create_table("events", 24);
   add_rows();
@@ -222,7 +224,7 @@ TEST_F(SilentWitnessTest, no_tablet_moves_to_empty_mount_points_while_others_wai
   EXPECT_TRUE(wait_until_healthy());
 }
 
-TEST_F(SilentWitnessTest, the_operator_reaches_a_waiting_server_across_a_broken_link) {
+TEST_F(UnresponsiveWitnessTest, the_operator_reaches_a_waiting_server_across_a_broken_link) {
   start_with_rows(1);
   get_tserver(0).get_machine().cut_power();
   reboot_machine(get_tserver(1));
@@ -233,7 +235,7 @@ TEST_F(SilentWitnessTest, the_operator_reaches_a_waiting_server_across_a_broken_
   EXPECT_EQ(count_rows(table_), row_count_);
 }
 
-TEST_F(SilentWitnessTest, a_majority_of_the_masters_restarts_with_removed_ones_in_its_flags) {
+TEST_F(UnresponsiveWitnessTest, a_majority_of_the_masters_restarts_with_removed_ones_in_its_flags) {
   start_cluster(5, 3);
   for (const size_t index : {3, 4}) {
     get_master(index).get_machine().kill_process();
@@ -248,7 +250,7 @@ TEST_F(SilentWitnessTest, a_majority_of_the_masters_restarts_with_removed_ones_i
   EXPECT_TRUE(reserve_first_block());
 }
 
-TEST_F(SilentWitnessTest, a_new_tablet_prefers_a_restarting_server_to_long_dead_ones) {
+TEST_F(UnresponsiveWitnessTest, a_new_tablet_prefers_a_restarting_server_to_long_dead_ones) {
   start_cluster(1, 12);
   for (size_t index = 3; index < 12; ++index) get_tserver(index).get_machine().cut_power();
   run_for(60s);

@@ -51,7 +51,7 @@ TEST_F(TableTest, creates_a_table_while_one_of_three_servers_is_down) {
   EXPECT_EQ(count_rows(table), 100);
 }
 
-TEST_F(TableTest, refuses_a_table_without_enough_servers) {
+TEST_F(TableTest, rejects_a_table_without_enough_servers) {
   start_cluster(1, 2);
   const auto created = change_table(make_create_table("events", 4), 5s);
   ASSERT_FALSE(created);
@@ -74,7 +74,7 @@ TEST_F(TableTest, drops_the_replicas_of_a_server_that_missed_the_drop) {
   }
 }
 
-TEST_F(TableTest, truncation_reaches_old_handles_and_refuses_old_snapshots) {
+TEST_F(TableTest, truncation_reaches_old_handles_and_rejects_old_snapshots) {
   start_cluster(1, 3);
   const TableHandle table = create_table("events", 4);
   const Timestamp before = check_ok(insert_rows(table, 0, 100));
@@ -124,7 +124,7 @@ TEST_F(TableTest, old_handles_see_added_and_dropped_ranges) {
   EXPECT_EQ(get_tserver(0).get_metric("nyala_tablet_replicas"), 2);
 }
 
-TEST_F(TableTest, a_scan_that_races_with_the_drop_of_a_range_is_complete_or_refused) {
+TEST_F(TableTest, a_scan_that_races_with_the_drop_of_a_range_is_complete_or_rejected) {
   start_cluster(1, 3);
   get_master(0).get_machine().set_wall_clock_offset(-1h);
   pb::TableChange change = make_create_table("events", 1);

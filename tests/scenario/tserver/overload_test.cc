@@ -131,8 +131,8 @@ TEST_F(OverloadTest, a_delay_is_bounded_by_the_deadline_and_does_not_use_up_the_
   row_count += 1000;
   WriteRequest request{.timeout = 20ms, .writes = {make_write(row_count, 1)}, .max_delay = 40ms};
   const MonotonicTime start_time = cluster_->get_simulation().get_time();
-  const auto refused = check_ok(run_call<WriteResponse>(leader, kWriteMethod, request));
-  EXPECT_EQ(refused.results[0].failure.value().error.code, ErrorCode::kResourceExhausted);
+  const auto rejected = check_ok(run_call<WriteResponse>(leader, kWriteMethod, request));
+  EXPECT_EQ(rejected.results[0].failure.value().error.code, ErrorCode::kResourceExhausted);
   EXPECT_LT(cluster_->get_simulation().get_time() - start_time, 5ms);
 
   request.max_delay = 1s;
@@ -187,7 +187,7 @@ TEST_F(OverloadTest, bounds_the_history_of_a_hot_row) {
   EXPECT_EQ(scan_totals(find_leader()), (Totals{1, 2400}));
 }
 
-TEST_F(OverloadTest, refuses_writes_while_the_disk_is_full_and_recovers) {
+TEST_F(OverloadTest, rejects_writes_while_the_disk_is_full_and_recovers) {
   options_.tserver.maintenance.max_unflushed_age = 1s;
   start_cluster();
   write_keys(0, 100);
@@ -251,7 +251,7 @@ TEST_F(OverloadTest, bounds_the_memory_of_a_follower_that_cannot_flush) {
   EXPECT_EQ(scan_totals(follower, latest_snapshot_), (Totals{50'000, 130'000}));
 }
 
-TEST_F(OverloadTest, refuses_a_scan_that_needs_more_memory_than_the_limit_allows) {
+TEST_F(OverloadTest, rejects_a_scan_that_needs_more_memory_than_the_limit_allows) {
   start_cluster();
   write_large_rows(20'000);
   const ScanPlan plan{.projections = {make_column(kTextColumn)}, .is_aggregation = true};

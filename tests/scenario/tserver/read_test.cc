@@ -161,7 +161,7 @@ TEST_F(ReadTest, does_not_serve_the_latest_snapshot_from_a_deposed_leader) {
   EXPECT_FALSE(scan_totals(old_leader, commit_timestamp));
 }
 
-TEST_F(ReadTest, refuses_invalid_requests_and_other_schema_versions) {
+TEST_F(ReadTest, rejects_invalid_requests_and_other_schema_versions) {
   start_cluster();
   const Timestamp timestamp = write_keys(0, 10);
   const auto get_error = [&](const std::function<void(ScanRequest&)>& change_request) {
@@ -245,7 +245,7 @@ TEST_F(ReadTest, has_checksums_that_differ_between_snapshots) {
   EXPECT_NE(first.checksum, second.checksum);
 }
 
-TEST_F(ReadTest, frees_the_history_of_an_idle_tablet_and_then_refuses_old_snapshots) {
+TEST_F(ReadTest, frees_the_history_of_an_idle_tablet_and_then_rejects_old_snapshots) {
   start_cluster(1, 5s);
   const Timestamp old_timestamp = write_keys(0, 100);
   write_keys(0, 100);

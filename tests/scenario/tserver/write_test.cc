@@ -47,18 +47,18 @@ TEST_F(WriteTest, reports_a_failure_after_the_write_lease_has_ended) {
   EXPECT_TRUE(send_write(leader, make_write(0, 1)).failure);
 }
 
-TEST_F(WriteTest, refuses_malformed_operations_before_they_reach_the_log) {
+TEST_F(WriteTest, rejects_malformed_operations_before_they_reach_the_log) {
   start_cluster();
   const SimulatedNode& leader = find_leader();
-  int refused_count = 0;
+  int rejected_count = 0;
   for (int iteration = 0; iteration < 500; ++iteration) {
     TabletWrite write = make_write(0, 3);
     std::string operations(write.operations.get_view());
     operations[random_.draw_below(operations.size())] = static_cast<char>(random_.draw_uint64());
     write.operations = SharedBytes(std::move(operations));
-    refused_count += send_write(leader, write).failure ? 1 : 0;
+    rejected_count += send_write(leader, write).failure ? 1 : 0;
   }
-  EXPECT_GT(refused_count, 100);
+  EXPECT_GT(rejected_count, 100);
   EXPECT_TRUE(wait_until_replicas_agree(write_keys(0, 1)));
 }
 

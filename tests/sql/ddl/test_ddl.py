@@ -80,7 +80,7 @@ def list_rows(connection, name="t"):
     return fetch_rows(connection, f"SELECT * FROM {name} ORDER BY 1")
 
 
-def test_unsupported_statements_are_refused(table):
+def test_unsupported_statements_are_rejected(table):
     table.execute("CREATE TEMPORARY TABLE scratch (id int)")
     results = {statement: observe_statement(table, statement) for statement in REFUSED_STATEMENTS}
     assert results == dict.fromkeys(REFUSED_STATEMENTS, "0A000")
@@ -306,7 +306,7 @@ def test_copy_and_ddl_require_privileges(table, role_session):
         assert observe_statement(role_session, statement) == "42501", statement
 
 
-def test_row_security_filters_reads_and_refuses_writes(table, role_session):
+def test_row_security_filters_reads_and_rejects_writes(table, role_session):
     table.execute(f"GRANT ALL ON t TO {role_session.info.user}")
     table.execute("ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY one ON t USING (id = 1)")
     assert list_rows(role_session) == [(1, 10)]
@@ -314,7 +314,7 @@ def test_row_security_filters_reads_and_refuses_writes(table, role_session):
         assert observe_statement(role_session, statement) == "0A000"
 
 
-def test_read_only_transaction_refuses_changes(table):
+def test_read_only_transaction_rejects_changes(table):
     table.execute("SET default_transaction_read_only = on")
     for statement in ("DELETE FROM t", "COPY t FROM '/dev/null'", "TRUNCATE t", "DROP TABLE t"):
         assert observe_statement(table, statement) == "25006"

@@ -27,7 +27,7 @@ DIVERGING_STATEMENTS = [
 ]
 
 
-def test_statements_that_would_diverge_are_refused(session):
+def test_statements_that_would_diverge_are_rejected(session):
     session.execute("""
         CREATE TABLE t (id int PRIMARY KEY); CREATE SEQUENCE numbers;
         CREATE FUNCTION get_one(numeric) RETURNS int LANGUAGE sql AS 'SELECT 1';

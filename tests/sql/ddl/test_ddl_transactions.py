@@ -109,7 +109,7 @@ def test_reloaded_table_gets_further_ranges(tables):
         ("INSERT INTO t VALUES (2, 20)", "ALTER TABLE t DROP value"),
     ],
 )
-def test_combination_that_cannot_be_atomic_is_refused_at_its_statement(tables, first, second):
+def test_combination_that_cannot_be_atomic_is_rejected_at_its_statement(tables, first, second):
     tables.execute(f"BEGIN; {first}")
     assert observe_statement(tables, second) == "0A000"
 

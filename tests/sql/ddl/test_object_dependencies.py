@@ -28,7 +28,9 @@ KEY_SCHEMA = pa.schema({"id": pa.int32()})
         ),
     ],
 )
-def test_a_native_drop_is_refused_like_one_in_sql(cluster, session, schema_name, creation, removal):
+def test_a_native_drop_is_rejected_like_one_in_sql(
+    cluster, session, schema_name, creation, removal
+):
     client = nyala.connect(cluster.directory)
     session.execute(f"""
         CREATE TABLE shipments (id int PRIMARY KEY);
@@ -44,7 +46,9 @@ def test_a_native_drop_is_refused_like_one_in_sql(cluster, session, schema_name,
     assert try_statement(session, "TABLE blocked") == "42P01"
 
 
-def test_a_native_table_with_the_name_of_a_key_is_refused_or_visible(cluster, session, schema_name):
+def test_a_native_table_with_the_name_of_a_key_is_rejected_or_visible(
+    cluster, session, schema_name
+):
     client = nyala.connect(cluster.directory)
     session.execute("CREATE TABLE orders (id int CONSTRAINT order_keys PRIMARY KEY)")
     with pytest.raises(nyala.Error, match="primary key"):

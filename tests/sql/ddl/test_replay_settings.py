@@ -24,7 +24,7 @@ TEMPORARY_SCHEMA_STATEMENTS = [
 ]
 
 
-def test_statements_that_name_a_temporary_schema_are_refused(session, schema_name):
+def test_statements_that_name_a_temporary_schema_are_rejected(session, schema_name):
     session.execute("CREATE TABLE salaries (id int PRIMARY KEY); CREATE TEMPORARY TABLE scratch ()")
     (temporary,) = session.execute("SELECT pg_my_temp_schema()::regnamespace::text").fetchone()
     outcomes = {}
@@ -160,7 +160,7 @@ def test_a_restarted_catalog_worker_replays_like_the_first(create_cluster):
     assert try_statement(reader, owner_query) == [("postgres",)]
 
 
-def test_an_unknown_collation_is_refused_although_its_column_exists(session):
+def test_an_unknown_collation_is_rejected_although_its_column_exists(session):
     session.execute("CREATE TABLE t (id int PRIMARY KEY, a text)")
     statement = 'ALTER TABLE t ADD IF NOT EXISTS a text COLLATE "unknown", ADD b int'
     assert try_statement(session, statement) == "42704"

@@ -1,7 +1,7 @@
 """DDL that was rolled back leaves no trace in its session."""
 
 
-def test_a_rename_under_an_open_cursor_is_forgotten(session):
+def test_a_rename_under_an_open_cursor_is_purged(session):
     session.execute("CREATE TABLE t (id int PRIMARY KEY, value int); INSERT INTO t VALUES (1, 1)")
     session.execute("""
         BEGIN; DECLARE all_rows CURSOR FOR SELECT * FROM t;

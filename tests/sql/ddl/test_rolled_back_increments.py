@@ -47,7 +47,7 @@ def test_only_a_new_sequence_may_reverse_before_the_commit(session):
         ("SAVEPOINT a; {create}; SAVEPOINT b; {alter}", "0A000"),
     ],
 )
-def test_reversal_is_refused_only_if_a_rollback_keeps_the_counter(session, statements, expected):
+def test_reversal_is_rejected_only_if_a_rollback_keeps_the_counter(session, statements, expected):
     create = "CREATE SEQUENCE numbers MINVALUE -1000 START 50"
     session.execute("BEGIN")
     session.execute(statements.format(create=create, alter="ALTER SEQUENCE numbers INCREMENT -1"))

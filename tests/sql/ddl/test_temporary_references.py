@@ -3,7 +3,7 @@
 from sql.statements import try_statement
 
 
-def test_ddl_that_needs_a_temporary_relation_is_refused(session):
+def test_ddl_that_needs_a_temporary_relation_is_rejected(session):
     session.execute("CREATE TABLE orders (id int PRIMARY KEY)")
     session.execute('CREATE TEMPORARY TABLE scratch (); CREATE TEMPORARY TABLE "Größe" ()')
     statements = [

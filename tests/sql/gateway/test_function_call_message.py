@@ -24,7 +24,7 @@ def call_function(dsn, function_id, argument):
     return sqlstate.decode() if sqlstate else int.from_bytes(value.raw[: value_size.value])
 
 
-def test_function_with_the_state_of_one_gateway_is_refused(session, schema_dsn):
+def test_function_with_the_state_of_one_gateway_is_rejected(session, schema_dsn):
     session.execute("CREATE SEQUENCE numbers")
     [(nextval_id, absolute_id, sequence_id)] = session.execute(
         "SELECT 'pg_catalog.nextval'::regproc::oid, 'int4abs'::regproc::oid,"

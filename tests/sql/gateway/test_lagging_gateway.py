@@ -204,7 +204,7 @@ def test_new_membership_fails_no_query_that_needs_no_schema_privilege(gateway_pa
     owner.execute(f"DROP SCHEMA {role}_private CASCADE")
 
 
-def test_commit_per_row_repeats_only_the_refused_rows(gateway_pair):
+def test_commit_per_row_repeats_only_the_rejected_rows(gateway_pair):
     owner, writer = gateway_pair.owner, gateway_pair.open_session(0)
     owner.execute("""
         CREATE TABLE t (id int PRIMARY KEY, value int);

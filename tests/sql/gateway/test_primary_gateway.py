@@ -41,7 +41,7 @@ def test_a_second_primary_starts_only_after_the_first_has_stopped(small_cluster)
     assert try_statement(small_cluster.open_connection("gateway-1"), LOCK_QUERY) == [(True,)]
 
 
-def test_a_silent_primary_is_replaced_and_never_serves_again(small_cluster):
+def test_an_unresponsive_primary_is_replaced_and_never_serves_again(small_cluster):
     first = small_cluster.open_connection("gateway-0")
     first.execute("CREATE TABLE jobs (id int PRIMARY KEY)")
     (worker_pid,) = first.execute(

@@ -54,7 +54,7 @@ def test_long_lists(small_cluster, orders_session):
     assert small_cluster.read_peak_resident_bytes() >> 20 <= LIMIT_MIB
 
 
-def test_a_refused_list_keeps_the_other_conditions_pushed(orders_session):
+def test_a_rejected_list_keeps_the_other_conditions_pushed(orders_session):
     query = """EXPLAIN (ANALYZE, FORMAT JSON) SELECT id FROM orders
                WHERE id <= 100 AND customer_id = ANY (%s::bigint[])"""
     (explanation,) = orders_session.execute(query, [list(range(0, 30_000_000, 60))]).fetchone()[0]
@@ -62,7 +62,7 @@ def test_a_refused_list_keeps_the_other_conditions_pushed(orders_session):
     assert explanation["Plan"]["Rows Received"] == 100
 
 
-def test_a_refused_list_keeps_the_lookups_of_a_join_batched(orders_session):
+def test_a_rejected_list_keeps_the_lookups_of_a_join_batched(orders_session):
     orders_session.execute("SET enable_hashjoin = off; SET enable_mergejoin = off")
     query = """EXPLAIN (ANALYZE, FORMAT JSON) SELECT orders.id
                FROM customers LEFT JOIN orders

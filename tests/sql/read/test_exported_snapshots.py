@@ -70,7 +70,7 @@ def test_imported_snapshot_has_the_exported_rows(connect, gateway, isolation):
         ("BEGIN ISOLATION LEVEL REPEATABLE READ", "0", "22023"),
     ],
 )
-def test_refuses_invalid_import(connect, gateway, preamble, suffix, sqlstate):
+def test_rejects_invalid_import(connect, gateway, preamble, suffix, sqlstate):
     exporter, importer = connect(), connect(gateway)
     exporter.execute("BEGIN")
     identifier = fetch_value(exporter, "SELECT pg_export_snapshot()")
@@ -131,6 +131,6 @@ def test_only_the_primary_gateway_serves_local_state(connect, statement):
         "pg_logical_emit_message(true, 'prefix', 'content')",
     ],
 )
-def test_refuses_functions_of_local_storage(connect, call):
+def test_rejects_functions_of_local_storage(connect, call):
     with pytest.raises(psycopg.errors.FeatureNotSupported):
         connect().execute(f"SELECT {call}")

@@ -92,7 +92,7 @@ def test_runs_any_plan_shape(sample_tables, query, disabled_join):
         "SELECT id FROM samples TABLESAMPLE BERNOULLI (10)",
     ],
 )
-def test_refuses_heap_features(sample_tables, query):
+def test_rejects_heap_features(sample_tables, query):
     with pytest.raises(psycopg.errors.FeatureNotSupported):
         sample_tables.connection.execute(query)
 

@@ -169,14 +169,14 @@ def test_snapshot_timestamp_reads_the_past(sessions):
 
 
 @pytest.mark.parametrize("timestamp", [1, 2**63 - 1])
-def test_refuses_snapshot_that_cannot_be_served(sessions, timestamp):
+def test_rejects_snapshot_that_cannot_be_served(sessions, timestamp):
     with pytest.raises(psycopg.DatabaseError), sessions.reader.transaction():
         sessions.reader.execute(f"SET LOCAL nyala.snapshot_timestamp = {timestamp}")
         sessions.reader.execute("SELECT count(*) FROM first")
 
 
 @pytest.mark.parametrize("value", ["-1", "'yesterday'", "1.5", str(2**63)])
-def test_refuses_malformed_snapshot_timestamp(sessions, value):
+def test_rejects_malformed_snapshot_timestamp(sessions, value):
     with pytest.raises(psycopg.errors.InvalidParameterValue):
         sessions.reader.execute(f"SET nyala.snapshot_timestamp = {value}")
 

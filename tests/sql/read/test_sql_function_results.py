@@ -14,7 +14,7 @@ CRASHING_DEFINITIONS = [
 ]
 
 
-def test_the_conversion_to_a_row_type_is_refused(create_cluster):
+def test_the_conversion_to_a_row_type_is_rejected(create_cluster):
     session = create_cluster(masters=1, tservers=1).open_connection()
     session.execute("""
         CREATE VIEW pairs AS SELECT 1 AS a, 2 AS b; CREATE VIEW nested AS SELECT pairs FROM pairs;

@@ -29,7 +29,7 @@ def test_reloaded_table_begins_at_its_commit_timestamp(session, reload):
     assert try_statement(session, "TABLE t") == "72000"
 
 
-def test_recreated_table_refuses_the_snapshots_of_its_predecessor(session):
+def test_recreated_table_rejects_the_snapshots_of_its_predecessor(session):
     creation = "CREATE TABLE t (id int PRIMARY KEY)"
     execute_statements(session, creation, "INSERT INTO t VALUES (1)")
     for key in (2, 3):
@@ -55,7 +55,7 @@ def test_recreated_table_refuses_the_snapshots_of_its_predecessor(session):
         "BEGIN; ALTER TABLE t RENAME TO previous; COMMIT; CREATE TABLE t (id int PRIMARY KEY)",
     ],
 )
-def test_replacement_without_writes_refuses_earlier_snapshots(session, replacement):
+def test_replacement_without_writes_rejects_earlier_snapshots(session, replacement):
     execute_statements(session, "CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)")
     timestamp = fetch_value(session, "SHOW nyala.last_commit_timestamp")
     session.execute(replacement)
@@ -64,7 +64,7 @@ def test_replacement_without_writes_refuses_earlier_snapshots(session, replaceme
     assert try_statement(session, "TABLE t") == "72000"
 
 
-def test_new_table_refuses_the_last_write_under_a_renamed_tables_name(gateway_pair):
+def test_new_table_rejects_the_last_write_under_a_renamed_tables_name(gateway_pair):
     owner, writer = gateway_pair.owner, gateway_pair.open_session(1)
     creation = "CREATE TABLE t (id int PRIMARY KEY) WITH (tablets = 1)"
     owner.execute(creation)
@@ -80,7 +80,7 @@ def test_new_table_refuses_the_last_write_under_a_renamed_tables_name(gateway_pa
         owner.execute("RESET nyala.snapshot_timestamp")
 
 
-def test_restored_table_refuses_the_snapshots_of_its_load(cluster, session, schema_name, tmp_path):
+def test_restored_table_rejects_the_snapshots_of_its_load(cluster, session, schema_name, tmp_path):
     execute_statements(session, "CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)")
     cluster.run_command("backup", tmp_path / "backup", f"{schema_name}.t")
     first_timestamp = int(fetch_value(session, "SHOW nyala.last_commit_timestamp"))

@@ -63,7 +63,7 @@ def test_only_computed_aggregates_need_the_privilege(create_cluster):
             assert try_statement(session, query) == "42501", query
 
 
-def test_revoked_functions_are_refused_also_in_prepared_statements(create_cluster):
+def test_revoked_functions_are_rejected_also_in_prepared_statements(create_cluster):
     session = create_cluster(masters=1, tservers=1).open_connection()
     session.execute("""
         CREATE ROLE analyst; CREATE SEQUENCE numbers;

@@ -369,7 +369,7 @@ def test_loop_that_commits_can_be_interrupted(writer, open_session):
     assert fetch_value(observer, "SELECT count(DISTINCT value) FROM t") == 1
 
 
-def test_too_large_transaction_is_refused_at_its_statement(writer):
+def test_too_large_transaction_is_rejected_at_its_statement(writer):
     writer.execute("SET nyala.max_transaction_rows = 50000")
     endless_insert = "INSERT INTO log SELECT generate_series(1, 2000000000)"
     with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="atomic_commit = off"):

@@ -107,7 +107,7 @@ def test_assignment_can_use_sql_json(comparison):
         comparison.compare_tables()
 
 
-def test_subquery_on_the_old_or_new_row_of_a_view_is_refused(session):
+def test_subquery_on_the_old_or_new_row_of_a_view_is_rejected(session):
     session.execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
     session.execute("CREATE VIEW trucks AS SELECT id, 'truck' AS kind FROM t")
     for statement, column in [
@@ -149,7 +149,7 @@ def test_returning_gives_the_stored_zero_of_a_key(session, type_name):
     assert returned == fetch_rows(session, "SELECT t::text FROM t") == [("(-0,-0)",)]
 
 
-def test_time_whose_text_cannot_be_read_is_refused(session):
+def test_time_whose_text_cannot_be_read_is_rejected(session):
     session.execute("CREATE TABLE t (id int PRIMARY KEY, opens_at timetz)")
     value = "timetz '01:00+00' AT TIME ZONE interval '{} hours'"
     session.execute(f"INSERT INTO t VALUES (1, {value.format(15)})")

@@ -199,7 +199,7 @@ def test_write_by_key_does_not_scan(tables, condition):
     assert "NyalaScan" not in str(plan)
 
 
-def test_refused_statements_change_nothing(tables):
+def test_rejected_statements_change_nothing(tables):
     for statement in [
         "UPDATE items SET id = id + 100",
         "UPDATE items SET label = 'x' RETURNING (SELECT 1 FROM pairs WHERE value = items.id)",
@@ -318,7 +318,7 @@ def test_values_round_trip_as_keys_and_cells(comparison, type_name):
     comparison.compare_statement("SELECT key::text, cell::text FROM samples")
 
 
-def test_values_that_cannot_be_stored_are_refused(session):
+def test_values_that_cannot_be_stored_are_rejected(session):
     session.execute("CREATE TABLE t (id text PRIMARY KEY, amount numeric(5), at timestamp, b text)")
     for column, value, sqlstate in [
         ("amount", "'NaN'", "22003"),

@@ -12,4 +12,4 @@ an error would keep `pg_sequences` from listing the sequences to set.
 
 **Cost.** After a recovery, `pg_dump` of rows fails until the older sequences are set. `nyala backup` works.
 
-**Test.** `test_outdated_counter_cannot_be_read` in `tests/process/cluster/test_recovered_restore.py`.
+**Test.** `test_stale_counter_cannot_be_read` in `tests/process/cluster/test_recovered_restore.py`.

@@ -1,6 +1,6 @@
 # A new server could not restart without the masters
 
-**Found by.** One failure of `an_old_copy_is_refused_by_voters_that_joined_after_the_move`. With `--gtest_random_seed` from 1 to 600,
+**Found by.** One failure of `an_old_copy_is_rejected_by_voters_that_joined_after_the_move`. With `--gtest_random_seed` from 1 to 600,
 it failed 30 times, always with a write that timed out.
 
 **Cause.** In 20 of those runs the test was wrong: it copied a server before that had created its replica, so the copy had no peer.

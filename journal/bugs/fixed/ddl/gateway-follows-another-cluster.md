@@ -13,5 +13,5 @@ a foreign master would abort a committed one. The refusal is `UNAVAILABLE`, so e
 
 **Cost.** 8 bytes in each frame. A client of a cluster that is gone must be restarted.
 
-**Test.** `a_new_cluster_refuses_the_clients_of_its_predecessor` in `tests/scenario/master/disk_evidence_test.cc`;
+**Test.** `a_new_cluster_rejects_the_clients_of_its_predecessor` in `tests/scenario/master/disk_evidence_test.cc`;
 `test_a_gateway_takes_no_sequence_values_from_a_master_without_its_disk`.

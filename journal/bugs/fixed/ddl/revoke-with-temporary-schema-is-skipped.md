@@ -16,4 +16,4 @@ closed, so the forms can be listed.
 
 Such an entry in an old log is still skipped, with a line in `gateway.log`. It has to be run again.
 
-**Test:** `tests/sql/ddl/test_replay_settings.py`, `test_statements_that_name_a_temporary_schema_are_refused`.
+**Test:** `tests/sql/ddl/test_replay_settings.py`, `test_statements_that_name_a_temporary_schema_are_rejected`.

@@ -9,4 +9,4 @@ not refuse.
 
 **Fix.** A full server does not start to forget commits.
 
-**Test.** `commits_are_not_forgotten_at_the_expense_of_the_reserve` in `tests/scenario/master/full_disk_test.cc`.
+**Test.** `commits_are_not_purged_at_the_expense_of_the_reserve` in `tests/scenario/master/full_disk_test.cc`.

@@ -1,6 +1,6 @@
 # On full disks, the last tablets of a dropped table were never deleted
 
-**Found by.** `commits_are_not_forgotten_at_the_expense_of_the_reserve`, once an unrelated change had shifted its timing.
+**Found by.** `commits_are_not_purged_at_the_expense_of_the_reserve`, once an unrelated change had shifted its timing.
 
 **Symptom.** Two tablets were deleted, and the other two kept trying to resolve their transactions with them.
 

@@ -11,4 +11,4 @@ open would limit the number of files, and would miss a rewrite in place.
 
 **Cost:** One `stat` per block. Renaming a file during its import ends the command.
 
-**Test:** `test_a_file_that_changes_between_passes_is_refused` in `tests/process/interchange/test_import_ambiguity.py`.
+**Test:** `test_a_file_that_changes_between_passes_is_rejected` in `tests/process/interchange/test_import_ambiguity.py`.

@@ -12,4 +12,4 @@ header after an export is therefore still stored: the file is exactly the export
 
 **Cost:** One normalized field per row, and one more parse of the first MiB.
 
-**Test:** `test_a_repeated_header_is_refused_in_any_spelling` in `tests/process/interchange/test_import_ambiguity.py`.
+**Test:** `test_a_repeated_header_is_rejected_in_any_spelling` in `tests/process/interchange/test_import_ambiguity.py`.

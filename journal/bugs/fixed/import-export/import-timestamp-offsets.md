@@ -11,4 +11,4 @@
 
 **Cost:** A file with `GMT+01:00` must drop the name.
 
-**Test:** `test_offsets_that_sql_reads_otherwise_are_refused` in `tests/process/interchange/test_import_ambiguity.py`.
+**Test:** `test_offsets_that_sql_reads_otherwise_are_rejected` in `tests/process/interchange/test_import_ambiguity.py`.

@@ -11,4 +11,4 @@
 
 **Cost.** None.
 
-**Test.** `test_decommissioning_a_lost_sole_replica_returns` in `tests/process/cluster/test_unresponsive_servers.py`.
+**Test.** `test_decommissioning_a_lost_single_replica_returns` in `tests/process/cluster/test_unresponsive_servers.py`.

@@ -13,4 +13,4 @@ itself drops trailing zero bytes of dtype `S`.
 
 **Cost:** NumPy strings pass through Python objects.
 
-**Test:** `test_values_that_would_change_are_refused` in `tests/process/python/test_column_conversion.py`.
+**Test:** `test_values_that_would_change_are_rejected` in `tests/process/python/test_column_conversion.py`.

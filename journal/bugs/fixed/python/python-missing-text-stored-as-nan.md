@@ -11,4 +11,4 @@ column's conversion are `nyala.Error`, with the column's name.
 
 **Cost:** Such a program must pass `None` or the frame.
 
-**Test:** `test_values_that_would_change_are_refused` in `tests/process/python/test_column_conversion.py`.
+**Test:** `test_values_that_would_change_are_rejected` in `tests/process/python/test_column_conversion.py`.

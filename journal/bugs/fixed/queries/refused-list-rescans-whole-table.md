@@ -14,5 +14,5 @@ length as unsupported. So every kind of request leaves them to the gateway, and 
 
 **Cost.** None.
 
-**Test.** `test_a_refused_list_keeps_the_lookups_of_a_join_batched` in `tests/sql/pushdown/test_scan_plan_memory.py`: 7 requests
+**Test.** `test_a_rejected_list_keeps_the_lookups_of_a_join_batched` in `tests/sql/pushdown/test_scan_plan_memory.py`: 7 requests
 for 60 outer rows, and 64 without the fix.

@@ -8,4 +8,4 @@
 
 **Fix:** The write fails with 22009. PostgreSQL itself cannot restore a dump of such a value.
 
-**Test:** `test_time_whose_text_cannot_be_read_is_refused` in `tests/sql/write/test_write_planning.py`.
+**Test:** `test_time_whose_text_cannot_be_read_is_rejected` in `tests/sql/write/test_write_planning.py`.

@@ -13,4 +13,4 @@ their frames, so they take new identities.
 If they reach neither a master nor the survivor, and have not rebooted, they still serve: to them that is the failure of one
 voter, which a majority must survive. After a reboot they need the survivor.
 
-**Test.** `the_survivor_refuses_the_lost_servers_while_the_masters_are_down` in `tests/scenario/master/recovery_test.cc`.
+**Test.** `the_survivor_rejects_the_lost_servers_while_the_masters_are_down` in `tests/scenario/master/recovery_test.cc`.

@@ -16,6 +16,6 @@ Asking the former address first would have covered neither masters nor a copy th
 
 **Cost.** If a server restarts before its peers have noticed its end, its start takes up to 1 s longer.
 
-**Test.** `a_refused_copy_does_not_outdate_the_next_start_of_its_original`,
+**Test.** `a_rejected_copy_does_not_outdate_the_next_start_of_its_original`,
 `a_copy_that_never_started_does_not_outdate_its_stopped_original` and `the_copy_of_a_running_master_takes_a_new_identity` in
 `tests/scenario/master/disk_evidence_test.cc`.

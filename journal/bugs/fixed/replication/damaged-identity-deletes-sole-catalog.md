@@ -11,5 +11,5 @@ catalog as suspect data.
 refuse its claim and rebuild it, as before. Refusing to start would have kept the files, but nobody could have written a new
 identity. No cluster is created while any master has a replica or suspect data.
 
-**Test.** `a_sole_master_with_a_damaged_identity_keeps_its_catalog` in `tests/scenario/master/disk_evidence_test.cc`;
-`test_a_sole_master_without_its_identity_file_keeps_its_catalog`.
+**Test.** `a_single_master_with_a_damaged_identity_keeps_its_catalog` in `tests/scenario/master/disk_evidence_test.cc`;
+`test_a_single_master_without_its_identity_file_keeps_its_catalog`.

@@ -11,4 +11,4 @@ when no known master answers.
 
 **Cost.** One more request per gateway and second.
 
-**Test.** `test_a_sole_master_is_replaced_and_new_sessions_find_its_successor`.
+**Test.** `test_a_single_master_is_replaced_and_new_sessions_find_its_successor`.

@@ -16,4 +16,4 @@ A [lost `witness` file](../timestamps/lost-witness-file-admits-old-copy.md) had 
 
 **Cost.** One small message to each peer every 2 s, while a server that has ever rebooted is down.
 
-**Test.** `an_old_copy_is_refused_by_voters_that_joined_after_the_move` in `tests/scenario/master/disk_evidence_test.cc`.
+**Test.** `an_old_copy_is_rejected_by_voters_that_joined_after_the_move` in `tests/scenario/master/disk_evidence_test.cc`.

@@ -12,4 +12,4 @@ final.
 
 **Cost.** A client whose role a replaced master refuses learns so only at its timeout, until its addresses are updated.
 
-**Test.** `skips_a_learned_address_that_refuses_its_credentials` in `src/protocol/master_client_test.cc`.
+**Test.** `skips_a_learned_address_that_rejects_its_credentials` in `src/protocol/master_client_test.cc`.

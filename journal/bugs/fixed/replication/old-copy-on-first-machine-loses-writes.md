@@ -17,4 +17,4 @@ Voters that join later needed [another fix](later-voters-accept-old-copy.md).
 
 **Cost.** 8 bytes in each frame. A disk check after a reboot can take 0.5 s longer.
 
-**Test.** `an_old_copy_is_refused_after_the_disk_has_run_on_another_machine` in `tests/scenario/master/disk_evidence_test.cc`.
+**Test.** `an_old_copy_is_rejected_after_the_disk_has_run_on_another_machine` in `tests/scenario/master/disk_evidence_test.cc`.

@@ -16,5 +16,5 @@ heartbeats does not work: a running master overtakes them. Without a reboot, the
 **Cost.** After a reboot of all masters, they become ready only 3 s after a tablet server has reached them.
 
 **Test.** `masters_that_were_all_restored_and_rebooted_do_not_serve` in `tests/scenario/master/disk_evidence_test.cc`.
-`a_sole_master_with_an_old_catalog_stops_and_deletes_nothing` now expects a wait first, and the stop when the first tablet server
+`a_single_master_with_an_old_catalog_stops_and_deletes_nothing` now expects a wait first, and the stop when the first tablet server
 knows nothing.

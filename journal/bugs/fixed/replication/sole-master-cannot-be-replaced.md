@@ -8,4 +8,4 @@
 
 **Fix.** A running master can be removed if the other live voters are no majority.
 
-**Test.** `test_a_sole_master_is_replaced_and_new_sessions_find_its_successor`.
+**Test.** `test_a_single_master_is_replaced_and_new_sessions_find_its_successor`.

@@ -9,4 +9,4 @@ record](restored-sole-voter-loses-writes.md) that showed the loss.
 
 **Fix.** The same: the disk is refuted, and the replica waits.
 
-**Test.** `test_a_sole_replica_without_its_last_wal_segment_does_not_serve` in `tests/process/python/test_old_disks.py`.
+**Test.** `test_a_single_replica_without_its_last_wal_segment_does_not_serve` in `tests/process/python/test_old_disks.py`.

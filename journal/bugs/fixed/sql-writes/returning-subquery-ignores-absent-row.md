@@ -8,4 +8,4 @@
 
 **Fix:** It fails with 0A000, as the manual says of every subquery on the written row in `RETURNING`.
 
-**Test:** `test_subquery_on_the_old_or_new_row_of_a_view_is_refused` in `tests/sql/write/test_write_planning.py`.
+**Test:** `test_subquery_on_the_old_or_new_row_of_a_view_is_rejected` in `tests/sql/write/test_write_planning.py`.

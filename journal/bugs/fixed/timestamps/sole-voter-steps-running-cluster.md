@@ -10,4 +10,4 @@
 
 **Not covered.** A server without any Raft peer still starts from its wall clock.
 
-**Test.** `a_restarted_sole_voter_takes_the_time_of_its_peers` in `tests/scenario/client/cluster_time_test.cc`.
+**Test.** `a_restarted_single_voter_takes_the_time_of_its_peers` in `tests/scenario/client/cluster_time_test.cc`.

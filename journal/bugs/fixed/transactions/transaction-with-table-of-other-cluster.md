@@ -13,4 +13,4 @@ connection, and missed scan parts and C++.
 
 **Cost:** A client that has not yet reached a server is pinned to the cluster of its first handle.
 
-**Test:** `test_a_table_of_another_cluster_is_refused` in `tests/process/python/test_foreign_tables.py`.
+**Test:** `test_a_table_of_another_cluster_is_rejected` in `tests/process/python/test_foreign_tables.py`.

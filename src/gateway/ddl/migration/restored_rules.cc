@@ -62,7 +62,7 @@ void release_constraint_name(Oid relation_id, const std::string& name) {
                                quote_sql_identifier(new_name)));
 }
 
-/// Keeps the table readable, but refuses rows that a missing rule might have refused or completed.
+/// Keeps the table readable, but rejects rows that a missing rule might have rejected or completed.
 void block_writes(Oid relation_id, const pb::SqlRules& rules, const std::string& rule_name) {
   if (!rules.is_restored()) return;
   try_table_action(relation_id,

@@ -1,5 +1,5 @@
 // The background worker that makes a gateway follow the cluster's catalog. It initializes a new
-// data directory, replays the DDL log and keeps the table cache current. Clients are refused until
+// data directory, replays the DDL log and keeps the table cache current. Clients are rejected until
 // it has caught up for the first time.
 #pragma once
 

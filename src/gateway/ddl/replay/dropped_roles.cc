@@ -32,7 +32,7 @@ void disable_role(const std::string& name, const std::string& new_name) {
 }  // namespace
 
 void remove_dropped_roles(const LoggedStatement& statement) {
-  Node* tree = parse_sole_statement(statement.text, {});
+  Node* tree = parse_single_statement(statement.text, {});
   if (tree == nullptr || !IsA(tree, DropRoleStmt)) return;
   drop_orphaned_objects();
   foreach_node(RoleSpec, role, castNode(DropRoleStmt, tree)->roles) {

@@ -38,7 +38,7 @@ DO $$ DECLARE statement text; BEGIN
   LOOP EXECUTE statement; END LOOP;
 END $$)";
 
-/// Unlike PostgreSQL, refuses a long name instead of truncating it.
+/// Unlike PostgreSQL, rejects a long name instead of truncating it.
 std::string quote_name(const std::string& name) {
   if (name.size() >= NAMEDATALEN) {
     throw SqlError{.sqlstate = ERRCODE_NAME_TOO_LONG,

@@ -1,4 +1,4 @@
-// Refuses what would leave the gateways with different catalogs: DDL whose text means something
+// Rejects what would leave the gateways with different catalogs: DDL whose text means something
 // else in another session, and changes of the catalog that are not DDL. Requires C++ mode.
 #pragma once
 

@@ -72,7 +72,7 @@ void check_overlap(Relation relation, const KeyRange& added) {
   const auto overlaps = [&](const KeyRange& range) {
     return range.contains_key(added.lower) || added.contains_key(range.lower);
   };
-  // The masters refuse an empty range with another error.
+  // The masters reject an empty range with another error.
   if (!added.contains_key(added.lower)) return;
   for (const bool needs_current_ranges : {false, true}) {
     const TableHandle table = open_relation_table(relation, needs_current_ranges);

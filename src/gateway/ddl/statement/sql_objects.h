@@ -1,5 +1,5 @@
 // Keeps the masters' list of views, sequences and functions (pb::SqlObjectNames), by which they
-// refuse a native table's name or its drop, and a restore refuses a table's rules. Requires C++
+// reject a native table's name or its drop, and a restore rejects a table's rules. Requires C++
 // mode.
 #pragma once
 

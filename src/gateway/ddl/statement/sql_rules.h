@@ -1,5 +1,5 @@
 // Keeps the masters' copy of each table's CHECK constraints and defaults (pb::SqlRules). Native
-// clients refuse writes by it, and a restore recreates the rules from it. Requires C++ mode.
+// clients reject writes by it, and a restore recreates the rules from it. Requires C++ mode.
 #pragma once
 
 #include <functional>
@@ -27,7 +27,7 @@ pb::SqlRules read_relation_rules(Relation relation);
 void run_with_rule_settings(const std::function<void()>& function);
 
 /// Corrects the masters' copy for every table: version 0.1.0 kept none, and a restore can leave
-/// it outdated. Fails if concurrent DDL interferes. For the catalog worker, outside a transaction.
+/// it stale. Fails if concurrent DDL interferes. For the catalog worker, outside a transaction.
 Result<void> reconcile_sql_rules(Duration timeout, const std::function<void()>& on_progress);
 
 }  // namespace nyala

@@ -23,7 +23,7 @@ constexpr std::array kSharedObjectTypes = {OBJECT_COLUMN,    OBJECT_FUNCTION, OB
                                            OBJECT_SCHEMA,    OBJECT_TABLE,    OBJECT_TABCONSTRAINT,
                                            OBJECT_VIEW,      OBJECT_INDEX,    OBJECT_SEQUENCE};
 
-const char* get_refusal_hint(Node* statement) {
+const char* get_rejection_hint(Node* statement) {
   switch (nodeTag(statement)) {
     case T_IndexStmt:
       return "Nyala tables have a primary key and no other index or unique constraint.";
@@ -43,9 +43,10 @@ const char* get_refusal_hint(Node* statement) {
   }
 }
 
-[[noreturn]] void refuse_statement(Node* statement) {
+[[noreturn]] void reject_statement(Node* statement) {
   const char* name = pg_call([&] { return CreateCommandName(statement); });
-  throw_unsupported(fmt::format("{} is not supported by Nyala", name), get_refusal_hint(statement));
+  throw_unsupported(fmt::format("{} is not supported by Nyala", name),
+                    get_rejection_hint(statement));
 }
 
 Oid find_relation(const RangeVar* name) {
@@ -260,7 +261,7 @@ bool is_temporary_statement(Node* statement) {
     case T_AlterTableStmt:
       foreach_node(AlterTableCmd, command, castNode(AlterTableStmt, statement)->cmds) {
         if (command->subtype == AT_AddInherit || command->subtype == AT_SetAccessMethod) {
-          refuse_statement(statement);
+          reject_statement(statement);
         }
       }
       [[fallthrough]];
@@ -403,7 +404,7 @@ void wait_for_earlier_ddl(Node* statement) {
 StatementScope classify_statement(Node* statement) {
   if (is_session_statement(statement)) return StatementScope::kSession;
   if (is_cluster_statement(statement)) return StatementScope::kCluster;
-  refuse_statement(statement);
+  reject_statement(statement);
 }
 
 }  // namespace nyala

@@ -1,4 +1,4 @@
-// The allow-list of utility statements. A statement that is not known to be safe is refused,
+// The allow-list of utility statements. A statement that is not known to be safe is rejected,
 // because PostgreSQL would accept many that Nyala cannot honor. Requires C++ mode.
 #pragma once
 

@@ -20,7 +20,7 @@ void set_lexer_settings(const LexerSettings& settings) {
   set_setting("client_min_messages", "error");
 }
 
-Node* parse_sole_statement(const std::string& text, const LexerSettings& settings) {
+Node* parse_single_statement(const std::string& text, const LexerSettings& settings) {
   List* statements = NIL;
   catch_permanent_error([&] {
     run_with_local_settings([&] {
@@ -37,7 +37,7 @@ std::optional<LexerSettings> find_lexer_settings(const std::string& text, const 
   for (const LexerSettings& settings :
        {current, LexerSettings{current.standard_conforming_strings},
         LexerSettings{current.standard_conforming_strings == "on" ? "off" : "on"}}) {
-    const Node* actual = parse_sole_statement(text, settings);
+    const Node* actual = parse_single_statement(text, settings);
     if (actual != nullptr &&
         (expected == nullptr || pg_call([&] { return equal(expected, actual); }))) {
       return settings;

@@ -22,7 +22,7 @@ LexerSettings get_lexer_settings();
 void set_lexer_settings(const LexerSettings& settings);
 
 /// Returns nullptr unless `text` is exactly one statement.
-Node* parse_sole_statement(const std::string& text, const LexerSettings& settings);
+Node* parse_single_statement(const std::string& text, const LexerSettings& settings);
 
 /// Returns settings under which `text` is one statement, equal to `expected` unless that is null.
 /// Prefers the current ones.

@@ -308,11 +308,11 @@ void check_object_access(ObjectAccessType access, Oid class_id, Oid object_id, i
     previous_object_access_hook(access, class_id, object_id, column_number, argument);
   }
   report_object_change(access, class_id, object_id);
-  const char* refusal = nullptr;
+  const char* rejection = nullptr;
   if (access == OAT_POST_CREATE && class_id == LargeObjectRelationId) {
-    refusal = "large objects are not supported by Nyala";
+    rejection = "large objects are not supported by Nyala";
   } else if (access == OAT_DROP && class_id == AccessMethodRelationId) {
-    refusal = "the nyala access method cannot be dropped";
+    rejection = "the nyala access method cannot be dropped";
   } else if (access == OAT_DROP && class_id == RelationRelationId && column_number == 0 &&
              is_nyala_relation(object_id)) {
     cpp_call([&] { record_dropped_table(object_id); });
@@ -320,8 +320,8 @@ void check_object_access(ObjectAccessType access, Oid class_id, Oid object_id, i
              !static_cast<const ObjectAccessPostCreate*>(argument)->is_internal) {
     cpp_call([&] { check_unlogged_object(class_id, object_id); });
   }
-  if (refusal != nullptr) {
-    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg("%s", refusal));
+  if (rejection != nullptr) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED), errmsg("%s", rejection));
   }
 }
 

@@ -23,8 +23,8 @@ namespace {
 constexpr int64_t kMaxSortedRowCount = 1'000'000;
 /// Evaluating a shorter list of keys as a filter costs less than recognizing it.
 constexpr size_t kMinKeyListLength = 16;
-/// The length of a shorter list is never the reason why a server refuses a plan.
-constexpr size_t kMinRefusedListLength = 4096;
+/// The length of a shorter list is never the reason why a server rejects a plan.
+constexpr size_t kMinRejectedListLength = 4096;
 
 bool prefers_followers = false;
 bool allows_scan_cache = true;
@@ -168,7 +168,7 @@ Result<std::optional<ColumnBatch>> RemoteScan::read_batch() {
   if (!pending_scan_ && !scanner_) return std::nullopt;
   Result<std::optional<ColumnBatch>> batch = receive_batch();
   if (!batch && batch.error().code == ErrorCode::kLimitExceeded &&
-      list_length_ >= kMinRefusedListLength) {
+      list_length_ >= kMinRejectedListLength) {
     max_list_length_ = std::min(max_list_length_, list_length_ - 1);
   }
   if (!table_) return batch;
@@ -264,7 +264,7 @@ std::optional<uint64_t> find_row_limit(const ScanDescription& description,
   foreach_ptr(Node, limit, description.limits) {
     const NullableDatum value = translator.find_constant(limit)->datum;
     if (value.isnull && foreach_current_index(limit) == 0) return std::nullopt;
-    // The Limit node has refused negative values.
+    // The Limit node has rejected negative values.
     if (!value.isnull) row_count += DatumGetInt64(value.value);
   }
   if (description.sort_keys != NIL && row_count > kMaxSortedRowCount) return std::nullopt;

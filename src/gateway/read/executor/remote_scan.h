@@ -68,7 +68,8 @@ class RemoteScan {
   uint32_t copy_count_ = 1;
   /// Of the longest list in the current scan's filter.
   size_t list_length_ = 0;
-  /// Excludes a list that a server has refused, which each later execution would translate in vain.
+  /// Excludes a list that a server has rejected, which each later execution would translate in
+  /// vain.
   size_t max_list_length_ = SIZE_MAX;
   /// At most one is set.
   std::unique_ptr<Scanner> scanner_;

@@ -29,7 +29,7 @@ constexpr size_t kMaxSpeculativeBytes = 64 << 20;
 /// fail.
 constexpr size_t kMaxCursorSpeculativeBytes = 64 << 10;
 
-/// No server refuses a plan whose constants and keys are smaller, whatever its memory limit.
+/// No server rejects a plan whose constants and keys are smaller, whatever its memory limit.
 constexpr size_t kLargeFilterBytes = 256 << 10;
 
 enum class BufferOutcome : uint8_t { kComplete, kTooLarge, kFailed };
@@ -154,7 +154,7 @@ class RowScan {
   std::vector<ColumnBatch> speculative_batches_;
   LookupCache lookups_;
   /// Describes the last request of lookups_.
-  bool was_filter_refused_ = false;
+  bool was_filter_rejected_ = false;
   bool has_filtered_lookups_ = false;
   std::vector<int> lookup_slot_indexes_;
   RowBuffer rows_;
@@ -337,14 +337,14 @@ void RowScan::send_final_request(RowRequest request) {
   if (!has_large_filter(request.plan)) return send_request(std::move(request));
   RowRequest reduced_request{.has_all_filters = false};
   reduced_request.plan.filter = select_small_conjuncts(request.plan.filter);
-  if (!was_filter_refused_) {
+  if (!was_filter_rejected_) {
     send_request(std::move(request));
     Result<std::optional<ColumnBatch>> result = remote_.read_batch();
     if (result || result.error().code != ErrorCode::kLimitExceeded) {
       speculative_batches_.push_back(get_or_throw(std::move(result)).value_or(ColumnBatch{}));
       return;
     }
-    was_filter_refused_ = true;
+    was_filter_rejected_ = true;
   }
   select_columns(get_all_conditions(), reduced_request.plan);
   send_request(std::move(reduced_request));

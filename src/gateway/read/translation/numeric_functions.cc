@@ -86,9 +86,9 @@ Expression round_double(Rounding rounding, Expression operand) {
     return make_node(ExpressionKind::kFloor, kDoubleType, std::move(value));
   };
   if (rounding == Rounding::kDown) return make_floor(std::move(operand));
-  Expression ceiling = make_negation(make_floor(make_negation(operand)));
-  if (rounding == Rounding::kUp) return ceiling;
-  return make_sign_selection(operand, std::move(ceiling), make_floor(operand));
+  Expression clock_upper_bound = make_negation(make_floor(make_negation(operand)));
+  if (rounding == Rounding::kUp) return clock_upper_bound;
+  return make_sign_selection(operand, std::move(clock_upper_bound), make_floor(operand));
 }
 
 std::optional<Expression> combine_display_scales(ExpressionKind kind, const Operand& left,

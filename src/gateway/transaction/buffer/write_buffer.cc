@@ -66,7 +66,7 @@ WriteChunk WriteBuffer::store_batch(Oid relation_id, WriteBatch batch) {
   if (!has_capacity(batch)) throw_size_limit_error();
   WriteChunk chunk{.kind = batch.spec.kind,
                    .is_version_check = static_cast<bool>(batch.spec.unchanged_since),
-                   .checks_forgotten_keys = batch.spec.checks_forgotten_keys,
+                   .checks_purged_keys = batch.spec.checks_purged_keys,
                    .relation_id = relation_id,
                    .first_operation = get_operation_count(),
                    .row_count = static_cast<uint32_t>(batch.rows.row_count),

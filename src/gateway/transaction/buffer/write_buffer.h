@@ -64,7 +64,7 @@ struct WriteChunk {
   /// These three repeat the batch's WriteSpec, which may be in the spill file.
   OperationKind kind : 3 {};
   bool is_version_check : 1 = false;
-  bool checks_forgotten_keys : 1 = false;
+  bool checks_purged_keys : 1 = false;
   Oid relation_id = InvalidOid;
   /// Checks are not numbered. They precede the operation with this index.
   OperationIndex first_operation = 0;

@@ -78,7 +78,7 @@ class CopyReader {
           parse_state, transformExpr(parse_state, statement->whereClause, EXPR_KIND_COPY_WHERE),
           "WHERE");
       assign_expr_collations(parse_state, condition);
-      find_used_attributes(condition, kTargetVarno, relation);  // Refuses system columns.
+      find_used_attributes(condition, kTargetVarno, relation);  // Rejects system columns.
       condition_ = ExecPrepareQual(lappend(NIL, condition), executor);
     }
     state_ = BeginCopyFrom(parse_state, relation, nullptr, statement->filename,

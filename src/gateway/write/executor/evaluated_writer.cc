@@ -234,7 +234,7 @@ bool EvaluatedWriter::refresh_row(const std::string& key, PendingRow& pending) {
          *pending.last_operation >= writes_.get_first_operation();
 }
 
-void EvaluatedWriter::refuse_nested_write(const std::string& key,
+void EvaluatedWriter::reject_nested_write(const std::string& key,
                                           OperationIndex first_operation) const {
   if (!writes_.is_written_by_function(key, first_operation)) return;
   throw SqlError{
@@ -294,7 +294,7 @@ bool EvaluatedWriter::replaces_unseen_value(const std::string& key, const Pendin
 }
 
 void EvaluatedWriter::write_row(const QueuedRow& queued, PendingRow& pending) {
-  if (!is_insertion(plan_.command)) refuse_nested_write(queued.key, writes_.get_first_operation());
+  if (!is_insertion(plan_.command)) reject_nested_write(queued.key, writes_.get_first_operation());
   const bool is_written = refresh_row(queued.key, pending);
   const OperationIndex next_operation = get_transaction().get_writes().get_operation_count();
   const RowAction action = pg_call([&] { return evaluate_row(queued, pending, is_written); });
@@ -310,7 +310,7 @@ void EvaluatedWriter::write_row(const QueuedRow& queued, PendingRow& pending) {
     // A check of values would follow the function's write.
     return checks_->skipped.check_version(queued.key, checks_->read_timestamp);
   }
-  refuse_nested_write(queued.key, next_operation);
+  reject_nested_write(queued.key, next_operation);
   check_written_row(queued.key, pending);
   append_operation(queued.key, pending);
   pg_call([&] {

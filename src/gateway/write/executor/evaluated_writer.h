@@ -69,7 +69,7 @@ class EvaluatedWriter {
   /// if the statement, or for an insertion one of its functions, has written the row.
   bool refresh_row(const std::string& key, PendingRow& pending);
   /// Throws if a function wrote the row first, from `first_operation` on.
-  void refuse_nested_write(const std::string& key, OperationIndex first_operation) const;
+  void reject_nested_write(const std::string& key, OperationIndex first_operation) const;
   /// True if the statement has read its table, and a value that it replaces has changed since.
   bool replaces_unseen_value(const std::string& key, const PendingRow& pending);
   void write_row(const QueuedRow& queued, PendingRow& pending);

@@ -27,7 +27,7 @@ WriteExecutor::WriteExecutor(const WritePlan& plan, Relation relation, EState* e
     throw_unsupported("Nyala tables cannot be written under SERIALIZABLE",
                       "Use READ COMMITTED or REPEATABLE READ.");
   }
-  if (!is_immediate && get_transaction().get_sole_write() != nullptr) {
+  if (!is_immediate && get_transaction().get_single_write() != nullptr) {
     throw make_nested_write_error();
   }
   // REPEATABLE READ must detect every change since its snapshot.

@@ -38,7 +38,7 @@ void begin_node(CustomScanState* node, EState* executor, int flags) {
 void run_statement(WriteState& state) {
   PlanState& node = state.node.ss.ps;
   const OpenRelation relation(state.plan.relation_id, NoLock);
-  const bool is_immediate = get_transaction().get_sole_write() == node.state->es_plannedstmt;
+  const bool is_immediate = get_transaction().get_single_write() == node.state->es_plannedstmt;
   WriteExecutor executor(state.plan, relation.get_relation(), node.state, is_immediate);
   if (state.results != nullptr) executor.set_returning_output(&node, state.results);
   while (true) {

@@ -1,4 +1,4 @@
-// Plans INSERT, UPDATE and DELETE on Nyala tables, and refuses the forms that cannot be honored.
+// Plans INSERT, UPDATE and DELETE on Nyala tables, and rejects the forms that cannot be honored.
 #pragma once
 
 namespace nyala {

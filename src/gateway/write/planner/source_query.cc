@@ -301,7 +301,7 @@ class StatementSplitter {
   }
 
   List* translate_list(List* list) {
-    find_target_attributes(list);  // Refuses system columns.
+    find_target_attributes(list);  // Rejects system columns.
     return castNode(List, translate_node(reinterpret_cast<Node*>(list), this));
   }
 

@@ -73,14 +73,15 @@ bool is_autocommit_statement(const PlannedStmt* planned) {
 }
 
 /// Calls `run_attempt` until it returns true. See GatewayTransaction::begin_attempt.
-void retry_conflicts(const QueryDesc* sole_write, absl::FunctionRef<bool()> run_attempt) {
+void retry_conflicts(const QueryDesc* single_write, absl::FunctionRef<bool()> run_attempt) {
   const auto deadline = std::chrono::steady_clock::now() + get_commit_timeout();
   failed_attempt_count = 0;
   start_tracking_session_state();
   PG_TRY();
   {
     for (int retry_count = 0;; ++retry_count) {
-      get_transaction().begin_attempt(sole_write == nullptr ? nullptr : sole_write->plannedstmt);
+      get_transaction().begin_attempt(single_write == nullptr ? nullptr
+                                                              : single_write->plannedstmt);
       if (run_attempt()) break;
       if (!restore_session_state()) cpp_call([] { throw make_conflict_error(); });
       if (retry_count + 1 >= kMinAttemptCount && std::chrono::steady_clock::now() > deadline) {
@@ -125,7 +126,7 @@ std::optional<uint64_t> commit_attempt(Tuplestorestate* results) {
   return skipped_count;
 }
 
-void replace_outdated_plan(QueryDesc* query) {
+void replace_stale_plan(QueryDesc* query) {
   if (!replan_write(query) || !is_write_node(query->plannedstmt->planTree) ||
       has_side_effects(query->plannedstmt)) {
     cpp_call([] {
@@ -134,7 +135,7 @@ void replace_outdated_plan(QueryDesc* query) {
   }
 }
 
-void run_sole_write(QueryDesc* query) {
+void run_single_write(QueryDesc* query) {
   bool is_first_attempt = true;
   retry_conflicts(query, [&] {
     if (std::exchange(is_first_attempt, false)) {
@@ -144,7 +145,7 @@ void run_sole_write(QueryDesc* query) {
     }
     const std::optional<uint64_t> skipped_count = commit_attempt(ActivePortal->holdStore);
     query->estate->es_processed -= skipped_count.value_or(0);
-    if (!skipped_count && has_outdated_plan()) replace_outdated_plan(query);
+    if (!skipped_count && has_stale_plan()) replace_stale_plan(query);
     return skipped_count.has_value();
   });
 }
@@ -221,7 +222,7 @@ bool run_in_subtransaction(absl::FunctionRef<bool()> run_attempt) {
   }
   PG_END_TRY();
   end_subtransaction(is_successful);
-  if (!is_successful && has_outdated_plan()) {
+  if (!is_successful && has_stale_plan()) {
     // Only nested statements get new plans, so these raise an error if the DDL affects others.
     wait_for_unblocked_ddl();
     cpp_call(check_write_catalog);
@@ -265,7 +266,8 @@ void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
       !is_autocommit_statement(planned)) {
     return next_run_hook(query, direction, row_limit);
   }
-  has_side_effects(planned) ? run_plan_with_side_effects(query, row_limit) : run_sole_write(query);
+  has_side_effects(planned) ? run_plan_with_side_effects(query, row_limit)
+                            : run_single_write(query);
 }
 
 /// Ends the transaction and starts another. Returns false after a conflict.

@@ -31,16 +31,16 @@ bool has_consumed_flush = false;
 List* consumed_close_messages = NIL;
 
 /// The body of a CommandComplete message that waits for the next message or flush.
-std::array<char, COMPLETION_TAG_BUFSIZE> held_completion;
-size_t held_completion_bytes = 0;
+std::array<char, COMPLETION_TAG_BUFSIZE> buffered_completion;
+size_t buffered_completion_bytes = 0;
 bool is_committing_at_sync = false;
 
-BufFile* held_copy_output = nullptr;
+BufFile* buffered_copy_output = nullptr;
 
-void send_held_completion() {
+void send_buffered_completion() {
   is_committing_at_sync = false;
-  if (const size_t size_bytes = std::exchange(held_completion_bytes, 0)) {
-    socket_methods->putmessage(PqMsg_CommandComplete, held_completion.data(), size_bytes);
+  if (const size_t size_bytes = std::exchange(buffered_completion_bytes, 0)) {
+    socket_methods->putmessage(PqMsg_CommandComplete, buffered_completion.data(), size_bytes);
   }
 }
 
@@ -66,20 +66,20 @@ void process_close_message(StringInfo message) {
 }
 
 int put_message(char type, const char* data, size_t size_bytes) {
-  if (held_copy_output != nullptr &&
+  if (buffered_copy_output != nullptr &&
       (type == PqMsg_CopyOutResponse || type == PqMsg_CopyData || type == PqMsg_CopyDone)) {
-    BufFileWrite(held_copy_output, &type, sizeof(type));
-    BufFileWrite(held_copy_output, &size_bytes, sizeof(size_bytes));
-    BufFileWrite(held_copy_output, data, size_bytes);
+    BufFileWrite(buffered_copy_output, &type, sizeof(type));
+    BufFileWrite(buffered_copy_output, &size_bytes, sizeof(size_bytes));
+    BufFileWrite(buffered_copy_output, data, size_bytes);
     return 0;
   }
-  if (type == PqMsg_ErrorResponse && is_committing_at_sync) held_completion_bytes = 0;
-  send_held_completion();
+  if (type == PqMsg_ErrorResponse && is_committing_at_sync) buffered_completion_bytes = 0;
+  send_buffered_completion();
   int status = 0;
-  if (type == PqMsg_CommandComplete && size_bytes <= held_completion.size() &&
+  if (type == PqMsg_CommandComplete && size_bytes <= buffered_completion.size() &&
       get_transaction().has_changes()) {
-    std::copy_n(data, size_bytes, held_completion.data());
-    held_completion_bytes = size_bytes;
+    std::copy_n(data, size_bytes, buffered_completion.data());
+    buffered_completion_bytes = size_bytes;
   } else {
     status = socket_methods->putmessage(type, data, size_bytes);
   }
@@ -97,7 +97,7 @@ int put_message(char type, const char* data, size_t size_bytes) {
 
 void handle_transaction_event(XactEvent event, void*) {
   if (event != XACT_EVENT_PRE_COMMIT) return;
-  is_committing_at_sync = held_completion_bytes != 0 && debug_query_string == nullptr;
+  is_committing_at_sync = buffered_completion_bytes != 0 && debug_query_string == nullptr;
 }
 
 /// Returns the type of the next message. The client's idle time is not the statement's.
@@ -138,7 +138,7 @@ void intercept_replies() {
   static PQcommMethods methods = *socket_methods;
   methods.putmessage = put_message;
   methods.flush = [] {
-    send_held_completion();
+    send_buffered_completion();
     return socket_methods->flush();
   };
   PqCommMethods = &methods;
@@ -172,7 +172,7 @@ bool is_sync_next() {
 }
 
 bool hold_copy_output(absl::FunctionRef<bool()> run_attempt) {
-  BufFile* const output = held_copy_output = BufFileCreateTemp(false);
+  BufFile* const output = buffered_copy_output = BufFileCreateTemp(false);
   volatile bool is_successful = false;
   PG_TRY();
   {
@@ -180,7 +180,7 @@ bool hold_copy_output(absl::FunctionRef<bool()> run_attempt) {
   }
   PG_FINALLY();
   {
-    held_copy_output = nullptr;
+    buffered_copy_output = nullptr;
   }
   PG_END_TRY();
   if (is_successful) send_copy_output(output);

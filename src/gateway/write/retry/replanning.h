@@ -1,4 +1,4 @@
-// Replaces the plan of an autocommit write that concurrent DDL has outdated.
+// Replaces the plan of an autocommit write that concurrent DDL has stale.
 // Requires PostgreSQL mode.
 #pragma once
 
