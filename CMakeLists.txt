@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.29)
-project(nyala VERSION 0.4.0 LANGUAGES C CXX)
+project(nyala VERSION 0.5.0 LANGUAGES C CXX)
 
 option(NYALA_MIMALLOC "Link the executables with mimalloc" OFF)
 option(NYALA_SANITIZER "The build is instrumented, so Python cannot load it" OFF)
@@ -29,7 +29,7 @@ include(GoogleTest)
 include(cmake/components.cmake)
 
 file(GLOB component_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt
-     bench/CMakeLists.txt python/CMakeLists.txt)
+     tests/*/*/CMakeLists.txt bench/CMakeLists.txt python/CMakeLists.txt)
 foreach(component_file IN LISTS component_files)
   cmake_path(GET component_file PARENT_PATH component_directory)
   add_subdirectory(${component_directory})

@@ -1,1 +1,2 @@
-"""Records what clients of a running cluster observe, and checks it against docs/reference/guarantees.md."""
+"""Records what clients of a running cluster observe, and checks it against
+docs/reference/guarantees.md."""

@@ -1,7 +1,9 @@
 """Faults that look like harmless ones, and the reverse.
 
-journal/bugs/open/limits-of-disk-checks.md, journal/bugs/fixed/replication/restored-sole-voter-loses-writes.md,
-journal/bugs/open/copy-of-silent-server-takes-identity.md, journal/bugs/open/drop-table-trusts-declared-loss.md,
+journal/bugs/open/limits-of-disk-checks.md,
+journal/bugs/fixed/replication/restored-sole-voter-loses-writes.md,
+journal/bugs/open/copy-of-silent-server-takes-identity.md,
+journal/bugs/open/drop-table-trusts-declared-loss.md,
 journal/bugs/open/former-identity-blocks-masters-after-power-loss.md and
 journal/bugs/open/unreachable-witnesses.md say why.
 """

@@ -1,7 +1,9 @@
 """Full disks that still block reads or drops.
 
-See journal/bugs/open/limits-of-full-disks.md, journal/bugs/open/new-tablets-on-full-disks-block-reads.md,
-journal/bugs/open/full-copy-on-write-disk-stops-reads.md and journal/bugs/open/executing-commit-blocks-drop.md.
+See journal/bugs/open/limits-of-full-disks.md,
+journal/bugs/open/new-tablets-on-full-disks-block-reads.md,
+journal/bugs/open/full-copy-on-write-disk-stops-reads.md and
+journal/bugs/open/executing-commit-blocks-drop.md.
 """
 
 import shutil

@@ -1,4 +1,5 @@
-"""The sizes in docs/reference/limits.md: the limit is accepted, and more is refused without any effect."""
+"""The sizes in docs/reference/limits.md: the limit is accepted, and more is refused without any
+effect."""
 
 import nyala
 import pyarrow as pa
