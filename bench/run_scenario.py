@@ -1,4 +1,4 @@
-"""Runs one scenario of docs/sustained-load.md and prints its criteria.
+"""Runs one scenario of docs/reference/benchmark.md and prints its criteria.
 
 Flags that this script does not know go to `nyala bench`, and override the scenario's.
 """

@@ -5,7 +5,7 @@ normal value. The spare bandwidth is unknown and changes.
 
 ## On separate machines
 
-**Method.** That of [docs/scaling.md](../../docs/scaling.md#repair): 15 servers on links of 400 Mbit/s, one of which is killed with
+**Method.** That of [docs/scaling.md](../results/scaling.md#repair): 15 servers on links of 400 Mbit/s, one of which is killed with
 10.1 GB. Every run starts from the same disk images. *Share* is what the busiest source sent, over its link's spare
 bandwidth for the whole repair. *Normal* is the write p99 between the failover and the first copy. It varied from 22 to 141 ms on these shared
 hosts, so compare only the ratios, and trust no single run.

@@ -32,7 +32,7 @@ The acknowledgement p99 ranged from 37 to 690 ms with no relation to the width, 
 
 Separate machines: 15 servers of 4 cores, 750 tablets, 62,500 rows/s in batches of 250 and 20 queries/s, which is `full`'s
 load per server. The widths alternated, 20 s each, on version 0.1.0. The repair is that of
-[docs/scaling.md](../../docs/scaling.md#repair), with copies from the less busy voter, and each width on its own machines.
+[docs/scaling.md](../results/scaling.md#repair), with copies from the less busy voter, and each width on its own machines.
 
 | Width | Tablet server cores | Frames/s | Acknowledgement p50, ms | p99, ms | Sources | Repair of 10.1 GB |
 |---|---|---|---|---|---|---|

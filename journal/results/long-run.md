@@ -28,7 +28,7 @@ rows/s. In `wide` it was the bottleneck; see [baseline.md](baseline.md).
 
 ## The scenarios
 
-[docs/sustained-load.md](../../docs/sustained-load.md) has the final figures. A first pass, at a quarter of `dense` on
+[docs/sustained-load.md](sustained-load.md) has the final figures. A first pass, at a quarter of `dense` on
 8-core VMs, found the failures below. Each cell is one run, and several changes lie between the columns.
 
 | Scenario | First pass | Final pass |

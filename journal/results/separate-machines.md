@@ -8,7 +8,7 @@ was tunnelled, with a round trip of about 3 ms. The tunnel ran on each machine's
 tablet server) and delivered at most about 235 MB/s to one machine. Processor speeds can differ by a factor of 2,
 and some machines lost up to a third of their CPU time to other tenants. Each figure is from one run unless stated.
 
-[docs/scaling.md](../../docs/scaling.md) has the current figures. [The second series](#the-second-series) says what they exposed;
+[docs/scaling.md](scaling.md) has the current figures. [The second series](#the-second-series) says what they exposed;
 the sections before it describe version 0.1.0.
 
 ## The `full` profile

@@ -1,7 +1,7 @@
-# Scaling
+# Scaling, repair and TLS, with 0.2.0 and 0.3.0
 
-Figures from clusters of separate machines, and the cost of many tablets. [performance.md](performance.md) has the
-single-machine profiles, and [benchmark.md](reference/benchmark.md) the workload and its flags.
+Figures from clusters of separate machines, and the cost of many tablets. [one-machine.md](one-machine.md) has the
+single-machine profiles, and [benchmark.md](../../docs/reference/benchmark.md) the workload and its flags.
 
 **Hardware.** AMD EPYC virtual machines with 4 GiB per core, on shared hosts. Each tablet server has its own machine
 of 4 cores, with mutual TLS, fsync and default settings. The network is tunnelled: a round trip takes about 3 ms, and the
@@ -36,11 +36,11 @@ The traffic is 250,000 upserts/s and 20 queries/s through 8 gateways. Each colum
 
 - The last two runs each recomputed 14 answers and found no error. The first used a table that earlier runs had changed, so it is
   unchecked, and many of its upserts lost to the version guard. At that commit `depot_join` still used the cache, which made it
-  slower ([the journal](../journal/design/scan-cache.md#distinct-counts-are-not-cached)).
+  slower ([the journal](../design/scan-cache.md#distinct-counts-are-not-cached)).
 - The versions were not run alternately, and shared machines vary, so the gain is approximate. A TCP connect from a gateway's machine to all 60 servers took 6 / 16 during the run without
   the cache. The run of 0.2.0 has no comparable floor. On 15 servers with a quarter of the rows and writes, and without the cache, `status_board` took 23 / 47 against 33 / 102.
 - The one run with the cache on a freshly loaded table used a slightly earlier build, and is unchecked. `status_board` took 32 / 172 in its first 50 s, and was slowest in the first 7 s of
-  writes after a restart. In the 10 s after a `kill -9` in that run, no query took more than 290 ms ([the journal](../journal/results/separate-machines.md#the-third-series)).
+  writes after a restart. In the 10 s after a `kill -9` in that run, no query took more than 290 ms ([the journal](separate-machines.md#the-third-series)).
 - At 150 queries/s `status_board` took 41 / 209, and at 300, with that earlier build, the cluster completed about 190 a second. The target is a p99 of 150 at 600 queries/s: **missed**.
 
 The rest of this page was measured with 0.2.0 (commit 8f98286), against that release's targets. Its load took 753 s (4.0 million
@@ -164,4 +164,4 @@ one profile.
 | Their resident memory | 2 GiB | 1.48 GiB, or 0.46 GiB counting shared pages once |
 
 In the simulator, the masters create 30,000 tablets on 600 servers in under 5 s of virtual time, and then repair a dead server across a
-master failover. [master.md](internals/master.md#tests) has the command.
+master failover. [master.md](../../docs/internals/master.md#tests) has the command.

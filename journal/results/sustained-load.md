@@ -1,7 +1,7 @@
-# Sustained load
+# Sustained load, with 0.2.0
 
 Some failures appear only after minutes: hot rows that slow scans down, memory that keeps growing, long scans
-that block cleanup. Each scenario here runs the [benchmark](reference/benchmark.md) long enough to show one of them.
+that block cleanup. Each scenario here runs the [benchmark](../../docs/reference/benchmark.md) long enough to show one of them.
 
 ```sh
 make build
@@ -43,7 +43,7 @@ row, and the p50 latency of `status_board`, which also includes the wait for the
 
 `steady-state`, with 4 GiB per server.
 
-![Scan time, memory, history and file count over 30 minutes](images/dense-30-minutes.png)
+![Scan time, memory, history and file count over 30 minutes](dense-30-minutes.png)
 
 The plot is of the full setup.
 
@@ -98,7 +98,7 @@ their schedule, and that delay does not grow.
 ## Data larger than memory
 
 In the `small-memory` scenarios the limit is a tenth of 71 bytes per row. They have not been run with the present
-[memory budget](internals/tablet-server.md#memory). These shorter runs were, once each, with 3 servers that each hold the whole table, on one
+[memory budget](../../docs/internals/tablet-server.md#memory). These shorter runs were, once each, with 3 servers that each hold the whole table, on one
 busy VM of 32 cores: `nyala bench --profile smoke --duration 30 --scatter-active --rows N --memory-limit SIZE`.
 
 | Limit | Rows | Data files over the limit | Peak resident memory over the limit |
@@ -108,7 +108,7 @@ busy VM of 32 cores: `nyala bench --profile smoke --duration 30 --scatter-active
 
 ## Long scans
 
-![Scan time, memory, history and leases with ten long scans](images/long-scans.png)
+![Scan time, memory, history and leases with ten long scans](long-scans.png)
 
 In `long-scans`, ten cursors start 3 s apart at minute 3, and each reads the whole table in five minutes. At minute 7 every server
 in turn is killed for 5 s. In `abandoned-scans`, the cursors' gateway processes are paused from minute 5 to minute 10:40 instead. Quarter setup.
@@ -151,4 +151,4 @@ a third of the tablets, so the pause itself stalled queries for 0.9 s, until the
 | Time until query p50 was within twice the normal | **130, 110 s**, against a bound of 30 s |
 
 The servers have CPU for two fifths of the queries, and the open-loop schedule queues the rest. The recovery time is that of running
-this backlog, at about four times the normal rate. [tablet-server.md](internals/tablet-server.md#overload) describes how queries are admitted.
+this backlog, at about four times the normal rate. [tablet-server.md](../../docs/internals/tablet-server.md#overload) describes how queries are admitted.

@@ -1,8 +1,8 @@
-# Performance
+# The main job on one machine, with 0.2.0
 
-These figures and targets are those of 0.2.0 (commit 8f98286), unless marked. [The journal](../journal/results/cost-of-the-fixes.md) has short runs of 0.3.0 and 0.4.0:
+These figures and targets are those of 0.2.0 (commit 8f98286), unless marked. [The journal](cost-of-the-fixes.md) has short runs of 0.3.0 and 0.4.0:
 with native writers, 0.4.0 has 1.0 to 1.35 times the median latencies of 0.3.0 on `dense`, and 1.2 to 2.2 times on `wide` with `kill`.
-Every figure is from `nyala bench` ([benchmark.md](reference/benchmark.md)) with three replicas, fsync on and
+Every figure is from `nyala bench` ([benchmark.md](../../docs/reference/benchmark.md)) with three replicas, fsync on and
 default settings. The machine is an otherwise idle VM with 32 AMD EPYC vCPUs and one disk. Its host is
 shared, and tail latencies grow severalfold while other tenants take CPU time. Times are in milliseconds.
 
@@ -11,7 +11,7 @@ shared, and tail latencies grow severalfold while other tenants take CPU time. T
 - **15 s:** the range of three runs with `--duration 15 --quiet-duration 3 --connections 20 --no-table-check`,
   and `--writers 4` for `wide`. They end before the steady state of flushes and compactions.
 - **Baseline:** the same 15 s runs of the first working version, alternating with them
-  ([the journal](../journal/results/baseline.md)).
+  ([the journal](baseline.md)).
 
 ## `dense`: 6 servers, 30 million rows, 250,000 upserts/s, 100 queries/s
 
@@ -33,7 +33,7 @@ The highest upsert rate is 3.75 million/s, against a target of 3 million (one 15
 --query-rate 0 --long-scans 0`).
 
 A write waits for WAL syncs on a disk that six servers share with their flushes. Scan time is mostly memory
-latency ([scan-execution.md](internals/scan-execution.md), which also compares with DuckDB).
+latency ([scan-execution.md](../../docs/internals/scan-execution.md), which also compares with DuckDB).
 
 ## `wide`: 60 servers and 3,000 tablets on the same machine
 
@@ -51,7 +51,7 @@ The highest upsert rate, measured as above, is 893,000/s, against a target of 75
 
 One interval of 10 s had a stall of unknown cause, with a p99 above 250. In the other 29, `status_board` had a p99 of
 19 to 49, and acknowledgements of 23 to 51. The shared disk limits this profile: on another such VM, 60 WALs kept it 98% busy
-with 38,000 requests a second, and a sync took 5 ms instead of 0.5 ([the journal](../journal/design/wal-group-commit.md)).
+with 38,000 requests a second, and a sync took 5 ms instead of 0.5 ([the journal](../design/wal-group-commit.md)).
 
 ### Faults
 
@@ -64,14 +64,6 @@ Runs of `nyala bench --profile wide --duration 36 --fault KIND`, on several such
 | `wipe` | 237 | 300: met | 84 | 2.7x |
 
 The `pause` and `wipe` runs lack the pacing of flushes, which removed stalls unrelated to the fault
-([the journal](../journal/design/failover-stalls.md)). The stall is the slowest write from the fault to the end of the run, whatever its cause. The `kill` runs lost
+([the journal](../design/failover-stalls.md)). The stall is the slowest write from the fault to the end of the run, whatever its cause. The `kill` runs lost
 at most 16 and 81 CPU-seconds to other tenants. After a silent failure, a query of the latest state waits for the
 elections, so `pause` cannot meet the query target. A killed server was ready 0.8 and 1.1 s after its restart (target: 5 s).
-
-## Other figures
-
-| Page | Figures |
-|---|---|
-| [scaling.md](scaling.md) | `full`: 3 billion rows on 60 machines; scaling, repair, TLS, many tablets and an idle cluster |
-| [sustained-load.md](sustained-load.md) | 30 minutes, hot rows, long scans, little memory and overload |
-| [gateways.md](guide/gateways.md#rates), [cpp-client.md](guide/cpp-client.md#performance), [python-client.md](guide/python-client.md), [import-export.md](guide/import-export.md) | The rates of each interface |

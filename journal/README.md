@@ -1,0 +1,128 @@
+# Journal
+
+Each file records a problem, the options with their numbers, and what failed. It describes the code
+of its time; [the manual](../docs/README.md) describes the present product.
+
+## Design decisions
+
+- [Percentiles, rankings, unions, JSON and large joins](design/analyst-pushdown.md)
+- [Atomic commits](design/atomic-commits.md)
+- [Backpressure for backlogs and followers](design/backpressure.md)
+- [No round trip per row](design/batched-lookups.md)
+- [Broken links and slow name lookups](design/broken-links.md)
+- [One pass over all tablets](design/catalog-reconciliation.md)
+- [The client's requests: failure detection, ordering and the single-round read](design/client-requests.md)
+- [Cluster time](design/cluster-time.md)
+- [Fixed against adaptive limits on copies](design/copy-throttling.md)
+- [Copyset placement](design/copyset-placement.md)
+- [Deferring the follower that no majority waits for](design/deferred-follower.md)
+- [Deferred writes, for data larger than memory](design/deferred-writes.md)
+- [Hedging early, and followers that are ready](design/early-hedging.md)
+- [Several writes at one timestamp](design/equal-timestamps.md)
+- [Where a failover spends its time](design/failover-stalls.md)
+- [When tablets flush](design/flush-scheduling.md)
+- [What a server does without disk space](design/full-disks.md)
+- [One catalog on every gateway](design/gateway-fence.md)
+- [The gateway's process and catalog](design/gateway-process.md)
+- [The gateway's cost per read](design/gateway-read-costs.md)
+- [The history checker for real processes](design/history-checker.md)
+- [History: leases, and merges that retire their inputs](design/history-retention.md)
+- [What an idle transaction or cursor may cost](design/idle-snapshots.md)
+- [Import and restore](design/import-and-restore.md)
+- [The I/O layer](design/io-layer.md)
+- [Updates overwrite pages, and history is undo](design/latest-value-pages.md)
+- [Enforcing the memory limit](design/memory-limit.md)
+- [The cost of a one-row log entry](design/one-row-entries.md)
+- [Page faults set the tail latency](design/page-faults.md)
+- [Pushdown that may fail](design/pushdown-fallback.md)
+- [The latest snapshot in one round, and closure in advance](design/quorum-snapshots.md)
+- [Raft without per-group heartbeats](design/raft-without-heartbeats.md)
+- [Queries under CPU overload](design/read-overload.md)
+- [A resource error is not corruption](design/resource-errors.md)
+- [Resuming a copy after a restart](design/resumable-copies.md)
+- [Retry records](design/retry-records.md)
+- [Expressions over the stored row](design/row-programs.md)
+- [The size limit of a stored row](design/row-size-limit.md)
+- [Scanning only what changed](design/scan-cache.md)
+- [Groups: bitmaps, an array or a hash table](design/scan-grouping.md)
+- [Expressions run on narrow vectors and row bitmaps](design/scan-kernels.md)
+- [Scans wait for memory, not for arithmetic](design/scan-memory-access.md)
+- [Threads per scan](design/scan-parallelism.md)
+- [Sequences](design/sequences.md)
+- [Server identity and old disks](design/server-identity.md)
+- [The cost of a short request through the gateway](design/short-requests.md)
+- [The whole-cluster simulator and its checker](design/simulation.md)
+- [Leaving a lasting slow server](design/slow-servers.md)
+- [Snapshots without clock bounds](design/snapshots-without-clock-bounds.md)
+- [Atomic commits in the gateway](design/sql-commits.md)
+- [The SQL layer](design/sql-gateway.md)
+- [CHECK constraints and defaults in native writes](design/sql-rules.md)
+- [Writes through SQL](design/sql-writes.md)
+- [Storage hot paths](design/storage-hot-paths.md)
+- [A top N of many groups](design/top-groups.md)
+- [DDL in transactions](design/transactional-ddl.md)
+- [Aggregation in two levels](design/two-level-aggregation.md)
+- [Row values that look like WAL headers](design/wal-framing.md)
+- [The shared WAL](design/wal-group-commit.md)
+- [Division, variance, text functions, HAVING and duplicate join keys](design/wider-pushdown.md)
+
+## Results
+
+- [The baseline](results/baseline.md)
+- [Checks of 0.4.0](results/checks-of-0.4.0.md)
+- [What the fixes after 0.3.0 cost](results/cost-of-the-fixes.md)
+- [Interfaces and components, up to 0.3.0](results/interfaces-and-components.md)
+- [Runs that last minutes](results/long-run.md)
+- [The main job and its target](results/main-job.md)
+- [The main job on one machine, with 0.2.0](results/one-machine.md)
+- [Review of the promises of 0.3.0](results/review-of-the-promises.md)
+- [Scaling, repair and TLS, with 0.2.0 and 0.3.0](results/scaling.md)
+- [Runs on separate machines](results/separate-machines.md)
+- [Sustained load, with 0.2.0](results/sustained-load.md)
+
+## Open bugs
+
+- [An abandoned group replaced the recovered one](bugs/open/abandoned-group-replaces-recovered-one.md)
+- [The chunks of an aborted transaction keep a disk full (open)](bugs/open/aborted-chunks-keep-disk-full.md)
+- [A cancelled dry run blocked its table](bugs/open/cancelled-dry-run-blocks-table.md)
+- [The copy of a silent server took its identity](bugs/open/copy-of-silent-server-takes-identity.md)
+- [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
+- [DDL fails while a gateway and the majority of a tablet are missing (partly open)](bugs/open/ddl-needs-tablets-without-gateway.md)
+- [Decommissioning beside a silent server can stop all writes (open)](bugs/open/decommission-beside-silent-witness-stops-writes.md)
+- [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
+- [`DROP TABLE` trusted a loss that nobody had declared](bugs/open/drop-table-trusts-declared-loss.md)
+- [A master election during a truncation makes a resend unknown (open)](bugs/open/election-in-truncate-makes-resend-unknown.md)
+- [A commit that is executing blocks `DROP TABLE` on a full disk](bugs/open/executing-commit-blocks-drop.md)
+- [`EXISTS` read ahead in an endless recursion](bugs/open/exists-reads-ahead-in-recursion.md)
+- [An exported row was refused as a repeated header](bugs/open/export-row-equal-to-header.md)
+- [A former identity kept the masters from starting after a power loss](bugs/open/former-identity-blocks-masters-after-power-loss.md)
+- [A full copy-on-write disk stops a server's reads (open)](bugs/open/full-copy-on-write-disk-stops-reads.md)
+- [A running tablet refuses writes without the masters (open)](bugs/open/healthy-tablet-refuses-writes-without-masters.md)
+- [Updates of hot rows timed out with hundreds of sessions (narrowed)](bugs/open/hot-rows-time-out-with-many-sessions.md)
+- [Concurrent writes of the largest rows exceed the least memory limit](bugs/open/largest-rows-exceed-memory-limit.md)
+- [Limits of disk checks that remain](bugs/open/limits-of-disk-checks.md)
+- [Full disks can still block reads](bugs/open/limits-of-full-disks.md)
+- [A moved tablet is unreachable while the masters are down (open)](bugs/open/moved-tablet-is-unreachable-without-masters.md)
+- [New tablets on full disks blocked reads](bugs/open/new-tablets-on-full-disks-block-reads.md)
+- [Tables that were restored alone from an old backup differed (partly open)](bugs/open/old-backup-lacks-table-details.md)
+- [An old handle cannot scan while a range drop waits (open)](bugs/open/old-handle-stalls-during-range-drop.md)
+- [Heavy packet loss restarts a large commit without end (open)](bugs/open/packet-loss-restarts-large-commit.md)
+- [Power losses during a move leave a tablet waiting for its disk check (open)](bugs/open/power-loss-in-move-blocks-disk-check.md)
+- [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
+- [Rebuilt masters forgot the clock of a stopped server](bugs/open/rebuilt-masters-forget-witnessed-time.md)
+- [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
+- [`ROLLBACK` undoes `setval` (open)](bugs/open/rollback-undoes-setval.md)
+- [Separated leaders committed out of order](bugs/open/separated-leaders-commit-out-of-order.md)
+- [A server behind two relays stopped the writes of another](bugs/open/server-behind-two-relays-stops-writes.md)
+- [Disjoint sets of processes commit out of order (open)](bugs/open/server-majority-misses-witnessed-time.md)
+- [A server refuses a snapshot as too far in the future (open)](bugs/open/server-timestamp-is-refused-as-future.md)
+- [An autocommit `setval` gives 40001 beside `ALTER TABLE` (open)](bugs/open/setval-conflicts-with-alter-table.md)
+- [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
+- [Old disks served if every witness against them was down](bugs/open/unreachable-witnesses.md)
+- [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)
+- [A write with a short timeout fails across a broken link and a truncation (open)](bugs/open/write-times-out-across-broken-link-and-truncate.md)
+- [A native write failed after its range was replaced (narrowed)](bugs/open/write-to-replaced-range-fails.md)
+
+## Fixed bugs
+
+[backup](bugs/fixed/backup), [ddl](bugs/fixed/ddl), [disk-space](bugs/fixed/disk-space), [import-export](bugs/fixed/import-export), [memory](bugs/fixed/memory), [operations](bugs/fixed/operations), [producers](bugs/fixed/producers), [python](bugs/fixed/python), [queries](bugs/fixed/queries), [replication](bugs/fixed/replication), [sequences](bugs/fixed/sequences), [sql-writes](bugs/fixed/sql-writes), [table-changes](bugs/fixed/table-changes), [timestamps](bugs/fixed/timestamps), [transactions](bugs/fixed/transactions), [upgrade](bugs/fixed/upgrade).
