@@ -5,6 +5,7 @@
 #include <asio/use_awaitable.hpp>
 #include <asio/write.hpp>
 
+#include "common/cluster_version.h"
 #include "io/security/credentials.h"
 #include "io/security/local_users.h"
 
@@ -12,14 +13,15 @@ namespace nyala {
 namespace {
 
 constexpr uint32_t kMagic = 0x4c41594e;  // "NYAL"
-constexpr uint16_t kProtocolVersion = 4;
 constexpr char kAcceptedByte = 'A';
 
 enum class Authentication : uint8_t { kNone, kCredentials, kUserRejected };
 
 struct Greeting {
   uint32_t magic = kMagic;
-  uint16_t protocol_version = kProtocolVersion;
+  ClusterVersion newest_version = kSupportedVersions.newest;
+  /// 0 before kFirstRollingVersion.
+  ClusterVersion oldest_version = kSupportedVersions.oldest;
   Authentication authentication = Authentication::kNone;
   uint8_t requires_encryption = 0;
 };
@@ -116,10 +118,12 @@ asio::awaitable<Result<void>> perform_handshake(SecureSocket& secure_socket,
   Greeting remote;
   co_await asio::async_write(socket, asio::buffer(&local, sizeof local), asio::use_awaitable);
   co_await asio::async_read(socket, asio::buffer(&remote, sizeof remote), asio::use_awaitable);
-  if (remote.magic != kMagic || remote.protocol_version != kProtocolVersion) {
-    co_return make_error(ErrorCode::kUnsupported,
-                         "the peer does not speak Nyala protocol version {}", kProtocolVersion);
+  if (remote.magic != kMagic) {
+    co_return make_error(ErrorCode::kUnavailable, "the peer does not speak Nyala's protocol");
   }
+  const Result<ClusterVersion> version = negotiate_version(
+      {local.oldest_version, local.newest_version}, {remote.oldest_version, remote.newest_version});
+  if (!version) co_return std::unexpected(version.error());
   if (std::max(local.authentication, remote.authentication) == Authentication::kUserRejected) {
     co_return make_error(ErrorCode::kPermissionDenied,
                          "without --credentials or --insecure, a server serves only its own user");

@@ -1,6 +1,6 @@
 // Establishes a connection: the version exchange, then mutual TLS. Internal to src/io.
 //
-// Each end sends a greeting of 8 bytes: "NYAL", a 16-bit protocol version, whether it has
+// Each end sends a greeting of 8 bytes: "NYAL", its newest and oldest version, whether it has
 // credentials or rejects the peer's user, and whether it requires encryption. With credentials, a
 // TLS 1.3 handshake follows, and the server sends one plain byte to accept the client. The frames
 // after it are encrypted if either end requires that, which an end does unless its peer is on

@@ -5,17 +5,17 @@
 
 #include <algorithm>
 
-#include "io/rpc.h"
-
+#include "common/cluster_version.h"
 #include "io/file/reserved_metadata_file.h"
+#include "io/rpc.h"
 #include "replication/log/wal_records.h"
 #include "server/server.h"
 
 namespace nyala {
 namespace {
 
-/// The version of the whole directory. Increase it whenever an older server must not open it.
-constexpr uint32_t kDirectoryFormatVersion = 2;
+/// The version of the whole directory. An older server does not open it.
+constexpr uint32_t kDirectoryFormatVersion = kSupportedVersions.newest;
 constexpr std::string_view kReplicasPrefix = "replicas-";
 
 uint64_t draw_nonzero_id(Random& random) { return random.draw_below(Random::max()) + 1; }
