@@ -34,9 +34,10 @@ Result<void> print_json(const google::protobuf::Message& message) {
 }
 
 std::string describe_health(const pb::TabletHealth& health) {
-  return fmt::format("{} unavailable, {} leaderless, {} under-replicated, {} moving",
+  return fmt::format("{} unavailable, {} leaderless, {} under-replicated, {} moving, {} misplaced",
                      health.unavailable_count(), health.leaderless_count(),
-                     health.under_replicated_count(), health.moving_count());
+                     health.under_replicated_count(), health.moving_count(),
+                     health.misplaced_count());
 }
 
 std::string describe_state(const pb::ServerStatus& server) {
@@ -87,7 +88,8 @@ Result<void> print_tables(MasterConnection& masters, const AdminArguments& argum
   fmt::print(kRow, "TABLE", "TABLETS", "REPLICAS", "ESTIMATED ROWS", "MIB", "HEALTH");
   for (const auto& entry : response.tables()) {
     const pb::TabletHealth& health = entry.health();
-    const bool is_healthy = health.leaderless_count() + health.under_replicated_count() == 0;
+    const bool is_healthy =
+        health.leaderless_count() + health.under_replicated_count() + health.misplaced_count() == 0;
     const pb::TableStatistics& statistics = entry.statistics();
     const bool is_known = statistics.unreported_tablet_count() == 0;
     fmt::print(

@@ -113,6 +113,7 @@ class TableChecker {
     };
     add_problem(health.unavailable_count(), "without a majority of running replicas");
     add_problem(health.under_replicated_count(), "with too few running replicas");
+    add_problem(health.misplaced_count(), "with too many replicas in one rack or machine");
   }
 
   void wait_until(const std::function<bool()>& is_done) {

@@ -31,7 +31,7 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
   const bool is_same_incarnation = request.incarnation() == server.incarnation;
   if (is_same_incarnation && request.sequence() <= server.sequence) return;
   const bool has_arrived = !is_same_incarnation || !is_server_live(server_id);
-  if (has_arrived) arrival_time_ = now_;
+  if (has_arrived) server.arrival_time = arrival_time_ = now_;
   apply_peer_reports(request);
   if (!check_isolation(server) && !request.rejects_entries()) {
     server.stall_start_time.reset();

@@ -66,6 +66,8 @@ struct ServerView {
   std::optional<MonotonicTime> heartbeat_time;
   /// The last heartbeat was sent after this time, however long it was delayed.
   std::optional<MonotonicTime> previous_heartbeat_time;
+  /// When it last became live.
+  MonotonicTime arrival_time;
   uint64_t incarnation = 0;
   uint64_t sequence = 0;
   uint64_t wal_position = 0;
@@ -107,6 +109,7 @@ class ClusterView {
   /// Sets the time for all other methods.
   void advance_time(MonotonicTime now) { now_ = now; }
   MonotonicTime get_time() const { return now_; }
+  const MasterOptions& get_options() const { return options_; }
 
   /// Requires that the request's incarnation is the registered one.
   void apply_heartbeat(const pb::HeartbeatRequest& request);

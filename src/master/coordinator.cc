@@ -79,6 +79,8 @@ void publish_health(MetricRegistry& registry, const pb::TabletHealth& health, si
             health.under_replicated_count());
   set_gauge("unavailable_tablets", "Tablets without a connected majority",
             health.unavailable_count());
+  set_gauge("misplaced_tablets", "Tablets with more replicas in one rack or machine than necessary",
+            health.misplaced_count());
   set_gauge("moving_tablets", "Tablets that are gaining or losing a replica",
             health.moving_count());
 }

@@ -81,6 +81,7 @@ Result<pb::DescribeTableResponse> make_table_description(const Catalog& catalog,
   pb::DescribeTableResponse response;
   response.set_name(definition.name());
   describe_columns(schema, definition.sql_rules(), response);
+  PlacementChecker placement(catalog, view);
   for (const pb::RangeRecord& range : table.ranges()) {
     std::string range_text;
     if (definition.partition_schema().has_range_key_index()) {
@@ -95,7 +96,8 @@ Result<pb::DescribeTableResponse> make_table_description(const Catalog& catalog,
       tablet.set_bucket(tablet_id.value - range.first_tablet_id());
       tablet.set_range(range_text);
       describe_replicas(view, record, tablet);
-      add_tablet_health(view, record, definition.replication_factor(), *tablet.mutable_health());
+      add_tablet_health(view, placement, record, definition.replication_factor(),
+                        *tablet.mutable_health());
       add_tablet_statistics(view.get_tablet(tablet_id), *tablet.mutable_statistics());
     }
   }

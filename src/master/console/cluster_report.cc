@@ -47,10 +47,10 @@ uint32_t count_connected_voters(const ClusterView& view, const TabletView& table
              : std::ranges::max(healthy_ids | std::views::transform(count_connected));
 }
 
-void add_table_health(const Catalog& catalog, const ClusterView& view, const pb::TableRecord& table,
-                      pb::TabletHealth& health) {
+void add_table_health(const Catalog& catalog, const ClusterView& view, PlacementChecker& placement,
+                      const pb::TableRecord& table, pb::TabletHealth& health) {
   for (const TabletId tablet_id : list_table_tablet_ids(table)) {
-    add_tablet_health(view, catalog.get_tablets().at(tablet_id),
+    add_tablet_health(view, placement, catalog.get_tablets().at(tablet_id),
                       table.definition().replication_factor(), health);
   }
 }
@@ -100,8 +100,9 @@ void add_tablet_statistics(const TabletView& tablet, pb::TableStatistics& statis
                                          !tablet.has_statistics);
 }
 
-void add_tablet_health(const ClusterView& view, const pb::TabletRecord& record,
-                       uint32_t replication_factor, pb::TabletHealth& health) {
+void add_tablet_health(const ClusterView& view, PlacementChecker& placement,
+                       const pb::TabletRecord& record, uint32_t replication_factor,
+                       pb::TabletHealth& health) {
   const TabletView& tablet = view.get_tablet({record.tablet_id()});
   const ReplicaView* leader = view.find_leader(tablet);
   const auto& members = record.membership().members();
@@ -116,6 +117,8 @@ void add_tablet_health(const ClusterView& view, const pb::TabletRecord& record,
   health.set_unavailable_count(health.unavailable_count() + (2 * connected_count <= voter_count));
   health.set_moving_count(health.moving_count() +
                           (voter_count > replication_factor || learner_count > 0));
+  health.set_misplaced_count(health.misplaced_count() +
+                             placement.is_misplaced(record.membership(), replication_factor));
 }
 
 std::vector<pb::GetClusterStatusResponse::BrokenLink> list_broken_links(const Catalog& catalog,
@@ -167,6 +170,7 @@ pb::ListTablesResponse describe_tables(const Catalog& catalog, const ClusterView
                                        bool omits_definitions) {
   pb::ListTablesResponse response;
   response.set_catalog_version(catalog.get_version());
+  PlacementChecker placement(catalog, view);
   for (const auto& [name, table_id] : catalog.get_table_ids()) {
     const pb::TableRecord& table = catalog.get_tables().at(table_id);
     pb::ListTablesResponse::Entry& entry = *response.add_tables();
@@ -174,15 +178,16 @@ pb::ListTablesResponse describe_tables(const Catalog& catalog, const ClusterView
     entry.mutable_table()->set_table_id(table_id.value);
     entry.set_schema_version(get_schema_version(table.definition()));
     *entry.mutable_statistics() = sum_statistics(view, table);
-    add_table_health(catalog, view, table, *entry.mutable_health());
+    add_table_health(catalog, view, placement, table, *entry.mutable_health());
   }
   return response;
 }
 
 pb::TabletHealth assess_cluster_health(const Catalog& catalog, const ClusterView& view) {
   pb::TabletHealth health;
+  PlacementChecker placement(catalog, view);
   for (const auto& [table_id, table] : catalog.get_tables()) {
-    add_table_health(catalog, view, table, health);
+    add_table_health(catalog, view, placement, table, health);
   }
   return health;
 }

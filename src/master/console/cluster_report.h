@@ -3,6 +3,7 @@
 
 #include "master/catalog/catalog.h"
 #include "master/cluster_view.h"
+#include "master/placement/failure_domains.h"
 
 namespace nyala {
 
@@ -16,8 +17,9 @@ pb::ListTablesResponse describe_tables(const Catalog& catalog, const ClusterView
                                        bool omits_definitions);
 
 void add_tablet_statistics(const TabletView& tablet, pb::TableStatistics& statistics);
-void add_tablet_health(const ClusterView& view, const pb::TabletRecord& record,
-                       uint32_t replication_factor, pb::TabletHealth& health);
+void add_tablet_health(const ClusterView& view, PlacementChecker& placement,
+                       const pb::TabletRecord& record, uint32_t replication_factor,
+                       pb::TabletHealth& health);
 
 /// Returns the broken links between tablet servers, ordered by address.
 std::vector<pb::GetClusterStatusResponse::BrokenLink> list_broken_links(const Catalog& catalog,

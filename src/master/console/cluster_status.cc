@@ -184,6 +184,8 @@ void describe_problems(const Catalog& catalog, const ClusterView& view, Status& 
   add_count_problem(response, true, health.unavailable_count(), "tablet", "unavailable");
   add_count_problem(response, true, health.leaderless_count(), "tablet", "leaderless");
   add_count_problem(response, false, health.under_replicated_count(), "tablet", "under-replicated");
+  add_count_problem(response, false, health.misplaced_count(), "tablet",
+                    "misplaced: too many replicas share a rack or a machine");
   add_count_problem(response, false, response.waiting_replicas_size(), "replica",
                     "waiting for a disk check");
   add_server_problems(view, response);

@@ -110,6 +110,7 @@ function describeHealth(health, includesCount = true) {
   if (health.under_replicated_count) {
     return [describeCount(health.under_replicated_count, "under-replicated"), "warning"];
   }
+  if (health.misplaced_count) return [describeCount(health.misplaced_count, "misplaced"), "warning"];
   return ["healthy", "good"];
 }
 

@@ -8,8 +8,6 @@
 namespace nyala {
 namespace {
 
-/// Bounds the duration of one pass.
-constexpr size_t kMaxMovesPerPass = 64;
 /// Bounds the leadership transfers that clients meet at once.
 constexpr size_t kMaxLeaderMoveCount = 64;
 
@@ -87,13 +85,7 @@ class ReplicaBalancer {
       if (is_busy(target)) continue;
       const std::optional<Candidate> candidate = find_candidate(servers, *target);
       if (!candidate) continue;
-      const TableId table_id{candidate->tablet->table_id()};
-      moves.replicas[{candidate->tablet->tablet_id()}] = {candidate->source->server_id,
-                                                          target->server_id};
-      candidate->source->add_replicas(table_id, -1);
-      target->add_replicas(table_id, 1);
-      ++target->incoming_copy_count;
-      for (const ServerLoad* peer : candidate->staying) target->peer_ids.insert(peer->server_id);
+      add_replica_move(load_, *candidate->tablet, *candidate->source, *target, moves);
       return true;
     }
     return false;
@@ -105,7 +97,6 @@ class ReplicaBalancer {
     std::tuple<bool, int, bool, int> cost;
     const pb::TabletRecord* tablet;
     ServerLoad* source;
-    ServerList staying;
   };
 
   /// Considers the most loaded server that can give a replica, and the target's own peers.
@@ -130,7 +121,7 @@ class ReplicaBalancer {
     for (const TabletId tablet_id : source.tablet_ids) {
       const pb::TabletRecord* tablet = find_movable_tablet_(tablet_id);
       if (tablet == nullptr || find_member(tablet->membership(), target.server_id)) continue;
-      ServerList staying = exclude_server(load_.list_voters(tablet->membership()), source);
+      const ServerList staying = exclude_server(load_.list_voters(tablet->membership()), source);
       if (count_domain_conflicts(target, staying) > count_domain_conflicts(source, staying) ||
           count_broken_links(target, staying) > 0) {
         continue;
@@ -140,7 +131,7 @@ class ReplicaBalancer {
                              target.get_table_counts(table_id).replica_count;
       const std::tuple cost(table_skew <= 1, count_new_peers(target, staying),
                             !target.peer_ids.contains(source.server_id), -table_skew);
-      if (!best || cost < best->cost) best = {cost, tablet, &source, std::move(staying)};
+      if (!best || cost < best->cost) best = {cost, tablet, &source};
     }
   }
 
@@ -217,6 +208,13 @@ class LeaderBalancer {
 };
 
 }  // namespace
+
+void add_replica_move(ClusterLoad& load, const pb::TabletRecord& tablet, ServerLoad& source,
+                      ServerLoad& target, PlannedMoves& moves) {
+  moves.replicas[{tablet.tablet_id()}] = {source.server_id, target.server_id};
+  source.add_replicas({tablet.table_id()}, -1);
+  load.add_copy(tablet, source.server_id, target);
+}
 
 void plan_replica_moves(ClusterLoad& load, const MovableTabletFinder& find_movable_tablet,
                         uint32_t max_copies_per_server, PlannedMoves& moves) {

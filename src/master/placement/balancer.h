@@ -9,6 +9,9 @@
 
 namespace nyala {
 
+/// Bounds the duration of one pass.
+inline constexpr size_t kMaxMovesPerPass = 64;
+
 /// Add a learner on `target_id`, promote it, and remove `source_id`. A repair has no source.
 struct ReplicaMove {
   ServerId source_id;
@@ -21,6 +24,10 @@ struct PlannedMoves {
   /// New preferred leaders.
   std::map<TabletId, ServerId> leaders;
 };
+
+/// Adds the move of `tablet` from `source` to `target` to `moves`, and updates `load`.
+void add_replica_move(ClusterLoad& load, const pb::TabletRecord& tablet, ServerLoad& source,
+                      ServerLoad& target, PlannedMoves& moves);
 
 /// Returns the record of a tablet that is healthy and has no move, and otherwise null.
 using MovableTabletFinder = std::function<const pb::TabletRecord*(TabletId)>;

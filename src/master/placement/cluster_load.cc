@@ -71,6 +71,8 @@ ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
          .rack_index = intern_label(rack_indexes, record.rack().empty() ? host : record.rack()),
          .host_index = intern_label(host_indexes, host),
          .is_live = is_live,
+         .is_newly_live =
+             view.get_time() - view.get_server(server_id).arrival_time < options.balance_delay,
          .has_lost_address = has_lost_address,
          .has_failed = !is_live && (is_superseded || is_overdue),
          .is_stalled = is_repairable && view.is_server_stalled(server_id),
@@ -168,14 +170,30 @@ void ClusterLoad::add_tablet(TabletId tablet_id, TableId table_id,
   }
 }
 
-int count_domain_conflicts(const ServerLoad& candidate, const ServerList& members) {
-  constexpr int kHostConflictWeight = kMaxMemberCount + 1;
-  int conflict_count = 0;
+void ClusterLoad::add_copy(const pb::TabletRecord& tablet, ServerId source_id, ServerLoad& target) {
+  target.add_replicas({tablet.table_id()}, 1);
+  ++target.incoming_copy_count;
+  for (const ServerLoad* peer : list_voters(tablet.membership())) {
+    if (peer->server_id != source_id) target.peer_ids.insert(peer->server_id);
+  }
+}
+
+int count_domain_conflicts(const ServerLoad& candidate, const ServerList& members,
+                           size_t voter_count) {
+  constexpr size_t kHostWeight = kMaxMemberCount + 1;
+  constexpr size_t kMajorityWeight = kHostWeight * (kHostWeight + 1);
+  size_t same_rack_count = 0;
+  size_t same_host_count = 0;
   for (const ServerLoad* member : members) {
     if (member->rack_index != candidate.rack_index) continue;
-    conflict_count += member->host_index == candidate.host_index ? kHostConflictWeight : 1;
+    ++same_rack_count;
+    same_host_count += member->host_index == candidate.host_index;
   }
-  return conflict_count;
+  const auto get_majority_cost = [&](size_t member_count) {
+    return member_count > 0 && 2 * (member_count + 1) > voter_count ? kMajorityWeight : 0;
+  };
+  return static_cast<int>(same_rack_count + kHostWeight * same_host_count +
+                          get_majority_cost(same_rack_count) + get_majority_cost(same_host_count));
 }
 
 int count_broken_links(const ServerLoad& candidate, const ServerList& members) {

@@ -29,6 +29,8 @@ struct ServerLoad {
   uint32_t rack_index = 0;
   uint32_t host_index = 0;
   bool is_live = false;
+  /// It has been live for less than MasterOptions::balance_delay.
+  bool is_newly_live = false;
   /// Another identity has reported from its address since, as after a change of the disk.
   bool has_lost_address = false;
   /// Its replicas must be replaced: it has been unresponsive beyond the grace period, or it has a
@@ -93,6 +95,8 @@ class ClusterLoad {
   std::function<bool(const ServerLoad*)> make_copy_limit_test(uint32_t max_copies_per_server) const;
   /// Counts a tablet that has no replicas yet.
   void add_tablet(TabletId tablet_id, TableId table_id, const pb::Membership& membership);
+  /// Counts a copy of `tablet` to `target`, which is not yet a member. It replaces `source_id`.
+  void add_copy(const pb::TabletRecord& tablet, ServerId source_id, ServerLoad& target);
 
  private:
   void mark_provisional_servers(const Catalog& catalog);
@@ -103,8 +107,14 @@ class ClusterLoad {
 };
 
 /// Returns 0 if `candidate` shares no failure domain with `members`. A shared machine counts for
-/// more than any number of shared racks.
-int count_domain_conflicts(const ServerLoad& candidate, const ServerList& members);
+/// more than any number of shared racks, and a rack or machine with a majority of `voter_count`
+/// voters for more than both.
+int count_domain_conflicts(const ServerLoad& candidate, const ServerList& members,
+                           size_t voter_count);
+/// For a `candidate` that completes the voters.
+inline int count_domain_conflicts(const ServerLoad& candidate, const ServerList& members) {
+  return count_domain_conflicts(candidate, members, members.size() + 1);
+}
 /// Returns the number of `members` that `candidate` cannot reach directly.
 int count_broken_links(const ServerLoad& candidate, const ServerList& members);
 /// Returns the number of `members` that are not yet Raft peers of `candidate`.

@@ -42,9 +42,29 @@ class ClusterModel {
 
   /// The server sends no more heartbeats.
   void kill_server(ServerId server_id) {
-    servers_.erase(server_id);
-    for (auto& [other_id, other] : servers_) other.changed_ids.insert_range(other.tablet_ids);
+    killed_servers_.insert(servers_.extract(server_id));
+    report_all_replicas();
   }
+
+  void restart_server(ServerId server_id) {
+    servers_.insert(killed_servers_.extract(server_id));
+    report_all_replicas();
+  }
+
+  /// Registers the server again with another label.
+  void set_rack(ServerId server_id, const std::string& rack) {
+    const pb::ServerRecord& record = catalog_.get_servers().at(server_id);
+    pb::CatalogEntry entry;
+    pb::RegisterServerRequest& request = *entry.mutable_register_server();
+    *request.mutable_claim() = record.claim();
+    request.mutable_claim()->set_incarnation(record.claim().incarnation() + 1);
+    request.set_address(record.address());
+    request.set_rack(rack);
+    check_ok(catalog_.apply_entry(entry));
+  }
+
+  /// Discards the planned moves, as an election among the masters does.
+  void reset_reconciler_state() { state_ = {}; }
 
   void create_table(uint32_t bucket_count, uint32_t replication_factor = 3) {
     pb::CatalogEntry entry;
@@ -85,6 +105,7 @@ class ClusterModel {
   }
 
   const Catalog& get_catalog() const { return catalog_; }
+  const ClusterView& get_view() const { return view_; }
   ClusterLoad compute_load() const { return {catalog_, view_, options_}; }
   /// The number of learners that have been added.
   size_t get_copy_count() const { return copy_count_; }
@@ -95,6 +116,10 @@ class ClusterModel {
     std::set<TabletId> tablet_ids;
     std::set<TabletId> changed_ids;
   };
+
+  void report_all_replicas() {
+    for (auto& [server_id, server] : servers_) server.changed_ids.insert_range(server.tablet_ids);
+  }
 
   /// The preferred leader if it runs, otherwise the first running voter. None without a majority.
   ServerId find_leader(const Configuration& configuration) const {
@@ -169,6 +194,7 @@ class ClusterModel {
   ClusterView view_;
   ReconcilerState state_;
   std::map<ServerId, ModelServer> servers_;
+  std::map<ServerId, ModelServer> killed_servers_;
   std::map<TabletId, Configuration> groups_;
   size_t copy_count_ = 0;
 };

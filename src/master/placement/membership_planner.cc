@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "master/placement/failure_domains.h"
 #include "master/placement/placement.h"
 
 namespace nyala {
@@ -68,13 +69,7 @@ bool MembershipPlanner::adopt_replica_move(TabletId tablet_id, const ReplicaMove
   const bool has_source = find_member(tablet->membership(), move.source_id) != nullptr;
   if (target_member != nullptr && !target_member->is_learner() && !has_source) return false;
   if (has_source) load_.get_server(move.source_id).add_replicas({tablet->table_id()}, -1);
-  if (target_member == nullptr) {
-    target.add_replicas({tablet->table_id()}, 1);
-    ++target.incoming_copy_count;
-    for (const pb::Member& peer : tablet->membership().members()) {
-      if (peer.server_id() != move.source_id.value) target.peer_ids.insert({peer.server_id()});
-    }
-  }
+  if (target_member == nullptr) load_.add_copy(*tablet, move.source_id, target);
   return true;
 }
 
@@ -118,6 +113,7 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_change(const pb::Tab
       repairs_.push_back({healthy_count, &tablet, staying.size() >= replication_factor});
     } else if (healthy_count == voters.size()) {
       stable_tablets_[tablet_id] = &tablet;
+      if (!moves_.leaders.contains(tablet_id)) movable_tablets_.push_back(&tablet);
     }
   }
   return change;
@@ -175,11 +171,12 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_removal(const pb::Ta
   const ServerId source_id = move == moves_.replicas.end() ? ServerId{} : move->second.source_id;
   const TabletView& tablet_view = view_.get_tablet({tablet.tablet_id()});
   const ServerLoad& removed = *std::ranges::max(voters, {}, [&](const ServerLoad* server) {
-    return std::tuple(server->has_failed, server->is_leaving(),
-                      !view_.is_replica_healthy(tablet_view, server->server_id),
-                      server->server_id == source_id, count_broken_links(*server, voters),
-                      count_domain_conflicts(*server, exclude_server(voters, *server)),
-                      server->total.replica_count);
+    return std::tuple(
+        server->has_failed, server->is_leaving(),
+        !view_.is_replica_healthy(tablet_view, server->server_id), server->server_id == source_id,
+        count_broken_links(*server, voters),
+        count_domain_conflicts(*server, exclude_server(voters, *server), voters.size() - 1),
+        server->total.replica_count);
   });
   const ServerList remaining = exclude_server(voters, removed);
   const auto is_current = [&](const ServerLoad* server) {
@@ -224,7 +221,9 @@ size_t MembershipPlanner::count_healthy_replicas(const pb::TabletRecord& tablet,
 bool MembershipPlanner::plan_moves() {
   const size_t move_count = moves_.replicas.size() + moves_.leaders.size();
   plan_repairs();
-  if (should_balance()) {
+  // Balancing would take the copy slots that the remaining misplaced tablets need.
+  if (!plan_domain_moves(load_, movable_tablets_, options_.max_copies_per_server, moves_) &&
+      should_balance()) {
     const auto find_movable_tablet = [&](TabletId tablet_id) -> const pb::TabletRecord* {
       const auto tablet = stable_tablets_.find(tablet_id);
       const bool is_movable = tablet != stable_tablets_.end() &&

@@ -23,7 +23,8 @@ class MembershipPlanner {
                                                   uint32_t replication_factor);
 
   /// Starts repairs for the tablets for which plan_change found too few replicas, fewest replicas
-  /// first, or else balancing moves. Returns true if there are new moves for the next pass.
+  /// first, then moves of misplaced tablets, or else balancing moves. Returns true if there are new
+  /// moves for the next pass.
   bool plan_moves();
 
  private:
@@ -58,6 +59,8 @@ class MembershipPlanner {
   std::vector<Repair> repairs_;
   /// The tablets that plan_change found healthy and left unchanged.
   absl::flat_hash_map<TabletId, const pb::TabletRecord*> stable_tablets_;
+  /// Those of them without a leader move, in a deterministic order.
+  std::vector<const pb::TabletRecord*> movable_tablets_;
 };
 
 }  // namespace nyala

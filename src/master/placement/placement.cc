@@ -109,7 +109,7 @@ class Ring {
     return std::ranges::min(positions, {}, [&](size_t position) {
       const ServerLoad& server = *servers_[position];
       return std::tuple(std::ranges::contains(selected, &server),
-                        count_domain_conflicts(server, selected),
+                        count_domain_conflicts(server, selected, replication_factor_),
                         count_broken_links(server, selected), get_cost(server, position));
     });
   }
