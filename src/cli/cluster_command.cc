@@ -5,6 +5,7 @@
 
 #include "cli/cluster_layout.h"
 #include "cli/commands.h"
+#include "server/process/path_option.h"
 
 namespace nyala {
 namespace {
@@ -113,7 +114,7 @@ void add_cluster_command(CLI::App& app) {
   const auto add_command = [&](const std::string& name, const std::string& description,
                                Result<void> (*action)(const ClusterArguments&)) -> CLI::App& {
     CLI::App& command = *cluster.add_subcommand(name, description);
-    command.add_option("--dir", arguments->options.directory, "Directory of the cluster")
+    add_path_option(command, "--dir", arguments->options.directory, "Directory of the cluster")
         ->required();
     set_command_action(command, [=] { return action(*arguments); });
     return command;

@@ -6,6 +6,7 @@
 
 #include "cli/local_cluster.h"
 #include "server/process/http_endpoint.h"
+#include "server/process/path_option.h"
 
 namespace nyala {
 namespace {
@@ -21,7 +22,7 @@ bool is_running(const NodeStatus& node) {
 
 void add_connection_options(CLI::App& command, ConnectionOptions& options) {
   CLI::Option* directory =
-      command.add_option("--dir", options.cluster_directory, "Directory of a local cluster");
+      add_path_option(command, "--dir", options.cluster_directory, "Directory of a local cluster");
   command
       .add_option("--masters", options.endpoint.master_addresses,
                   "Addresses of the masters, as HOST:PORT,...")
@@ -31,8 +32,7 @@ void add_connection_options(CLI::App& command, ConnectionOptions& options) {
         return address.contains(':') ? "" : fmt::format("expected HOST:PORT, not {}", address);
       })
       ->excludes(directory);
-  command
-      .add_option("--credentials", options.endpoint.credentials_directory,
+  add_path_option(command, "--credentials", options.endpoint.credentials_directory,
                   "Directory with credentials from 'nyala credentials'")
       ->check(CLI::ExistingDirectory);
 }

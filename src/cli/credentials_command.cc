@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/directory_lock.h"
 #include "io/security/credentials.h"
+#include "server/process/path_option.h"
 
 namespace nyala {
 namespace {
@@ -97,18 +98,18 @@ void add_credentials_command(CLI::App& app) {
 
   CLI::App& create = *credentials.add_subcommand(
       "create", "Create a certificate authority, and credentials for each role");
-  create.add_option("directory", arguments->directory, "Created if absent")->required();
+  add_path_option(create, "directory", arguments->directory, "Created if absent")->required();
   set_command_action(create, [=] { return create_all_credentials(*arguments); });
 
   CLI::App& issue = *credentials.add_subcommand("issue", "Issue further credentials");
   CLI::App& revoke = *credentials.add_subcommand("revoke", "Make servers refuse a certificate");
   for (CLI::App* command : {&issue, &revoke}) {
-    command->add_option("directory", arguments->directory, "A result of 'nyala credentials create'")
+    add_path_option(*command, "directory", arguments->directory,
+                    "A result of 'nyala credentials create'")
         ->check(CLI::ExistingDirectory)
         ->required();
   }
-  revoke
-      .add_option("certificate", arguments->certificate_path,
+  add_path_option(revoke, "certificate", arguments->certificate_path,
                   "Its certificate.pem, or the copy in DIRECTORY/authority/issued")
       ->check(CLI::ExistingFile)
       ->required();
@@ -117,7 +118,7 @@ void add_credentials_command(CLI::App& app) {
   std::vector<std::string> role_names;
   for (const PeerRole role : kRoles) role_names.emplace_back(format_as(role));
   issue.add_option("--role", arguments->role_name)->check(CLI::IsMember(role_names))->required();
-  issue.add_option("--output", arguments->output_directory, "Created if absent")->required();
+  add_path_option(issue, "--output", arguments->output_directory, "Created if absent")->required();
   set_command_action(issue, [=] { return issue_more_credentials(*arguments); });
 
   for (CLI::App* command : {&create, &issue}) {

@@ -5,6 +5,7 @@
 
 #include "cli/commands.h"
 #include "cli/gateway_process.h"
+#include "server/process/path_option.h"
 
 namespace nyala {
 namespace {
@@ -20,8 +21,7 @@ Result<void> start_and_report(const GatewayOptions& options) {
 CLI::App& add_action(CLI::App& command, const char* name, const char* description,
                      GatewayOptions& options) {
   CLI::App& action = *command.add_subcommand(name, description);
-  action
-      .add_option("--data-directory", options.directory,
+  add_path_option(action, "--data-directory", options.directory,
                   "Directory for the gateway's log and disposable data")
       ->required();
   return action;
@@ -41,12 +41,10 @@ void add_gateway_command(CLI::App& app) {
                   "Addresses of the masters, as HOST:PORT,...")
       ->delimiter(',')
       ->required();
-  start
-      .add_option("--password-file", options->password_file,
+  add_path_option(start, "--password-file", options->password_file,
                   "The superuser's password; generated if the file is absent")
       ->required();
-  start
-      .add_option("--credentials", options->credentials_directory,
+  add_path_option(start, "--credentials", options->credentials_directory,
                   "Directory with admin credentials")
       ->check(CLI::ExistingDirectory);
   start.add_option("--host", options->listen_host, "Address to listen on")->capture_default_str();

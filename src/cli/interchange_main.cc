@@ -16,6 +16,7 @@
 #include "interchange/export/table_export.h"
 #include "interchange/import/table_import.h"
 #include "interchange/table_names.h"
+#include "server/process/path_option.h"
 
 namespace nyala {
 namespace {
@@ -145,7 +146,7 @@ void add_import_command(CLI::App& app) {
                            text);
       });
   command.add_option("table", options->table_name, "The table, as NAME or SCHEMA.NAME")->required();
-  command.add_option("files", options->paths, "The files, which apply in order")->required();
+  add_path_option(command, "files", options->paths, "The files, which apply in order")->required();
   CLI::Option* key = command.add_option("--key", options->key_names, "Its primary key, as A,B,...")
                          ->delimiter(',')
                          ->allow_extra_args(false);
@@ -179,7 +180,7 @@ void add_export_command(CLI::App& app) {
         return fmt::format("Exported {} rows to {}", row_count, options->path);
       });
   command.add_option("table", *table_name, "The table, as NAME or SCHEMA.NAME")->required();
-  command.add_option("file", options->path, "The file to create or replace")->required();
+  add_path_option(command, "file", options->path, "The file to create or replace")->required();
   add_choice_option(command, "--format", options->format,
                     {{"csv", FileFormat::kCsv}, {"parquet", FileFormat::kParquet}},
                     "The format of the file (default: by extension)");
@@ -202,7 +203,7 @@ void add_backup_command(CLI::App& app) {
     return back_up_tables(context.client, context.file_system, *options, context.observer)
         .transform(std::bind_front(describe_backup, "Backed up"));
   });
-  command.add_option("path", options->directory, "A new or empty directory")->required();
+  add_path_option(command, "path", options->directory, "A new or empty directory")->required();
   command.add_option("tables", options->table_names, "The tables to back up (default: all)");
   add_tables_only_flag(command, *options);
 }
@@ -217,7 +218,7 @@ void add_restore_command(CLI::App& app, std::vector<char*> arguments) {
     return restore_tables(context.client, context.file_system, *options, context.observer)
         .transform(std::bind_front(describe_backup, "Restored"));
   });
-  command.add_option("path", options->directory, "The directory of the backup")->required();
+  add_path_option(command, "path", options->directory, "The directory of the backup")->required();
   command.add_option("tables", options->table_names, "The tables to restore (default: all)");
   add_tables_only_flag(command, *options);
   command.add_option("--replication-factor", options->replication_factor,

@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <filesystem>
 
+#include "server/process/path_option.h"
 #include "workload/benchmark.h"
 #include "workload/commands.h"
 
@@ -106,8 +107,8 @@ void add_run_options(CLI::App& command, BenchmarkOptions& options) {
       ->check(kPositive);
   command.add_flag("!--no-table-check", options.compares_table,
                    "Skip the final comparison of every row");
-  command.add_option("--latency-file", options.latency_path,
-                     "Write every request's latency to this CSV file before the checks");
+  add_path_option(command, "--latency-file", options.latency_path,
+                  "Write every request's latency to this CSV file before the checks");
 }
 
 void add_write_options(CLI::App& command, WriteMixOptions& writes) {
@@ -179,7 +180,7 @@ void add_fault_options(CLI::App& command, FaultOptions& fault) {
 void add_cluster_options(CLI::App& command, BenchmarkOptions& options) {
   LocalClusterOptions& cluster = options.local_cluster;
   cluster.directory = std::filesystem::temp_directory_path();
-  command.add_option("--work-dir", cluster.directory, "Parent of the cluster's directory")
+  add_path_option(command, "--work-dir", cluster.directory, "Parent of the cluster's directory")
       ->check(CLI::ExistingDirectory);
   command.add_option("--tservers", cluster.tablet_server_count, "Tablet servers");
   command.add_option("--memory-limit", cluster.memory_limit_bytes, "Memory per tablet server")

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <future>
 
+#include "server/process/path_option.h"
 #include "workload/benchmark.h"
 #include "workload/commands.h"
 
@@ -96,7 +97,8 @@ Result<void> run_demo(const DemoOptions& options) {
 void add_demo_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("demo", "Show a live dashboard query on a local cluster");
   const auto options = std::make_shared<DemoOptions>();
-  command.add_option("--dir", options->directory, "The cluster's directory")->capture_default_str();
+  add_path_option(command, "--dir", options->directory, "The cluster's directory")
+      ->capture_default_str();
   command.add_option("--duration", options->duration_seconds, "Seconds of updates")
       ->capture_default_str()
       ->check(CLI::Range(0.0, 3600.0));

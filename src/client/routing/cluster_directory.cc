@@ -3,10 +3,12 @@
 #include <nlohmann/json.hpp>
 
 #include "client/blocking_client.h"
+#include "common/local_path.h"
 
 namespace nyala {
 
 Result<ConnectOptions> read_cluster_directory(const std::string& directory) {
+  RETURN_IF_ERROR(check_local_path(directory));
   const std::filesystem::path path = std::filesystem::path(directory) / "cluster.json";
   std::ifstream file(path);
   if (!file) {

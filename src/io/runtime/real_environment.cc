@@ -5,6 +5,7 @@
 #include <ctime>
 
 #include "common/check.h"
+#include "common/local_path.h"
 #include "io/environment.h"
 #include "io/file/posix_file_system.h"
 #include "io/network/socket_network.h"
@@ -101,6 +102,7 @@ class RealEnvironment final : public Environment {
 
 Result<std::unique_ptr<Environment>> create_real_environment(
     const RealEnvironmentOptions& options) {
+  RETURN_IF_ERROR(check_local_path(options.credentials_directory));
   auto environment = std::make_unique<RealEnvironment>(
       options.executor_thread_count != 0 ? options.executor_thread_count
                                          : std::max(1U, std::thread::hardware_concurrency()));

@@ -14,6 +14,7 @@
 #include "server/process/http_endpoint.h"
 #include "server/process/memory_holder.h"
 #include "server/process/out_of_memory.h"
+#include "server/process/path_option.h"
 
 namespace nyala {
 namespace {
@@ -39,13 +40,19 @@ struct ProcessOptions {
 
 void add_shared_flags(CLI::App& app, ProcessOptions& options) {
   ServerOptions& server = options.server;
-  app.set_config("--config", "", "A file with one 'flag = value' line per flag");
+  app.set_config("--config", "", "A file with one 'flag = value' line per flag")
+      ->check(validate_path_option);
   app.allow_config_extras(CLI::config_extras_mode::error);
-  app.add_option("--data-directory", server.data_directory, "Created if absent")->required();
+  add_path_option(app, "--data-directory", server.data_directory, "Created if absent")->required();
   app.add_option("--runtime-directory", options.runtime_directory,
                  "On a tmpfs that lasts until the machine reboots")
       ->envname("NYALA_RUNTIME_DIRECTORY")
       ->capture_default_str();
+  // CLI11 would ignore an environment variable that a validator rejects.
+  app.final_callback([&options] {
+    if (const Result<void> result = check_local_path(options.runtime_directory); !result)
+      throw CLI::ValidationError("--runtime-directory", result.error().message);
+  });
   app.add_option("--listen", server.listen_address, "HOST:PORT to listen on")->required();
   app.add_option("--advertise", server.advertised_address,
                  "HOST:PORT at which others reach this server (default: --listen)");
@@ -54,10 +61,10 @@ void add_shared_flags(CLI::App& app, ProcessOptions& options) {
       ->required();
   app.add_option("--rack", server.rack, "Servers with the same label can fail together");
   app.add_option("--http", server.http_address, "HOST:PORT for /health, /metrics and the console");
-  app.add_option("--http-password-file", options.http_password_file,
-                 "Holds the password for every HTTP page but /health");
-  app.add_option("--credentials", options.environment.credentials_directory,
-                 "Directory with server credentials from 'nyala credentials'");
+  add_path_option(app, "--http-password-file", options.http_password_file,
+                  "Holds the password for every HTTP page but /health");
+  add_path_option(app, "--credentials", options.environment.credentials_directory,
+                  "Directory with server credentials from 'nyala credentials'");
   app.add_flag("--insecure", options.environment.is_insecure,
                "Serve other users and machines without TLS and authentication");
   app.add_option("--threads", options.environment.executor_thread_count,
