@@ -2,13 +2,15 @@
 
 #include <absl/strings/ascii.h>
 #include <arrow/api.h>
-#include <arrow/util/parallel.h>
 
+#include <atomic>
+#include <future>
 #include <map>
 
 #include "client/write/write_rerouter.h"
 #include "exec/expression_builder.h"
 #include "interchange/import/file_converter.h"
+#include "interchange/ordered_tasks.h"
 #include "interchange/text/text_conversion.h"
 
 namespace nyala {
@@ -119,12 +121,17 @@ Result<std::vector<WriteBatch>> convert_rows(const Table& table, const arrow::Ta
   for (const auto& slice : slices) first_rows.push_back(first_rows.back() + slice->num_rows());
 
   std::vector<Result<WriteBatch>> converted(slices.size());
-  RETURN_IF_ERROR(convert_result(
-      arrow::internal::OptionalParallelFor(slices.size() > 1, slices.size(), [&](int index) {
-        converted[index] =
-            converter.convert_batch(*slices[index], first_rows[index], table.sql_rules);
-        return arrow::Status::OK();
-      })));
+  std::atomic<size_t> next_index = 0;
+  const auto convert_slices = [&] {
+    for (size_t index = next_index++; index < slices.size(); index = next_index++)
+      converted[index] =
+          converter.convert_batch(*slices[index], first_rows[index], table.sql_rules);
+  };
+  std::vector<std::future<void>> workers;
+  while (workers.size() + 1 < std::min(slices.size(), get_default_task_count()))
+    workers.push_back(std::async(std::launch::async, convert_slices));
+  convert_slices();
+  for (std::future<void>& worker : workers) worker.get();
   std::vector<WriteBatch> batches;
   for (Result<WriteBatch>& batch : converted) {
     ASSIGN_OR_RETURN(batches.emplace_back(), std::move(batch));

@@ -6,7 +6,6 @@
 #include <arrow/compute/api_vector.h>
 #include <arrow/compute/cast.h>
 #include <arrow/extension/uuid.h>
-#include <arrow/util/bitmap_generate.h>
 #include <fmt/ranges.h>
 
 #include <cmath>
@@ -39,8 +38,8 @@ std::shared_ptr<arrow::Buffer> generate_buffer(size_t count, auto get_element) {
 
 std::shared_ptr<arrow::Buffer> generate_bitmap(size_t count, auto get_bit) {
   std::vector<uint8_t> bytes((count + 7) / 8);
-  size_t index = 0;
-  arrow::internal::GenerateBitsUnrolled(bytes.data(), 0, count, [&] { return get_bit(index++); });
+  for (size_t index = 0; index < count; ++index)
+    bytes[index / 8] |= static_cast<uint8_t>(get_bit(index)) << (index % 8);
   return arrow::Buffer::FromVector(std::move(bytes));
 }
 
