@@ -1,5 +1,6 @@
 #include "client/master_call.h"
 #include "protocol/console_methods.h"
+#include "protocol/version_methods.h"
 
 #include "gateway/status_worker.h"
 
@@ -106,6 +107,7 @@ void refresh_master_addresses() {
 [[noreturn]] void run_status_worker() {
   pb::ReportGatewayRequest request;
   request.set_address(get_gateway_address());
+  *request.mutable_version() = describe_program(get_build_version());
   // The catalog worker renames the database at its start, and a gateway serves nobody before that.
   while (access(gateway_files::kReadyMarker, F_OK) != 0) wait_for_interval();
   pg_call([] {

@@ -12,6 +12,8 @@
 
 namespace nyala {
 
+class VersionGate;
+
 /// Teardown order: stop_tasks(), destroy the components, destroy the environment. So a component
 /// that lives as long as its process may capture `this` in tasks and timers.
 class Environment {
@@ -28,6 +30,8 @@ class Environment {
   /// thread. The default is for environments that must be reproducible.
   virtual uint64_t draw_secret() { return get_random().draw_uint64(); }
   virtual MetricRegistry& get_metrics() = 0;
+  /// See common/version_gate.h.
+  virtual VersionGate& get_version_gate() = 0;
 
   /// Ends the process because it cannot continue safely, as with a damaged WAL. In simulation
   /// it returns, nothing further has an effect, and the process crashes when the task ends.

@@ -2,10 +2,13 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <optional>
 
 #include "common/limits.h"
+#include "common/version_gate.h"
+#include "io/lifetime.h"
 #include "io/rpc/route_selector.h"
 #include "io/rpc/rpc_frame.h"
 #include "io/rpc/rpc_relay.h"
@@ -42,7 +45,9 @@ Error make_cluster_error(ErrorCode code, uint64_t caller_cluster_id, uint64_t se
 class RpcClient::Impl {
  public:
   explicit Impl(Environment& environment)
-      : loop_(environment.get_loop()), network_(environment.get_network()) {}
+      : loop_(environment.get_loop()),
+        network_(environment.get_network()),
+        version_gate_(environment.get_version_gate()) {}
 
   ~Impl() {
     if (tick_timer_) loop_.cancel_timer(tick_timer_);
@@ -66,9 +71,9 @@ class RpcClient::Impl {
     });
     channel.calls.emplace(call_id, PendingCall{std::move(on_response), timer});
     send_rpc_frame(*channel.connection,
-                   {FrameKind::kRequest, method.value, call_id,
-                    2 * fence.generation + fence.is_checked_at_response,
-                    cluster_pin ? cluster_pin->load() : 0},
+                   add_versions({FrameKind::kRequest, method.value, call_id,
+                                 2 * fence.generation + fence.is_checked_at_response,
+                                 cluster_pin ? cluster_pin->load() : 0}),
                    request);
     return {call_id};
   }
@@ -84,14 +89,14 @@ class RpcClient::Impl {
   }
 
   void send_message(const Address& address, RpcMethod method, std::string_view message) {
-    send_rpc_frame(*get_channel(address).connection, {FrameKind::kRequest, method.value, 0},
-                   message);
+    send_rpc_frame(*get_channel(address).connection,
+                   add_versions({FrameKind::kRequest, method.value}), message);
   }
 
   void send_shared_message(const Address& address, RpcMethod method, std::string_view prefix,
                            const SharedBytes& suffix) {
     std::string header;
-    ByteWriter(header).write_fixed(FrameHeader{FrameKind::kRequest, method.value, 0});
+    ByteWriter(header).write_fixed(add_versions({FrameKind::kRequest, method.value}));
     get_channel(address).connection->send_shared_frame(header.append(prefix), suffix);
   }
 
@@ -140,6 +145,12 @@ class RpcClient::Impl {
     bool has_unanswered_frame = true;
     uint32_t unresponsive_tick_count = 0;
   };
+
+  FrameHeader add_versions(FrameHeader header) const {
+    header.cluster_version = version_gate_.get_cluster_version();
+    header.supported_versions = version_gate_.get_program().supported_versions;
+    return header;
+  }
 
   /// Returns the channel on which to send a frame.
   Channel& get_channel(const Address& address) {
@@ -190,11 +201,16 @@ class RpcClient::Impl {
     if (header.kind == FrameKind::kPong) return;
     const std::string_view body = frame.get_view();
     if (header.kind == FrameKind::kResponse) {
-      complete_call(channel, header.call_id,
-                    pin_cluster(header.cluster_id).transform([&] { return std::move(frame); }));
+      complete_call(channel, header.call_id, pin_cluster(header.cluster_id).transform([&] {
+        version_gate_.observe_cluster_version(header.cluster_version);
+        return std::move(frame);
+      }));
     } else if (header.kind == FrameKind::kError && !body.empty()) {
-      complete_call(channel, header.call_id,
-                    make_error(static_cast<ErrorCode>(body.front()), "{}", body.substr(1)));
+      auto error = make_error(static_cast<ErrorCode>(body.front()), "{}", body.substr(1));
+      if (header.cluster_version != 0 && version_gate_.on_rejection) {
+        version_gate_.on_rejection(error.error());
+      }
+      complete_call(channel, header.call_id, std::move(error));
     } else {
       handle_close(channel,
                    {ErrorCode::kConnectionLost, channel.address + " sent a malformed frame"});
@@ -227,20 +243,21 @@ class RpcClient::Impl {
   }
 
   void post_failure(RpcCallback on_response, Error error) {
-    loop_.post_task([lifetime = std::weak_ptr(lifetime_), on_response = std::move(on_response),
-                     error = std::move(error)]() mutable {
-      if (!lifetime.expired()) on_response(std::unexpected(std::move(error)));
-    });
+    loop_.post_task(lifetime_.guard_callback(
+        [on_response = std::move(on_response), error = std::move(error)]() mutable {
+          on_response(std::unexpected(std::move(error)));
+        }));
   }
 
   EventLoop& loop_;
   Network& network_;
+  VersionGate& version_gate_;
   /// Ordered, so that destruction closes the connections in the same order in every simulation.
   absl::btree_map<Address, std::unique_ptr<Channel>> channels_;
   std::optional<RouteSelector> routes_;
   TimerId tick_timer_;
   uint64_t last_call_id_ = 0;
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 };
 
 RpcClient::RpcClient(Environment& environment) : impl_(std::make_unique<Impl>(environment)) {}
@@ -305,15 +322,16 @@ class RpcSession {
   /// Those of the server, which owns the session.
   const uint64_t* fence = nullptr;
   const uint64_t* cluster_id = nullptr;
+  const VersionGate* version_gate = nullptr;
   /// The owners of the tokens from track_call, by call ID.
-  absl::flat_hash_map<uint64_t, std::shared_ptr<void>> tracked_calls;
+  absl::node_hash_map<uint64_t, Lifetime> tracked_calls;
   bool is_admitted = true;
 };
 
 std::weak_ptr<void> RpcResponder::track_call() const {
   const auto session = session_.lock();
   if (!session || call_id_ == 0) return {};
-  return session->tracked_calls[call_id_] = std::make_shared<bool>();
+  return session->tracked_calls[call_id_].get_token();
 }
 
 void RpcResponder::send_response(std::string_view response) const {
@@ -324,7 +342,9 @@ void RpcResponder::send_response(std::string_view response) const {
   if (const Result<void> current = check_generation(generation_, *session->fence); !current) {
     return send_error(current.error());
   }
-  send_rpc_frame(*session->connection, {FrameKind::kResponse, 0, call_id_, 0, *session->cluster_id},
+  send_rpc_frame(*session->connection,
+                 {FrameKind::kResponse, 0, call_id_, 0, *session->cluster_id,
+                  session->version_gate->get_cluster_version()},
                  response);
 }
 
@@ -345,7 +365,8 @@ class RpcServer::Impl {
   explicit Impl(Environment& environment)
       : loop_(environment.get_loop()),
         network_(environment.get_network()),
-        metrics_(environment.get_metrics()) {}
+        metrics_(environment.get_metrics()),
+        version_gate_(environment.get_version_gate()) {}
 
   void serve_as_relay(std::function<bool(const Address&)> is_allowed_target) {
     is_allowed_target_ = std::move(is_allowed_target);
@@ -366,6 +387,7 @@ class RpcServer::Impl {
       if (!session.is_admitted) close_unless_admitted(session_id, kAdmissionTimeout);
       session.fence = &fence;
       session.cluster_id = &cluster_id;
+      session.version_gate = &version_gate_;
       return ConnectionCallbacks{
           .on_frame =
               [this, session_id](SharedBytes frame) { handle_frame(session_id, std::move(frame)); },
@@ -427,6 +449,11 @@ class RpcServer::Impl {
     }
   }
 
+  /// Until it has joined a cluster, a server does not know the minimum version.
+  Result<void> check_caller(const FrameHeader& header) const {
+    return cluster_id == 0 ? Result<void>{} : version_gate_.check_caller(header.supported_versions);
+  }
+
   void handle_request(uint64_t session_id, FrameHeader header, SharedBytes frame) {
     const std::shared_ptr<RpcSession>& session = sessions_.at(session_id);
     const uint64_t generation = header.fence / 2;
@@ -448,6 +475,10 @@ class RpcServer::Impl {
     } else if (header.cluster_id != cluster_id && header.cluster_id != 0 && cluster_id != 0) {
       responder.send_error(
           make_cluster_error(ErrorCode::kUnavailable, header.cluster_id, cluster_id));
+    } else if (const Result<void> supported = check_caller(header); !supported) {
+      if (header.call_id == 0) return;
+      send_error_frame(*session->connection, header.call_id, supported.error(),
+                       version_gate_.get_min_version());
     } else if (const Result<void> current = check_generation(generation, fence); !current) {
       responder.send_error(current.error());
     } else {
@@ -455,6 +486,7 @@ class RpcServer::Impl {
       if (found->second.required_role == PeerRole::kServer) {
         session->connection->exempt_from_limits();
       }
+      version_gate_.observe_cluster_version(header.cluster_version);
       const auto handler = found->second.handler;
       (*handler)(std::move(frame), std::move(responder));
     }
@@ -463,6 +495,7 @@ class RpcServer::Impl {
   EventLoop& loop_;
   Network& network_;
   MetricRegistry& metrics_;
+  VersionGate& version_gate_;
   std::function<bool(const Address&)> is_allowed_target_;
   prometheus::Gauge* relay_gauge_ = nullptr;
   absl::btree_map<uint64_t, std::shared_ptr<RpcSession>> sessions_;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "io/backoff.h"
 #include "master/catalog/producer_service.h"
 #include "master/catalog/table_service.h"
 #include "master/console/console.h"
@@ -22,6 +23,8 @@ using namespace std::chrono_literals;
 constexpr Duration kJoinTimeout = 10s;
 constexpr Duration kJoinStepDelay = 5ms;
 constexpr Duration kMaxJoinStepDelay = 500ms;
+constexpr Backoff<Duration> kJoinBackoff{kJoinStepDelay, kMaxJoinStepDelay,
+                                         /*growth_permille=*/1125};
 constexpr Duration kResignTimeout = 3s;
 /// The masters that run have connected this long after a start, so only the others are excused.
 constexpr Duration kPeerContactTime = 3s;
@@ -40,9 +43,10 @@ class MasterServer final : public Server {
         options_(options),
         master_client_(environment, server_options.master_addresses),
         console_(environment, server_options, master_client_),
-        replica_(environment, {.on_leadership_change =
-                                   std::bind_front(&Coordinator::set_leadership, &coordinator_),
-                               .on_apply = std::bind_front(&MasterServer::update_witness, this)}),
+        replica_(
+            environment,
+            {.on_leadership_change = std::bind_front(&Coordinator::set_leadership, &coordinator_),
+             .on_apply = std::bind_front(&MasterServer::handle_applied_entries, this)}),
         coordinator_(environment, options_, replica_) {}
 
   Result<void> open_server(ServerOptions server_options) {
@@ -110,6 +114,11 @@ class MasterServer final : public Server {
   };
 
   const Address& get_address() const { return core_->get_options().get_advertised_address(); }
+
+  void handle_applied_entries(const Catalog& catalog) {
+    follow_catalog_versions(environment_, catalog.get_cluster_versions());
+    update_witness(catalog);
+  }
 
   void update_witness(const Catalog& catalog) {
     std::map<ServerId, Address> tablet_servers;
@@ -243,9 +252,11 @@ class MasterServer final : public Server {
     const ServerId server_id = core_->get_server_id();
     const ClusterId cluster_id{hash_bytes(format_hex_id(server_id.value)) | 1};
     spdlog::info("creating a cluster: cluster_id={}", format_hex_id(cluster_id.value));
+    const ClusterVersion version =
+        environment_.get_version_gate().get_program().supported_versions.newest;
     core_->get_host().create_replica(
         kCatalogTabletId, {.members = {{server_id, get_address()}}},
-        Catalog::make_initial_state(cluster_id).SerializeAsString(),
+        Catalog::make_initial_state(cluster_id, version).SerializeAsString(),
         [this, cluster_id](const Result<void>& created) {
           if (check_start_step(created) &&
               check_start_step(core_->accept_incarnation(cluster_id))) {
@@ -320,7 +331,7 @@ class MasterServer final : public Server {
       core_->get_directory().remove_suspect_data();
       return;
     }
-    join_step_delay_ = std::min(join_step_delay_ * 9 / 8, kMaxJoinStepDelay);
+    join_step_delay_ = kJoinBackoff.get_next_delay(join_step_delay_);
     environment_.get_loop().start_timer(join_step_delay_, [this] { send_join_request(); });
   }
 

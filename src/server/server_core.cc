@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "server/upgrade/version_agent.h"
+
 namespace nyala {
 
 Result<std::unique_ptr<ServerCore>> ServerCore::open_core(
@@ -28,6 +30,7 @@ Result<std::unique_ptr<ServerCore>> ServerCore::open_core(
            std::ranges::contains(server.list_peer_addresses(), target);
   });
   RETURN_IF_ERROR(core->rpc_server_.start_listening(options.listen_address));
+  core->version_agent_ = std::make_unique<VersionAgent>(*core);
   spdlog::info("listening: address={} server_id={} incarnation={} wal_position={}",
                options.listen_address, format_hex_id(core->get_server_id().value),
                core->directory_.get_identity().incarnation(), core->host_->get_wal_position());
@@ -54,6 +57,8 @@ ServerCore::ServerCore(Environment& environment, ServerOptions options, DataDire
                [this] {
                  if (on_superseded_) on_superseded_();
                }}) {}
+
+ServerCore::~ServerCore() = default;
 
 size_t ServerCore::count_led_masters() const {
   const auto status = host_ ? host_->get_replica_status(kCatalogTabletId) : std::nullopt;
@@ -94,6 +99,7 @@ Result<void> ServerCore::open_host() {
 Result<void> ServerCore::accept_incarnation(ClusterId cluster_id) {
   RETURN_IF_ERROR(directory_.accept_incarnation(cluster_id));
   rpc_server_.set_cluster_id(get_cluster_id().value);
+  version_agent_->adopt_versions();
   return {};
 }
 

@@ -12,6 +12,8 @@
 
 namespace nyala {
 
+class VersionAgent;
+
 /// Thread ownership: the event loop. The host stays passive until start_replication, which the
 /// owner must not call before it has presented make_claim() to the witnesses.
 class ServerCore {
@@ -22,6 +24,7 @@ class ServerCore {
       Environment& environment, const ServerOptions& options, pb::ServerIdentity::Role role,
       bool is_irreplaceable, StateMachineFactory& factory,
       std::function<void(TabletId)> on_status_change);
+  ~ServerCore();
 
   Environment& get_environment() { return environment_; }
   const ServerOptions& get_options() const { return options_; }
@@ -71,6 +74,7 @@ class ServerCore {
   std::unique_ptr<ReplicaHost> host_;
   StaleDiskDetector stale_disk_detector_;
   std::optional<DiskVerifier> verifier_;
+  std::unique_ptr<VersionAgent> version_agent_;
 };
 
 }  // namespace nyala

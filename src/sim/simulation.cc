@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/check.h"
+#include "common/version_gate.h"
 #include "sim/scheduler.h"
 #include "sim/simulated_file_system.h"
 #include "sim/simulated_network.h"
@@ -44,6 +45,7 @@ struct Hardware {
   Duration wall_clock_offset{};
   Duration executor_delay{};
   std::optional<Error> abort_reason;
+  ProgramVersion program = get_build_version();
 };
 
 class SimulatedProcess final : public Environment, private EventLoop, private Executor {
@@ -64,6 +66,7 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
   Network& get_network() override { return *network_; }
   Random& get_random() override { return random_; }
   MetricRegistry& get_metrics() override { return metrics_; }
+  VersionGate& get_version_gate() override { return version_gate_; }
   bool should_inject_fault(std::string_view site) override {
     return world_.should_inject_fault(site);
   }
@@ -126,6 +129,7 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
   mutable Duration cpu_time_{};
   const std::shared_ptr<EventOwner> events_ = std::make_shared<EventOwner>(hardware_.host_name);
   MetricRegistry metrics_;
+  VersionGate version_gate_{hardware_.program};
   Random random_;
   SimulatedFileSystem file_system_;
   const std::unique_ptr<Network> network_;
@@ -150,6 +154,7 @@ class Machine final : public SimulatedMachine {
         std::make_unique<SimulatedProcess>(world_, hardware_, [this] { crash_within_task(false); });
     return *process_;
   }
+  void install_program(const ProgramVersion& program) override { hardware_.program = program; }
   bool is_running() const override { return process_ && process_->get_events()->is_alive; }
   std::optional<Error> get_abort_reason() const override { return hardware_.abort_reason; }
 

@@ -25,6 +25,7 @@ struct SimulationOptions {
 
 /// The contents of a disk, as after a power loss.
 struct DiskImage;
+struct ProgramVersion;
 
 /// A host with one disk and at most one process. Its addresses are "<host name>:<any port>".
 class SimulatedMachine {
@@ -35,6 +36,8 @@ class SimulatedMachine {
   /// `destroy_components` runs at the crash, after the process has lost all effect, and must
   /// destroy every object that uses the environment.
   virtual Environment& start_process(Task destroy_components) = 0;
+  /// The processes that start later behave as that release.
+  virtual void install_program(const ProgramVersion& program) = 0;
   virtual bool is_running() const = 0;
   /// Returns the argument of Environment::abort_process, if the last process has ended that way.
   virtual std::optional<Error> get_abort_reason() const = 0;

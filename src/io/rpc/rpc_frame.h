@@ -1,6 +1,7 @@
 // The frames of an RPC connection: a FrameHeader and a body. Internal to src/io.
 #pragma once
 
+#include "common/cluster_version.h"
 #include "io/network.h"
 
 namespace nyala {
@@ -28,16 +29,24 @@ struct [[gnu::packed]] FrameHeader {
   uint64_t fence = 0;
   /// Of a request and a response: the sender's cluster, or 0 if it is not pinned or not known.
   uint64_t cluster_id = 0;
+  /// Of a request and a response: VersionGate::get_cluster_version. Of an error: 0, or the minimum
+  /// version if the caller does not support it.
+  ClusterVersion cluster_version = 0;
+  /// Of a request. A relay passes them on, which the handshake cannot.
+  VersionRange supported_versions = kSupportedVersions;
 };
-static_assert(sizeof(FrameHeader) == 27);
+static_assert(sizeof(FrameHeader) == 30);
 
 inline void send_rpc_frame(Connection& connection, FrameHeader header, std::string_view body) {
   connection.send_frame({reinterpret_cast<const char*>(&header), sizeof header}, body);
 }
 
-inline void send_error_frame(Connection& connection, uint64_t call_id, const Error& error) {
-  send_rpc_frame(connection, {FrameKind::kError, 0, call_id},
-                 static_cast<char>(error.code) + error.message);
+inline void send_error_frame(Connection& connection, uint64_t call_id, const Error& error,
+                             ClusterVersion required_version = 0) {
+  send_rpc_frame(
+      connection,
+      {.kind = FrameKind::kError, .call_id = call_id, .cluster_version = required_version},
+      static_cast<char>(error.code) + error.message);
 }
 
 /// Removes the header from `frame`. A truncated frame gives a header of no valid kind.

@@ -6,6 +6,7 @@
 
 #include "common/check.h"
 #include "common/local_path.h"
+#include "common/version_gate.h"
 #include "io/environment.h"
 #include "io/file/posix_file_system.h"
 #include "io/network/socket_network.h"
@@ -75,6 +76,7 @@ class RealEnvironment final : public Environment {
   Random& get_random() override { return random_; }
   uint64_t draw_secret() override { return read_kernel_entropy(); }
   MetricRegistry& get_metrics() override { return metrics_; }
+  VersionGate& get_version_gate() override { return version_gate_; }
 
   void abort_process(const Error& reason) override {
     spdlog::critical("stopping: {}", reason);
@@ -90,6 +92,7 @@ class RealEnvironment final : public Environment {
 
  private:
   MetricRegistry metrics_;
+  VersionGate version_gate_;
   Random random_{read_kernel_entropy()};
   AsioEventLoop loop_;
   PriorityExecutor executor_;

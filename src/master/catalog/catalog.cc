@@ -273,6 +273,7 @@ Catalog::Catalog(const pb::CatalogState& state)
       gateways_(state.gateways()),
       undrained_tablet_ids_(std::from_range, state.undrained_tablet_ids()) {
   sql_objects_ = state.sql_objects();
+  raise_cluster_versions(state.cluster_versions());
   for (const pb::TableRecord& table : state.tables()) {
     const TableId table_id{table.definition().table_id()};
     compact_initial_tables(tables_[table_id] = table);
@@ -307,8 +308,10 @@ Catalog::Catalog(const pb::CatalogState& state)
   }
 }
 
-pb::CatalogState Catalog::make_initial_state(ClusterId cluster_id) {
+pb::CatalogState Catalog::make_initial_state(ClusterId cluster_id, ClusterVersion version) {
   pb::CatalogState state;
+  state.mutable_cluster_versions()->set_min_version(version);
+  state.mutable_cluster_versions()->set_cluster_version(version);
   state.set_cluster_id(cluster_id.value);
   state.set_next_id(kFirstId);
   return state;
@@ -316,6 +319,7 @@ pb::CatalogState Catalog::make_initial_state(ClusterId cluster_id) {
 
 pb::CatalogState Catalog::make_state() const {
   pb::CatalogState state = make_initial_state(cluster_id_);
+  *state.mutable_cluster_versions() = cluster_versions_;
   state.set_next_id(next_id_);
   state.set_is_bootstrapped(is_bootstrapped_);
   state.set_recovery_position(recovery_position_);
@@ -357,6 +361,9 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
     case pb::CatalogEntry::kSkipToVersion:
       skip_to_version(entry.skip_to_version());
       return {};
+    case pb::CatalogEntry::kRaiseClusterVersions:
+      raise_cluster_versions(entry.raise_cluster_versions());
+      return {};
     case pb::CatalogEntry::kUpdateSequence:
       return update_sequence(entry.update_sequence());
     case pb::CatalogEntry::kAbortTransaction:
@@ -386,6 +393,14 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
     default:
       return make_error(ErrorCode::kUnsupported, "unknown catalog entry");
   }
+}
+
+void Catalog::raise_cluster_versions(const pb::ClusterVersions& versions) {
+  pb::ClusterVersions& stored = cluster_versions_;
+  stored.set_cluster_version(std::max<uint32_t>(
+      {kFirstRollingVersion, stored.cluster_version(), versions.cluster_version()}));
+  stored.set_min_version(
+      std::max({stored.cluster_version(), stored.min_version(), versions.min_version()}));
 }
 
 Result<const pb::TableRecord*> Catalog::find_table(TableId table_id,

@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 
+#include "common/cluster_version.h"
 #include "common/ids.h"
 #include "common/result.h"
 #include "common/transaction_id.h"
@@ -30,7 +31,8 @@ class Catalog {
 
   explicit Catalog(const pb::CatalogState& state);
   /// The state of a new cluster.
-  static pb::CatalogState make_initial_state(ClusterId cluster_id);
+  static pb::CatalogState make_initial_state(ClusterId cluster_id,
+                                             ClusterVersion version = kSupportedVersions.newest);
   /// Leaves applied_index unset.
   pb::CatalogState make_state() const;
 
@@ -40,6 +42,7 @@ class Catalog {
   Result<void> apply_entry(const pb::CatalogEntry& entry);
 
   ClusterId get_cluster_id() const { return cluster_id_; }
+  const pb::ClusterVersions& get_cluster_versions() const { return cluster_versions_; }
   bool is_bootstrapped() const { return is_bootstrapped_; }
   bool is_id_allocated(TabletId tablet_id) const { return tablet_id.value < next_id_; }
   TabletId get_next_tablet_id() const { return {next_id_}; }
@@ -96,6 +99,7 @@ class Catalog {
   void store_table(TableId table_id, pb::TableRecord* table,
                    bool are_dropped_tablets_closed = false);
   void compact_ddl_log();
+  void raise_cluster_versions(const pb::ClusterVersions& versions);
   Result<void> update_sequence(const pb::UpdateSequenceRequest& request);
   void update_gateways(const pb::UpdateGateways& update);
   Result<void> set_probe_servers(const pb::SetProbeServersRequest& request);
@@ -113,6 +117,7 @@ class Catalog {
   void skip_to_version(uint64_t version);
 
   ClusterId cluster_id_;
+  pb::ClusterVersions cluster_versions_;
   uint64_t next_id_;
   bool is_bootstrapped_;
   uint64_t recovery_position_;

@@ -387,6 +387,7 @@ void ServerService::get_cluster_status(const pb::GetClusterStatusRequest& reques
 void ServerService::process_gateway_report(const pb::ReportGatewayRequest& request,
                                            Reply<pb::ReportGatewayResponse> reply) {
   coordinator_.get_view().apply_gateway_report(request.address(), request.open_scans());
+  version_service_.record_gateway_version(request.address(), request.version());
   reply(pb::ReportGatewayResponse());
 }
 

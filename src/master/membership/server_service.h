@@ -3,6 +3,7 @@
 
 #include "master/coordinator.h"
 #include "master/membership/leader_gate.h"
+#include "master/membership/version_service.h"
 #include "master/membership/witness_agreement.h"
 #include "protocol/console_methods.h"
 
@@ -60,6 +61,7 @@ class ServerService {
   LeaderGate& gate_;
   CatalogReplica& replica_;
   Coordinator& coordinator_;
+  VersionService version_service_{core_, gate_, replica_, coordinator_};
   RpcClient rpc_client_;
   WitnessAgreement witness_agreement_;
   std::map<ServerId, HeldCopy> held_copies_;

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "common/cluster_version.h"
+#include "common/version_gate.h"
 #include "io/file/reserved_metadata_file.h"
 #include "io/rpc.h"
 #include "replication/log/wal_records.h"
@@ -14,8 +14,8 @@
 namespace nyala {
 namespace {
 
-/// The version of the whole directory. An older server does not open it.
-constexpr uint32_t kDirectoryFormatVersion = kSupportedVersions.newest;
+/// The format of an identity without min_version, which release 0.4.0 can open.
+constexpr uint32_t kBaseIdentityFormatVersion = 2;
 constexpr std::string_view kReplicasPrefix = "replicas-";
 
 uint64_t draw_nonzero_id(Random& random) { return random.draw_below(Random::max()) + 1; }
@@ -71,9 +71,10 @@ Result<DataDirectory> DataDirectory::open_directory(Environment& environment, st
 }
 
 Result<void> DataDirectory::load_identity(pb::ServerIdentity::Role role) {
+  const VersionRange supported = get_supported_versions();
   Result<pb::ServerIdentity> stored =
       read_reserved_metadata_file(environment_->get_file_system(), path_ + "/identity",
-                                  kDirectoryFormatVersion)
+                                  supported.newest)
           .and_then(parse_message<pb::ServerIdentity>);
   if (stored) {
     if (stored->role() != role) {
@@ -83,7 +84,19 @@ Result<void> DataDirectory::load_identity(pb::ServerIdentity::Role role) {
                         pb::ServerIdentity::Role_Name(stored->role()));
     }
     identity_ = *std::move(stored);
+    if (identity_.cluster_id() == 0) return {};
+    const uint32_t version = std::max<uint32_t>(identity_.min_version(), kFirstRollingVersion);
+    if (version < supported.oldest) {
+      return make_error(ErrorCode::kUnsupported,
+                        "{} has cluster version {}, and this program supports {}: upgrade one "
+                        "release at a time, and finalize each upgrade",
+                        path_, version, supported);
+    }
+    identity_.set_min_version(version);
     return {};
+  }
+  if (stored.error().code == ErrorCode::kUnsupported) {
+    return add_context(stored.error(), "a finalized upgrade cannot be rolled back");
   }
   if (stored.error().code == ErrorCode::kCorruption) {
     spdlog::error("replacing the damaged identity: {}", stored.error());
@@ -96,6 +109,7 @@ Result<void> DataDirectory::load_identity(pb::ServerIdentity::Role role) {
     ASSIGN_OR_RETURN(server_id, find_catalog_owner());
   }
   is_identity_new_ = !server_id;
+  if (server_id) identity_.set_min_version(supported.oldest);
   identity_.set_role(role);
   identity_.set_server_id(server_id ? server_id.value
                                     : draw_nonzero_id(environment_->get_random()));
@@ -120,6 +134,15 @@ Result<ServerId> DataDirectory::find_catalog_owner() const {
   return std::ranges::any_of(*names, is_catalog) ? server_id : ServerId{};
 }
 
+VersionRange DataDirectory::get_supported_versions() const {
+  return environment_->get_version_gate().get_program().supported_versions;
+}
+
+ClusterVersion DataDirectory::get_min_version() const {
+  return std::max(static_cast<ClusterVersion>(identity_.min_version()),
+                  get_supported_versions().oldest);
+}
+
 std::string DataDirectory::get_replicas_path() const {
   return fmt::format("{}/{}{}", path_, kReplicasPrefix, format_hex_id(identity_.server_id()));
 }
@@ -134,6 +157,7 @@ Result<void> DataDirectory::begin_incarnation() {
 Result<void> DataDirectory::accept_incarnation(ClusterId cluster_id) {
   if (cluster_id) identity_.set_cluster_id(cluster_id.value);
   identity_.set_is_incarnation_accepted(true);
+  identity_.set_min_version(get_min_version());
   return save_identity();
 }
 
@@ -159,7 +183,8 @@ Result<void> DataDirectory::replace_identity() {
 
 Result<void> DataDirectory::save_identity() const {
   return write_reserved_metadata_file(environment_->get_file_system(), path_ + "/identity",
-                                      kDirectoryFormatVersion, identity_.SerializeAsString());
+                                      std::max(identity_.min_version(), kBaseIdentityFormatVersion),
+                                      identity_.SerializeAsString());
 }
 
 void DataDirectory::remove_suspect_data() {

@@ -11,6 +11,7 @@
 #include <functional>
 #include <string>
 
+#include "common/cluster_version.h"
 #include "io/environment.h"
 #include "server/server.pb.h"
 
@@ -21,14 +22,16 @@ class DataDirectory {
  public:
   /// Creates and locks `path`, and begins an incarnation. An absent or damaged identity is replaced
   /// by a new one, but a master keeps the ID of its only replicas directory. Errors: kAlreadyExists
-  /// if another process uses `path`, kUnsupported for a newer format, kInvalidArgument for the
-  /// directory of another role.
+  /// if another process uses `path`, kUnsupported for a version that this program lacks,
+  /// kInvalidArgument for the directory of another role.
   static Result<DataDirectory> open_directory(Environment& environment, std::string path,
                                               pb::ServerIdentity::Role role);
 
   const pb::ServerIdentity& get_identity() const { return identity_; }
   const std::string& get_path() const { return path_; }
   std::string get_replicas_path() const;
+  /// See pb::ServerIdentity. A new directory has the oldest version that this program supports.
+  ClusterVersion get_min_version() const;
 
   /// Records that the witnesses have accepted the incarnation. `cluster_id` may be 0 if unknown.
   Result<void> accept_incarnation(ClusterId cluster_id);
@@ -46,6 +49,7 @@ class DataDirectory {
   DataDirectory(Environment& environment, std::string path)
       : environment_(&environment), path_(std::move(path)) {}
 
+  VersionRange get_supported_versions() const;
   Result<void> load_identity(pb::ServerIdentity::Role role);
   /// Returns the ID of the replicas directory if there is only one and it has a catalog, or 0.
   Result<ServerId> find_catalog_owner() const;

@@ -23,6 +23,7 @@ class HookedEnvironment final : public Environment, private FileSystem {
   Network& get_network() override { return base_.get_network(); }
   Random& get_random() override { return base_.get_random(); }
   MetricRegistry& get_metrics() override { return base_.get_metrics(); }
+  VersionGate& get_version_gate() override { return base_.get_version_gate(); }
   void abort_process(const Error& reason) override { base_.abort_process(reason); }
   void stop_tasks() override { base_.stop_tasks(); }
   bool should_inject_fault(std::string_view site) override {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/limits.h"
+#include "exec/plan/feature_checks.h"
 #include "exec/plan/key_selection.h"
 #include "exec/plan/plan_codec.h"
 #include "exec/plan/plan_validation.h"
@@ -198,6 +199,7 @@ Result<std::unique_ptr<ReadWorker>> ChunkJob::prepare_job() {
   const std::vector<ReadTarget>& targets = get_input().targets;
   const Schema& schema = targets.front().snapshot->get_schema();
   ASSIGN_OR_RETURN(ScanPlan plan, decode_scan_plan(request_.scan.plan.get_view()));
+  RETURN_IF_ERROR(check_plan_features(get_resources().environment.get_version_gate(), plan));
   if (!is_streaming_plan(plan)) {
     return make_error(ErrorCode::kInvalidArgument, "a row stream cannot aggregate or sort");
   }

@@ -5,6 +5,7 @@
 #include "common/limits.h"
 #include "exec/aggregate/top_groups.h"
 #include "exec/block_scan.h"
+#include "exec/plan/feature_checks.h"
 #include "exec/plan/key_selection.h"
 #include "exec/plan/plan_codec.h"
 #include "exec/plan/plan_validation.h"
@@ -148,6 +149,7 @@ Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
   const std::vector<ReadTarget>& targets = get_input().targets;
   const Schema& schema = targets.front().snapshot->get_schema();
   ASSIGN_OR_RETURN(ScanPlan plan, decode_scan_plan(encoded_plan_.get_view()));
+  RETURN_IF_ERROR(check_plan_features(get_resources().environment.get_version_gate(), plan));
   const bool runs_on_event_loop = get_input().runs_on_event_loop;
   if (runs_on_event_loop && (!plan.keys || plan.keys->size() > kMaxEventLoopKeyCount)) {
     return make_error(ErrorCode::kUnavailable, "the scan is too large for the event loop");

@@ -1,5 +1,6 @@
 #include "tserver/write/received_write.h"
 
+#include "exec/plan/feature_checks.h"
 #include "tablet/tablet_command.h"
 #include "tablet/transaction/transaction_body.h"
 
@@ -20,16 +21,18 @@ Result<void> check_schema_version(const TabletDescriptor& descriptor, TabletId t
 }
 
 Result<void> append_write(std::string& output, const TabletDescriptor& descriptor,
-                          const TabletWrite& write) {
+                          const VersionGate& gate, const TabletWrite& write) {
   RETURN_IF_ERROR(check_schema_version(descriptor, write.tablet_id, write.schema_version));
   RETURN_IF_ERROR(validate_tablet_operations(descriptor, write.operations.get_view()));
+  RETURN_IF_ERROR(check_operation_features(gate, write.operations.get_view()));
   append_command(output, WriteCommand{write.identity, descriptor.schema->version,
                                       write.operations.get_view()});
   return {};
 }
 
 Result<void> append_step(std::string& output, const TabletDescriptor& descriptor,
-                         const TransactionHeader& header, TabletStep step) {
+                         const VersionGate& gate, const TransactionHeader& header,
+                         TabletStep step) {
   if (header.step == TransactionStep::kPrepare && !header.is_decided_in_catalog) {
     RETURN_IF_ERROR(decode_message<ParticipantList>(step.participants));
   } else {
@@ -43,6 +46,7 @@ Result<void> append_step(std::string& output, const TabletDescriptor& descriptor
                         step.tablet_id);
     }
     RETURN_IF_ERROR(validate_tablet_operations(descriptor, group.operations));
+    RETURN_IF_ERROR(check_operation_features(gate, group.operations));
     if (step.schema_version != descriptor.schema->version) {
       RETURN_IF_ERROR(validate_stale_group(*descriptor.schema, group));
     }
@@ -105,10 +109,11 @@ bool ReceivedWrite::stores_values() const {
 Result<void> ReceivedWrite::append_payload(std::string& output, size_t index,
                                            const TabletDescriptor& descriptor) const {
   if (const auto* writes = std::get_if<WriteRequest>(&request)) {
-    return append_write(output, descriptor, writes->writes[index]);
+    return append_write(output, descriptor, *version_gate, writes->writes[index]);
   }
   const auto& transaction = std::get<TransactionRequest>(request);
-  return append_step(output, descriptor, transaction.header, transaction.steps[index]);
+  return append_step(output, descriptor, *version_gate, transaction.header,
+                     transaction.steps[index]);
 }
 
 Result<SharedBytes> ReceivedWrite::make_compressed_payload(

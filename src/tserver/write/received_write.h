@@ -25,6 +25,7 @@ struct ReceivedWrite {
                                               const TabletDescriptor& descriptor) const;
 
   std::variant<WriteRequest, TransactionRequest> request;
+  const VersionGate* version_gate = nullptr;
   RpcResponder responder;
   size_t size_bytes = 0;
   MonotonicTime arrival_time;

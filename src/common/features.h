@@ -1,0 +1,35 @@
+// The table of features and the cluster versions that enable them.
+// docs/internals/versions.md says how to add one.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "common/cluster_version.h"
+
+namespace nyala {
+
+/// A message, a stored format or a behavior that no process may produce before every process of
+/// its cluster supports it. The values index kFeatures, and are neither sent nor stored.
+enum class Feature : uint8_t {
+  kScalarExpressions,
+  kTextExpressions,
+  kBasicAggregates,
+};
+
+struct FeatureDefinition {
+  Feature feature;
+  ClusterVersion version;
+  /// For error messages.
+  std::string_view name;
+};
+
+inline constexpr auto kFeatures = std::to_array<FeatureDefinition>({
+    {Feature::kScalarExpressions, 5, "scalar expressions"},
+    {Feature::kTextExpressions, 5, "text expressions"},
+    {Feature::kBasicAggregates, 5, "basic aggregates"},
+});
+
+using FeatureTable = std::remove_const_t<decltype(kFeatures)>;
+
+}  // namespace nyala
