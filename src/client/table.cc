@@ -14,7 +14,6 @@ namespace {
 
 /// Version 4 added catalog_commit_time, and version 5 cluster_id.
 constexpr uint64_t kTableFormatVersion = 5;
-constexpr uint64_t kMinTableFormatVersion = 3;
 
 Result<void> validate_partitioning(const Table& table) {
   const PartitionSchema& partitioning = table.partition_schema;
@@ -137,7 +136,7 @@ std::string encode_table(const Table& table) {
 Result<TableHandle> decode_table(std::string_view encoded) {
   ByteReader reader(encoded);
   const uint64_t version = reader.read_varint();
-  if (version < kMinTableFormatVersion || version > kTableFormatVersion) {
+  if (version != kTableFormatVersion) {
     return make_error(ErrorCode::kUnsupported,
                       "decode_table: format version: expected={} actual={}", kTableFormatVersion,
                       version);
@@ -155,8 +154,8 @@ Result<TableHandle> decode_table(std::string_view encoded) {
   table.earliest_snapshot = {reader.read_fixed<uint64_t>()};
   table.tablets = read_tablets(reader);
   table.sql_rules = read_sql_rules(reader);
-  if (version >= 4) table.catalog_commit_time = {reader.read_fixed<uint64_t>()};
-  if (version >= 5) table.cluster_id = {reader.read_fixed<uint64_t>()};
+  table.catalog_commit_time = {reader.read_fixed<uint64_t>()};
+  table.cluster_id = {reader.read_fixed<uint64_t>()};
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kCorruption, "decode_table: malformed input: size={}",
                       encoded.size());
