@@ -9,29 +9,11 @@
 #include <utility>
 
 #include "io/event_loop.h"
+#include "io/lifetime.h"
 
 namespace nyala::client_internal {
 
 class Ticker;
-
-/// A member that disables its owner's pending callbacks when the owner is destroyed.
-class Lifetime {
- public:
-  Lifetime() = default;
-  Lifetime(const Lifetime&) = delete;
-  Lifetime& operator=(const Lifetime&) = delete;
-
-  template <class Function>
-  auto guard_callback(Function function) const {
-    return [token = std::weak_ptr(token_),
-            function = std::move(function)]<class... Args>(Args&&... arguments) mutable {
-      if (!token.expired()) function(std::forward<Args>(arguments)...);
-    };
-  }
-
- private:
-  std::shared_ptr<char> token_ = std::make_shared<char>();
-};
 
 /// Measures time while the loop can run. A blocking client suspends it between calls, so that no
 /// timeout expires while a response waits unread in a socket.

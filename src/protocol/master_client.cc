@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "io/backoff.h"
 #include "io/resource_errors.h"
 
 namespace nyala {
@@ -14,10 +15,8 @@ using namespace std::chrono_literals;
 
 /// Bounds the delay that an unresponsive master causes. It doubles after each round of timeouts, so
 /// that a slow master is still reached.
-constexpr Duration kInitialAttemptTimeout = 1s;
-constexpr Duration kMaxAttemptTimeout = 8s;
-constexpr Duration kInitialRetryDelay = 5ms;
-constexpr Duration kMaxRetryDelay = 200ms;
+constexpr Backoff<Duration> kAttemptTimeouts{1s, 8s};
+constexpr Backoff<Duration> kRetryBackoff{5ms, 200ms};
 
 bool is_ambiguous(ErrorCode code) {
   return code == ErrorCode::kConnectionLost || code == ErrorCode::kTimedOut ||
@@ -37,8 +36,8 @@ struct MasterClient::Call {
   MonotonicTime deadline;
   Duration server_wait;
   RpcCallback on_response;
-  Duration attempt_timeout = kInitialAttemptTimeout;
-  Duration retry_delay = kInitialRetryDelay;
+  Duration attempt_timeout = kAttemptTimeouts.first_delay;
+  Duration retry_delay = kRetryBackoff.first_delay;
   size_t attempt_count = 0;
   size_t timeout_count = 0;
   bool may_have_effect = false;
@@ -69,7 +68,7 @@ void MasterClient::add_addresses(const std::vector<Address>& addresses) {
 void MasterClient::discover_masters(const Address& address) {
   if (std::exchange(is_discovering_, true)) return;
   rpc_client_.send_call(
-      address, kListMastersMethod.id, {}, kInitialAttemptTimeout,
+      address, kListMastersMethod.id, {}, kAttemptTimeouts.first_delay,
       [this](const Result<SharedBytes>& bytes) {
         is_discovering_ = false;
         if (!bytes) return;
@@ -118,12 +117,12 @@ void MasterClient::finish_attempt(uint64_t call_id, size_t address_index,
       discover_masters(addresses_[address_index]);
     }
     if (code == ErrorCode::kTimedOut && ++call.timeout_count > 1) {
-      call.attempt_timeout = std::min(call.attempt_timeout * 2, kMaxAttemptTimeout);
+      call.attempt_timeout = kAttemptTimeouts.get_next_delay(call.attempt_timeout);
     }
     Duration delay{};
     if (++call.attempt_count % addresses_.size() == 0) {
       if (find_addresses_) add_addresses(find_addresses_());
-      delay = std::exchange(call.retry_delay, std::min(call.retry_delay * 2, kMaxRetryDelay));
+      delay = std::exchange(call.retry_delay, kRetryBackoff.get_next_delay(call.retry_delay));
     }
     EventLoop& loop = environment_.get_loop();
     if (loop.get_monotonic_time() + delay < call.deadline) {

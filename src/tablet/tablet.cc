@@ -218,7 +218,7 @@ void Tablet::discard_waiting_writes() {
 
 bool Tablet::admit_slice() {
   if (!discard_deadline_) {
-    if (chunk_delay_token_ && summary_.has_unwritten_chunk) return false;
+    if (chunk_delay_lifetime_ && summary_.has_unwritten_chunk) return false;
     if ((store_->needs_split() && owner_.request_split()) || !owner_.admit_apply()) return false;
     if (has_long_work_ && !owner_.admit_long_slice(*this)) return false;
   }
@@ -231,13 +231,12 @@ bool Tablet::admit_slice() {
 }
 
 void Tablet::delay_chunk_write() {
-  chunk_delay_token_ = std::make_shared<bool>();
+  chunk_delay_lifetime_.emplace();
   environment_.get_loop().start_timer(kChunkWriteDelay,
-                                      [this, token = std::weak_ptr(chunk_delay_token_)] {
-                                        if (token.expired()) return;
-                                        chunk_delay_token_.reset();
+                                      chunk_delay_lifetime_->guard_callback([this] {
+                                        chunk_delay_lifetime_.reset();
                                         run_next_writer_task();
-                                      });
+                                      }));
 }
 
 void Tablet::update_long_work() {
@@ -245,7 +244,7 @@ void Tablet::update_long_work() {
   const bool is_long = work && (work->has_staged_chunks || is_work_repeated_);
   if (std::exchange(has_long_work_, is_long) == is_long) return;
   if (!is_long) {
-    fetch_token_.reset();
+    fetch_lifetime_.reset();
     later_entries_.clear();
     replica_->resume_delivery();
   } else if (summary_.has_executable_work) {
@@ -344,17 +343,15 @@ void Tablet::submit_queued_entries() {
 }
 
 void Tablet::fetch_later_entries() {
-  if (!has_long_work_ || !summary_.abort_search_index || fetch_token_) return;
-  fetch_token_ = std::make_shared<bool>();
-  auto on_done = [this,
-                  token = std::weak_ptr(fetch_token_)](Result<std::vector<LogEntry>> entries) {
-    if (token.expired()) return;
-    fetch_token_.reset();
-    // The delivery of these entries reports a lasting error.
-    if (entries) later_entries_ = *std::move(entries);
-  };
+  if (!has_long_work_ || !summary_.abort_search_index || fetch_lifetime_) return;
+  auto on_done =
+      fetch_lifetime_.emplace().guard_callback([this](Result<std::vector<LogEntry>> entries) {
+        fetch_lifetime_.reset();
+        // The delivery of these entries reports a lasting error.
+        if (entries) later_entries_ = *std::move(entries);
+      });
   if (!replica_->fetch_committed_entries(summary_.abort_search_index, std::move(on_done))) {
-    fetch_token_.reset();
+    fetch_lifetime_.reset();
   }
 }
 

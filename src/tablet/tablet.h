@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "io/environment.h"
+#include "io/lifetime.h"
 #include "replication/replica_host.h"
 #include "replication/state_machine.h"
 #include "tablet/tablet_state.h"
@@ -176,8 +177,8 @@ class Tablet final : public StateMachine {
   /// The previous summary had the same running_work.
   bool is_work_repeated_ = false;
   bool has_long_work_ = false;
-  /// Set during delay_chunk_write's delay. The timer holds a weak reference.
-  std::shared_ptr<bool> chunk_delay_token_;
+  /// Set during delay_chunk_write's delay.
+  std::optional<Lifetime> chunk_delay_lifetime_;
   /// Set by discard_waiting_writes.
   std::optional<MonotonicTime> discard_deadline_;
 
@@ -185,8 +186,8 @@ class Tablet final : public StateMachine {
   std::deque<LogEntry> queued_entries_;
   /// Committed entries behind the prepare of a long dry run, for its next slice.
   std::vector<LogEntry> later_entries_;
-  /// Set while they are read. The callback holds a weak reference.
-  std::shared_ptr<bool> fetch_token_;
+  /// Set while they are read.
+  std::optional<Lifetime> fetch_lifetime_;
   /// In the order of their proposal.
   std::deque<Proposal> proposals_;
   /// Committed and held, so a change of leadership does not end them.

@@ -1,7 +1,7 @@
 // Moves the only voter of a tablet, and restarts it twice while it has a learner.
 #pragma once
 
-#include "client/scheduler.h"
+#include "io/lifetime.h"
 #include "protocol/master_client.h"
 #include "simulation/workload.h"
 #include "support/harness/simulated_cluster.h"
@@ -31,7 +31,7 @@ class SingleVoterMover {
   Random random_;
   const SimulatedNode* source_ = nullptr;
   MonotonicTime start_deadline_;
-  client_internal::Lifetime lifetime_;
+  Lifetime lifetime_;
 };
 
 }  // namespace nyala::simulation

@@ -5,6 +5,7 @@
 
 #include "client/context.h"
 #include "common/check.h"
+#include "io/backoff.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -13,13 +14,12 @@ using namespace std::chrono_literals;
 using enum TransactionState;
 
 /// The longest that one stalled tablet holds back the others. It doubles when it passes.
-constexpr Duration kInitialVoteTimeout = 1s;
-constexpr Duration kMaxVoteTimeout = 8s;
+constexpr Backoff<Duration> kVoteTimeouts{1s, 8s};
 /// What checking and executing one row may add to a timeout.
 constexpr Duration kRowAllowance = 5us;
 constexpr Duration kPingInterval = kCoordinatorTimeout / 4;
 /// Two queries precede the first vote timeout.
-constexpr Duration kProgressQueryInterval = kInitialVoteTimeout / 3;
+constexpr Duration kProgressQueryInterval = kVoteTimeouts.first_delay / 3;
 /// The prepared tablets hold their other work during the later rounds, so many tablets get a round
 /// each only after fewer rounds have failed.
 constexpr size_t kMinOrderedRoundCount = 64;
@@ -127,7 +127,7 @@ OperationId TransactionCoordinator::start_call(Callback<CommitResult> on_result,
   call_->on_result = std::move(on_result);
   call_->options = std::move(options);
   call_->is_commit = is_commit;
-  call_->vote_timeout = kInitialVoteTimeout;
+  call_->vote_timeout = kVoteTimeouts.first_delay;
   call_->operation_id = context_.operations.add_operation(call_->lifetime.guard_callback(
       [this] { handle_interruption({ErrorCode::kCancelled, "the commit was cancelled"}); }));
   if (!id_.coordinator_id && !context_.idle_coordinators.empty()) {
@@ -423,7 +423,7 @@ void TransactionCoordinator::collect_votes() {
 
 void TransactionCoordinator::start_vote_timer() {
   vote_timer_.start_timer(call_->vote_timeout + kRowAllowance * buffer_.get_row_count(), [this] {
-    call_->vote_timeout = std::min(2 * call_->vote_timeout, kMaxVoteTimeout);
+    call_->vote_timeout = kVoteTimeouts.get_next_delay(call_->vote_timeout);
     const std::optional<Error> cause = fan_out_->get_last_error();
     // The prepare of staged chunks takes no memory.
     if (cause && cause->code == ErrorCode::kResourceExhausted && !buffer_.has_staged_chunks()) {

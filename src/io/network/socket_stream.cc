@@ -8,6 +8,7 @@
 #include <asio/use_awaitable.hpp>
 
 #include "common/limits.h"
+#include "io/backoff.h"
 
 namespace nyala {
 namespace {
@@ -16,8 +17,9 @@ using asio::ip::tcp;
 using FrameLength = uint32_t;
 
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(10);
-/// The first timeout for one of a host's several IP addresses. It grows with each attempt.
-constexpr Duration kEndpointTimeout = std::chrono::milliseconds(200);
+/// The timeouts for one of a host's several IP addresses.
+constexpr Backoff<Duration> kEndpointTimeouts{std::chrono::milliseconds(200), kHandshakeTimeout,
+                                              /*growth_permille=*/1250};
 constexpr int kIdleTimeoutSeconds = 10;
 constexpr size_t kInputBufferBytes = 32 << 10;
 constexpr size_t kMaxFrameBytes = kMaxMessageBytes + 64;
@@ -112,8 +114,8 @@ asio::awaitable<Result<void>> SocketStream::establish_connection(asio::ssl::cont
 asio::awaitable<void> SocketStream::connect_socket(std::deque<tcp::endpoint> endpoints) {
   tcp::socket& socket = secure_socket_.socket;
   asio::error_code error = asio::error::host_not_found;
-  for (Duration timeout = kEndpointTimeout; !endpoints.empty() && state_ != State::kClosed;
-       endpoints.pop_front()) {
+  for (Duration timeout = kEndpointTimeouts.first_delay;
+       !endpoints.empty() && state_ != State::kClosed; endpoints.pop_front()) {
     const TimerId timer = loop_.start_timer(endpoints.size() > 1 ? timeout : kHandshakeTimeout,
                                             [self = shared_from_this()] {
                                               asio::error_code ignored_error;
@@ -126,7 +128,7 @@ asio::awaitable<void> SocketStream::connect_socket(std::deque<tcp::endpoint> end
     socket.close();
     if (error != asio::error::operation_aborted) continue;
     endpoints.push_back(endpoints.front());
-    timeout += timeout / 4;
+    timeout = kEndpointTimeouts.get_next_delay(timeout);
   }
   throw asio::system_error(error);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/backoff.h"
 #include "io/rpc/rpc_frame.h"
 
 namespace nyala {
@@ -12,7 +13,8 @@ constexpr size_t kRelayProbeCount = 2;
 constexpr uint32_t kDirectGraceTicks = 3;
 constexpr uint32_t kMaxSearchTicks = 16;
 /// Every client searches for a dead server, and each probe costs a relay a TLS handshake.
-constexpr uint32_t kMaxBackoffTicks = 32;
+/// In ticks.
+constexpr Backoff<uint32_t> kSearchBackoff{2, 32};
 /// A relayed route is checked, and a direct one without failures forgotten, after this many ticks.
 constexpr uint32_t kRecheckTicks = 40;
 
@@ -35,7 +37,7 @@ std::vector<Address> RouteSelector::handle_tick() {
     } else if (const std::optional<Address> relay = evaluate_search(route)) {
       route.probes.clear();
       route.tick_count = 0;
-      route.backoff_tick_count = std::min(2 * route.backoff_tick_count + 2, kMaxBackoffTicks);
+      route.backoff_tick_count = kSearchBackoff.get_next_delay(route.backoff_tick_count + 1);
       if (*relay == std::exchange(route.relay, *relay)) continue;
       route.has_failure = false;
       route.backoff_tick_count = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/backoff.h"
 #include "protocol/master_client.h"
 
 namespace nyala {
@@ -11,6 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kInitialRetryDelay = 200ms;
 constexpr Duration kMaxRetryDelay = 2s;
+constexpr Backoff<Duration> kRetryBackoff{kInitialRetryDelay, kMaxRetryDelay};
 /// Nothing more is queued for a server that has not accepted this much.
 constexpr size_t kMaxQueuedBytes = 8 << 20;
 
@@ -77,7 +79,7 @@ void CommandDispatcher::dispatch_commands(const Catalog& catalog, Timestamp time
     delivery.server_id = planned.server_id;
     delivery.is_needed = true;
     if (now < delivery.retry_time) continue;
-    delivery.retry_delay = std::clamp(2 * delivery.retry_delay, kInitialRetryDelay, kMaxRetryDelay);
+    delivery.retry_delay = kRetryBackoff.get_next_delay(delivery.retry_delay);
     delivery.retry_time = now + delivery.retry_delay;
     requests[planned.server_id].add_command(planned);
     command_counter_.Increment();

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "io/backoff.h"
 #include "io/resource_errors.h"
 #include "replication/hosted_replica.h"
 
@@ -15,7 +16,7 @@ namespace {
 
 constexpr size_t kMaxQueuedOperationCount = 64;
 /// The delay before files are opened again starts at one tick and doubles this often.
-constexpr size_t kMaxReopenBackoffExponent = 6;
+constexpr Backoff<uint64_t> kReopenBackoffTicks{1, 64};
 /// After this many failures, which take 8 s at least, an I/O error counts as damage.
 constexpr size_t kMaxIoFailureCount = 7;
 constexpr uint64_t kFailureCountResetTicks = 600 * kTicksPerFailureTimeout;
@@ -139,7 +140,7 @@ void HostedReplica::report_failure(const Error& reason) {
 }
 
 void HostedReplica::enter_failure(Error failure) {
-  const uint64_t delay_ticks = uint64_t{1} << std::min(failure_count_++, kMaxReopenBackoffExponent);
+  const uint64_t delay_ticks = kReopenBackoffTicks.get_delay(++failure_count_);
   const bool is_damaged = !is_resource_error(failure) || (failure.code == ErrorCode::kIoError &&
                                                           failure_count_ >= kMaxIoFailureCount);
   spdlog::error("tablet_id={} has failed and will be {}: failure_count={}: {}", tablet_id_,

@@ -53,7 +53,7 @@ bool LogApplier::is_replaying() const {
 
 void LogApplier::deliver_committed_entries() {
   const LogIndex last_index = std::min(group_.get_commit_index(), group_.get_durable_index());
-  while (delivered_index_ < last_index && !fetch_token_ && !is_suspended_) {
+  while (delivered_index_ < last_index && !fetch_lifetime_ && !is_suspended_) {
     if (applying_bytes_ >= get_replica_byte_limit() ||
         (applying_bytes_ > 0 && context_.applying_bytes >= context_.options.max_unapplied_bytes)) {
       break;
@@ -79,7 +79,7 @@ void LogApplier::deliver_committed_entries() {
     context_.delivered_entries.clear();
   }
   // A replica that no longer polls leaves the queue.
-  if (!fetch_token_ && !replay_index_) release_replay_ticket();
+  if (!fetch_lifetime_ && !replay_index_) release_replay_ticket();
 }
 
 bool LogApplier::admit_replay() {
@@ -113,20 +113,19 @@ void LogApplier::deliver_entries(std::span<const LogEntry> entries, size_t size_
 }
 
 void LogApplier::fetch_entries(LogIndex last_index) {
-  fetch_token_ = std::make_shared<bool>();
+  fetch_lifetime_.emplace();
   store_.fetch_entries(
       delivered_index_ + 1, std::min(last_index, group_.get_log().get_first_cached_index() - 1),
-      [this, token = std::weak_ptr(fetch_token_)](Result<std::vector<LogEntry>> entries) {
-        if (token.expired()) return;
+      fetch_lifetime_->guard_callback([this](Result<std::vector<LogEntry>> entries) {
         if (!entries) return replica_.report_failure(entries.error());
-        fetch_token_.reset();
+        fetch_lifetime_.reset();
         replay_index_ = entries->back().index;
         context_.schedule_worker(owner_);
         size_t size_bytes = 0;
         for (const LogEntry& entry : *entries) size_bytes += get_charged_bytes(entry);
         report_leadership();
         deliver_entries(*entries, size_bytes);
-      });
+      }));
 }
 
 void LogApplier::report_applied(LogIndex index) {
@@ -138,7 +137,7 @@ void LogApplier::report_applied(LogIndex index) {
     context_.applying_bytes -= deliveries_.get_front().size_bytes;
     deliveries_.remove_prefix(1);
   }
-  if (!fetch_token_ && replay_index_ && applied_index_ >= replay_index_) release_replay_ticket();
+  if (!fetch_lifetime_ && replay_index_ && applied_index_ >= replay_index_) release_replay_ticket();
   if (!is_delivering_) context_.schedule_worker(owner_);
 }
 
@@ -148,7 +147,7 @@ void LogApplier::suspend_delivery(LogIndex last_kept_index, Timestamp last_kept_
       "last_kept_index={} applied_index={} delivered_index={}", last_kept_index, applied_index_,
       delivered_index_);
   is_suspended_ = true;
-  fetch_token_.reset();
+  fetch_lifetime_.reset();
   release_replay_ticket();
   context_.proposed_bytes -= proposed_bytes_;
   context_.applying_bytes -= std::exchange(applying_bytes_, 0);

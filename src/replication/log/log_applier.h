@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "io/lifetime.h"
 #include "replication/log/log_store.h"
 
 namespace nyala {
@@ -88,8 +89,8 @@ class LogApplier {
   bool is_delivering_ = false;
   /// While set, HostContext::proposed_bytes excludes proposed_bytes_.
   bool is_suspended_ = false;
-  /// Set while a fetch is in progress, whose callback holds a weak reference.
-  std::shared_ptr<bool> fetch_token_;
+  /// Set while a fetch is in progress.
+  std::optional<Lifetime> fetch_lifetime_;
   /// An element of HostContext::replay_tickets, or zero. It is held until replay_index_ is
   /// applied.
   uint64_t replay_ticket_ = 0;

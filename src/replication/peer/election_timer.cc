@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "io/backoff.h"
+
 namespace nyala {
 namespace {
 
@@ -66,8 +68,9 @@ void ElectionTimer::cancel_timer() {
 void ElectionTimer::handle_timeout() {
   timer_ = {};
   if (group_.get_leader_id() || !group_.has_data()) return;
-  retry_interval_ = std::clamp<Duration>(retry_interval_ * 3 / 2, get_rank_interval() / 2,
-                                         context_.options.failure_timeout);
+  const Backoff<Duration> backoff{get_rank_interval() / 2, context_.options.failure_timeout,
+                                  /*growth_permille=*/1500};
+  retry_interval_ = backoff.get_next_delay(retry_interval_);
   const Duration jitter(context_.environment.get_random().draw_below(retry_interval_.count()));
   start_timer(context_.loop.get_monotonic_time() + retry_interval_ / 2 + jitter);
   on_timeout_();

@@ -22,7 +22,7 @@ constexpr Duration kJobTimeout = std::chrono::seconds(20);
 }  // namespace
 
 void FollowerWarmer::observe_scan(const ScanRequest& request) {
-  if (call_token_ || request.snapshot_mode != SnapshotMode::kAtTimestamp ||
+  if (scan_lifetime_ || request.snapshot_mode != SnapshotMode::kAtTimestamp ||
       request.tablets.empty() || request.plan.get_size() > kMaxPlanBytes) {
     return;
   }
@@ -36,7 +36,7 @@ void FollowerWarmer::observe_scan(const ScanRequest& request) {
   if (tablet == nullptr || !plan || plan->keys) return;
   const std::vector<TabletId> tablet_ids = list_followers(*tablet->get_descriptor(), *plan);
   if (tablet_ids.empty()) return;
-  call_token_ = std::make_shared<bool>();
+  scan_lifetime_.emplace();
   // A hit would touch no page, and a failover scans other sets of tablets than entries would cover.
   plan->allows_scan_cache = false;
   auto on_executed = [this, tablet_ids, schema_version = request.schema_version,
@@ -47,7 +47,7 @@ void FollowerWarmer::observe_scan(const ScanRequest& request) {
   host_.wait_until_safe(tablet_ids, request.timestamp, kSnapshotTimeout,
                         [this, &loop, tablet_ids,
                          on_executed = std::move(on_executed)](Result<ReadGrant> grant) mutable {
-                          if (!grant) return call_token_.reset();
+                          if (!grant) return scan_lifetime_.reset();
                           wait_for_decisions(loop, registry_, tablet_ids, *std::move(grant),
                                              WaitTarget::kExecuted, std::move(on_executed));
                         });
@@ -74,7 +74,7 @@ std::vector<TabletId> FollowerWarmer::list_followers(const TabletDescriptor& des
 void FollowerWarmer::start_job(std::span<const TabletId> tablet_ids, const ReadGrant& grant,
                                uint32_t schema_version, SharedBytes plan) {
   const EventLoop& loop = resources_.environment.get_loop();
-  ReadInput input{.call_token = call_token_,
+  ReadInput input{.call_token = scan_lifetime_->get_token(),
                   .deadline = loop.get_monotonic_time() + kJobTimeout,
                   .snapshot = grant.timestamp,
                   .schema_version = schema_version};
@@ -90,7 +90,7 @@ void FollowerWarmer::start_job(std::span<const TabletId> tablet_ids, const ReadG
   create_scan_job(resources_, std::move(input), std::move(plan), TaskPriority::kLongScan)
       ->start_job([this, &loop](const ReadJob::Outcome& outcome) {
         resources_.metrics.warming_scans.Increment();
-        call_token_.reset();
+        scan_lifetime_.reset();
         next_start_time_ =
             loop.get_monotonic_time() + std::max(kMinPause, kPauseFactor * outcome.cpu_time);
       });

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "io/lifetime.h"
 #include "tserver/read/read_job.h"
 #include "tserver/tablet_registry.h"
 
@@ -34,7 +35,7 @@ class FollowerWarmer {
   ReplicaHost& host_;
   TabletRegistry& registry_;
   /// Set while a scan is being repeated.
-  std::shared_ptr<bool> call_token_;
+  std::optional<Lifetime> scan_lifetime_;
   MonotonicTime next_start_time_;
 };
 
