@@ -4,11 +4,16 @@ JOBS ?= $(shell nproc)
 RUN := scripts/with-toolchain
 BUILD := build/$(PRESET)
 COMPILE := $(RUN) cmake --build $(BUILD) --parallel $(JOBS)
+CTEST := $(RUN) ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --no-tests=error
 # The simulator runs on one thread.
 CTEST_FLAGS_tsan := --exclude-regex ^simulation
 PYTEST := NYALA_BUILD=$(abspath $(BUILD)) $(RUN) pytest --numprocesses $$(( ($(JOBS) + 1) / 2 ))
+# The components that decode input, and those whose tests start threads.
+FAST_COMPONENTS_asan := common io raft wal replication exec storage protocol tablet
+FAST_COMPONENTS_tsan := io exec storage
 
-.PHONY: configure build test unit-test sql-test python-package sanitizer-test demo lint format package clean
+.PHONY: configure build test fast-test unit-test component-test sql-test python-package \
+  sanitizer-test fast-sanitizer-test demo lint format package clean
 
 configure:
 	$(RUN) cmake --preset $(PRESET) --log-level=WARNING
@@ -18,11 +23,17 @@ build: configure
 
 unit-test: configure
 	$(COMPILE) --target unit_tests
-	$(RUN) ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --progress \
-	  $(CTEST_FLAGS_$(PRESET))
+	$(CTEST) $(CTEST_FLAGS_$(PRESET))
+
+component-test: configure
+	$(COMPILE) --target $(COMPONENTS:=_test)
+	$(CTEST) --tests-regex "^($$(echo $(COMPONENTS) | tr ' ' '|'))\."
 
 test: build unit-test
 	$(PYTEST)
+
+fast-test: build unit-test
+	$(PYTEST) -m fast
 
 # Python cannot load an instrumented package, so these tests use that of the release build.
 sql-test: configure
@@ -38,8 +49,14 @@ sanitizer-test: configure
 	$(MAKE) --jobs=2 --output-sync=recurse unit-test-asan unit-test-tsan
 	$(MAKE) sql-test PRESET=asan
 
+fast-sanitizer-test: configure
+	$(MAKE) --jobs=2 --output-sync=recurse component-test-asan component-test-tsan
+
 unit-test-%:
 	$(MAKE) unit-test PRESET=$*
+
+component-test-%:
+	$(MAKE) component-test PRESET=$* COMPONENTS='$(FAST_COMPONENTS_$*)'
 
 demo: configure
 	$(COMPILE) --target nyala nyala_gateway

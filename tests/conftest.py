@@ -13,6 +13,13 @@ sys.path.insert(0, str(PYTHON_DIRECTORY))
 DEFAULT_OPTIONS = {"memory_limit": "1GiB"}
 
 
+def pytest_itemcollected(item):
+    """Adds a test to the fast suite if the shared cluster is the only one that it needs."""
+    uses_shared_cluster = {"cluster", "create_cluster"} & set(item.fixturenames) == {"cluster"}
+    if uses_shared_cluster and not item.get_closest_marker("slow"):
+        item.add_marker("fast")
+
+
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
     """A cluster with default settings that the tests of one process share. Stop no node."""

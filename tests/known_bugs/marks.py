@@ -15,5 +15,7 @@ def assert_equal(expected, actual):
 # The test must fail, and only in assert_equal.
 deterministic_bug = pytest.mark.xfail(reason="open bug", raises=ResultMismatchError, strict=True)
 
-# The test needs a race or a timed schedule, which a busy machine can miss, also in the setup.
-timing_dependent_bug = pytest.mark.xfail(reason="open bug that depends on timing", strict=False)
+# The test needs a race or a timed schedule, so it may also pass.
+timing_dependent_bug = pytest.mark.xfail(
+    reason="open bug that depends on timing", raises=ResultMismatchError, strict=False
+)

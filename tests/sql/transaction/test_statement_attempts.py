@@ -87,6 +87,7 @@ def test_copy_of_a_write_is_retried(writer, open_session, query):
 
 
 @pytest.mark.parametrize("duration", [1.5, 21])
+@pytest.mark.slow
 def test_hot_row_does_not_starve_a_slow_statement(writer, open_session, duration):
     other_session = open_session()
     other_session.execute("SET nyala.commit_timeout = '90s'")
