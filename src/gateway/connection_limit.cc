@@ -13,7 +13,6 @@
 
 extern "C" {
 #include <catalog/pg_authid.h>
-#include <libpq/auth.h>
 #include <storage/ipc.h>
 #include <utils/acl.h>
 }
@@ -27,8 +26,6 @@ constexpr auto kMasterTimeout = 2s;
 /// A gateway reports the end of a session with its next poll of the DDL log.
 constexpr auto kReportDelay = 2s;
 constexpr int kPollMicroseconds = 100'000;
-
-ClientAuthentication_hook_type previous_authentication_hook = nullptr;
 
 uint64_t hash_role_name(const char* name) { return hash_bytes(name) | 1; }
 
@@ -62,16 +59,16 @@ bool exceeds_cluster_limit(uint64_t role_hash, uint32_t limit) {
   return other_count > 0 && local_count + other_count > limit;
 }
 
-void check_connection_limit(Port* port, int status) {
-  if (previous_authentication_hook != nullptr) previous_authentication_hook(port, status);
-  if (status != STATUS_OK) return;
-  const uint64_t role_hash = hash_role_name(port->user_name);
-  const int limit = read_connection_limit(port->user_name);
+}  // namespace
+
+void check_connection_limit(const char* role_name) {
+  const uint64_t role_hash = hash_role_name(role_name);
+  const int limit = read_connection_limit(role_name);
   before_shmem_exit([](int, Datum) { set_session_role(0); }, 0);
   const auto deadline = std::chrono::steady_clock::now() + kReportDelay;
   while (true) {
     const bool is_last_attempt = std::chrono::steady_clock::now() > deadline;
-    set_session_role(role_hash, get_role_oid(port->user_name, true));
+    set_session_role(role_hash, get_role_oid(role_name, true));
     if (limit <= 0 || !cpp_call([&] { return exceeds_cluster_limit(role_hash, limit); })) return;
     // Waiting logins must not keep each other out, so this one withdraws its report.
     set_session_role(0);
@@ -81,14 +78,8 @@ void check_connection_limit(Port* port, int status) {
     CHECK_FOR_INTERRUPTS();
   }
   ereport(FATAL, errcode(ERRCODE_TOO_MANY_CONNECTIONS),
-          errmsg("too many connections for role \"%s\"", port->user_name),
+          errmsg("too many connections for role \"%s\"", role_name),
           errdetail("The limit includes the sessions of other gateways."));
-}
-
-}  // namespace
-
-void install_connection_limit_hook() {
-  previous_authentication_hook = std::exchange(ClientAuthentication_hook, check_connection_limit);
 }
 
 void refresh_session_roles() {

@@ -8,7 +8,8 @@ namespace pb {
 class SessionCounts;
 }
 
-void install_connection_limit_hook();
+/// The hook step that counts an authenticated session, or ends it. Requires PostgreSQL mode.
+void check_connection_limit(const char* role_name);
 
 /// Requires C++ mode.
 pb::SessionCounts count_sessions();

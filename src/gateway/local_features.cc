@@ -1,13 +1,9 @@
 #include "gateway/local_features.h"
 
-#include <utility>
-
 #include "gateway/shared_state.h"
 
 extern "C" {
-#include <catalog/objectaccess.h>
 #include <storage/proc.h>
-#include <tcop/utility.h>
 #include <utils/fmgroids.h>
 }
 
@@ -20,8 +16,6 @@ constexpr double kMaxNotificationQueueUsage = 0.5;
 bool is_primary_gateway = false;
 /// The last transaction of this backend that may have sent a notification.
 LocalTransactionId notifying_transaction_id = InvalidLocalTransactionId;
-object_access_hook_type previous_object_access_hook = nullptr;
-ProcessUtility_hook_type next_utility_hook = nullptr;
 
 void require_primary_gateway(const char* feature) {
   if (get_registration().is_primary) return;
@@ -42,8 +36,10 @@ void allow_notification(const char* feature) {
   notifying_transaction_id = MyProc->vxid.lxid;
 }
 
+}  // namespace
+
 // Releasing advisory locks and UNLISTEN work everywhere, because connection pools reset with them.
-void check_function(Oid function_id) {
+void check_local_function(Oid function_id) {
   switch (function_id) {
     case F_PG_NOTIFY:
       return allow_notification("pg_notify");
@@ -85,25 +81,10 @@ void check_function(Oid function_id) {
   }
 }
 
-void check_object_access(ObjectAccessType access, Oid class_id, Oid object_id, int column_number,
-                         void* argument) {
-  if (previous_object_access_hook != nullptr) {
-    previous_object_access_hook(access, class_id, object_id, column_number, argument);
-  }
-  if (access == OAT_FUNCTION_EXECUTE) check_function(object_id);
+void check_notification_statement(const UtilityCall& call) {
+  if (IsA(call.get_statement(), ListenStmt)) require_primary_gateway("LISTEN");
+  if (IsA(call.get_statement(), NotifyStmt)) allow_notification("NOTIFY");
 }
-
-void process_utility(PlannedStmt* planned, const char* query_string, bool is_read_only_tree,
-                     ProcessUtilityContext context, ParamListInfo parameters,
-                     QueryEnvironment* environment, DestReceiver* destination,
-                     QueryCompletion* completion) {
-  if (IsA(planned->utilityStmt, ListenStmt)) require_primary_gateway("LISTEN");
-  if (IsA(planned->utilityStmt, NotifyStmt)) allow_notification("NOTIFY");
-  next_utility_hook(planned, query_string, is_read_only_tree, context, parameters, environment,
-                    destination, completion);
-}
-
-}  // namespace
 
 bool requests_primary() { return is_primary_gateway; }
 
@@ -119,15 +100,12 @@ void check_notification_queue() {
           errhint("End the open transactions of sessions that listen."));
 }
 
-void install_local_feature_checks() {
+void define_primary_setting() {
   DefineCustomBoolVariable("nyala.is_primary_gateway",
                            "Whether this gateway serves the cluster's advisory locks, "
                            "notifications and transaction IDs.",
                            nullptr, &is_primary_gateway, false, PGC_POSTMASTER, 0, nullptr, nullptr,
                            nullptr);
-  previous_object_access_hook = std::exchange(object_access_hook, check_object_access);
-  next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
-  if (next_utility_hook == nullptr) next_utility_hook = standard_ProcessUtility;
 }
 
 }  // namespace nyala

@@ -6,13 +6,19 @@
 // on every gateway.
 #pragma once
 
+#include "gateway/postgres/hook_calls.h"
+
 namespace nyala {
 
 /// The value of nyala.is_primary_gateway. The masters decide whether the gateway is the primary.
 bool requests_primary();
 
-/// Defines nyala.is_primary_gateway and installs the hooks. Requires PostgreSQL mode.
-void install_local_feature_checks();
+/// Defines nyala.is_primary_gateway. Requires PostgreSQL mode.
+void define_primary_setting();
+
+/// The hook steps that reject these features. They require PostgreSQL mode.
+void check_local_function(Oid function_id);
+void check_notification_statement(const UtilityCall& call);
 
 /// Raises SQLSTATE 54000 if the transaction's notifications might not fit into the queue, which
 /// PostgreSQL would notice only after the cluster has committed. Requires PostgreSQL mode.

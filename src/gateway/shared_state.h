@@ -91,7 +91,12 @@ struct SharedState {
   std::atomic<uint64_t> session_count_sequence;
 };
 
-void install_shared_state_hooks();
+/// These three run in the postmaster, whose children inherit the memory. They require PostgreSQL
+/// mode. The last runs again after the crash of a backend.
+void create_registration();
+void request_shared_state();
+void initialize_shared_state();
+
 SharedState& get_shared_state();
 Registration& get_registration();
 

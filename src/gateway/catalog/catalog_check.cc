@@ -19,12 +19,9 @@
 
 extern "C" {
 #include <catalog/namespace.h>
-#include <catalog/objectaccess.h>
-#include <libpq/auth.h>
 #include <postmaster/postmaster.h>
 #include <storage/proc.h>
 #include <tcop/tcopprot.h>
-#include <tcop/utility.h>
 #include <utils/guc_tables.h>
 #include <utils/inval.h>
 }
@@ -59,12 +56,6 @@ TimestampTz known_start_time = 0;
 TimestampTz confirmed_start_time = 0;
 /// Selects the table and the tablet of the next probe.
 size_t probe_index = 0;
-
-ClientAuthentication_hook_type previous_authentication_hook = nullptr;
-ExecutorStart_hook_type next_start_hook = nullptr;
-ExecutorRun_hook_type next_run_hook = nullptr;
-ProcessUtility_hook_type next_utility_hook = nullptr;
-object_access_hook_type previous_object_access_hook = nullptr;
 
 ClientStatistics get_statistics() {
   return get_backend_client().get_async_client().get_statistics();
@@ -276,14 +267,6 @@ bool uses_nyala_table(const PlannedStmt* planned) {
   return false;
 }
 
-void start_executor(QueryDesc* query, int flags) {
-  if (serves_client() && !is_independent_of_catalog(query)) {
-    cpp_call(begin_statement);
-    if (!uses_nyala_table(query->plannedstmt)) confirm_statement();
-  }
-  next_start_hook(query, flags);
-}
-
 /// Passes rows on to another receiver once the statement is confirmed.
 struct CheckingReceiver {
   DestReceiver methods;
@@ -308,12 +291,13 @@ CheckingReceiver make_checking_receiver(DestReceiver* target) {
   return {{receive_row, start_receiver, stop_receiver, nullptr, target->mydest}, target, false};
 }
 
-void run_query(QueryDesc* query, ScanDirection direction, uint64 row_count) {
+void run_query(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next) {
+  QueryDesc* const query = call.query;
   CheckingReceiver receiver = make_checking_receiver(query->dest);
   query->dest = &receiver.methods;
   PG_TRY();
   {
-    next_run_hook(query, direction, row_count);
+    run_next(call);
   }
   PG_FINALLY();
   {
@@ -325,27 +309,16 @@ void run_query(QueryDesc* query, ScanDirection direction, uint64 row_count) {
 
 /// The tablets check the rows of a write when they get them, after which no error may follow. Only
 /// a write that sends none, or that shows values long before its commit, needs a probe.
-void run_write(QueryDesc* query, ScanDirection direction, uint64 row_count) {
+void run_write(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next) {
+  QueryDesc* const query = call.query;
   const uint64_t call_count = cpp_call(get_statistics).call_count;
-  next_run_hook(query, direction, row_count);
+  run_next(call);
   const bool has_no_rows =
       query->estate->es_processed == 0 && cpp_call(get_statistics).call_count == call_count;
   if (has_no_rows || query->plannedstmt->resultRelations != NIL ||
       (query->plannedstmt->hasReturning && IsTransactionBlock())) {
     confirm_statement();
   }
-}
-
-void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_count) {
-  if (!current_check || is_independent_of_catalog(query)) {
-    return next_run_hook(query, direction, row_count);
-  }
-  // FETCH and the protocol's Execute have their own start time, but continue the statement. One
-  // that follows FETCH in the same message does not.
-  const TimestampTz start_time =
-      std::exchange(current_check->start_time, GetCurrentStatementStartTimestamp());
-  (query->operation == CMD_SELECT ? run_query : run_write)(query, direction, row_count);
-  if (current_check) current_check->start_time = start_time;
 }
 
 bool needs_privilege(const char* setting_name) {
@@ -382,15 +355,6 @@ void check_utility_statement(Node* statement) {
   begin_confirmed_statement();
 }
 
-void process_utility(PlannedStmt* planned, const char* query_string, bool is_read_only_tree,
-                     ProcessUtilityContext context, ParamListInfo parameters,
-                     QueryEnvironment* environment, DestReceiver* destination,
-                     QueryCompletion* completion) {
-  if (serves_client()) check_utility_statement(planned->utilityStmt);
-  next_utility_hook(planned, query_string, is_read_only_tree, context, parameters, environment,
-                    destination, completion);
-}
-
 /// Only the planner replaces the built-in functions that would use the state of one gateway.
 void reject_replaced_function(Oid function_id) {
   const Oid support_id = get_func_support(function_id);
@@ -403,45 +367,44 @@ void reject_replaced_function(Oid function_id) {
   }
 }
 
-/// The protocol's FunctionCall message reaches no other hook.
-void check_function_call(ObjectAccessType access, Oid class_id, Oid object_id, int column_number,
-                         void* argument) {
-  if (access == OAT_FUNCTION_EXECUTE && debug_query_string == nullptr && serves_client() &&
-      IsNormalProcessingMode()) {
-    reject_replaced_function(object_id);
-    if (!current_check) begin_confirmed_statement();
-  }
-  if (previous_object_access_hook != nullptr) {
-    previous_object_access_hook(access, class_id, object_id, column_number, argument);
-  }
-}
-
-void check_login(Port* port, int status) {
-  if (previous_authentication_hook != nullptr) previous_authentication_hook(port, status);
-  // A rejection may stem from a stale password.
-  if (status != STATUS_EOF) begin_confirmed_statement();
-  install_error_filter(confirm_error);
-}
-
-void handle_transaction_event(XactEvent event, void*) {
-  if (event != XACT_EVENT_COMMIT && event != XACT_EVENT_ABORT) return;
-  if (current_check && is_confirmed()) confirmed_start_time = current_check->start_time;
-  current_check.reset();
-}
-
 }  // namespace
 
-void install_catalog_check_hooks() {
-  previous_authentication_hook = std::exchange(ClientAuthentication_hook, check_login);
-  next_start_hook = std::exchange(ExecutorStart_hook, start_executor);
-  if (next_start_hook == nullptr) next_start_hook = standard_ExecutorStart;
-  next_run_hook = std::exchange(ExecutorRun_hook, run_executor);
-  if (next_run_hook == nullptr) next_run_hook = standard_ExecutorRun;
-  next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
-  if (next_utility_hook == nullptr) next_utility_hook = standard_ProcessUtility;
-  previous_object_access_hook = std::exchange(object_access_hook, check_function_call);
-  RegisterXactCallback(handle_transaction_event, nullptr);
-  install_visible_ddl_hooks();
+void confirm_login() { begin_confirmed_statement(); }
+
+void confirm_later_errors() { install_error_filter(confirm_error); }
+
+void begin_query_check(const ExecutorStartCall& call) {
+  if (!serves_client() || is_independent_of_catalog(call.query)) return;
+  cpp_call(begin_statement);
+  if (!uses_nyala_table(call.query->plannedstmt)) confirm_statement();
+}
+
+void confirm_query_results(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next) {
+  QueryDesc* const query = call.query;
+  if (!current_check || is_independent_of_catalog(query)) {
+    return run_next(call);
+  }
+  // FETCH and the protocol's Execute have their own start time, but continue the statement. One
+  // that follows FETCH in the same message does not.
+  const TimestampTz start_time =
+      std::exchange(current_check->start_time, GetCurrentStatementStartTimestamp());
+  (query->operation == CMD_SELECT ? run_query : run_write)(call, run_next);
+  if (current_check) current_check->start_time = start_time;
+}
+
+void confirm_utility_statement(const UtilityCall& call) {
+  if (serves_client()) check_utility_statement(call.get_statement());
+}
+
+void confirm_function_call_message(Oid function_id) {
+  if (debug_query_string != nullptr || !serves_client() || !IsNormalProcessingMode()) return;
+  reject_replaced_function(function_id);
+  if (!current_check) begin_confirmed_statement();
+}
+
+void end_statement_check() {
+  if (current_check && is_confirmed()) confirmed_start_time = current_check->start_time;
+  current_check.reset();
 }
 
 void mark_statement_confirmed() { confirmed_start_time = GetCurrentStatementStartTimestamp(); }

@@ -8,10 +8,22 @@
 
 #include <cstdint>
 
+#include "gateway/postgres/hook_calls.h"
+
 namespace nyala {
 
-/// Call it last, so that these hooks run before all others.
-void install_catalog_check_hooks();
+/// Hook steps, which require PostgreSQL mode.
+void confirm_login();
+/// Makes the session confirm the catalog before it sends an error that can depend on it.
+void confirm_later_errors();
+void begin_query_check(const ExecutorStartCall& call);
+void confirm_query_results(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next);
+void confirm_utility_statement(const UtilityCall& call);
+/// Does nothing unless the protocol's FunctionCall message calls the function. That message reaches
+/// no other hook.
+void confirm_function_call_message(Oid function_id);
+/// The step for the end of a transaction. Raises no error.
+void end_statement_check();
 
 /// Declares that tablets have applied rows of the statement, whose error must therefore reach the
 /// client. Raises no error.

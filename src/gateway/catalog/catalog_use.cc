@@ -9,7 +9,6 @@
 #include "gateway/shared_state.h"
 
 extern "C" {
-#include <catalog/objectaccess.h>
 #include <catalog/pg_namespace_d.h>
 #include <catalog/pg_proc_d.h>
 #include <utils/acl.h>
@@ -30,36 +29,6 @@ absl::flat_hash_map<std::pair<int, uint32_t>, uint64_t> invalidation_counts;
 absl::flat_hash_set<std::pair<Oid, Oid>> used_functions;
 /// Those of them that can no longer be called. They are forgotten when the transaction ends.
 absl::flat_hash_set<std::pair<Oid, Oid>> revoked_functions;
-needs_fmgr_hook_type previous_function_filter = nullptr;
-object_access_hook_type previous_object_access_hook = nullptr;
-
-/// This and the next two require PostgreSQL mode.
-void record_function(Oid function_id) {
-  if (function_id >= FirstNormalObjectId && IsNormalProcessingMode()) {
-    cpp_call([&] { used_functions.emplace(function_id, GetUserId()); });
-  }
-}
-
-/// The only hook that sees inlining. It misses functions with SECURITY DEFINER or SET.
-bool needs_function_hook(Oid function_id) {
-  record_function(function_id);
-  return previous_function_filter != nullptr && previous_function_filter(function_id);
-}
-
-void handle_object_access(ObjectAccessType access, Oid class_id, Oid object_id, int column_number,
-                          void* argument) {
-  if (access == OAT_FUNCTION_EXECUTE) record_function(object_id);
-  if (previous_object_access_hook != nullptr) {
-    previous_object_access_hook(access, class_id, object_id, column_number, argument);
-  }
-}
-
-void record_invalidation(Datum, int cache_id, uint32 hash_value) {
-  // A role can inherit any membership.
-  if (cache_id == AUTHMEMMEMROLE) hash_value = kAllEntries;
-  cpp_call(
-      [&] { invalidation_counts[{cache_id, hash_value}] = ++current_version.invalidation_count; });
-}
 
 bool is_invalidated(const CatalogVersion& version, int cache_id, uint32_t hash_value) {
   return std::ranges::any_of(std::array{hash_value, kAllEntries}, [&](uint32_t candidate) {
@@ -115,12 +84,17 @@ bool can_use_schema(Oid schema_id, Oid role_id) {
 
 }  // namespace
 
-void install_catalog_use_hooks() {
-  previous_function_filter = std::exchange(needs_fmgr_hook, needs_function_hook);
-  previous_object_access_hook = std::exchange(object_access_hook, handle_object_access);
-  for (const int cache_id : {AUTHMEMMEMROLE, AUTHOID, NAMESPACEOID, PROCOID, TYPEOID}) {
-    CacheRegisterSyscacheCallback(cache_id, record_invalidation, 0);
+void record_function_use(Oid function_id) {
+  if (function_id >= FirstNormalObjectId && IsNormalProcessingMode()) {
+    cpp_call([&] { used_functions.emplace(function_id, GetUserId()); });
   }
+}
+
+void record_invalidation(int cache_id, uint32_t hash_value) {
+  // A role can inherit any membership.
+  if (cache_id == AUTHMEMMEMROLE) hash_value = kAllEntries;
+  cpp_call(
+      [&] { invalidation_counts[{cache_id, hash_value}] = ++current_version.invalidation_count; });
 }
 
 CatalogVersion get_catalog_version() { return current_version; }

@@ -19,8 +19,10 @@ struct CatalogVersion {
   uint64_t invalidation_count = 0;
 };
 
-/// Requires PostgreSQL mode.
-void install_catalog_use_hooks();
+/// These two are hook steps, and require PostgreSQL mode.
+void record_function_use(Oid function_id);
+void record_invalidation(int cache_id, uint32_t hash_value);
+
 /// Raises no error.
 CatalogVersion get_catalog_version();
 /// Brings the view up to date with the local catalog first.

@@ -1,15 +1,11 @@
 #include "gateway/catalog/function_privileges.h"
 
-#include <utility>
-
 #include "gateway/catalog/relation_table.h"
 
 extern "C" {
-#include <catalog/objectaccess.h>
 #include <catalog/pg_language_d.h>
 #include <catalog/pg_namespace_d.h>
 #include <catalog/pg_proc.h>
-#include <optimizer/planner.h>
 #include <utils/acl.h>
 #include <utils/inval.h>
 #include <utils/plancache.h>
@@ -17,9 +13,6 @@ extern "C" {
 
 namespace nyala {
 namespace {
-
-create_upper_paths_hook_type previous_upper_paths_hook = nullptr;
-object_access_hook_type previous_object_access_hook = nullptr;
 
 bool has_execute_privilege(Oid function_id) {
   return object_aclcheck(ProcedureRelationId, function_id, GetUserId(), ACL_EXECUTE) == ACLCHECK_OK;
@@ -45,16 +38,6 @@ Oid find_replaced_function(Oid function_id) {
                             ObjectIdGetDatum(PG_CATALOG_NAMESPACE));
   ReleaseSysCache(tuple);
   return original_id;
-}
-
-void check_object_access(ObjectAccessType access, Oid class_id, Oid object_id, int column_number,
-                         void* argument) {
-  if (previous_object_access_hook != nullptr) {
-    previous_object_access_hook(access, class_id, object_id, column_number, argument);
-  }
-  if (access != OAT_FUNCTION_EXECUTE) return;
-  const Oid original_id = find_replaced_function(object_id);
-  if (OidIsValid(original_id)) require_execute_privilege(original_id);
 }
 
 struct QueryFunctions {
@@ -106,13 +89,9 @@ bool check_query_functions(void* node, QueryFunctions functions) {
   return functions.restricted_ids != NIL;
 }
 
-/// By now the query has the bodies of the SQL functions that the planner has inlined, and lacks the
-/// expressions that it has found to be unused.
-void check_planned_functions(PlannerInfo* root, UpperRelationKind stage, RelOptInfo* input,
-                             RelOptInfo* output, void* extra) {
-  if (previous_upper_paths_hook != nullptr)
-    previous_upper_paths_hook(root, stage, input, output, extra);
-  if (stage != UPPERREL_FINAL) return;
+}  // namespace
+
+void check_planned_functions(PlannerInfo* root) {
   List* expressions = lappend(NIL, root->parse);
   // Only their relations have the expressions of the branches of a flattened UNION ALL.
   foreach_node(AppendRelInfo, branch, root->append_rel_list) {
@@ -128,8 +107,6 @@ void check_planned_functions(PlannerInfo* root, UpperRelationKind stage, RelOptI
   root->glob->dependsOnRole |= check_query_functions(expressions, {});
 }
 
-}  // namespace
-
 void check_write_functions(List* expressions, PlannedStmt* planned) {
   planned->dependsOnRole |= check_query_functions(expressions, {.uses_nyala_table = true});
 }
@@ -144,13 +121,14 @@ AggregatePrivileges get_aggregate_privileges(Query* query) {
                                          : AggregatePrivileges::kGranted;
 }
 
-void install_function_privilege_checks() {
-  previous_upper_paths_hook = std::exchange(create_upper_paths_hook, check_planned_functions);
-  previous_object_access_hook = std::exchange(object_access_hook, check_object_access);
-  // A cached plan records no dependency on a built-in function or on a role's privileges.
-  for (const int cache_id : {PROCOID, AUTHOID, AUTHMEMROLEMEM}) {
-    CacheRegisterSyscacheCallback(cache_id, [](Datum, int, uint32) { ResetPlanCache(); }, 0);
-  }
+void check_replaced_function(Oid function_id) {
+  const Oid original_id = find_replaced_function(function_id);
+  if (OidIsValid(original_id)) require_execute_privilege(original_id);
+}
+
+// A cached plan records no dependency on a built-in function or on a role's privileges.
+void invalidate_function_privileges(int cache_id) {
+  if (cache_id == PROCOID || cache_id == AUTHOID || cache_id == AUTHMEMMEMROLE) ResetPlanCache();
 }
 
 }  // namespace nyala

@@ -4,6 +4,10 @@
 
 #include "gateway/postgres.h"
 
+extern "C" {
+#include <nodes/pathnodes.h>
+}
+
 namespace nyala {
 
 /// Checks the expressions of a write after their SQL functions were inlined. Requires PostgreSQL
@@ -17,6 +21,11 @@ enum class AggregatePrivileges : uint8_t { kDefault, kGranted, kDenied };
 /// be unused. Requires PostgreSQL mode.
 AggregatePrivileges get_aggregate_privileges(Query* query);
 
-void install_function_privilege_checks();
+/// Hook steps, which require PostgreSQL mode. The first checks a query level once it has the bodies
+/// of the SQL functions that the planner has inlined, and lacks the expressions that are unused.
+void check_planned_functions(PlannerInfo* root);
+/// Checks the built-in function that `function_id` replaces, if any.
+void check_replaced_function(Oid function_id);
+void invalidate_function_privileges(int cache_id);
 
 }  // namespace nyala

@@ -29,15 +29,6 @@ constexpr auto kFetchTimeout = std::chrono::seconds(30);
 absl::flat_hash_map<Oid, std::shared_ptr<const RelationTable>> relation_tables;
 uint64_t invalidation_count = 0;
 
-void invalidate_relation(Datum, Oid relation_id) {
-  ++invalidation_count;
-  if (OidIsValid(relation_id)) {
-    relation_tables.erase(relation_id);
-  } else {
-    relation_tables.clear();
-  }
-}
-
 ColumnSchema read_column(Relation relation, Form_pg_attribute attribute) {
   const std::optional<Type> type = find_column_type(*attribute);
   if (!type) {
@@ -117,10 +108,6 @@ std::shared_ptr<const RelationTable> get_relation_table(Relation relation) {
   if (const auto entry = relation_tables.find(relation_id); entry != relation_tables.end()) {
     return entry->second;
   }
-  [[maybe_unused]] static const bool is_registered = pg_call([] {
-    CacheRegisterRelcacheCallback(invalidate_relation, 0);
-    return true;
-  });
   const uint64_t initial_invalidation_count = invalidation_count;
   auto table = std::make_shared<RelationTable>();
   table->table_id = get_table_id(relation_id);
@@ -134,6 +121,15 @@ std::shared_ptr<const RelationTable> get_relation_table(Relation relation) {
     relation_tables[relation_id] = table;
   }
   return table;
+}
+
+void invalidate_relation_table(Oid relation_id) {
+  ++invalidation_count;
+  if (OidIsValid(relation_id)) {
+    relation_tables.erase(relation_id);
+  } else {
+    relation_tables.clear();
+  }
 }
 
 // The ID is a security label, because PostgreSQL versions a label and drops it with its relation.

@@ -37,6 +37,8 @@ struct RelationTable {
 /// A hash lookup, except after the relation has changed. Uses no network. Throws if a column has an
 /// unsupported type.
 std::shared_ptr<const RelationTable> get_relation_table(Relation relation);
+/// The hook step for an invalidation. InvalidOid stands for all relations. Raises no error.
+void invalidate_relation_table(Oid relation_id);
 
 /// Read and write the table ID in the local catalog.
 TableId get_table_id(Oid relation_id);

@@ -15,7 +15,6 @@
 #include "protocol/ddl_entry.h"
 
 extern "C" {
-#include <optimizer/planner.h>
 #include <utils/array.h>
 #include <utils/fmgrprotos.h>
 }
@@ -44,11 +43,6 @@ std::vector<CatalogUse> write_uses;
 std::optional<CatalogVersion> planning_version;
 Timestamp own_commit_time;
 bool is_plan_stale = false;
-
-planner_hook_type next_planner_hook = nullptr;
-ExecutorStart_hook_type next_start_hook = nullptr;
-ExecutorRun_hook_type next_run_hook = nullptr;
-ExecutorCheckPerms_hook_type previous_permission_hook = nullptr;
 
 Statement::Statement(const EState* executor_state, CatalogUse use)
     : executor_state(executor_state), use(std::move(use)) {
@@ -117,17 +111,17 @@ bool is_write(const PlannedStmt* planned) {
   return planned->commandType != CMD_SELECT || planned->hasModifyingCTE;
 }
 
-// All of the following require PostgreSQL mode.
+}  // namespace
 
-PlannedStmt* plan_query(Query* query, const char* query_string, int options,
-                        ParamListInfo parameters) {
+PlannedStmt* record_planning_version(const PlannerCall& call, NextPlanner plan_next) {
   const CatalogVersion version = cpp_call(refresh_catalog_version);
-  PlannedStmt* planned = next_planner_hook(query, query_string, options, parameters);
+  PlannedStmt* planned = plan_next(call);
   planning_version = version;
   return planned;
 }
 
-void start_executor(QueryDesc* query, int flags) {
+void record_catalog_use(const ExecutorStartCall& call, NextStep<ExecutorStartCall> run_next) {
+  const QueryDesc* query = call.query;
   const PlannedStmt* planned = query->plannedstmt;
   // A cached plan is valid for the invalidations that the backend has processed so far.
   const bool is_cached = !planning_version;
@@ -137,7 +131,7 @@ void start_executor(QueryDesc* query, int flags) {
       version = get_catalog_version();
     if (is_write(planned) && planned->invalItems != NIL) record_write({version, planned, NIL});
   });
-  next_start_hook(query, flags);
+  run_next(call);
   cpp_call([&] {
     create_in_context<Statement>(query->estate->es_query_cxt, query->estate,
                                  CatalogUse(version, planned, planned->permInfos));
@@ -150,12 +144,12 @@ pg_noinline void set_running(const EState* executor_state, bool is_running) {
   if (entry != statements.end()) (*entry)->is_running = is_running;
 }
 
-void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_count) {
-  const EState* const executor_state = query->estate;
+void mark_query_running(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next) {
+  const EState* const executor_state = call.query->estate;
   set_running(executor_state, true);
   PG_TRY();
   {
-    next_run_hook(query, direction, row_count);
+    run_next(call);
   }
   PG_FINALLY();
   {
@@ -164,43 +158,25 @@ void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_count) {
   PG_END_TRY();
 }
 
-/// Unlike start_executor, this also sees COPY.
-bool check_permissions(List* range_table, List* permissions, bool reports_error) {
+void record_write_permissions(List* permissions) {
   foreach_node(RTEPermissionInfo, permission, permissions) {
     if ((permission->requiredPerms & (ACL_INSERT | ACL_UPDATE | ACL_DELETE)) == 0) continue;
     cpp_call([&] { record_write({get_catalog_version(), nullptr, permissions}); });
     break;
   }
-  return previous_permission_hook == nullptr ||
-         previous_permission_hook(range_table, permissions, reports_error);
 }
 
-void handle_transaction_event(XactEvent event, void*) {
-  if (event != XACT_EVENT_COMMIT && event != XACT_EVENT_ABORT) return;
+void end_catalog_uses(bool is_committed) {
   clear_write_uses();
   planning_version.reset();
   clear_invalidations();
-  if (event == XACT_EVENT_ABORT) own_commit_time = {};
+  if (!is_committed) own_commit_time = {};
   if (!own_commit_time) return;
   // PostgreSQL sends the invalidation messages after this event, and then resets the context.
   static MemoryContextCallback callback{.func = [](void*) {
     get_registration().applied_commits.add_commit(std::exchange(own_commit_time, {}));
   }};
   MemoryContextRegisterResetCallback(TopTransactionContext, &callback);
-}
-
-}  // namespace
-
-void install_visible_ddl_hooks() {
-  next_planner_hook = std::exchange(planner_hook, plan_query);
-  if (next_planner_hook == nullptr) next_planner_hook = standard_planner;
-  next_start_hook = std::exchange(ExecutorStart_hook, start_executor);
-  if (next_start_hook == nullptr) next_start_hook = standard_ExecutorStart;
-  next_run_hook = std::exchange(ExecutorRun_hook, run_executor);
-  if (next_run_hook == nullptr) next_run_hook = standard_ExecutorRun;
-  previous_permission_hook = std::exchange(ExecutorCheckPerms_hook, check_permissions);
-  RegisterXactCallback(handle_transaction_event, nullptr);
-  install_catalog_use_hooks();
 }
 
 void throw_concurrent_ddl(std::string detail) {

@@ -5,11 +5,19 @@
 #include <string>
 
 #include "common/ids.h"
+#include "gateway/postgres/hook_calls.h"
 
 namespace nyala {
 
-/// Requires PostgreSQL mode. The hooks must run before any that processes invalidations.
-void install_visible_ddl_hooks();
+/// Hook steps that record what each statement takes from the catalog. They require PostgreSQL mode.
+PlannedStmt* record_planning_version(const PlannerCall& call, NextPlanner plan_next);
+void record_catalog_use(const ExecutorStartCall& call, NextStep<ExecutorStartCall> run_next);
+void mark_query_running(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next);
+/// Unlike record_catalog_use, this step also sees COPY. `permissions` lists RTEPermissionInfo
+/// nodes.
+void record_write_permissions(List* permissions);
+/// The step for the end of a transaction. Raises no error.
+void end_catalog_uses(bool is_committed);
 
 /// Throws SQLSTATE 40001.
 [[noreturn]] void throw_concurrent_ddl(std::string detail);

@@ -1,22 +1,13 @@
 #include "gateway/postgres/sql_function_results.h"
 
-#include <utility>
-
-#include "gateway/postgres.h"
-
 extern "C" {
 #include <catalog/indexing.h>
-#include <catalog/objectaccess.h>
 #include <catalog/pg_proc.h>
 #include <executor/functions.h>
-#include <parser/analyze.h>
 }
 
 namespace nyala {
 namespace {
-
-post_parse_analyze_hook_type previous_analyze_hook = nullptr;
-object_access_hook_type previous_object_access_hook = nullptr;
 
 /// Wraps each whole-row variable that the conversion would expand in a cast to its own type, which
 /// the planner removes. Returns true if there was one.
@@ -61,13 +52,13 @@ bool is_sql_function(const ParseState* state) {
   return state->p_paramref_hook == function_state.p_paramref_hook;
 }
 
-void handle_analyzed_query(ParseState* state, Query* query, JumbleState* jumble_state) {
-  if (previous_analyze_hook != nullptr) previous_analyze_hook(state, query, jumble_state);
+}  // namespace
+
+void wrap_sql_function_results(const ParseState* state, Query* query) {
   if (is_sql_function(state)) wrap_result_variables(reinterpret_cast<Node*>(query));
 }
 
-/// A body with BEGIN ATOMIC is stored as a tree, and its analysis calls no hook.
-void rewrite_stored_body(Oid function_id) {
+void wrap_stored_function_results(Oid function_id) {
   CommandCounterIncrement();
   const HeapTuple tuple = SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(function_id));
   int attribute_number = Anum_pg_proc_prosqlbody;
@@ -82,21 +73,6 @@ void rewrite_stored_body(Oid function_id) {
                      heap_modify_tuple_by_cols(tuple, RelationGetDescr(catalog), 1,
                                                &attribute_number, &stored_body, &is_null));
   table_close(catalog, RowExclusiveLock);
-}
-
-void handle_object_access(ObjectAccessType access, Oid class_id, Oid object_id, int column_number,
-                          void* argument) {
-  if (previous_object_access_hook != nullptr) {
-    previous_object_access_hook(access, class_id, object_id, column_number, argument);
-  }
-  if (access == OAT_POST_CREATE && class_id == ProcedureRelationId) rewrite_stored_body(object_id);
-}
-
-}  // namespace
-
-void install_sql_function_hooks() {
-  previous_analyze_hook = std::exchange(post_parse_analyze_hook, handle_analyzed_query);
-  previous_object_access_hook = std::exchange(object_access_hook, handle_object_access);
 }
 
 }  // namespace nyala

@@ -4,7 +4,6 @@
 #include <absl/strings/str_split.h>
 
 #include <optional>
-#include <utility>
 #include <vector>
 
 #include "gateway/postgres/error_bridge.h"
@@ -12,7 +11,6 @@
 #include "gateway/transaction/snapshot.h"
 
 extern "C" {
-#include <tcop/utility.h>
 #include <utils/fmgrprotos.h>
 #include <utils/snapmgr.h>
 }
@@ -29,8 +27,6 @@ UPDATE pg_proc SET prosupport = 'nyala.replace_function_call'::regproc
 
 /// The characters that "-<gateway ID>-<timestamp>" adds to PostgreSQL's identifier.
 constexpr size_t kSuffixLength = 34;
-
-ProcessUtility_hook_type next_utility_hook = nullptr;
 
 struct ExportedSnapshot {
   uint64_t gateway_id = 0;
@@ -88,24 +84,15 @@ const char* find_imported_identifier(Node* statement) {
   return strVal(&linitial_node(A_Const, assignment->args)->val);
 }
 
-void process_utility(PlannedStmt* planned, const char* query_string, bool is_read_only_tree,
-                     ProcessUtilityContext context, ParamListInfo parameters,
-                     QueryEnvironment* environment, DestReceiver* destination,
-                     QueryCompletion* completion) {
-  if (const char* identifier = find_imported_identifier(planned->utilityStmt)) {
-    return set_transaction_snapshot(identifier, context == PROCESS_UTILITY_TOPLEVEL);
-  }
-  const bool is_lock = IsA(planned->utilityStmt, LockStmt);
-  next_utility_hook(planned, query_string, is_read_only_tree, context, parameters, environment,
-                    destination, completion);
-  if (is_lock) cpp_call(lease_locked_tables);
-}
-
 }  // namespace
 
-void install_snapshot_statements() {
-  next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
-  if (next_utility_hook == nullptr) next_utility_hook = standard_ProcessUtility;
+void run_snapshot_statement(const UtilityCall& call, NextStep<UtilityCall> run_next) {
+  if (const char* identifier = find_imported_identifier(call.get_statement())) {
+    return set_transaction_snapshot(identifier, call.context == PROCESS_UTILITY_TOPLEVEL);
+  }
+  const bool is_lock = IsA(call.get_statement(), LockStmt);
+  run_next(call);
+  if (is_lock) cpp_call(lease_locked_tables);
 }
 
 std::string make_snapshot_bootstrap_sql(const std::string& quoted_library_path) {

@@ -6,10 +6,12 @@
 
 #include <string>
 
+#include "gateway/postgres/hook_calls.h"
+
 namespace nyala {
 
-/// Installs the utility hook. Requires PostgreSQL mode.
-void install_snapshot_statements();
+/// The hook step for the two statements. It passes any other on. Requires PostgreSQL mode.
+void run_snapshot_statement(const UtilityCall& call, NextStep<UtilityCall> run_next);
 
 /// Returns the statements that make the planner replace pg_export_snapshot. They must run after
 /// those of make_sequence_bootstrap_sql, which define the planner support function.

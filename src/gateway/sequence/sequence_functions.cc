@@ -173,7 +173,10 @@ Node* replace_identity_defaults(Node* expression, void* unused_context) {
                                -1, COERCION_ASSIGNMENT, COERCE_IMPLICIT_CAST, -1);
 }
 
-void discard_sequence_state() {
+void discard_sequence_state(const UtilityCall& call) {
+  if (!IsA(call.get_statement(), DiscardStmt)) return;
+  const DiscardMode target = castNode(DiscardStmt, call.get_statement())->target;
+  if (target != DISCARD_ALL && target != DISCARD_SEQUENCES) return;
   current_values.clear();
   last_sequence_id = InvalidOid;
 }

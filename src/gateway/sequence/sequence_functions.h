@@ -5,7 +5,7 @@
 
 #include <string>
 
-#include "gateway/postgres.h"
+#include "gateway/postgres/hook_calls.h"
 
 namespace nyala {
 
@@ -16,8 +16,8 @@ std::string make_sequence_bootstrap_sql(const std::string& quoted_library_path);
 /// subqueries, which have no defaults. Requires PostgreSQL mode.
 Node* replace_identity_defaults(Node* expression, void* unused_context = nullptr);
 
-/// Forgets the session's currval and lastval, for DISCARD. Raises no error.
-void discard_sequence_state();
+/// The hook step that clears the session's currval and lastval for DISCARD. Raises no error.
+void discard_sequence_state(const UtilityCall& call);
 
 /// These let a repeated statement begin with the currval and lastval of its first attempt. The
 /// second returns false if it has read those of a temporary sequence, and changed them afterwards.

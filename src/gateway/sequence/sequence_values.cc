@@ -171,21 +171,8 @@ SequenceState make_state(const SequenceLabel& label, const pb::SequenceValue& re
   return {label.first_value, label.is_first_value_used};
 }
 
-void invalidate_label(Datum, Oid relation_id) {
-  ++invalidation_count;
-  if (OidIsValid(relation_id)) {
-    cached_labels.erase(relation_id);
-  } else {
-    cached_labels.clear();
-  }
-}
-
 /// No lock keeps the replay of a setval from changing the label.
 SequenceLabel read_latest_label(Relation sequence) {
-  [[maybe_unused]] static const bool is_registered = pg_call([] {
-    CacheRegisterRelcacheCallback(invalidate_label, 0);
-    return true;
-  });
   pg_call([] { AcceptInvalidationMessages(); });
   if (const auto entry = cached_labels.find(sequence->rd_id); entry != cached_labels.end()) {
     return entry->second;
@@ -469,6 +456,15 @@ void restore_temporary_sequence(Oid sequence_id, const TemporarySequenceState& s
                         Int64GetDatum(saved.state.last_value), BoolGetDatum(saved.state.is_called));
     SetUserIdAndSecContext(user_id, security_context);
   });
+}
+
+void invalidate_sequence_label(Oid relation_id) {
+  ++invalidation_count;
+  if (OidIsValid(relation_id)) {
+    cached_labels.erase(relation_id);
+  } else {
+    cached_labels.clear();
+  }
 }
 
 }  // namespace nyala

@@ -60,4 +60,7 @@ struct TemporarySequenceState {
 TemporarySequenceState read_temporary_sequence(Oid sequence_id);
 void restore_temporary_sequence(Oid sequence_id, const TemporarySequenceState& saved);
 
+/// The hook step for an invalidation. InvalidOid stands for all relations. Raises no error.
+void invalidate_sequence_label(Oid relation_id);
+
 }  // namespace nyala

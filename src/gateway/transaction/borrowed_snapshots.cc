@@ -29,12 +29,6 @@ void release_snapshots(bool includes_used) {
 
 }  // namespace
 
-void install_borrowed_snapshot_callback() {
-  RegisterXactCallback(
-      [](XactEvent, void*) { cpp_call([] { release_snapshots(/*includes_used=*/true); }); },
-      nullptr);
-}
-
 std::shared_ptr<SharedSnapshot> find_borrowed_snapshot(const SnapshotData* postgres_snapshot) {
   const auto entry = snapshots.find(postgres_snapshot);
   return entry != snapshots.end() ? entry->second : nullptr;
@@ -50,5 +44,7 @@ void add_borrowed_snapshot(SnapshotData* postgres_snapshot,
 }
 
 void release_unused_snapshots() { release_snapshots(/*includes_used=*/false); }
+
+void release_borrowed_snapshots() { release_snapshots(/*includes_used=*/true); }
 
 }  // namespace nyala

@@ -10,14 +10,13 @@ namespace nyala {
 
 struct SharedSnapshot;
 
-/// Requires PostgreSQL mode.
-void install_borrowed_snapshot_callback();
-
 /// Returns null if `postgres_snapshot` has not been added.
 std::shared_ptr<SharedSnapshot> find_borrowed_snapshot(const SnapshotData* postgres_snapshot);
 /// Keeps `shared` while PostgreSQL uses `postgres_snapshot`, which must be active or registered.
 void add_borrowed_snapshot(SnapshotData* postgres_snapshot, std::shared_ptr<SharedSnapshot> shared);
 /// Releases those that PostgreSQL no longer uses, and with them their leases.
 void release_unused_snapshots();
+/// Releases all. Call it when the transaction ends.
+void release_borrowed_snapshots();
 
 }  // namespace nyala

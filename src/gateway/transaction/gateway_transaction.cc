@@ -24,21 +24,6 @@ namespace {
 
 GatewayTransaction* backend_transaction = nullptr;
 
-void handle_transaction_event(XactEvent event, void*) {
-  if (event == XACT_EVENT_PRE_COMMIT) {
-    cpp_call([] { get_transaction().commit_transaction(); });
-  } else if (event == XACT_EVENT_PRE_PREPARE) {
-    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-            errmsg("PREPARE TRANSACTION is not supported"));
-  } else if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT) {
-    get_transaction().end_transaction(event == XACT_EVENT_COMMIT);
-  }
-}
-
-void handle_subtransaction_event(SubXactEvent event, SubTransactionId id, SubTransactionId, void*) {
-  if (event == SUBXACT_EVENT_ABORT_SUB) get_transaction().discard_subtransaction(id);
-}
-
 }  // namespace
 
 void GatewayTransaction::report_table_use(Relation relation, CommandId command_id) {
@@ -246,10 +231,8 @@ void GatewayTransaction::end_transaction(bool is_committed) {
   }
 }
 
-void install_transaction_callbacks(PendingDdl& ddl) {
+void create_gateway_transaction(PendingDdl& ddl) {
   backend_transaction = new GatewayTransaction(ddl);
-  RegisterXactCallback(handle_transaction_event, nullptr);
-  RegisterSubXactCallback(handle_subtransaction_event, nullptr);
 }
 
 GatewayTransaction& get_transaction() { return *backend_transaction; }

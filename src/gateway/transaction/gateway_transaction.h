@@ -138,8 +138,8 @@ class GatewayTransaction {
   bool is_guard_extended_ = false;
 };
 
-/// Creates the backend's GatewayTransaction and registers its callbacks. `ddl` must outlive them.
-void install_transaction_callbacks(PendingDdl& ddl);
+/// Creates the backend's GatewayTransaction. `ddl` must outlive it.
+void create_gateway_transaction(PendingDdl& ddl);
 
 GatewayTransaction& get_transaction();
 

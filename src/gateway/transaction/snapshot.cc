@@ -85,12 +85,6 @@ Timestamp requested_timestamp;
 char* last_timestamp_setting = nullptr;
 Timestamp last_timestamp;
 
-ExecutorStart_hook_type previous_start_hook = nullptr;
-ExecutorRun_hook_type previous_run_hook = nullptr;
-ExecutorFinish_hook_type previous_finish_hook = nullptr;
-needs_fmgr_hook_type previous_function_filter = nullptr;
-fmgr_hook_type previous_function_hook = nullptr;
-
 TransactionSnapshots& get_snapshots() { return get_transaction().get_snapshots(); }
 
 /// Tables without ranges give no timestamp, but nyala.snapshot_timestamp takes 0 as the latest.
@@ -241,30 +235,6 @@ bool is_opening_cursor() {
          ActivePortal->visible && ActivePortal->name[0] != '\0';
 }
 
-void start_executor(QueryDesc* query, int flags) {
-  // The function hook would prevent inlining, so it is unknown whether a SQL function is STABLE.
-  const CommandDest destination = query->dest != nullptr ? query->dest->mydest : DestNone;
-  if ((destination == DestSQLFunction || (destination == DestSPI && borrows_spi_snapshots)) &&
-      !IsolationUsesXactSnapshot() &&
-      !std::ranges::contains(scopes, query->snapshot, &SnapshotScope::postgres_snapshot)) {
-    cpp_call([&] { borrow_snapshot(query->snapshot); });
-  }
-  (previous_start_hook != nullptr ? previous_start_hook : standard_ExecutorStart)(query, flags);
-  if (IsolationUsesXactSnapshot() && IsTransactionBlock() && !requested_timestamp) {
-    cpp_call([&] {
-      if (StatementState* statement = find_statement(query->estate)) {
-        take_statement_snapshot(*statement);
-      }
-      get_transaction_snapshot();
-      lease_relations(query->plannedstmt->relationOids);
-    });
-  }
-  if (!is_opening_cursor()) return;
-  if (find_statement(query->estate) != nullptr || can_run_nested_statements(query->estate)) {
-    cpp_call([&] { take_statement_snapshot(get_statement(query->estate)); });
-  }
-}
-
 void run_in_scope(EState* statement, bool is_incremental, absl::FunctionRef<void()> function) {
   cpp_call([&] {
     scopes.push_back({.postgres_snapshot = statement->es_snapshot,
@@ -281,40 +251,6 @@ void run_in_scope(EState* statement, bool is_incremental, absl::FunctionRef<void
   }
   PG_END_TRY();
   cpp_call(release_unused_snapshots);
-}
-
-void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_count) {
-  run_in_scope(query->estate, row_count != 0, [&] {
-    (previous_run_hook != nullptr ? previous_run_hook : standard_ExecutorRun)(query, direction,
-                                                                              row_count);
-  });
-}
-
-void finish_executor(QueryDesc* query) {
-  run_in_scope(query->estate, false, [&] {
-    (previous_finish_hook != nullptr ? previous_finish_hook : standard_ExecutorFinish)(query);
-  });
-}
-
-/// PL/pgSQL calls functions from simple expressions, outside any statement. The statements of a
-/// STABLE function must share a snapshot there too.
-bool needs_function_hook(Oid function_id) {
-  if (previous_function_filter != nullptr && previous_function_filter(function_id)) return true;
-  const HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_id));
-  if (!HeapTupleIsValid(tuple)) return false;
-  const auto* function = reinterpret_cast<Form_pg_proc>(GETSTRUCT(tuple));
-  const bool is_stable_procedural =
-      function->provolatile == PROVOLATILE_STABLE && function->prolang >= FirstGenbkiObjectId;
-  ReleaseSysCache(tuple);
-  return is_stable_procedural;
-}
-
-void handle_function_event(FmgrHookEventType event, FmgrInfo* function, Datum* state) {
-  if (previous_function_hook != nullptr) previous_function_hook(event, function, state);
-  if (event != FHET_START) return scopes.pop_back();
-  // The hook also runs for volatile functions with SECURITY DEFINER or SET, which match no scope.
-  const SnapshotData* snapshot = ActiveSnapshotSet() ? GetActiveSnapshot() : nullptr;
-  cpp_call([&] { scopes.push_back({.postgres_snapshot = snapshot}); });
 }
 
 std::optional<Timestamp> parse_timestamp(std::string_view text) {
@@ -340,7 +276,7 @@ const char* show_last_timestamp() { return psprintf(UINT64_FORMAT, last_timestam
 
 }  // namespace
 
-void install_snapshot_hooks() {
+void define_snapshot_settings() {
   DefineCustomStringVariable(kTimestampSetting,
                              "The timestamp at which queries read, or 0 for the latest.", nullptr,
                              &requested_timestamp_setting, "0", PGC_USERSET, GUC_EXPLAIN,
@@ -349,13 +285,54 @@ void install_snapshot_hooks() {
       "nyala.last_snapshot_timestamp", "The timestamp at which the session last read.", nullptr,
       &last_timestamp_setting, "0", PGC_INTERNAL, GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, nullptr,
       nullptr, show_last_timestamp);
-  previous_start_hook = std::exchange(ExecutorStart_hook, start_executor);
-  previous_run_hook = std::exchange(ExecutorRun_hook, run_executor);
-  previous_finish_hook = std::exchange(ExecutorFinish_hook, finish_executor);
-  install_borrowed_snapshot_callback();
-  previous_function_filter = std::exchange(needs_fmgr_hook, needs_function_hook);
-  previous_function_hook = std::exchange(fmgr_hook, handle_function_event);
 }
+
+void prepare_query_snapshot(const ExecutorStartCall& call, NextStep<ExecutorStartCall> run_next) {
+  const QueryDesc* query = call.query;
+  // The function hook would prevent inlining, so it is unknown whether a SQL function is STABLE.
+  const CommandDest destination = query->dest != nullptr ? query->dest->mydest : DestNone;
+  if ((destination == DestSQLFunction || (destination == DestSPI && borrows_spi_snapshots)) &&
+      !IsolationUsesXactSnapshot() &&
+      !std::ranges::contains(scopes, query->snapshot, &SnapshotScope::postgres_snapshot)) {
+    cpp_call([&] { borrow_snapshot(query->snapshot); });
+  }
+  run_next(call);
+  if (IsolationUsesXactSnapshot() && IsTransactionBlock() && !requested_timestamp) {
+    cpp_call([&] {
+      if (StatementState* statement = find_statement(query->estate)) {
+        take_statement_snapshot(*statement);
+      }
+      get_transaction_snapshot();
+      lease_relations(query->plannedstmt->relationOids);
+    });
+  }
+  if (!is_opening_cursor()) return;
+  if (find_statement(query->estate) != nullptr || can_run_nested_statements(query->estate)) {
+    cpp_call([&] { take_statement_snapshot(get_statement(query->estate)); });
+  }
+}
+
+void run_in_snapshot_scope(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next) {
+  run_in_scope(call.query->estate, call.row_limit != 0, [&] { run_next(call); });
+}
+
+bool needs_function_scope(Oid function_id) {
+  const HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_id));
+  if (!HeapTupleIsValid(tuple)) return false;
+  const auto* function = reinterpret_cast<Form_pg_proc>(GETSTRUCT(tuple));
+  const bool is_stable_procedural =
+      function->provolatile == PROVOLATILE_STABLE && function->prolang >= FirstGenbkiObjectId;
+  ReleaseSysCache(tuple);
+  return is_stable_procedural;
+}
+
+// The hook also runs for volatile functions with SECURITY DEFINER or SET, which match no scope.
+void enter_function_scope() {
+  const SnapshotData* snapshot = ActiveSnapshotSet() ? GetActiveSnapshot() : nullptr;
+  cpp_call([&] { scopes.push_back({.postgres_snapshot = snapshot}); });
+}
+
+void leave_function_scope() { scopes.pop_back(); }
 
 bool has_requested_timestamp() { return static_cast<bool>(requested_timestamp); }
 

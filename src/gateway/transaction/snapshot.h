@@ -7,19 +7,28 @@
 //
 // A snapshot is leased only for the tables that have been used or locked under it.
 //
-// A statement is identified by its EState. All functions but the first require C++ mode.
+// A statement is identified by its EState. Requires C++ mode unless stated.
 #pragma once
 
 #include <optional>
 #include <string>
 
 #include "client/scan.h"
-#include "gateway/postgres.h"
+#include "gateway/postgres/hook_calls.h"
 
 namespace nyala {
 
-/// Defines the snapshot settings and installs the executor hooks.
-void install_snapshot_hooks();
+/// Requires PostgreSQL mode.
+void define_snapshot_settings();
+
+/// Hook steps, which require PostgreSQL mode.
+void prepare_query_snapshot(const ExecutorStartCall& call, NextStep<ExecutorStartCall> run_next);
+void run_in_snapshot_scope(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next);
+/// PL/pgSQL calls functions from simple expressions, outside any statement. The statements of a
+/// STABLE function must share a snapshot there too.
+bool needs_function_scope(Oid function_id);
+void enter_function_scope();
+void leave_function_scope();
 
 /// True if nyala.snapshot_timestamp is set.
 bool has_requested_timestamp();

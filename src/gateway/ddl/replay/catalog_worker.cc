@@ -31,7 +31,6 @@
 extern "C" {
 #include <catalog/pg_database_d.h>
 #include <commands/defrem.h>
-#include <libpq/auth.h>
 #include <postmaster/bgworker.h>
 #include <storage/ipc.h>
 #include <storage/pmsignal.h>
@@ -74,7 +73,6 @@ UPDATE pg_database SET datallowconn = true, datname = '{1}' WHERE datname = 'pos
 
 bool is_worker_process = false;
 bool is_bootstrap_running = false;
-ClientAuthentication_hook_type previous_authentication_hook = nullptr;
 
 std::string get_library_path() { return fmt::format("{}/{}", DataDir, gateway_files::kExtension); }
 
@@ -242,19 +240,17 @@ void leave_cluster(int, Datum) {
   }
 }
 
-void check_gateway_ready(Port* port, int status) {
-  if (previous_authentication_hook != nullptr) previous_authentication_hook(port, status);
+}  // namespace
+
+void check_gateway_ready() {
   if (!is_gateway_ready()) {
     ereport(FATAL, errcode(ERRCODE_CANNOT_CONNECT_NOW),
             errmsg("the gateway is applying the cluster's DDL log"));
   }
 }
 
-}  // namespace
-
 void register_catalog_worker() {
   register_background_worker("nyala catalog worker", "nyala_run_catalog_worker", 1);
-  previous_authentication_hook = std::exchange(ClientAuthentication_hook, check_gateway_ready);
 }
 
 void stop_gateway(const char* reason) {

@@ -9,6 +9,8 @@ void register_catalog_worker();
 
 /// True once the gateway has admitted clients.
 bool is_gateway_ready();
+/// The hook step that ends a new session before that. Requires PostgreSQL mode.
+void check_gateway_ready();
 bool is_catalog_worker();
 /// True while the worker creates the extension's own objects, which are not in the DDL log.
 bool is_bootstrapping();

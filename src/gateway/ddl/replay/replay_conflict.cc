@@ -1,18 +1,13 @@
 #include "gateway/ddl/replay/replay_conflict.h"
 
-#include <absl/functional/function_ref.h>
-
 #include <csignal>
-#include <utility>
 
 #include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
-#include <libpq/auth.h>
 #include <storage/latch.h>
 #include <storage/proc.h>
 #include <tcop/tcopprot.h>
-#include <tcop/utility.h>
 }
 
 namespace nyala {
@@ -24,10 +19,6 @@ constexpr int kConflictSignal = SIGUSR2;
 volatile sig_atomic_t is_statement_running = false;
 /// The running statement was cancelled by a conflict.
 volatile sig_atomic_t has_conflict = false;
-
-ClientAuthentication_hook_type previous_authentication_hook = nullptr;
-ExecutorRun_hook_type next_run_hook = nullptr;
-ProcessUtility_hook_type next_utility_hook = nullptr;
 
 // A cancellation also interrupts a wait for the cluster, and keeps the session in a subtransaction.
 // Where no hook could change its SQLSTATE, the conflict of a hot standby serves instead.
@@ -49,15 +40,16 @@ void handle_conflict_signal(int, siginfo_t* information, void*) {
   errno = saved_errno;
 }
 
-void install_signal_handler(Port* port, int status) {
-  if (previous_authentication_hook != nullptr) previous_authentication_hook(port, status);
+}  // namespace
+
+void accept_replay_conflicts() {
   struct sigaction action{};
   action.sa_sigaction = handle_conflict_signal;
   action.sa_flags = SA_SIGINFO | SA_RESTART;
   sigaction(kConflictSignal, &action, nullptr);
 }
 
-void run_with_conflict_errors(absl::FunctionRef<void()> run_statement) {
+void convert_replay_conflict(absl::FunctionRef<void()> run_statement) {
   if (is_statement_running) return run_statement();
   const MemoryContext caller_memory = CurrentMemoryContext;
   has_conflict = false;
@@ -81,30 +73,6 @@ void run_with_conflict_errors(absl::FunctionRef<void()> run_statement) {
             errhint("Retry the transaction."));
   }
   PG_END_TRY();
-}
-
-void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_count) {
-  run_with_conflict_errors([&] { next_run_hook(query, direction, row_count); });
-}
-
-void process_utility(PlannedStmt* planned, const char* query_string, bool is_read_only_tree,
-                     ProcessUtilityContext context, ParamListInfo parameters,
-                     QueryEnvironment* environment, DestReceiver* destination,
-                     QueryCompletion* completion) {
-  run_with_conflict_errors([&] {
-    next_utility_hook(planned, query_string, is_read_only_tree, context, parameters, environment,
-                      destination, completion);
-  });
-}
-
-}  // namespace
-
-void install_replay_conflict_hooks() {
-  previous_authentication_hook = std::exchange(ClientAuthentication_hook, install_signal_handler);
-  next_run_hook = std::exchange(ExecutorRun_hook, run_executor);
-  if (next_run_hook == nullptr) next_run_hook = standard_ExecutorRun;
-  next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
-  if (next_utility_hook == nullptr) next_utility_hook = standard_ProcessUtility;
 }
 
 void send_replay_conflict(int pid, LocalTransactionId transaction_id) {

@@ -1,20 +1,13 @@
 // All functions of this file require PostgreSQL mode.
 #include "gateway/ddl/statement/range_parameters.h"
 
-#include <utility>
-
-#include "gateway/postgres.h"
-
 extern "C" {
 #include <catalog/namespace.h>
-#include <parser/analyze.h>
 #include <parser/parse_coerce.h>
 }
 
 namespace nyala {
 namespace {
-
-post_parse_analyze_hook_type previous_analyze_hook = nullptr;
 
 bool assign_parameter_types(Node* node, void* parse_state) {
   if (node == nullptr) return false;
@@ -39,17 +32,12 @@ bool assign_parameter_types(Node* node, void* parse_state) {
   return expression_tree_walker(node, assign_parameter_types, parse_state);
 }
 
-void handle_analyzed_query(ParseState* parse_state, Query* query, JumbleState* jumble_state) {
+}  // namespace
+
+void assign_range_parameter_types(ParseState* parse_state, Query* query) {
   // Only a statement whose parameter types can be inferred has this hook.
   if (parse_state->p_coerce_param_hook != nullptr)
     assign_parameter_types(reinterpret_cast<Node*>(query), parse_state);
-  if (previous_analyze_hook != nullptr) previous_analyze_hook(parse_state, query, jumble_state);
-}
-
-}  // namespace
-
-void install_range_parameter_hook() {
-  previous_analyze_hook = std::exchange(post_parse_analyze_hook, handle_analyzed_query);
 }
 
 }  // namespace nyala

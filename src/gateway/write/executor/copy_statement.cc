@@ -14,7 +14,6 @@ extern "C" {
 #include <parser/parse_collate.h>
 #include <parser/parse_expr.h>
 #include <parser/parse_relation.h>
-#include <tcop/utility.h>
 #include <utils/acl.h>
 #include <utils/rls.h>
 }
@@ -175,21 +174,24 @@ uint64_t copy_into_table(const CopyStmt* statement, Relation relation, const cha
 
 }  // namespace
 
-bool run_copy_statement(CopyStmt* statement, const char* query_string,
-                        QueryCompletion* completion) {
-  if (statement->relation == nullptr) return false;
+void run_copy_statement(const UtilityCall& call, NextStep<UtilityCall> run_next) {
+  if (!IsA(call.get_statement(), CopyStmt)) return run_next(call);
+  const UtilityCall copy =
+      call.replace_statement(castNode(PlannedStmt, copyObjectImpl(call.planned)));
+  CopyStmt* const statement = castNode(CopyStmt, copy.get_statement());
+  if (statement->relation == nullptr) return run_next(copy);
   const Relation relation =
       table_openrv(statement->relation, statement->is_from ? RowExclusiveLock : AccessShareLock);
   const bool is_nyala_table = is_nyala_relation(relation);
   if (is_nyala_table && statement->is_from) {
-    const uint64_t row_count = copy_into_table(statement, relation, query_string);
-    if (completion != nullptr) SetQueryCompletion(completion, CMDTAG_COPY, row_count);
+    const uint64_t row_count = copy_into_table(statement, relation, call.query_string);
+    if (call.completion != nullptr) SetQueryCompletion(call.completion, CMDTAG_COPY, row_count);
     CommandCounterIncrement();
   } else if (is_nyala_table) {
     convert_to_query(statement, relation);
   }
   table_close(relation, NoLock);
-  return is_nyala_table && statement->is_from;
+  if (!is_nyala_table || !statement->is_from) run_next(copy);
 }
 
 }  // namespace nyala

@@ -1,16 +1,12 @@
 // COPY to and from Nyala tables.
 #pragma once
 
-#include "gateway/postgres.h"
-
-extern "C" {
-#include <tcop/cmdtag.h>
-}
+#include "gateway/postgres/hook_calls.h"
 
 namespace nyala {
 
-/// Runs COPY FROM into a Nyala table and returns true. Otherwise returns false, after turning COPY
-/// of a Nyala table into COPY of a query. Requires PostgreSQL mode.
-bool run_copy_statement(CopyStmt* statement, const char* query_string, QueryCompletion* completion);
+/// The hook step that runs COPY FROM into a Nyala table. It passes any other statement on, after
+/// turning COPY of a Nyala table into COPY of a query. Requires PostgreSQL mode.
+void run_copy_statement(const UtilityCall& call, NextStep<UtilityCall> run_next);
 
 }  // namespace nyala

@@ -26,7 +26,6 @@ extern "C" {
 #include <executor/tstoreReceiver.h>
 #include <tcop/pquery.h>
 #include <tcop/tcopprot.h>
-#include <tcop/utility.h>
 #include <utils/snapmgr.h>
 }
 
@@ -43,8 +42,6 @@ constexpr int kMaxFailedAttemptCount = 4;
 /// Identifies the mark of mark_side_effects among the dependencies of a plan.
 constexpr int kSideEffectsCacheId = -1;
 
-ExecutorRun_hook_type next_run_hook = nullptr;
-ProcessUtility_hook_type next_utility_hook = nullptr;
 /// PostgreSQL evaluates such a cursor during its own commit, where it can fail or write.
 bool has_declared_holdable_cursor = false;
 /// Of the current statement: the attempts that have raised an error.
@@ -135,11 +132,11 @@ void replace_stale_plan(QueryDesc* query) {
   }
 }
 
-void run_single_write(QueryDesc* query) {
+void run_single_write(QueryDesc* query, NextStep<ExecutorRunCall> run_next) {
   bool is_first_attempt = true;
   retry_conflicts(query, [&] {
     if (std::exchange(is_first_attempt, false)) {
-      next_run_hook(query, ForwardScanDirection, 0);
+      run_next({query, ForwardScanDirection, 0});
     } else {
       query->estate->es_processed = run_plan_again(query, query->dest, 0);
     }
@@ -257,19 +254,6 @@ void run_plan_with_side_effects(QueryDesc* query, uint64 row_limit) {
   tuplestore_end(results);
 }
 
-void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
-  intercept_replies();
-  const PlannedStmt* planned = query->plannedstmt;
-  // ExecutorFinish would run the writes in WITH a second time.
-  if (!(has_side_effects(planned) || is_write_node(planned->planTree)) ||
-      planned->hasModifyingCTE || ActivePortal == nullptr || !ActivePortal->atStart ||
-      !is_autocommit_statement(planned)) {
-    return next_run_hook(query, direction, row_limit);
-  }
-  has_side_effects(planned) ? run_plan_with_side_effects(query, row_limit)
-                            : run_single_write(query);
-}
-
 /// Ends the transaction and starts another. Returns false after a conflict.
 bool commit_as_procedure() {
   const MemoryContext caller_memory = CurrentMemoryContext;
@@ -323,43 +307,49 @@ bool is_copy_of_write(const PlannedStmt* planned, const char* query_string) {
       pg_analyze_and_rewrite_fixedparams(query, query_string, nullptr, 0, nullptr));
 }
 
-void process_utility(PlannedStmt* planned, const char* query_string, bool is_read_only_tree,
-                     ProcessUtilityContext context, ParamListInfo parameters,
-                     QueryEnvironment* environment, DestReceiver* destination,
-                     QueryCompletion* completion) {
-  const auto run_statement = [&](bool is_read_only) {
-    next_utility_hook(planned, query_string, is_read_only, context, parameters, environment,
-                      destination, completion);
-  };
-  intercept_replies();
-  Node* statement = planned->utilityStmt;
-  report_utility_statement(statement);
+}  // namespace
+
+void retry_autocommit_query(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next) {
+  const PlannedStmt* planned = call.query->plannedstmt;
+  // ExecutorFinish would run the writes in WITH a second time.
+  if (!(has_side_effects(planned) || is_write_node(planned->planTree)) ||
+      planned->hasModifyingCTE || ActivePortal == nullptr || !ActivePortal->atStart ||
+      !is_autocommit_statement(planned)) {
+    return run_next(call);
+  }
+  has_side_effects(planned) ? run_plan_with_side_effects(call.query, call.row_limit)
+                            : run_single_write(call.query, run_next);
+}
+
+void retry_autocommit_utility(const UtilityCall& call, NextStep<UtilityCall> run_next) {
+  UtilityCall attempt = call;
+  attempt.is_read_only_tree = true;
+  Node* statement = call.get_statement();
   has_declared_holdable_cursor |=
       IsA(statement, DeclareCursorStmt) &&
       (castNode(DeclareCursorStmt, statement)->options & CURSOR_OPT_HOLD) != 0;
-  if (context == PROCESS_UTILITY_TOPLEVEL && is_copy_of_write(planned, query_string) &&
-      is_autocommit_statement(planned)) {
+  if (call.context != PROCESS_UTILITY_TOPLEVEL) return run_next(call);
+  if (is_copy_of_write(call.planned, call.query_string) && is_autocommit_statement(call.planned)) {
     const auto run_copy = [&] {
       has_declared_holdable_cursor = false;
-      return run_until_conflict([&] { run_statement(true); }) && commit_function_writes(nullptr);
+      return run_until_conflict([&] { run_next(attempt); }) && commit_function_writes(nullptr);
     };
     return retry_conflicts(
         nullptr, [&] { return hold_copy_output([&] { return run_in_subtransaction(run_copy); }); });
   }
-  if (context != PROCESS_UTILITY_TOPLEVEL || !(can_run_plans(statement) || is_ddl(statement)) ||
-      !is_autocommit_statement(planned)) {
-    return run_statement(is_read_only_tree);
+  if (!(can_run_plans(statement) || is_ddl(statement)) || !is_autocommit_statement(call.planned)) {
+    return run_next(call);
   }
   // A rollback releases the portal's cached plan.
-  planned = copyObject(planned);
+  attempt.planned = castNode(PlannedStmt, copyObjectImpl(call.planned));
   // The results outlive the snapshot under which values that are stored out of line can be read.
-  if (destination->mydest == DestTuplestore) {
-    SetTuplestoreDestReceiverParams(destination, ActivePortal->holdStore, ActivePortal->holdContext,
-                                    true, nullptr, nullptr);
+  if (call.destination->mydest == DestTuplestore) {
+    SetTuplestoreDestReceiverParams(call.destination, ActivePortal->holdStore,
+                                    ActivePortal->holdContext, true, nullptr, nullptr);
   }
   retry_conflicts(nullptr, [&] {
     EnsurePortalSnapshotExists();
-    if (run_until_conflict([&] { run_statement(true); })) {
+    if (run_until_conflict([&] { run_next(attempt); })) {
       // A procedure that has ended a transaction cannot be repeated.
       if (!get_transaction().is_retriable() || !get_transaction().has_changes()) return true;
       check_output_conversion(ActivePortal, ActivePortal->holdStore);
@@ -371,18 +361,6 @@ void process_utility(PlannedStmt* planned, const char* query_string, bool is_rea
     if (ActivePortal->holdStore != nullptr) tuplestore_clear(ActivePortal->holdStore);
     return false;
   });
-}
-
-}  // namespace
-
-void install_autocommit_hooks() {
-  install_reply_callbacks();
-  install_session_lock_hook();
-  install_conflict_error_hooks();
-  next_run_hook = std::exchange(ExecutorRun_hook, run_executor);
-  if (next_run_hook == nullptr) next_run_hook = standard_ExecutorRun;
-  next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
-  if (next_utility_hook == nullptr) next_utility_hook = standard_ProcessUtility;
 }
 
 // A PlannedStmt has no field for extensions. No invalidation matches this dependency.

@@ -8,12 +8,13 @@
 //   - DO, CALL, EXECUTE and EXPLAIN end their transaction as a procedure does.
 #pragma once
 
-#include "gateway/postgres.h"
+#include "gateway/postgres/hook_calls.h"
 
 namespace nyala {
 
-/// Call it last, so that the other executor and utility hooks run for each attempt.
-void install_autocommit_hooks();
+/// The hook steps. They pass any other statement on.
+void retry_autocommit_query(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next);
+void retry_autocommit_utility(const UtilityCall& call, NextStep<UtilityCall> run_next);
 
 /// Records that `planned` calls a function that could write.
 void mark_side_effects(PlannedStmt* planned);

@@ -95,11 +95,6 @@ int put_message(char type, const char* data, size_t size_bytes) {
   return status == 0 && needs_flush ? pq_flush() : status;
 }
 
-void handle_transaction_event(XactEvent event, void*) {
-  if (event != XACT_EVENT_PRE_COMMIT) return;
-  is_committing_at_sync = buffered_completion_bytes != 0 && debug_query_string == nullptr;
-}
-
 /// Returns the type of the next message. The client's idle time is not the statement's.
 int peek_message_type() {
   if (pq_buffer_remaining_data() > 0 || !get_timeout_active(STATEMENT_TIMEOUT))
@@ -129,8 +124,9 @@ void send_copy_output(BufFile* output) {
 
 }  // namespace
 
-// Callbacks run in reverse order, so this one precedes that of GatewayTransaction.
-void install_reply_callbacks() { RegisterXactCallback(handle_transaction_event, nullptr); }
+void record_commit_start() {
+  is_committing_at_sync = buffered_completion_bytes != 0 && debug_query_string == nullptr;
+}
 
 void intercept_replies() {
   if (socket_methods != nullptr || MyProcPort == nullptr) return;

@@ -11,9 +11,10 @@ extern "C" {
 
 namespace nyala {
 
-/// Makes an error of the commit at a Sync message replace the completion of the last statement, if
-/// that has not been sent. Drivers expect an error to belong to a statement.
-void install_reply_callbacks();
+/// The step before a commit. It makes an error of the commit at a Sync message replace the
+/// completion of the last statement, if that has not been sent. Drivers expect an error to belong
+/// to a statement.
+void record_commit_start();
 /// Call it before a statement runs. Does nothing after the first call, or without a client.
 void intercept_replies();
 

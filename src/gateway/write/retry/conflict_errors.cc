@@ -1,7 +1,5 @@
 #include "gateway/write/retry/conflict_errors.h"
 
-#include <absl/functional/function_ref.h>
-
 #include <algorithm>
 #include <array>
 #include <utility>
@@ -10,10 +8,6 @@
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/write_errors.h"
-
-extern "C" {
-#include <tcop/utility.h>
-}
 
 namespace nyala {
 namespace {
@@ -25,8 +19,6 @@ constexpr auto kSystemClasses =
 constexpr auto kStatementClasses =
     std::to_array<std::string_view>({"0A", "25", "2D", "3F", "42", "55"});
 
-ExecutorRun_hook_type next_run_hook = nullptr;
-ProcessUtility_hook_type next_utility_hook = nullptr;
 bool is_statement_running = false;
 
 /// Requires an error that is being handled.
@@ -42,7 +34,9 @@ bool needs_conflict_prediction(uint64_t previous_read_count) {
                                       geterrcode() != ERRCODE_PROGRAM_LIMIT_EXCEEDED);
 }
 
-void run_reporting_conflict(absl::FunctionRef<void()> run_statement) {
+}  // namespace
+
+void convert_conflict_error(absl::FunctionRef<void()> run_statement) {
   if (std::exchange(is_statement_running, true)) return run_statement();
   const MemoryContext caller_memory = CurrentMemoryContext;
   const uint64_t read_count = get_transaction().get_value_read_count();
@@ -68,29 +62,6 @@ void run_reporting_conflict(absl::FunctionRef<void()> run_statement) {
   }
   PG_END_TRY();
   is_statement_running = false;
-}
-
-void run_executor(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
-  run_reporting_conflict([&] { next_run_hook(query, direction, row_limit); });
-}
-
-void process_utility(PlannedStmt* planned, const char* query_string, bool is_read_only_tree,
-                     ProcessUtilityContext context, ParamListInfo parameters,
-                     QueryEnvironment* environment, DestReceiver* destination,
-                     QueryCompletion* completion) {
-  run_reporting_conflict([&] {
-    next_utility_hook(planned, query_string, is_read_only_tree, context, parameters, environment,
-                      destination, completion);
-  });
-}
-
-}  // namespace
-
-void install_conflict_error_hooks() {
-  next_run_hook = std::exchange(ExecutorRun_hook, run_executor);
-  if (next_run_hook == nullptr) next_run_hook = standard_ExecutorRun;
-  next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
-  if (next_utility_hook == nullptr) next_utility_hook = standard_ProcessUtility;
 }
 
 ErrorData* catch_data_dependent_error(MemoryContext memory) {

@@ -4,11 +4,14 @@
 // would have kept from it, and fail because of them. Requires PostgreSQL mode.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "gateway/postgres.h"
 
 namespace nyala {
 
-void install_conflict_error_hooks();
+/// The hook step. It converts only the errors that leave the outermost statement.
+void convert_conflict_error(absl::FunctionRef<void()> run_statement);
 
 /// Requires an error that is being handled. If a conflict can cause it, this removes it from the
 /// error stack and returns a copy in `memory`. Otherwise it rethrows it.

@@ -4,10 +4,7 @@
 #include <string_view>
 #include <utility>
 
-#include "gateway/postgres.h"
-
 extern "C" {
-#include <catalog/objectaccess.h>
 #include <storage/lock.h>
 #include <utils/fmgrtab.h>
 }
@@ -21,7 +18,6 @@ struct SessionLock {
   int64 hold_count;
 };
 
-object_access_hook_type previous_object_access_hook = nullptr;
 bool is_tracking = false;
 /// Listing locks blocks all of the gateway's locking, so it waits for the first use of one.
 bool has_initial_locks = false;
@@ -64,24 +60,12 @@ bool is_advisory_lock_function(Oid function_id) {
          std::string_view(fmgr_builtins[index].funcName).contains("_advisory_");
 }
 
-// PostgreSQL reports a function when it prepares an expression, at least once per transaction.
-void handle_object_access(ObjectAccessType access, Oid class_id, Oid object_id, int column_number,
-                          void* argument) {
-  if (previous_object_access_hook != nullptr) {
-    previous_object_access_hook(access, class_id, object_id, column_number, argument);
-  }
-  if (access != OAT_FUNCTION_EXECUTE || !is_tracking || has_initial_locks ||
-      !is_advisory_lock_function(object_id)) {
-    return;
-  }
-  initial_locks = list_session_locks(TopMemoryContext);
-  has_initial_locks = true;
-}
-
 }  // namespace
 
-void install_session_lock_hook() {
-  previous_object_access_hook = std::exchange(object_access_hook, handle_object_access);
+void save_session_locks(Oid function_id) {
+  if (!is_tracking || has_initial_locks || !is_advisory_lock_function(function_id)) return;
+  initial_locks = list_session_locks(TopMemoryContext);
+  has_initial_locks = true;
 }
 
 void start_tracking_session_locks() { is_tracking = true; }

@@ -2,9 +2,13 @@
 // which no rollback undoes. Requires PostgreSQL mode.
 #pragma once
 
+#include "gateway/postgres.h"
+
 namespace nyala {
 
-void install_session_lock_hook();
+/// The hook step that lists the locks before the first use of an advisory lock function. PostgreSQL
+/// reports a function when it prepares an expression, at least once per transaction.
+void save_session_locks(Oid function_id);
 
 /// Call them before the first attempt and after the last. They raise no error.
 void start_tracking_session_locks();

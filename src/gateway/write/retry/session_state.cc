@@ -28,7 +28,8 @@ bool has_lost_prepared_statement = false;
 
 }  // namespace
 
-void report_utility_statement(Node* statement) {
+void record_session_changes(const UtilityCall& call) {
+  Node* const statement = call.get_statement();
   may_have_held_cursors |= IsA(statement, DeclareCursorStmt) &&
                            (castNode(DeclareCursorStmt, statement)->options & CURSOR_OPT_HOLD) != 0;
   if (!is_tracking) return;

@@ -3,12 +3,12 @@
 // mode.
 #pragma once
 
-#include "gateway/postgres.h"
+#include "gateway/postgres/hook_calls.h"
 
 namespace nyala {
 
-/// Call it before each utility statement, nested or not.
-void report_utility_statement(Node* statement);
+/// The hook step for each utility statement, nested or not.
+void record_session_changes(const UtilityCall& call);
 
 /// Call them before the first attempt and after the last. The second raises no error.
 void start_tracking_session_state();

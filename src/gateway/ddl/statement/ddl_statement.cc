@@ -1,4 +1,4 @@
-#include "gateway/ddl/statement/utility_hook.h"
+#include "gateway/ddl/statement/ddl_statement.h"
 
 #include <absl/strings/match.h>
 
@@ -23,24 +23,16 @@
 #include "gateway/ddl/statement/temporary_objects.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/postgres/sql_execution.h"
-#include "gateway/sequence/sequence_functions.h"
-#include "gateway/write/executor/copy_statement.h"
 
 extern "C" {
 #include <catalog/namespace.h>
-#include <catalog/objectaccess.h>
 #include <catalog/pg_am_d.h>
 #include <catalog/pg_largeobject_d.h>
 #include <storage/proc.h>
-#include <tcop/utility.h>
 }
 
 namespace nyala {
 namespace {
-
-ProcessUtility_hook_type next_utility_hook = nullptr;
-ExecutorCheckPerms_hook_type previous_permission_hook = nullptr;
-object_access_hook_type previous_object_access_hook = nullptr;
 
 /// The innermost running statement that has cluster scope, if any.
 Node* cluster_statement = nullptr;
@@ -266,48 +258,28 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   if (!has_pending_ddl()) wait_for_earlier_ddl(statement);
 }
 
-void process_utility(PlannedStmt* planned, const char* query_string, bool is_read_only_tree,
-                     ProcessUtilityContext context, ParamListInfo parameters,
-                     QueryEnvironment* environment, DestReceiver* destination,
-                     QueryCompletion* completion) {
-  const auto run_in_postgres = [&](PlannedStmt* statement) {
-    next_utility_hook(statement, query_string, is_read_only_tree, context, parameters, environment,
-                      destination, completion);
-  };
-  if (IsA(planned->utilityStmt, CopyStmt)) {
-    planned = copyObject(planned);
-    if (run_copy_statement(castNode(CopyStmt, planned->utilityStmt), query_string, completion)) {
-      return;
-    }
-  }
-  if (IsA(planned->utilityStmt, DiscardStmt)) {
-    const DiscardMode target = castNode(DiscardStmt, planned->utilityStmt)->target;
-    if (target == DISCARD_ALL || target == DISCARD_SEQUENCES) discard_sequence_state();
-  }
-  const bool is_subcommand = context == PROCESS_UTILITY_SUBCOMMAND;
+}  // namespace
+
+void run_ddl_statement(const UtilityCall& call, NextStep<UtilityCall> run_next) {
+  const bool is_subcommand = call.context == PROCESS_UTILITY_SUBCOMMAND;
   const bool has_cluster_scope = is_subcommand ? cluster_statement != nullptr : cpp_call([&] {
     return !is_bootstrapping() &&
-           classify_statement(planned->utilityStmt) == StatementScope::kCluster;
+           classify_statement(call.get_statement()) == StatementScope::kCluster;
   });
-  if (!has_cluster_scope) return run_in_postgres(planned);
+  if (!has_cluster_scope) return run_next(call);
 
-  planned = copyObject(planned);
+  PlannedStmt* const planned = castNode(PlannedStmt, copyObjectImpl(call.planned));
   cpp_call([&] {
     const auto run_planned = [&](PlannedStmt* statement) {
-      pg_call([&] { run_in_postgres(statement); });
+      pg_call([&] { run_next(call.replace_statement(statement)); });
     };
     if (is_subcommand) return run_subcommand(planned->utilityStmt, [&] { run_planned(planned); });
-    run_logged_statement(planned, query_string, run_planned);
+    run_logged_statement(planned, call.query_string, run_planned);
   });
 }
 
-/// Sees the changes that no statement names: cascaded drops, and objects that functions create.
-void check_object_access(ObjectAccessType access, Oid class_id, Oid object_id, int column_number,
+void check_object_change(ObjectAccessType access, Oid class_id, Oid object_id, int column_number,
                          void* argument) {
-  if (previous_object_access_hook != nullptr) {
-    previous_object_access_hook(access, class_id, object_id, column_number, argument);
-  }
-  report_object_change(access, class_id, object_id);
   const char* rejection = nullptr;
   if (access == OAT_POST_CREATE && class_id == LargeObjectRelationId) {
     rejection = "large objects are not supported by Nyala";
@@ -325,21 +297,10 @@ void check_object_access(ObjectAccessType access, Oid class_id, Oid object_id, i
   }
 }
 
-bool check_permissions(List* range_table, List* permissions, bool reports_error) {
+void check_catalog_permissions(List* permissions) {
   if (cluster_statement == nullptr && !is_catalog_worker()) {
     cpp_call([&] { check_catalog_writes(permissions); });
   }
-  return previous_permission_hook == nullptr ||
-         previous_permission_hook(range_table, permissions, reports_error);
-}
-
-}  // namespace
-
-void install_utility_hooks() {
-  previous_permission_hook = std::exchange(ExecutorCheckPerms_hook, check_permissions);
-  next_utility_hook = std::exchange(ProcessUtility_hook, process_utility);
-  if (next_utility_hook == nullptr) next_utility_hook = standard_ProcessUtility;
-  previous_object_access_hook = std::exchange(object_access_hook, check_object_access);
 }
 
 }  // namespace nyala

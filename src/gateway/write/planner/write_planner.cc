@@ -1,6 +1,4 @@
-#include "gateway/write/planner/planner_hook.h"
-
-#include <utility>
+#include "gateway/write/planner/write_planner.h"
 
 #include "gateway/catalog/function_privileges.h"
 #include "gateway/catalog/relation_table.h"
@@ -23,8 +21,6 @@ extern "C" {
 
 namespace nyala {
 namespace {
-
-planner_hook_type next_planner = nullptr;
 
 [[noreturn]] void raise_unsupported(const char* feature, const char* hint) {
   ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
@@ -128,9 +124,10 @@ void classify_function_calls(WritePlan& plan, Query* source, Relation relation) 
   }
 }
 
-PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo parameters) {
+PlannedStmt* plan_write(const PlannerCall& call, NextPlanner plan_next) {
+  Query* const query = call.query;
   check_write_statement(query);
-  convert_values_to_arrays(query, parameters);
+  convert_values_to_arrays(query, call.parameters);
   const CmdType command_type = query->commandType;
   const Relation relation =
       table_open(rt_fetch(query->resultRelation, query->rtable)->relid, NoLock);
@@ -147,7 +144,7 @@ PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo pa
   classify_function_calls(plan, query, relation);
   const List* deferred_columns = list_stateful_returning_columns(plan, query);
   if (deferred_columns != NIL) plan.can_queue_rows = false;
-  PlannedStmt* planned = next_planner(query, query_string, 0, parameters);
+  PlannedStmt* planned = plan_next({query, call.query_string, 0, call.parameters});
   plan.assignments = plan_expressions(plan.assignments, planned);
   plan.conditions = plan_expressions(plan.conditions, planned);
   plan.returning = plan_expressions(plan.returning, planned);
@@ -164,8 +161,10 @@ PlannedStmt* plan_write(Query* query, const char* query_string, ParamListInfo pa
   return planned;
 }
 
-PlannedStmt* plan_statement(Query* query, const char* query_string, int cursor_options,
-                            ParamListInfo parameters) {
+}  // namespace
+
+PlannedStmt* plan_writes(const PlannerCall& call, NextPlanner plan_next) {
+  Query* const query = call.query;
   const bool is_nyala_write = writes_nyala_table(query);
   check_common_table_expressions(query, is_nyala_write);
   const bool can_function_write = !is_nyala_write && calls_volatile_user_function(query);
@@ -173,21 +172,12 @@ PlannedStmt* plan_statement(Query* query, const char* query_string, int cursor_o
   if (has_nested_statements && query->rtable == NIL && calls_builtin_query_function(query)) {
     enable_spi_snapshot_borrowing();
   }
-  PlannedStmt* planned = is_nyala_write
-                             ? plan_write(query, query_string, parameters)
-                             : next_planner(query, query_string, cursor_options, parameters);
+  PlannedStmt* planned = is_nyala_write ? plan_write(call, plan_next) : plan_next(call);
   check_row_locks(planned);
   check_sequence_scans(planned);
   if (has_nested_statements) mark_nested_statements(planned);
   if (can_function_write) mark_side_effects(planned);
   return planned;
-}
-
-}  // namespace
-
-void install_planner_hook() {
-  next_planner = std::exchange(planner_hook, plan_statement);
-  if (next_planner == nullptr) next_planner = standard_planner;
 }
 
 }  // namespace nyala

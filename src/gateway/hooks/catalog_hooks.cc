@@ -1,0 +1,80 @@
+// The hooks that report uses, changes and invalidations of catalog objects.
+#include "gateway/catalog/catalog_check.h"
+#include "gateway/catalog/catalog_use.h"
+#include "gateway/catalog/function_privileges.h"
+#include "gateway/catalog/relation_table.h"
+#include "gateway/ddl/statement/ddl_statement.h"
+#include "gateway/ddl/statement/dependent_rules.h"
+#include "gateway/hooks/hooks.h"
+#include "gateway/local_features.h"
+#include "gateway/postgres/sql_function_results.h"
+#include "gateway/sequence/sequence_values.h"
+#include "gateway/transaction/snapshot.h"
+#include "gateway/write/retry/session_locks.h"
+
+extern "C" {
+#include <catalog/objectaccess.h>
+#include <catalog/pg_proc_d.h>
+#include <utils/inval.h>
+}
+
+namespace nyala {
+namespace {
+
+void dispatch_function_execution(Oid function_id) {
+  // Before the next step processes invalidations.
+  record_function_use(function_id);
+  // No check may reject the function because of a stale catalog.
+  confirm_function_call_message(function_id);
+  check_local_function(function_id);
+  check_replaced_function(function_id);
+  // Only for a function that will run.
+  save_session_locks(function_id);
+}
+
+void dispatch_object_access(ObjectAccessType access, Oid class_id, Oid object_id, int column_number,
+                            void* argument) {
+  previous_hook<object_access_hook>(access, class_id, object_id, column_number, argument);
+  if (access == OAT_FUNCTION_EXECUTE) return dispatch_function_execution(object_id);
+  // These steps are independent.
+  if (access == OAT_POST_CREATE && class_id == ProcedureRelationId)
+    wrap_stored_function_results(object_id);
+  report_object_change(access, class_id, object_id);
+  check_object_change(access, class_id, object_id, column_number, argument);
+}
+
+bool dispatch_function_filter(Oid function_id) {
+  // The only hook that sees inlining. It misses functions with SECURITY DEFINER or SET.
+  record_function_use(function_id);
+  return previous_hook<needs_fmgr_hook>(function_id) || needs_function_scope(function_id);
+}
+
+void dispatch_function_event(FmgrHookEventType event, FmgrInfo* function, Datum* state) {
+  previous_hook<fmgr_hook>(event, function, state);
+  event == FHET_START ? enter_function_scope() : leave_function_scope();
+}
+
+/// The steps of these two concern different caches.
+void dispatch_catalog_invalidation(Datum, int cache_id, uint32 hash_value) {
+  record_invalidation(cache_id, hash_value);
+  invalidate_function_privileges(cache_id);
+}
+
+void dispatch_relation_invalidation(Datum, Oid relation_id) {
+  invalidate_relation_table(relation_id);
+  invalidate_sequence_label(relation_id);
+}
+
+}  // namespace
+
+void install_catalog_hooks() {
+  install_hook<object_access_hook>(dispatch_object_access);
+  install_hook<needs_fmgr_hook>(dispatch_function_filter);
+  install_hook<fmgr_hook>(dispatch_function_event);
+  for (const int cache_id : {AUTHMEMMEMROLE, AUTHOID, NAMESPACEOID, PROCOID, TYPEOID}) {
+    CacheRegisterSyscacheCallback(cache_id, dispatch_catalog_invalidation, 0);
+  }
+  CacheRegisterRelcacheCallback(dispatch_relation_invalidation, 0);
+}
+
+}  // namespace nyala

@@ -1,0 +1,73 @@
+// The hooks through which SELECT, INSERT, UPDATE and DELETE are executed.
+#include "gateway/catalog/catalog_check.h"
+#include "gateway/catalog/visible_ddl.h"
+#include "gateway/ddl/replay/replay_conflict.h"
+#include "gateway/ddl/statement/ddl_statement.h"
+#include "gateway/hooks/hooks.h"
+#include "gateway/hooks/steps.h"
+#include "gateway/transaction/snapshot.h"
+#include "gateway/write/retry/autocommit.h"
+#include "gateway/write/retry/client_protocol.h"
+#include "gateway/write/retry/conflict_errors.h"
+
+namespace nyala {
+namespace {
+
+void start_in_postgres(const ExecutorStartCall& call) {
+  previous_hook<ExecutorStart_hook>(call.query, call.flags);
+}
+
+void dispatch_executor_start(QueryDesc* query, int flags) {
+  run_steps<
+      // A cached plan is valid for the invalidations so far, and the next step processes more.
+      record_catalog_use,
+      // A tablet's response confirms the catalog only if the check began before the request.
+      begin_query_check,
+      // Can send the statement's first request.
+      prepare_query_snapshot, start_in_postgres>(ExecutorStartCall{query, flags});
+}
+
+/// PostgreSQL calls it from standard_ExecutorStart and for COPY. The steps are independent.
+bool dispatch_permission_check(List* range_table, List* permissions, bool reports_error) {
+  record_write_permissions(permissions);
+  check_catalog_permissions(permissions);
+  return previous_hook<ExecutorCheckPerms_hook>(range_table, permissions, reports_error);
+}
+
+void run_in_postgres(const ExecutorRunCall& call) {
+  previous_hook<ExecutorRun_hook>(call.query, call.direction, call.row_limit);
+}
+
+void dispatch_executor_run(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
+  intercept_replies();
+  run_steps<
+      // The replay of DDL can cancel any later step, including a commit and the wait for a retry.
+      convert_replay_conflict,
+      // The remaining steps run once for each attempt.
+      retry_autocommit_query,
+      // Handles the errors of a transaction that the previous step does not retry.
+      convert_conflict_error,
+      // The commit and the prediction of a conflict are not reads of this query.
+      mark_query_running,
+      // Withholds the first row until the catalog is confirmed.
+      confirm_query_results, run_in_snapshot_scope, run_in_postgres>(
+      ExecutorRunCall{query, direction, row_limit});
+}
+
+void dispatch_executor_finish(QueryDesc* query) {
+  run_in_snapshot_scope({query, ForwardScanDirection, 0}, [](const ExecutorRunCall& call) {
+    previous_hook<ExecutorFinish_hook>(call.query);
+  });
+}
+
+}  // namespace
+
+void install_executor_hooks() {
+  install_hook<ExecutorStart_hook>(dispatch_executor_start, standard_ExecutorStart);
+  install_hook<ExecutorCheckPerms_hook>(
+      dispatch_permission_check, +[](List*, List*, bool) { return true; });
+  install_hook<ExecutorRun_hook>(dispatch_executor_run, standard_ExecutorRun);
+  install_hook<ExecutorFinish_hook>(dispatch_executor_finish, standard_ExecutorFinish);
+}
+
+}  // namespace nyala

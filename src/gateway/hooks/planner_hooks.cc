@@ -1,0 +1,81 @@
+// The hooks of the parser and the planner.
+#include "gateway/catalog/function_privileges.h"
+#include "gateway/catalog/relation_table.h"
+#include "gateway/catalog/visible_ddl.h"
+#include "gateway/ddl/statement/range_parameters.h"
+#include "gateway/hooks/hooks.h"
+#include "gateway/hooks/steps.h"
+#include "gateway/postgres/sql_function_results.h"
+#include "gateway/read/planner/read_planner.h"
+#include "gateway/read/planner/table_paths.h"
+#include "gateway/write/planner/write_planner.h"
+
+extern "C" {
+#include <optimizer/paths.h>
+#include <optimizer/plancat.h>
+#include <optimizer/planner.h>
+#include <parser/analyze.h>
+}
+
+namespace nyala {
+namespace {
+
+/// The steps change different nodes, so their order does not matter.
+void dispatch_analyzed_query(ParseState* state, Query* query, JumbleState* jumble_state) {
+  assign_range_parameter_types(state, query);
+  previous_hook<post_parse_analyze_hook>(state, query, jumble_state);
+  wrap_sql_function_results(state, query);
+}
+
+PlannedStmt* plan_in_postgres(const PlannerCall& call) {
+  return previous_hook<planner_hook>(call.query, call.query_string, call.cursor_options,
+                                     call.parameters);
+}
+
+PlannedStmt* dispatch_planner(Query* query, const char* query_string, int cursor_options,
+                              ParamListInfo parameters) {
+  return run_steps<
+      // The version must be older than anything that a later step reads from the catalog.
+      record_planning_version,
+      // Turns a write into a query for its source rows, which the next step plans like any other.
+      plan_writes, plan_reads, plan_in_postgres>(
+      PlannerCall{query, query_string, cursor_options, parameters});
+}
+
+void dispatch_relation_info(PlannerInfo* root, Oid relation_id, bool is_parent, RelOptInfo* table) {
+  previous_hook<get_relation_info_hook>(root, relation_id, is_parent, table);
+  if (is_nyala_relation(relation_id)) set_table_estimates(relation_id, table);
+}
+
+void dispatch_table_paths(PlannerInfo* root, RelOptInfo* table, Index index, RangeTblEntry* entry) {
+  previous_hook<set_rel_pathlist_hook>(root, table, index, entry);
+  // Last, because it removes all other paths.
+  plan_table_scan(root, table);
+}
+
+void dispatch_join_paths(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelOptInfo* inner,
+                         JoinType type, JoinPathExtraData* details) {
+  previous_hook<set_join_pathlist_hook>(root, join, outer, inner, type, details);
+  plan_join_pushdown(root, join, outer, inner, type, details);
+}
+
+void dispatch_upper_paths(PlannerInfo* root, UpperRelationKind stage, RelOptInfo* input,
+                          RelOptInfo* output, void* details) {
+  previous_hook<create_upper_paths_hook>(root, stage, input, output, details);
+  plan_upper_pushdown(root, stage, input, output);
+  // Only the last stage has the query without the expressions that the planner has removed.
+  if (stage == UPPERREL_FINAL) check_planned_functions(root);
+}
+
+}  // namespace
+
+void install_planner_hooks() {
+  install_hook<post_parse_analyze_hook>(dispatch_analyzed_query);
+  install_hook<planner_hook>(dispatch_planner, standard_planner);
+  install_hook<get_relation_info_hook>(dispatch_relation_info);
+  install_hook<set_rel_pathlist_hook>(dispatch_table_paths);
+  install_hook<set_join_pathlist_hook>(dispatch_join_paths);
+  install_hook<create_upper_paths_hook>(dispatch_upper_paths);
+}
+
+}  // namespace nyala

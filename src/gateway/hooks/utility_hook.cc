@@ -1,0 +1,54 @@
+// The hook for every statement other than SELECT, INSERT, UPDATE and DELETE.
+#include "gateway/catalog/catalog_check.h"
+#include "gateway/ddl/replay/replay_conflict.h"
+#include "gateway/ddl/statement/ddl_statement.h"
+#include "gateway/hooks/hooks.h"
+#include "gateway/hooks/steps.h"
+#include "gateway/local_features.h"
+#include "gateway/read/snapshot_statements.h"
+#include "gateway/sequence/sequence_functions.h"
+#include "gateway/write/executor/copy_statement.h"
+#include "gateway/write/retry/autocommit.h"
+#include "gateway/write/retry/client_protocol.h"
+#include "gateway/write/retry/conflict_errors.h"
+#include "gateway/write/retry/session_state.h"
+
+namespace nyala {
+namespace {
+
+void run_in_postgres(const UtilityCall& call) {
+  previous_hook<ProcessUtility_hook>(call.planned, call.query_string, call.is_read_only_tree,
+                                     call.context, call.parameters, call.environment,
+                                     call.destination, call.completion);
+}
+
+void dispatch_utility(PlannedStmt* planned, const char* query_string, bool is_read_only_tree,
+                      ProcessUtilityContext context, ParamListInfo parameters,
+                      QueryEnvironment* environment, DestReceiver* destination,
+                      QueryCompletion* completion) {
+  const UtilityCall call{planned,    query_string, is_read_only_tree, context,
+                         parameters, environment,  destination,       completion};
+  intercept_replies();
+  run_steps<
+      // The replay of DDL can cancel any later step, including a commit and the wait for a retry.
+      convert_replay_conflict,
+      // For the retry of an enclosing statement.
+      record_session_changes,
+      // The remaining steps run once for each attempt.
+      retry_autocommit_utility,
+      // Handles the errors of a transaction that the previous step does not retry.
+      convert_conflict_error,
+      // No step may act on a stale catalog.
+      confirm_utility_statement,
+      // Each of these handles other statements, so their order does not matter.
+      run_copy_statement, discard_sequence_state, run_ddl_statement, run_snapshot_statement,
+      check_notification_statement, run_in_postgres>(call);
+}
+
+}  // namespace
+
+void install_utility_hook() {
+  install_hook<ProcessUtility_hook>(dispatch_utility, standard_ProcessUtility);
+}
+
+}  // namespace nyala
