@@ -11,6 +11,8 @@
 
 #include "common/process/machine_resources.h"
 #include "gateway/catalog/catalog_check.h"
+#include "gateway/context/backend_context.h"
+#include "gateway/context/settings.h"
 #include "gateway/data_directory.h"
 #include "gateway/shared_state.h"
 
@@ -22,8 +24,6 @@ extern "C" {
 
 namespace nyala {
 namespace {
-
-char* master_addresses = nullptr;
 
 std::vector<Address> read_master_addresses() {
   std::ifstream file(gateway_files::kMasterAddresses);
@@ -39,7 +39,8 @@ bool has_aborting_interrupt() {
 
 ConnectOptions make_connect_options() {
   ConnectOptions options;
-  options.client.master_addresses = absl::StrSplit(master_addresses, ',', absl::SkipEmpty());
+  options.client.master_addresses =
+      absl::StrSplit(get_settings().master_addresses, ',', absl::SkipEmpty());
   options.client.ignores_sql_rules = true;  // PostgreSQL has evaluated them.
   options.client.trusts_sql_values = true;
   options.client.get_gateway_generation = get_statement_generation;
@@ -69,12 +70,6 @@ BlockingClient* create_backend_client() {
 
 }  // namespace
 
-void define_client_settings() {
-  DefineCustomStringVariable("nyala.master_addresses", "The masters, as host:port,host:port.",
-                             nullptr, &master_addresses, "", PGC_POSTMASTER, 0, nullptr, nullptr,
-                             nullptr);
-}
-
 void preload_client_libraries() {
   // A backend reports the error, if there is one.
   std::ignore = BlockingClient::create_client(make_connect_options());
@@ -90,7 +85,8 @@ void publish_master_addresses(const std::vector<Address>& addresses) {
 }
 
 BlockingClient& get_backend_client() {
-  static BlockingClient* const client = create_backend_client();
+  BlockingClient*& client = get_process_context().cluster.client;
+  if (client == nullptr) client = create_backend_client();
   return *client;
 }
 

@@ -6,9 +6,6 @@
 
 namespace nyala {
 
-/// Defines the settings that locate the cluster.
-void define_client_settings();
-
 /// Initializes OpenSSL's algorithms and decoders in the postmaster, which saves each backend more
 /// than a millisecond. Requires C++ mode.
 void preload_client_libraries();

@@ -1,18 +1,15 @@
 // The entry point of the extension, which the postmaster preloads.
 #include "gateway/backend_client.h"
+#include "gateway/context/settings.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/replay/replay_watchdog.h"
 #include "gateway/hooks/hooks.h"
-#include "gateway/local_features.h"
-#include "gateway/read/executor/remote_scan.h"
 #include "gateway/read/planner/read_planner.h"
 #include "gateway/read/statistics_worker.h"
 #include "gateway/shared_state.h"
 #include "gateway/status_worker.h"
-#include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
-#include "gateway/transaction/snapshot.h"
 
 extern "C" {
 
@@ -22,13 +19,7 @@ void _PG_init() {
   if (!process_shared_preload_libraries_in_progress) {
     ereport(ERROR, errmsg("nyala must be loaded through shared_preload_libraries"));
   }
-  nyala::define_client_settings();
-  nyala::define_commit_settings();
-  nyala::define_primary_setting();
-  nyala::define_pushdown_setting();
-  nyala::define_scan_settings();
-  nyala::define_snapshot_settings();
-  MarkGUCPrefixReserved("nyala");
+  nyala::define_settings();
   nyala::cpp_call(nyala::preload_client_libraries);
   nyala::create_registration();
   nyala::create_gateway_transaction(nyala::get_pending_ddl());

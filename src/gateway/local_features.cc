@@ -1,9 +1,10 @@
 #include "gateway/local_features.h"
 
+#include "gateway/context/backend_context.h"
+#include "gateway/context/settings.h"
 #include "gateway/shared_state.h"
 
 extern "C" {
-#include <storage/proc.h>
 #include <utils/fmgroids.h>
 }
 
@@ -13,13 +14,9 @@ namespace {
 /// The rest is for the notifications of transactions that are already committing.
 constexpr double kMaxNotificationQueueUsage = 0.5;
 
-bool is_primary_gateway = false;
-/// The last transaction of this backend that may have sent a notification.
-LocalTransactionId notifying_transaction_id = InvalidLocalTransactionId;
-
 void require_primary_gateway(const char* feature) {
   if (get_registration().is_primary) return;
-  if (is_primary_gateway) {
+  if (get_settings().is_primary_gateway) {
     ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
             errmsg("%s is not available until the previous primary gateway is fenced", feature),
             errhint("Retry. Every tablet needs a majority of its replicas for that."));
@@ -33,7 +30,7 @@ void require_primary_gateway(const char* feature) {
 
 void allow_notification(const char* feature) {
   require_primary_gateway(feature);
-  notifying_transaction_id = MyProc->vxid.lxid;
+  get_transaction_context().may_have_notified = true;
 }
 
 }  // namespace
@@ -86,10 +83,8 @@ void check_notification_statement(const UtilityCall& call) {
   if (IsA(call.get_statement(), NotifyStmt)) allow_notification("NOTIFY");
 }
 
-bool requests_primary() { return is_primary_gateway; }
-
 void check_notification_queue() {
-  if (notifying_transaction_id != MyProc->vxid.lxid) return;
+  if (!get_transaction_context().may_have_notified) return;
   const double usage = DatumGetFloat8(OidFunctionCall0(F_PG_NOTIFICATION_QUEUE_USAGE));
   if (usage < kMaxNotificationQueueUsage) return;
   ereport(ERROR, errcode(ERRCODE_PROGRAM_LIMIT_EXCEEDED),
@@ -98,14 +93,6 @@ void check_notification_queue() {
                     "tables is %.0f%%.",
                     100 * usage, 100 * kMaxNotificationQueueUsage),
           errhint("End the open transactions of sessions that listen."));
-}
-
-void define_primary_setting() {
-  DefineCustomBoolVariable("nyala.is_primary_gateway",
-                           "Whether this gateway serves the cluster's advisory locks, "
-                           "notifications and transaction IDs.",
-                           nullptr, &is_primary_gateway, false, PGC_POSTMASTER, 0, nullptr, nullptr,
-                           nullptr);
 }
 
 }  // namespace nyala

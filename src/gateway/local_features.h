@@ -10,12 +10,6 @@
 
 namespace nyala {
 
-/// The value of nyala.is_primary_gateway. The masters decide whether the gateway is the primary.
-bool requests_primary();
-
-/// Defines nyala.is_primary_gateway. Requires PostgreSQL mode.
-void define_primary_setting();
-
 /// The hook steps that reject these features. They require PostgreSQL mode.
 void check_local_function(Oid function_id);
 void check_notification_statement(const UtilityCall& call);

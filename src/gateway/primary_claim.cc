@@ -4,8 +4,8 @@
 
 #include <chrono>
 
+#include "gateway/context/settings.h"
 #include "gateway/ddl/replay/catalog_worker.h"
-#include "gateway/local_features.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/shared_state.h"
 
@@ -19,7 +19,7 @@ constexpr int kPollMicroseconds = 100'000;
 }  // namespace
 
 void add_primary_claim(pb::ReadDdlLogRequest& request) {
-  if (!requests_primary()) return;
+  if (!get_settings().is_primary_gateway) return;
   request.set_primary_id(request.instance_id());
   request.set_was_primary(get_registration().is_primary);
 }
@@ -33,7 +33,7 @@ void handle_primary_response(const pb::ReadDdlLogResponse& response) {
 
 bool wait_for_primary_decision() {
   static const auto deadline = std::chrono::steady_clock::now() + kMaxStartDelay;
-  if (!requests_primary() || get_registration().is_primary ||
+  if (!get_settings().is_primary_gateway || get_registration().is_primary ||
       std::chrono::steady_clock::now() > deadline) {
     return false;
   }

@@ -4,6 +4,8 @@
 
 #include <new>
 
+#include "gateway/context/backend_context.h"
+
 extern "C" {
 #include <storage/lwlock.h>
 #include <storage/shmem.h>
@@ -14,9 +16,6 @@ namespace {
 
 constexpr char kName[] = "nyala";
 
-SharedState* shared_state = nullptr;
-Registration* registration = nullptr;
-
 }  // namespace
 
 void request_shared_state() {
@@ -26,7 +25,8 @@ void request_shared_state() {
 
 void initialize_shared_state() {
   bool is_present = false;
-  shared_state = new (ShmemInitStruct(kName, sizeof(SharedState), &is_present)) SharedState{};
+  auto* shared_state = new (ShmemInitStruct(kName, sizeof(SharedState), &is_present)) SharedState{};
+  get_process_context().shared_state = shared_state;
   shared_state->table_cache_lock = &GetNamedLWLockTranche(kName)->lock;
   if (!pg_strong_random(&shared_state->reader_id, sizeof shared_state->reader_id)) {
     ereport(FATAL, errmsg("could not generate the gateway's reader ID"));
@@ -37,10 +37,10 @@ void create_registration() {
   void* memory = mmap(nullptr, sizeof(Registration), PROT_READ | PROT_WRITE,
                       MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) ereport(FATAL, errmsg("could not map shared memory: %m"));
-  registration = new (memory) Registration{};
+  get_process_context().registration = new (memory) Registration{};
 }
 
-SharedState& get_shared_state() { return *shared_state; }
-Registration& get_registration() { return *registration; }
+SharedState& get_shared_state() { return *get_process_context().shared_state; }
+Registration& get_registration() { return *get_process_context().registration; }
 
 }  // namespace nyala

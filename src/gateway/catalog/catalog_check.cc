@@ -12,6 +12,7 @@
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/table_cache.h"
 #include "gateway/catalog/visible_ddl.h"
+#include "gateway/context/backend_context.h"
 #include "gateway/postgres/error_filter.h"
 #include "gateway/shared_state.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -49,13 +50,29 @@ struct StatementCheck {
   bool is_confirmed_without_tablet = false;
 };
 
-std::optional<StatementCheck> current_check;
-/// The Registration::start_time under which this backend last began a statement.
-TimestampTz known_start_time = 0;
-/// The start time of the last statement whose errors need no probe, even without current_check.
-TimestampTz confirmed_start_time = 0;
-/// Selects the table and the tablet of the next probe.
-size_t probe_index = 0;
+}  // namespace
+
+struct PendingCatalogCheck {
+  std::optional<StatementCheck> check;
+};
+
+struct CatalogCheckHistory {
+  /// The Registration::start_time under which this backend last began a statement.
+  TimestampTz known_start_time = 0;
+  /// The start time of the last statement whose errors need no probe, even without a
+  /// StatementCheck.
+  TimestampTz confirmed_start_time = 0;
+  /// Selects the table and the tablet of the next probe.
+  size_t probe_index = 0;
+};
+
+namespace {
+
+CatalogCheckHistory& get_history() { return get_session_context().catalog_checks.get_state(); }
+
+std::optional<StatementCheck>& get_current_check() {
+  return get_transaction_context().catalog_check.get_state().check;
+}
 
 ClientStatistics get_statistics() {
   return get_backend_client().get_async_client().get_statistics();
@@ -71,12 +88,13 @@ ClientStatistics get_statistics() {
 }
 
 bool is_confirmed() {
-  return current_check->is_confirmed_without_tablet ||
-         get_statistics().last_confirmed_call > current_check->call_count;
+  return get_current_check()->is_confirmed_without_tablet ||
+         get_statistics().last_confirmed_call > get_current_check()->call_count;
 }
 
 /// Returns false if the statement has begun already.
 bool begin_check() {
+  std::optional<StatementCheck>& current_check = get_current_check();
   const TimestampTz start_time = GetCurrentStatementStartTimestamp();
   if (current_check && current_check->start_time == start_time) return false;
   const Registration& registration = get_registration();
@@ -86,7 +104,7 @@ bool begin_check() {
   if (!get_shared_state().is_serving) reject_statement("It is starting or stopping.");
   // No hook runs before the parser, which may have used the catalog from before a catch-up.
   const TimestampTz registration_time = registration.start_time;
-  if (std::exchange(known_start_time, registration_time) != registration_time &&
+  if (std::exchange(get_history().known_start_time, registration_time) != registration_time &&
       start_time <= registration_time) {
     reject_statement("It was still catching up when the statement began.");
   }
@@ -107,7 +125,8 @@ void begin_statement() {
 TableHandle find_probe_table() {
   const auto& table_ids = get_registration().probe_table_ids;
   for (size_t offset = 0; offset < table_ids.size(); ++offset) {
-    const TableId id{table_ids[(MyProcPid + probe_index + offset) % table_ids.size()]};
+    const TableId id{
+        table_ids[(MyProcPid + get_history().probe_index + offset) % table_ids.size()]};
     TableHandle table = id ? find_cached_table(id) : nullptr;
     if (table != nullptr && !table->tablets.empty()) return table;
   }
@@ -133,11 +152,11 @@ class GenerationProbe {
       if (!client_.wait_until([&] { return is_answered() || Clock::now() > hedge_time; })) {
         throw_error({ErrorCode::kCancelled, "interrupted while confirming the catalog"});
       }
-      current_check->is_confirmed_without_tablet = answers_->is_confirmed_without_tablet;
+      get_current_check()->is_confirmed_without_tablet = answers_->is_confirmed_without_tablet;
       if (is_confirmed()) return;
       if (answers_->is_fenced) reject_statement("It has missed DDL, and has not caught up yet.");
       if (Clock::now() > deadline) reject_statement("It reaches neither a tablet nor the masters.");
-      ++probe_index;
+      ++get_history().probe_index;
     }
   }
 
@@ -152,7 +171,8 @@ class GenerationProbe {
     const TableHandle table = find_probe_table();
     if (table == nullptr) return false;
     operations_.push_back(client_.get_async_client().confirm_generation(
-        table, MyProcPid + probe_index, [answers = answers_](const Result<void>& result) {
+        table, MyProcPid + get_history().probe_index,
+        [answers = answers_](const Result<void>& result) {
           answers->is_fenced |= !result && result.error().code == ErrorCode::kStaleCatalog;
         }));
     return true;
@@ -213,11 +233,13 @@ Duration get_error_probe_timeout() {
 /// Implements ErrorFilter.
 std::optional<SqlError> confirm_error(int sqlstate) {
   if (is_independent_error(sqlstate) ||
-      confirmed_start_time == GetCurrentStatementStartTimestamp()) {
+      get_history().confirmed_start_time == GetCurrentStatementStartTimestamp()) {
     return std::nullopt;
   }
   // No transaction may follow that would end the check.
-  const absl::Cleanup restore_check = [check = current_check] { current_check = check; };
+  const absl::Cleanup restore_check = [check = get_current_check()] {
+    get_current_check() = check;
+  };
   try {
     begin_check();
     if (!is_confirmed()) GenerationProbe().run_probe(get_error_probe_timeout());
@@ -233,7 +255,7 @@ bool serves_client() { return AmRegularBackendProcess(); }
 
 void confirm_statement() {
   cpp_call([] {
-    if (!current_check || get_transaction().is_committed()) return;
+    if (!get_current_check() || get_transaction().is_committed()) return;
     wait_for_visible_ddl();
     if (!is_confirmed()) GenerationProbe().run_probe();
   });
@@ -381,15 +403,15 @@ void begin_query_check(const ExecutorStartCall& call) {
 
 void confirm_query_results(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next) {
   QueryDesc* const query = call.query;
-  if (!current_check || is_independent_of_catalog(query)) {
+  if (!get_current_check() || is_independent_of_catalog(query)) {
     return run_next(call);
   }
   // FETCH and the protocol's Execute have their own start time, but continue the statement. One
   // that follows FETCH in the same message does not.
   const TimestampTz start_time =
-      std::exchange(current_check->start_time, GetCurrentStatementStartTimestamp());
+      std::exchange(get_current_check()->start_time, GetCurrentStatementStartTimestamp());
   (query->operation == CMD_SELECT ? run_query : run_write)(call, run_next);
-  if (current_check) current_check->start_time = start_time;
+  if (get_current_check()) get_current_check()->start_time = start_time;
 }
 
 void confirm_utility_statement(const UtilityCall& call) {
@@ -399,19 +421,23 @@ void confirm_utility_statement(const UtilityCall& call) {
 void confirm_function_call_message(Oid function_id) {
   if (debug_query_string != nullptr || !serves_client() || !IsNormalProcessingMode()) return;
   reject_replaced_function(function_id);
-  if (!current_check) begin_confirmed_statement();
+  if (!get_current_check()) begin_confirmed_statement();
 }
 
 void end_statement_check() {
-  if (current_check && is_confirmed()) confirmed_start_time = current_check->start_time;
-  current_check.reset();
+  const std::optional<StatementCheck>& current_check = get_current_check();
+  if (current_check && is_confirmed())
+    get_history().confirmed_start_time = current_check->start_time;
 }
 
-void mark_statement_confirmed() { confirmed_start_time = GetCurrentStatementStartTimestamp(); }
+void mark_statement_confirmed() {
+  get_history().confirmed_start_time = GetCurrentStatementStartTimestamp();
+}
 
 // A generation that was granted later under the same registration serves as well: the masters have
 // waited for this gateway all along.
 uint64_t get_statement_generation() {
+  const std::optional<StatementCheck>& current_check = get_current_check();
   const Registration& registration = get_registration();
   const uint64_t generation = registration.generation;
   const bool is_stale =

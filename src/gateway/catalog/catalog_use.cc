@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "gateway/context/backend_context.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/shared_state.h"
 
@@ -21,19 +22,33 @@ namespace {
 /// The hash value with which PostgreSQL invalidates a whole cache.
 constexpr uint32_t kAllEntries = 0;
 
-CatalogVersion current_version;
-/// By cache ID and hash value, the invalidation_count after the last invalidation.
-absl::flat_hash_map<std::pair<int, uint32_t>, uint64_t> invalidation_counts;
+}  // namespace
 
-/// Each user-defined function that the session has called or inlined, with the calling role.
-absl::flat_hash_set<std::pair<Oid, Oid>> used_functions;
-/// Those of them that can no longer be called. They are forgotten when the transaction ends.
-absl::flat_hash_set<std::pair<Oid, Oid>> revoked_functions;
+struct SessionCatalogView {
+  CatalogVersion version;
+  /// Each user-defined function that the session has called or inlined, with the calling role.
+  absl::flat_hash_set<std::pair<Oid, Oid>> used_functions;
+};
+
+struct CatalogInvalidations {
+  /// By cache ID and hash value, the invalidation_count after the last invalidation.
+  absl::flat_hash_map<std::pair<int, uint32_t>, uint64_t> counts;
+  /// The used functions that can no longer be called.
+  absl::flat_hash_set<std::pair<Oid, Oid>> revoked_functions;
+};
+
+namespace {
+
+SessionCatalogView& get_view() { return get_session_context().catalog_view.get_state(); }
+
+CatalogInvalidations& get_invalidations() {
+  return get_transaction_context().invalidations.get_state();
+}
 
 bool is_invalidated(const CatalogVersion& version, int cache_id, uint32_t hash_value) {
   return std::ranges::any_of(std::array{hash_value, kAllEntries}, [&](uint32_t candidate) {
-    const auto entry = invalidation_counts.find({cache_id, candidate});
-    return entry != invalidation_counts.end() && entry->second > version.invalidation_count;
+    const auto entry = get_invalidations().counts.find({cache_id, candidate});
+    return entry != get_invalidations().counts.end() && entry->second > version.invalidation_count;
   });
 }
 
@@ -50,7 +65,7 @@ bool is_role_invalidated(const CatalogVersion& version, Oid role_id) {
 }
 
 bool has_changed_function(const CatalogVersion& version) {
-  for (const auto& [function_id, role_id] : used_functions) {
+  for (const auto& [function_id, role_id] : get_view().used_functions) {
     if (is_object_invalidated(version, PROCOID, function_id)) return true;
     bool is_missing = false;
     if (is_role_invalidated(version, role_id) && pg_call([&] {
@@ -58,7 +73,7 @@ bool has_changed_function(const CatalogVersion& version) {
                                                        ProcedureRelationId, function_id, role_id,
                                                        ACL_EXECUTE, &is_missing);
                                                  }) != ACLCHECK_OK) {
-      revoked_functions.emplace(function_id, role_id);
+      get_invalidations().revoked_functions.emplace(function_id, role_id);
       if (!is_missing) return true;
     }
   }
@@ -86,29 +101,30 @@ bool can_use_schema(Oid schema_id, Oid role_id) {
 
 void record_function_use(Oid function_id) {
   if (function_id >= FirstNormalObjectId && IsNormalProcessingMode()) {
-    cpp_call([&] { used_functions.emplace(function_id, GetUserId()); });
+    cpp_call([&] { get_view().used_functions.emplace(function_id, GetUserId()); });
   }
 }
 
 void record_invalidation(int cache_id, uint32_t hash_value) {
   // A role can inherit any membership.
   if (cache_id == AUTHMEMMEMROLE) hash_value = kAllEntries;
-  cpp_call(
-      [&] { invalidation_counts[{cache_id, hash_value}] = ++current_version.invalidation_count; });
+  cpp_call([&] {
+    get_invalidations().counts[{cache_id, hash_value}] = ++get_view().version.invalidation_count;
+  });
 }
 
-CatalogVersion get_catalog_version() { return current_version; }
+CatalogVersion get_catalog_version() { return get_view().version; }
 
 CatalogVersion refresh_catalog_version() {
   const Timestamp commit_time = get_registration().applied_commits.get_last_time();
   pg_call([] { AcceptInvalidationMessages(); });
-  current_version.commit_time = commit_time;
-  return current_version;
+  get_view().version.commit_time = commit_time;
+  return get_view().version;
 }
 
-void clear_invalidations() {
-  invalidation_counts.clear();
-  for (const auto& function : std::exchange(revoked_functions, {})) used_functions.erase(function);
+void remove_revoked_functions() {
+  for (const auto& function : get_invalidations().revoked_functions)
+    get_view().used_functions.erase(function);
 }
 
 CatalogUse::CatalogUse(CatalogVersion version, const PlannedStmt* planned, List* permissions)
@@ -116,7 +132,7 @@ CatalogUse::CatalogUse(CatalogVersion version, const PlannedStmt* planned, List*
   foreach_node(RTEPermissionInfo, permission, permissions) {
     const Oid schema_id = pg_call([&] { return get_rel_namespace(permission->relid); });
     if (!can_use_schema(schema_id, user_id_) &&
-        version.invalidation_count == current_version.invalidation_count) {
+        version.invalidation_count == get_view().version.invalidation_count) {
       inaccessible_schema_ids_.push_back(schema_id);
     }
   }

@@ -28,7 +28,7 @@ CatalogVersion get_catalog_version();
 /// Brings the view up to date with the local catalog first.
 CatalogVersion refresh_catalog_version();
 /// Call it when a transaction ends. Raises no error.
-void clear_invalidations();
+void remove_revoked_functions();
 
 class CatalogUse {
  public:

@@ -1,11 +1,11 @@
 #include "gateway/catalog/relation_table.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 
+#include "gateway/catalog/relation_cache.h"
 #include "gateway/catalog/table_access_method.h"
 #include "gateway/catalog/table_cache.h"
+#include "gateway/context/backend_context.h"
 #include "gateway/postgres/datum_conversion.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/shared_state.h"
@@ -22,12 +22,14 @@ extern "C" {
 }
 
 namespace nyala {
+
+struct CachedRelationTables : RelationCache<std::shared_ptr<const RelationTable>> {};
+
 namespace {
 
 constexpr auto kFetchTimeout = std::chrono::seconds(30);
 
-absl::flat_hash_map<Oid, std::shared_ptr<const RelationTable>> relation_tables;
-uint64_t invalidation_count = 0;
+CachedRelationTables& get_cache() { return get_process_context().relation_tables.get_state(); }
 
 ColumnSchema read_column(Relation relation, Form_pg_attribute attribute) {
   const std::optional<Type> type = find_column_type(*attribute);
@@ -105,10 +107,11 @@ List* list_nyala_relations(Oid namespace_id) {
 
 std::shared_ptr<const RelationTable> get_relation_table(Relation relation) {
   const Oid relation_id = RelationGetRelid(relation);
-  if (const auto entry = relation_tables.find(relation_id); entry != relation_tables.end()) {
+  CachedRelationTables& cache = get_cache();
+  if (const auto entry = cache.values.find(relation_id); entry != cache.values.end()) {
     return entry->second;
   }
-  const uint64_t initial_invalidation_count = invalidation_count;
+  const uint64_t initial_invalidation_count = cache.invalidation_count;
   auto table = std::make_shared<RelationTable>();
   table->table_id = get_table_id(relation_id);
   table->schema.key_columns = read_key_columns(relation);
@@ -117,20 +120,13 @@ std::shared_ptr<const RelationTable> get_relation_table(Relation relation) {
     if (!attribute->attisdropped) table->schema.columns.push_back(read_column(relation, attribute));
   }
   // After a rollback, an open relation keeps its stale columns until it is opened again.
-  if (invalidation_count == initial_invalidation_count && relation->rd_isvalid) {
-    relation_tables[relation_id] = table;
+  if (cache.invalidation_count == initial_invalidation_count && relation->rd_isvalid) {
+    cache.values[relation_id] = table;
   }
   return table;
 }
 
-void invalidate_relation_table(Oid relation_id) {
-  ++invalidation_count;
-  if (OidIsValid(relation_id)) {
-    relation_tables.erase(relation_id);
-  } else {
-    relation_tables.clear();
-  }
-}
+void invalidate_relation_table(Oid relation_id) { get_cache().invalidate_relation(relation_id); }
 
 // The ID is a security label, because PostgreSQL versions a label and drops it with its relation.
 TableId get_table_id(Oid relation_id) {

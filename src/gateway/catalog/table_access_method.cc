@@ -1,11 +1,10 @@
 #include "gateway/catalog/table_access_method.h"
 
+#include "gateway/context/statement_context.h"
 #include "gateway/read/planner/table_sample.h"
 
 namespace nyala {
 namespace {
-
-int empty_scan_scope_count = 0;
 
 [[noreturn]] void raise_unsupported_access() {
   ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
@@ -34,7 +33,7 @@ struct EmptyCallback {
 TableScanDesc begin_scan(Relation relation, SnapshotData* snapshot, int, ScanKeyData*,
                          ParallelTableScanDesc, uint32 flags) {
   if ((flags & SO_TYPE_ANALYZE) != 0) return begin_sample_scan(relation);
-  if (empty_scan_scope_count == 0) raise_unsupported_access();
+  if (!get_statement_context().ddl.allows_empty_scans) raise_unsupported_access();
   auto* scan = palloc0_object(TableScanDescData);
   scan->rs_rd = relation;
   scan->rs_snapshot = snapshot;
@@ -107,9 +106,6 @@ const TableAmRoutine kRoutine = {
 }  // namespace
 
 const TableAmRoutine* get_table_access_method() { return &kRoutine; }
-
-EmptyScanScope::EmptyScanScope() { ++empty_scan_scope_count; }
-EmptyScanScope::~EmptyScanScope() { --empty_scan_scope_count; }
 
 }  // namespace nyala
 

@@ -10,14 +10,4 @@ inline constexpr char kAccessMethodName[] = "nyala";
 
 const TableAmRoutine* get_table_access_method();
 
-/// While one exists, PostgreSQL's own scans of Nyala tables return no rows instead of an error.
-/// ALTER TABLE needs it to add a NOT NULL column, whose default is known to satisfy the constraint.
-class EmptyScanScope {
- public:
-  EmptyScanScope();
-  ~EmptyScanScope();
-  EmptyScanScope(const EmptyScanScope&) = delete;
-  EmptyScanScope& operator=(const EmptyScanScope&) = delete;
-};
-
 }  // namespace nyala

@@ -10,18 +10,21 @@
 #include <sstream>
 
 #include "gateway/backend_client.h"
+#include "gateway/context/backend_context.h"
 #include "gateway/data_directory.h"
 #include "gateway/shared_state.h"
 
 namespace nyala {
-namespace {
 
-struct CachedTable {
-  uint64_t generation = 0;
-  TableHandle table;
+struct CachedTables {
+  struct Entry {
+    uint64_t generation = 0;
+    TableHandle table;
+  };
+  absl::flat_hash_map<TableId, Entry> entries;
 };
 
-absl::flat_hash_map<TableId, CachedTable> cached_tables;
+namespace {
 
 constexpr char kServerFileName[] = "servers";
 /// A gateway needs all of its probe servers, and DDL after its eviction needs any.
@@ -109,7 +112,7 @@ Result<void> set_probe_servers(const std::map<uint64_t, Address>& addresses, Dur
 
 TableHandle find_cached_table(TableId id) {
   const uint64_t generation = get_shared_state().get_table_slot(id).generation;
-  CachedTable& entry = cached_tables[id];
+  CachedTables::Entry& entry = get_process_context().tables.get_state().entries[id];
   if (entry.table == nullptr || entry.generation != generation) {
     entry = {generation, decode_table(read_cache_file(id)).value_or(nullptr)};
   }
@@ -142,7 +145,7 @@ void refresh_cached_table(TableId id, Duration timeout) {
 void remove_cached_table(TableId id) {
   std::error_code error;
   std::filesystem::remove(get_cache_path(id), error);
-  cached_tables.erase(id);
+  get_process_context().tables.get_state().entries.erase(id);
 }
 
 Result<void> fetch_server_addresses(Duration timeout) {

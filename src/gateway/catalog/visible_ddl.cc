@@ -11,6 +11,9 @@
 
 #include "gateway/backend_client.h"
 #include "gateway/catalog/catalog_use.h"
+#include "gateway/context/backend_context.h"
+#include "gateway/context/query_context.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/shared_state.h"
 #include "protocol/ddl_entry.h"
 
@@ -26,30 +29,20 @@ constexpr auto kMaxWait = std::chrono::seconds(10);
 constexpr int kPollMicroseconds = 1000;
 constexpr auto kMasterPollInterval = std::chrono::milliseconds(500);
 
-/// Lives as long as its EState, and is listed in `statements` meanwhile.
-struct Statement {
-  Statement(const EState* executor_state, CatalogUse use);
-  ~Statement();
+}  // namespace
 
-  const EState* const executor_state;
-  CatalogUse use;
-  bool is_running = false;
+struct TransactionCatalogUses {
+  /// Of the transaction's write statements, without repetitions.
+  std::vector<CatalogUse> write_uses;
+  /// From the planning of a statement until its start.
+  std::optional<CatalogVersion> planning_version;
+  Timestamp own_commit_time;
+  bool is_plan_stale = false;
 };
 
-std::vector<Statement*> statements;
-/// Of the transaction's write statements, without repetitions.
-std::vector<CatalogUse> write_uses;
-/// From the planning of a statement until its start.
-std::optional<CatalogVersion> planning_version;
-Timestamp own_commit_time;
-bool is_plan_stale = false;
+namespace {
 
-Statement::Statement(const EState* executor_state, CatalogUse use)
-    : executor_state(executor_state), use(std::move(use)) {
-  statements.push_back(this);
-}
-
-Statement::~Statement() { std::erase(statements, this); }
+TransactionCatalogUses& get_uses() { return get_transaction_context().catalog_uses.get_state(); }
 
 Timestamp get_observed_commit_time() {
   return get_backend_client().get_async_client().get_statistics().catalog_commit_time;
@@ -74,8 +67,8 @@ void wait_until_applied(Timestamp commit_time) {
     if (get_shared_state().applied_position >= last_position)
       return commits.add_commit(commit_time);
     const auto elapsed_time = std::chrono::steady_clock::now() - start_time;
-    is_plan_stale = pg_call(is_blocking_catalog_worker);
-    if (is_plan_stale || elapsed_time > kMaxWait) {
+    get_uses().is_plan_stale = pg_call(is_blocking_catalog_worker);
+    if (get_uses().is_plan_stale || elapsed_time > kMaxWait) {
       throw_concurrent_ddl(
           "The transaction uses rows of another, whose DDL this gateway has not applied yet.");
     }
@@ -94,7 +87,7 @@ void check_catalog_use(CatalogUse& use, Timestamp commit_time) {
   if (use.get_commit_time() < commit_time &&
       get_registration().applied_commits.may_have_commit(use.get_commit_time(), commit_time) &&
       !use.revalidate_objects()) {
-    is_plan_stale = true;
+    get_uses().is_plan_stale = true;
     throw_concurrent_ddl(
         "The transaction uses rows of another, which has changed a privilege, role, function or "
         "type that it depends on.");
@@ -102,9 +95,11 @@ void check_catalog_use(CatalogUse& use, Timestamp commit_time) {
 }
 
 void record_write(CatalogUse use) {
-  if (std::ranges::any_of(write_uses, std::bind_front(&CatalogUse::has_same_objects, &use))) return;
+  if (std::ranges::any_of(get_uses().write_uses,
+                          std::bind_front(&CatalogUse::has_same_objects, &use)))
+    return;
   use.copy_permissions(TopTransactionContext);
-  write_uses.push_back(std::move(use));
+  get_uses().write_uses.push_back(std::move(use));
 }
 
 bool is_write(const PlannedStmt* planned) {
@@ -116,7 +111,7 @@ bool is_write(const PlannedStmt* planned) {
 PlannedStmt* record_planning_version(const PlannerCall& call, NextPlanner plan_next) {
   const CatalogVersion version = cpp_call(refresh_catalog_version);
   PlannedStmt* planned = plan_next(call);
-  planning_version = version;
+  get_uses().planning_version = version;
   return planned;
 }
 
@@ -124,8 +119,9 @@ void record_catalog_use(const ExecutorStartCall& call, NextStep<ExecutorStartCal
   const QueryDesc* query = call.query;
   const PlannedStmt* planned = query->plannedstmt;
   // A cached plan is valid for the invalidations that the backend has processed so far.
-  const bool is_cached = !planning_version;
-  CatalogVersion version = std::exchange(planning_version, {}).value_or(get_catalog_version());
+  const bool is_cached = !get_uses().planning_version;
+  CatalogVersion version =
+      std::exchange(get_uses().planning_version, {}).value_or(get_catalog_version());
   cpp_call([&] {
     if (CatalogUse(version, planned, NIL).revalidate_objects(is_cached))
       version = get_catalog_version();
@@ -133,29 +129,9 @@ void record_catalog_use(const ExecutorStartCall& call, NextStep<ExecutorStartCal
   });
   run_next(call);
   cpp_call([&] {
-    create_in_context<Statement>(query->estate->es_query_cxt, query->estate,
-                                 CatalogUse(version, planned, planned->permInfos));
+    get_query_context(query->estate).catalog_use =
+        std::make_shared<CatalogUse>(version, planned, planned->permInfos);
   });
-}
-
-/// The abort of a subtransaction may have freed the statement.
-pg_noinline void set_running(const EState* executor_state, bool is_running) {
-  const auto entry = std::ranges::find(statements, executor_state, &Statement::executor_state);
-  if (entry != statements.end()) (*entry)->is_running = is_running;
-}
-
-void mark_query_running(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next) {
-  const EState* const executor_state = call.query->estate;
-  set_running(executor_state, true);
-  PG_TRY();
-  {
-    run_next(call);
-  }
-  PG_FINALLY();
-  {
-    set_running(executor_state, false);
-  }
-  PG_END_TRY();
 }
 
 void record_write_permissions(List* permissions) {
@@ -164,19 +140,6 @@ void record_write_permissions(List* permissions) {
     cpp_call([&] { record_write({get_catalog_version(), nullptr, permissions}); });
     break;
   }
-}
-
-void end_catalog_uses(bool is_committed) {
-  clear_write_uses();
-  planning_version.reset();
-  clear_invalidations();
-  if (!is_committed) own_commit_time = {};
-  if (!own_commit_time) return;
-  // PostgreSQL sends the invalidation messages after this event, and then resets the context.
-  static MemoryContextCallback callback{.func = [](void*) {
-    get_registration().applied_commits.add_commit(std::exchange(own_commit_time, {}));
-  }};
-  MemoryContextRegisterResetCallback(TopTransactionContext, &callback);
 }
 
 void throw_concurrent_ddl(std::string detail) {
@@ -202,17 +165,19 @@ void check_read_catalog(Timestamp snapshot) {
   const Timestamp commit_time =
       std::min(get_observed_commit_time(), snapshot ? snapshot : kMaxTimestamp);
   wait_until_applied(commit_time);
-  for (Statement* statement : statements) {
-    if (statement->is_running) check_catalog_use(statement->use, commit_time);
+  for (const StatementContext& context : list_statement_contexts()) {
+    if (const QueryContext* query = find_query_context(context.running_query)) {
+      check_catalog_use(*query->catalog_use, commit_time);
+    }
   }
 }
 
 Timestamp check_write_catalog() {
-  is_plan_stale = false;
+  get_uses().is_plan_stale = false;
   const Timestamp commit_time = get_observed_commit_time();
   wait_until_applied(commit_time);
   Timestamp applied_time = get_registration().applied_commits.get_last_time();
-  for (CatalogUse& use : write_uses) {
+  for (CatalogUse& use : get_uses().write_uses) {
     check_catalog_use(use, commit_time);
     // This saves a rejection. A changed object matters only if the DDL's transaction shares a
     // tablet.
@@ -222,11 +187,11 @@ Timestamp check_write_catalog() {
   return std::max(applied_time, commit_time);
 }
 
-bool has_stale_plan() { return is_plan_stale; }
+bool has_stale_plan() { return get_uses().is_plan_stale; }
 
 void clear_write_uses() {
-  write_uses.clear();
-  is_plan_stale = false;
+  get_uses().write_uses.clear();
+  get_uses().is_plan_stale = false;
 }
 
 bool has_later_catalog_commit(Timestamp applied_catalog_time) {
@@ -234,11 +199,25 @@ bool has_later_catalog_commit(Timestamp applied_catalog_time) {
 }
 
 bool is_write_running() {
-  return std::ranges::any_of(statements, [](const Statement* statement) {
-    return statement->is_running && is_write(statement->executor_state->es_plannedstmt);
+  return std::ranges::any_of(list_statement_contexts(), [](const StatementContext& context) {
+    // The abort of a subtransaction may have freed the query.
+    return find_query_context(context.running_query) != nullptr &&
+           is_write(context.running_query->es_plannedstmt);
   });
 }
 
-void record_own_catalog_commit(Timestamp commit_time) { own_commit_time = commit_time; }
+void record_own_catalog_commit(Timestamp commit_time) { get_uses().own_commit_time = commit_time; }
+
+void publish_own_catalog_commit() {
+  const Timestamp commit_time = get_uses().own_commit_time;
+  if (!commit_time) return;
+  // PostgreSQL sends the invalidation messages after this event, and then resets the context. An
+  // allocation could fail.
+  static MemoryContextCallback callback{.func = [](void* argument) {
+    get_registration().applied_commits.add_commit({DatumGetUInt64(PointerGetDatum(argument))});
+  }};
+  callback.arg = DatumGetPointer(UInt64GetDatum(commit_time.value));
+  MemoryContextRegisterResetCallback(TopTransactionContext, &callback);
+}
 
 }  // namespace nyala

@@ -12,12 +12,9 @@ namespace nyala {
 /// Hook steps that record what each statement takes from the catalog. They require PostgreSQL mode.
 PlannedStmt* record_planning_version(const PlannerCall& call, NextPlanner plan_next);
 void record_catalog_use(const ExecutorStartCall& call, NextStep<ExecutorStartCall> run_next);
-void mark_query_running(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next);
 /// Unlike record_catalog_use, this step also sees COPY. `permissions` lists RTEPermissionInfo
 /// nodes.
 void record_write_permissions(List* permissions);
-/// The step for the end of a transaction. Raises no error.
-void end_catalog_uses(bool is_committed);
 
 /// Throws SQLSTATE 40001.
 [[noreturn]] void throw_concurrent_ddl(std::string detail);
@@ -46,5 +43,7 @@ bool has_later_catalog_commit(Timestamp applied_catalog_time);
 bool is_write_running();
 /// Adds `commit_time` to the AppliedCommits if the local transaction commits. Raises no error.
 void record_own_catalog_commit(Timestamp commit_time);
+/// The step after the local commit that does so. Raises no error.
+void publish_own_catalog_commit();
 
 }  // namespace nyala

@@ -10,6 +10,7 @@
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/table_access_method.h"
 #include "gateway/catalog/visible_ddl.h"
+#include "gateway/context/backend_context.h"
 #include "gateway/ddl/catalog_commit.h"
 #include "gateway/sequence/sequence_lock.h"
 #include "gateway/shared_state.h"
@@ -55,11 +56,19 @@ struct PendingSequenceLock {
   pb::SequenceLock lock;
 };
 
-std::vector<PendingSequenceLock> sequence_locks;
-TransactionalList<LoggedStatement> pending_statements;
-TransactionalList<PendingChange> pending_changes;
-/// From PendingDdl::prepare_commit until the transaction ends.
-std::optional<CatalogCommit> running_commit;
+}  // namespace
+
+struct TransactionDdl {
+  std::vector<PendingSequenceLock> sequence_locks;
+  TransactionalList<LoggedStatement> statements;
+  TransactionalList<PendingChange> changes;
+  /// From PendingDdl::prepare_commit until the transaction ends.
+  std::optional<CatalogCommit> running_commit;
+};
+
+namespace {
+
+TransactionDdl& get_ddl() { return get_transaction_context().ddl.get_state(); }
 
 /// The access method is the object of the DDL lock, and its label is the applied position.
 ObjectAddress get_catalog_address() {
@@ -107,7 +116,7 @@ class RecordedDdl final : public PendingDdl {
         ranges.push_back(tablet.partition.range);
       }
     }
-    for (const PendingChange& pending : pending_changes.elements) {
+    for (const PendingChange& pending : get_ddl().changes.elements) {
       if (pending.relation_id != relation_id) continue;
       if (pending.change.has_drop_range()) {
         std::erase(ranges, convert_from_message(pending.change.drop_range()));
@@ -119,25 +128,25 @@ class RecordedDdl final : public PendingDdl {
     return ranges;
   }
   DdlCommit prepare_commit() override {
-    std::vector<LoggedStatement>& statements = pending_statements.elements;
+    std::vector<LoggedStatement>& statements = get_ddl().statements.elements;
     // After TRUNCATE and setval, the sequence's lock fails an open INSERT that has an old value.
     const bool changes_only_rules = std::ranges::all_of(
-        pending_changes.elements, &pb::TableChange::has_set_sql_rules, &PendingChange::change);
+        get_ddl().changes.elements, &pb::TableChange::has_set_sql_rules, &PendingChange::change);
     for (LoggedStatement& statement : statements) {
       statement.is_nonblocking_restart &= changes_only_rules;
     }
-    running_commit.emplace(pending_changes.elements,
-                           statements.empty() ? "" : encode_statements(statements),
-                           read_applied_position());
-    for (const PendingSequenceLock& pending : sequence_locks) {
-      running_commit->add_sequence_lock(pending.lock);
+    get_ddl().running_commit.emplace(get_ddl().changes.elements,
+                                     statements.empty() ? "" : encode_statements(statements),
+                                     read_applied_position());
+    for (const PendingSequenceLock& pending : get_ddl().sequence_locks) {
+      get_ddl().running_commit->add_sequence_lock(pending.lock);
     }
-    return running_commit->prepare_commit();
+    return get_ddl().running_commit->prepare_commit();
   }
   // If the local transaction fails now, the catalog worker replays the entry.
   void finish_commit() override {
-    const pb::DdlEntry& entry = running_commit->get_entry();
-    sequence_locks.clear();
+    const pb::DdlEntry& entry = get_ddl().running_commit->get_entry();
+    get_ddl().sequence_locks.clear();
     get_registration().applied_request_id = entry.request_id();
     if (changes_definitions(entry)) {
       get_registration().record_definitions(entry.position());
@@ -145,13 +154,13 @@ class RecordedDdl final : public PendingDdl {
     }
     record_own_catalog_commit({entry.commit_timestamp()});
     discard_ddl(TopSubTransactionId);
-    running_commit->wait_until_in_force();
+    get_ddl().running_commit->wait_until_in_force();
     // The statement may go on to send results, which must not block the replay without limit.
-    running_commit.reset();
+    get_ddl().running_commit.reset();
   }
   void discard_subtransaction(SubTransactionId id) override {
     discard_ddl(id);
-    if (!has_pending_ddl()) running_commit.reset();
+    if (!has_pending_ddl()) get_ddl().running_commit.reset();
   }
 };
 
@@ -171,7 +180,7 @@ uint64_t generate_request_id() {
 }
 
 bool has_pending_ddl() {
-  return !pending_statements.elements.empty() || !pending_changes.elements.empty();
+  return !get_ddl().statements.elements.empty() || !get_ddl().changes.elements.empty();
 }
 
 void acquire_ddl_lock() {
@@ -202,18 +211,20 @@ void begin_ddl() {
 }
 
 void record_statement(LoggedStatement statement) {
-  pending_statements.append_element(std::move(statement));
+  get_ddl().statements.append_element(std::move(statement));
 }
 
 void mark_setval_statement() {
   // A replayed statement that calls setval records nothing.
-  if (!pending_statements.elements.empty())
-    pending_statements.elements.back().is_nonblocking_restart = true;
+  if (!get_ddl().statements.elements.empty())
+    get_ddl().statements.elements.back().is_nonblocking_restart = true;
 }
 
 void acquire_sequence_lock(Oid relation_id, uint64_t cluster_sequence_id) {
-  if (std::ranges::contains(sequence_locks, relation_id, &PendingSequenceLock::relation_id)) return;
-  sequence_locks.push_back(
+  if (std::ranges::contains(get_ddl().sequence_locks, relation_id,
+                            &PendingSequenceLock::relation_id))
+    return;
+  get_ddl().sequence_locks.push_back(
       {relation_id, GetCurrentSubTransactionId(), lock_sequence(cluster_sequence_id)});
 }
 
@@ -224,12 +235,12 @@ void record_table_change(Oid relation_id, const std::string& table_name, pb::Tab
     record_table_lock(relation_id, removes_tablets(change) || change.has_drop_table() ||
                                        change.has_rename_table());
   }
-  pending_changes.append_element({relation_id, std::move(change)});
+  get_ddl().changes.append_element({relation_id, std::move(change)});
 }
 
 PendingDefinition get_pending_definition(Oid relation_id) {
   PendingDefinition definition;
-  for (const PendingChange& pending : pending_changes.elements) {
+  for (const PendingChange& pending : get_ddl().changes.elements) {
     if (pending.relation_id != relation_id) continue;
     definition.is_changed = true;
     definition.is_truncated |= pending.change.has_truncate_table();
@@ -250,7 +261,7 @@ PendingDefinition get_pending_definition(Oid relation_id) {
 
 void mark_entry_applied(const pb::DdlEntry& entry, uint64_t position) {
   auto applied = entry.changes().begin();
-  for (const PendingChange& pending : pending_changes.elements) {
+  for (const PendingChange& pending : get_ddl().changes.elements) {
     if (!pending.change.has_create_table()) continue;
     applied = std::find_if(applied, entry.changes().end(), [&](const auto& candidate) {
       return candidate.change().has_create_table() &&
@@ -275,12 +286,13 @@ void mark_entry_applied(const pb::DdlEntry& entry, uint64_t position) {
 }
 
 void discard_ddl(SubTransactionId subtransaction_id) {
-  pending_statements.discard_subtransaction(subtransaction_id);
-  pending_changes.discard_subtransaction(subtransaction_id);
-  while (!sequence_locks.empty() && sequence_locks.back().subtransaction_id >= subtransaction_id) {
-    const pb::SequenceLock& lock = sequence_locks.back().lock;
+  get_ddl().statements.discard_subtransaction(subtransaction_id);
+  get_ddl().changes.discard_subtransaction(subtransaction_id);
+  while (!get_ddl().sequence_locks.empty() &&
+         get_ddl().sequence_locks.back().subtransaction_id >= subtransaction_id) {
+    const pb::SequenceLock& lock = get_ddl().sequence_locks.back().lock;
     release_sequence_lock(lock.sequence_id(), lock.position());
-    sequence_locks.pop_back();
+    get_ddl().sequence_locks.pop_back();
   }
 }
 

@@ -1,10 +1,9 @@
 #include "gateway/ddl/logged_statement.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <ranges>
 
+#include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/log_quota.h"
 #include "gateway/ddl/statement/statement_text.h"
@@ -51,9 +50,6 @@ constexpr std::pair<const char*, const char*> kRarelyChangedSettings[] = {
 /// Token numbers, which parser/scanner.h documents as fixed.
 constexpr int kStringLiteralToken = 261;
 constexpr int kFirstKeywordToken = 275;
-
-uint64_t current_statement_id = 0;
-const LoggedStatement* replayed_statement = nullptr;
 
 struct TextRange {
   int begin = -1;
@@ -181,7 +177,8 @@ LoggedStatement capture_statement(PlannedStmt* statement, const char* query_stri
       .current_role = pg_call([] { return GetUserNameFromId(GetUserId(), false); }),
       .session_role = pg_call([] { return GetUserNameFromId(GetSessionUserId(), false); }),
       .transaction_start_time = GetCurrentTransactionStartTimestamp(),
-      .statement_id = current_statement_id = generate_request_id()};
+      .statement_id = generate_request_id()};
+  get_mutable_statement_context().ddl.statement_id = logged.statement_id;
   const std::optional<LexerSettings> lexer_settings =
       find_lexer_settings(logged.text, statement->utilityStmt);
   if (!lexer_settings) throw_unsupported("other gateways would parse this statement differently");
@@ -218,9 +215,9 @@ void replay_statement(const LoggedStatement& statement) {
                                  GetCurrentStatementStartTimestamp());
     }
     pg_call([&] { assume_logged_roles(statement); });
-    current_statement_id = statement.statement_id;
-    replayed_statement = &statement;
-    const absl::Cleanup reset_statement = [] { replayed_statement = nullptr; };
+    const NestedContext context;
+    context->ddl.statement_id = statement.statement_id;
+    context->ddl.replayed_statement = &statement;
     if (has_log_quota()) charge_log_quota(statement);
     execute_sql(statement.text);
   });
@@ -238,9 +235,11 @@ void allow_stored_roles(Node* statement) {
   if (!list_stored_settings(statement).empty()) SetUserIdAndSecContext(GetUserId(), 0);
 }
 
-uint64_t get_statement_id() { return current_statement_id; }
+uint64_t get_statement_id() { return get_statement_context().ddl.statement_id; }
 
-const LoggedStatement* get_replayed_statement() { return replayed_statement; }
+const LoggedStatement* get_replayed_statement() {
+  return get_statement_context().ddl.replayed_statement;
+}
 
 void restore_worker_role() {
   pg_call([] {

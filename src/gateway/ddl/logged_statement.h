@@ -24,7 +24,7 @@ void run_with_standard_settings(const std::function<void()>& function);
 /// PostgreSQL then rejects even to store the setting `role`. A statement that stores settings
 /// evaluates no expression, and so does not need the restriction.
 void allow_stored_roles(Node* statement);
-/// Returns the ID of the statement that was last captured or replayed.
+/// Returns the ID of the statement that the current StatementContext has captured, or replays.
 uint64_t get_statement_id();
 /// Returns the argument of the running replay_statement, or nullptr.
 const LoggedStatement* get_replayed_statement();

@@ -3,6 +3,7 @@
 #include "gateway/catalog/catalog_use.h"
 #include "gateway/catalog/function_privileges.h"
 #include "gateway/catalog/relation_table.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/ddl/statement/ddl_statement.h"
 #include "gateway/ddl/statement/dependent_rules.h"
 #include "gateway/hooks/hooks.h"
@@ -51,7 +52,9 @@ bool dispatch_function_filter(Oid function_id) {
 
 void dispatch_function_event(FmgrHookEventType event, FmgrInfo* function, Datum* state) {
   previous_hook<fmgr_hook>(event, function, state);
-  event == FHET_START ? enter_function_scope() : leave_function_scope();
+  if (event != FHET_START) return leave_nested_context();
+  enter_nested_context();
+  set_function_scope();
 }
 
 /// The steps of these two concern different caches.

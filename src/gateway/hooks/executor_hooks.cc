@@ -1,10 +1,13 @@
 // The hooks through which SELECT, INSERT, UPDATE and DELETE are executed.
 #include "gateway/catalog/catalog_check.h"
 #include "gateway/catalog/visible_ddl.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/ddl/replay/replay_conflict.h"
 #include "gateway/ddl/statement/ddl_statement.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/hooks/steps.h"
+#include "gateway/postgres/error_bridge.h"
+#include "gateway/transaction/borrowed_snapshots.h"
 #include "gateway/transaction/snapshot.h"
 #include "gateway/write/retry/autocommit.h"
 #include "gateway/write/retry/client_protocol.h"
@@ -18,13 +21,14 @@ void start_in_postgres(const ExecutorStartCall& call) {
 }
 
 void dispatch_executor_start(QueryDesc* query, int flags) {
-  run_steps<
-      // A cached plan is valid for the invalidations so far, and the next step processes more.
-      record_catalog_use,
-      // A tablet's response confirms the catalog only if the check began before the request.
-      begin_query_check,
-      // Can send the statement's first request.
-      prepare_query_snapshot, start_in_postgres>(ExecutorStartCall{query, flags});
+  run_steps<run_in_nested_context,
+            // A cached plan is valid for the invalidations so far, and the next step processes
+            // more.
+            record_catalog_use,
+            // A tablet's response confirms the catalog only if the check began before the request.
+            begin_query_check,
+            // Can send the statement's first request.
+            prepare_query_snapshot, start_in_postgres>(ExecutorStartCall{query, flags});
 }
 
 /// PostgreSQL calls it from standard_ExecutorStart and for COPY. The steps are independent.
@@ -34,11 +38,22 @@ bool dispatch_permission_check(List* range_table, List* permissions, bool report
   return previous_hook<ExecutorCheckPerms_hook>(range_table, permissions, reports_error);
 }
 
+void mark_query_running(const ExecutorRunCall& call) {
+  get_mutable_statement_context().running_query = call.query->estate;
+}
+
+void run_in_snapshot_scope(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next) {
+  set_query_scope(call.query->estate, call.row_limit != 0);
+  run_next(call);
+  cpp_call(release_unused_snapshots);
+}
+
 void run_in_postgres(const ExecutorRunCall& call) {
   previous_hook<ExecutorRun_hook>(call.query, call.direction, call.row_limit);
 }
 
 void dispatch_executor_run(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
+  const ExecutorRunCall call{query, direction, row_limit};
   intercept_replies();
   run_steps<
       // The replay of DDL can cancel any later step, including a commit and the wait for a retry.
@@ -47,17 +62,22 @@ void dispatch_executor_run(QueryDesc* query, ScanDirection direction, uint64 row
       retry_autocommit_query,
       // Handles the errors of a transaction that the previous step does not retry.
       convert_conflict_error,
-      // The commit and the prediction of a conflict are not reads of this query.
-      mark_query_running,
+      // The commit and the prediction of a conflict above are not reads of this query.
+      run_in_nested_context, mark_query_running,
       // Withholds the first row until the catalog is confirmed.
-      confirm_query_results, run_in_snapshot_scope, run_in_postgres>(
-      ExecutorRunCall{query, direction, row_limit});
+      confirm_query_results,
+      // Releases the snapshots of nested statements before the previous step can wait.
+      run_in_snapshot_scope, run_in_postgres>(call);
 }
 
+void finish_in_postgres(const ExecutorRunCall& call) {
+  previous_hook<ExecutorFinish_hook>(call.query);
+}
+
+/// ExecutorFinish runs triggers and the remaining writes in WITH, which can call functions.
 void dispatch_executor_finish(QueryDesc* query) {
-  run_in_snapshot_scope({query, ForwardScanDirection, 0}, [](const ExecutorRunCall& call) {
-    previous_hook<ExecutorFinish_hook>(call.query);
-  });
+  const ExecutorRunCall call{query, ForwardScanDirection, 0};
+  run_steps<run_in_nested_context, run_in_snapshot_scope, finish_in_postgres>(call);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include "gateway/catalog/function_privileges.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/visible_ddl.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/ddl/statement/range_parameters.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/hooks/steps.h"
@@ -27,6 +28,12 @@ void dispatch_analyzed_query(ParseState* state, Query* query, JumbleState* jumbl
   wrap_sql_function_results(state, query);
 }
 
+PlannedStmt* plan_in_nested_context(const PlannerCall& call, NextPlanner plan_next) {
+  PlannedStmt* planned = nullptr;
+  run_in_nested_context([&] { planned = plan_next(call); });
+  return planned;
+}
+
 PlannedStmt* plan_in_postgres(const PlannerCall& call) {
   return previous_hook<planner_hook>(call.query, call.query_string, call.cursor_options,
                                      call.parameters);
@@ -34,12 +41,16 @@ PlannedStmt* plan_in_postgres(const PlannerCall& call) {
 
 PlannedStmt* dispatch_planner(Query* query, const char* query_string, int cursor_options,
                               ParamListInfo parameters) {
+  const PlannerCall call{query, query_string, cursor_options, parameters};
   return run_steps<
+      // The other planner hooks read their options from the context.
+      plan_in_nested_context,
       // The version must be older than anything that a later step reads from the catalog.
       record_planning_version,
-      // Turns a write into a query for its source rows, which the next step plans like any other.
-      plan_writes, plan_reads, plan_in_postgres>(
-      PlannerCall{query, query_string, cursor_options, parameters});
+      // Turns a write into a query for its source rows.
+      plan_writes,
+      // Plans that query like any other.
+      plan_reads, plan_in_postgres>(call);
 }
 
 void dispatch_relation_info(PlannerInfo* root, Oid relation_id, bool is_parent, RelOptInfo* table) {

@@ -1,6 +1,8 @@
 // The callbacks for the end of a transaction or subtransaction.
 #include "gateway/catalog/catalog_check.h"
+#include "gateway/catalog/catalog_use.h"
 #include "gateway/catalog/visible_ddl.h"
+#include "gateway/context/backend_context.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/borrowed_snapshots.h"
@@ -20,10 +22,14 @@ void dispatch_pre_commit() {
 
 /// No step may raise an error.
 void dispatch_transaction_end(bool is_committed) {
-  end_catalog_uses(is_committed);
+  // These three pass on what outlives the transaction.
+  if (is_committed) publish_own_catalog_commit();
+  remove_revoked_functions();
   end_statement_check();
+  // These two release what the cluster and PostgreSQL hold for it.
   get_transaction().end_transaction(is_committed);
   cpp_call(release_borrowed_snapshots);
+  get_transaction_context() = {};
 }
 
 void dispatch_transaction_event(XactEvent event, void*) {

@@ -1,5 +1,6 @@
 // The hook for every statement other than SELECT, INSERT, UPDATE and DELETE.
 #include "gateway/catalog/catalog_check.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/ddl/replay/replay_conflict.h"
 #include "gateway/ddl/statement/ddl_statement.h"
 #include "gateway/hooks/hooks.h"
@@ -38,6 +39,8 @@ void dispatch_utility(PlannedStmt* planned, const char* query_string, bool is_re
       retry_autocommit_utility,
       // Handles the errors of a transaction that the previous step does not retry.
       convert_conflict_error,
+      // No attempt sees what an earlier one has set.
+      run_in_nested_context,
       // No step may act on a stale catalog.
       confirm_utility_statement,
       // Each of these handles other statements, so their order does not matter.

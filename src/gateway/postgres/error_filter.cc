@@ -5,19 +5,31 @@
 #include <string>
 #include <string_view>
 
+#include "gateway/context/backend_context.h"
+
 extern "C" {
 #include <libpq/libpq.h>
 #include <libpq/protocol.h>
 }
 
 namespace nyala {
+
+struct InstalledErrorFilter {
+  ErrorFilter filter_error = nullptr;
+  const PQcommMethods* socket_methods = nullptr;
+  PQcommMethods filtering_methods{};
+  /// Not a local variable, because sending it can raise an error, which skips destructors.
+  std::optional<std::string> replacement;
+};
+
 namespace {
+
+InstalledErrorFilter& get_installed_filter() {
+  return get_session_context().error_filter.get_state();
+}
 
 constexpr std::string_view kErrorSeverity = "ERROR";
 constexpr size_t kSqlstateLength = 5;
-
-ErrorFilter error_filter = nullptr;
-const PQcommMethods* socket_methods = nullptr;
 
 /// Returns the value of a field of an ErrorResponse message, or an empty string.
 std::string_view find_field(std::string_view message, char field_type) {
@@ -48,14 +60,15 @@ std::optional<std::string> filter_message(std::string_view message) {
       code.size() != kSqlstateLength) {
     return std::nullopt;
   }
-  return error_filter(MAKE_SQLSTATE(code[0], code[1], code[2], code[3], code[4]))
+  return get_installed_filter()
+      .filter_error(MAKE_SQLSTATE(code[0], code[1], code[2], code[3], code[4]))
       .transform(encode_error);
 }
 
 int send_message(char type, const char* data, size_t size_bytes) {
+  const PQcommMethods* socket_methods = get_installed_filter().socket_methods;
   if (type == PqMsg_ErrorResponse) {
-    // Static, because sending can raise an error, which skips destructors.
-    static std::optional<std::string> replacement;
+    std::optional<std::string>& replacement = get_installed_filter().replacement;
     cpp_call([&] { replacement = filter_message({data, size_bytes}); });
     if (replacement)
       return socket_methods->putmessage(type, replacement->data(), replacement->size());
@@ -66,12 +79,10 @@ int send_message(char type, const char* data, size_t size_bytes) {
 }  // namespace
 
 void install_error_filter(ErrorFilter filter) {
-  static PQcommMethods filtering_methods;
-  error_filter = filter;
-  socket_methods = PqCommMethods;
-  filtering_methods = *socket_methods;
-  filtering_methods.putmessage = send_message;
-  PqCommMethods = &filtering_methods;
+  InstalledErrorFilter& installed =
+      get_installed_filter() = {filter, PqCommMethods, *PqCommMethods};
+  installed.filtering_methods.putmessage = send_message;
+  PqCommMethods = &installed.filtering_methods;
 }
 
 }  // namespace nyala

@@ -1,12 +1,12 @@
 #include "gateway/read/statistics_worker.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
 #include <chrono>
 #include <map>
 
 #include "gateway/catalog/relation_table.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/data_directory.h"
 #include "gateway/ddl/replay/ddl_replay.h"
 #include "gateway/postgres/background_worker.h"
@@ -71,8 +71,8 @@ bool analyze_table(Oid relation_id, double row_count) {
   if (!table) return false;
   const Result<TableSample> sample = read_table_sample(table, row_count);
   if (!sample) return false;
-  set_prepared_sample(&*sample);
-  const absl::Cleanup forget_sample = [] { set_prepared_sample(nullptr); };
+  const NestedContext context;
+  context->prepared_sample = &*sample;
   run_transaction([&] {
     // An error, as of an expression of extended statistics, must not affect the other tables.
     try_in_subtransaction([&] {

@@ -6,6 +6,8 @@
 #include <array>
 
 #include "gateway/catalog/relation_table.h"
+#include "gateway/context/backend_context.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/postgres/sql_execution.h"
@@ -47,31 +49,48 @@ UPDATE pg_proc SET prosupport = 'nyala.replace_function_call'::regproc
     AND proname IN (SELECT proname FROM pg_proc WHERE pronamespace = 'nyala'::regnamespace);
 )";
 
-/// The session's currval of each permanent sequence.
-absl::flat_hash_map<Oid, int64_t> current_values;
-/// The sequence of lastval, unless that is temporary.
-Oid last_sequence_id = InvalidOid;
+}  // namespace
+
+struct CurrentSequenceValues {
+  /// The session's currval of each permanent sequence.
+  absl::flat_hash_map<Oid, int64_t> current_values;
+  /// The sequence of lastval, unless that is temporary.
+  Oid last_sequence_id = InvalidOid;
+};
 
 /// See save_current_values. Only PostgreSQL has the values of temporary sequences.
-struct SavedValues {
-  absl::flat_hash_map<Oid, int64_t> current_values;
-  Oid last_sequence_id = InvalidOid;
+struct SavedSequenceValues {
+  CurrentSequenceValues session_values;
   /// The temporary sequences that were changed since, and those that were read before that.
   /// InvalidOid stands for lastval.
   absl::flat_hash_set<Oid> changed_ids;
   absl::flat_hash_set<Oid> read_ids;
   /// Of each temporary sequence, from before its first setval.
   absl::flat_hash_map<Oid, TemporarySequenceState> temporary_states;
-} saved_values;
+};
+
+namespace {
+
+CurrentSequenceValues& get_session_values() {
+  return get_session_context().sequence_values.get_state();
+}
+
+/// Returns nullptr unless the statement can be retried.
+SavedSequenceValues* find_saved_values() {
+  const std::shared_ptr<RetryContext>& retry = get_statement_context().retry;
+  return retry != nullptr ? retry->sequence_values.find_state() : nullptr;
+}
 
 /// These two require PostgreSQL mode.
 void record_temporary_read(Oid sequence_id) {
-  if (saved_values.changed_ids.contains(sequence_id)) return;
-  cpp_call([&] { saved_values.read_ids.insert(sequence_id); });
+  SavedSequenceValues* saved = find_saved_values();
+  if (saved == nullptr || saved->changed_ids.contains(sequence_id)) return;
+  cpp_call([&] { saved->read_ids.insert(sequence_id); });
 }
 
 void record_temporary_change(Oid sequence_id) {
-  cpp_call([&] { saved_values.changed_ids.insert(sequence_id); });
+  if (SavedSequenceValues* saved = find_saved_values())
+    cpp_call([&] { saved->changed_ids.insert(sequence_id); });
 }
 
 /// Runs ALTER SEQUENCE ... RESTART as the owner, so the caller checks privileges. Requires C++
@@ -124,15 +143,15 @@ int64_t advance_sequence(Oid sequence_id) {
   PreventCommandIfReadOnly("nextval()");
   return cpp_call([&] {
     const int64_t value = take_next_value(sequence_id);
-    last_sequence_id = sequence_id;
-    return current_values[sequence_id] = value;
+    get_session_values().last_sequence_id = sequence_id;
+    return get_session_values().current_values[sequence_id] = value;
   });
 }
 
 int64_t get_current_value(Oid sequence_id) {
-  const auto current = current_values.find(sequence_id);
+  const auto current = get_session_values().current_values.find(sequence_id);
   // The original also raises the error for a sequence that has no current value.
-  if (current == current_values.end() || !is_permanent_sequence(sequence_id)) {
+  if (current == get_session_values().current_values.end() || !is_permanent_sequence(sequence_id)) {
     record_temporary_read(sequence_id);
     return DatumGetInt64(DirectFunctionCall1(currval_oid, ObjectIdGetDatum(sequence_id)));
   }
@@ -177,13 +196,16 @@ void discard_sequence_state(const UtilityCall& call) {
   if (!IsA(call.get_statement(), DiscardStmt)) return;
   const DiscardMode target = castNode(DiscardStmt, call.get_statement())->target;
   if (target != DISCARD_ALL && target != DISCARD_SEQUENCES) return;
-  current_values.clear();
-  last_sequence_id = InvalidOid;
+  get_session_values().current_values.clear();
+  get_session_values().last_sequence_id = InvalidOid;
 }
 
-void save_current_values() { saved_values = {current_values, last_sequence_id}; }
+void save_current_values() {
+  get_statement_context().retry->sequence_values.get_state().session_values = get_session_values();
+}
 
 bool restore_current_values() {
+  SavedSequenceValues& saved_values = *find_saved_values();
   for (const Oid id : saved_values.changed_ids) {
     if (saved_values.read_ids.contains(id) || saved_values.read_ids.contains(InvalidOid))
       return false;
@@ -191,8 +213,7 @@ bool restore_current_values() {
   for (const auto& [id, state] : std::exchange(saved_values.temporary_states, {})) {
     restore_temporary_sequence(id, state);
   }
-  current_values = saved_values.current_values;
-  last_sequence_id = saved_values.last_sequence_id;
+  get_session_values() = saved_values.session_values;
   return true;
 }
 
@@ -208,7 +229,7 @@ Datum nyala_nextval(PG_FUNCTION_ARGS) {
   const Oid sequence_id = PG_GETARG_OID(0);
   if (!is_permanent_sequence(sequence_id)) {
     const Datum value = nextval_oid(fcinfo);
-    last_sequence_id = InvalidOid;
+    get_session_values().last_sequence_id = InvalidOid;
     for (const Oid id : {sequence_id, InvalidOid}) record_temporary_change(id);
     return value;
   }
@@ -226,11 +247,11 @@ Datum nyala_currval(PG_FUNCTION_ARGS) { PG_RETURN_INT64(get_current_value(PG_GET
 
 PG_FUNCTION_INFO_V1(nyala_lastval);
 Datum nyala_lastval(PG_FUNCTION_ARGS) {
-  if (!is_permanent_sequence(last_sequence_id)) {
+  if (!is_permanent_sequence(get_session_values().last_sequence_id)) {
     record_temporary_read(InvalidOid);
     return lastval(fcinfo);
   }
-  PG_RETURN_INT64(get_current_value(last_sequence_id));
+  PG_RETURN_INT64(get_current_value(get_session_values().last_sequence_id));
 }
 
 PG_FUNCTION_INFO_V1(nyala_setval);
@@ -240,11 +261,11 @@ Datum nyala_setval(PG_FUNCTION_ARGS) {
   const bool has_flag = PG_NARGS() == 3;
   if (!is_permanent_sequence(sequence_id)) {
     record_temporary_change(sequence_id);
-    if (get_rel_relkind(sequence_id) == RELKIND_SEQUENCE) {
+    SavedSequenceValues* saved = find_saved_values();
+    if (saved != nullptr && get_rel_relkind(sequence_id) == RELKIND_SEQUENCE) {
       require_any_privilege(sequence_id, ACL_UPDATE);
       cpp_call([&] {
-        saved_values.temporary_states.try_emplace(sequence_id,
-                                                  read_temporary_sequence(sequence_id));
+        saved->temporary_states.try_emplace(sequence_id, read_temporary_sequence(sequence_id));
       });
     }
     return (has_flag ? setval3_oid : setval_oid)(fcinfo);
@@ -255,7 +276,7 @@ Datum nyala_setval(PG_FUNCTION_ARGS) {
     restart_sequence(sequence_id, value);
     if (!is_called) return;
     skip_first_value(OpenRelation(sequence_id, NoLock).get_relation());
-    current_values[sequence_id] = value;
+    get_session_values().current_values[sequence_id] = value;
   });
   PG_RETURN_INT64(value);
 }

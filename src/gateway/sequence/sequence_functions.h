@@ -21,7 +21,7 @@ void discard_sequence_state(const UtilityCall& call);
 
 /// These let a repeated statement begin with the currval and lastval of its first attempt. The
 /// second returns false if it has read those of a temporary sequence, and changed them afterwards.
-/// They require C++ mode.
+/// They require C++ mode and a RetryContext.
 void save_current_values();
 bool restore_current_values();
 

@@ -11,8 +11,11 @@
 #include <vector>
 
 #include "gateway/backend_client.h"
+#include "gateway/catalog/relation_cache.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/table_access_method.h"
+#include "gateway/context/backend_context.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/sequence/sequence_lock.h"
 #include "gateway/shared_state.h"
@@ -57,14 +60,13 @@ struct ValueBlock {
   int64_t value_count = 0;
 };
 
-/// The labels that nextval has read, until their relations are invalidated.
-absl::flat_hash_map<Oid, SequenceLabel> cached_labels;
-uint64_t invalidation_count = 0;
-bool are_new_sequences_unconfirmed = false;
+}  // namespace
+
+/// The labels that nextval has read.
+struct CachedSequenceLabels : RelationCache<SequenceLabel> {};
 
 /// By the sequences' IDs. See record_committed_direction.
-struct UncommittedChanges {
-  FullTransactionId transaction_id = {};
+struct UncommittedSequences {
   absl::flat_hash_map<uint64_t, SubTransactionId> assigning_subtransactions;
   absl::flat_hash_map<uint64_t, std::vector<FormData_pg_sequence>> restorable_parameters;
 
@@ -76,11 +78,14 @@ struct UncommittedChanges {
   }
 };
 
-UncommittedChanges& get_uncommitted_changes() {
-  static UncommittedChanges changes;
-  const FullTransactionId transaction_id = GetTopFullTransactionIdIfAny();
-  if (changes.transaction_id.value != transaction_id.value) changes = {transaction_id};
-  return changes;
+namespace {
+
+CachedSequenceLabels& get_label_cache() {
+  return get_process_context().sequence_labels.get_state();
+}
+
+UncommittedSequences& get_uncommitted_changes() {
+  return get_transaction_context().sequences.get_state();
 }
 
 /// A block is valid only under the epoch in which its reservation began. It is not logged, so after
@@ -174,12 +179,13 @@ SequenceState make_state(const SequenceLabel& label, const pb::SequenceValue& re
 /// No lock keeps the replay of a setval from changing the label.
 SequenceLabel read_latest_label(Relation sequence) {
   pg_call([] { AcceptInvalidationMessages(); });
-  if (const auto entry = cached_labels.find(sequence->rd_id); entry != cached_labels.end()) {
+  CachedSequenceLabels& cache = get_label_cache();
+  if (const auto entry = cache.values.find(sequence->rd_id); entry != cache.values.end()) {
     return entry->second;
   }
-  const uint64_t initial_invalidation_count = invalidation_count;
+  const uint64_t initial_invalidation_count = cache.invalidation_count;
   const SequenceLabel label = read_label(sequence);
-  if (invalidation_count == initial_invalidation_count) cached_labels[sequence->rd_id] = label;
+  if (cache.invalidation_count == initial_invalidation_count) cache.values[sequence->rd_id] = label;
   return label;
 }
 
@@ -237,7 +243,7 @@ bool is_altered(Relation sequence) {
 /// Returns the parameters that a rollback could combine with the current counter.
 std::vector<FormData_pg_sequence> list_restorable_parameters(Relation sequence,
                                                              const SequenceLabel& label) {
-  const UncommittedChanges& changes = get_uncommitted_changes();
+  const UncommittedSequences& changes = get_uncommitted_changes();
   const auto entry = changes.restorable_parameters.find(label.cluster_sequence_id);
   if (!is_altered(sequence) || entry == changes.restorable_parameters.end() ||
       changes.is_discarded_by_rollback(label.cluster_sequence_id)) {
@@ -359,12 +365,8 @@ void assign_sequence_id(Oid sequence_id, uint64_t statement_id,
   const uint64_t id =
       derive_sequence_id(RelationGetRelationName(sequence.get_relation()), statement_id);
   write_label(sequence_id, {id, *first_value, is_restarted, read_applied_position(), false,
-                            are_new_sequences_unconfirmed});
+                            get_statement_context().ddl.precedes_recovery});
   get_uncommitted_changes().assigning_subtransactions.try_emplace(id, GetCurrentSubTransactionId());
-}
-
-void set_new_sequences_unconfirmed(bool is_unconfirmed) {
-  are_new_sequences_unconfirmed = is_unconfirmed;
 }
 
 void mark_first_value_used(Relation sequence) {
@@ -430,7 +432,7 @@ void record_committed_direction(Oid sequence_id) {
   const Relation relation = sequence.get_relation();
   if (relation->rd_rel->relkind != RELKIND_SEQUENCE) return;
   pg_call([] { GetTopFullTransactionId(); });
-  UncommittedChanges& changes = get_uncommitted_changes();
+  UncommittedSequences& changes = get_uncommitted_changes();
   const uint64_t id = get_cluster_sequence_id(relation);
   if (!changes.is_discarded_by_rollback(id))
     changes.restorable_parameters[id].push_back(read_parameters(relation));
@@ -459,12 +461,7 @@ void restore_temporary_sequence(Oid sequence_id, const TemporarySequenceState& s
 }
 
 void invalidate_sequence_label(Oid relation_id) {
-  ++invalidation_count;
-  if (OidIsValid(relation_id)) {
-    cached_labels.erase(relation_id);
-  } else {
-    cached_labels.clear();
-  }
+  get_label_cache().invalidate_relation(relation_id);
 }
 
 }  // namespace nyala

@@ -18,9 +18,6 @@ namespace nyala {
 void assign_sequence_id(Oid sequence_id, uint64_t statement_id,
                         std::optional<int64_t> first_value = std::nullopt);
 
-/// While it is true, the IDs that this process assigns return no value. Raises no error.
-void set_new_sequences_unconfirmed(bool is_unconfirmed);
-
 uint64_t get_cluster_sequence_id(Relation sequence);
 int64_t get_first_value(Relation sequence);
 /// These two return the fields of pb::SqlRules::Sequence.

@@ -8,6 +8,7 @@
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/table_cache.h"
 #include "gateway/catalog/visible_ddl.h"
+#include "gateway/context/backend_context.h"
 #include "gateway/transaction/absence_checks.h"
 #include "gateway/transaction/buffer/column_rows.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -32,8 +33,11 @@ constexpr int kMinReservationFactor = 2;
 /// So many absence checks are renewed and sent within milliseconds.
 constexpr size_t kMaxUnreservedCheckCount = 1024;
 
-/// Reused by all commits of the backend, which lets a retry use the keys that it reserved.
-Transaction* cluster_transaction = nullptr;
+Transaction& get_cluster_transaction() {
+  Transaction*& transaction = get_process_context().cluster.transaction;
+  if (transaction == nullptr) transaction = get_backend_client().create_transaction().release();
+  return *transaction;
+}
 
 /// Adds the table to `tables` if that lacks it, unless the transaction removes its tablets.
 const TableHandle& get_target_table(const WriteBuffer& buffer, const WriteChunk& chunk,
@@ -66,7 +70,7 @@ Result<bool> add_chunks(WriteBuffer& buffer, std::span<const WriteChunk* const> 
     const TableHandle& table = get_target_table(buffer, *chunk, tables);
     const OutcomeSet outcomes = chunk->options.allowed_outcomes;
     const auto add_batch = [&](const WriteBatch& batch) {
-      return get_backend_client().add_writes(*cluster_transaction, table, batch, outcomes);
+      return get_backend_client().add_writes(get_cluster_transaction(), table, batch, outcomes);
     };
     const std::shared_ptr<const WriteBatch> chunk_batch = absence_checks.load_batch(*chunk);
     Result<void> result = add_batch(*chunk_batch);
@@ -123,10 +127,10 @@ void reserve_loaded_tablets(WriteBuffer& buffer) {
   if (!add_chunks(buffer, chunks, AbsenceChecks(buffer), tables).value_or(false))
     return release_reserved_keys();
   const Result<CommitResult> result = get_backend_client().commit_writes(
-      *cluster_transaction, {.timeout = get_commit_timeout(),
-                             .reserves_rejected_keys = true,
-                             .reserves_all_keys = true,
-                             .reservation_duration = kMaxReservationDuration});
+      get_cluster_transaction(), {.timeout = get_commit_timeout(),
+                                  .reserves_rejected_keys = true,
+                                  .reserves_all_keys = true,
+                                  .reservation_duration = kMaxReservationDuration});
   if (!result) release_reserved_keys();
 }
 
@@ -147,14 +151,11 @@ std::map<Oid, TableHandle> omit_rolled_back_tables(std::span<const WriteChunk* c
 std::optional<CommitResult> send_commit(WriteBuffer& buffer,
                                         std::span<const WriteChunk* const> chunks, DdlCommit ddl,
                                         std::optional<Duration> attempt_duration) {
-  if (cluster_transaction == nullptr) {
-    cluster_transaction = get_backend_client().create_transaction().release();
-  }
   const bool has_ddl = ddl.decide_in_catalog != nullptr;
   if (has_ddl) reserve_loaded_tablets(buffer);
-  for (const TableHandle& table : ddl.participants) cluster_transaction->remove_tablets(table);
+  for (const TableHandle& table : ddl.participants) get_cluster_transaction().remove_tablets(table);
   for (const auto& [table, unchanged_since] : ddl.locked_tables) {
-    cluster_transaction->lock_tablets(table, unchanged_since);
+    get_cluster_transaction().lock_tablets(table, unchanged_since);
   }
   const auto start_time = std::chrono::steady_clock::now();
   const auto deadline = start_time + get_commit_timeout();
@@ -176,15 +177,16 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
         attempt_duration.value_or(0s) + (reserves_all_keys ? renewal_duration : 0s));
     Result<CommitResult> result = added.and_then([&](bool) {
       return get_backend_client().commit_writes(
-          *cluster_transaction, {.timeout = get_commit_timeout(),
-                                 .max_timeout_extension = get_max_timeout_extension(),
-                                 .reserves_rejected_keys = attempt_duration || reserves_all_keys,
-                                 .reserves_all_keys = reserves_all_keys,
-                                 .reservation_duration = reservation_duration,
-                                 .decide_in_catalog = std::exchange(ddl.decide_in_catalog, nullptr),
-                                 .applied_catalog_time = catalog_time,
-                                 .min_write_versions = ddl.min_write_versions,
-                                 .row_size_check_times = ddl.row_size_check_times});
+          get_cluster_transaction(),
+          {.timeout = get_commit_timeout(),
+           .max_timeout_extension = get_max_timeout_extension(),
+           .reserves_rejected_keys = attempt_duration || reserves_all_keys,
+           .reserves_all_keys = reserves_all_keys,
+           .reservation_duration = reservation_duration,
+           .decide_in_catalog = std::exchange(ddl.decide_in_catalog, nullptr),
+           .applied_catalog_time = catalog_time,
+           .min_write_versions = ddl.min_write_versions,
+           .row_size_check_times = ddl.row_size_check_times});
     });
     const bool is_stale_catalog = !result && result.error().code == ErrorCode::kStaleCatalog &&
                                   catalog_time && has_later_catalog_commit(*catalog_time);
@@ -199,7 +201,7 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
       if (reserves_all_keys && !attempt_duration) release_reserved_keys();
       return get_commit_result(std::move(result));
     }
-    cluster_transaction->clear_writes();
+    get_cluster_transaction().clear_writes();
     for (auto& [relation_id, table] : ddl.write_targets) {
       table = get_or_throw(fetch_table(table->id, get_commit_timeout(), kTabletReadyTimeout));
     }
@@ -262,7 +264,8 @@ bool evaluate_checks(WriteBuffer& checks, std::optional<Duration> attempt_durati
 }
 
 void release_reserved_keys() {
-  if (cluster_transaction != nullptr) cluster_transaction->clear_writes();
+  if (Transaction* transaction = get_process_context().cluster.transaction)
+    transaction->clear_writes();
 }
 
 }  // namespace nyala

@@ -1,7 +1,8 @@
 #include "gateway/transaction/commit_guard.h"
 
-#include <atomic>
 #include <utility>
+
+#include "gateway/context/backend_context.h"
 
 extern "C" {
 #include <tcop/pquery.h>
@@ -9,8 +10,6 @@ extern "C" {
 
 namespace nyala {
 namespace {
-
-std::atomic<int> commit_scope_count = 0;
 
 void report_cluster_commit(void*) {
   const int category = ERRCODE_TO_CATEGORY(geterrcode());
@@ -21,11 +20,11 @@ void report_cluster_commit(void*) {
 
 }  // namespace
 
-CommitScope::CommitScope() { ++commit_scope_count; }
+CommitScope::CommitScope() { ++get_session_context().signal_flags.commit_scope_count; }
 
-CommitScope::~CommitScope() { --commit_scope_count; }
+CommitScope::~CommitScope() { --get_session_context().signal_flags.commit_scope_count; }
 
-bool CommitScope::is_active() { return commit_scope_count > 0; }
+bool CommitScope::is_active() { return get_session_context().signal_flags.commit_scope_count > 0; }
 
 void CommitGuard::activate_guard() {
   stop_intercepting_errors();

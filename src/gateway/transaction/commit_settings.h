@@ -1,4 +1,5 @@
-// The settings of commits, and what a session can read about its earlier ones.
+// The settings of commits, and what a session can read about its earlier ones. No function raises
+// an error.
 #pragma once
 
 #include <cstdint>
@@ -7,9 +8,6 @@
 #include "common/ids.h"
 
 namespace nyala {
-
-/// Requires PostgreSQL mode. The other functions raise no error.
-void define_commit_settings();
 
 /// True if statement_timeout is set, and PostgreSQL no longer applies it to the statement.
 bool has_statement_limit();

@@ -5,6 +5,7 @@
 
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/visible_ddl.h"
+#include "gateway/context/backend_context.h"
 #include "gateway/local_features.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/commit.h"
@@ -20,11 +21,6 @@ extern "C" {
 }
 
 namespace nyala {
-namespace {
-
-GatewayTransaction* backend_transaction = nullptr;
-
-}  // namespace
 
 void GatewayTransaction::report_table_use(Relation relation, CommandId command_id) {
   for (RunningWrite* write : running_writes_) write->report_table_use(relation, command_id);
@@ -232,9 +228,9 @@ void GatewayTransaction::end_transaction(bool is_committed) {
 }
 
 void create_gateway_transaction(PendingDdl& ddl) {
-  backend_transaction = new GatewayTransaction(ddl);
+  get_process_context().gateway_transaction = new GatewayTransaction(ddl);
 }
 
-GatewayTransaction& get_transaction() { return *backend_transaction; }
+GatewayTransaction& get_transaction() { return *get_process_context().gateway_transaction; }
 
 }  // namespace nyala

@@ -8,6 +8,7 @@
 #include "gateway/catalog/catalog_check.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/visible_ddl.h"
+#include "gateway/context/backend_context.h"
 #include "gateway/transaction/buffer/column_rows.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/range_coverage.h"
@@ -21,7 +22,8 @@ namespace {
 constexpr size_t kMaxSubmissionBytes = 4 << 20;
 
 WriteSession& get_write_session() {
-  static WriteSession* const session = get_backend_client().create_session().release();
+  WriteSession*& session = get_process_context().cluster.write_session;
+  if (session == nullptr) session = get_backend_client().create_session().release();
   return *session;
 }
 

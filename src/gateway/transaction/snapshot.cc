@@ -3,12 +3,15 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <charconv>
 #include <memory>
 #include <vector>
 
 #include "gateway/backend_client.h"
 #include "gateway/catalog/relation_table.h"
+#include "gateway/context/backend_context.h"
+#include "gateway/context/query_context.h"
+#include "gateway/context/settings.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/read/planner/plan_tree.h"
 #include "gateway/transaction/borrowed_snapshots.h"
 #include "gateway/transaction/caller_settings.h"
@@ -34,14 +37,7 @@ struct SharedSnapshot {
   std::vector<std::unique_ptr<SnapshotLease>> leases;
 };
 
-namespace {
-
-/// Lives as long as its EState, and is listed in `statements` meanwhile.
-struct StatementState {
-  explicit StatementState(EState* executor_state);
-  ~StatementState();
-
-  EState* const executor_state;
+struct QuerySnapshot {
   std::shared_ptr<SharedSnapshot> shared;
   std::vector<TableHandle> tables;
   /// One scan, which reads the same tablets whenever it is repeated.
@@ -55,16 +51,13 @@ struct StatementState {
   bool is_leased = false;
 };
 
-/// A statement that is executing, or a call of a function that takes no snapshots of its own.
-struct SnapshotScope {
-  const SnapshotData* postgres_snapshot = nullptr;
-  /// Null for a function.
-  EState* statement = nullptr;
-  /// The statement was asked for a limited number of rows.
-  bool is_incremental = false;
-  /// Set only for a UtilitySnapshotScope.
-  std::shared_ptr<SharedSnapshot> shared;
+struct SnapshotHistory {
+  /// Of the last snapshot that covered all tables.
+  std::vector<TableId> omitted_tables;
+  bool borrows_spi_snapshots = false;
 };
+
+namespace {
 
 /// Identifies the mark of mark_nested_statements among the dependencies of a plan.
 constexpr int kNestedStatementsCacheId = -2;
@@ -73,32 +66,28 @@ constexpr int kNestedStatementsCacheId = -2;
 constexpr Duration kUnnamedTableTimeout = std::chrono::seconds(5);
 constexpr Duration kOmittedTableTimeout = std::chrono::milliseconds(250);
 
-std::vector<TableId> last_omitted_tables;
-std::vector<StatementState*> statements;
-/// The outermost is first.
-std::vector<SnapshotScope> scopes;
-bool borrows_spi_snapshots = false;
-
-constexpr char kTimestampSetting[] = "nyala.snapshot_timestamp";
-char* requested_timestamp_setting = nullptr;
-Timestamp requested_timestamp;
-char* last_timestamp_setting = nullptr;
-Timestamp last_timestamp;
+SnapshotHistory& get_history() { return get_session_context().snapshots.get_state(); }
 
 TransactionSnapshots& get_snapshots() { return get_transaction().get_snapshots(); }
 
 /// Tables without ranges give no timestamp, but nyala.snapshot_timestamp takes 0 as the latest.
-void set_last_timestamp(Timestamp timestamp) { last_timestamp = std::max(timestamp, Timestamp{1}); }
-
-StatementState::StatementState(EState* executor_state) : executor_state(executor_state) {
-  statements.push_back(this);
+void set_last_timestamp(Timestamp timestamp) {
+  get_session_context().last_snapshot_timestamp = std::max(timestamp, Timestamp{1});
 }
 
-StatementState::~StatementState() { std::erase(statements, this); }
+QuerySnapshot* find_statement(const EState* executor_state) {
+  const QueryContext* query = find_query_context(executor_state);
+  return query != nullptr ? query->snapshot.find_state() : nullptr;
+}
 
-StatementState* find_statement(const EState* executor_state) {
-  const auto entry = std::ranges::find(statements, executor_state, &StatementState::executor_state);
-  return entry != statements.end() ? *entry : nullptr;
+/// Returns the outermost scope of `postgres_snapshot`, or nullptr.
+const SnapshotScope* find_scope(const SnapshotData* postgres_snapshot) {
+  if (postgres_snapshot == nullptr) return nullptr;
+  for (const StatementContext& context : list_statement_contexts()) {
+    if (context.snapshot_scope.postgres_snapshot == postgres_snapshot)
+      return &context.snapshot_scope;
+  }
+  return nullptr;
 }
 
 const std::shared_ptr<SharedSnapshot>& get_shared_transaction_snapshot() {
@@ -140,22 +129,21 @@ std::shared_ptr<SharedSnapshot> borrow_snapshot(SnapshotData* postgres_snapshot)
   return shared;
 }
 
-StatementState& get_statement(EState* executor_state) {
-  if (StatementState* existing = find_statement(executor_state)) return *existing;
-  auto& statement =
-      *create_in_context<StatementState>(executor_state->es_query_cxt, executor_state);
+QuerySnapshot& get_statement(EState* executor_state) {
+  if (QuerySnapshot* existing = find_statement(executor_state)) return *existing;
+  QuerySnapshot& statement = get_query_context(executor_state).snapshot.get_state();
   statement.needs_all_tables = can_run_nested_statements(executor_state);
-  const auto scope =
-      std::ranges::find(scopes, executor_state->es_snapshot, &SnapshotScope::postgres_snapshot);
-  if (requested_timestamp) {
-    pg_call([&] { check_snapshot_setting(kTimestampSetting, executor_state->es_plannedstmt); });
-    statement.shared = std::make_shared<SharedSnapshot>(Snapshot{requested_timestamp});
+  const SnapshotScope* scope = find_scope(executor_state->es_snapshot);
+  if (has_requested_timestamp()) {
+    pg_call(
+        [&] { check_snapshot_setting(kSnapshotTimestampSetting, executor_state->es_plannedstmt); });
+    statement.shared =
+        std::make_shared<SharedSnapshot>(Snapshot{get_settings().snapshot_timestamp});
   } else if (IsolationUsesXactSnapshot()) {
     statement.shared = get_shared_transaction_snapshot();
     statement.needs_all_tables = true;
-  } else if (scope != scopes.end() && scope->statement != executor_state) {
-    statement.shared =
-        scope->statement != nullptr ? get_statement(scope->statement).shared : scope->shared;
+  } else if (scope != nullptr && scope->query != executor_state) {
+    statement.shared = scope->query != nullptr ? get_statement(scope->query).shared : scope->shared;
     if (!statement.shared) statement.shared = borrow_snapshot(executor_state->es_snapshot);
     statement.is_nested = statement.needs_all_tables = true;
   } else if (auto borrowed = find_borrowed_snapshot(executor_state->es_snapshot)) {
@@ -183,12 +171,12 @@ void confirm_available_tables(SharedSnapshot& shared,
     SnapshotTarget& target = targets.emplace_back(table);
     const auto get_id = [](const TableHandle& named) { return named->id; };
     if (std::ranges::contains(named_tables, table->id, get_id)) continue;
-    target.omission_timeout = std::ranges::contains(last_omitted_tables, table->id)
+    target.omission_timeout = std::ranges::contains(get_history().omitted_tables, table->id)
                                   ? kOmittedTableTimeout
                                   : kUnnamedTableTimeout;
   }
   shared.snapshot = get_or_throw(get_backend_client().get_latest_snapshot(targets));
-  last_omitted_tables = shared.snapshot->omitted_tables;
+  get_history().omitted_tables = shared.snapshot->omitted_tables;
 }
 
 /// Requires a snapshot.
@@ -201,7 +189,7 @@ void lease_tables(SharedSnapshot& shared, std::vector<TableHandle> tables) {
       get_backend_client().schedule_lease(std::move(tables), shared.snapshot->timestamp));
 }
 
-void take_statement_snapshot(StatementState& statement) {
+void take_statement_snapshot(QuerySnapshot& statement) {
   if (statement.is_leased) return;
   SharedSnapshot& shared = *statement.shared;
   if (!shared.snapshot && statement.needs_all_tables) {
@@ -235,71 +223,21 @@ bool is_opening_cursor() {
          ActivePortal->visible && ActivePortal->name[0] != '\0';
 }
 
-void run_in_scope(EState* statement, bool is_incremental, absl::FunctionRef<void()> function) {
-  cpp_call([&] {
-    scopes.push_back({.postgres_snapshot = statement->es_snapshot,
-                      .statement = statement,
-                      .is_incremental = is_incremental});
-  });
-  PG_TRY();
-  {
-    function();
-  }
-  PG_FINALLY();
-  {
-    scopes.pop_back();
-  }
-  PG_END_TRY();
-  cpp_call(release_unused_snapshots);
-}
-
-std::optional<Timestamp> parse_timestamp(std::string_view text) {
-  Timestamp timestamp;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), timestamp.value);
-  const bool is_valid = error == std::errc{} && end == text.end() && timestamp <= kMaxTimestamp;
-  return is_valid ? std::optional(timestamp) : std::nullopt;
-}
-
-bool check_requested_timestamp(char** text, void** /*extra*/, GucSource /*source*/) {
-  if (parse_timestamp(*text)) return true;
-  GUC_check_errdetail(
-      "Expected a value of nyala.last_snapshot_timestamp or "
-      "nyala.last_commit_timestamp, or 0 for the latest snapshot.");
-  return false;
-}
-
-void assign_requested_timestamp(const char* text, void* /*extra*/) {
-  requested_timestamp = parse_timestamp(text).value_or(Timestamp{});
-}
-
-const char* show_last_timestamp() { return psprintf(UINT64_FORMAT, last_timestamp.value); }
-
 }  // namespace
-
-void define_snapshot_settings() {
-  DefineCustomStringVariable(kTimestampSetting,
-                             "The timestamp at which queries read, or 0 for the latest.", nullptr,
-                             &requested_timestamp_setting, "0", PGC_USERSET, GUC_EXPLAIN,
-                             check_requested_timestamp, assign_requested_timestamp, nullptr);
-  DefineCustomStringVariable(
-      "nyala.last_snapshot_timestamp", "The timestamp at which the session last read.", nullptr,
-      &last_timestamp_setting, "0", PGC_INTERNAL, GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, nullptr,
-      nullptr, show_last_timestamp);
-}
 
 void prepare_query_snapshot(const ExecutorStartCall& call, NextStep<ExecutorStartCall> run_next) {
   const QueryDesc* query = call.query;
   // The function hook would prevent inlining, so it is unknown whether a SQL function is STABLE.
   const CommandDest destination = query->dest != nullptr ? query->dest->mydest : DestNone;
-  if ((destination == DestSQLFunction || (destination == DestSPI && borrows_spi_snapshots)) &&
-      !IsolationUsesXactSnapshot() &&
-      !std::ranges::contains(scopes, query->snapshot, &SnapshotScope::postgres_snapshot)) {
+  if ((destination == DestSQLFunction ||
+       (destination == DestSPI && get_history().borrows_spi_snapshots)) &&
+      !IsolationUsesXactSnapshot() && find_scope(query->snapshot) == nullptr) {
     cpp_call([&] { borrow_snapshot(query->snapshot); });
   }
   run_next(call);
-  if (IsolationUsesXactSnapshot() && IsTransactionBlock() && !requested_timestamp) {
+  if (IsolationUsesXactSnapshot() && IsTransactionBlock() && !has_requested_timestamp()) {
     cpp_call([&] {
-      if (StatementState* statement = find_statement(query->estate)) {
+      if (QuerySnapshot* statement = find_statement(query->estate)) {
         take_statement_snapshot(*statement);
       }
       get_transaction_snapshot();
@@ -312,8 +250,9 @@ void prepare_query_snapshot(const ExecutorStartCall& call, NextStep<ExecutorStar
   }
 }
 
-void run_in_snapshot_scope(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next) {
-  run_in_scope(call.query->estate, call.row_limit != 0, [&] { run_next(call); });
+void set_query_scope(EState* query, bool is_incremental) {
+  get_mutable_statement_context().snapshot_scope = {
+      .postgres_snapshot = query->es_snapshot, .query = query, .is_incremental = is_incremental};
 }
 
 bool needs_function_scope(Oid function_id) {
@@ -327,14 +266,12 @@ bool needs_function_scope(Oid function_id) {
 }
 
 // The hook also runs for volatile functions with SECURITY DEFINER or SET, which match no scope.
-void enter_function_scope() {
+void set_function_scope() {
   const SnapshotData* snapshot = ActiveSnapshotSet() ? GetActiveSnapshot() : nullptr;
-  cpp_call([&] { scopes.push_back({.postgres_snapshot = snapshot}); });
+  get_mutable_statement_context().snapshot_scope = {.postgres_snapshot = snapshot};
 }
 
-void leave_function_scope() { scopes.pop_back(); }
-
-bool has_requested_timestamp() { return static_cast<bool>(requested_timestamp); }
+bool has_requested_timestamp() { return static_cast<bool>(get_settings().snapshot_timestamp); }
 
 // A PlannedStmt has no field for extensions. No invalidation matches this dependency.
 void mark_nested_statements(PlannedStmt* planned) {
@@ -343,24 +280,22 @@ void mark_nested_statements(PlannedStmt* planned) {
   planned->invalItems = lcons(mark, planned->invalItems);
 }
 
-void enable_spi_snapshot_borrowing() { borrows_spi_snapshots = true; }
+void enable_spi_snapshot_borrowing() { get_history().borrows_spi_snapshots = true; }
 
-UtilitySnapshotScope::UtilitySnapshotScope() {
-  if (IsTransactionBlock() && !requested_timestamp && get_transaction_snapshot()) {
+void set_utility_scope() {
+  if (IsTransactionBlock() && !has_requested_timestamp() && get_transaction_snapshot()) {
     lease_locked_tables();
   }
-  scopes.push_back(
-      {.postgres_snapshot = GetActiveSnapshot(), .shared = std::make_shared<SharedSnapshot>()});
+  get_mutable_statement_context().snapshot_scope = {.postgres_snapshot = GetActiveSnapshot(),
+                                                    .shared = std::make_shared<SharedSnapshot>()};
 }
-
-UtilitySnapshotScope::~UtilitySnapshotScope() { scopes.pop_back(); }
 
 void register_scan(EState* statement, const TableHandle& table, bool is_parameterized) {
   if (IsParallelWorker()) {
     throw_unsupported("a parallel worker cannot read a Nyala table",
                       "Declare the function that reads the table PARALLEL RESTRICTED.");
   }
-  StatementState& state = get_statement(statement);
+  QuerySnapshot& state = get_statement(statement);
   state.has_single_scan = state.tables.empty() && !is_parameterized;
   if (std::ranges::contains(state.tables, table)) return;
   state.tables.push_back(table);
@@ -368,13 +303,13 @@ void register_scan(EState* statement, const TableHandle& table, bool is_paramete
 }
 
 void register_updated_rows(EState* statement) {
-  StatementState& state = get_statement(statement);
+  QuerySnapshot& state = get_statement(statement);
   state.has_single_scan = false;
   state.covers_updated_rows = true;
 }
 
 std::optional<Snapshot> get_scan_snapshot(EState* statement) {
-  StatementState& state = get_statement(statement);
+  QuerySnapshot& state = get_statement(statement);
   SharedSnapshot& shared = *state.shared;
   if (!state.has_single_scan || state.needs_all_tables || shared.is_adopted) {
     take_statement_snapshot(state);
@@ -388,35 +323,36 @@ std::optional<Snapshot> get_scan_snapshot(EState* statement) {
 }
 
 void adopt_scan_timestamp(EState* statement, Timestamp timestamp) {
-  StatementState& state = get_statement(statement);
+  QuerySnapshot& state = get_statement(statement);
   if (!timestamp) {
     // The scan needed no tablet. A table without any has been empty since the last drop of a range.
     for (const TableHandle& table : state.tables) {
       const TableHandle newest = get_backend_client().get_async_client().get_newest_table(table);
       if (!newest->tablets.empty()) return take_statement_snapshot(state);
-      set_last_timestamp(std::max(last_timestamp, newest->earliest_snapshot));
+      set_last_timestamp(
+          std::max(get_session_context().last_snapshot_timestamp, newest->earliest_snapshot));
     }
     return;
   }
   state.shared->snapshot = Snapshot{timestamp};
   state.shared->is_adopted = true;
-  last_timestamp = timestamp;
+  get_session_context().last_snapshot_timestamp = timestamp;
   if (can_repeat_scan(statement->es_plannedstmt)) take_statement_snapshot(state);
 }
 
 Timestamp find_statement_timestamp(EState* statement) {
-  const StatementState* state = find_statement(statement);
+  const QuerySnapshot* state = find_statement(statement);
   return state != nullptr && state->shared->snapshot ? state->shared->snapshot->timestamp
                                                      : Timestamp();
 }
 
 void set_snapshot_options(EState* statement, ScanOptions& options) {
   options.is_snapshot_leased = get_statement(statement).is_leased;
-  options.is_incremental = !scopes.empty() && scopes.back().is_incremental;
+  options.is_incremental = get_statement_context().snapshot_scope.is_incremental;
 }
 
 std::string explain_expired_snapshot(EState* statement) {
-  const StatementState& state = get_statement(statement);
+  const QuerySnapshot& state = get_statement(statement);
   for (const auto& lease : state.shared->leases) {
     if (const std::optional<Error> error = lease->find_limit_error()) return error->message;
   }
@@ -432,8 +368,8 @@ void lease_locked_tables() {
 
 Timestamp export_snapshot() {
   std::shared_ptr<SharedSnapshot> shared = std::make_shared<SharedSnapshot>();
-  if (requested_timestamp) {
-    shared->snapshot = Snapshot{requested_timestamp};
+  if (has_requested_timestamp()) {
+    shared->snapshot = Snapshot{get_settings().snapshot_timestamp};
   } else if (get_transaction_snapshot()) {
     shared = get_snapshots().current;
   } else {

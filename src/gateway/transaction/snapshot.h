@@ -18,17 +18,14 @@
 
 namespace nyala {
 
-/// Requires PostgreSQL mode.
-void define_snapshot_settings();
-
 /// Hook steps, which require PostgreSQL mode.
 void prepare_query_snapshot(const ExecutorStartCall& call, NextStep<ExecutorStartCall> run_next);
-void run_in_snapshot_scope(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next);
+/// Declares that statements nested in the current context can share the snapshot of `query`.
+void set_query_scope(EState* query, bool is_incremental);
 /// PL/pgSQL calls functions from simple expressions, outside any statement. The statements of a
 /// STABLE function must share a snapshot there too.
 bool needs_function_scope(Oid function_id);
-void enter_function_scope();
-void leave_function_scope();
+void set_function_scope();
 
 /// True if nyala.snapshot_timestamp is set.
 bool has_requested_timestamp();
@@ -40,15 +37,10 @@ void mark_nested_statements(PlannedStmt* planned);
 /// reports the call of a built-in function that runs such queries from a PL/pgSQL expression.
 void enable_spi_snapshot_borrowing();
 
-/// Makes the STABLE functions that a utility statement calls share a snapshot while it exists. Like
-/// a query, the statement takes the transaction's snapshot and leases it for the locked tables.
-class UtilitySnapshotScope {
- public:
-  UtilitySnapshotScope();
-  ~UtilitySnapshotScope();
-  UtilitySnapshotScope(const UtilitySnapshotScope&) = delete;
-  UtilitySnapshotScope& operator=(const UtilitySnapshotScope&) = delete;
-};
+/// Makes the STABLE functions that a utility statement calls in the current context share a
+/// snapshot. Like a query, the statement takes the transaction's snapshot and leases it for the
+/// locked tables.
+void set_utility_scope();
 
 /// Declares a scan while the plan is initialized. `is_parameterized` means that it may be repeated
 /// with other parameter values, and so read other tablets.

@@ -6,13 +6,13 @@
 #include "gateway/backend_client.h"
 #include "gateway/catalog/table_cache.h"
 #include "gateway/catalog/visible_ddl.h"
+#include "gateway/context/backend_context.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/snapshot.h"
 
 extern "C" {
 #include <storage/lmgr.h>
-#include <storage/proc.h>
 }
 
 namespace nyala {
@@ -31,12 +31,16 @@ struct TableRead {
   Timestamp lock_time = kMaxTimestamp;
 };
 
-/// By relation.
+}  // namespace
+
+struct TransactionReads {
+  std::map<Oid, TableRead> by_relation;
+};
+
+namespace {
+
 std::map<Oid, TableRead>& get_table_reads() {
-  static std::map<Oid, TableRead> reads;
-  static LocalTransactionId transaction_id = InvalidLocalTransactionId;
-  if (std::exchange(transaction_id, MyProc->vxid.lxid) != MyProc->vxid.lxid) reads.clear();
-  return reads;
+  return get_transaction_context().reads.get_state().by_relation;
 }
 
 /// True if the client knows that tablets of `table` were removed or created after `snapshot`.

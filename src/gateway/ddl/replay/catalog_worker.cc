@@ -14,6 +14,8 @@
 #include "gateway/catalog/relation_size.h"
 #include "gateway/catalog/table_access_method.h"
 #include "gateway/catalog/table_cache.h"
+#include "gateway/context/backend_context.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/data_directory.h"
 #include "gateway/ddl/replay/ddl_replay.h"
 #include "gateway/ddl/replay/log_follower.h"
@@ -71,22 +73,19 @@ UPDATE pg_database SET datallowconn = false;
 UPDATE pg_database SET datallowconn = true, datname = '{1}' WHERE datname = 'postgres';
 )";
 
-bool is_worker_process = false;
-bool is_bootstrap_running = false;
-
 std::string get_library_path() { return fmt::format("{}/{}", DataDir, gateway_files::kExtension); }
 
 void bootstrap_database() {
   if (OidIsValid(pg_call([] { return get_table_am_oid(kAccessMethodName, true); }))) return;
   std::ostringstream password;
   password << std::ifstream(gateway_files::kPassword).rdbuf();
-  is_bootstrap_running = true;
+  const NestedContext context;
+  context->ddl.is_bootstrap = true;
   execute_sql(fmt::format(kBootstrapSql, quote_sql_literal(get_library_path()),
                           kGatewayDatabaseName, quote_sql_literal(password.str())));
   execute_sql(make_sequence_bootstrap_sql(quote_sql_literal(get_library_path())));
   execute_sql(make_relation_size_bootstrap_sql(quote_sql_literal(get_library_path())));
   execute_sql(make_snapshot_bootstrap_sql(quote_sql_literal(get_library_path())));
-  is_bootstrap_running = false;
 }
 
 /// Keeps the table cache current.
@@ -262,13 +261,13 @@ void stop_gateway(const char* reason) {
 }
 
 bool is_gateway_ready() { return access(gateway_files::kReadyMarker, F_OK) == 0; }
-bool is_catalog_worker() { return is_worker_process; }
-bool is_bootstrapping() { return is_bootstrap_running; }
+bool is_catalog_worker() { return get_process_context().is_catalog_worker; }
+bool is_bootstrapping() { return get_statement_context().ddl.is_bootstrap; }
 
 }  // namespace nyala
 
 extern "C" PGDLLEXPORT void nyala_run_catalog_worker(Datum) {
-  nyala::is_worker_process = true;
+  nyala::get_process_context().is_catalog_worker = true;
   pqsignal(SIGTERM, die);
   BackgroundWorkerUnblockSignals();
   nyala::connect_background_worker(PostgresDbOid);

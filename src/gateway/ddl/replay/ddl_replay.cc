@@ -7,6 +7,8 @@
 #include <optional>
 #include <ranges>
 
+#include "gateway/context/backend_context.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/migration/restored_locks.h"
 #include "gateway/ddl/replay/catalog_worker.h"
@@ -15,7 +17,6 @@
 #include "gateway/ddl/replay/replay_failure.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/postgres/sql_execution.h"
-#include "gateway/sequence/sequence_values.h"
 #include "gateway/shared_state.h"
 
 extern "C" {
@@ -38,11 +39,25 @@ constexpr auto kFailureDelay = std::chrono::seconds(3);
 /// After this long, no session with temporary objects can be the cause.
 constexpr auto kMaxFailureDelay = std::chrono::seconds(12);
 
-/// Written by a signal handler: the attempt was cancelled to release its locks.
-volatile sig_atomic_t has_yielded = false;
+struct EntryAttempts {
+  Clock::time_point start_time = Clock::now();
+  /// Of the first error that was not caused by a lock.
+  std::optional<Clock::time_point> failure_time;
+  bool has_stopped_serving = false;
+};
 
-/// The `on_progress` of the current attempt, or empty.
-std::function<void()> progress_callback;
+}  // namespace
+
+struct EntryReplay {
+  /// Of the entry that has not been applied yet, if any.
+  std::optional<EntryAttempts> attempts;
+  /// The `on_progress` of the current attempt, or empty.
+  std::function<void()> progress_callback;
+};
+
+namespace {
+
+EntryReplay& get_replay() { return get_process_context().replay.get_state(); }
 
 // A session that commits DDL can wait for a new generation, which the worker must fetch.
 void yield_lock_wait() {
@@ -51,7 +66,7 @@ void yield_lock_wait() {
       (shared_state.committing_pid == 0 && !shared_state.must_replay_yield)) {
     return;
   }
-  has_yielded = true;
+  get_session_context().signal_flags.has_replay_yielded = true;
   kill(MyProcPid, SIGINT);
 }
 
@@ -72,7 +87,8 @@ void replay_statements(const pb::DdlEntry& entry, uint64_t applied_position) {
 }
 
 void apply_definitions(const pb::DdlEntry& entry, uint64_t applied_position) {
-  set_new_sequences_unconfirmed(entry.precedes_recovery());
+  const NestedContext context;
+  context->ddl.precedes_recovery = entry.precedes_recovery();
   if (!entry.sql_payload().empty()) return replay_statements(entry, applied_position);
   run_with_standard_settings([&] { apply_native_changes(entry); });
   discard_ddl(TopSubTransactionId);
@@ -103,7 +119,7 @@ ErrorData* try_entry(const pb::DdlEntry& entry) {
   static const TimeoutId lock_timer = RegisterTimeout(USER_TIMEOUT, yield_lock_wait);
   const MemoryContext memory_context = CurrentMemoryContext;
   ErrorData* volatile error = nullptr;
-  has_yielded = false;
+  get_session_context().signal_flags.has_replay_yielded = false;
   get_shared_state().must_replay_yield = false;
   enable_timeout_every(lock_timer,
                        TimestampTzPlusMilliseconds(GetCurrentTimestamp(), kYieldIntervalMs),
@@ -126,13 +142,6 @@ ErrorData* try_entry(const pb::DdlEntry& entry) {
   return error;
 }
 
-struct EntryAttempts {
-  Clock::time_point start_time = Clock::now();
-  /// Of the first error that was not caused by a lock.
-  std::optional<Clock::time_point> failure_time;
-  bool has_stopped_serving = false;
-};
-
 void handle_failure(EntryAttempts& attempts, bool is_transient) {
   if (!attempts.failure_time) attempts.failure_time = Clock::now();
   const Clock::duration delay = Clock::now() - *attempts.failure_time;
@@ -147,7 +156,7 @@ void handle_failure(EntryAttempts& attempts, bool is_transient) {
 }  // namespace
 
 void report_replay_step() {
-  if (progress_callback) progress_callback();
+  if (get_replay().progress_callback) get_replay().progress_callback();
 }
 
 void run_transaction(const std::function<void()>& function) {
@@ -160,21 +169,23 @@ void run_transaction(const std::function<void()>& function) {
 }
 
 ReplayOutcome replay_entry(const pb::DdlEntry& entry, const std::function<void()>& on_progress) {
-  static std::optional<EntryAttempts> attempts;
+  std::optional<EntryAttempts>& attempts = get_replay().attempts;
   if (!attempts) {
     attempts.emplace();
     reset_replay_failures(!is_gateway_ready());
   }
   SharedState& shared_state = get_shared_state();
-  if (Clock::now() < attempts->start_time + kMaxReplayDelay) progress_callback = on_progress;
+  if (Clock::now() < attempts->start_time + kMaxReplayDelay)
+    get_replay().progress_callback = on_progress;
   shared_state.replay_start_time = attempts->start_time;
   ErrorData* error = pg_call([&] { return try_entry(entry); });
-  progress_callback = nullptr;
+  get_replay().progress_callback = nullptr;
   if (error == nullptr) {
     shared_state.replay_start_time = Clock::time_point();
     attempts.reset();
     return ReplayOutcome::kApplied;
   }
+  const bool has_yielded = get_session_context().signal_flags.has_replay_yielded;
   const bool is_blocked = has_yielded || error->sqlerrcode == ERRCODE_T_R_DEADLOCK_DETECTED;
   const bool is_transient = is_transient_error(error->sqlerrcode);
   const bool is_own_entry = has_yielded && !shared_state.must_replay_yield;

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "gateway/context/backend_context.h"
 #include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
@@ -16,10 +17,6 @@ namespace {
 /// PostgreSQL's backends and background workers ignore it.
 constexpr int kConflictSignal = SIGUSR2;
 
-volatile sig_atomic_t is_statement_running = false;
-/// The running statement was cancelled by a conflict.
-volatile sig_atomic_t has_conflict = false;
-
 // A cancellation also interrupts a wait for the cluster, and keeps the session in a subtransaction.
 // Where no hook could change its SQLSTATE, the conflict of a hot standby serves instead.
 void handle_conflict_signal(int, siginfo_t* information, void*) {
@@ -28,9 +25,10 @@ void handle_conflict_signal(int, siginfo_t* information, void*) {
       CommitScope::is_active() || get_transaction().is_committed()) {
     return;
   }
+  SignalFlags& flags = get_session_context().signal_flags;
   const int saved_errno = errno;
-  if (is_statement_running) {
-    has_conflict = true;
+  if (flags.is_statement_running) {
+    flags.has_replay_conflict = true;
     QueryCancelPending = true;
     InterruptPending = true;
   } else {
@@ -50,20 +48,21 @@ void accept_replay_conflicts() {
 }
 
 void convert_replay_conflict(absl::FunctionRef<void()> run_statement) {
-  if (is_statement_running) return run_statement();
+  SignalFlags& flags = get_session_context().signal_flags;
+  if (flags.is_statement_running) return run_statement();
   const MemoryContext caller_memory = CurrentMemoryContext;
-  has_conflict = false;
+  flags.has_replay_conflict = false;
   PG_TRY();
   {
-    is_statement_running = true;
+    flags.is_statement_running = true;
     run_statement();
-    is_statement_running = false;
-    if (has_conflict) CHECK_FOR_INTERRUPTS();
+    flags.is_statement_running = false;
+    if (flags.has_replay_conflict) CHECK_FOR_INTERRUPTS();
   }
   PG_CATCH();
   {
-    is_statement_running = false;
-    if (!has_conflict || geterrcode() != ERRCODE_QUERY_CANCELED) PG_RE_THROW();
+    flags.is_statement_running = false;
+    if (!flags.has_replay_conflict || geterrcode() != ERRCODE_QUERY_CANCELED) PG_RE_THROW();
     MemoryContextSwitchTo(caller_memory);
     FlushErrorState();
     QueryCancelPending = false;

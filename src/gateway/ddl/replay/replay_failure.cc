@@ -3,6 +3,7 @@
 #include <csignal>
 #include <optional>
 
+#include "gateway/context/backend_context.h"
 #include "gateway/ddl/logged_statement.h"
 #include "gateway/ddl/migration/restored_locks.h"
 #include "gateway/ddl/statement/temporary_objects.h"
@@ -25,8 +26,16 @@ enum class SkipPolicy : uint8_t {
   kAlways,
 };
 
-SkipPolicy skip_policy = SkipPolicy::kNever;
-std::vector<LockInstanceData> failed_step_locks;
+}  // namespace
+
+struct ReplayFailures {
+  SkipPolicy skip_policy = SkipPolicy::kNever;
+  std::vector<LockInstanceData> failed_step_locks;
+};
+
+namespace {
+
+ReplayFailures& get_failures() { return get_process_context().replay_failures.get_state(); }
 
 /// Changes nothing.
 bool fails_without_temporary_objects(const std::function<void()>& step, const SqlError& error) {
@@ -56,16 +65,17 @@ void terminate_session(int pid) {
 }  // namespace
 
 void reset_replay_failures(bool is_isolated) {
-  skip_policy = is_isolated ? SkipPolicy::kAlways : SkipPolicy::kNever;
+  get_failures().skip_policy = is_isolated ? SkipPolicy::kAlways : SkipPolicy::kNever;
 }
 
 bool try_replay_step(const std::string& consequence, const std::function<void()>& step) {
   const std::optional<SqlError> error =
-      catch_permanent_error(step, [] { failed_step_locks = list_object_locks(); });
+      catch_permanent_error(step, [] { get_failures().failed_step_locks = list_object_locks(); });
   restore_worker_role();
   if (!error) return true;
-  if (skip_policy == SkipPolicy::kNever ||
-      (skip_policy == SkipPolicy::kAfterProbe && !fails_without_temporary_objects(step, *error))) {
+  if (get_failures().skip_policy == SkipPolicy::kNever ||
+      (get_failures().skip_policy == SkipPolicy::kAfterProbe &&
+       !fails_without_temporary_objects(step, *error))) {
     throw SqlError(*error);
   }
   log_error(consequence, *error);
@@ -79,14 +89,14 @@ void remove_replay_obstacles() {
         "WHERE backend_type = 'client backend' AND datid IS NOT NULL");
     if (session_count > 0) return;
     drop_orphaned_objects();
-    skip_policy = SkipPolicy::kAlways;
+    get_failures().skip_policy = SkipPolicy::kAlways;
     return;
   }
   if (drop_orphaned_objects()) return;
   const std::vector<TemporaryObject> objects = list_temporary_objects();
-  std::set<int> pids = find_dependent_sessions(objects, failed_step_locks);
-  if (pids.empty() && skip_policy == SkipPolicy::kNever) {
-    skip_policy = SkipPolicy::kAfterProbe;
+  std::set<int> pids = find_dependent_sessions(objects, get_failures().failed_step_locks);
+  if (pids.empty() && get_failures().skip_policy == SkipPolicy::kNever) {
+    get_failures().skip_policy = SkipPolicy::kAfterProbe;
   } else if (pids.empty()) {
     for (const TemporaryObject& object : objects) pids.insert(object.session_pid);
     pids.erase(0);

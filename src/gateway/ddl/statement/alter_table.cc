@@ -6,6 +6,7 @@
 
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/table_access_method.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/statement/added_defaults.h"
@@ -229,7 +230,9 @@ void alter_table(AlterTableStmt* statement, const RunStatement& run_statement) {
   statement->cmds = commands;
   const TableDescription before = describe_table(relation_id);
   {
-    const EmptyScanScope empty_scans;
+    // The default of an added NOT NULL column is known to satisfy the constraint.
+    const NestedContext context;
+    context->ddl.allows_empty_scans = true;
     run_statement();
   }
   record_differences(before);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "gateway/catalog/relation_table.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/log_quota.h"
 #include "gateway/ddl/migration/revived_objects.h"
@@ -34,18 +35,7 @@ extern "C" {
 namespace nyala {
 namespace {
 
-/// The innermost running statement that has cluster scope, if any.
-Node* cluster_statement = nullptr;
-
-class ClusterStatementScope {
- public:
-  explicit ClusterStatementScope(Node* statement)
-      : outer_statement_(std::exchange(cluster_statement, statement)) {}
-  ~ClusterStatementScope() { cluster_statement = outer_statement_; }
-
- private:
-  Node* outer_statement_;
-};
+Node* find_cluster_statement() { return get_statement_context().ddl.cluster_statement; }
 
 [[noreturn]] void throw_temporary_object_error() {
   throw_unsupported("a permanent object cannot be defined with a temporary object",
@@ -83,7 +73,8 @@ void drop_dependent_objects(Node* statement) {
 }
 
 void run_cluster_statement(Node* statement, const RunStatement& run_statement) {
-  const ClusterStatementScope scope(statement);
+  const NestedContext context;
+  context->ddl.cluster_statement = statement;
   switch (nodeTag(statement)) {
     case T_CreateStmt:
       return create_table(castNode(CreateStmt, statement), run_statement);
@@ -110,7 +101,8 @@ void run_cluster_statement(Node* statement, const RunStatement& run_statement) {
 void run_subcommand(Node* statement, const RunStatement& run_statement) {
   // The result of these is checked as a whole, by check_table_definition.
   const bool is_part_of_table =
-      (IsA(cluster_statement, CreateStmt) || IsA(cluster_statement, AlterTableStmt)) &&
+      (IsA(find_cluster_statement(), CreateStmt) ||
+       IsA(find_cluster_statement(), AlterTableStmt)) &&
       (IsA(statement, IndexStmt) || IsA(statement, AlterTableStmt) || IsA(statement, CommentStmt));
   if (is_part_of_table) return run_statement();
   classify_statement(statement);
@@ -219,7 +211,7 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   const RunStatement run_statement = [&] { run_planned(planned); };
   Node* statement = planned->utilityStmt;
   pg_call([&] { PreventCommandIfReadOnly(CreateCommandName(statement)); });
-  if (cluster_statement != nullptr) throw_unsupported("DDL cannot run inside other DDL");
+  if (find_cluster_statement() != nullptr) throw_unsupported("DDL cannot run inside other DDL");
   check_type_references(statement);
   check_collations(statement);
   wait_for_table_users(statement);
@@ -262,10 +254,11 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
 
 void run_ddl_statement(const UtilityCall& call, NextStep<UtilityCall> run_next) {
   const bool is_subcommand = call.context == PROCESS_UTILITY_SUBCOMMAND;
-  const bool has_cluster_scope = is_subcommand ? cluster_statement != nullptr : cpp_call([&] {
-    return !is_bootstrapping() &&
-           classify_statement(call.get_statement()) == StatementScope::kCluster;
-  });
+  const bool has_cluster_scope =
+      is_subcommand ? find_cluster_statement() != nullptr : cpp_call([&] {
+        return !is_bootstrapping() &&
+               classify_statement(call.get_statement()) == StatementScope::kCluster;
+      });
   if (!has_cluster_scope) return run_next(call);
 
   PlannedStmt* const planned = castNode(PlannedStmt, copyObjectImpl(call.planned));
@@ -288,7 +281,8 @@ void check_object_change(ObjectAccessType access, Oid class_id, Oid object_id, i
   } else if (access == OAT_DROP && class_id == RelationRelationId && column_number == 0 &&
              is_nyala_relation(object_id)) {
     cpp_call([&] { record_dropped_table(object_id); });
-  } else if (access == OAT_POST_CREATE && cluster_statement == nullptr && !is_catalog_worker() &&
+  } else if (access == OAT_POST_CREATE && find_cluster_statement() == nullptr &&
+             !is_catalog_worker() &&
              !static_cast<const ObjectAccessPostCreate*>(argument)->is_internal) {
     cpp_call([&] { check_unlogged_object(class_id, object_id); });
   }
@@ -298,7 +292,7 @@ void check_object_change(ObjectAccessType access, Oid class_id, Oid object_id, i
 }
 
 void check_catalog_permissions(List* permissions) {
-  if (cluster_statement == nullptr && !is_catalog_worker()) {
+  if (find_cluster_statement() == nullptr && !is_catalog_worker()) {
     cpp_call([&] { check_catalog_writes(permissions); });
   }
 }

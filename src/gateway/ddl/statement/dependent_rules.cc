@@ -2,9 +2,8 @@
 
 #include "gateway/ddl/statement/dependent_rules.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "gateway/catalog/relation_table.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/statement/sql_rules.h"
 #include "gateway/ddl/statement/table_statements.h"
@@ -27,13 +26,12 @@ extern "C" {
 namespace nyala {
 namespace {
 
-bool is_recording = false;
-/// In the memory of the transaction. Some may be dropped, or not be Nyala tables.
-List* affected_relation_ids = NIL;
+bool is_recording() { return get_statement_context().ddl.affected_relation_ids != nullptr; }
 
 // These require PostgreSQL mode.
 
 void add_relation(Oid relation_id) {
+  List*& affected_relation_ids = *get_statement_context().ddl.affected_relation_ids;
   const MemoryContext outer_context = MemoryContextSwitchTo(TopTransactionContext);
   affected_relation_ids = list_append_unique_oid(affected_relation_ids, relation_id);
   MemoryContextSwitchTo(outer_context);
@@ -81,11 +79,9 @@ void add_users(Oid class_id, Oid object_id) {
 }  // namespace
 
 void record_dependent_rules(const std::function<void()>& run_statement) {
-  is_recording = true;
-  const absl::Cleanup stop_recording = [] {
-    is_recording = false;
-    affected_relation_ids = NIL;
-  };
+  List* affected_relation_ids = NIL;
+  const NestedContext context;
+  context->ddl.affected_relation_ids = &affected_relation_ids;
   run_statement();
   pg_call([] { CommandCounterIncrement(); });
   foreach_oid(relation_id, affected_relation_ids) {
@@ -98,14 +94,14 @@ void record_dependent_rules(const std::function<void()>& run_statement) {
 }
 
 void report_sequence_owner(Oid sequence_id) {
-  if (!is_recording || get_rel_relkind(sequence_id) != RELKIND_SEQUENCE) return;
+  if (!is_recording() || get_rel_relkind(sequence_id) != RELKIND_SEQUENCE) return;
   Oid table_id = InvalidOid;
   if (int32 column = 0; sequenceIsOwned(sequence_id, DEPENDENCY_AUTO, &table_id, &column))
     add_relation(table_id);
 }
 
 void report_object_change(ObjectAccessType access, Oid class_id, Oid object_id) {
-  if (!is_recording) return;
+  if (!is_recording()) return;
   if (access == OAT_DROP) add_rule_owner(class_id, object_id);
   if (access == OAT_DROP && class_id == RelationRelationId) report_sequence_owner(object_id);
   if (access == OAT_POST_ALTER) add_users(class_id, object_id);

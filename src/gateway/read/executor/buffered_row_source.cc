@@ -5,13 +5,11 @@
 #include <algorithm>
 #include <vector>
 
+#include "gateway/context/query_context.h"
 #include "gateway/read/executor/read_ahead.h"
 
 namespace nyala {
 namespace {
-
-/// The sources of all statements that this process is executing.
-std::vector<const BufferedRowSource*> active_sources;
 
 struct ParameterSearch {
   int relation_index = 0;
@@ -42,18 +40,22 @@ BufferedRowSource::BufferedRowSource(EState* statement, const List* parameters,
       parameters_(parameters),
       count_rows_(std::move(count_rows)),
       read_value_(std::move(read_value)) {
-  active_sources.push_back(this);
+  get_query_context(statement).buffered_row_sources.push_back(this);
 }
 
-BufferedRowSource::~BufferedRowSource() { std::erase(active_sources, this); }
+BufferedRowSource::~BufferedRowSource() {
+  if (QueryContext* query = find_query_context(statement_))
+    std::erase(query->buffered_row_sources, this);
+}
 
 bool visit_buffered_rows(EState* statement, const Bitmapset* parameters,
                          absl::FunctionRef<void()> visit) {
-  const auto found = std::ranges::find_if(active_sources, [&](const BufferedRowSource* source) {
+  const auto& sources = get_query_context(statement).buffered_row_sources;
+  const auto found = std::ranges::find_if(sources, [&](const BufferedRowSource* source) {
     return source->statement_ == statement && sets_parameter(source->parameters_, parameters) &&
            source->count_rows_() > 0;
   });
-  if (found == active_sources.end()) return false;
+  if (found == sources.end()) return false;
   const BufferedRowSource& source = **found;
   ParamExecData* const values = statement->es_param_exec_vals;
   std::vector<std::pair<int, ParamExecData>> current_values;

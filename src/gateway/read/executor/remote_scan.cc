@@ -7,6 +7,7 @@
 #include "gateway/backend_client.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/visible_ddl.h"
+#include "gateway/context/settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/snapshot.h"
 #include "gateway/transaction/table_reads.h"
@@ -25,9 +26,6 @@ constexpr int64_t kMaxSortedRowCount = 1'000'000;
 constexpr size_t kMinKeyListLength = 16;
 /// The length of a shorter list is never the reason why a server rejects a plan.
 constexpr size_t kMinRejectedListLength = 4096;
-
-bool prefers_followers = false;
-bool allows_scan_cache = true;
 
 /// True for an AND that equates each key column with a constant, and does nothing else.
 bool is_key_equality(const Expression& predicate, const Schema& schema) {
@@ -131,8 +129,8 @@ void RemoteScan::start_scan(ScanPlan plan) {
   ScanOptions options{.snapshot = table_ ? get_scan_snapshot(statement) : std::nullopt};
   if (table_) set_snapshot_options(statement, options);
   is_incremental_ = options.is_incremental;
-  if (prefers_followers) options.replica_preference = ReplicaPreference::kFollower;
-  plan.allows_scan_cache = allows_scan_cache;
+  if (get_settings().prefers_followers) options.replica_preference = ReplicaPreference::kFollower;
+  plan.allows_scan_cache = get_settings().allows_scan_cache;
   const CommandId command_id = statement->es_snapshot->curcid;
   get_transaction().report_table_use(relation_, command_id);
   if (has_pending_changes(relation_, command_id)) {
@@ -225,15 +223,6 @@ void append_rows(ColumnBatch& rows, ColumnBatch batch) {
       rows.columns[index].append_value(batch.columns[index].get_value(row));
     }
   }
-}
-
-void define_scan_settings() {
-  DefineCustomBoolVariable("nyala.prefer_followers",
-                           "Sends scans to follower replicas instead of leaders.", nullptr,
-                           &prefers_followers, false, PGC_USERSET, 0, nullptr, nullptr, nullptr);
-  DefineCustomBoolVariable("nyala.scan_cache",
-                           "Lets tablet servers reuse the aggregates of unchanged blocks.", nullptr,
-                           &allows_scan_cache, true, PGC_USERSET, 0, nullptr, nullptr, nullptr);
 }
 
 bool is_evaluation_error(const Error& error) {

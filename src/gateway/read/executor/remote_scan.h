@@ -87,9 +87,6 @@ class RemoteScan {
 /// `rows` has the column types of `batch`, or no rows.
 void append_rows(ColumnBatch& rows, ColumnBatch batch);
 
-/// Defines nyala.prefer_followers and nyala.scan_cache. Requires PostgreSQL mode.
-void define_scan_settings();
-
 /// True if the plan, and not the cluster, caused the error, so that PostgreSQL may do better.
 bool is_evaluation_error(const Error& error);
 

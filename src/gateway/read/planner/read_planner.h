@@ -17,8 +17,7 @@ extern "C" {
 
 namespace nyala {
 
-/// Call them once, from _PG_init.
-void define_pushdown_setting();
+/// Call it once, from _PG_init.
 void register_read_nodes();
 
 /// The hook steps. PostgreSQL's planner calls the others during the first.

@@ -1,6 +1,7 @@
 // Plans the scan of one Nyala relation. Requires PostgreSQL mode.
 #pragma once
 
+#include "gateway/context/statement_context.h"
 #include "gateway/postgres.h"
 
 extern "C" {
@@ -15,12 +16,6 @@ bool is_nyala_table(PlannerInfo* root, RelOptInfo* relation);
 /// Sets the size from the masters' statistics, and leaves the primary key's index, which is empty,
 /// as a proof of uniqueness only.
 void set_table_estimates(Oid relation_id, RelOptInfo* table);
-
-struct ScanPlanningOptions {
-  bool is_pushdown_enabled = true;
-  /// The statement's nested loops will get NyalaReadAhead nodes.
-  bool can_read_ahead = false;
-};
 
 /// Replaces all paths by a NyalaScan and by its variants that take values from outer rows.
 void replace_table_paths(PlannerInfo* root, RelOptInfo* table, ScanPlanningOptions options);

@@ -4,6 +4,7 @@
 
 #include "gateway/backend_client.h"
 #include "gateway/catalog/relation_table.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/postgres/datum_conversion.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/executor/remote_scan.h"
@@ -24,8 +25,6 @@ constexpr uint64_t kMaxSampleRowCount = 300'000;
 constexpr size_t kMaxSampleBytes = 128 << 20;
 constexpr double kMaxSamplingFactor = 1 << 29;
 
-const TableSample* prepared_sample = nullptr;
-
 struct SampleScan {
   TableScanDescData base;
   /// Null if the table has no committed rows.
@@ -37,7 +36,7 @@ struct SampleScan {
 const TableSample* find_sample(Relation relation) {
   const TableHandle table = open_table_for_scan(relation);
   if (!table) return nullptr;
-  if (prepared_sample != nullptr) {
+  if (const TableSample* prepared_sample = get_statement_context().prepared_sample) {
     return prepared_sample->table->id == table->id ? prepared_sample : nullptr;
   }
   return create_in_context<TableSample>(
@@ -73,8 +72,6 @@ Result<TableSample> read_table_sample(const TableHandle& table, double row_count
   }
   return sample;
 }
-
-void set_prepared_sample(const TableSample* sample) { prepared_sample = sample; }
 
 TableScanDesc begin_sample_scan(Relation relation) {
   auto* scan = palloc0_object(SampleScan);

@@ -20,9 +20,6 @@ struct TableSample {
 /// Reads a pseudo-random sample of the committed rows. Takes no lock. Requires C++ mode.
 Result<TableSample> read_table_sample(const TableHandle& table, double row_count_estimate);
 
-/// Makes ANALYZE of the sample's table use it instead of reading one. Null ends that.
-void set_prepared_sample(const TableSample* sample);
-
 /// The callbacks of the table access method for ANALYZE. The relation must appear to have one
 /// block.
 TableScanDesc begin_sample_scan(Relation relation);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "gateway/context/backend_context.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/executor/recoverable_call.h"
 #include "gateway/read/translation/expression_algebra.h"
@@ -15,6 +16,12 @@ extern "C" {
 }
 
 namespace nyala {
+
+struct CachedTimeZones {
+  /// PostgreSQL never frees a pg_tz, so its address identifies it.
+  std::map<const pg_tz*, std::optional<TimeZoneRules>> rules_by_zone;
+};
+
 namespace {
 
 constexpr int64_t kUnbounded = std::numeric_limits<int64_t>::max();
@@ -60,9 +67,8 @@ std::optional<TimeZoneRules> read_zone_rules(const pg_tz* zone) {
   }
 }
 
-/// PostgreSQL never frees a pg_tz, so its address identifies it.
 const TimeZoneRules& get_zone_rules(const pg_tz* zone) {
-  static std::map<const pg_tz*, std::optional<TimeZoneRules>> rules_by_zone;
+  auto& rules_by_zone = get_process_context().time_zones.get_state().rules_by_zone;
   require_support(zone != nullptr);
   auto entry = rules_by_zone.find(zone);
   if (entry == rules_by_zone.end())

@@ -11,10 +11,17 @@
 #include "gateway/backend_client.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/visible_ddl.h"
+#include "gateway/context/backend_context.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/table_reads.h"
 
 namespace nyala {
+
+struct CachedRowEvaluator {
+  /// For the program that ran last.
+  std::optional<RowEvaluator> evaluator;
+};
+
 namespace {
 
 using PendingRows = absl::flat_hash_map<std::string, PendingRow>;
@@ -85,7 +92,8 @@ Row make_inserted_row(const Schema& schema, const WriteBatch& batch, size_t batc
 using RowChanges = std::vector<std::pair<size_t, Value>>;
 
 RowEvaluator& get_evaluator(std::string_view encoded_program) {
-  static std::optional<RowEvaluator> evaluator;
+  std::optional<RowEvaluator>& evaluator =
+      get_process_context().row_evaluator.get_state().evaluator;
   auto program = get_or_throw(decode_row_program(encoded_program));
   if (!evaluator || &evaluator->get_program() != program.get())
     evaluator.emplace(std::move(program));

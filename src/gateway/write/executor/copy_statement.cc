@@ -1,5 +1,6 @@
 #include "gateway/write/executor/copy_statement.h"
 
+#include "gateway/context/statement_context.h"
 #include "gateway/sequence/sequence_functions.h"
 #include "gateway/transaction/snapshot.h"
 #include "gateway/write/executor/text_input.h"
@@ -141,7 +142,8 @@ class CopyReader {
 
 uint64_t write_rows(CopyReader& reader, const WritePlan& plan, Relation relation, EState* executor,
                     bool is_immediate) {
-  const UtilitySnapshotScope snapshot_scope;
+  const NestedContext context;
+  set_utility_scope();
   WriteExecutor writer(plan, relation, executor, is_immediate);
   // PostgreSQL's errors name the current line. An exception concerns a batch of rows, and does not.
   const ErrorContextScope line_context(CopyFromErrorCallback, reader.get_state());

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "gateway/catalog/visible_ddl.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -15,7 +16,6 @@
 #include "gateway/write/retry/client_protocol.h"
 #include "gateway/write/retry/conflict_errors.h"
 #include "gateway/write/retry/replanning.h"
-#include "gateway/write/retry/session_locks.h"
 #include "gateway/write/retry/session_state.h"
 
 extern "C" {
@@ -42,10 +42,7 @@ constexpr int kMaxFailedAttemptCount = 4;
 /// Identifies the mark of mark_side_effects among the dependencies of a plan.
 constexpr int kSideEffectsCacheId = -1;
 
-/// PostgreSQL evaluates such a cursor during its own commit, where it can fail or write.
-bool has_declared_holdable_cursor = false;
-/// Of the current statement: the attempts that have raised an error.
-int failed_attempt_count = 0;
+RetryContext& get_retry_context() { return *get_statement_context().retry; }
 
 bool has_side_effects(const PlannedStmt* planned) {
   return planned->invalItems != NIL &&
@@ -69,11 +66,8 @@ bool is_autocommit_statement(const PlannedStmt* planned) {
          strcmp(ActivePortal->sourceText, debug_query_string) == 0 && is_sync_next();
 }
 
-/// Calls `run_attempt` until it returns true. See GatewayTransaction::begin_attempt.
-void retry_conflicts(const QueryDesc* single_write, absl::FunctionRef<bool()> run_attempt) {
+void run_attempts(const QueryDesc* single_write, absl::FunctionRef<bool()> run_attempt) {
   const auto deadline = std::chrono::steady_clock::now() + get_commit_timeout();
-  failed_attempt_count = 0;
-  start_tracking_session_state();
   PG_TRY();
   {
     for (int retry_count = 0;; ++retry_count) {
@@ -95,9 +89,17 @@ void retry_conflicts(const QueryDesc* single_write, absl::FunctionRef<bool()> ru
   PG_FINALLY();
   {
     get_transaction().end_attempts();
-    stop_tracking_session_state();
   }
   PG_END_TRY();
+}
+
+/// Calls `run_attempt` until it returns true. See GatewayTransaction::begin_attempt.
+void retry_conflicts(const QueryDesc* single_write, absl::FunctionRef<bool()> run_attempt) {
+  run_in_nested_context([&] {
+    cpp_call([] { get_mutable_statement_context().retry = std::make_shared<RetryContext>(); });
+    save_session_state();
+    run_attempts(single_write, run_attempt);
+  });
 }
 
 /// Runs a new execution of the plan of `query`, and returns its row count. Zero is no `row_limit`.
@@ -160,7 +162,7 @@ bool commit_function_writes(Tuplestorestate* results) {
   if (!transaction.has_changes()) return true;
   // These steps of PostgreSQL's commit can fail, and so must precede the cluster's.
   AfterTriggerSetState(makeNode(ConstraintsSetStmt));
-  if (has_declared_holdable_cursor) return true;
+  if (get_retry_context().has_declared_holdable_cursor) return true;
   close_open_cursors();
   PreCommit_on_commit_actions();
   return commit_attempt(results).has_value();
@@ -179,7 +181,8 @@ bool run_until_conflict(absl::FunctionRef<void()> run_statement) {
   {
     GatewayTransaction& transaction = get_transaction();
     if (!transaction.is_retriable() || !transaction.has_changes() ||
-        (!transaction.must_retry() && ++failed_attempt_count == kMaxFailedAttemptCount)) {
+        (!transaction.must_retry() &&
+         ++get_retry_context().failed_attempt_count == kMaxFailedAttemptCount)) {
       PG_RE_THROW();
     }
     ErrorData* error = catch_data_dependent_error(caller_memory);
@@ -240,7 +243,7 @@ void run_plan_with_side_effects(QueryDesc* query, uint64 row_limit) {
                                     nullptr);
   }
   retry_conflicts(nullptr, [&] {
-    has_declared_holdable_cursor = false;
+    get_retry_context().has_declared_holdable_cursor = false;
     return run_in_subtransaction([&] {
       return run_until_conflict([&] {
                query->estate->es_processed = run_plan_again(query, destination, row_limit);
@@ -325,13 +328,10 @@ void retry_autocommit_utility(const UtilityCall& call, NextStep<UtilityCall> run
   UtilityCall attempt = call;
   attempt.is_read_only_tree = true;
   Node* statement = call.get_statement();
-  has_declared_holdable_cursor |=
-      IsA(statement, DeclareCursorStmt) &&
-      (castNode(DeclareCursorStmt, statement)->options & CURSOR_OPT_HOLD) != 0;
   if (call.context != PROCESS_UTILITY_TOPLEVEL) return run_next(call);
   if (is_copy_of_write(call.planned, call.query_string) && is_autocommit_statement(call.planned)) {
     const auto run_copy = [&] {
-      has_declared_holdable_cursor = false;
+      get_retry_context().has_declared_holdable_cursor = false;
       return run_until_conflict([&] { run_next(attempt); }) && commit_function_writes(nullptr);
     };
     return retry_conflicts(

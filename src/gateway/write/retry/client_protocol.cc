@@ -3,6 +3,8 @@
 #include <array>
 #include <utility>
 
+#include "gateway/context/backend_context.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
@@ -23,24 +25,33 @@ namespace {
 /// The type and the length.
 constexpr ssize_t kFlushMessageBytes = 5;
 
-const PQcommMethods* socket_methods = nullptr;
+}  // namespace
 
-/// The effects of the messages that is_sync_next consumed, which follow the reply to Execute.
-bool has_consumed_flush = false;
-/// StringInfo in MessageContext.
-List* consumed_close_messages = NIL;
+struct ClientReplies {
+  const PQcommMethods* socket_methods = nullptr;
+  PQcommMethods intercepting_methods{};
 
-/// The body of a CommandComplete message that waits for the next message or flush.
-std::array<char, COMPLETION_TAG_BUFSIZE> buffered_completion;
-size_t buffered_completion_bytes = 0;
-bool is_committing_at_sync = false;
+  /// The effects of the messages that is_sync_next consumed, which follow the reply to Execute.
+  bool has_consumed_flush = false;
+  /// StringInfo in MessageContext.
+  List* consumed_close_messages = NIL;
 
-BufFile* buffered_copy_output = nullptr;
+  /// The body of a CommandComplete message that waits for the next message or flush.
+  std::array<char, COMPLETION_TAG_BUFSIZE> buffered_completion;
+  size_t buffered_completion_bytes = 0;
+  bool is_committing_at_sync = false;
+};
+
+namespace {
+
+ClientReplies& get_replies() { return get_session_context().replies.get_state(); }
 
 void send_buffered_completion() {
-  is_committing_at_sync = false;
-  if (const size_t size_bytes = std::exchange(buffered_completion_bytes, 0)) {
-    socket_methods->putmessage(PqMsg_CommandComplete, buffered_completion.data(), size_bytes);
+  ClientReplies& replies = get_replies();
+  replies.is_committing_at_sync = false;
+  if (const size_t size_bytes = std::exchange(replies.buffered_completion_bytes, 0)) {
+    replies.socket_methods->putmessage(PqMsg_CommandComplete, replies.buffered_completion.data(),
+                                       size_bytes);
   }
 }
 
@@ -66,6 +77,8 @@ void process_close_message(StringInfo message) {
 }
 
 int put_message(char type, const char* data, size_t size_bytes) {
+  ClientReplies& replies = get_replies();
+  BufFile* const buffered_copy_output = get_statement_context().buffered_copy_output;
   if (buffered_copy_output != nullptr &&
       (type == PqMsg_CopyOutResponse || type == PqMsg_CopyData || type == PqMsg_CopyDone)) {
     BufFileWrite(buffered_copy_output, &type, sizeof(type));
@@ -73,22 +86,23 @@ int put_message(char type, const char* data, size_t size_bytes) {
     BufFileWrite(buffered_copy_output, data, size_bytes);
     return 0;
   }
-  if (type == PqMsg_ErrorResponse && is_committing_at_sync) buffered_completion_bytes = 0;
+  if (type == PqMsg_ErrorResponse && replies.is_committing_at_sync)
+    replies.buffered_completion_bytes = 0;
   send_buffered_completion();
   int status = 0;
-  if (type == PqMsg_CommandComplete && size_bytes <= buffered_completion.size() &&
+  if (type == PqMsg_CommandComplete && size_bytes <= replies.buffered_completion.size() &&
       get_transaction().has_changes()) {
-    std::copy_n(data, size_bytes, buffered_completion.data());
-    buffered_completion_bytes = size_bytes;
+    std::copy_n(data, size_bytes, replies.buffered_completion.data());
+    replies.buffered_completion_bytes = size_bytes;
   } else {
-    status = socket_methods->putmessage(type, data, size_bytes);
+    status = replies.socket_methods->putmessage(type, data, size_bytes);
   }
   if (type != PqMsg_CommandComplete && type != PqMsg_PortalSuspended &&
       type != PqMsg_ErrorResponse) {
     return status;
   }
-  const bool needs_flush = std::exchange(has_consumed_flush, false);
-  const List* close_messages = std::exchange(consumed_close_messages, NIL);
+  const bool needs_flush = std::exchange(replies.has_consumed_flush, false);
+  const List* close_messages = std::exchange(replies.consumed_close_messages, NIL);
   // After an error, PostgreSQL flushes, and ignores all messages before Sync.
   if (type == PqMsg_ErrorResponse) return status;
   foreach_ptr(StringInfoData, message, close_messages) process_close_message(message);
@@ -125,17 +139,20 @@ void send_copy_output(BufFile* output) {
 }  // namespace
 
 void record_commit_start() {
-  is_committing_at_sync = buffered_completion_bytes != 0 && debug_query_string == nullptr;
+  ClientReplies& replies = get_replies();
+  replies.is_committing_at_sync =
+      replies.buffered_completion_bytes != 0 && debug_query_string == nullptr;
 }
 
 void intercept_replies() {
-  if (socket_methods != nullptr || MyProcPort == nullptr) return;
-  socket_methods = PqCommMethods;
-  static PQcommMethods methods = *socket_methods;
+  ClientReplies& replies = get_replies();
+  if (replies.socket_methods != nullptr || MyProcPort == nullptr) return;
+  replies.socket_methods = PqCommMethods;
+  PQcommMethods& methods = replies.intercepting_methods = *replies.socket_methods;
   methods.putmessage = put_message;
   methods.flush = [] {
     send_buffered_completion();
-    return socket_methods->flush();
+    return get_replies().socket_methods->flush();
   };
   PqCommMethods = &methods;
 }
@@ -143,9 +160,10 @@ void intercept_replies() {
 // Some drivers send Flush or Close between Execute and Sync. PostgreSQL can peek at only one byte,
 // so this consumes those messages, and put_message takes over their effects.
 bool is_sync_next() {
+  ClientReplies& replies = get_replies();
   while (true) {
     // After Flush, the client may send nothing more until it has the reply.
-    if (has_consumed_flush && pq_buffer_remaining_data() == 0) return false;
+    if (replies.has_consumed_flush && pq_buffer_remaining_data() == 0) return false;
     pq_startmsgread();
     const int message_type = peek_message_type();
     const bool is_flush =
@@ -161,24 +179,20 @@ bool is_sync_next() {
       ereport(FATAL, errcode(ERRCODE_PROTOCOL_VIOLATION),
               errmsg("invalid frontend message of type %d", message_type));
     }
-    has_consumed_flush |= is_flush;
-    if (!is_flush) consumed_close_messages = lappend(consumed_close_messages, message);
+    replies.has_consumed_flush |= is_flush;
+    if (!is_flush)
+      replies.consumed_close_messages = lappend(replies.consumed_close_messages, message);
     MemoryContextSwitchTo(caller_memory);
   }
 }
 
 bool hold_copy_output(absl::FunctionRef<bool()> run_attempt) {
-  BufFile* const output = buffered_copy_output = BufFileCreateTemp(false);
-  volatile bool is_successful = false;
-  PG_TRY();
-  {
+  BufFile* const output = BufFileCreateTemp(false);
+  bool is_successful = false;
+  run_in_nested_context([&] {
+    get_mutable_statement_context().buffered_copy_output = output;
     is_successful = run_attempt();
-  }
-  PG_FINALLY();
-  {
-    buffered_copy_output = nullptr;
-  }
-  PG_END_TRY();
+  });
   if (is_successful) send_copy_output(output);
   BufFileClose(output);
   return is_successful;

@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "gateway/context/statement_context.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -19,8 +20,6 @@ constexpr auto kSystemClasses =
 constexpr auto kStatementClasses =
     std::to_array<std::string_view>({"0A", "25", "2D", "3F", "42", "55"});
 
-bool is_statement_running = false;
-
 /// Requires an error that is being handled.
 bool needs_conflict_prediction(uint64_t previous_read_count) {
   const GatewayTransaction& transaction = get_transaction();
@@ -34,10 +33,7 @@ bool needs_conflict_prediction(uint64_t previous_read_count) {
                                       geterrcode() != ERRCODE_PROGRAM_LIMIT_EXCEEDED);
 }
 
-}  // namespace
-
-void convert_conflict_error(absl::FunctionRef<void()> run_statement) {
-  if (std::exchange(is_statement_running, true)) return run_statement();
+void run_predicting_conflict(absl::FunctionRef<void()> run_statement) {
   const MemoryContext caller_memory = CurrentMemoryContext;
   const uint64_t read_count = get_transaction().get_value_read_count();
   PG_TRY();
@@ -46,7 +42,6 @@ void convert_conflict_error(absl::FunctionRef<void()> run_statement) {
   }
   PG_CATCH();
   {
-    is_statement_running = false;
     if (!needs_conflict_prediction(read_count)) PG_RE_THROW();
     ErrorData* error = catch_data_dependent_error(caller_memory);
     cpp_call([&] {
@@ -61,7 +56,16 @@ void convert_conflict_error(absl::FunctionRef<void()> run_statement) {
     ReThrowError(error);
   }
   PG_END_TRY();
-  is_statement_running = false;
+}
+
+}  // namespace
+
+void convert_conflict_error(absl::FunctionRef<void()> run_statement) {
+  if (get_statement_context().converts_conflict_errors) return run_statement();
+  run_in_nested_context([&] {
+    get_mutable_statement_context().converts_conflict_errors = true;
+    run_predicting_conflict(run_statement);
+  });
 }
 
 ErrorData* catch_data_dependent_error(MemoryContext memory) {

@@ -2,7 +2,10 @@
 
 #include <cstring>
 #include <string_view>
-#include <utility>
+#include <vector>
+
+#include "gateway/context/statement_context.h"
+#include "gateway/postgres/error_bridge.h"
 
 extern "C" {
 #include <storage/lock.h>
@@ -18,11 +21,14 @@ struct SessionLock {
   int64 hold_count;
 };
 
-bool is_tracking = false;
-/// Listing locks blocks all of the gateway's locking, so it waits for the first use of one.
-bool has_initial_locks = false;
-/// SessionLock in TopMemoryContext.
-List* initial_locks = NIL;
+}  // namespace
+
+/// Listing locks blocks all of the gateway's locking, so this is created at the first use of one.
+struct SavedSessionLocks {
+  std::vector<SessionLock> locks;
+};
+
+namespace {
 
 /// Requires that the backend holds the lock.
 int64 count_session_holds(const LOCKTAG& tag, LOCKMODE mode) {
@@ -35,9 +41,8 @@ int64 count_session_holds(const LOCKTAG& tag, LOCKMODE mode) {
   return 0;
 }
 
-List* list_session_locks(MemoryContext result_memory) {
+List* list_session_locks() {
   const LockData* all_locks = GetLockStatusData();
-  const MemoryContext caller_memory = MemoryContextSwitchTo(result_memory);
   List* locks = NIL;
   for (int index = 0; index < all_locks->nelements; ++index) {
     const LockInstanceData& held = all_locks->locks[index];
@@ -49,7 +54,6 @@ List* list_session_locks(MemoryContext result_memory) {
       locks = lappend(locks, lock);
     }
   }
-  MemoryContextSwitchTo(caller_memory);
   return locks;
 }
 
@@ -63,25 +67,27 @@ bool is_advisory_lock_function(Oid function_id) {
 }  // namespace
 
 void save_session_locks(Oid function_id) {
-  if (!is_tracking || has_initial_locks || !is_advisory_lock_function(function_id)) return;
-  initial_locks = list_session_locks(TopMemoryContext);
-  has_initial_locks = true;
-}
-
-void start_tracking_session_locks() { is_tracking = true; }
-
-void stop_tracking_session_locks() {
-  is_tracking = has_initial_locks = false;
-  list_free_deep(std::exchange(initial_locks, NIL));
+  const std::shared_ptr<RetryContext>& retry = get_statement_context().retry;
+  if (retry == nullptr || retry->session_locks.find_state() != nullptr ||
+      !is_advisory_lock_function(function_id)) {
+    return;
+  }
+  const List* locks = list_session_locks();
+  cpp_call([&] {
+    SavedSessionLocks saved;
+    foreach_ptr(SessionLock, lock, locks) saved.locks.push_back(*lock);
+    retry->session_locks.get_state() = std::move(saved);
+  });
 }
 
 // Acquiring first keeps the locks that the session held throughout.
 void restore_session_locks() {
-  if (!has_initial_locks) return;
-  List* current_locks = list_session_locks(CurrentMemoryContext);
-  foreach_ptr(SessionLock, lock, initial_locks) {
-    for (int64 count = 0; count < lock->hold_count; ++count)
-      LockAcquire(&lock->tag, lock->mode, true, false);
+  const SavedSessionLocks* saved = get_statement_context().retry->session_locks.find_state();
+  if (saved == nullptr) return;
+  List* current_locks = list_session_locks();
+  for (const SessionLock& lock : saved->locks) {
+    for (int64 count = 0; count < lock.hold_count; ++count)
+      LockAcquire(&lock.tag, lock.mode, true, false);
   }
   foreach_ptr(SessionLock, lock, current_locks) {
     for (int64 count = 0; count < lock->hold_count; ++count)

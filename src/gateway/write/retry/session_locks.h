@@ -10,9 +10,6 @@ namespace nyala {
 /// reports a function when it prepares an expression, at least once per transaction.
 void save_session_locks(Oid function_id);
 
-/// Call them before the first attempt and after the last. They raise no error.
-void start_tracking_session_locks();
-void stop_tracking_session_locks();
 /// Makes the session hold each lock as often as before the first attempt. It can wait for a lock.
 void restore_session_locks();
 

@@ -4,6 +4,8 @@
 #include <set>
 #include <string>
 
+#include "gateway/context/backend_context.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/sequence/sequence_functions.h"
 #include "gateway/write/retry/session_locks.h"
@@ -15,63 +17,57 @@ extern "C" {
 }
 
 namespace nyala {
-namespace {
 
-bool may_have_held_cursors = false;
-/// Of the cursors that were held before the first attempt, by name: the position, and whether it is
-/// after the last row.
-std::map<std::string, std::pair<uint64, bool>> cursor_positions;
-bool is_tracking = false;
-/// The statements that the attempts have prepared.
-std::set<std::string> prepared_names;
-bool has_lost_prepared_statement = false;
-
-}  // namespace
+struct SavedSessionObjects {
+  /// Of the cursors that were held before the first attempt, by name: the position, and whether it
+  /// is after the last row.
+  std::map<std::string, std::pair<uint64, bool>> cursor_positions;
+  /// The statements that the attempts have prepared.
+  std::set<std::string> prepared_names;
+  bool has_lost_prepared_statement = false;
+};
 
 void record_session_changes(const UtilityCall& call) {
   Node* const statement = call.get_statement();
-  may_have_held_cursors |= IsA(statement, DeclareCursorStmt) &&
-                           (castNode(DeclareCursorStmt, statement)->options & CURSOR_OPT_HOLD) != 0;
-  if (!is_tracking) return;
+  const bool declares_holdable_cursor =
+      IsA(statement, DeclareCursorStmt) &&
+      (castNode(DeclareCursorStmt, statement)->options & CURSOR_OPT_HOLD) != 0;
+  get_session_context().may_have_held_cursors |= declares_holdable_cursor;
+  const std::shared_ptr<RetryContext>& retry = get_statement_context().retry;
+  if (retry == nullptr) return;
+  retry->has_declared_holdable_cursor |= declares_holdable_cursor;
+  SavedSessionObjects& saved = retry->session_objects.get_state();
   if (IsA(statement, PrepareStmt)) {
     const char* name = castNode(PrepareStmt, statement)->name;
     if (FetchPreparedStatement(name, false) == nullptr)
-      cpp_call([&] { prepared_names.insert(name); });
+      cpp_call([&] { saved.prepared_names.insert(name); });
   } else if (IsA(statement, DeallocateStmt)) {
     const char* name = castNode(DeallocateStmt, statement)->name;
-    has_lost_prepared_statement |=
-        name == nullptr || !cpp_call([&] { return prepared_names.contains(name); });
+    saved.has_lost_prepared_statement |=
+        name == nullptr || !cpp_call([&] { return saved.prepared_names.contains(name); });
   }
 }
 
-void start_tracking_session_state() {
-  cursor_positions.clear();
-  prepared_names.clear();
-  has_lost_prepared_statement = false;
-  if (may_have_held_cursors) {
+void save_session_state() {
+  SavedSessionObjects& saved = get_statement_context().retry->session_objects.get_state();
+  if (get_session_context().may_have_held_cursors) {
     foreach_ptr(PortalData, cursor, list_open_cursors()) {
-      cpp_call([&] { cursor_positions[cursor->name] = {cursor->portalPos, cursor->atEnd}; });
+      cpp_call([&] { saved.cursor_positions[cursor->name] = {cursor->portalPos, cursor->atEnd}; });
     }
-    may_have_held_cursors = !cursor_positions.empty();
+    get_session_context().may_have_held_cursors = !saved.cursor_positions.empty();
   }
   cpp_call(save_current_values);
-  start_tracking_session_locks();
-  is_tracking = true;
-}
-
-void stop_tracking_session_state() {
-  is_tracking = false;
-  stop_tracking_session_locks();
 }
 
 bool restore_session_state() {
-  if (has_lost_prepared_statement) return false;
-  for (const auto& [name, position] : cursor_positions) {
+  const SavedSessionObjects& saved = get_statement_context().retry->session_objects.get_state();
+  if (saved.has_lost_prepared_statement) return false;
+  for (const auto& [name, position] : saved.cursor_positions) {
     const Portal cursor = GetPortalByName(name.c_str());
     if (cursor == nullptr || position != std::pair(cursor->portalPos, cursor->atEnd)) return false;
   }
   if (!cpp_call(restore_current_values)) return false;
-  for (const std::string& name : prepared_names) DropPreparedStatement(name.c_str(), false);
+  for (const std::string& name : saved.prepared_names) DropPreparedStatement(name.c_str(), false);
   restore_session_locks();
   return true;
 }

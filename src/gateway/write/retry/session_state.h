@@ -10,9 +10,8 @@ namespace nyala {
 /// The hook step for each utility statement, nested or not.
 void record_session_changes(const UtilityCall& call);
 
-/// Call them before the first attempt and after the last. The second raises no error.
-void start_tracking_session_state();
-void stop_tracking_session_state();
+/// Call it before the first attempt. This and the next require a RetryContext.
+void save_session_state();
 /// Restores the state from before the first attempt, or returns false if that is not possible.
 bool restore_session_state();
 

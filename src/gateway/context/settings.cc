@@ -1,0 +1,120 @@
+#include "gateway/context/settings.h"
+
+#include <charconv>
+#include <climits>
+#include <optional>
+#include <string_view>
+
+#include "client/transaction.h"
+#include "gateway/context/backend_context.h"
+#include "gateway/postgres.h"
+
+extern "C" {
+#include <utils/plancache.h>
+}
+
+namespace nyala {
+namespace {
+
+GatewaySettings settings;
+
+/// Prepared statements must follow the setting too.
+void assign_pushdown_setting(bool is_enabled, void* /*extra*/) {
+  if (is_enabled != settings.is_pushdown_enabled) ResetPlanCache();
+}
+
+std::optional<Timestamp> parse_timestamp(std::string_view text) {
+  Timestamp timestamp;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), timestamp.value);
+  const bool is_valid = error == std::errc{} && end == text.end() && timestamp <= kMaxTimestamp;
+  return is_valid ? std::optional(timestamp) : std::nullopt;
+}
+
+bool check_snapshot_timestamp(char** text, void** /*extra*/, GucSource /*source*/) {
+  if (parse_timestamp(*text)) return true;
+  GUC_check_errdetail(
+      "Expected a value of nyala.last_snapshot_timestamp or "
+      "nyala.last_commit_timestamp, or 0 for the latest snapshot.");
+  return false;
+}
+
+void assign_snapshot_timestamp(const char* text, void* /*extra*/) {
+  settings.snapshot_timestamp = parse_timestamp(text).value_or(Timestamp{});
+}
+
+void define_cluster_settings() {
+  DefineCustomStringVariable("nyala.master_addresses", "The masters, as host:port,host:port.",
+                             nullptr, &settings.master_addresses, "", PGC_POSTMASTER, 0, nullptr,
+                             nullptr, nullptr);
+  DefineCustomBoolVariable("nyala.is_primary_gateway",
+                           "Whether this gateway serves the cluster's advisory locks, "
+                           "notifications and transaction IDs.",
+                           nullptr, &settings.is_primary_gateway, false, PGC_POSTMASTER, 0, nullptr,
+                           nullptr, nullptr);
+}
+
+void define_read_settings() {
+  DefineCustomBoolVariable(
+      "nyala.enable_pushdown",
+      "Evaluates filters, aggregates and limits on the tablet servers instead of the gateway.",
+      nullptr, &settings.is_pushdown_enabled, true, PGC_USERSET, GUC_EXPLAIN, nullptr,
+      assign_pushdown_setting, nullptr);
+  DefineCustomBoolVariable(
+      "nyala.prefer_followers", "Sends scans to follower replicas instead of leaders.", nullptr,
+      &settings.prefers_followers, false, PGC_USERSET, 0, nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable(
+      "nyala.scan_cache", "Lets tablet servers reuse the aggregates of unchanged blocks.", nullptr,
+      &settings.allows_scan_cache, true, PGC_USERSET, 0, nullptr, nullptr, nullptr);
+  DefineCustomStringVariable(kSnapshotTimestampSetting,
+                             "The timestamp at which queries read, or 0 for the latest.", nullptr,
+                             &settings.texts.snapshot_timestamp, "0", PGC_USERSET, GUC_EXPLAIN,
+                             check_snapshot_timestamp, assign_snapshot_timestamp, nullptr);
+}
+
+void define_commit_settings() {
+  DefineCustomIntVariable("nyala.commit_timeout",
+                          "The time for which a write is retried before it fails.", nullptr,
+                          &settings.commit_timeout_ms, 30'000, 1, INT_MAX, PGC_USERSET, GUC_UNIT_MS,
+                          nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable(
+      kAtomicCommitSetting, "If off, a transaction of blind writes commits each row by itself.",
+      nullptr, &settings.is_atomic_commit, true, PGC_USERSET, 0, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable("nyala.max_transaction_rows",
+                          "The greatest number of rows that a transaction writes and checks.",
+                          nullptr, &settings.max_transaction_rows, kMaxTransactionRowCount, 1,
+                          kMaxTransactionRowCount, PGC_USERSET, 0, nullptr, nullptr, nullptr);
+}
+
+const char* format_number(uint64_t value) { return psprintf(UINT64_FORMAT, value); }
+
+void define_read_only_setting(const char* name, const char* description, char** text,
+                              GucShowHook show_value) {
+  DefineCustomStringVariable(name, description, nullptr, text, "0", PGC_INTERNAL,
+                             GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, nullptr, nullptr,
+                             show_value);
+}
+
+}  // namespace
+
+void define_settings() {
+  define_cluster_settings();
+  define_read_settings();
+  define_commit_settings();
+  define_read_only_setting(
+      "nyala.last_snapshot_timestamp", "The timestamp at which the session last read.",
+      &settings.texts.last_snapshot_timestamp,
+      [] { return format_number(get_session_context().last_snapshot_timestamp.value); });
+  define_read_only_setting(
+      "nyala.last_commit_timestamp", "The greatest commit timestamp of this session's writes.",
+      &settings.texts.last_commit_timestamp,
+      [] { return format_number(get_session_context().last_commit_timestamp.value); });
+  define_read_only_setting("nyala.conflict_count",
+                           "The number of this session's commits that a conflict has aborted.",
+                           &settings.texts.conflict_count,
+                           [] { return format_number(get_session_context().conflict_count); });
+  MarkGUCPrefixReserved("nyala");
+}
+
+const GatewaySettings& get_settings() { return settings; }
+
+}  // namespace nyala

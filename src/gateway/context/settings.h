@@ -1,0 +1,41 @@
+// The settings with the prefix nyala.
+#pragma once
+
+#include "common/ids.h"
+
+namespace nyala {
+
+inline constexpr char kAtomicCommitSetting[] = "nyala.atomic_commit";
+inline constexpr char kSnapshotTimestampSetting[] = "nyala.snapshot_timestamp";
+
+/// PostgreSQL assigns the fields, and restores them after SET LOCAL or a rollback.
+struct GatewaySettings {
+  char* master_addresses = nullptr;
+  /// Only a request. The masters decide whether the gateway is the primary.
+  bool is_primary_gateway = false;
+
+  bool is_pushdown_enabled = true;
+  bool prefers_followers = false;
+  bool allows_scan_cache = true;
+  /// Zero selects the latest snapshot.
+  Timestamp snapshot_timestamp;
+
+  int commit_timeout_ms = 0;
+  bool is_atomic_commit = true;
+  int max_transaction_rows = 0;
+
+  /// PostgreSQL has no setting of 64 bits, and needs a variable for the text of each.
+  struct {
+    char* snapshot_timestamp = nullptr;
+    char* last_snapshot_timestamp = nullptr;
+    char* last_commit_timestamp = nullptr;
+    char* conflict_count = nullptr;
+  } texts;
+};
+
+/// Call it once, from _PG_init. Requires PostgreSQL mode.
+void define_settings();
+/// Raises no error.
+const GatewaySettings& get_settings();
+
+}  // namespace nyala
