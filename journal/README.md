@@ -107,7 +107,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Tables that were restored alone from an old backup differed (partly open)](bugs/open/old-backup-lacks-table-details.md)
 - [An old handle cannot scan while a range drop waits (open)](bugs/open/old-handle-stalls-during-range-drop.md)
 - [Heavy packet loss restarts a large commit without end (open)](bugs/open/packet-loss-restarts-large-commit.md)
-- [Power losses during a move leave a tablet waiting for its disk check (open)](bugs/open/power-loss-in-move-blocks-disk-check.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [Rebuilt masters forgot the clock of a stopped server](bugs/open/rebuilt-masters-forget-witnessed-time.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)

@@ -170,6 +170,9 @@ class RaftGroup {
   bool is_waiting() const;
   /// True if the replica is waiting, and a member whose state or log it may need is down.
   bool awaits_down_member() const;
+  /// Returns the configurations of the state responses so far. The driver must connect to their
+  /// members, which may know as little of this replica as it knew of them.
+  std::vector<const Configuration*> list_reported_configurations() const;
   /// Stops waiting for the voters that are down. Entries that only they have can be lost.
   void trust_state();
 

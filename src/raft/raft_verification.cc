@@ -41,6 +41,15 @@ bool RaftGroup::awaits_down_member() const {
          });
 }
 
+std::vector<const Configuration*> RaftGroup::list_reported_configurations() const {
+  std::vector<const Configuration*> configurations;
+  for (const auto& [server_id, state] : member_states_) {
+    configurations.insert(configurations.end(),
+                          {&state.configuration, &state.previous_configuration});
+  }
+  return configurations;
+}
+
 void RaftGroup::trust_state() {
   if (!is_unverified() && !is_waiting()) return;
   if (has_data_) hard_state_.min_candidate_entry_id = {};

@@ -287,6 +287,7 @@ void HostedReplica::handle_message(ServerId sender, const RaftMessage& message) 
   // A recovered group can be at a lower index than the one that has removed this replica.
   if (get_recovery_epoch(message.term) > get_recovery_epoch(get_term())) membership_index_ = {};
   if (!message.entries.empty() && !admit_append(sender, message)) return;
+  context_.are_members_changed |= message.kind == MessageKind::kStateResponse;
   group_.handle_message(sender, message);
   context_.schedule_worker(*this);
   if (message.kind == MessageKind::kAppend && message.term == get_term()) track_catch_up(message);

@@ -366,10 +366,15 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
 
   void update_group_members() {
     std::vector<const Member*> members;
-    for (HostedReplica* replica : live_replicas_) {
-      for (const Member& member : replica->get_group().get_configuration().members) {
+    const auto add_members = [&](const Configuration* configuration) {
+      for (const Member& member : configuration->members) {
         if (member.server_id != context_->options.server_id) members.push_back(&member);
       }
+    };
+    for (HostedReplica* replica : live_replicas_)
+      add_members(&replica->get_group().get_configuration());
+    for (HostedReplica* replica : live_replicas_) {
+      std::ranges::for_each(replica->get_group().list_reported_configurations(), add_members);
     }
     context_->transport->set_group_members(members);
   }
