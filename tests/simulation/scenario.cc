@@ -115,7 +115,6 @@ void draw_variants(Random& random, bool has_single_voters, Scenario& scenario) {
   if (random.draw_bool(0.3) && scenario.range_count > 0)
     scenario.has_truncation = scenario.drops_range = true;
   if (!has_single_voters) return;
-  random.draw_uint64();  // The scenarios of the regression seeds depend on this draw.
   use_single_voters(scenario);
   // Other faults often end a move early.
   if (random.draw_bool(0.6)) scenario.fault_interval = 1h;

@@ -10,4 +10,5 @@
 future timestamps then waited instead of failing, so the reproduction of [another bug](../fixed/timestamps/future-reads-advance-cluster-time.md) no longer finished.
 By reading, each such read also made its gateway avoid the server for 2 s. The change was undone. A fix has to tell a server's timestamp from a user's.
 
-**Test.** `tests/known_bugs/test_simulator_seeds.py`.
+**Test.** `every_server_accepts_the_latest_snapshot_after_restarts_and_clock_jumps` in `tests/scenario/client/clock_faults_test.cc` tests the promise, but does not
+reproduce the seed's failure.

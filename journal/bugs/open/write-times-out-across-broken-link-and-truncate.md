@@ -5,8 +5,8 @@
 **Symptom.** A producer's write timed out 1 s into a `TRUNCATE`, with "no replica of tablet". Its client could not reach one server, and each message
 and disk operation took up to 20 ms. No other fault ran.
 
-**Cause.** Not traced. The run was too short for any timeout but that of 2 s. The broken link costs about 1 s, and the new tablets had leaders after 0.7 s.
+**Cause.** Two delays add up to more than the timeout of 2 s. The broken link costs about 1 s, and the new tablets had leaders after 0.7 s.
 
 **Fix.** None was tried.
 
-**Test.** `tests/known_bugs/test_simulator_seeds.py`.
+**Test.** `known_bug_a_write_times_out_if_a_truncation_follows_its_rerouting` in `tests/scenario/client/rerouting_test.cc`.

@@ -31,6 +31,12 @@ KeyRange make_range(int64_t lower, int64_t upper) {
   return range;
 }
 
+pb::TableChange make_truncation() {
+  pb::TableChange change;
+  change.mutable_truncate_table();
+  return change;
+}
+
 Counts make_counts(int64_t first_key, int64_t end_key, int64_t count) {
   Counts counts;
   for (int64_t key = first_key; key < end_key; ++key) counts[key] = count;
@@ -62,12 +68,23 @@ void ClientTest::restart_client() {
   session_ = client_->create_session();
 }
 
-void ClientTest::change_table(pb::TableChange change) {
+pb::ChangeCatalogRequest ClientTest::make_change_request(pb::TableChange change) {
   change.set_table_id(table_->id.value);
   pb::ChangeCatalogRequest request;
   request.set_request_id(environment_->get_random().draw_uint64());
   *request.add_changes() = std::move(change);
-  check_ok(client_->get_master_client().run_call(kChangeCatalogMethod, request, 1min));
+  return request;
+}
+
+void ClientTest::start_table_change(pb::TableChange change) {
+  client_->get_master_client().send_call(kChangeCatalogMethod,
+                                         make_change_request(std::move(change)), 1min,
+                                         [](const auto& response) { check_ok(response); });
+}
+
+void ClientTest::change_table(pb::TableChange change) {
+  check_ok(client_->get_master_client().run_call(kChangeCatalogMethod,
+                                                 make_change_request(std::move(change)), 1min));
   get_simulation().run_for(2s);
 }
 

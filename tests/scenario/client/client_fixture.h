@@ -27,6 +27,7 @@ CreateTable make_count_table(uint32_t bucket_count);
 /// Upserts that add 1 to the count of each key in [first_key, end_key).
 WriteBatch make_increments(int64_t first_key, int64_t end_key);
 KeyRange make_range(int64_t lower, int64_t upper);
+pb::TableChange make_truncation();
 Counts make_counts(int64_t first_key, int64_t end_key, int64_t count);
 /// Adds rows of both columns, and fails the test for a key that is already present.
 void add_rows(Counts& counts, const ColumnBatch& batch);
@@ -44,6 +45,8 @@ class ClientTest : public testing::Test {
   void restart_client();
   /// Changes the table without telling the client.
   void change_table(pb::TableChange change);
+  /// Like change_table, but only sends the request.
+  void start_table_change(pb::TableChange change);
 
   Simulation& get_simulation() { return cluster_->get_simulation(); }
   MonotonicTime get_time() { return get_simulation().get_time(); }
@@ -78,6 +81,9 @@ class ClientTest : public testing::Test {
   std::optional<Client> client_;
   std::unique_ptr<WriteSession> session_;
   TableHandle table_;
+
+ private:
+  pb::ChangeCatalogRequest make_change_request(pb::TableChange change);
 };
 
 }  // namespace nyala

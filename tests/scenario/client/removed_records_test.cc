@@ -112,7 +112,7 @@ TEST_P(RemovedRecordsTest, survive_a_truncation_on_full_disks) {
   set_disks_full(true);
   start_truncation(10s);
   for (const SimulatedNode& node : cluster_->get_tservers()) {
-    ASSERT_EQ(node.get_metric("nyala_tserver_replicas"), 0);
+    ASSERT_EQ(node.get_metric("nyala_tablet_replicas"), 0);
   }
   set_disks_full(false);
   get_simulation().run_for(1s);

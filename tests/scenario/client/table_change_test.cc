@@ -12,12 +12,6 @@ pb::TableChange make_check_change() {
   return change;
 }
 
-pb::TableChange make_truncation() {
-  pb::TableChange change;
-  change.mutable_truncate_table();
-  return change;
-}
-
 struct CommitShape {
   uint8_t tablet_count = 1;
   bool is_staged = false;

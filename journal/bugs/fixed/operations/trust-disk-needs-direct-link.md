@@ -15,5 +15,5 @@ An earlier run had reported waiting replicas in 1 of 4,900 seeds. Its seed was n
 
 **Cost.** None.
 
-**Test.** The seed, and `the_operator_reaches_a_waiting_server_across_a_broken_link` in `tests/scenario/master/silent_witness_test.cc`, since
+**Test.** `the_operator_reaches_a_waiting_server_across_a_broken_link` in `tests/scenario/master/silent_witness_test.cc`, since
 a seed's events change with the code.

@@ -11,4 +11,4 @@ fix](resend-after-truncate-applies-again.md) caused it.
 
 **Cost.** None.
 
-**Test.** Those seeds, in `tests/simulation/simulator_test.cc`.
+**Test.** `a_write_can_be_cancelled_during_its_lookup_in_a_removed_tablet` in `tests/scenario/client/truncation_faults_test.cc`, which crashes without the fix.

@@ -14,4 +14,4 @@ unfinished writes, whose results a step discarded. Those now exclude skipped tim
 **Cost.** None.
 
 **Test.** `answers_a_resend_whose_retry_follows_skipped_time` in `src/tablet/deduplication/retry_records_test.cc`. The seed passed with the first change
-alone, and is in `simulator_test.cc`. So is seed 73037897, which once refused a leased snapshot, and does not replay on 0.3.0 or 4fd9896.
+alone. Seed 73037897 once refused a leased snapshot. It does not replay on 0.3.0 or 4fd9896, so it has no directed test.

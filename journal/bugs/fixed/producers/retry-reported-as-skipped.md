@@ -10,5 +10,4 @@ means that they changed nothing.
 **Fix.** A tablet keeps a client's last 256 unfinished results at any age. A retry outside the retry window that finds no result has an
 unknown outcome.
 
-**Test.** `keeps_unfinished_results_across_skipped_time` and the test after it in `src/tablet/deduplication/retry_records_test.cc`. `make test` also runs
-the seed, but any change to the product reorders its events.
+**Test.** `keeps_unfinished_results_across_skipped_time` and the test after it in `src/tablet/deduplication/retry_records_test.cc`.

@@ -11,4 +11,4 @@ and as dropped only afterwards. With two such reports, the masters took the majo
 
 **Cost.** None.
 
-**Test.** `slow_deletions_do_not_mark_a_tablet_as_undrained` in `tests/scenario/client/removed_records_test.cc`, and both seeds.
+**Test.** `slow_deletions_do_not_mark_a_tablet_as_undrained` in `tests/scenario/client/removed_records_test.cc`.

@@ -13,4 +13,4 @@ wait in `src/master` was read, and checks the leadership.
 
 **Cost.** None.
 
-**Test.** The seed, in `tests/simulation/simulator_test.cc`.
+**Test.** `a_master_applies_the_saved_records_after_it_was_deposed` in `tests/scenario/client/truncation_faults_test.cc`, which aborts without the fix.

@@ -11,4 +11,4 @@ requests for absent tablets, did not fix the seed.
 
 **Cost.** None.
 
-**Test.** The seed, in `tests/simulation/simulator_test.cc`.
+**Test.** `a_server_without_replicas_and_with_a_slow_clock_fails_no_scan` in `tests/scenario/client/clock_faults_test.cc`, which fails without the fix.

@@ -12,4 +12,4 @@ counted, although it serves reads until its fence.
 
 **Cost.** In that sequence, the new range takes no writes until the drop has taken effect.
 
-**Test.** That seed, and `RotatedRangeTest` in `tests/scenario/client/added_range_test.cc`.
+**Test.** `RotatedRangeTest` in `tests/scenario/client/added_range_test.cc`.

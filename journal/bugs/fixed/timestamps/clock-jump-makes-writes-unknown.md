@@ -29,5 +29,5 @@ could enter the window after the record of the renewed write has expired, and ap
 
 **Not covered.** Such a write to a replicated tablet can still take its time from a server that has no peer in common with the tablet's.
 
-**Test.** Seed 1000000620, which is the former 620: sole voters have their own seeds, since they had removed faults from existing ones.
-A scripted test with two servers did not reproduce the failure, and was removed.
+**Test.** `a_retry_applies_once_although_another_server_is_days_ahead` in `tests/scenario/client/clock_faults_test.cc` tests the promise. On 0.4.0's code it also passes
+without this fix, probably because the write leases carry time between all servers. An earlier scripted test did not reproduce the failure either.

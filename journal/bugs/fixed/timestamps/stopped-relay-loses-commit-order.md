@@ -12,4 +12,4 @@ refusal came from the relay.
 
 **Cost.** When a relay or a relayed server stops, writes wait for another route, for at most 2.5 s.
 
-**Test.** The seed, in `tests/simulation/simulator_test.cc`.
+**Test.** `writes_stay_ordered_while_the_relays_of_a_broken_link_restart` in `tests/scenario/client/clock_faults_test.cc` tests the promise.
