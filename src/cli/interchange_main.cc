@@ -135,8 +135,12 @@ void add_import_command(CLI::App& app) {
             context.client.get_options().client.ignores_sql_rules;
         ASSIGN_OR_RETURN(const ImportSummary summary,
                          import_files(context.client, *options, context.observer));
-        const std::string text =
+        std::string text =
             fmt::format("Imported {} rows into {}", summary.row_count, summary.table_name);
+        if (summary.duplicate_row_count != 0) {
+          text += fmt::format(", with {} distinct keys",
+                              summary.row_count - summary.duplicate_row_count);
+        }
         if (!summary.created_schema) return text;
         const auto definitions =
             std::views::transform(summary.created_schema->columns, [](const ColumnSchema& column) {
@@ -151,6 +155,11 @@ void add_import_command(CLI::App& app) {
                          ->delimiter(',')
                          ->allow_extra_args(false);
   key->needs(command.add_flag("--create", "Create the table if it does not exist")->needs(key));
+  add_choice_option(
+      command, "--duplicate-keys", options->duplicate_key_action,
+      {{"error", DuplicateKeyAction::kError}, {"keep-last", DuplicateKeyAction::kKeepLast}},
+      "For rows of the input with equal keys (default: error with --create, else keep-last and a "
+      "note)");
   command.add_flag("--atomic", options->is_atomic, "Commit all rows at once, or none");
   command.add_flag("--ignore-unknown-columns", options->conversion.ignores_unknown_columns,
                    "Skip the columns that the table lacks");

@@ -73,6 +73,12 @@ bool has_line_break(const ColumnBatch& batch, size_t row) {
 
 }  // namespace
 
+std::string format_csv_cell(const Column& column, size_t row) {
+  std::string output;
+  append_cell(column, row, output);
+  return output;
+}
+
 std::string format_csv_header(const Schema& schema, char delimiter) {
   std::string output;
   for (const ColumnSchema& column : schema.columns) {

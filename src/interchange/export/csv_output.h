@@ -12,5 +12,7 @@ namespace nyala {
 std::string format_csv_header(const Schema& schema, char delimiter);
 /// Quotes all text, which distinguishes an empty string from NULL.
 std::string format_csv_rows(const ColumnBatch& batch, char delimiter);
+/// Requires a value that is not NULL.
+std::string format_csv_cell(const Column& column, size_t row);
 
 }  // namespace nyala

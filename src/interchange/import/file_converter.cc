@@ -181,6 +181,22 @@ Error FileConverter::describe_cell_error(const InputBatch& batch, const ColumnSc
                       column.name, quote_excerpt(text), cause.error.message, hint)};
 }
 
+Result<ColumnBatch> FileConverter::convert_columns(const InputBatch& batch,
+                                                   std::span<const ColumnId> ids) const {
+  ColumnBatch rows{.row_count = static_cast<size_t>(batch.rows->num_rows())};
+  for (const ColumnId id : ids) {
+    const ColumnSchema& column = *schema_.find_column(id);
+    auto values = convert_column(batch, column);
+    if (!values) return std::unexpected(describe_cell_error(batch, column, values.error()));
+    rows.columns.push_back(*std::move(values));
+  }
+  return rows;
+}
+
+Result<ColumnBatch> FileConverter::convert_keys(const InputBatch& batch) const {
+  return convert_columns(batch, schema_.key_columns);
+}
+
 Result<std::vector<WriteBatch>> FileConverter::convert_batch(const InputBatch& batch) const {
   RETURN_IF_ERROR(check_unnamed_fields(batch));
   std::vector<ColumnId> ids = schema_.key_columns;
@@ -190,13 +206,8 @@ Result<std::vector<WriteBatch>> FileConverter::convert_batch(const InputBatch& b
     if (!batch.presence.empty())
       presence.push_back(&batch.presence[sources_.at(assignment.column).field_index]);
   }
-  WriteBatch write{spec_, {.row_count = static_cast<size_t>(batch.rows->num_rows())}};
-  for (const ColumnId id : ids) {
-    const ColumnSchema& column = *schema_.find_column(id);
-    auto values = convert_column(batch, column);
-    if (!values) return std::unexpected(describe_cell_error(batch, column, values.error()));
-    write.rows.columns.push_back(*std::move(values));
-  }
+  WriteBatch write{spec_};
+  ASSIGN_OR_RETURN(write.rows, convert_columns(batch, ids));
   const size_t key_column_count = schema_.key_columns.size();
   if (options_.is_restore) return split_oversized_rows(std::move(write), key_column_count);
   if (const Result<void> valid = validate_write_batch(schema_, write); !valid) {

@@ -42,12 +42,15 @@ class FileConverter {
   /// Returns batches that the table accepts, in which the rows of one key keep their order, or an
   /// error with the position, column and value.
   Result<std::vector<WriteBatch>> convert_batch(const InputBatch& batch) const;
+  /// Returns the key columns of `batch`, in the order of its rows.
+  Result<ColumnBatch> convert_keys(const InputBatch& batch) const;
 
  private:
   Result<arrow::FieldVector> match_fields(const arrow::Schema& fields);
   Result<void> detect_formats(const InputFile& file);
   std::expected<Column, ConversionError> convert_column(const InputBatch& batch,
                                                         const ColumnSchema& column) const;
+  Result<ColumnBatch> convert_columns(const InputBatch& batch, std::span<const ColumnId> ids) const;
   Error describe_cell_error(const InputBatch& batch, const ColumnSchema& column,
                             const ConversionError& cause) const;
   Result<void> check_unnamed_fields(const InputBatch& batch) const;

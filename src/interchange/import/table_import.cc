@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "client/write/sql_values.h"
+#include "interchange/import/duplicate_keys.h"
 #include "interchange/import/schema_inference.h"
 #include "interchange/import/sharded_writer.h"
 #include "interchange/table_names.h"
@@ -29,6 +30,12 @@ struct ImportPlan {
   std::vector<InputFile> files;
   std::vector<FileConverter> converters;
   InputSize size;
+  uint64_t duplicate_row_count = 0;
+};
+
+struct ValidatedBlock {
+  InputSize size;
+  std::vector<KeyHash> key_hashes;
 };
 
 Result<InputFile> open_input_file(const std::string& path, const ImportOptions& options,
@@ -57,25 +64,47 @@ Result<void> check_atomic_size(const ImportOptions& options, InputSize size) {
                     kMaxTransactionRowCount, kMaxTransactionBytes);
 }
 
-/// Adds the size of `file` to `total_size`.
+/// Adds the size of `file` to that of `plan`, and its keys to `key_hashes`.
 Result<void> validate_file(const InputFile& file, const FileConverter& converter,
                            const ImportOptions& options, const ProgressObserver& observer,
-                           InputSize& total_size) {
-  const auto measure_batch = [&](const InputBatch& batch) -> Result<InputSize> {
+                           ImportPlan& plan, KeyHashSet& key_hashes) {
+  const auto validate_batch = [&](const InputBatch& batch) -> Result<ValidatedBlock> {
     ASSIGN_OR_RETURN(const std::vector<WriteBatch> writes, converter.convert_batch(batch));
-    InputSize size;
+    ValidatedBlock block;
     for (const WriteBatch& write : writes) {
-      size.row_count += write.rows.row_count;
-      size.size_bytes += get_size_bytes(write.rows);
+      block.size.row_count += write.rows.row_count;
+      block.size.size_bytes += get_size_bytes(write.rows);
+      if (options.duplicate_key_action != DuplicateKeyAction::kKeepLast)
+        append_key_hashes(write.rows, plan.schema.key_columns.size(), block.key_hashes);
     }
-    return size;
+    return block;
   };
-  const auto add_size = [&](InputSize size) {
-    total_size.row_count += size.row_count;
-    total_size.size_bytes += size.size_bytes;
-    return check_atomic_size(options, total_size);
+  const auto add_block = [&](const ValidatedBlock& block) -> Result<void> {
+    plan.size.row_count += block.size.row_count;
+    plan.size.size_bytes += block.size.size_bytes;
+    for (const KeyHash& hash : block.key_hashes) RETURN_IF_ERROR(key_hashes.add_hash(hash));
+    return check_atomic_size(options, plan.size);
   };
-  return process_file(file, "Checking " + file.path, observer, measure_batch, add_size);
+  return process_file(file, "Checking " + file.path, observer, validate_batch, add_block);
+}
+
+/// Returns the number of rows that have the key of an earlier row, if `options` allow them.
+Result<uint64_t> check_duplicate_keys(const ImportPlan& plan, const ImportOptions& options,
+                                      const ProgressObserver& observer, KeyHashSet& key_hashes) {
+  ASSIGN_OR_RETURN(const DuplicateHashes duplicates, key_hashes.find_duplicates(observer));
+  if (duplicates.duplicate_count == 0) return 0;
+  ASSIGN_OR_RETURN(const std::string example,
+                   describe_first_duplicate(plan.schema, plan.files, plan.converters,
+                                            duplicates.examples, observer));
+  const std::string message = fmt::format("{}; {} of {} rows have the key of an earlier row",
+                                          example, duplicates.duplicate_count, plan.size.row_count);
+  if (options.duplicate_key_action == DuplicateKeyAction::kError || !options.key_names.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}. Choose a unique key, or pass --duplicate-keys keep-last", message);
+  }
+  observer.report_notice(
+      fmt::format("{}, and overwrite it. --duplicate-keys error rejects such input", message));
+  return duplicates.duplicate_count;
 }
 
 Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& options,
@@ -116,12 +145,15 @@ Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& o
                               : infer_schema(plan.files, key_names, options.conversion, observer));
   if (plan.table == nullptr) RETURN_IF_ERROR(validate_sql_names(plan.table_name, plan.schema));
   const Table target = plan.table ? *plan.table : Table{.schema = plan.schema};
+  KeyHashSet key_hashes;
   for (const InputFile& file : plan.files) {
     auto converter = FileConverter::create_converter(file, target, options.conversion);
     if (!converter) return add_context(converter.error(), file.path);
-    RETURN_IF_ERROR(validate_file(file, *converter, options, observer, plan.size));
+    RETURN_IF_ERROR(validate_file(file, *converter, options, observer, plan, key_hashes));
     plan.converters.push_back(*std::move(converter));
   }
+  ASSIGN_OR_RETURN(plan.duplicate_row_count,
+                   check_duplicate_keys(plan, options, observer, key_hashes));
   return plan;
 }
 
@@ -173,7 +205,8 @@ Result<ImportSummary> import_files(BlockingClient& client, const ImportOptions& 
   Result<ImportPlan> plan = prepare_import(client, options, observer);
   if (!plan)
     return make_error(plan.error().code, "{}\nNothing was imported.", plan.error().message);
-  ImportSummary summary{.table_name = plan->table_name};
+  ImportSummary summary{.table_name = plan->table_name,
+                        .duplicate_row_count = plan->duplicate_row_count};
   if (plan->table == nullptr) {
     ASSIGN_OR_RETURN(plan->table,
                      client.create_table({.name = plan->table_name, .schema = plan->schema}));

@@ -9,6 +9,9 @@
 
 namespace nyala {
 
+/// What happens if several rows of the input have the same key.
+enum class DuplicateKeyAction : uint8_t { kError, kKeepLast };
+
 struct ImportOptions {
   std::string table_name;
   std::vector<std::string> paths;
@@ -16,6 +19,8 @@ struct ImportOptions {
   std::optional<FileFormat> format;
   /// If not empty, a table that does not exist is created with this primary key.
   std::vector<std::string> key_names;
+  /// If absent, it is kError with key_names. Without, the last row is kept and a notice reports it.
+  std::optional<DuplicateKeyAction> duplicate_key_action;
   /// See TextSource.
   std::string encoding;
   /// Writes all rows in one transaction.
@@ -27,6 +32,8 @@ struct ImportOptions {
 struct ImportSummary {
   std::string table_name;
   uint64_t row_count = 0;
+  /// The rows with the key of an earlier row of the input. Not counted with kKeepLast.
+  uint64_t duplicate_row_count = 0;
   /// Set if the table was created.
   std::optional<Schema> created_schema;
 };
