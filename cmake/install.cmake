@@ -30,9 +30,15 @@ install(FILES ${PROJECT_BINARY_DIR}/nyala-config-version.cmake DESTINATION lib/c
 set_target_properties(nyala nyala-interchange nyala-master nyala-tserver PROPERTIES INSTALL_RPATH $ORIGIN/../lib)
 install(TARGETS nyala nyala-interchange nyala-master nyala-tserver RUNTIME DESTINATION bin)
 install(PROGRAMS ${PROJECT_BINARY_DIR}/lib/nyala.so DESTINATION lib)
-# An empty element of the search path would mean the working directory.
-set_target_properties(_native PROPERTIES INSTALL_RPATH $ORIGIN)
-install(TARGETS _native LIBRARY DESTINATION ${NYALA_PYTHON_DESTINATION}/nyala)
+if(NYALA_PYTHON_PRIVATE_LIBRARIES)
+  # install(TARGETS) would replace the module's library search path.
+  install(PROGRAMS $<TARGET_FILE:_native> DESTINATION ${NYALA_PYTHON_DESTINATION}/nyala)
+  install(DIRECTORY $<TARGET_FILE_DIR:_native>/_libraries DESTINATION ${NYALA_PYTHON_DESTINATION}/nyala)
+else()
+  # An empty element of the search path would mean the working directory.
+  set_target_properties(_native PROPERTIES INSTALL_RPATH $ORIGIN)
+  install(TARGETS _native LIBRARY DESTINATION ${NYALA_PYTHON_DESTINATION}/nyala)
+endif()
 install(DIRECTORY python/nyala DESTINATION ${NYALA_PYTHON_DESTINATION} PATTERN __pycache__ EXCLUDE)
 install(FILES LICENSE README.md DESTINATION share/doc/nyala)
 install(DIRECTORY docs examples DESTINATION share/doc/nyala)

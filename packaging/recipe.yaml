@@ -10,7 +10,7 @@ build:
   script:
     - cmake -GNinja -B build/conda -DCMAKE_BUILD_TYPE=Release -DCMAKE_PREFIX_PATH=$PREFIX
       -DCMAKE_INSTALL_PREFIX=$PREFIX -DNYALA_MIMALLOC=ON -DNYALA_PYTHON_DESTINATION=$SP_DIR
-      -DCMAKE_CXX_FLAGS= -DCMAKE_CXX_FLAGS_RELEASE="-O2 -DNDEBUG"
+      -DNYALA_PYTHON_PRIVATE_LIBRARIES=OFF -DCMAKE_CXX_FLAGS= -DCMAKE_CXX_FLAGS_RELEASE="-O2 -DNDEBUG"
     - cmake --build build/conda --target nyala nyala_gateway nyala_client_shared _native
     - cmake --install build/conda --strip
 
