@@ -35,9 +35,9 @@ foreach(component_file IN LISTS component_files)
   add_subdirectory(${component_directory})
 endforeach()
 
-# The example has a project of its own. This target puts it into the linters' compilation database.
-add_library(example_producer OBJECT examples/cpp_producer/producer.cc)
-target_link_libraries(example_producer PRIVATE nyala_client)
+# Each example is a separate project. This target puts them into the linters' compilation database.
+add_library(example_programs OBJECT examples/cpp_producer/producer.cc examples/cpp_transfer/transfer.cc)
+target_link_libraries(example_programs PRIVATE nyala_client)
 
 if(NOT NYALA_SANITIZER)
   include(cmake/install.cmake)

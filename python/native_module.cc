@@ -17,6 +17,7 @@
 #include <map>
 
 #include "common/process/machine_resources.h"
+#include "interchange/key_description.h"
 #include "interchange/table_names.h"
 #include "interchange/text/text_conversion.h"
 #include "shared_client.h"
@@ -243,18 +244,21 @@ struct NativeTable {
 struct NativeTransaction {
   std::shared_ptr<SharedClient> client;
   std::shared_ptr<Transaction> transaction;
-  std::map<TableId, std::string> table_names;
+  std::map<TableId, TableHandle> tables;
 
   void add_writes(const NativeTable& target, const nb::object& row_table, uint8_t kind,
-                  std::optional<std::string> guard, Names increments) {
+                  std::optional<std::string> guard, Names increments, bool requires_applied) {
     const auto rows = import_table(row_table);
     const ArrowWriteOptions options{OperationKind{kind}, std::move(guard), std::move(increments)};
     const std::vector<WriteBatch> batches =
         run_without_gil([&] { return convert_rows(*target.table, *rows, options); });
-    table_names[target.table->id] = target.table->name;
+    tables[target.table->id] = target.table;
+    const OutcomeSet allowed_outcomes = requires_applied ? kAppliedOutcomes : kSuccessfulOutcomes;
     call_client(*client, [&](BlockingClient& blocking) -> Result<void> {
       for (size_t index = 0; index < batches.size(); ++index) {
-        if (auto added = blocking.add_writes(*transaction, target.table, batches[index]); !added)
+        const Result<void> added =
+            blocking.add_writes(*transaction, target.table, batches[index], allowed_outcomes);
+        if (!added)
           return std::unexpected(
               describe_batch_error(blocking, target.table, batches, index, added.error()));
       }
@@ -262,8 +266,8 @@ struct NativeTransaction {
     });
   }
 
-  /// Returns the outcome codes with their counts, the commit timestamp, and the outcome code and
-  /// table of a rejected row.
+  /// Returns the outcome codes with their counts, the commit timestamp, and the outcome code,
+  /// table name and key of a rejected row.
   nb::tuple commit_writes() {
     const CommitResult result = call_client(
         *client, [&](BlockingClient& blocking) { return blocking.commit_writes(*transaction); });
@@ -272,9 +276,12 @@ struct NativeTransaction {
       if (const uint64_t count = result.outcome_counts.get_count(RowOutcome{code}); count > 0)
         counts.emplace_back(code, count);
     }
-    std::optional<std::pair<int, std::string>> rejection;
-    if (const auto& row = result.rejected_row)
-      rejection.emplace(std::to_underlying(row->outcome), table_names[row->table_id]);
+    std::optional<std::tuple<int, std::string, std::string>> rejection;
+    if (const auto& row = result.rejected_row) {
+      const Table& table = *tables.at(row->table_id);
+      rejection.emplace(std::to_underlying(row->outcome), table.name,
+                        describe_key(table.schema, row->key));
+    }
     return nb::make_tuple(counts, result.commit_timestamp.value, rejection);
   }
 };

@@ -35,9 +35,16 @@ class Table:
 
 class Transaction:
     def add_writes(
-        self, table: Table, rows: pa.Table, kind: int, guard: str | None, increments: list[str], /
+        self,
+        table: Table,
+        rows: pa.Table,
+        kind: int,
+        guard: str | None,
+        increments: list[str],
+        require_applied: bool,
+        /,
     ) -> None: ...
-    def commit_writes(self) -> tuple[list[tuple[int, int]], int, tuple[int, str] | None]: ...
+    def commit_writes(self) -> tuple[list[tuple[int, int]], int, tuple[int, str, str] | None]: ...
 
 class Client:
     def create_table(

@@ -18,12 +18,19 @@ class CommitResult:
     commit_timestamp: int
 
 
+class RejectedRowError(Error):
+    """One row kept a transaction from committing. `code` is the name of its RowOutcome."""
+
+
 class Transaction:
     """Buffers writes, which take effect at one timestamp or not at all.
 
     The writes are those of Writer. Those to one row apply in the order of the calls, and no read
     sees them before the commit. A `with` block commits at its end unless it raises an exception.
     After a commit, a rollback or a failed write, every call raises Error. Not thread-safe.
+
+    With `require_applied`, a row of that write that is NOT_FOUND or SKIPPED at the commit timestamp
+    rejects the whole commit, with a RejectedRowError whose code is that outcome.
     """
 
     def __init__(self, transaction: _native.Transaction) -> None:
@@ -41,28 +48,41 @@ class Transaction:
             self.commit()
 
     def insert(self, table: Table, rows: RowData) -> None:
-        self._add_writes(table, OperationKind.INSERT, rows, None, ())
+        self._add_writes(table, OperationKind.INSERT, rows, None, (), require_applied=True)
 
     def upsert(
-        self, table: Table, rows: RowData, *, guard: str | None = None, increment: Names = ()
+        self,
+        table: Table,
+        rows: RowData,
+        *,
+        guard: str | None = None,
+        increment: Names = (),
+        require_applied: bool = False,
     ) -> None:
-        self._add_writes(table, OperationKind.UPSERT, rows, guard, increment)
+        self._add_writes(table, OperationKind.UPSERT, rows, guard, increment, require_applied)
 
     def update(
-        self, table: Table, rows: RowData, *, guard: str | None = None, increment: Names = ()
+        self,
+        table: Table,
+        rows: RowData,
+        *,
+        guard: str | None = None,
+        increment: Names = (),
+        require_applied: bool = False,
     ) -> None:
-        self._add_writes(table, OperationKind.UPDATE, rows, guard, increment)
+        self._add_writes(table, OperationKind.UPDATE, rows, guard, increment, require_applied)
 
-    def delete(self, table: Table, keys: RowData) -> None:
-        self._add_writes(table, OperationKind.DELETE, keys, None, ())
+    def delete(self, table: Table, keys: RowData, *, require_applied: bool = False) -> None:
+        self._add_writes(table, OperationKind.DELETE, keys, None, (), require_applied)
 
     def commit(self) -> CommitResult:
-        """Raises Error if a row is rejected. Only code OUTCOME_UNKNOWN may have had an effect."""
+        """Raises RejectedRowError or Error. Only code OUTCOME_UNKNOWN may have had an effect."""
         counts, timestamp, rejection = self._take_transaction().commit_writes()
         if rejection is not None:
-            outcome, table_name = RowOutcome(rejection[0]), rejection[1]
-            raise Error(
-                outcome.name, f'table "{table_name}" rejected a row, so nothing was committed'
+            outcome, table_name, key = rejection
+            raise RejectedRowError(
+                RowOutcome(outcome).name,
+                f'table "{table_name}" rejected a row, so nothing was committed: key {key}',
             )
         self.result = CommitResult({RowOutcome(code): count for code, count in counts}, timestamp)
         return self.result
@@ -79,13 +99,19 @@ class Transaction:
         return transaction
 
     def _add_writes(
-        self, table: Table, kind: OperationKind, rows: RowData, guard: str | None, increment: Names
+        self,
+        table: Table,
+        kind: OperationKind,
+        rows: RowData,
+        guard: str | None,
+        increment: Names,
+        require_applied: bool,
     ) -> None:
         transaction = self._take_transaction()
         self._has_failed = True
         arrow_table = make_arrow_table(rows, table._column_types)
         if arrow_table.num_rows > 0:
             transaction.add_writes(
-                table._table, arrow_table, kind, guard, make_name_list(increment)
+                table._table, arrow_table, kind, guard, make_name_list(increment), require_applied
             )
         self._transaction, self._has_failed = transaction, False

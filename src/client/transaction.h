@@ -28,6 +28,10 @@ inline constexpr OutcomeSet kSuccessfulOutcomes{RowOutcome::kInserted, RowOutcom
                                                 RowOutcome::kDeleted, RowOutcome::kSkipped,
                                                 RowOutcome::kNotFound};
 
+/// As `allowed_outcomes`, it makes a missing row or a failed guard reject the whole commit.
+inline constexpr OutcomeSet kAppliedOutcomes{RowOutcome::kInserted, RowOutcome::kUpdated,
+                                             RowOutcome::kDeleted};
+
 /// Commits a catalog change whose success is the decision of transaction `id`. It is called once
 /// per attempt, when every tablet has voted to commit, and `min_timestamp` is the greatest prepare
 /// timestamp. Its result is the commit timestamp that the masters recorded, at least that one.

@@ -63,6 +63,48 @@ def test_a_failed_transaction_has_no_effect(client, connection, names, failure, 
     assert [read_rows(connection, name) for name in names] == [[], ["(1,1)"]]
 
 
+@pytest.mark.parametrize("other_row_count", [0, 300_000])
+@pytest.mark.parametrize(
+    ("method", "key", "options", "expected_code"),
+    [
+        ("update", 2, {"increment": "amount"}, "NOT_FOUND"),
+        ("delete", 2, {}, "NOT_FOUND"),
+        ("update", 1, {"guard": "amount"}, "SKIPPED"),
+        ("upsert", 1, {"guard": "amount"}, "SKIPPED"),
+    ],
+)
+def test_a_required_row_that_does_not_apply_rejects_the_commit(
+    client, names, method, key, options, expected_code, other_row_count
+):
+    first, second = map(client.open_table, names)
+    second.insert([{"id": 1, "amount": 5}])
+
+    def commit_writes(require_applied):
+        with client.create_transaction() as transaction:
+            transaction.upsert(first, {"id": range(other_row_count)}, require_applied=True)
+            rows = [{"id": key, "amount": 5}]
+            getattr(transaction, method)(second, rows, require_applied=require_applied, **options)
+        return transaction.result
+
+    message = rf'{expected_code}: table "{names[1]}".* \(id\)=\({key}\)'
+    with pytest.raises(nyala.RejectedRowError, match=message):
+        commit_writes(require_applied=True)
+    assert first.scan().read_all().num_rows == 0
+    assert commit_writes(require_applied=False).counts[nyala.RowOutcome[expected_code]] == 1
+    assert first.scan().read_all().num_rows == other_row_count
+
+
+def test_a_required_row_sees_the_earlier_writes_of_its_transaction(client, connection, names):
+    table = client.open_table(names[0])
+    with client.create_transaction() as transaction:
+        transaction.insert(table, [{"id": 1, "amount": 5}])
+        transaction.update(table, [{"id": 1, "amount": 5}], require_applied=True)
+    with pytest.raises(nyala.RejectedRowError), client.create_transaction() as transaction:
+        transaction.delete(table, [{"id": 1}], require_applied=True)
+        transaction.update(table, [{"id": 1, "amount": 6}], require_applied=True)
+    assert read_rows(connection, names[0]) == ["(1,5)"]
+
+
 def test_an_atomic_import_is_visible_whole_or_not_at_all(cluster, connection, names, tmp_path):
     paths = [tmp_path / "first.parquet", tmp_path / "second.csv"]
     pq.write_table(pa.table({"id": range(1_000_000), "amount": [1] * 1_000_000}), paths[0])
