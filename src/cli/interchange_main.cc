@@ -232,6 +232,8 @@ void add_restore_command(CLI::App& app, std::vector<char*> arguments) {
   add_tables_only_flag(command, *options);
   command.add_option("--replication-factor", options->replication_factor,
                      "The replicas of each tablet (default: the cluster's)");
+  command.add_flag("--assume-no-row-security", options->assumes_no_row_security,
+                   "Leave row security disabled if an old backup does not record it");
   command.add_flag(cleanup_flag, options->is_cleanup)->group("");
 }
 

@@ -17,6 +17,17 @@ inline std::string remove_public_schema(std::string_view name) {
   return std::string(absl::StripPrefix(name, "public."));
 }
 
+/// Returns the masters' name of a relation.
+inline std::string join_table_name(const std::string& schema_name,
+                                   const std::string& relation_name) {
+  return schema_name == "public" ? relation_name : schema_name + '.' + relation_name;
+}
+
+/// True if `table_name` can be that of `relation_name` in some schema.
+inline bool has_relation_name(std::string_view table_name, const std::string& relation_name) {
+  return table_name == relation_name || table_name.ends_with('.' + relation_name);
+}
+
 /// Returns the masters' name of the table that `name` refers to. Earlier versions could create a
 /// table whose own name starts with "public.", and that one takes precedence.
 std::string resolve_table_name(std::string_view name, const auto& existing_names) {

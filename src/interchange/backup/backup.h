@@ -24,6 +24,8 @@ struct BackupOptions {
 struct RestoreOptions : BackupOptions {
   /// 0 is the cluster's default.
   uint32_t replication_factor = 0;
+  /// Leaves row security disabled where the backup does not record it.
+  bool assumes_no_row_security = false;
   /// Drops the staging tables of an earlier attempt, and then fails.
   bool is_cleanup = false;
 };

@@ -10,7 +10,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint32_t kManifestVersion = 4;
+constexpr uint32_t kManifestVersion = 5;
 constexpr size_t kHashBlockBytes = 4 << 20;
 
 std::string get_manifest_path(const std::string& directory) { return directory + "/MANIFEST"; }

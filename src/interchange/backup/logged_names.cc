@@ -7,16 +7,13 @@
 #include <ranges>
 
 #include "interchange/backup/sql_tokens.h"
+#include "interchange/table_names.h"
 #include "protocol/ddl_payload.h"
 
 namespace nyala {
 namespace {
 
 using AppliedChange = pb::DdlEntry::AppliedChange;
-
-bool has_relation_name(std::string_view table_name, const std::string& relation_name) {
-  return table_name == relation_name || table_name.ends_with('.' + relation_name);
-}
 
 std::string quote_identifier(std::string_view name) {
   return '"' + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + '"';

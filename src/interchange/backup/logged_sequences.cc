@@ -12,6 +12,7 @@
 #include <set>
 
 #include "interchange/backup/rule_dependencies.h"
+#include "interchange/backup/sql_tokens.h"
 #include "protocol/ddl_payload.h"
 
 namespace nyala {
@@ -40,7 +41,6 @@ void add_connected_keys(const RenameGraph& renames, std::string_view name,
 /// have generated or truncated any of the names.
 void remove_similar_names(const SequenceClauses& log, const std::string& sequence_name,
                           std::vector<SequenceClause>& clauses) {
-  constexpr size_t kMaxIdentifierBytes = 63;
   const auto has_exact_name = [](const SequenceClause& clause) {
     return clause.table_name.empty() && clause.sequence_name.size() <= kMaxIdentifierBytes;
   };

@@ -1,10 +1,13 @@
 // restore_tables of backup.h.
+#include <fmt/ranges.h>
+
 #include <map>
 #include <random>
 #include <ranges>
 
 #include "interchange/backup/backup.h"
 #include "interchange/backup/backup_manifest.h"
+#include "interchange/backup/logged_row_security.h"
 #include "interchange/backup/logged_sequences.h"
 #include "interchange/backup/restored_sequences.h"
 #include "interchange/backup/rule_dependencies.h"
@@ -18,6 +21,7 @@ namespace {
 
 /// Tables that the DDL log creates and later drops get IDs from here, which no real table reaches.
 constexpr uint64_t kFirstDroppedTableId = uint64_t{1} << 62;
+constexpr std::string_view kStagingPrefix = "nyala_restore_";
 
 struct RestoredTable {
   pb::BackupManifest::Table source;
@@ -37,7 +41,7 @@ class Restoration {
               const ProgressObserver& observer)
       : client_(client),
         options_(options),
-        manifest_(std::move(manifest)),
+        manifest_(add_logged_row_security(std::move(manifest))),
         logged_clauses_(parse_sequence_clauses(manifest_)),
         observer_(observer),
         restores_ddl_log_(options.includes_ddl_log() && has_sql_statements(manifest_.ddl_log())) {}
@@ -69,8 +73,21 @@ class Restoration {
       }
       // Every attempt uses the same name, so that it finds the leftovers of one that was killed.
       tables_.push_back({source, std::move(file),
-                         fmt::format("nyala_restore_{:x}_{}", manifest_.snapshot_timestamp(),
+                         fmt::format("{}{:x}_{}", kStagingPrefix, manifest_.snapshot_timestamp(),
                                      source.definition().table_id())});
+    }
+    return {};
+  }
+
+  /// Adds to the tables' definitions what the backup does not record.
+  Result<void> complete_definitions() {
+    for (RestoredTable& table : tables_) {
+      pb::TableDefinition& definition = *table.source.mutable_definition();
+      // Gateways enable row security on a staging table, whatever its definition says.
+      if (is_row_security_unknown() || definition.name().starts_with(kStagingPrefix))
+        definition.mutable_sql_rules()->mutable_details()->set_has_row_security(true);
+      if (is_row_security_unknown())
+        definition.mutable_sql_rules()->mutable_details()->set_forces_row_security(true);
     }
     return {};
   }
@@ -134,10 +151,34 @@ class Restoration {
           manifest_.includes_sql_rules() ? "" : "CHECK constraints, SQL defaults, ",
           kSqlDefinitions));
     }
+    if (!restores_ddl_log_) report_row_security();
     return summary;
   }
 
  private:
+  bool is_row_security_unknown() const {
+    return !manifest_.includes_row_security() && manifest_.ddl_log().empty() &&
+           !options_.assumes_no_row_security;
+  }
+
+  void report_row_security() const {
+    std::vector<std::string> names;
+    for (const RestoredTable& table : tables_) {
+      if (table.standalone_rules.details().has_row_security())
+        names.push_back(table.source.definition().name());
+    }
+    if (names.empty()) return;
+    observer_.report_notice(
+        fmt::format("row security is enabled without policies on {}, so only superusers and "
+                    "BYPASSRLS roles see "
+                    "rows until you run CREATE POLICY",
+                    names));
+    if (!is_row_security_unknown()) return;
+    observer_.report_notice(
+        "this backup does not record which tables had row security. For those that had none, run "
+        "ALTER TABLE ... DISABLE ROW LEVEL SECURITY, or restore with --assume-no-row-security");
+  }
+
   bool is_staging_name(const std::string& name) const {
     return std::ranges::contains(tables_, name, &RestoredTable::staging_name);
   }
@@ -336,6 +377,7 @@ Result<BackupSummary> restore_tables(BlockingClient& client, FileSystem& file_sy
   ASSIGN_OR_RETURN(pb::BackupManifest manifest, read_manifest(file_system, options.directory));
   Restoration restoration(client, options, std::move(manifest), observer);
   RETURN_IF_ERROR(restoration.verify_backup(file_system));
+  RETURN_IF_ERROR(restoration.complete_definitions());
   if (!options.is_cleanup) RETURN_IF_ERROR(restoration.inspect_cluster());
   RETURN_IF_ERROR(restoration.drop_leftover_tables());
   if (options.is_cleanup)

@@ -10,7 +10,6 @@
 namespace nyala {
 namespace {
 
-using Tokens = std::span<const std::string>;
 using Kind = SequenceClause::Kind;
 
 /// PostgreSQL truncates names to 63 bytes, and keeps more than kKeyBytes of each part.
@@ -21,28 +20,7 @@ bool is_one_of(std::string_view token, std::initializer_list<std::string_view> w
   return std::ranges::contains(words, token);
 }
 
-std::string consume_token(Tokens& tokens) {
-  if (tokens.empty()) return {};
-  const std::string& token = tokens.front();
-  tokens = tokens.subspan(1);
-  return token;
-}
-
-bool consume_words(Tokens& tokens, std::initializer_list<std::string_view> words) {
-  if (!std::ranges::equal(std::views::take(tokens, std::ssize(words)), words)) return false;
-  tokens = tokens.subspan(words.size());
-  return true;
-}
-
-/// Consumes IF [NOT] EXISTS, ONLY and a qualified name, and returns the name's last part.
-std::string consume_name(Tokens& tokens) {
-  consume_words(tokens, {"IF", "NOT", "EXISTS"});
-  consume_words(tokens, {"IF", "EXISTS"});
-  consume_words(tokens, {"ONLY"});
-  std::string token = consume_token(tokens);
-  while (consume_words(tokens, {"."})) token = consume_token(tokens);
-  return decode_identifier(token);
-}
+std::string consume_name(Tokens& tokens) { return consume_qualified_name(tokens).back(); }
 
 /// Returns an empty string if no number follows.
 std::string consume_number(Tokens& tokens) {

@@ -5,6 +5,7 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace nyala {
 namespace {
@@ -72,6 +73,29 @@ bool is_word_token(std::string_view token) { return token[0] == '"' || is_word_b
 std::string decode_identifier(std::string_view token) {
   if (!token.starts_with('"')) return absl::AsciiStrToLower(token);
   return absl::StrReplaceAll(token.substr(1, token.size() - 2), {{"\"\"", "\""}});
+}
+
+std::string consume_token(Tokens& tokens) {
+  if (tokens.empty()) return {};
+  const std::string& token = tokens.front();
+  tokens = tokens.subspan(1);
+  return token;
+}
+
+bool consume_words(Tokens& tokens, std::initializer_list<std::string_view> words) {
+  if (!std::ranges::equal(std::views::take(tokens, std::ssize(words)), words)) return false;
+  tokens = tokens.subspan(words.size());
+  return true;
+}
+
+std::vector<std::string> consume_qualified_name(Tokens& tokens) {
+  consume_words(tokens, {"IF", "NOT", "EXISTS"});
+  consume_words(tokens, {"IF", "EXISTS"});
+  const bool has_parentheses = consume_words(tokens, {"ONLY"}) && consume_words(tokens, {"("});
+  std::vector<std::string> parts = {decode_identifier(consume_token(tokens))};
+  while (consume_words(tokens, {"."})) parts.push_back(decode_identifier(consume_token(tokens)));
+  if (has_parentheses) consume_words(tokens, {")"});
+  return parts;
 }
 
 }  // namespace nyala

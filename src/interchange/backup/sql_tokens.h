@@ -1,11 +1,16 @@
 // The tokens of the statements in a backup's DDL log, which PostgreSQL has already accepted.
 #pragma once
 
+#include <initializer_list>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 namespace nyala {
+
+/// PostgreSQL truncates longer names.
+inline constexpr size_t kMaxIdentifierBytes = 63;
 
 /// Returns words and numbers in upper case, quoted identifiers with their quotes, one apostrophe
 /// for each string literal, and every other character alone. Omits comments.
@@ -16,5 +21,14 @@ bool is_word_token(std::string_view token);
 
 /// Returns the name that a word or a quoted identifier denotes.
 std::string decode_identifier(std::string_view token);
+
+using Tokens = std::span<const std::string>;
+
+/// Returns an empty string at the end.
+std::string consume_token(Tokens& tokens);
+/// Consumes nothing and returns false unless `tokens` start with `words`.
+bool consume_words(Tokens& tokens, std::initializer_list<std::string_view> words);
+/// Consumes IF [NOT] EXISTS, ONLY and a qualified name, and returns the name's decoded parts.
+std::vector<std::string> consume_qualified_name(Tokens& tokens);
 
 }  // namespace nyala

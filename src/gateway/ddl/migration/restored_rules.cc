@@ -78,6 +78,10 @@ void protect_staging_table(Oid relation_id) {
 }
 
 void RestoredRules::add_table(Oid relation_id, const pb::TableDefinition& definition) {
+  // Unlike another rule's failure, one of these must leave the table undefined.
+  const pb::SqlRules::Details& details = definition.sql_rules().details();
+  if (details.has_row_security()) run_table_action(relation_id, "ENABLE ROW LEVEL SECURITY");
+  if (details.forces_row_security()) run_table_action(relation_id, "FORCE ROW LEVEL SECURITY");
   tables_.push_back(
       {relation_id, get_or_throw(decode_schema(definition.schema())), definition.sql_rules()});
 }
