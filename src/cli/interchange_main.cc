@@ -234,6 +234,16 @@ void add_restore_command(CLI::App& app, std::vector<char*> arguments) {
                      "The replicas of each tablet (default: the cluster's)");
   command.add_flag("--assume-no-row-security", options->assumes_no_row_security,
                    "Leave row security disabled if an old backup does not record it");
+  command
+      .add_option("--sql-name", options->sql_names,
+                  "SCHEMA.TABLE or SCHEMA.* in SQL notation, for a name that is ambiguous in an "
+                  "old backup; repeatable")
+      ->allow_extra_args(false);
+  command
+      .add_option(
+          "--sequence", options->sequence_definitions,
+          "NAME=OPTIONS, for a sequence whose options an old backup does not record; repeatable")
+      ->allow_extra_args(false);
   command.add_flag(cleanup_flag, options->is_cleanup)->group("");
 }
 

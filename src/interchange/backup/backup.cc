@@ -202,6 +202,7 @@ Result<BackupSummary> back_up_tables(BlockingClient& client, FileSystem& file_sy
   pb::BackupManifest manifest;
   manifest.set_snapshot_timestamp(source.snapshot.timestamp.value);
   manifest.set_includes_sql_rules(true);
+  manifest.set_includes_schema_names(true);
   manifest.set_includes_row_security(true);
   if (options.includes_ddl_log()) {
     RETURN_IF_ERROR(add_ddl_log(client, source.ddl_position, manifest));

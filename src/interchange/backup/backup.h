@@ -24,6 +24,9 @@ struct BackupOptions {
 struct RestoreOptions : BackupOptions {
   /// 0 is the cluster's default.
   uint32_t replication_factor = 0;
+  /// See supplied_details.h.
+  std::vector<std::string> sql_names;
+  std::vector<std::string> sequence_definitions;
   /// Leaves row security disabled where the backup does not record it.
   bool assumes_no_row_security = false;
   /// Drops the staging tables of an earlier attempt, and then fails.

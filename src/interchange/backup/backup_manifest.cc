@@ -34,6 +34,8 @@ Result<pb::BackupManifest> read_manifest(FileSystem& file_system, const std::str
   pb::BackupManifest manifest;
   const auto status = google::protobuf::json::JsonStringToMessage(*json, &manifest);
   if (!status.ok()) return make_error(ErrorCode::kCorruption, "{}: {}", path, status.message());
+  // Versions 0.3.0 and 0.4.0 share a format version. Only the latter writes this field, even empty.
+  if (json->contains(R"("unconfirmed_sequence_ids":)")) manifest.set_includes_schema_names(true);
   return manifest;
 }
 

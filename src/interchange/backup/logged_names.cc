@@ -1,6 +1,5 @@
 #include "interchange/backup/logged_names.h"
 
-#include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
 
 #include <algorithm>
@@ -14,10 +13,6 @@ namespace nyala {
 namespace {
 
 using AppliedChange = pb::DdlEntry::AppliedChange;
-
-std::string quote_identifier(std::string_view name) {
-  return '"' + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + '"';
-}
 
 /// Returns the words, in upper case, and the quoted identifiers, with their quotes, that precede
 /// the first parenthesis, literal or operator of a statement.

@@ -180,11 +180,9 @@ std::optional<Sequence> resolve_options(const std::vector<SequenceClause>& claus
   return result;
 }
 
-/// False if the column's values do not show where to continue, or its type lacks a bound.
-bool is_restorable(const Sequence& sequence) {
+bool has_valid_bounds(const Sequence& sequence) {
   const int64_t maximum = get_type_maximum(sequence.type());
-  return !sequence.cycles() &&
-         std::ranges::is_sorted(std::array{-maximum - 1, sequence.min_value(),
+  return std::ranges::is_sorted(std::array{-maximum - 1, sequence.min_value(),
                                            sequence.start_value(), sequence.max_value(), maximum});
 }
 
@@ -225,7 +223,8 @@ Result<void> apply_logged_options(const pb::BackupManifest& manifest, const Sequ
   } else if (std::ranges::none_of(clauses.empty() ? clauses : log.clauses, sets_options)) {
     return {};
   }
-  if (!resolved || !is_restorable(*resolved)) {
+  // The column's values do not show where a sequence with CYCLE continues.
+  if (!resolved || resolved->cycles() || !has_valid_bounds(*resolved)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "only the DDL log of this backup determines the sequence of column \"{}\" of "
                       "table \"{}\"; restore the whole backup into a new cluster, and back up the "
@@ -233,6 +232,28 @@ Result<void> apply_logged_options(const pb::BackupManifest& manifest, const Sequ
                       column_name, table.name());
   }
   sequence = *std::move(resolved);
+  return {};
+}
+
+Result<void> apply_supplied_options(const SequenceOptions& options, const std::string& table_name,
+                                    bool is_column_sequence, Sequence& sequence) {
+  if (options.contains("GENERATED") && sequence.identity().empty())
+    return make_error(ErrorCode::kInvalidArgument, "GENERATED applies only to identity columns");
+  const std::optional<Sequence> resolved = resolve_options(
+      {{.table_name = is_column_sequence ? table_name : "", .options = options}}, sequence);
+  if (!resolved || !has_valid_bounds(*resolved) || resolved->min_value() == resolved->max_value() ||
+      resolved->first_value() < resolved->min_value() ||
+      resolved->first_value() > resolved->max_value()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "expected MINVALUE < MAXVALUE within the sequence's type, and START and "
+                      "RESTART between them");
+  }
+  if (resolved->increment() == 0 || resolved->cache_size() < 1)
+    return make_error(ErrorCode::kInvalidArgument,
+                      "expected a nonzero INCREMENT and a positive CACHE");
+  if (resolved->cycles() && !options.contains("RESTART"))
+    return make_error(ErrorCode::kInvalidArgument, "CYCLE requires RESTART with the next value");
+  sequence = *resolved;
   return {};
 }
 

@@ -15,4 +15,9 @@ Result<void> apply_logged_options(const pb::BackupManifest& manifest, const Sequ
                                   const pb::TableDefinition& table, const std::string& column_name,
                                   pb::SqlRules::Sequence& sequence);
 
+/// As apply_logged_options, with a user's `options`. The default type is that of the column if
+/// `is_column_sequence`, as for serial and identity columns, and otherwise bigint.
+Result<void> apply_supplied_options(const SequenceOptions& options, const std::string& table_name,
+                                    bool is_column_sequence, pb::SqlRules::Sequence& sequence);
+
 }  // namespace nyala

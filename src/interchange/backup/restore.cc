@@ -11,6 +11,7 @@
 #include "interchange/backup/logged_sequences.h"
 #include "interchange/backup/restored_sequences.h"
 #include "interchange/backup/rule_dependencies.h"
+#include "interchange/backup/supplied_details.h"
 #include "interchange/import/table_import.h"
 #include "interchange/table_names.h"
 #include "protocol/ddl_entry.h"
@@ -81,6 +82,7 @@ class Restoration {
 
   /// Adds to the tables' definitions what the backup does not record.
   Result<void> complete_definitions() {
+    std::vector<pb::TableDefinition*> definitions;
     for (RestoredTable& table : tables_) {
       pb::TableDefinition& definition = *table.source.mutable_definition();
       // Gateways enable row security on a staging table, whatever its definition says.
@@ -88,7 +90,10 @@ class Restoration {
         definition.mutable_sql_rules()->mutable_details()->set_has_row_security(true);
       if (is_row_security_unknown())
         definition.mutable_sql_rules()->mutable_details()->set_forces_row_security(true);
+      definitions.push_back(&definition);
     }
+    ASSIGN_OR_RETURN(logged_clauses_.supplied_options,
+                     apply_supplied_details(manifest_, options_, definitions));
     return {};
   }
 
@@ -362,7 +367,7 @@ class Restoration {
   BlockingClient& client_;
   const RestoreOptions& options_;
   const pb::BackupManifest manifest_;
-  const SequenceClauses logged_clauses_;
+  SequenceClauses logged_clauses_;
   const ProgressObserver& observer_;
   std::vector<RestoredTable> tables_;
   std::vector<SnapshotTarget> loaded_tables_;

@@ -10,6 +10,7 @@
 #include "interchange/backup/logged_names.h"
 #include "interchange/backup/logged_sequences.h"
 #include "interchange/backup/rule_dependencies.h"
+#include "interchange/table_names.h"
 #include "protocol/ddl_payload.h"
 
 namespace nyala {
@@ -60,12 +61,23 @@ void skip_used_value(int64_t used_value, pb::SqlRules::Sequence& sequence) {
 /// Returns the name in the form of a table name.
 std::string get_full_name(const pb::SqlRules::Sequence& sequence) {
   const auto [schema_name, name] = split_qualified_name(sequence.name());
-  return schema_name == "public" ? name : schema_name + '.' + name;
+  return join_table_name(schema_name, name);
+}
+
+std::string get_sequence_label(const pb::TableDefinition& table, const Schema& schema,
+                               const pb::SqlRules::Sequence& sequence) {
+  if (!sequence.name().empty()) return get_full_name(sequence);
+  return table.name() + '.' + schema.find_column(ColumnId{sequence.column_id()})->name;
 }
 
 /// True if PostgreSQL may have generated the sequence's name for a column of the table.
 bool has_table_prefix(const pb::SqlRules::Sequence& sequence, const std::string& table_name) {
   return get_full_name(sequence).starts_with(table_name + '_') && sequence.name().contains("_seq");
+}
+
+bool shows_table_schema(const pb::SqlRules::Sequence& sequence, const std::string& table_name,
+                        bool is_ownership_guessed) {
+  return is_ownership_guessed ? has_table_prefix(sequence, table_name) : sequence.is_owned();
 }
 
 /// True if the sequence has the name that PostgreSQL generates for its own column.
@@ -117,7 +129,7 @@ void resolve_schema_name(const std::string& table_name, bool is_ownership_guesse
   for (const pb::SqlRules::Sequence& sequence : rules.sequences()) {
     const std::string schema_name = split_qualified_name(sequence.name()).first;
     if (schema_name != first_name && dot != std::string::npos &&
-        (is_ownership_guessed ? has_table_prefix(sequence, table_name) : sequence.is_owned())) {
+        shows_table_schema(sequence, table_name, is_ownership_guessed)) {
       rules.mutable_details()->set_schema_name(schema_name);
     }
   }
@@ -137,6 +149,26 @@ std::pair<Int128, bool> get_progress(const pb::SqlRules::Sequence& sequence, int
 
 }  // namespace
 
+Result<std::vector<std::string>> list_unrecorded_sequences(const pb::TableDefinition& table) {
+  std::vector<std::string> labels;
+  pb::SqlRules rules = table.sql_rules();
+  if (!rules.sequences().empty()) return labels;
+  ASSIGN_OR_RETURN(const Schema schema, decode_schema(table.schema()));
+  add_unrecorded_sequences(schema, rules);
+  for (const pb::SqlRules::Sequence& sequence : rules.sequences())
+    labels.push_back(get_sequence_label(table, schema, sequence));
+  return labels;
+}
+
+Result<bool> has_sequence_in_own_schema(const pb::TableDefinition& table) {
+  ASSIGN_OR_RETURN(const Schema schema, decode_schema(table.schema()));
+  pb::SqlRules rules = table.sql_rules();
+  const bool has_no_sequences = rules.sequences().empty();
+  if (has_no_sequences) add_unrecorded_sequences(schema, rules);
+  return std::ranges::any_of(rules.sequences(),
+                             std::bind_back(shows_table_schema, table.name(), has_no_sequences));
+}
+
 Result<pb::SqlRules> complete_sequences(const pb::TableDefinition& table,
                                         const pb::BackupManifest& manifest,
                                         const SequenceClauses& logged_clauses) {
@@ -146,6 +178,16 @@ Result<pb::SqlRules> complete_sequences(const pb::TableDefinition& table,
   if (has_no_sequences) {
     add_unrecorded_sequences(schema, rules);
     for (pb::SqlRules::Sequence& sequence : *rules.mutable_sequences()) {
+      const auto supplied =
+          logged_clauses.supplied_options.find(get_sequence_label(table, schema, sequence));
+      if (supplied != logged_clauses.supplied_options.end()) {
+        const bool is_column_sequence =
+            sequence.name().empty() || has_generated_name(sequence, table);
+        const Result<void> result =
+            apply_supplied_options(supplied->second, table.name(), is_column_sequence, sequence);
+        if (!result) return add_context(result.error(), "--sequence " + supplied->first);
+        continue;
+      }
       const std::string& column_name = schema.find_column(ColumnId{sequence.column_id()})->name;
       RETURN_IF_ERROR(apply_logged_options(manifest, logged_clauses, table, column_name, sequence));
     }

@@ -7,6 +7,13 @@
 
 namespace nyala {
 
+/// Returns the labels of the sequences that `table` uses but does not record. A label is the name
+/// of the sequence in the form of a table name, or TABLE.COLUMN for an identity column.
+Result<std::vector<std::string>> list_unrecorded_sequences(const pb::TableDefinition& table);
+
+/// True if a sequence of `table` shows its schema to complete_sequences.
+Result<bool> has_sequence_in_own_schema(const pb::TableDefinition& table);
+
 /// Returns the rules of `table`, with the sequences and schema that older ones do not record.
 Result<pb::SqlRules> complete_sequences(const pb::TableDefinition& table,
                                         const pb::BackupManifest& manifest,

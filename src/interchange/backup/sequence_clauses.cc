@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <initializer_list>
 #include <ranges>
+#include <regex>
 #include <span>
 
 #include "interchange/backup/sql_tokens.h"
@@ -151,6 +152,20 @@ void add_sequence_clauses(std::string_view statement, int entry_index, SequenceC
   // CREATE SCHEMA can have several definitions.
   for (const auto definition : std::views::split(tokens, std::string("CREATE")))
     add_definition(Tokens(definition), entry_index, output);
+}
+
+std::optional<SequenceOptions> parse_sequence_options(std::string_view text) {
+  static const std::regex option_pattern(
+      "(GENERATED (ALWAYS|BY DEFAULT)|AS (SMALLINT|INT|INTEGER|BIGINT)|(NO )?CYCLE|NO "
+      "(MIN|MAX)VALUE|"
+      "(INCREMENT( BY)?|(MIN|MAX)VALUE|(RE)?START( WITH)?|CACHE) ([-+] )?[0-9]{1,19}) ");
+  const std::vector<std::string> tokens = split_sql_tokens(text);
+  std::string normalized_text;
+  for (const std::string& token : tokens) normalized_text += token + ' ';
+  if (!std::regex_replace(normalized_text, option_pattern, "").empty()) return std::nullopt;
+  SequenceClause clause;
+  parse_options(tokens, clause);
+  return clause.options;
 }
 
 }  // namespace nyala

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -37,11 +38,16 @@ struct SequenceClauses {
   /// These have the results of make_name_key.
   RenameGraph relation_renames;
   RenameGraph column_renames;
+  /// The user's replacement for a missing DDL log, by the labels of list_unrecorded_sequences.
+  std::map<std::string, SequenceOptions> supplied_options;
 };
 
 /// The result is the same for every name that PostgreSQL can derive by truncation or numbering.
 std::string make_name_key(std::string_view name);
 
 void add_sequence_clauses(std::string_view statement, int entry_index, SequenceClauses& output);
+
+/// Parses a user's text. Returns nothing unless all of it is valid.
+std::optional<SequenceOptions> parse_sequence_options(std::string_view text);
 
 }  // namespace nyala

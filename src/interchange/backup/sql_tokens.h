@@ -21,6 +21,7 @@ bool is_word_token(std::string_view token);
 
 /// Returns the name that a word or a quoted identifier denotes.
 std::string decode_identifier(std::string_view token);
+std::string quote_identifier(std::string_view name);
 
 using Tokens = std::span<const std::string>;
 
