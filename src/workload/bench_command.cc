@@ -179,9 +179,11 @@ void add_fault_options(CLI::App& command, FaultOptions& fault) {
 
 void add_cluster_options(CLI::App& command, BenchmarkOptions& options) {
   LocalClusterOptions& cluster = options.local_cluster;
-  cluster.directory = std::filesystem::temp_directory_path();
+  std::error_code error;
+  cluster.directory = std::filesystem::temp_directory_path(error);
   add_path_option(command, "--work-dir", cluster.directory, "Parent of the cluster's directory")
-      ->check(CLI::ExistingDirectory);
+      ->check(CLI::ExistingDirectory)
+      ->required(static_cast<bool>(error));
   command.add_option("--tservers", cluster.tablet_server_count, "Tablet servers");
   command.add_option("--memory-limit", cluster.memory_limit_bytes, "Memory per tablet server")
       ->transform(CLI::AsSizeValue(false));
