@@ -104,7 +104,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Full disks can still block reads](bugs/open/limits-of-full-disks.md)
 - [A moved tablet is unreachable while the masters are down (open)](bugs/open/moved-tablet-is-unreachable-without-masters.md)
 - [New tablets on full disks blocked reads](bugs/open/new-tablets-on-full-disks-block-reads.md)
-- [Tables that were restored alone from an old backup differed (partly open)](bugs/open/old-backup-lacks-table-details.md)
 - [An old handle cannot scan while a range drop waits (open)](bugs/open/old-handle-stalls-during-range-drop.md)
 - [Heavy packet loss restarts a large commit without end (open)](bugs/open/packet-loss-restarts-large-commit.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)

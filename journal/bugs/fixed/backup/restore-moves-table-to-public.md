@@ -6,7 +6,7 @@
 transaction quoted that name. A dotted name was still split after a drop and creation in one transaction, or after a
 comment.
 
-**Cause.** [The first fix](../../open/old-backup-lacks-table-details.md) searched the entry's whole text, and used its first
+**Cause.** [The first fix](old-backup-lacks-table-details.md) searched the entry's whole text, and used its first
 naming. No release has it.
 
 **Fix.** Each statement is decoded, and counts only if it is a `CREATE TABLE` or `RENAME TO` of that identifier. The

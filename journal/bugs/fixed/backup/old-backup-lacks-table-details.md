@@ -1,4 +1,4 @@
-# Tables that were restored alone from an old backup differed (partly open)
+# Tables that were restored alone from an old backup differed
 
 **Found by:** a reading of the restore's fixes, and repeated with backups of 0.2.0 and 0.3.0.
 
@@ -24,14 +24,16 @@ The review of this fix found that a `CREATE SEQUENCE` without options still got 
 
 **Cost:** Those tables need a whole restore into a new cluster, and a backup there, which keeps everything.
 
-**Still open:** No fix is possible for a backup of chosen tables, because different databases give the same backup:
+**A backup of chosen tables** cannot show these details, because different databases give the same backup:
 
 - It has no DDL log. `public."rates.2027"` and `rates."2027"` both have the name `rates.2027`, and without a sequence nothing
   else in a definition names the schema.
 - 0.2.0 records an identity column as a default without an expression, whatever its options, and other sequences only by
   their names in `nextval`.
 
-A refusal would lose data: it would have to cover every table outside `public`, and from 0.2.0 every `serial` and identity
-column, and such a backup has no other way to be restored. `ALTER TABLE` and `ALTER SEQUENCE` correct the result.
+Version 0.4.0 kept guessing there, since a rejection would have left such a backup without any way to be restored. That
+overlooked the user, who knows the answers. The restore now fails with a list of the `--sql-name` and `--sequence` arguments that
+it needs. `SCHEMA.*` and `*=` keep that to one argument each in the usual case. Versions 0.3.0 and 0.4.0 share a format version,
+so a JSON field that only 0.4.0 writes tells them apart.
 
-**Test:** `tests/compatibility/test_stored_backups.py`, and `tests/known_bugs/test_old_backup_lacks_table_details.py`.
+**Test:** `test_stored_backups.py` and `test_supplied_backup_details.py` in `tests/compatibility`.

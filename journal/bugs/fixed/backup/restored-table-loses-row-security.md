@@ -1,0 +1,17 @@
+# A table that was restored alone lost its row security
+
+**Symptom:** Members of `pg_read_all_data`, and later grantees, saw the rows that the table's policies had hidden.
+
+**Cause:** Only the DDL log recorded `ENABLE` and `FORCE ROW LEVEL SECURITY`, and such a restore does not replay it.
+
+**Fix:** The masters' definition has both flags, and gateways set them when they define the restored table. Policies stay in the
+DDL log: they name roles, functions and tables that can mean something else in another cluster, and without any, no row is visible.
+
+For an older backup, the restore follows the table through the log's renames, and applies the statements that may mean it.
+A statement lifts a restriction only if it can mean no other table. Without a log, both flags are set on every table, unless the user
+passes `--assume-no-row-security`. An error instead would have stopped every existing restore script, although superusers lose nothing.
+
+**Limit:** After an upgrade, the first gateway that starts records the flags. A backup of tables alone that precedes it has none.
+A whole backup falls back to its log.
+
+**Test:** `tests/compatibility/test_restored_row_security.py`.
