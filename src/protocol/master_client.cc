@@ -106,9 +106,11 @@ void MasterClient::finish_attempt(uint64_t call_id, size_t address_index,
       address_index >= configured_address_count_) {
     response.error().code = ErrorCode::kUnavailable;
   }
-  // A master that cannot log this attempt may still commit an earlier one.
-  if (!response && (is_retryable(response.error().code) ||
-                    (call.may_have_effect && is_resource_error(response.error())))) {
+  // A master that cannot log this attempt, or now rejects the caller, may commit an earlier one.
+  if (!response &&
+      (is_retryable(response.error().code) ||
+       (call.may_have_effect && (is_resource_error(response.error()) ||
+                                 response.error().code == ErrorCode::kPermissionDenied)))) {
     const ErrorCode code = response.error().code;
     call.may_have_effect |= is_ambiguous(code);
     call.errors[addresses_[address_index]] = response.error().message;
