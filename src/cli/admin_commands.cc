@@ -6,6 +6,7 @@
 #include "cli/master_connection.h"
 #include "cli/polling.h"
 #include "cli/trust_disk_command.h"
+#include "cli/upgrade_command.h"
 #include "protocol/message_json.h"
 #include "server/identity/data_directory.h"
 
@@ -76,7 +77,7 @@ Result<void> print_status(MasterConnection& masters, const AdminArguments& argum
     fmt::println("{}: {}", problem.is_critical() ? "Critical" : "Warning", problem.description());
   }
   print_waiting_replicas(status);
-  return {};
+  return print_version_summary(masters);
 }
 
 Result<void> print_tables(MasterConnection& masters, const AdminArguments& arguments) {

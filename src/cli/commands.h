@@ -26,6 +26,7 @@ void add_credentials_command(CLI::App& app);
 void add_gateway_command(CLI::App& app);
 void add_check_command(CLI::App& app);
 void add_trust_disk_command(CLI::App& app);
+void add_upgrade_command(CLI::App& app);
 
 /// The names and descriptions of the subcommands that nyala-interchange implements.
 inline const std::map<std::string, std::string> kInterchangeCommands = {
