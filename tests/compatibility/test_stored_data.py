@@ -18,13 +18,18 @@ from compatibility.stored_table import (
 from process.interchange.table_helpers import assert_rejected
 
 
-def start_from_fixture(create_cluster, version):
+def extract_fixture(create_cluster, version):
     cluster = create_cluster(**CLUSTER_OPTIONS)
     cluster.stop_cluster()
     for name in NODE_NAMES:
         shutil.rmtree(cluster.directory / name)
     with tarfile.open(FIXTURE_DIRECTORY / f"data-{version}.tar.xz") as archive:
         archive.extractall(cluster.directory, filter="data")
+    return cluster
+
+
+def start_from_fixture(create_cluster, version):
+    cluster = extract_fixture(create_cluster, version)
     # Until the server registers, routes have its stored port, which another cluster may use now.
     cluster.start_nodes("master-0", "tserver-0", wait=False)
     address = cluster.get_node("tserver-0")["address"]

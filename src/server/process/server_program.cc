@@ -15,6 +15,7 @@
 #include "server/process/memory_holder.h"
 #include "server/process/out_of_memory.h"
 #include "server/process/path_option.h"
+#include "server/upgrade/upgrade_barrier.h"
 
 namespace nyala {
 namespace {
@@ -23,6 +24,7 @@ using namespace std::chrono_literals;
 
 /// Lets the responses and leader hints that are queued at shutdown reach the network.
 constexpr Duration kDrainTime = 20ms;
+constexpr Duration kSignalPollInterval = 250ms;
 /// A start that fails with a resource error is repeated for about a minute. kIoError gets 10 s,
 /// because it also stands for mistakes such as a wrong permission.
 constexpr int kMaxStartAttemptCount = 120;
@@ -120,9 +122,34 @@ Result<std::unique_ptr<Environment>> try_create_environment(const RealEnvironmen
   }
 }
 
+/// Uses an environment of its own, whose end releases the directory and the address.
+Result<void> wait_at_upgrade_barrier(const ProcessOptions& options, const sigset_t& signals) {
+  RealEnvironmentOptions environment_options = options.environment;
+  environment_options.starts_threads_early = false;
+  ASSIGN_OR_RETURN(const auto environment, try_create_environment(environment_options));
+  ASSIGN_OR_RETURN(const auto barrier, UpgradeBarrier::start_barrier(*environment, options.server));
+  if (!barrier) return {};
+  EventLoop& loop = environment->get_loop();
+  Result<void> result;
+  std::string logged_wait;
+  while (result && !loop.run_until([&] { return barrier->is_open(); }, kSignalPollInterval)) {
+    if (const std::string wait = barrier->describe_wait();
+        std::exchange(logged_wait, wait) != wait) {
+      spdlog::warn("{}", wait);
+    }
+    if (const timespec no_delay{}; sigtimedwait(&signals, nullptr, &no_delay) > 0) {
+      result = make_error(ErrorCode::kCancelled, "stopped without changing the data directory");
+    }
+  }
+  loop.run_until([] { return false; }, kDrainTime);
+  environment->stop_tasks();
+  return result;
+}
+
 /// Returns only if the start fails. Its environment ends with it, so it leaves no task or lock.
 Result<void> try_run_server(const ProcessOptions& options, const ServerProgram& program,
                             const sigset_t& signals) {
+  RETURN_IF_ERROR(wait_at_upgrade_barrier(options, signals));
   ASSIGN_OR_RETURN(const auto environment, try_create_environment(options.environment));
   ASSIGN_OR_RETURN(const auto server, program.start_server(*environment, options.server));
   Result<std::unique_ptr<HttpEndpoint>> endpoint;
