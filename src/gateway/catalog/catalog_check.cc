@@ -16,6 +16,7 @@
 #include "gateway/postgres/error_filter.h"
 #include "gateway/shared_state.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "io/backoff.h"
 #include "protocol/ddl_entry.h"
 
 extern "C" {
@@ -36,6 +37,7 @@ using Clock = std::chrono::steady_clock;
 /// After this long without an answer, a probe also asks another tablet and the masters.
 constexpr Duration kHedgeDelay = 100ms;
 constexpr Duration kMaxHedgeDelay = 1s;
+constexpr Backoff<Duration> kHedgeBackoff{kHedgeDelay, kMaxHedgeDelay};
 constexpr Duration kProbeTimeout = 10s;
 
 /// The current statement, together with the unconfirmed ones before it in its transaction.
@@ -142,7 +144,7 @@ class GenerationProbe {
 
   void run_probe(Duration timeout = kProbeTimeout) {
     const auto deadline = Clock::now() + timeout;
-    for (Duration delay = kHedgeDelay;; delay = std::min(2 * delay, kMaxHedgeDelay)) {
+    for (Duration delay = kHedgeDelay;; delay = kHedgeBackoff.get_next_delay(delay)) {
       if (!ask_tablet()) ask_all_servers();
       if (delay > kHedgeDelay) ask_masters();
       const auto hedge_time = std::min(Clock::now() + delay, deadline);
