@@ -159,3 +159,19 @@ nothing.
 new identity. With seeds 1 to 400, 96 runs kept the identity. The test was wrong: the other two masters had committed the change.
 In 84 of those runs the master had written nothing since the image, and in 12 one block, presumably not yet acknowledged. The test now
 disconnects one other follower, so that the change needs the master's acknowledgement. All 400 seeds then replace it.
+
+## The decisions as state machines
+
+The checks were spread over ten modules, between their I/O, and only whole clusters tested them. One class for all was rejected: the decision for a replica
+belongs to `src/raft`, which the server's identity depends on. So each question has a class without I/O, with its invariants in its header.
+
+| Class | Question | Driver |
+|---|---|---|
+| `DiskCheck` | Does the boot record prove this disk? | `DiskVerifier` |
+| `ReplicaCheck` | Have the other voters bounded what this replica may have lost? | `RaftGroup` |
+
+`DiskCheck` runs against a model that crashes after any step, reboots and restores images. Five of six removed conditions broke an invariant there.
+The sixth, the stored `has_lost_writes`, got a direct test.
+
+120 seeds with power losses, restored disks and corruption gave identical statistics before and after, once `kVerified` was sent in the former order of
+server IDs. It now goes in the order of the configuration.

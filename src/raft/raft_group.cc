@@ -208,7 +208,7 @@ void RaftGroup::handle_peer_down(ServerId server_id) {
 
 void RaftGroup::handle_peer_up(ServerId server_id) {
   if (is_unverified()) {
-    requested_ids_.erase(server_id);
+    check_.expire_request(server_id);
     send_state_request(server_id);
   } else if (is_leader()) {
     if (Progress* progress = find_progress(server_id)) resynchronize_member(*progress);

@@ -7,14 +7,13 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <optional>
-#include <set>
 #include <variant>
 #include <vector>
 
 #include "raft/raft_log.h"
 #include "raft/raft_message.h"
+#include "raft/replica_check.h"
 
 namespace nyala {
 
@@ -172,7 +171,9 @@ class RaftGroup {
   bool awaits_down_member() const;
   /// Returns the configurations of the state responses so far. The driver must connect to their
   /// members, which may know as little of this replica as it knew of them.
-  std::vector<const Configuration*> list_reported_configurations() const;
+  std::vector<const Configuration*> list_reported_configurations() const {
+    return check_.list_reported_configurations();
+  }
   /// Stops waiting for the voters that are down. Entries that only they have can be lost.
   void trust_state();
 
@@ -282,18 +283,6 @@ class RaftGroup {
     bool has_sent_campaign_now = false;
   };
 
-  /// The contents of a kStateResponse.
-  struct MemberState {
-    Term term;
-    EntryId last_id;
-    EntryId min_candidate_entry_id;
-    Configuration configuration;
-    /// Has no members if `configuration` is known to be committed.
-    Configuration previous_configuration;
-    bool has_lost_writes = false;
-    bool is_established_leader = false;
-  };
-
   Leader& get_leader() { return std::get<Leader>(role_); }
   const Leader& get_leader() const { return std::get<Leader>(role_); }
   /// Sends `message` with the current term.
@@ -326,19 +315,7 @@ class RaftGroup {
   void handle_verification_message(ServerId sender, const RaftMessage& message);
   void send_state_request(ServerId target);
   void send_state_response(ServerId target, uint64_t nonce);
-  const Configuration& find_newest_configuration() const;
   MemberState get_own_state() const;
-  /// True if `holders`, the voters whose last configuration is `configuration`, show that every
-  /// later leader has it.
-  static bool is_irrevocable(const Configuration& configuration,
-                             std::span<const MemberState* const> holders);
-  /// Returns the other servers whose kStateResponse is needed.
-  std::set<ServerId> list_required_members() const;
-  /// True if a leader that a majority has confirmed does not count this replica as a voter.
-  bool is_verified_by_leader() const;
-  /// True if the voters with refuted disks, this one included, can have committed by themselves.
-  bool has_majority_lost_writes() const;
-  bool has_verification_quorum() const;
   void advance_verification();
   void finish_verification();
 
@@ -388,10 +365,8 @@ class RaftGroup {
   /// bound if it was given, so it need not be durable.
   Timestamp greatest_closed_timestamp_limit_;
 
-  /// Both are empty unless is_unverified().
-  std::map<ServerId, MemberState> member_states_;
-  std::set<ServerId> requested_ids_;
-  bool ignores_down_voters_ = false;
+  /// In its initial state unless is_unverified().
+  ReplicaCheck check_{server_id_, [this](ServerId id) { return driver_.is_peer_up(id); }};
 };
 
 }  // namespace nyala

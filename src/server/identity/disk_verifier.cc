@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "server/identity/disk_generation.h"
 #include "server/identity/trust_disk.h"
 
 namespace nyala {
@@ -14,7 +13,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr TabletId kUnknownHorizon{UINT64_MAX};
 constexpr Duration kFirstWarningDelay = 5s;
 constexpr Duration kWarningInterval = 1min;
 constexpr size_t kMaxLoggedTabletCount = 20;
@@ -26,60 +24,43 @@ DiskVerifier::DiskVerifier(Environment& environment, DataDirectory& directory, R
     : environment_(environment),
       directory_(directory),
       host_(host),
-      boot_record_(std::move(boot_record)) {}
+      boot_record_(std::move(boot_record)),
+      check_(*boot_record_, directory.get_identity(), directory.is_identity_new(),
+             host.get_wal_position().value) {}
 
 Result<void> DiskVerifier::save_lost_writes() {
-  if (host_.get_wal_position().value >= boot_record_->wal_position) return {};
+  if (!check_.is_behind_boot_record()) return {};
   spdlog::error("the disk has lost writes since this machine's boot: wal_position={} expected={}",
                 host_.get_wal_position(), boot_record_->wal_position.load());
   return directory_.update_identity(
       [](pb::ServerIdentity& stored) { stored.set_has_lost_writes(true); });
 }
 
-bool DiskVerifier::is_disk_current() const {
-  if (directory_.is_identity_new()) return true;
-  if (directory_.get_identity().has_lost_writes()) return false;
-  const uint64_t token = directory_.get_identity().boot_token();
-  return token != 0 && (token == boot_record_->token || token == boot_record_->previous_token) &&
-         host_.get_wal_position().value >= boot_record_->wal_position;
-}
-
 Result<void> DiskVerifier::start_verification(RpcServer& rpc_server, const Address& address) {
-  const pb::ServerIdentity& identity = directory_.get_identity();
-  const bool is_current = is_disk_current();
-  // Each process has its own token, because an image with an unacknowledged tail can reach the
-  // position of a later process with other contents. Both are valid while the identity changes.
-  const uint64_t token = environment_.get_random().draw_uint64() | 1;
-  boot_record_->previous_token = is_current ? identity.boot_token() : 0;
-  boot_record_->token = is_current ? token : 0;
-  record_wal_position(host_.get_wal_position());
+  check_.begin_start(environment_.get_random().draw_uint64());
   RETURN_IF_ERROR(directory_.update_identity([&](pb::ServerIdentity& stored) {
-    stored.set_boot_token(token);
+    check_.update_identity(stored);
     stored.set_last_path(directory_.get_path());
     stored.set_last_address(address);
-    if (is_current) return;
-    stored.set_disk_generation(make_next_disk_generation(stored.disk_generation(), token));
-    stored.set_verification_horizon(kUnknownHorizon.value);
-    if (stored.has_lost_writes()) stored.set_lost_write_horizon(kUnknownHorizon.value);
   }));
-  boot_record_->previous_token = 0;
+  check_.handle_saved_identity();
 
   // On a full disk the clock upper bound advances while the WAL position does not, so an image can
   // lack it.
   host_.observe_server_timestamp({boot_record_->clock_upper_bound});
   apply_horizons();
-  if (!is_current) {
+  if (!check_.is_current()) {
     spdlog::info("no boot record shows that the disk is current: asking the other voters");
-    host_.begin_verification(identity.has_lost_writes(),
-                             [this, token] { handle_durable_verification_start(token); });
+    host_.begin_verification(directory_.get_identity().has_lost_writes(),
+                             [this] { handle_marked_replicas(); });
   }
   register_trust_handler(rpc_server, std::bind_front(&DiskVerifier::handle_trust_request, this));
   schedule_warning(kFirstWarningDelay);
   return {};
 }
 
-void DiskVerifier::handle_durable_verification_start(uint64_t token) {
-  boot_record_->token = token;
+void DiskVerifier::handle_marked_replicas() {
+  check_.handle_marked_replicas();
   if (!directory_.get_identity().has_lost_writes()) return;
   // After a failure, the next start refutes the replicas again.
   const Result<void> saved = directory_.update_identity(

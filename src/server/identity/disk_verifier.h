@@ -1,14 +1,10 @@
-// Decides whether the replicas of a starting server may vote with the disk that it has.
-//
-// The machine's boot record follows the durable WAL position ahead of every vote and
-// acknowledgement. A disk that reaches that position is current. On any other disk, each replica
-// waits for the other voters of its group (raft/raft_verification.cc). A disk below that position
-// is refuted: it is known to have lost writes, so refuted voters are no proof for each other.
+// Performs the I/O of a DiskCheck, and reports the replicas that wait for their other voters.
 #pragma once
 
 #include <memory>
 
 #include "server/identity/data_directory.h"
+#include "server/identity/disk_check.h"
 #include "server/server.h"
 
 namespace nyala {
@@ -16,18 +12,15 @@ namespace nyala {
 /// Thread ownership: the event loop. The references must outlive this object.
 class DiskVerifier {
  public:
+  /// Requires that the host is passive.
   DiskVerifier(Environment& environment, DataDirectory& directory, ReplicaHost& host,
                std::shared_ptr<BootRecord> boot_record);
 
-  /// Saves in the identity that the disk is refuted, if it is, before a reboot or this process can
-  /// erase the evidence. Requires that the host is passive. Blocks.
+  /// Records DiskCheck::is_behind_boot_record in the identity. Blocks.
   Result<void> save_lost_writes();
-  /// True if the identity is new, or the boot record shows that the disk is current. Requires that
-  /// the host is passive.
-  bool is_disk_current() const;
-  /// True if the server has run in this boot with a later or another state of the disk. Requires
-  /// that the host is passive.
-  bool is_disk_contradicted() const { return boot_record_->token != 0 && !is_disk_current(); }
+  /// These two describe the disk as this process has found it. See DiskCheck.
+  bool is_disk_current() const { return check_.is_current(); }
+  bool is_disk_contradicted() const { return check_.is_contradicted(); }
   /// Requires that the host is passive, and is started next at `address`. Blocks.
   Result<void> start_verification(RpcServer& rpc_server, const Address& address);
   /// Implements `nyala trust-disk` after start_verification.
@@ -45,7 +38,7 @@ class DiskVerifier {
 
  private:
   void apply_horizons();
-  void handle_durable_verification_start(uint64_t token);
+  void handle_marked_replicas();
   std::vector<uint64_t> list_waiting_tablets() const;
   void schedule_warning(Duration delay);
 
@@ -53,6 +46,7 @@ class DiskVerifier {
   DataDirectory& directory_;
   ReplicaHost& host_;
   const std::shared_ptr<BootRecord> boot_record_;
+  DiskCheck check_;
   bool has_finished_ = false;
 };
 
