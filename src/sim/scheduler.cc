@@ -1,5 +1,7 @@
 #include "sim/scheduler.h"
 
+#include <algorithm>
+
 namespace nyala::sim {
 namespace {
 
@@ -13,24 +15,51 @@ Duration Scheduler::draw_delay(Duration maximum) {
 
 uint64_t Scheduler::schedule_event(const std::shared_ptr<EventOwner>& owner, Duration delay,
                                    Task task) {
-  owner->tasks.emplace(++last_key_, std::move(task));
-  events_.push({now_ + std::clamp(delay, Duration(0), kMaxDelay), last_key_, owner});
-  return last_key_;
+  return add_event({now_ + std::clamp(delay, Duration(0), kMaxDelay), ++last_key_, owner},
+                   std::move(task));
+}
+
+uint64_t Scheduler::schedule_timer(const std::shared_ptr<EventOwner>& owner,
+                                   const DriftingClock& clock, Duration delay, Task task) {
+  const MonotonicTime deadline = clock.read_time(now_) + std::min(delay, kMaxDelay);
+  return add_event({std::max(now_, clock.find_true_time(deadline)), ++last_key_, owner, deadline},
+                   std::move(task));
+}
+
+void Scheduler::reschedule_timers(const EventOwner& owner, const DriftingClock& clock) {
+  for (Event& event : events_) {
+    if (event.owner.get() != &owner || !event.deadline) continue;
+    event.time = std::max(now_, clock.find_true_time(*event.deadline));
+  }
+  std::ranges::make_heap(events_, std::less());
+}
+
+uint64_t Scheduler::add_event(Event event, Task task) {
+  const uint64_t key = event.key;
+  event.owner->tasks.emplace(key, std::move(task));
+  push_event(std::move(event));
+  return key;
+}
+
+void Scheduler::push_event(Event event) {
+  events_.push_back(std::move(event));
+  std::ranges::push_heap(events_, std::less());
 }
 
 void Scheduler::set_paused(const std::shared_ptr<EventOwner>& owner, bool is_paused) {
   owner->is_paused = is_paused;
   if (is_paused) return;
   for (const uint64_t key : std::exchange(owner->delayed_events, {}))
-    events_.push({now_, key, owner});
+    push_event({now_, key, owner});
 }
 
 bool Scheduler::run_until(const std::function<bool()>& is_done, Duration timeout) {
   const MonotonicTime deadline = now_ + std::min(timeout, kMaxDelay);
   if (is_done()) return true;
-  while (!events_.empty() && events_.top().time <= deadline) {
-    const Event event = events_.top();
-    events_.pop();
+  while (!events_.empty() && events_.front().time <= deadline) {
+    std::ranges::pop_heap(events_, std::less());
+    const Event event = std::move(events_.back());
+    events_.pop_back();
     now_ = event.time;
     if (!event.owner->is_alive) continue;
     if (event.owner->is_paused) {

@@ -4,9 +4,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
-#include <queue>
 #include <vector>
 
+#include "sim/drifting_clock.h"
 #include "sim/simulation.h"
 
 namespace nyala::sim {
@@ -38,6 +38,11 @@ class Scheduler {
   uint64_t schedule_world_event(Duration delay, Task task) {
     return schedule_event(world_, delay, std::move(task));
   }
+  /// Like schedule_event, but `clock` measures the delay.
+  uint64_t schedule_timer(const std::shared_ptr<EventOwner>& owner, const DriftingClock& clock,
+                          Duration delay, Task task);
+  /// Must follow each change of the drift of the owner's clock.
+  void reschedule_timers(const EventOwner& owner, const DriftingClock& clock);
   void set_paused(const std::shared_ptr<EventOwner>& owner, bool is_paused);
   bool run_until(const std::function<bool()>& is_done, Duration timeout);
   void discard_world_events() { std::exchange(world_->tasks, {}); }
@@ -52,16 +57,22 @@ class Scheduler {
     MonotonicTime time;
     uint64_t key;
     std::shared_ptr<EventOwner> owner;
+    /// For a timer, on its owner's clock.
+    std::optional<MonotonicTime> deadline;
 
     bool operator<(const Event& other) const {
       return std::tie(other.time, other.key) < std::tie(time, key);
     }
   };
 
+  uint64_t add_event(Event event, Task task);
+  void push_event(Event event);
+
   const SimulationOptions options_;
   Random random_;
   MonotonicTime now_{std::chrono::hours(1)};
-  std::priority_queue<Event> events_;
+  /// A heap with the next event first.
+  std::vector<Event> events_;
   uint64_t last_key_ = 0;
   uint64_t trace_hash_ = 0;
   std::string_view current_host_name_;

@@ -42,6 +42,8 @@ struct Hardware {
   std::string host_name;
   SimulatedDisk disk;
   DiskFaults disk_faults;
+  DriftingClock monotonic_clock;
+  DriftingClock wall_clock;
   Duration wall_clock_offset{};
   Duration executor_delay{};
   std::optional<Error> abort_reason;
@@ -85,21 +87,24 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
   }
 
  private:
-  MonotonicTime get_monotonic_time() const override { return world_.scheduler.get_time(); }
+  MonotonicTime get_monotonic_time() const override {
+    return hardware_.monotonic_clock.read_time(world_.scheduler.get_time());
+  }
   std::chrono::microseconds get_wall_time() const override {
     return kWallTimeAtZero +
            std::chrono::duration_cast<std::chrono::microseconds>(
-               get_monotonic_time().time_since_epoch() + hardware_.wall_clock_offset);
+               hardware_.wall_clock.read_time(world_.scheduler.get_time()).time_since_epoch() +
+               hardware_.wall_clock_offset);
   }
   void post_task(Task task) override { start_timer(kPostDelay, std::move(task)); }
   void defer_task(Task task) override {
-    if (defer_time_ <= get_monotonic_time()) {
-      defer_time_ = get_monotonic_time() + world_.scheduler.draw_delay(kDeferDelay);
-    }
-    world_.scheduler.schedule_event(events_, defer_time_ - get_monotonic_time(), std::move(task));
+    const MonotonicTime now = world_.scheduler.get_time();
+    if (defer_time_ <= now) defer_time_ = now + world_.scheduler.draw_delay(kDeferDelay);
+    world_.scheduler.schedule_event(events_, defer_time_ - now, std::move(task));
   }
   TimerId start_timer(Duration delay, Task task) override {
-    return {world_.scheduler.schedule_event(events_, std::max(delay, kPostDelay), std::move(task))};
+    return {world_.scheduler.schedule_timer(events_, hardware_.monotonic_clock,
+                                            std::max(delay, kPostDelay), std::move(task))};
   }
   void cancel_timer(TimerId timer) override { events_->tasks.extract(timer.value); }
   bool run_until(const std::function<bool()>& is_done, Duration timeout) override {
@@ -166,6 +171,8 @@ class Machine final : public SimulatedMachine {
     if (Task destroy_components = std::exchange(destroy_components_, nullptr)) destroy_components();
     if (process_) process_->stop_tasks();
     process_.reset();
+    is_paused_ = false;
+    set_suspension(Suspension::kNone);
     if (is_power_loss) hardware_.disk.restore_image(*save_disk());
     reboot_count_ += is_power_loss;
   }
@@ -178,7 +185,20 @@ class Machine final : public SimulatedMachine {
     operations_until_power_loss_ = operation_count;
   }
   void set_paused(bool is_paused) override {
-    if (process_) world_.scheduler.set_paused(process_->get_events(), is_paused);
+    is_paused_ = is_paused && process_;
+    apply_pause();
+  }
+  void set_suspension(Suspension suspension) override {
+    NYALA_CHECK(is_running() || suspension == Suspension::kNone, "host_name={}",
+                hardware_.host_name);
+    suspension_ = suspension;
+    apply_drift();
+    apply_pause();
+  }
+  void set_clock_drift(ClockDrift drift) override {
+    NYALA_CHECK(std::min(drift.monotonic_ppm, drift.wall_ppm) > DriftingClock::kStoppedPpm);
+    drift_ = drift;
+    apply_drift();
   }
   void set_wall_clock_offset(Duration offset) override { hardware_.wall_clock_offset = offset; }
 
@@ -207,6 +227,25 @@ class Machine final : public SimulatedMachine {
   }
 
  private:
+  void apply_pause() {
+    if (!process_) return;
+    world_.scheduler.set_paused(process_->get_events(),
+                                is_paused_ || suspension_ != Suspension::kNone);
+  }
+
+  void apply_drift() {
+    const bool stops_wall_clock = suspension_ == Suspension::kBothClocksStop;
+    const bool stops_monotonic_clock =
+        stops_wall_clock || suspension_ == Suspension::kMonotonicClockStops;
+    const MonotonicTime now = world_.scheduler.get_time();
+    hardware_.wall_clock.set_drift(now,
+                                   stops_wall_clock ? DriftingClock::kStoppedPpm : drift_.wall_ppm);
+    hardware_.monotonic_clock.set_drift(
+        now, stops_monotonic_clock ? DriftingClock::kStoppedPpm : drift_.monotonic_ppm);
+    if (process_)
+      world_.scheduler.reschedule_timers(*process_->get_events(), hardware_.monotonic_clock);
+  }
+
   /// The process loses all effect now, and is destroyed once its stack has unwound.
   void crash_within_task(bool is_power_loss) {
     if (!is_running()) return;
@@ -223,6 +262,9 @@ class Machine final : public SimulatedMachine {
   Task destroy_components_;
   size_t operations_until_power_loss_ = 0;
   bool is_losing_power_ = false;
+  bool is_paused_ = false;
+  Suspension suspension_ = Suspension::kNone;
+  ClockDrift drift_;
   uint64_t reboot_count_ = 0;
 };
 

@@ -27,6 +27,15 @@ struct SimulationOptions {
 struct DiskImage;
 struct ProgramVersion;
 
+/// The microseconds that each clock gains per second, above -1,000,000. NTP slews both alike.
+struct ClockDrift {
+  int64_t monotonic_ppm = 0;
+  int64_t wall_ppm = 0;
+};
+
+/// What the clocks of a suspended machine do. A stopped clock later continues from its reading.
+enum class Suspension : uint8_t { kNone, kClocksAdvance, kMonotonicClockStops, kBothClocksStop };
+
 /// A host with one disk and at most one process. Its addresses are "<host name>:<any port>".
 class SimulatedMachine {
  public:
@@ -51,7 +60,12 @@ class SimulatedMachine {
   virtual void cut_power_after(size_t operation_count) = 0;
   /// A paused process runs no task; its timers and input are delayed.
   virtual void set_paused(bool is_paused) = 0;
+  /// Like set_paused, and independent of it. A crash ends the suspension. Requires a running
+  /// process, except for kNone.
+  virtual void set_suspension(Suspension suspension) = 0;
   virtual void set_wall_clock_offset(Duration offset) = 0;
+  /// Timers follow the monotonic clock, also those that are pending.
+  virtual void set_clock_drift(ClockDrift drift) = 0;
 
   /// Adds `delay` to every executor task, as a saturated CPU or a slow disk does.
   virtual void set_executor_delay(Duration delay) = 0;

@@ -298,6 +298,24 @@ def _check_rows(history: History) -> Iterator[Violation]:
         yield from row_history.find_violations()
 
 
+def _check_commit_order(history: History) -> Iterator[Violation]:
+    """A write commits above every write to any row that was acknowledged before it began."""
+    commits = [
+        (write.commit_timestamp, write.end, write)
+        for write in history.writes
+        if write.commit_timestamp and write.end and Outcome.APPLIED in write.outcomes
+    ]
+    commits.sort(key=lambda commit: (-commit[0], commit[1]))
+    first_end, first_write = math.inf, None
+    for _, end, write in commits:
+        if first_write is not None and first_end < write.start:
+            later, earlier = map(describe_operation, (write, first_write))
+            yield Violation(Check.COMMIT_ORDER, f"{later} committed at or below {earlier}")
+            return
+        if write.is_timestamp_exact and end < first_end:
+            first_end, first_write = end, write
+
+
 def _check_majority(history: History) -> Iterator[Violation]:
     for fault in (fault for fault in history.faults if fault.is_majority_down):
         for write in history.writes:
@@ -341,6 +359,7 @@ def _check_coverage(history: History) -> Iterator[Violation]:
 def find_violations(history: History) -> list[Violation]:
     checks = (
         _check_coverage,
+        _check_commit_order,
         _check_majority,
         _check_retention,
         _check_rows,

@@ -17,12 +17,14 @@ from typing import Any
 
 import psycopg
 from cluster_control import Cluster, wait_until
+from faults.clock_slew import restart_with_slewed_clock
 
 from history.record import Fault
 from history.workload import NATIVE_CLIENTS, Workload
 
 # Above the time after which the participants of a transaction fence its coordinator.
 _GATEWAY_PAUSE_SECONDS = 1
+_MAX_SLEW_PERIOD_SECONDS = 4
 
 
 def _is_process_stopped(pid: int) -> bool:
@@ -166,6 +168,14 @@ class FaultDriver:
     def restart_servers(self) -> None:
         for server in [*self._masters, *self._tservers]:
             self._restart_node(server)
+
+    def slew_clocks(self) -> None:
+        """Each tablet server keeps its slewed clocks until its next restart."""
+        with self._record_fault("slew_clocks", self._tservers):
+            for server in self._tservers:
+                period_milliseconds = self._random.randint(1000, 1000 * _MAX_SLEW_PERIOD_SECONDS)
+                restart_with_slewed_clock(self._cluster, server, period_milliseconds)
+            time.sleep(_MAX_SLEW_PERIOD_SECONDS)
 
     def restart_in_maintenance(self) -> None:
         server = self._random.choice(self._tservers)
@@ -393,6 +403,7 @@ class FaultDriver:
 # No client with default timeouts may fail during the first two lists.
 OPERATIONS = [
     FaultDriver.restart_servers,
+    FaultDriver.slew_clocks,
     FaultDriver.restart_in_maintenance,
     FaultDriver.replace_server,
     FaultDriver.replace_server_after_balancing,

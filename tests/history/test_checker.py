@@ -301,3 +301,11 @@ def test_a_write_without_a_recorded_result_is_unknown(tmp_path):
         append_event(path, event)
     assert load_history(path) == history
     assert find_violations(history) == []
+
+
+@pytest.mark.parametrize(("start", "expected"), [(14, set()), (16, {Check.COMMIT_ORDER})])
+def test_rejects_reversed_commits_to_different_rows_unless_they_overlap(start, expected):
+    writes = [make_write(10, 1), make_write(start, 1, keys=[1], commit_timestamp=11)]
+    assert (
+        find_failed_checks(writes, [], [FIRST_ROW, make_row(1, last_amount=1, key=1)]) == expected
+    )

@@ -69,6 +69,13 @@ def test_an_outage_violates_no_guarantee(record_history, inject_fault):
         workload.wait_for_success()
 
 
+def test_slewed_clocks_reverse_no_commits_on_servers_without_a_common_tablet(record_history):
+    flag = "--replication-factor=1"
+    with record_history(allows_failures=False, master_flag=flag) as (_, workload, driver):
+        driver.slew_clocks()
+        workload.wait_for_success()
+
+
 def test_a_backup_and_its_restored_tables_are_one_snapshot(
     record_history, create_cluster, tmp_path
 ):

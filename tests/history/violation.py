@@ -10,6 +10,7 @@ class Check(StrEnum):
     NOT_APPLIED = "not_applied"
     ROW_ATOMICITY = "row_atomicity"
     LINEARIZABILITY = "linearizability"
+    COMMIT_ORDER = "commit_order"
     SNAPSHOT = "snapshot"
     MAJORITY = "majority"
     ROW_SET = "row_set"

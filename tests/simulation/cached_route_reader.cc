@@ -29,13 +29,12 @@ void CachedRouteReader::start_read() {
 
   Read& read = reads_.emplace_back();
   read.backend.emplace(workload, process_.environment, options_).table = cached_table_;
-  RecordedScan::Request request = make_full_scan(*read.backend);
-  request.uses_key_list = true;
-  request.record.keys = {static_cast<RowKey>(process_.get_random().draw_below(kHotKeyCount))};
-  read.scan.emplace(*read.backend, std::move(request), [&](const Result<void>& result) {
-    if (!result) workload.check_error("read", result.error());
-    read.is_finished = true;
-  });
+  const auto key = static_cast<RowKey>(process_.get_random().draw_below(kHotKeyCount));
+  read.scan.emplace(*read.backend, make_point_read(*read.backend, key),
+                    [&](const Result<void>& result) {
+                      if (!result) workload.check_error("read", result.error());
+                      read.is_finished = true;
+                    });
 }
 
 }  // namespace nyala::simulation

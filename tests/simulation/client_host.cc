@@ -16,6 +16,7 @@ ClientHost::ClientHost(Workload& workload, std::string host_name, ClientOptions 
 void ClientHost::start_process() {
   Environment& environment = machine_.start_process([this] {
     cached_route_reader_.reset();
+    order_prober_.reset();
     ledger_clients_.clear();
     readers_.clear();
     writers_.clear();
@@ -31,6 +32,7 @@ void ClientHost::start_process() {
   writers_.emplace_back(*process_, &producer_log_);
   readers_.emplace_back(*process_);
   readers_.emplace_back(*process_);
+  order_prober_.emplace(*process_, options_);
   if (!workload_.ledger.is_enabled) return;
   ledger_clients_.emplace_back(*process_, options_);
   ledger_clients_.emplace_back(*process_, options_);

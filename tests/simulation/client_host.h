@@ -7,6 +7,7 @@
 
 #include "simulation/cached_route_reader.h"
 #include "simulation/ledger_client.h"
+#include "simulation/order_prober.h"
 #include "simulation/reader.h"
 #include "simulation/writer.h"
 
@@ -38,6 +39,7 @@ class ClientHost {
   std::list<Writer> writers_;
   std::list<Reader> readers_;
   std::list<LedgerClient> ledger_clients_;
+  std::optional<OrderProber> order_prober_;
   std::optional<CachedRouteReader> cached_route_reader_;
 };
 

@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kSupervisionInterval = 50ms;
 constexpr size_t kMaxImageCount = 4;
+/// The limit of adjtimex. No request may fail because of a drift up to this.
+constexpr int64_t kMaxSlewPpm = 100'000;
 
 pb::SetServerModeRequest make_mode_request(const SimulatedNode& node, pb::ServerMode mode) {
   pb::SetServerModeRequest request;
@@ -149,7 +151,8 @@ void FaultInjector::schedule_fault() {
     const FaultKind kind = draw_element(random_, workload_.scenario.faults);
     ++workload_.statistics[fmt::format("fault.{}", kind)];
     spdlog::info("fault: {}", kind);
-    workload_.has_had_failure |= kind != FaultKind::kClockJump && kind != FaultKind::kServerMode;
+    workload_.has_had_failure |= kind != FaultKind::kClockJump && kind != FaultKind::kClockDrift &&
+                                 kind != FaultKind::kServerMode;
     inject_fault(kind);
     schedule_fault();
   });
@@ -191,6 +194,10 @@ void FaultInjector::inject_fault(FaultKind kind) {
       }
       return;
     }
+    case FaultKind::kClockDrift:
+      return change_clock_drift();
+    case FaultKind::kSuspension:
+      return suspend_machine();
     case FaultKind::kDeposedLeader:
       return depose_leader();
     case FaultKind::kServerMode:
@@ -281,6 +288,37 @@ void FaultInjector::depose_leader() {
   }
   is_deposing_leader_ = true;
   schedule_undo(pause + 2s, [this] { is_deposing_leader_ = false; });
+}
+
+void FaultInjector::change_clock_drift() {
+  const auto bound = draw_element<int64_t>(random_, {500, 5000, kMaxSlewPpm, kMaxSlewPpm, 800'000});
+  const auto draw_ppm = [&] { return static_cast<int64_t>(random_.draw_below(2 * bound)) - bound; };
+  const int64_t monotonic_ppm = draw_ppm();
+  const ClockDrift drift{monotonic_ppm, random_.draw_bool(0.8) ? monotonic_ppm : draw_ppm()};
+  spdlog::info("clock drift: monotonic_ppm={} wall_ppm={}", drift.monotonic_ppm, drift.wall_ppm);
+  workload_.has_had_failure |= bound > kMaxSlewPpm;
+  workload_.max_clock_rate =
+      std::max(workload_.max_clock_rate, 1 + static_cast<double>(monotonic_ppm) / 1e6);
+  // Several machines may share a wrong time source.
+  for (size_t count = draw_element<size_t>(random_, {1, 1, 5}); count > 0; --count) {
+    SimulatedMachine& machine = simulation_.get_machine(draw_host_name());
+    machine.set_clock_drift(drift);
+    if (bound <= kMaxSlewPpm && random_.draw_bool(0.5)) continue;
+    schedule_undo(3 * draw_fault_duration(), [&machine] { machine.set_clock_drift({}); });
+  }
+}
+
+void FaultInjector::suspend_machine() {
+  using enum Suspension;
+  SimulatedMachine& machine = simulation_.get_machine(draw_host_name());
+  if (!machine.is_running()) return;
+  const Suspension suspension =
+      draw_element(random_, {kClocksAdvance, kMonotonicClockStops, kBothClocksStop});
+  const Duration duration = draw_fault_duration();
+  spdlog::info("suspension: kind={} duration_ms={}", std::to_underlying(suspension),
+               duration / 1ms);
+  machine.set_suspension(suspension);
+  schedule_undo(duration, [&machine] { machine.set_suspension(kNone); });
 }
 
 void FaultInjector::inject_disk_fault(FaultKind kind) {

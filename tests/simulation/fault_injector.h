@@ -56,6 +56,8 @@ class FaultInjector {
   void slow_down_server();
   void isolate_from_peers();
   void depose_leader();
+  void change_clock_drift();
+  void suspend_machine();
   void inject_disk_fault(FaultKind kind);
   void inject_file_errors();
   void destroy_data(FaultKind kind);

@@ -17,6 +17,10 @@ using RowKey = uint32_t;
 /// A NOT NULL bigint that defaults to 0. Filters and aggregates use it.
 inline constexpr ColumnId kCounterColumn{3};
 
+inline double get_seconds(MonotonicTime time) {
+  return std::chrono::duration<double>(time.time_since_epoch()).count();
+}
+
 /// One row of a submission.
 struct WriteRecord {
   RowKey key = 0;
@@ -59,6 +63,7 @@ struct ReadRecord {
 /// A result of get_latest_snapshot for the whole table.
 struct SnapshotRecord {
   Timestamp timestamp;
+  MonotonicTime start_time;
   MonotonicTime end_time;
 };
 

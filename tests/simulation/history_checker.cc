@@ -50,10 +50,6 @@ struct AggregateBounds {
   AggregateResult max;
 };
 
-double get_seconds(MonotonicTime time) {
-  return std::chrono::duration<double>(time.time_since_epoch()).count();
-}
-
 std::vector<Timeline> build_timelines(const History& history) {
   std::vector<Timeline> timelines(history.key_count);
   if (history.truncation_timestamp) {
@@ -304,20 +300,6 @@ Result<void> check_aggregate(const ReadRecord& read, const AggregateBounds& boun
                     actual.counter_sum, bounds.min.counter_sum, bounds.max.counter_sum);
 }
 
-Result<void> check_snapshot(const History& history, const SnapshotRecord& snapshot) {
-  for (const WriteRecord& write : history.writes) {
-    if (write.commit_timestamp && write.commit_timestamp <= snapshot.timestamp &&
-        write.start_time > snapshot.end_time) {
-      return make_error(ErrorCode::kInternal,
-                        "R4: a snapshot includes a write that began after it was taken: T={} at "
-                        "{:.6f}, write at {:.6f}: {}",
-                        snapshot.timestamp, get_seconds(snapshot.end_time),
-                        get_seconds(write.start_time), describe_write(write));
-    }
-  }
-  return {};
-}
-
 Result<void> check_outage(const History& history, const Outage& outage) {
   for (const WriteRecord& write : history.writes) {
     if (write.commit_timestamp && write.start_time > outage.start_time &&
@@ -332,32 +314,8 @@ Result<void> check_outage(const History& history, const Outage& outage) {
 
 }  // namespace
 
-Result<void> check_commit_order(const History& history) {
-  std::vector<const WriteRecord*> writes;
-  for (const WriteRecord& write : history.writes) {
-    if (write.commit_timestamp) writes.push_back(&write);
-  }
-  std::ranges::stable_sort(writes, std::greater(), &WriteRecord::commit_timestamp);
-  const WriteRecord* first_completed = nullptr;
-  for (const WriteRecord* write : writes) {
-    if (first_completed != nullptr && first_completed->end_time < write->start_time) {
-      return make_error(ErrorCode::kInternal,
-                        "P3: a write committed below one that was acknowledged before it began:"
-                        "\n  {}\n  {}",
-                        describe_write(*write), describe_write(*first_completed));
-    }
-    if (first_completed == nullptr || write->end_time < first_completed->end_time) {
-      first_completed = write;
-    }
-  }
-  return {};
-}
-
 Result<void> check_history(const History& history) {
   for (const Outage& outage : history.outages) RETURN_IF_ERROR(check_outage(history, outage));
-  for (const SnapshotRecord& snapshot : history.snapshots) {
-    RETURN_IF_ERROR(check_snapshot(history, snapshot));
-  }
   std::vector<AggregateBounds> bounds(history.reads.size());
   RowKey key = 0;
   for (Timeline& timeline : build_timelines(history)) {

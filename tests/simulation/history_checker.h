@@ -17,7 +17,5 @@ inline constexpr size_t kMaxUnknownWritesPerKey = 6;
 
 /// Returns the first violation, with the events that led to it.
 Result<void> check_history(const History& history);
-/// Checks that the commit timestamps of all keys and clients agree with real time.
-Result<void> check_commit_order(const History& history);
 
 }  // namespace nyala::simulation

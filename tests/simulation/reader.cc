@@ -116,6 +116,27 @@ RecordedScan::Request make_full_scan(const ClientProcess& process) {
   return request;
 }
 
+RecordedScan::Request make_point_read(const ClientProcess& process, RowKey key) {
+  RecordedScan::Request request = make_full_scan(process);
+  request.uses_key_list = true;
+  request.record.keys = {key};
+  return request;
+}
+
+void take_snapshot(ClientProcess& process, Callback<Snapshot> on_done) {
+  Workload& workload = process.workload;
+  auto on_result = [&workload, start_time = workload.simulation.get_time(),
+                    on_done = std::move(on_done)](Result<Snapshot> snapshot) mutable {
+    if (snapshot) {
+      workload.history.snapshots.push_back(
+          {snapshot->timestamp, start_time, workload.simulation.get_time()});
+    }
+    on_done(std::move(snapshot));
+  };
+  const SnapshotTarget target{process.table};
+  process.client.get_latest_snapshot({&target, 1}, std::move(on_result));
+}
+
 Reader::Reader(ClientProcess& process)
     : process_(process), workload_(process.workload), random_(process.get_random()) {
   schedule_step();
@@ -205,14 +226,12 @@ void Reader::read_past_snapshot() {
 
 // Takes the latest snapshot, leases it, and reads it several times over a few history windows.
 void Reader::start_transaction() {
-  const SnapshotTarget target{process_.table};
   const MonotonicTime start_time = workload_.simulation.get_time();
-  process_.client.get_latest_snapshot({&target, 1}, [this, start_time](Result<Snapshot> snapshot) {
+  take_snapshot(process_, [this, start_time](Result<Snapshot> snapshot) {
     if (!snapshot) {
       workload_.check_error("snapshot", snapshot.error());
       return schedule_step();
     }
-    workload_.history.snapshots.push_back({snapshot->timestamp, workload_.simulation.get_time()});
     auto on_lease = [this, start_time,
                      snapshot = *snapshot](Result<std::unique_ptr<SnapshotLease>> lease) {
       if (!lease) {
@@ -236,7 +255,8 @@ void Reader::read_in_transaction(const Snapshot& snapshot, MonotonicTime start_t
     // The lease was committed after start_time, so it lasts this long even without a renewal.
     const Duration elapsed = workload_.simulation.get_time() - start_time;
     const bool is_held =
-        elapsed < workload_.scenario.client.lease_duration - kClockTolerance ||
+        elapsed * workload_.max_clock_rate <
+            workload_.scenario.client.lease_duration - kClockTolerance ||
         (workload_.scenario.faults.empty() && !workload_.scenario.simulation.injects_faults);
     check_result(result, snapshot.timestamp, is_held);
     if (result && workload_.get_age(snapshot.timestamp) > workload_.scenario.history_window) {
@@ -256,7 +276,7 @@ void Reader::check_result(const Result<void>& result, Timestamp timestamp, bool 
   ++workload_.statistics["read.too_old"];
   const bool is_in_window =
       workload_.get_age(timestamp) < workload_.scenario.history_window - kClockTolerance;
-  if ((is_held || (is_in_window && !workload_.scenario.has_fault(FaultKind::kClockJump))) &&
+  if ((is_held || (is_in_window && !workload_.scenario.has_wrong_clocks())) &&
       !workload_.scenario.has_truncation) {
     workload_.report_violation(fmt::format("a {} snapshot was refused: {}",
                                            is_in_window ? "recent" : "leased", result.error()));

@@ -42,6 +42,9 @@ class RecordedScan {
 
 /// Returns a request for every key and column at the latest snapshot.
 RecordedScan::Request make_full_scan(const ClientProcess& process);
+RecordedScan::Request make_point_read(const ClientProcess& process, RowKey key);
+/// Gets the latest snapshot of the whole table, and adds it to the history.
+void take_snapshot(ClientProcess& process, Callback<Snapshot> on_done);
 
 class Reader {
  public:

@@ -73,6 +73,9 @@ void draw_faults(Random& random, Scenario& scenario) {
   for (size_t index = 0; index < kFaultKindCount; ++index) {
     if (random.draw_bool(probability)) scenario.faults.push_back(static_cast<FaultKind>(index));
   }
+  // The write leases fail under these.
+  std::erase(scenario.faults, FaultKind::kClockDrift);
+  std::erase(scenario.faults, FaultKind::kSuspension);
   // With many kinds the cluster is mostly down, so some seeds concentrate on one or two.
   if (scenario.faults.size() > 2 && random.draw_bool(0.3)) {
     scenario.faults = {draw_element(random, scenario.faults),
@@ -153,6 +156,8 @@ std::string_view format_as(FaultKind kind) {
       "outage",
       "connection_reset",
       "clock_jump",
+      "clock_drift",
+      "suspension",
       "client_crash",
       "wiped_disk",
       "restored_disk",
@@ -166,7 +171,12 @@ std::string_view format_as(FaultKind kind) {
 
 bool Scenario::has_fault(FaultKind kind) const { return std::ranges::contains(faults, kind); }
 
-Scenario draw_scenario(uint64_t seed) {
+bool Scenario::has_wrong_clocks() const {
+  using enum FaultKind;
+  return has_fault(kClockJump) || has_fault(kClockDrift) || has_fault(kSuspension);
+}
+
+Scenario draw_scenario(uint64_t seed, const std::vector<FaultKind>& faults) {
   const bool has_single_voters = seed / kFirstSingleVoterSeed == 1;
   if (has_single_voters) seed -= kFirstSingleVoterSeed;
   Random random(hash_bytes("scenario", seed));
@@ -174,6 +184,7 @@ Scenario draw_scenario(uint64_t seed) {
   draw_servers(random, scenario);
   draw_workload(random, scenario);
   draw_faults(random, scenario);
+  if (!faults.empty()) scenario.faults = faults;
   if (random.draw_bool(0.04)) stretch_time(random, scenario);
   if (Random link_random(hash_bytes("lasting link", seed));
       !has_single_voters && link_random.draw_bool(0.3)) {

@@ -32,6 +32,8 @@ enum class FaultKind : uint8_t {
   kOutage,
   kConnectionReset,
   kClockJump,
+  kClockDrift,
+  kSuspension,
   kClientCrash,
   kWipedDisk,
   kRestoredDisk,
@@ -59,6 +61,8 @@ struct LastingLink {
 
 struct Scenario {
   bool has_fault(FaultKind kind) const;
+  /// True if cluster time can differ from an accurate clock by more than max_clock_skew.
+  bool has_wrong_clocks() const;
 
   SimulationOptions simulation;
   size_t master_count = 1;
@@ -103,7 +107,8 @@ struct Scenario {
   int time_scale = 1;
 };
 
-Scenario draw_scenario(uint64_t seed);
+/// Unless `faults` is empty, it replaces the seed's own.
+Scenario draw_scenario(uint64_t seed, const std::vector<FaultKind>& faults);
 std::string describe_scenario(const Scenario& scenario);
 
 /// Returns a duration in [0, 2 * mean).

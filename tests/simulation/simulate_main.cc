@@ -27,13 +27,22 @@ struct Options {
   size_t max_failure_count = 20;
   bool checks_determinism = false;
   bool prints_statistics = false;
-  bool is_verbose = false;
+  RunOptions run;
 };
 
+std::map<std::string, FaultKind> list_fault_names() {
+  std::map<std::string, FaultKind> kinds;
+  for (size_t index = 0; index < kFaultKindCount; ++index) {
+    const auto kind = static_cast<FaultKind>(index);
+    kinds.emplace(format_as(kind), kind);
+  }
+  return kinds;
+}
+
 SimulationReport run_seed(uint64_t seed, const Options& options) {
-  SimulationReport report = run_simulation(seed, options.is_verbose);
+  SimulationReport report = run_simulation(seed, options.run);
   if (options.checks_determinism && !report.violation &&
-      run_simulation(seed, options.is_verbose).trace_hash != report.trace_hash) {
+      run_simulation(seed, options.run).trace_hash != report.trace_hash) {
     report.violation = "two runs have different traces";
   }
   return report;
@@ -93,7 +102,7 @@ class SeedRunner {
     failure_count_ += status != 0;
     if (WIFSIGNALED(status)) {
       fmt::println("seed {} failed with the signal \"{}\"\n  replay: {}", child.seed,
-                   strsignal(WTERMSIG(status)), get_replay_command(child.seed));
+                   strsignal(WTERMSIG(status)), get_replay_command(child.seed, options_.run));
     }
     std::ifstream file(fmt::format("/proc/self/fd/{}", child.descriptor));
     uint64_t count = 0;
@@ -124,7 +133,10 @@ int main(int argc, char** argv) {
                "Run each seed twice and compare");
   app.add_flag("--statistics", options.prints_statistics,
                "Print the counts of faults and outcomes");
-  app.add_flag("--verbose", options.is_verbose, "Print the log of every process");
+  app.add_option("--faults", options.run.faults, "Inject these faults instead of the seed's")
+      ->delimiter(',')
+      ->transform(CLI::CheckedTransformer(nyala::simulation::list_fault_names()));
+  app.add_flag("--verbose", options.run.is_verbose, "Print the log of every process");
   CLI11_PARSE(app, argc, argv);
   return nyala::simulation::SeedRunner(options).run_seeds() == 0 ? 0 : 1;
 }

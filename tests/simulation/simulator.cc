@@ -12,6 +12,7 @@
 #include "simulation/ddl_enforcement.h"
 #include "simulation/fault_injector.h"
 #include "simulation/history_checker.h"
+#include "simulation/order_checker.h"
 #include "simulation/schema_changer.h"
 #include "simulation/single_voter_mover.h"
 #include "simulation/test_table.h"
@@ -132,7 +133,7 @@ class Simulator {
       workload_.history.truncated_key_count = scenario_.key_count / scenario_.range_count;
     }
     RETURN_IF_ERROR(check_history(workload_.history));
-    RETURN_IF_ERROR(check_commit_order(workload_.history));
+    RETURN_IF_ERROR(check_real_time_order(workload_.history, workload_.ledger.history));
     RETURN_IF_ERROR(convergence.and_then([&] { return verify_ledger(); }));
     RETURN_IF_ERROR(verify_repair());
     return check_ddl_enforcement(cluster_, *process_);
@@ -308,7 +309,7 @@ class Simulator {
     };
     const Result<void> result = run_scan();
     if (result || result.error().code != ErrorCode::kSnapshotTooOld ||
-        !scenario_.has_fault(FaultKind::kClockJump)) {
+        !scenario_.has_wrong_clocks()) {
       return result;
     }
     // The clocks are still wrong, and cluster time jumps when the wrong ones become a server's
@@ -340,13 +341,14 @@ class Simulator {
 
 }  // namespace
 
-std::string get_replay_command(uint64_t seed) {
-  return fmt::format("build/release/bin/nyala-simulate --seed {} --verbose", seed);
+std::string get_replay_command(uint64_t seed, const RunOptions& options) {
+  return fmt::format("build/release/bin/nyala-simulate --seed {} --verbose{}{}", seed,
+                     options.faults.empty() ? "" : " --faults ", fmt::join(options.faults, ","));
 }
 
-SimulationReport run_simulation(uint64_t seed, bool is_verbose) {
-  const Scenario scenario = draw_scenario(seed);
-  LogRedirection log(is_verbose);
+SimulationReport run_simulation(uint64_t seed, const RunOptions& options) {
+  const Scenario scenario = draw_scenario(seed, options.faults);
+  LogRedirection log(options.is_verbose);
   spdlog::info("scenario: {}", describe_scenario(scenario));
   Simulator simulator(scenario);
   log.set_simulation(&simulator.get_simulation());
@@ -354,7 +356,7 @@ SimulationReport run_simulation(uint64_t seed, bool is_verbose) {
   log.set_simulation(nullptr);
   if (report.violation) {
     report.violation = fmt::format("{}\n  scenario: {}\n  replay: {}", *report.violation,
-                                   describe_scenario(scenario), get_replay_command(seed));
+                                   describe_scenario(scenario), get_replay_command(seed, options));
   }
   return report;
 }

@@ -17,9 +17,15 @@ struct SimulationReport {
   Statistics statistics;
 };
 
-/// If `is_verbose`, the log of every process goes to standard error, with the virtual time.
-SimulationReport run_simulation(uint64_t seed, bool is_verbose = false);
+struct RunOptions {
+  /// The log of every process goes to standard error, with the virtual time.
+  bool is_verbose = false;
+  /// If not empty, it replaces the faults that the seed selects.
+  std::vector<FaultKind> faults;
+};
 
-std::string get_replay_command(uint64_t seed);
+SimulationReport run_simulation(uint64_t seed, const RunOptions& options = {});
+
+std::string get_replay_command(uint64_t seed, const RunOptions& options);
 
 }  // namespace nyala::simulation

@@ -1,12 +1,12 @@
 #include "simulation/workload.h"
 
+#include "simulation/history_checker.h"
+
 namespace nyala::simulation {
 
 void Workload::report_violation(std::string description) {
   if (violation) return;
-  violation = fmt::format(
-      "at {:.6f}: {}",
-      std::chrono::duration<double>(simulation.get_time().time_since_epoch()).count(), description);
+  violation = fmt::format("at {:.6f}: {}", get_seconds(simulation.get_time()), description);
 }
 
 void Workload::check_error(std::string_view operation, const Error& error) {
@@ -41,6 +41,13 @@ void Workload::check_error(std::string_view operation, const Error& error) {
     }
   }();
   if (!is_explained) report_violation(fmt::format("unexpected error in {}: {}", operation, error));
+}
+
+bool Workload::reserve_write(RowKey key) {
+  // One slot is left for increment_all_rows.
+  if (unresolved_write_counts[key] + 1 >= kMaxUnknownWritesPerKey) return false;
+  ++unresolved_write_counts[key];
+  return true;
 }
 
 Duration Workload::get_age(Timestamp timestamp) const {

@@ -34,6 +34,8 @@ struct Workload {
   void report_violation(std::string description);
   /// Counts an operation's error, and reports it if the scenario's faults cannot explain it.
   void check_error(std::string_view operation, const Error& error);
+  /// Adds to unresolved_write_counts, unless the checker could not handle another write to `key`.
+  bool reserve_write(RowKey key);
   /// The time since `timestamp` on an accurate clock.
   Duration get_age(Timestamp timestamp) const;
 
@@ -51,6 +53,8 @@ struct Workload {
   bool is_stopped = false;
   /// A fault that may fail requests has been injected.
   bool has_had_failure = false;
+  /// The greatest rate that a monotonic clock has had. It shortens leases by this factor.
+  double max_clock_rate = 1;
   Statistics statistics;
   std::optional<std::string> violation;
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/check.h"
-#include "simulation/history_checker.h"
 #include "simulation/row_model.h"
 #include "simulation/test_table.h"
 
@@ -79,12 +78,7 @@ std::vector<RowKey> Writer::draw_keys(const ReadRecord* source_read) {
     const uint64_t bound = random_.draw_bool(0.3) ? kHotKeyCount : scenario.key_count;
     const RowKey key = source_read ? draw_element(random_, source_read->keys)
                                    : static_cast<RowKey>(random_.draw_below(bound));
-    // One slot is left for increment_all_rows.
-    uint32_t& unresolved_count = workload_.unresolved_write_counts[key];
-    if (unresolved_count + 1 < kMaxUnknownWritesPerKey && covers_key(table, key)) {
-      ++unresolved_count;
-      keys.push_back(key);
-    }
+    if (covers_key(table, key) && workload_.reserve_write(key)) keys.push_back(key);
   }
   return keys;
 }
@@ -199,33 +193,40 @@ void Writer::record_result(RecordedSubmission& submission, const WriteResult& re
   }
 }
 
-void increment_all_rows(ClientProcess& process, Callback<void> on_done) {
+void increment_rows(ClientProcess& process, const std::vector<RowKey>& keys,
+                    Callback<void> on_done) {
   Workload& workload = process.workload;
   const auto session = process.client.create_session();
   const auto spec = std::make_shared<const WriteSpec>(
       OperationKind::kUpsert, std::vector<Assignment>{{kCounterColumn, UpdateAction::kIncrement}});
-  std::vector<RowKey> keys;
-  for (RowKey key = 0; key < workload.scenario.key_count; ++key) {
-    if (covers_key(*process.table, key)) keys.push_back(key);
-  }
   WriteBatch batch{*spec, make_key_batch(process.table->schema, keys)};
   std::ranges::fill(batch.rows.columns.emplace_back(Type{}).extend_int64(keys.size()), 1);
-  auto on_result = [=, &workload, client_id = session->get_client_id(),
-                    start_time = workload.simulation.get_time(),
-                    on_done = std::move(on_done)](const WriteResult& result) mutable {
-    for (size_t row = 0; row < keys.size(); ++row) {
-      workload.history.writes.push_back({keys[row],
-                                         spec,
-                                         {int64_t{1}},
-                                         client_id,
-                                         start_time,
-                                         result.outcomes[row],
-                                         result.commit_timestamps[row],
-                                         workload.simulation.get_time()});
+  const auto shared_on_done = std::make_shared<Callback<void>>(std::move(on_done));
+  auto on_result = [&workload, shared_on_done,
+                    first_record = workload.history.writes.size()](const WriteResult& result) {
+    for (size_t row = 0; row < result.outcomes.size(); ++row) {
+      WriteRecord& record = workload.history.writes[first_record + row];
+      record.outcome = result.outcomes[row];
+      record.commit_timestamp = result.commit_timestamps[row];
+      record.end_time = workload.simulation.get_time();
     }
-    on_done(result.error ? std::unexpected(*result.error) : Result<void>());
+    (*shared_on_done)(result.error ? std::unexpected(*result.error) : Result<void>());
   };
-  check_ok(session->submit_write(process.table, {&batch, 1}, {}, std::move(on_result)));
+  const Result<OperationId> id =
+      session->submit_write(process.table, {&batch, 1}, {}, std::move(on_result));
+  if (!id) return (*shared_on_done)(std::unexpected(id.error()));
+  for (const RowKey key : keys) {
+    workload.history.writes.push_back(
+        {key, spec, {int64_t{1}}, session->get_client_id(), workload.simulation.get_time()});
+  }
+}
+
+void increment_all_rows(ClientProcess& process, Callback<void> on_done) {
+  std::vector<RowKey> keys;
+  for (RowKey key = 0; key < process.workload.scenario.key_count; ++key) {
+    if (covers_key(*process.table, key)) keys.push_back(key);
+  }
+  increment_rows(process, keys, std::move(on_done));
 }
 
 }  // namespace nyala::simulation

@@ -51,5 +51,8 @@ class Writer {
 
 /// Adds 1 to the counter of every key that the table covers, and fails unless all rows apply.
 void increment_all_rows(ClientProcess& process, Callback<void> on_done);
+/// Like increment_all_rows, for `keys` only.
+void increment_rows(ClientProcess& process, const std::vector<RowKey>& keys,
+                    Callback<void> on_done);
 
 }  // namespace nyala::simulation

@@ -1,0 +1,72 @@
+#include "simulation/order_checker.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace nyala::simulation {
+namespace {
+
+struct Operation {
+  std::string_view kind;
+  MonotonicTime start_time;
+  MonotonicTime end_time;
+  Timestamp timestamp;
+};
+
+using Operations = std::vector<Operation>;
+
+std::string describe_operation(const Operation& operation) {
+  return fmt::format("T={} [{:.6f}, {:.6f}] {}", operation.timestamp,
+                     get_seconds(operation.start_time), get_seconds(operation.end_time),
+                     operation.kind);
+}
+
+/// Requires is_ordered(first.timestamp, second.timestamp) for each operation of `predecessors` that
+/// ended before one of `successors` began.
+Result<void> check_pairs(Operations predecessors, Operations successors, auto is_ordered,
+                         std::string_view summary) {
+  std::ranges::stable_sort(predecessors, {}, &Operation::end_time);
+  std::ranges::stable_sort(successors, {}, &Operation::start_time);
+  auto next = predecessors.begin();
+  Operation greatest;
+  for (const Operation& successor : successors) {
+    for (; next != predecessors.end() && next->end_time < successor.start_time; ++next) {
+      if (next->timestamp > greatest.timestamp) greatest = *next;
+    }
+    // A write that failed has no timestamp, nor has the snapshot of a table without tablets.
+    if (!successor.timestamp || is_ordered(greatest.timestamp, successor.timestamp)) continue;
+    return make_error(ErrorCode::kInternal, "{}:\n  {}\n  {}", summary,
+                      describe_operation(greatest), describe_operation(successor));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> check_real_time_order(const History& history, const LedgerHistory& ledger) {
+  Operations writes;
+  for (const WriteRecord& write : history.writes) {
+    writes.push_back({"write", write.start_time, write.end_time, write.commit_timestamp});
+  }
+  Operations reads;
+  for (const SnapshotRecord& snapshot : history.snapshots) {
+    reads.push_back({"snapshot", snapshot.start_time, snapshot.end_time, snapshot.timestamp});
+  }
+  RETURN_IF_ERROR(check_pairs(writes, reads, std::less_equal(),
+                              "P2: a snapshot misses a write that was acknowledged earlier"));
+  RETURN_IF_ERROR(check_pairs(reads, writes, std::less(),
+                              "P3: a snapshot includes a write that began after it was taken"));
+
+  for (const LedgerTransaction& transaction : ledger.transactions) {
+    writes.push_back({"transaction", transaction.start_time,
+                      transaction.acknowledgement_time.value_or(MonotonicTime::max()),
+                      transaction.commit_timestamp});
+  }
+  RETURN_IF_ERROR(
+      check_pairs(writes, writes, std::less(),
+                  "P3: a write committed at or below one that was acknowledged before it began"));
+
+  return {};
+}
+
+}  // namespace nyala::simulation

@@ -1,0 +1,15 @@
+// Checks that timestamps agree with real time across all keys, tables and clients.
+#pragma once
+
+#include "common/result.h"
+#include "simulation/history.h"
+#include "simulation/ledger_history.h"
+
+namespace nyala::simulation {
+
+/// Returns the first violation of these rules:
+/// 1. A write commits above every write and snapshot that ended before it began.
+/// 2. A snapshot covers every write to its table that was acknowledged before it was requested.
+Result<void> check_real_time_order(const History& history, const LedgerHistory& ledger);
+
+}  // namespace nyala::simulation
