@@ -1,4 +1,4 @@
-"""Writes a fixture with backups of version 0.4.0, whose definitions do not record row security.
+"""Writes fixtures with data and backups of version 0.4.0, whose definitions lack row security.
 
 In tests/:
 `PYTHONPATH=support NYALA_BUILD=BUILD_OF_0_4_0 python -m compatibility.stored_row_security`
@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 import cluster_control
-from compatibility.stored_table import CLUSTER_OPTIONS, FIXTURE_DIRECTORY
+from compatibility.stored_table import CLUSTER_OPTIONS, FIXTURE_DIRECTORY, NODE_NAMES
 
 FIXTURE_PATH = FIXTURE_DIRECTORY / "backups-0.4.0-row-security.tar.xz"
 
@@ -62,6 +62,9 @@ def write_fixture():
             write_backups(cluster, Path(directory))
         finally:
             cluster.stop_cluster()
+        with tarfile.open(FIXTURE_DIRECTORY / "data-0.4.0-row-security.tar.xz", "w:xz") as archive:
+            for name in NODE_NAMES:
+                archive.add(cluster.get_node(name)["data_directory"], name)
         with tarfile.open(FIXTURE_PATH, "w:xz") as archive:
             for name in ("whole", "tables"):
                 archive.add(Path(directory, name), name)

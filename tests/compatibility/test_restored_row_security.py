@@ -4,6 +4,7 @@ import tarfile
 
 import pytest
 from compatibility.stored_row_security import EXPECTED_FLAGS, FIXTURE_PATH, write_backups
+from compatibility.test_stored_data import start_servers_from_fixture
 
 FLAG_QUERY = """
     SELECT oid::regclass::text, relrowsecurity, relforcerowsecurity FROM pg_class
@@ -58,3 +59,15 @@ def test_unknown_row_security_is_enabled_by_default(create_cluster, stored_backu
     assert "--assume-no-row-security" in result.stderr
     cluster.run_command("restore", stored_backups / "tables", "plain", "--assume-no-row-security")
     assert_row_security(cluster, {"sales.plain": (True, True), "plain": (False, False)})
+
+
+def test_backups_around_the_first_upgraded_gateway_have_row_security(create_cluster, tmp_path):
+    cluster = start_servers_from_fixture(create_cluster, "0.4.0-row-security")
+    cluster.run_command("backup", tmp_path / "whole")
+    cluster.run_command("backup", tmp_path / "tables", "--tables-only")
+    cluster.start_cluster()
+    cluster.run_command("backup", tmp_path / "upgraded", "--tables-only")
+    for backup_name in ("whole", "tables", "upgraded"):
+        cluster.open_connection().execute(f"DROP TABLE {', '.join(EXPECTED_FLAGS)}")
+        cluster.run_command("restore", tmp_path / backup_name, "--tables-only")
+        assert_row_security(cluster, EXPECTED_FLAGS)

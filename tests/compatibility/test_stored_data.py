@@ -28,12 +28,17 @@ def extract_fixture(create_cluster, version):
     return cluster
 
 
-def start_from_fixture(create_cluster, version):
+def start_servers_from_fixture(create_cluster, version):
     cluster = extract_fixture(create_cluster, version)
     # Until the server registers, routes have its stored port, which another cluster may use now.
     cluster.start_nodes("master-0", "tserver-0", wait=False)
     address = cluster.get_node("tserver-0")["address"]
     wait_until(lambda: address in cluster.run_command("status", "--json", check=False).stdout)
+    return cluster
+
+
+def start_from_fixture(create_cluster, version):
+    cluster = start_servers_from_fixture(create_cluster, version)
     cluster.start_cluster()
     return cluster
 

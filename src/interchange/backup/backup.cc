@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "interchange/backup/backup_manifest.h"
+#include "interchange/backup/logged_row_security.h"
 #include "interchange/export/table_export.h"
 #include "interchange/import/file_converter.h"
 #include "interchange/table_names.h"
@@ -166,6 +167,19 @@ Result<void> add_ddl_log(BlockingClient& client, uint64_t catalog_version,
                     manifest.ByteSizeLong(), kMaxDefinitionBytes);
 }
 
+/// After an upgrade, only the DDL log has row security until the first gateway has started.
+/// Requires a manifest without that log, and changes nothing without admin credentials.
+Result<void> add_unrecorded_row_security(BlockingClient& client, uint64_t catalog_version,
+                                         pb::BackupManifest& manifest) {
+  const auto entries = read_ddl_log(client, catalog_version, /*skips_redundant_entries=*/true);
+  if (!entries && entries.error().code == ErrorCode::kPermissionDenied) return {};
+  RETURN_IF_ERROR(entries);
+  manifest.mutable_ddl_log()->Assign(entries->begin(), entries->end());
+  manifest = add_logged_row_security(std::move(manifest));
+  manifest.clear_ddl_log();
+  return {};
+}
+
 Result<void> add_sequence_values(BlockingClient& client, const TableSelection& selection,
                                  pb::BackupManifest& manifest) {
   ASSIGN_OR_RETURN(
@@ -204,9 +218,13 @@ Result<BackupSummary> back_up_tables(BlockingClient& client, FileSystem& file_sy
   manifest.set_includes_sql_rules(true);
   manifest.set_includes_schema_names(true);
   manifest.set_includes_row_security(true);
+  for (const TableEntry& entry : source.selection.entries)
+    *manifest.add_tables()->mutable_definition() = entry.table();
   if (options.includes_ddl_log()) {
     RETURN_IF_ERROR(add_ddl_log(client, source.ddl_position, manifest));
   } else {
+    RETURN_IF_ERROR(
+        add_unrecorded_row_security(client, source.selection.catalog_version, manifest));
     observer.report_notice(fmt::format("a backup of tables alone omits {}", kSqlDefinitions));
   }
   RETURN_IF_ERROR(add_sequence_values(client, source.selection, manifest));
@@ -219,8 +237,7 @@ Result<BackupSummary> back_up_tables(BlockingClient& client, FileSystem& file_sy
                         .snapshot_timestamp = source.snapshot.timestamp};
   for (size_t index = 0; index < source.tables.size(); ++index) {
     const TableEntry& entry = source.selection.entries[index];
-    pb::BackupManifest::Table& table = *manifest.add_tables();
-    *table.mutable_definition() = entry.table();
+    pb::BackupManifest::Table& table = *manifest.mutable_tables(static_cast<int>(index));
     for (const KeyRange& range : list_ranges(*source.tables[index]))
       *table.add_ranges() = convert_to_message(range);
     table.set_file_name(fmt::format("table-{}.parquet", index + 1));

@@ -11,7 +11,9 @@ For an older backup, the restore follows the table through the log's renames, an
 A statement lifts a restriction only if it can mean no other table. Without a log, both flags are set on every table, unless the user
 passes `--assume-no-row-security`. An error instead would have stopped every existing restore script, although superusers lose nothing.
 
-**Limit:** After an upgrade, the first gateway that starts records the flags. A backup of tables alone that precedes it has none.
-A whole backup falls back to its log.
+After an upgrade, the first gateway that starts records the flags. The first version of this fix lost them in a backup of tables alone
+that preceded that gateway. So such a backup now also reads the DDL log, which takes time and memory in proportion to it.
+
+**Limit:** Without admin credentials it cannot, so that one backup lacks the flags.
 
 **Test:** `tests/compatibility/test_restored_row_security.py`.
