@@ -16,6 +16,7 @@
 
 #include <map>
 
+#include "common/data/hidden_key.h"
 #include "common/process/machine_resources.h"
 #include "interchange/key_description.h"
 #include "interchange/table_names.h"
@@ -401,7 +402,7 @@ NB_MODULE(_native, module) {
       .def("get_primary_key",
            [](const NativeTable& self) {
              Names names;
-             for (const ColumnId id : self.table->schema.key_columns)
+             for (const ColumnId id : get_primary_key(self.table->schema))
                names.push_back(self.table->schema.find_column(id)->name);
              return names;
            })

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "client/write/write_rerouter.h"
+#include "common/data/hidden_key.h"
 #include "exec/expression_builder.h"
 #include "interchange/import/file_converter.h"
 #include "interchange/ordered_tasks.h"
@@ -143,9 +144,9 @@ Error describe_batch_error(BlockingClient& client, const TableHandle& table,
                            std::span<const WriteBatch> batches, size_t index, Error error) {
   const std::optional<uint32_t> key_index = table->partition_schema.range_key_index;
   if (index == 0 || error.code != ErrorCode::kNotFound || !key_index) return error;
-  std::optional<size_t> row =
-      find_row_outside_ranges(list_ranges(*client.get_async_client().get_current_routes(table)),
-                              batches[index].rows.columns[*key_index]);
+  std::optional<size_t> row = find_row_outside_ranges(
+      list_ranges(*client.get_async_client().get_current_routes(table)),
+      batches[index].rows.columns[has_hidden_key(table->schema) ? 0 : *key_index]);
   if (!row) return error;
   for (const WriteBatch& batch : batches.first(index)) *row += batch.rows.row_count;
   return {error.code,
@@ -201,7 +202,7 @@ Result<std::vector<ColumnId>> find_columns(const Schema& schema,
   std::vector<ColumnId> ids;
   for (const std::string& name : names) {
     const ColumnSchema* column = schema.find_column(name);
-    if (column == nullptr)
+    if (column == nullptr || is_hidden_column(column->id))
       return make_error(ErrorCode::kInvalidArgument, "the table has no column \"{}\"", name);
     ids.push_back(column->id);
   }

@@ -27,7 +27,12 @@ class Client:
         return Table(self._client, self._client.open_table(name))
 
     def create_table(
-        self, name: str, schema: pa.Schema, primary_key: Names, *, tablet_count: int | None = None
+        self,
+        name: str,
+        schema: pa.Schema,
+        primary_key: Names = (),
+        *,
+        tablet_count: int | None = None,
     ) -> Table:
         table = self._client.create_table(
             name, schema.empty_table(), make_name_list(primary_key), tablet_count or 0

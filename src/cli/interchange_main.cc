@@ -154,7 +154,8 @@ void add_import_command(CLI::App& app) {
   CLI::Option* key = command.add_option("--key", options->key_names, "Its primary key, as A,B,...")
                          ->delimiter(',')
                          ->allow_extra_args(false);
-  key->needs(command.add_flag("--create", "Create the table if it does not exist")->needs(key));
+  key->needs(command.add_flag("--create", options->creates_table,
+                              "Create the table if it does not exist"));
   add_choice_option(
       command, "--duplicate-keys", options->duplicate_key_action,
       {{"error", DuplicateKeyAction::kError}, {"keep-last", DuplicateKeyAction::kKeepLast}},

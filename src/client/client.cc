@@ -6,6 +6,7 @@
 #include "client/scan/table_scanner.h"
 #include "client/snapshot/latest_snapshot.h"
 #include "client/write/sql_values.h"
+#include "common/data/hidden_key.h"
 #include "protocol/master_conversion.h"
 
 namespace nyala {
@@ -70,6 +71,7 @@ pb::TableChange make_creation(const CreateTable& request) {
 Result<ScanPlan> make_lookup_plan(const Schema& schema, const ColumnBatch& keys,
                                   std::span<const ColumnId> columns) {
   // A deletion consists of exactly the key columns, so its validation is that of a key list.
+  RETURN_IF_ERROR(check_keyless_operation(schema, OperationKind::kDelete));
   RETURN_IF_ERROR(validate_write_batch(schema, {{.kind = OperationKind::kDelete}, keys}));
   ASSIGN_OR_RETURN(ScanPlan plan, make_projection_plan(schema, columns));
   std::vector<std::string>& encoded_keys = plan.keys.emplace(keys.row_count);
@@ -145,6 +147,7 @@ OperationId Client::list_tables(Callback<std::vector<TableSummary>> on_result) {
 
 OperationId Client::create_table(CreateTable request, Callback<TableHandle> on_result) {
   Context& context = *context_;
+  if (request.schema.key_columns.empty()) add_hidden_key(request.schema);
   if (const Result<void> valid = validate_sql_names(request.name, request.schema); !valid)
     return start_failed_operation(context, std::move(on_result), valid.error());
   return start_master_operation(context, std::move(on_result), [&](Callback<TableHandle> on_done) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/data/hidden_key.h"
 #include "exec/expression_builder.h"
 #include "exec/plan/key_selection.h"
 #include "exec/plan/plan_codec.h"
@@ -122,7 +123,7 @@ Result<ScanPlan> make_projection_plan(const Schema& schema, std::span<const Colu
   ScanPlan plan;
   if (columns.empty()) {
     for (const ColumnSchema& column : schema.columns) {
-      plan.projections.push_back(make_column_reference(column));
+      if (!is_hidden_column(column.id)) plan.projections.push_back(make_column_reference(column));
     }
   }
   for (const ColumnId id : columns) {

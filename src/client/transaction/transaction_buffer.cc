@@ -8,7 +8,7 @@
 #include "client/context.h"
 #include "protocol/read_write_set.h"
 
-#include "client/write/sql_values.h"
+#include "client/write/batch_preparation.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -59,13 +59,10 @@ Result<void> TransactionBuffer::add_writes(const TableHandle& table, const Write
   if (!context_.options.ignores_sql_rules) {
     RETURN_IF_ERROR(reject_affected_writes(newest.sql_rules, newest.schema, {&batch.spec, 1}));
   }
-  std::vector<WriteBatch> normalized;
-  if (!context_.options.trusts_sql_values) {
-    ASSIGN_OR_RETURN(normalized,
-                     normalize_sql_values(newest.sql_rules, newest.schema, {&batch, 1}));
-  }
+  ASSIGN_OR_RETURN(const std::vector<WriteBatch> prepared,
+                   prepare_batches(context_, newest, {&batch, 1}));
   const size_t max_chunk_bytes = context_.options.max_tablet_write_bytes;
-  RETURN_IF_ERROR(encoder_.encode_batches({normalized.empty() ? &batch : normalized.data(), 1},
+  RETURN_IF_ERROR(encoder_.encode_batches({prepared.empty() ? &batch : prepared.data(), 1},
                                           max_chunk_bytes, submission));
   const uint64_t row_count = row_count_ + batch.rows.row_count;
   const uint64_t size_bytes = total_bytes_ + submission.operations.get_size();

@@ -4,8 +4,8 @@
 #include <ranges>
 
 #include "client/context.h"
+#include "client/write/batch_preparation.h"
 #include "client/write/removed_write_lookup.h"
-#include "client/write/sql_values.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -258,13 +258,15 @@ Result<OperationId> WritePipeline::submit_write(const std::shared_ptr<SessionSta
     submission->checked_specs.append_range(std::views::transform(batches, &WriteBatch::spec));
     RETURN_IF_ERROR(check_sql_rules(*submission, *submission->routes));
   }
-  std::vector<WriteBatch> normalized_batches;
-  if (!context_.options.trusts_sql_values) {
-    const Table& newest = *submission->routes->table;
-    ASSIGN_OR_RETURN(normalized_batches,
-                     normalize_sql_values(newest.sql_rules, newest.schema, batches));
-    if (!normalized_batches.empty()) batches = normalized_batches;
+  const Table& newest = *submission->routes->table;
+  std::optional<HiddenKeyGenerator> producer_keys;
+  if (session->is_restartable && has_hidden_key(newest.schema)) {
+    producer_keys = HiddenKeyGenerator::create_for_producer(
+        session->client_id, submission->first_sequence / kMaxPartCount);
   }
+  ASSIGN_OR_RETURN(const std::vector<WriteBatch> prepared_batches,
+                   prepare_batches(context_, newest, batches, producer_keys));
+  if (!prepared_batches.empty()) batches = prepared_batches;
   RETURN_IF_ERROR(
       encoder_.encode_batches(batches, context_.options.max_tablet_write_bytes, *submission));
 

@@ -7,6 +7,7 @@
 #include "client/write/row_selection.h"
 #include "client/write/sql_values.h"
 #include "client/write/write_pipeline.h"
+#include "common/data/hidden_key.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -21,7 +22,10 @@ std::vector<WriteBatch> select_unapplied_rows(const Table& table,
                                               std::span<const WriteBatch> batches,
                                               std::span<const RowOutcome> outcomes) {
   if (std::ranges::contains(outcomes, RowOutcome::kUnknown)) return {};
-  const auto normalized = normalize_sql_values(table.sql_rules, table.schema, batches);
+  // Rows that get new keys can be applied in any order.
+  const bool has_keys = !lacks_hidden_keys(table.schema, batches);
+  const auto normalized = has_keys ? normalize_sql_values(table.sql_rules, table.schema, batches)
+                                   : std::vector<WriteBatch>();
   if (!normalized) return {};
   std::vector<WriteBatch> selection;
   absl::flat_hash_set<std::string> unapplied_keys;
@@ -34,7 +38,7 @@ std::vector<WriteBatch> select_unapplied_rows(const Table& table,
       if (*outcome == RowOutcome::kNotApplied) {
         unapplied_keys.emplace(encoder.get_key(row));
         rows.push_back(row);
-      } else if (unapplied_keys.contains(encoder.get_key(row))) {
+      } else if (has_keys && unapplied_keys.contains(encoder.get_key(row))) {
         return {};
       }
     }

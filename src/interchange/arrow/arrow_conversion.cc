@@ -10,6 +10,7 @@
 
 #include <cmath>
 
+#include "common/data/hidden_key.h"
 #include "common/data/value_validator.h"
 
 namespace nyala {
@@ -360,6 +361,7 @@ std::shared_ptr<arrow::Schema> make_arrow_schema(const Schema& schema,
        ++index) {
     const ColumnSchema& column =
         columns.empty() ? schema.columns[index] : *schema.find_column(columns[index]);
+    if (columns.empty() && is_hidden_column(column.id)) continue;
     fields.push_back(arrow::field(column.name, get_arrow_type(column.type), column.is_nullable));
   }
   return arrow::schema(std::move(fields));
@@ -386,6 +388,7 @@ Result<Schema> make_table_schema(const arrow::Schema& fields,
                         fields.field_names());
     schema.key_columns.push_back(column->id);
   }
+  if (key_names.empty()) add_hidden_key(schema);
   RETURN_IF_ERROR(validate_schema(schema));
   return schema;
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/write/sql_values.h"
+#include "common/data/hidden_key.h"
 #include "interchange/text/text_conversion.h"
 
 namespace nyala {
@@ -31,7 +32,9 @@ std::expected<Column, ConversionError> make_storable(Column values, const Schema
 }
 
 Result<ArrowWriteConverter> ArrowWriteConverter::create_converter(
-    const Schema& schema, const arrow::Schema& fields, const ArrowWriteOptions& options) {
+    const Schema& table_schema, const arrow::Schema& fields, const ArrowWriteOptions& options) {
+  RETURN_IF_ERROR(check_keyless_operation(table_schema, options.kind));
+  const Schema schema = remove_hidden_key(table_schema);
   std::vector<std::string> required_names = options.increment_columns;
   if (options.guard_column) required_names.push_back(*options.guard_column);
   for (const ColumnId id : schema.key_columns) {

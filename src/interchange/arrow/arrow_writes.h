@@ -31,8 +31,9 @@ std::expected<Column, ConversionError> make_storable(Column values, const Schema
 /// Thread-safe once created.
 class ArrowWriteConverter {
  public:
-  /// Fails if `fields` lacks a key column or has a column that the table lacks.
-  static Result<ArrowWriteConverter> create_converter(const Schema& schema,
+  /// Fails if `fields` lacks a key column or has a column that the table lacks. The batches have no
+  /// hidden key.
+  static Result<ArrowWriteConverter> create_converter(const Schema& table_schema,
                                                       const arrow::Schema& fields,
                                                       const ArrowWriteOptions& options);
 

@@ -9,6 +9,7 @@
 
 #include <filesystem>
 
+#include "common/data/hidden_key.h"
 #include "interchange/export/csv_output.h"
 #include "interchange/ordered_tasks.h"
 
@@ -167,10 +168,10 @@ Result<uint64_t> export_table(BlockingClient& client, FileSystem& file_system,
   };
   if (exists(status)) std::filesystem::permissions(temporary_path, status.permissions(), error);
   const char delimiter = absl::EndsWithIgnoreCase(options.path, ".tsv") ? '\t' : ',';
-  ASSIGN_OR_RETURN(const auto writer,
-                   format == FileFormat::kParquet
-                       ? ParquetWriter::create_writer(table->schema, output)
-                       : CsvWriter::create_writer(table->schema, output, delimiter));
+  const Schema schema = remove_hidden_key(table->schema);
+  ASSIGN_OR_RETURN(const auto writer, format == FileFormat::kParquet
+                                          ? ParquetWriter::create_writer(schema, output)
+                                          : CsvWriter::create_writer(schema, output, delimiter));
   ASSIGN_OR_RETURN(const uint64_t row_count, write_rows(client, table, options, observer, *writer));
   RETURN_IF_ERROR(convert_result(output->Close()));
 

@@ -1,13 +1,16 @@
 #include "interchange/import/file_converter.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/time/clock.h>
 #include <arrow/api.h>
 #include <fmt/ranges.h>
 #include <utf8_validity.h>
 
 #include <nlohmann/json.hpp>
+#include <random>
 #include <ranges>
 
+#include "common/data/hidden_key.h"
 #include "interchange/arrow/write_splitting.h"
 #include "interchange/text/text_conversion.h"
 
@@ -33,6 +36,12 @@ bool is_common_null_spelling(std::string_view text) {
   return std::ranges::contains(std::array<std::string_view, 9>{"null", "na", "n/a", "#n/a", "none",
                                                                "nan", "nil", "\\n", "-"},
                                absl::AsciiStrToLower(text));
+}
+
+HiddenKeyGenerator create_key_generator() {
+  std::random_device random;
+  return {std::uniform_int_distribution<uint64_t>()(random),
+          std::chrono::microseconds(absl::ToUnixMicros(absl::Now()))};
 }
 
 /// Makes a JSON document of each value that the file has as a string. Requires valid UTF-8.
@@ -72,13 +81,14 @@ Result<FileConverter> FileConverter::create_converter(const InputFile& file, con
                                                       const ConversionOptions& options) {
   FileConverter converter;
   converter.schema_ = table.schema;
+  converter.visible_schema_ = remove_hidden_key(table.schema);
   converter.partition_schema_ = table.partition_schema;
   converter.ranges_ = list_ranges(table);
   converter.sql_rules_ = table.sql_rules;
   converter.options_ = options;
   converter.file_format_ = file.format;
   ASSIGN_OR_RETURN(const arrow::FieldVector fields, converter.match_fields(*file.fields));
-  for (const ColumnSchema& column : table.schema.columns) {
+  for (const ColumnSchema& column : converter.visible_schema_.columns) {
     if (!column.is_nullable && is_null(column.default_value) &&
         !std::ranges::contains(fields, column.name, &arrow::Field::name)) {
       return make_error(
@@ -87,8 +97,9 @@ Result<FileConverter> FileConverter::create_converter(const InputFile& file, con
           column.name);
     }
   }
-  ASSIGN_OR_RETURN(const auto field_converter,
-                   ArrowWriteConverter::create_converter(table.schema, arrow::Schema(fields), {}));
+  ASSIGN_OR_RETURN(
+      const auto field_converter,
+      ArrowWriteConverter::create_converter(converter.visible_schema_, arrow::Schema(fields), {}));
   converter.spec_ = field_converter.get_spec();
   RETURN_IF_ERROR(converter.check_sql_rules(converter.spec_));
   RETURN_IF_ERROR(converter.detect_formats(file));
@@ -99,7 +110,7 @@ Result<arrow::FieldVector> FileConverter::match_fields(const arrow::Schema& fiel
   arrow::FieldVector matched_fields;
   for (int index = 0; index < fields.num_fields(); ++index) {
     const std::string& name = fields.field(index)->name();
-    if (const ColumnSchema* column = match_column(schema_, name)) {
+    if (const ColumnSchema* column = match_column(visible_schema_, name)) {
       if (std::ranges::contains(matched_fields, column->name, &arrow::Field::name)) {
         return make_error(ErrorCode::kInvalidArgument, "the file has column \"{}\" twice",
                           column->name);
@@ -114,7 +125,7 @@ Result<arrow::FieldVector> FileConverter::match_fields(const arrow::Schema& fiel
       return make_error(ErrorCode::kInvalidArgument,
                         "the table has no column {:?}; its columns are {}. Rename the column, or "
                         "pass --ignore-unknown-columns",
-                        name, std::views::transform(schema_.columns, &ColumnSchema::name));
+                        name, std::views::transform(visible_schema_.columns, &ColumnSchema::name));
     }
   }
   return matched_fields;
@@ -199,7 +210,7 @@ Result<ColumnBatch> FileConverter::convert_keys(const InputBatch& batch) const {
 
 Result<std::vector<WriteBatch>> FileConverter::convert_batch(const InputBatch& batch) const {
   RETURN_IF_ERROR(check_unnamed_fields(batch));
-  std::vector<ColumnId> ids = schema_.key_columns;
+  std::vector<ColumnId> ids = visible_schema_.key_columns;
   std::vector<const std::vector<bool>*> presence;
   for (const Assignment& assignment : spec_.assignments) {
     ids.push_back(assignment.column);
@@ -208,6 +219,7 @@ Result<std::vector<WriteBatch>> FileConverter::convert_batch(const InputBatch& b
   }
   WriteBatch write{spec_};
   ASSIGN_OR_RETURN(write.rows, convert_columns(batch, ids));
+  if (has_hidden_key(schema_)) create_key_generator().prepend_keys(write.rows);
   const size_t key_column_count = schema_.key_columns.size();
   if (options_.is_restore) return split_oversized_rows(std::move(write), key_column_count);
   if (const Result<void> valid = validate_write_batch(schema_, write); !valid) {

@@ -63,6 +63,8 @@ class FileConverter {
   };
 
   Schema schema_;
+  /// The columns that a file can have.
+  Schema visible_schema_;
   SqlRules sql_rules_;
   PartitionSchema partition_schema_;
   std::vector<KeyRange> ranges_;

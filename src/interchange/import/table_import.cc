@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "client/write/sql_values.h"
+#include "common/data/hidden_key.h"
 #include "interchange/import/duplicate_keys.h"
 #include "interchange/import/schema_inference.h"
 #include "interchange/import/sharded_writer.h"
@@ -74,7 +75,8 @@ Result<void> validate_file(const InputFile& file, const FileConverter& converter
     for (const WriteBatch& write : writes) {
       block.size.row_count += write.rows.row_count;
       block.size.size_bytes += get_size_bytes(write.rows);
-      if (options.duplicate_key_action != DuplicateKeyAction::kKeepLast)
+      if (options.duplicate_key_action != DuplicateKeyAction::kKeepLast &&
+          !has_hidden_key(plan.schema))
         append_key_hashes(write.rows, plan.schema.key_columns.size(), block.key_hashes);
     }
     return block;
@@ -100,7 +102,8 @@ Result<uint64_t> check_duplicate_keys(const ImportPlan& plan, const ImportOption
                                           example, duplicates.duplicate_count, plan.size.row_count);
   if (options.duplicate_key_action == DuplicateKeyAction::kError || !options.key_names.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "{}. Choose a unique key, or pass --duplicate-keys keep-last", message);
+                      "{}. Choose a unique key or no key, or pass --duplicate-keys keep-last",
+                      message);
   }
   observer.report_notice(
       fmt::format("{}, and overwrite it. --duplicate-keys error rejects such input", message));
@@ -114,7 +117,7 @@ Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& o
   ASSIGN_OR_RETURN(plan.table_name, fetch_table_name(client, options.table_name));
   if (const Result<TableHandle> table = client.open_table(plan.table_name)) {
     plan.table = *table;
-    for (const ColumnId id : plan.table->schema.key_columns)
+    for (const ColumnId id : get_primary_key(plan.table->schema))
       key_names.push_back(plan.table->schema.find_column(id)->name);
     if (!options.key_names.empty() &&
         !std::ranges::equal(options.key_names, key_names, {}, normalize_name, normalize_name)) {
@@ -123,7 +126,7 @@ Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& o
     }
   } else if (table.error().code != ErrorCode::kNotFound) {
     return std::unexpected(table.error());
-  } else if (options.key_names.empty()) {
+  } else if (!options.creates_table) {
     return make_error(ErrorCode::kNotFound, "{}; pass --create --key COLUMN,... to create it",
                       table.error().message);
   } else {
@@ -210,24 +213,27 @@ Result<ImportSummary> import_files(BlockingClient& client, const ImportOptions& 
   if (plan->table == nullptr) {
     ASSIGN_OR_RETURN(plan->table,
                      client.create_table({.name = plan->table_name, .schema = plan->schema}));
-    summary.created_schema = plan->schema;
+    summary.created_schema = remove_hidden_key(plan->schema);
   }
+  const std::string_view retry_advice =
+      has_hidden_key(plan->schema)
+          ? "The table has no primary key, so repeating the command would duplicate them."
+          : "Repeating the command is safe.";
   if (options.is_atomic) {
     summary.row_count = plan->size.row_count;
     const Result<void> loaded = load_atomically(client, *plan, observer);
     if (loaded) return summary;
     return make_error(loaded.error().code, "{}\n{}", loaded.error().message,
                       loaded.error().code == ErrorCode::kOutcomeUnknown
-                          ? "All rows or none were imported. Repeating the command is safe."
+                          ? fmt::format("All rows or none were imported. {}", retry_advice)
                           : "Nothing was imported.");
   }
   for (size_t index = 0; index < plan->files.size(); ++index) {
     const Result<uint64_t> row_count = load_file(
         client.get_options(), plan->table, plan->files[index], plan->converters[index], observer);
     if (!row_count) {
-      return make_error(row_count.error().code,
-                        "{}\nSome rows may have been imported. Repeating the command is safe.",
-                        row_count.error().message);
+      return make_error(row_count.error().code, "{}\nSome rows may have been imported. {}",
+                        row_count.error().message, retry_advice);
     }
     summary.row_count += *row_count;
   }

@@ -17,7 +17,8 @@ struct ImportOptions {
   std::vector<std::string> paths;
   /// Taken from the extension of each file if absent.
   std::optional<FileFormat> format;
-  /// If not empty, a table that does not exist is created with this primary key.
+  /// A table that does not exist is created, with the primary key key_names or without one.
+  bool creates_table = false;
   std::vector<std::string> key_names;
   /// If absent, it is kError with key_names. Without, the last row is kept and a notice reports it.
   std::optional<DuplicateKeyAction> duplicate_key_action;

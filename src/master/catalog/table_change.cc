@@ -3,16 +3,17 @@
 #include <algorithm>
 #include <map>
 
+#include "common/data/hidden_key.h"
 #include "common/limits.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
 #include "protocol/sql_rules_message.h"
+#include "protocol/table_defaults.h"
 
 namespace nyala {
 namespace {
 
 constexpr size_t kMaxTableNameBytes = 1024;
-constexpr uint64_t kDefaultHistoryWindowMs = 60'000;
 constexpr uint64_t kMaxHistoryWindowMs = uint64_t{10} * 366 * 24 * 3600 * 1000;
 constexpr uint32_t kMaxReplicationFactor = 7;
 
@@ -234,8 +235,11 @@ Result<pb::TableRecord> make_table_record(const std::string& name, const pb::Cre
   definition.set_schema(encode_schema(schema));
   *definition.mutable_partition_schema() = convert_to_message(partition_schema);
   definition.set_replication_factor(request.replication_factor());
-  definition.set_max_column_id(std::max(
-      request.max_column_id(), std::ranges::max(schema.columns, {}, &ColumnSchema::id).id.value));
+  definition.set_max_column_id(request.max_column_id());
+  for (const ColumnSchema& column : schema.columns) {
+    if (is_hidden_column(column.id)) continue;
+    definition.set_max_column_id(std::max(definition.max_column_id(), column.id.value));
+  }
   if (!partition_schema.range_key_index) RETURN_IF_ERROR(insert_range(table, {}, next_id));
   for (const pb::RangeBounds& bounds : request.ranges()) {
     RETURN_IF_ERROR(validate_range(definition, schema, bounds));

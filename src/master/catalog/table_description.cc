@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/data/hidden_key.h"
 #include "common/data/key_encoding.h"
 #include "common/data/schema.h"
 #include "master/console/cluster_report.h"
@@ -41,6 +42,7 @@ std::string format_bound(const std::string& encoded, Type type) {
 void describe_columns(const Schema& schema, const pb::SqlRules& rules,
                       pb::DescribeTableResponse& response) {
   for (const ColumnSchema& column : schema.columns) {
+    if (is_hidden_column(column.id)) continue;
     pb::DescribeTableResponse::Column& description = *response.add_columns();
     description.set_name(column.name);
     description.set_type(format_as(column.type));
@@ -52,7 +54,7 @@ void describe_columns(const Schema& schema, const pb::SqlRules& rules,
     }
     description.set_is_nullable(column.is_nullable);
     const auto key = std::ranges::find(schema.key_columns, column.id);
-    if (key != schema.key_columns.end()) {
+    if (key != schema.key_columns.end() && !has_hidden_key(schema)) {
       description.set_key_position(key - schema.key_columns.begin() + 1);
     }
   }

@@ -1,0 +1,21 @@
+// What a client changes in the caller's batches before it encodes them.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "client/table.h"
+#include "common/data/hidden_key.h"
+
+namespace nyala::client_internal {
+
+struct Context;
+
+/// Adds missing hidden keys, and applies normalize_sql_values unless the client trusts the values.
+/// Returns no batch if that changes nothing. The keys are new, unless `producer_keys` is set.
+Result<std::vector<WriteBatch>> prepare_batches(
+    Context& context, const Table& table, std::span<const WriteBatch> batches,
+    std::optional<HiddenKeyGenerator> producer_keys = {});
+
+}  // namespace nyala::client_internal
