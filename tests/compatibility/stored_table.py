@@ -85,6 +85,12 @@ def kill_with_prepared_transaction(cluster, connection):
             cluster.stop_cluster()
 
 
+def archive_cluster(cluster, fixture_name):
+    with tarfile.open(FIXTURE_DIRECTORY / f"data-{fixture_name}.tar.xz", "w:xz") as archive:
+        for name in NODE_NAMES:
+            archive.add(cluster.get_node(name)["data_directory"], name)
+
+
 def write_fixture(version):
     with tempfile.TemporaryDirectory() as directory:
         cluster = Cluster(Path(directory) / "cluster")
@@ -102,9 +108,7 @@ def write_fixture(version):
                 kill_with_prepared_transaction(cluster, connection)
         finally:
             cluster.stop_cluster()
-        with tarfile.open(FIXTURE_DIRECTORY / f"data-{version}.tar.xz", "w:xz") as archive:
-            for name in NODE_NAMES:
-                archive.add(cluster.get_node(name)["data_directory"], name)
+        archive_cluster(cluster, version)
 
 
 if __name__ == "__main__":

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/data/hidden_key.h"
+#include "gateway/catalog/range_column.h"
 #include "gateway/catalog/relation_cache.h"
 #include "gateway/catalog/table_access_method.h"
 #include "gateway/catalog/table_cache.h"
@@ -70,6 +72,16 @@ std::vector<ColumnId> read_key_columns(Relation relation) {
   return key_columns;
 }
 
+void define_hidden_key(Oid relation_id, Schema& schema) {
+  const ColumnId range_column_id = get_column_id(get_range_attribute(relation_id));
+  for (ColumnSchema& column : schema.columns) {
+    if (column.id != range_column_id) continue;
+    column.is_nullable = false;
+    schema.key_columns = {column.id};
+  }
+  add_hidden_key(schema);
+}
+
 ObjectAddress get_relation_address(Oid relation_id) { return {RelationRelationId, relation_id, 0}; }
 
 }  // namespace
@@ -119,6 +131,7 @@ std::shared_ptr<const RelationTable> get_relation_table(Relation relation) {
     const Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(relation), index);
     if (!attribute->attisdropped) table->schema.columns.push_back(read_column(relation, attribute));
   }
+  if (table->schema.key_columns.empty()) define_hidden_key(relation_id, table->schema);
   // After a rollback, an open relation keeps its stale columns until it is opened again.
   if (cache.invalidation_count == initial_invalidation_count && relation->rd_isvalid) {
     cache.values[relation_id] = table;
@@ -155,8 +168,10 @@ TableHandle open_table_for_scan(Relation relation) {
   }
   TableHandle table = get_or_throw(open_cached_table(local->table_id, kFetchTimeout));
   // Column IDs ascend, so a cached table that lacks any added column lacks the last one.
-  if (!pending.is_changed &&
-      table->schema.find_column(local->schema.columns.back().id) == nullptr) {
+  const auto columns = local->schema.columns | std::views::reverse;
+  const auto last_column = std::ranges::find_if_not(columns, is_hidden_column, &ColumnSchema::id);
+  if (!pending.is_changed && last_column != columns.end() &&
+      table->schema.find_column(last_column->id) == nullptr) {
     table = get_or_throw(fetch_table(local->table_id, kFetchTimeout));
   }
   return table;

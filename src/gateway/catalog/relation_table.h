@@ -1,6 +1,7 @@
 // The mapping from PostgreSQL relations to Nyala tables. Requires C++ mode unless stated.
 //
-// Invariant: a column's ColumnId equals its attribute number, on every gateway.
+// Invariant: a column's ColumnId equals its attribute number, on every gateway. The IDs of a hidden
+// key correspond to negative numbers.
 #pragma once
 
 #include <exception>
@@ -14,7 +15,7 @@
 namespace nyala {
 
 constexpr ColumnId get_column_id(AttrNumber attribute) {
-  return {static_cast<uint32_t>(attribute)};
+  return {static_cast<uint32_t>(attribute) & INT32_MAX};
 }
 constexpr AttrNumber get_attribute_number(ColumnId id) { return static_cast<AttrNumber>(id.value); }
 

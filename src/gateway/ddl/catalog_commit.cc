@@ -244,16 +244,18 @@ Timestamp CatalogCommit::get_removal_read_time(int change_index) const {
 
 std::map<Oid, TableHandle> CatalogCommit::stage_tables() {
   pb::ChangeCatalogRequest staging = make_request(generate_request_id());
-  std::set<Oid> staged_relation_ids;
+  // By relation, the creation of its last table, or else its first truncation.
+  std::map<Oid, int> change_indexes;
   for (int index = 0; index < state_->request.changes_size(); ++index) {
     const pb::TableChange& change = state_->request.changes(index);
-    if ((change.has_create_table() || change.has_truncate_table()) &&
-        get_transaction().get_writes().has_writes(relation_ids_[index]) &&
-        staged_relation_ids.insert(relation_ids_[index]).second) {
-      staging.add_staged_change_indexes(index);
-    }
+    if (change.has_create_table()) change_indexes[relation_ids_[index]] = index;
+    if (change.has_truncate_table()) change_indexes.try_emplace(relation_ids_[index], index);
   }
-  if (staged_relation_ids.empty()) return {};
+  for (const auto& [relation_id, index] : change_indexes) {
+    if (get_transaction().get_writes().has_writes(relation_id))
+      staging.add_staged_change_indexes(index);
+  }
+  if (staging.staged_change_indexes().empty()) return {};
   staging.set_expected_position(state_->request.expected_position());
   *staging.mutable_changes() = state_->request.changes();
   const pb::ChangeCatalogResponse response = get_or_throw(

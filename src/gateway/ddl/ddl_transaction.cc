@@ -118,7 +118,12 @@ class RecordedDdl final : public PendingDdl {
     }
     for (const PendingChange& pending : get_ddl().changes.elements) {
       if (pending.relation_id != relation_id) continue;
-      if (pending.change.has_drop_range()) {
+      if (pending.change.has_create_table()) {
+        ranges.clear();
+        for (const pb::RangeBounds& bounds : pending.change.create_table().ranges()) {
+          ranges.push_back(convert_from_message(bounds));
+        }
+      } else if (pending.change.has_drop_range()) {
         std::erase(ranges, convert_from_message(pending.change.drop_range()));
       } else if (pending.change.has_add_range()) {
         const KeyRange range = convert_from_message(pending.change.add_range());
@@ -242,19 +247,22 @@ PendingDefinition get_pending_definition(Oid relation_id) {
   PendingDefinition definition;
   for (const PendingChange& pending : get_ddl().changes.elements) {
     if (pending.relation_id != relation_id) continue;
+    if (pending.change.has_create_table()) {
+      const pb::CreateTable& creation = pending.change.create_table();
+      const PartitionSchema partition_schema = convert_from_message(creation.partition_schema());
+      definition = {.is_created = true,
+                    .range_key_index = partition_schema.range_key_index,
+                    .tablet_count = partition_schema.bucket_count,
+                    .replication_factor = creation.replication_factor()};
+    }
     definition.is_changed = true;
     definition.is_truncated |= pending.change.has_truncate_table();
     definition.has_added_column |= pending.change.has_add_column();
-    definition.is_created |= pending.change.has_create_table();
     definition.needs_new_tablet_schema |= pending.change.has_add_column() ||
                                           pending.change.has_drop_column() ||
                                           pending.change.has_make_column_nullable();
     definition.has_added_range |= pending.change.has_add_range();
     definition.has_dropped_range |= pending.change.has_drop_range();
-    const pb::PartitionSchema& partition_schema = pending.change.create_table().partition_schema();
-    if (partition_schema.has_range_key_index()) {
-      definition.range_key_index = partition_schema.range_key_index();
-    }
   }
   return definition;
 }

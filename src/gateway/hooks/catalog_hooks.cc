@@ -2,6 +2,7 @@
 #include "gateway/catalog/catalog_check.h"
 #include "gateway/catalog/catalog_use.h"
 #include "gateway/catalog/function_privileges.h"
+#include "gateway/catalog/internal_objects.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/statement/ddl_statement.h"
@@ -38,6 +39,7 @@ void dispatch_object_access(ObjectAccessType access, Oid class_id, Oid object_id
   previous_hook<object_access_hook>(access, class_id, object_id, column_number, argument);
   if (access == OAT_FUNCTION_EXECUTE) return dispatch_function_execution(object_id);
   // These steps are independent.
+  reject_internal_object_change(access, class_id, object_id);
   if (access == OAT_POST_CREATE && class_id == ProcedureRelationId)
     wrap_stored_function_results(object_id);
   report_object_change(access, class_id, object_id);

@@ -4,6 +4,7 @@
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/statement/range_parameters.h"
+#include "gateway/ddl/statement/range_partitions.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/hooks/steps.h"
 #include "gateway/postgres/sql_function_results.h"
@@ -49,6 +50,8 @@ PlannedStmt* dispatch_planner(Query* query, const char* query_string, int cursor
       record_planning_version,
       // Turns a write into a query for its source rows.
       plan_writes,
+      // After plan_writes, which would take the added call for one that runs queries.
+      plan_range_options,
       // Plans that query like any other.
       plan_reads, plan_in_postgres>(call);
 }

@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "gateway/catalog/internal_objects.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/context/statement_context.h"
@@ -104,23 +105,14 @@ void restart_sequence(Oid sequence_id, int64_t value) {
 
 // All of the following require PostgreSQL mode.
 
-/// Unlike a lookup by name, this needs no privilege on the schema.
-Oid find_replacement(const char* name, const oidvector* argument_types) {
-  const Oid function_id = GetSysCacheOid3(PROCNAMEARGSNSP, Anum_pg_proc_oid, CStringGetDatum(name),
-                                          PointerGetDatum(argument_types),
-                                          ObjectIdGetDatum(get_namespace_oid("nyala", false)));
-  if (!OidIsValid(function_id)) elog(ERROR, "function nyala.%s does not exist", name);
-  return function_id;
-}
-
 Node* replace_function_call(Node* request) {
   if (!IsA(request, SupportRequestSimplify)) return nullptr;
   FuncExpr* call = copyObject(castNode(SupportRequestSimplify, request)->fcall);
   Oid* argument_types = nullptr;
   int argument_count = 0;
   get_func_signature(call->funcid, &argument_types, &argument_count);
-  call->funcid =
-      find_replacement(get_func_name(call->funcid), buildoidvector(argument_types, argument_count));
+  call->funcid = find_internal_function(get_func_name(call->funcid),
+                                        std::span(argument_types, argument_count));
   return reinterpret_cast<Node*>(call);
 }
 
@@ -184,10 +176,9 @@ Node* replace_identity_defaults(Node* expression, void* unused_context) {
   List* arguments = lappend(NIL, makeConst(REGCLASSOID, -1, InvalidOid, sizeof(Oid),
                                            ObjectIdGetDatum(identity->seqid), false, true));
   FuncExpr* call =
-      makeFuncExpr(find_replacement("take_identity_value",
-                                    buildoidvector(kArgumentTypes.data(), kArgumentTypes.size())),
-                   INT8OID, lappend(arguments, makeNullConst(INTERNALOID, -1, InvalidOid)),
-                   InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL);
+      makeFuncExpr(find_internal_function("take_identity_value", kArgumentTypes), INT8OID,
+                   lappend(arguments, makeNullConst(INTERNALOID, -1, InvalidOid)), InvalidOid,
+                   InvalidOid, COERCE_EXPLICIT_CALL);
   return coerce_to_target_type(nullptr, reinterpret_cast<Node*>(call), INT8OID, identity->typeId,
                                -1, COERCION_ASSIGNMENT, COERCE_IMPLICIT_CAST, -1);
 }

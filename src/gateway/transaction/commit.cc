@@ -30,6 +30,8 @@ constexpr int kReservationFactor = 3;
 /// to get the minimum factor, since it could otherwise never commit.
 constexpr Duration kMaxReservationDuration = 20s;
 constexpr int kMinReservationFactor = 2;
+/// Above the time to copy the largest transaction's rows.
+constexpr Duration kTableReservationDuration = 1h;
 /// So many absence checks are renewed and sent within milliseconds.
 constexpr size_t kMaxUnreservedCheckCount = 1024;
 
@@ -211,8 +213,7 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
 bool is_conflict(const WriteChunk& chunk, RowOutcome outcome, bool can_retry) {
   if (chunk.role != ChunkRole::kOperation) return true;
   // The error of a row cannot be described without its table.
-  if (chunk.discarded_by && !pg_call([&] { return is_nyala_relation(chunk.relation_id); }))
-    return true;
+  if (chunk.discarded_by && !get_table_id(chunk.relation_id)) return true;
   const ChunkOptions& options = chunk.options;
   // The next attempt raises the error in the statement, where a handler can catch it.
   if (outcome == RowOutcome::kDuplicateKey)
@@ -261,6 +262,27 @@ bool evaluate_checks(WriteBuffer& checks, std::optional<Duration> attempt_durati
   if (!result) return false;
   std::move(clear_after_error).Cancel();
   return !result->rejected_row;
+}
+
+void reserve_table_keys(const TableHandle& table) {
+  ScanPlan plan = get_or_throw(make_projection_plan(table->schema, table->schema.key_columns));
+  plan.limit = 1;
+  ScanResult keys = get_or_throw(get_backend_client().collect_rows(table, std::move(plan)));
+  if (keys.batches.empty()) return;
+  absl::Cleanup clear_after_error = release_reserved_keys;
+  // Only a commit that is rejected reserves keys. This one's check allows no outcome.
+  get_or_throw(get_cluster_transaction().add_writes(
+      table, {{.kind = OperationKind::kUpdate}, std::move(keys.batches.front())}, {}));
+  get_cluster_transaction().lock_tablets(table, kMaxTimestamp);
+  const auto reject_commit = [](TransactionId, Timestamp, Callback<Timestamp> on_done) {
+    on_done(make_error(ErrorCode::kConflict, "the transaction only reserves keys"));
+  };
+  get_or_throw(get_backend_client().commit_writes(
+      get_cluster_transaction(), {.timeout = get_commit_timeout(),
+                                  .reserves_rejected_keys = true,
+                                  .reservation_duration = kTableReservationDuration,
+                                  .decide_in_catalog = reject_commit}));
+  std::move(clear_after_error).Cancel();
 }
 
 void release_reserved_keys() {

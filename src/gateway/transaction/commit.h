@@ -20,7 +20,11 @@ std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
 /// conflict.
 bool evaluate_checks(WriteBuffer& checks, std::optional<Duration> attempt_duration);
 
-/// Releases the keys that the last conflict reserved. Raises no error.
+/// Makes the other writers of `table` wait until this backend's next commit or
+/// release_reserved_keys. That only avoids conflicts, and does nothing for a table without rows.
+void reserve_table_keys(const TableHandle& table);
+
+/// Releases the keys that the backend has reserved. Raises no error.
 void release_reserved_keys();
 
 }  // namespace nyala

@@ -75,6 +75,12 @@ void GatewayTransaction::require_retry(Relation relation, std::string_view key) 
   checks.flush_checks();
 }
 
+void GatewayTransaction::reserve_table(const TableHandle& table) {
+  if (!is_retriable_) return;
+  has_reserved_keys_ = true;
+  reserve_table_keys(table);
+}
+
 void GatewayTransaction::reserve_conflicting_keys() {
   if (!is_retriable_ || conflicts_.is_empty() || ddl_.has_changes()) return;
   for (const WriteChunk& check : conflicts_.get_checks()) {

@@ -81,6 +81,10 @@ class GatewayTransaction {
   void require_retry() { must_retry_ = true; }
   /// The same, and the commit reserves `key` for the next attempt. Requires C++ mode.
   void require_retry(Relation relation, std::string_view key);
+  /// Calls reserve_table_keys for the rest of the attempt. Does nothing in a transaction block,
+  /// whose
+  /// client may stay idle. Requires C++ mode.
+  void reserve_table(const TableHandle& table);
   bool must_retry() const { return must_retry_; }
   bool is_retriable() const { return is_retriable_; }
   const PlannedStmt* get_single_write() const { return single_write_; }

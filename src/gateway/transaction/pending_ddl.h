@@ -14,6 +14,7 @@ namespace nyala {
 /// What the transaction has done to a table.
 struct PendingDefinition {
   bool is_changed = false;
+  /// Also by a rewrite, before which no change counts.
   bool is_created = false;
   bool is_truncated = false;
   /// It has added or dropped a column, or NOT NULL, which the tablets learn after the commit.
@@ -21,8 +22,10 @@ struct PendingDefinition {
   bool has_added_column = false;
   bool has_added_range = false;
   bool has_dropped_range = false;
-  /// Of a table that the transaction created.
+  /// These three describe a table that the transaction created. A zero is the masters' default.
   std::optional<uint32_t> range_key_index;
+  uint32_t tablet_count = 0;
+  uint32_t replication_factor = 0;
 };
 
 /// The DDL's part of a commit.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/data/hidden_key.h"
 #include "exec/expression_builder.h"
 #include "gateway/backend_client.h"
 #include "gateway/postgres/error_bridge.h"
@@ -122,9 +123,12 @@ void RowLocks::append_checks(OperationIndex operation, OperationIndex operation_
     const WriteChunk& chunk = buffer_.find_chunk(operation);
     operation = chunk.first_operation + chunk.row_count;
     if (!chunk.options.has_stored_table) continue;
-    checks.set_stored_table(chunk.relation_id, buffer_.get_stored_table(chunk.relation_id));
-    LockGroup& group = groups[chunk.relation_id];
+    const TableHandle& table = buffer_.get_stored_table(chunk.relation_id);
     const bool is_insert = chunk.kind == OperationKind::kInsert;
+    // No other transaction can write a row whose key this one has generated.
+    if (is_insert && has_hidden_key(table->schema)) continue;
+    checks.set_stored_table(chunk.relation_id, table);
+    LockGroup& group = groups[chunk.relation_id];
     const Timestamp absence_time = std::min(timestamp, chunk.options.read_timestamp);
     if (group.chunk != nullptr &&
         (group.chunk->subtransaction_id != chunk.subtransaction_id ||

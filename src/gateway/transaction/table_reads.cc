@@ -60,13 +60,14 @@ void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snap
   }
 }
 
-void run_row_size_check(Oid relation_id, const std::function<void()>& function) {
+void run_ddl_scan(Oid relation_id, Timestamp TableReadTimes::* read_time,
+                  const std::function<void()>& function) {
   std::map<Oid, TableRead> reads = get_table_reads();
   function();
   // The scan of a table that the transaction has created or truncated reads no tablet.
   if (const auto scan = get_table_reads().extract(relation_id)) {
     TableReadTimes& times = reads.try_emplace(relation_id, scan.mapped().table).first->second.times;
-    times.row_size_check_time = std::min(times.row_size_check_time, scan.mapped().times.any_time);
+    times.*read_time = std::min(times.*read_time, scan.mapped().times.any_time);
   }
   get_table_reads() = std::move(reads);
 }

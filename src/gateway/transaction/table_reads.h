@@ -19,13 +19,14 @@ struct TableReadTimes {
   Timestamp locked_time = kMaxTimestamp;
   /// By a statement that writes, and so may have copied the rows.
   Timestamp copy_time = kMaxTimestamp;
-  /// See run_row_size_check.
+  /// By a check of row sizes, which conflicts only with writes that grow a row.
   Timestamp row_size_check_time = kMaxTimestamp;
 };
 
 void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snapshot);
-/// Runs `function`, whose scan of the relation then conflicts only with writes that grow a row.
-void run_row_size_check(Oid relation_id, const std::function<void()>& function);
+/// Runs `function`, and records its scan of the relation only in the field `read_time`.
+void run_ddl_scan(Oid relation_id, Timestamp TableReadTimes::* read_time,
+                  const std::function<void()>& function);
 /// Declares that DDL has locked the relation. `removes_rows` means that its name loses the rows.
 void record_table_lock(Oid relation_id, bool removes_rows);
 /// Call it before the transaction's only statement is repeated. Raises no error.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/data/hidden_key.h"
 #include "gateway/backend_client.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/postgres/datum_conversion.h"
@@ -21,6 +22,7 @@ namespace {
 bool can_read_key(Relation relation, Oid user_id) {
   const Oid relation_id = RelationGetRelid(relation);
   const std::shared_ptr<const RelationTable> local = get_relation_table(relation);
+  if (has_hidden_key(local->schema)) return false;
   return pg_call([&] {
     if (check_enable_rls(relation_id, user_id, true) == RLS_ENABLED) return false;
     return pg_class_aclcheck(relation_id, user_id, ACL_SELECT) == ACLCHECK_OK ||
@@ -81,6 +83,7 @@ SqlError make_row_error(Relation relation, RowOutcome outcome, std::string_view 
     case RowOutcome::kDuplicateKey: {
       const char* constraint_name =
           pg_call([&] { return get_rel_name(RelationGetPrimaryKeyIndex(relation, false)); });
+      if (constraint_name == nullptr) return make_conflict_error();
       return {.sqlstate = ERRCODE_UNIQUE_VIOLATION,
               .message = fmt::format("duplicate key value violates unique constraint \"{}\"",
                                      constraint_name),

@@ -20,15 +20,24 @@ def require_driver(path):
     )
 
 
-@require_driver(JDBC_JAR)
-def test_jdbc_batches_fetches_and_reads_metadata(cluster):
+def run_jdbc_program(cluster, file_name):
     parameters = psycopg.conninfo.conninfo_to_dict(cluster.get_dsn())
     url = "jdbc:postgresql://{host}:{port}/{dbname}".format(**parameters)
-    command = ["java", "-cp", JDBC_JAR, SOURCE_DIRECTORY / "JdbcClient.java", url]
+    command = ["java", "-cp", JDBC_JAR, SOURCE_DIRECTORY / file_name, url]
     output = subprocess.check_output(
         [*command, parameters["user"], parameters["password"]], text=True
     )
-    assert output.splitlines() == [
+    return output.splitlines()
+
+
+@require_driver(JDBC_JAR)
+def test_jdbc_overwrites_a_table_as_spark_does(cluster):
+    assert run_jdbc_program(cluster, "JdbcOverwrite.java") == ["3000 rows of 1", "3000 rows of 2"]
+
+
+@require_driver(JDBC_JAR)
+def test_jdbc_batches_fetches_and_reads_metadata(cluster):
+    assert run_jdbc_program(cluster, "JdbcClient.java") == [
         "inserted 1000",
         "total 1250.00",
         "column id int8",

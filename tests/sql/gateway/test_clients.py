@@ -10,6 +10,7 @@ import psycopg
 import pytest
 import sqlalchemy as sa
 from cluster_control import wait_until
+from sql.client_programs import run_program
 from sql.write_comparison import fetch_rows, fetch_value
 from sqlalchemy import orm
 
@@ -30,12 +31,6 @@ def engine(schema_dsn):
     new_engine = sa.create_engine("postgresql+psycopg://", connect_args=parameters)
     yield new_engine
     new_engine.dispose()
-
-
-def run_program(*arguments):
-    result = subprocess.run(arguments, capture_output=True, text=True, timeout=300)
-    assert result.returncode == 0, result.stderr
-    return result.stdout
 
 
 def test_psql_describes_and_copies(orders, schema_dsn, tmp_path):
@@ -170,6 +165,21 @@ def test_pandas_creates_a_table_with_a_key(session, engine):
     session.execute(pd.io.sql.get_schema(frame, "scores", keys="id", con=engine))
     frame.to_sql("scores", engine, if_exists="append", index=False)
     assert fetch_rows(session, "TABLE scores ORDER BY id") == [(1, "a", 0.5), (2, None, 1.5)]
+
+
+def test_pandas_creates_and_replaces_a_table(session, engine):
+    frame = pd.DataFrame({"lane": ["a", "a"], "margin": [0.5, 0.5]}, index=[7, 7])
+    frame.to_sql("margins", engine)
+    assert fetch_rows(session, "SELECT * FROM margins WHERE index = 7") == [(7, "a", 0.5)] * 2
+    frame.head(1).to_sql("margins", engine, if_exists="replace")
+    assert pd.read_sql("margins", engine).values.tolist() == [[7, "a", 0.5]]
+
+
+def test_pgbench_initializes_and_runs_its_own_script(session, schema_dsn):
+    run_program("pgbench", "--initialize", schema_dsn)
+    run_program("pgbench", "-c2", "-t25", "--max-tries=1000", schema_dsn)
+    total = fetch_value(session, "SELECT sum(abalance) FROM pgbench_accounts")
+    assert fetch_rows(session, "SELECT count(*), sum(delta) FROM pgbench_history") == [(50, total)]
 
 
 def test_pg_dumpall_saves_roles_and_definitions(create_cluster, monkeypatch):

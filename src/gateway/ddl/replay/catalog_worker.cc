@@ -11,6 +11,7 @@
 #include <sstream>
 
 #include "gateway/backend_client.h"
+#include "gateway/catalog/internal_objects.h"
 #include "gateway/catalog/relation_size.h"
 #include "gateway/catalog/table_access_method.h"
 #include "gateway/catalog/table_cache.h"
@@ -64,6 +65,8 @@ CREATE FUNCTION nyala.drop_range_partition(regclass, lower "any", upper "any") R
   LANGUAGE c AS {0}, 'nyala_drop_range_partition';
 CREATE FUNCTION nyala.list_range_partitions(regclass) RETURNS TABLE (lower text, upper text)
   STRICT LANGUAGE c AS {0}, 'nyala_list_range_partitions';
+CREATE FUNCTION nyala.add_range_options(oid, text[]) RETURNS text[]
+  STABLE LANGUAGE c AS {0}, 'nyala_add_range_options';
 -- All labels are IDs of this cluster, which must not appear in the output of pg_dump.
 SET LOCAL allow_system_table_mods = on;
 DO $$ BEGIN EXECUTE format('CREATE OR REPLACE VIEW pg_seclabels AS SELECT * FROM (%s) WHERE false',
@@ -86,6 +89,7 @@ void bootstrap_database() {
   execute_sql(make_sequence_bootstrap_sql(quote_sql_literal(get_library_path())));
   execute_sql(make_relation_size_bootstrap_sql(quote_sql_literal(get_library_path())));
   execute_sql(make_snapshot_bootstrap_sql(quote_sql_literal(get_library_path())));
+  create_internal_extension();
 }
 
 /// Keeps the table cache current.

@@ -9,14 +9,17 @@
 #include <set>
 #include <vector>
 
+#include "common/data/hidden_key.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/ddl/migration/restored_rules.h"
 #include "gateway/ddl/replay/replay_failure.h"
 #include "gateway/ddl/statement/sql_objects.h"
 #include "gateway/ddl/statement/sql_rules.h"
+#include "gateway/ddl/statement/table_options.h"
 #include "gateway/postgres/datum_conversion.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/postgres/sql_execution.h"
+#include "protocol/table_defaults.h"
 
 extern "C" {
 #include <catalog/namespace.h>
@@ -126,6 +129,24 @@ std::string make_key_name_clause(QualifiedName name, const std::string& key_name
   return "CONSTRAINT " + quote_name(key_name);
 }
 
+/// Returns the options with which a dump or a rewrite gives the table the same partitioning.
+std::string make_table_options(const pb::TableDefinition& table, const Schema& schema) {
+  const pb::PartitionSchema& partitioning = table.partition_schema();
+  std::string options = fmt::format("tablets = {}", partitioning.bucket_count());
+  if (!has_hidden_key(schema) && (partitioning.has_range_key_index() ||
+                                  partitioning.hash_column_count() != schema.key_columns.size())) {
+    options += fmt::format(", hash_columns = {}", partitioning.hash_column_count());
+  }
+  if (partitioning.has_range_key_index()) {
+    const ColumnId id = schema.key_columns.at(partitioning.range_key_index());
+    options += ", range_column = " + quote_sql_literal(schema.find_column(id)->name);
+  }
+  if (table.history_window_ms() != kDefaultHistoryWindowMs) {
+    options += ", " + make_history_option(table.history_window_ms());
+  }
+  return options;
+}
+
 Oid create_relation(const pb::TableDefinition& table) {
   const Schema schema = get_or_throw(decode_schema(table.schema()));
   const pb::SqlRules::Details& details = table.sql_rules().details();
@@ -144,14 +165,18 @@ Oid create_relation(const pb::TableDefinition& table) {
     }
   }
   std::vector<std::string> key_names;
-  for (const ColumnId id : schema.key_columns) {
+  for (const ColumnId id : get_primary_key(schema)) {
     key_names.push_back(quote_name(schema.find_column(id)->name));
   }
   name.reserve_name();
-  execute_sql(fmt::format(
-      "CREATE TABLE {} ({}, {} PRIMARY KEY ({})) WITH (tablets = {}){}", name.get_sql(),
-      fmt::join(definitions, ", "), make_key_name_clause(name, details.primary_key_name()),
-      fmt::join(key_names, ", "), table.partition_schema().bucket_count(), gap_removal));
+  if (!key_names.empty()) {
+    definitions.push_back(fmt::format("{} PRIMARY KEY ({})",
+                                      make_key_name_clause(name, details.primary_key_name()),
+                                      fmt::join(key_names, ", ")));
+  }
+  execute_sql(fmt::format("CREATE TABLE {} ({}) WITH ({}){}", name.get_sql(),
+                          fmt::join(definitions, ", "), make_table_options(table, schema),
+                          gap_removal));
   set_table_id(name.find_relation(), {table.table_id()});
   return name.find_relation();
 }
@@ -194,6 +219,9 @@ void alter_relation(Oid relation_id, const pb::DdlEntry::AppliedChange& applied)
       break;
     case pb::TableChange::kMakeColumnNullable:
       action = fmt::format("ALTER {} DROP NOT NULL", quote_name(change.make_column_nullable()));
+      break;
+    case pb::TableChange::kSetHistoryWindowMs:
+      action = fmt::format("SET ({})", make_history_option(applied.table().history_window_ms()));
       break;
     default:
       return;

@@ -2,66 +2,11 @@
 
 #include "common/data/row_size_limit.h"
 #include "gateway/catalog/relation_table.h"
+#include "gateway/ddl/statement/table_query.h"
 #include "gateway/postgres/sql_execution.h"
 #include "gateway/transaction/table_reads.h"
 
-extern "C" {
-#include <catalog/pg_authid_d.h>
-#include <tcop/tcopprot.h>
-#include <utils/snapmgr.h>
-}
-
 namespace nyala {
-namespace {
-
-/// Plans and runs a SELECT as `user_id`, but without privilege checks and row security. Requires
-/// PostgreSQL mode.
-uint64_t count_result_rows(const char* sql, Oid user_id) {
-  Oid caller_id = InvalidOid;
-  int caller_context = 0;
-  GetUserIdAndSecContext(&caller_id, &caller_context);
-  const int context = caller_context | SECURITY_LOCAL_USERID_CHANGE | SECURITY_RESTRICTED_OPERATION;
-  // The analysis calls no user-defined function. After an error, the abort restores the user.
-  SetUserIdAndSecContext(BOOTSTRAP_SUPERUSERID, context);
-  CommandCounterIncrement();
-  PushActiveSnapshot(GetTransactionSnapshot());
-  const List* statements = pg_parse_query(sql);
-  const List* queries = pg_analyze_and_rewrite_fixedparams(linitial_node(RawStmt, statements), sql,
-                                                           nullptr, 0, nullptr);
-  Query* query = linitial_node(Query, queries);
-  foreach_node(RTEPermissionInfo, permissions, query->rteperminfos) permissions->checkAsUser =
-      BOOTSTRAP_SUPERUSERID;
-  SetUserIdAndSecContext(user_id, context);
-  QueryDesc* execution =
-      CreateQueryDesc(pg_plan_query(query, sql, 0, nullptr), sql, GetActiveSnapshot(), nullptr,
-                      None_Receiver, nullptr, nullptr, 0);
-  ExecutorStart(execution, 0);
-  ExecutorRun(execution, ForwardScanDirection, 0);
-  const uint64_t row_count = execution->estate->es_processed;
-  ExecutorFinish(execution);
-  ExecutorEnd(execution);
-  FreeQueryDesc(execution);
-  PopActiveSnapshot();
-  SetUserIdAndSecContext(caller_id, caller_context);
-  return row_count;
-}
-
-/// Runs as the table's owner, whose functions the planner may call.
-bool has_matching_row(Oid relation_id, const std::string& condition) {
-  const Oid owner_id = OpenRelation(relation_id, NoLock).get_relation()->rd_rel->relowner;
-  const std::string sql =
-      fmt::format("SELECT FROM ONLY {} WHERE {} LIMIT 1", get_relation_sql(relation_id), condition);
-  uint64_t row_count = 0;
-  run_with_local_settings([&] {
-    set_setting("search_path", "pg_catalog, pg_temp");
-    set_setting("constraint_exclusion", "off");
-    row_count = pg_call([&] { return count_result_rows(sql.c_str(), owner_id); });
-  });
-  return row_count != 0;
-}
-
-}  // namespace
-
 void check_added_defaults(Oid relation_id, const Schema& before, const Schema& after) {
   size_t added_bytes = 0;
   size_t default_bytes = 0;
@@ -82,10 +27,10 @@ void check_added_defaults(Oid relation_id, const Schema& before, const Schema& a
   }
   if (added_bytes == 0 || max_stored_bytes + added_bytes <= kMaxRowBytes) return;
   const auto check_rows = [&] {
-    if (!has_matching_row(relation_id, fmt::format("{} + {} > {}", stored_bytes_sql, added_bytes,
-                                                   kMaxRowBytes))) {
-      return;
-    }
+    const std::string sql =
+        fmt::format("SELECT FROM ONLY {} WHERE {} + {} > {} LIMIT 1", get_relation_sql(relation_id),
+                    stored_bytes_sql, added_bytes, kMaxRowBytes);
+    if (run_table_query(relation_id, sql, None_Receiver) == 0) return;
     throw_error(
         {ErrorCode::kLimitExceeded,
          fmt::format("new defaults of {} bytes would take a stored row past the limit of {} MiB",
@@ -93,7 +38,7 @@ void check_added_defaults(Oid relation_id, const Schema& before, const Schema& a
   };
   // The tablets report only the inserts above half of the limit, so any write must then conflict.
   if (default_bytes > kMaxRowBytes / 2) return check_rows();
-  run_row_size_check(relation_id, check_rows);
+  run_ddl_scan(relation_id, &TableReadTimes::row_size_check_time, check_rows);
 }
 
 }  // namespace nyala

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "gateway/catalog/range_column.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/table_access_method.h"
 #include "gateway/context/statement_context.h"
@@ -12,6 +13,7 @@
 #include "gateway/ddl/statement/added_defaults.h"
 #include "gateway/ddl/statement/sql_rules.h"
 #include "gateway/ddl/statement/table_options.h"
+#include "gateway/ddl/statement/table_rewrite.h"
 #include "gateway/ddl/statement/table_statements.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -120,33 +122,48 @@ bool has_mutable_function(Node* node, void*) {
          expression_tree_walker(node, has_mutable_function, nullptr);
 }
 
-/// Every gateway evaluates the default when it replays the statement, and that must not fail.
-bool is_replayable_default(Node* raw_expression) {
+/// Every gateway evaluates the default when it replays the statement, and that must not fail. A
+/// volatile one is instead evaluated for each row, which only a rewrite does.
+bool is_replayable_default(Node* raw_expression, bool is_rewrite) {
   Node* expression =
       transformExpr(make_parsestate(nullptr), copyObject(raw_expression), EXPR_KIND_COLUMN_DEFAULT);
-  return is_builtin_expression(expression) && !has_mutable_function(expression, nullptr);
+  return is_builtin_expression(expression) &&
+         (!has_mutable_function(expression, nullptr) ||
+          (is_rewrite &&
+           contain_volatile_functions_after_planning(reinterpret_cast<Expr*>(expression))));
 }
 
-void check_added_column(const ColumnDef* column) {
+void check_added_column(const ColumnDef* column, bool is_rewrite) {
   foreach_node(Constraint, constraint, column->constraints) {
     if (constraint->contype == CONSTR_DEFAULT) {
-      if (pg_call([&] { return is_replayable_default(constraint->raw_expr); })) continue;
+      if (pg_call([&] { return is_replayable_default(constraint->raw_expr, is_rewrite); }))
+        continue;
       throw_unsupported("the default of a new column must be a constant or the current time",
                         "Add the column, then use ALTER COLUMN ... SET DEFAULT for new rows.");
     }
-    if (constraint->contype != CONSTR_NULL && constraint->contype != CONSTR_NOTNULL) {
-      throw_unsupported("a new column may have only NOT NULL and DEFAULT");
+    constexpr std::array kSupportedTypes = {CONSTR_NULL, CONSTR_NOTNULL, CONSTR_IDENTITY,
+                                            CONSTR_PRIMARY};
+    if (!std::ranges::contains(kSupportedTypes, constraint->contype)) {
+      throw_unsupported(
+          "a new column may have only NOT NULL, DEFAULT, an identity and PRIMARY KEY");
     }
   }
 }
 
-void check_table_command(const AlterTableCmd* command) {
+void check_dropped_column(Oid relation_id, const char* name) {
+  const AttrNumber attribute = pg_call([&] { return get_attnum(relation_id, name); });
+  if (attribute == InvalidAttrNumber || attribute != get_range_attribute(relation_id)) return;
+  throw SqlError{.sqlstate = ERRCODE_INVALID_TABLE_DEFINITION,
+                 .message = fmt::format(
+                     "cannot drop column \"{}\" because it is part of the partition key", name)};
+}
+
+void check_table_command(Oid relation_id, const AlterTableCmd* command, bool is_rewrite) {
   switch (command->subtype) {
     case AT_AddIdentity:
     case AT_ChangeOwner:
     case AT_ColumnDefault:
     case AT_DisableRowSecurity:
-    case AT_DropColumn:
     case AT_DropConstraint:
     case AT_DropIdentity:
     case AT_DropNotNull:
@@ -155,12 +172,20 @@ void check_table_command(const AlterTableCmd* command) {
     case AT_NoForceRowSecurity:
     case AT_SetIdentity:
       return;
+    case AT_DropColumn:
+      return check_dropped_column(relation_id, command->name);
     case AT_AddColumn:
-      return check_added_column(castNode(ColumnDef, command->def));
+      return check_added_column(castNode(ColumnDef, command->def), is_rewrite);
     case AT_AddConstraint: {
       const Constraint* constraint = castNode(Constraint, command->def);
       if (constraint->contype == CONSTR_CHECK && constraint->skip_validation) return;
-      if (constraint->contype == CONSTR_FOREIGN && !constraint->is_enforced) return;
+      if (constraint->contype == CONSTR_PRIMARY) return;
+      if (constraint->contype == CONSTR_UNIQUE || constraint->contype == CONSTR_EXCLUSION)
+        reject_unique_constraint();
+      if (constraint->contype == CONSTR_FOREIGN) {
+        if (constraint->is_enforced) reject_foreign_key();
+        return;
+      }
       throw_unsupported("Nyala cannot add this constraint to an existing table",
                         "CHECK ... NOT VALID, which applies to new writes only, is supported.");
     }
@@ -216,25 +241,28 @@ void alter_table(AlterTableStmt* statement, const RunStatement& run_statement) {
       [&] { return AlterTableLookupRelation(statement, AlterTableGetLockLevel(statement->cmds)); });
   if (!pg_call([&] { return is_nyala_relation(relation_id); })) return run_statement();
 
+  const bool is_rewrite = needs_table_rewrite(relation_id, statement->cmds);
   List* commands = NIL;
   foreach_node(AlterTableCmd, command, statement->cmds) {
     if (command->subtype == AT_SetRelOptions) {
       set_history_window(relation_id, castNode(List, command->def));
     } else {
       // The version that logged the statement has accepted it, perhaps under other rules.
-      if (!is_catalog_worker()) check_table_command(command);
+      if (!is_catalog_worker()) check_table_command(relation_id, command, is_rewrite);
       commands = pg_call([&] { return lappend(commands, command); });
     }
   }
   if (commands == NIL) return;
   statement->cmds = commands;
-  const TableDescription before = describe_table(relation_id);
-  {
-    // The default of an added NOT NULL column is known to satisfy the constraint.
+  const auto change_definition = [&] {
+    // The default of an added NOT NULL column satisfies the constraint, and a rewrite checks rows.
     const NestedContext context;
     context->ddl.allows_empty_scans = true;
     run_statement();
-  }
+  };
+  if (is_rewrite) return rewrite_table(relation_id, change_definition);
+  const TableDescription before = describe_table(relation_id);
+  change_definition();
   record_differences(before);
 }
 
@@ -268,6 +296,8 @@ void rename_objects(Node* statement, const RunStatement& run_statement) {
 }
 
 void record_dropped_table(Oid relation_id) {
+  // The transient relation of PostgreSQL's own rewrite has no table in the cluster.
+  if (OidIsValid(OpenRelation(relation_id, NoLock).get_relation()->rd_rel->relrewrite)) return;
   pb::TableChange change;
   change.mutable_drop_table();
   record_table_change(relation_id, get_table_name(relation_id), std::move(change));

@@ -1,13 +1,16 @@
 // CREATE TABLE, and the checks of a table definition that ALTER TABLE shares.
-#include "protocol/master.pb.h"
+#include "protocol/master_conversion.h"
 
 #include <algorithm>
 #include <array>
 
+#include "common/data/hidden_key.h"
+#include "gateway/catalog/range_column.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/table_access_method.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
+#include "gateway/ddl/statement/range_partitions.h"
 #include "gateway/ddl/statement/sql_rules.h"
 #include "gateway/ddl/statement/table_options.h"
 #include "gateway/ddl/statement/table_statements.h"
@@ -55,54 +58,60 @@ void check_column(Form_pg_attribute attribute) {
   }
 }
 
-/// Returns the position of the column of PARTITION BY RANGE within the primary key.
-uint32_t get_range_key_index(const PartitionSpec* partitioning, const Schema& schema) {
+std::string get_range_column_name(const PartitionSpec* partitioning) {
   const auto* element = linitial_node(PartitionElem, partitioning->partParams);
-  const ColumnSchema* column =
-      element->name == nullptr ? nullptr : schema.find_column(element->name);
   if (partitioning->strategy != PARTITION_STRATEGY_RANGE ||
       list_length(partitioning->partParams) != 1 || element->collation != NIL ||
-      element->opclass != NIL || column == nullptr || !schema.is_key_column(column->id)) {
-    throw_unsupported("PARTITION BY supports only RANGE of one primary key column",
+      element->opclass != NIL || element->name == nullptr) {
+    throw_unsupported("PARTITION BY supports only RANGE of one column",
                       "Every table is hash partitioned; set the count with WITH (tablets = N).");
   }
-  return std::ranges::find(schema.key_columns, column->id) - schema.key_columns.begin();
+  return element->name;
 }
 
-void record_created_table(Relation relation, const TableOptions& options,
-                          const PartitionSpec* partitioning) {
-  Schema schema = get_relation_table(relation)->schema;
-  for (ColumnSchema& column : schema.columns) {
-    if (!schema.is_key_column(column.id)) {
-      column.default_value = find_constant_default(relation, column).value_or(Value());
+TableOptions parse_create_options(const CreateStmt* statement) {
+  TableOptions options = parse_table_options(statement->options);
+  if (statement->partspec != nullptr) {
+    if (options.range_column) {
+      throw SqlError{.sqlstate = ERRCODE_INVALID_PARAMETER_VALUE,
+                     .message = "table option \"range_column\" conflicts with PARTITION BY"};
+    }
+    options.range_column = get_range_column_name(statement->partspec);
+  }
+  if (options.ranges && !options.range_column) {
+    throw SqlError{
+        .sqlstate = ERRCODE_INVALID_PARAMETER_VALUE,
+        .message = "table option \"ranges\" requires PARTITION BY RANGE or range_column"};
+  }
+  return options;
+}
+
+/// Gives a new relation the range column of `options`, if any, and returns its initial ranges.
+std::vector<KeyRange> define_ranges(Relation relation, const TableOptions& options) {
+  if (!options.range_column) return {};
+  const auto table = get_relation_table(relation);
+  const ColumnSchema* column = table->schema.find_column(*options.range_column);
+  if (column == nullptr || is_hidden_column(column->id)) {
+    throw SqlError{.sqlstate = ERRCODE_UNDEFINED_COLUMN,
+                   .message = fmt::format("column \"{}\" named in partition key does not exist",
+                                          *options.range_column)};
+  }
+  set_range_attribute(RelationGetRelid(relation), get_attribute_number(column->id));
+  return options.ranges && !is_catalog_worker() ? parse_ranges(*options.ranges, *column)
+                                                : std::vector<KeyRange>();
+}
+
+/// True for an index that restricts rows, other than the primary key. Requires PostgreSQL mode.
+bool has_unenforceable_index(Relation relation) {
+  foreach_oid(index_id, RelationGetIndexList(relation)) {
+    const auto* index = static_cast<Form_pg_index>(
+        GETSTRUCT(SearchSysCacheCopy1(INDEXRELID, ObjectIdGetDatum(index_id))));
+    if ((index->indisunique || index->indisexclusion) &&
+        index_id != RelationGetPrimaryKeyIndex(relation, false)) {
+      return true;
     }
   }
-  // The masters have accepted a replayed table, which can have placeholders for dropped columns.
-  if (!is_catalog_worker()) get_or_throw(validate_schema(schema));
-  if (options.hash_column_count > schema.key_columns.size()) {
-    throw SqlError{.sqlstate = ERRCODE_INVALID_PARAMETER_VALUE,
-                   .message = fmt::format("hash_columns={} exceeds the {} primary key columns",
-                                          options.hash_column_count, schema.key_columns.size())};
-  }
-  pb::TableChange change;
-  pb::CreateTable& creation = *change.mutable_create_table();
-  creation.set_schema(encode_schema(schema));
-  creation.set_history_window_ms(options.history_window_ms);
-  creation.set_replication_factor(options.replication_factor);
-  pb::PartitionSchema& partition_schema = *creation.mutable_partition_schema();
-  partition_schema.set_bucket_count(options.tablet_count);
-  partition_schema.set_hash_column_count(options.hash_column_count);
-  if (partitioning != nullptr) {
-    partition_schema.set_range_key_index(get_range_key_index(partitioning, schema));
-  }
-  const Oid relation_id = RelationGetRelid(relation);
-  record_table_change(relation_id, get_table_name(relation_id), std::move(change));
-  if (is_catalog_worker()) return;
-  pb::TableChange rule_change;
-  *rule_change.mutable_set_sql_rules() =
-      remove_shared_defaults(read_relation_rules(relation), schema);
-  if (has_rules(rule_change.set_sql_rules()))
-    record_table_change(relation_id, get_table_name(relation_id), std::move(rule_change));
+  return false;
 }
 
 bool has_user_function(Node* node, void*) {
@@ -123,6 +132,17 @@ Oid find_created_relation(const RangeVar* name) {
   });
 }
 
+void reject_unique_constraint() {
+  throw_unsupported("UNIQUE, EXCLUDE and deferrable constraints are not supported by Nyala",
+                    "Only the primary key is unique. Omit the constraint, or make its columns a "
+                    "PRIMARY KEY that is NOT DEFERRABLE.");
+}
+
+void reject_foreign_key() {
+  throw_unsupported("foreign keys are supported by Nyala only as NOT ENFORCED",
+                    "Omit the constraint, or write FOREIGN KEY (...) REFERENCES ... NOT ENFORCED.");
+}
+
 void check_table_definition(Relation relation) {
   for (int index = 0; index < RelationGetNumberOfAttributes(relation); ++index) {
     const Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(relation), index);
@@ -130,35 +150,71 @@ void check_table_definition(Relation relation) {
   }
   const auto table = get_relation_table(relation);
   for (const ColumnId id : table->schema.key_columns) {
+    if (is_hidden_column(id)) continue;
     const Form_pg_attribute attribute =
         TupleDescAttr(RelationGetDescr(relation), get_attribute_number(id) - 1);
     if (!is_stored_as_text(attribute->atttypid)) continue;
-    throw_unsupported(
-        fmt::format("primary key column \"{}\" cannot have type {}", NameStr(attribute->attname),
-                    pg_call([&] { return format_type_be(attribute->atttypid); })),
-        "Use text or varchar.");
+    throw_unsupported(fmt::format("{} column \"{}\" cannot have type {}",
+                                  has_hidden_key(table->schema) ? "range" : "primary key",
+                                  NameStr(attribute->attname),
+                                  pg_call([&] { return format_type_be(attribute->atttypid); })),
+                      "Use text or varchar.");
   }
-  if (table->schema.key_columns.empty()) {
-    throw_unsupported(
-        fmt::format("table \"{}\" needs a primary key", RelationGetRelationName(relation)),
-        "Declare a PRIMARY KEY that is not deferrable in CREATE TABLE itself, such as \"id "
-        "bigserial PRIMARY KEY\", or use CREATE TEMPORARY TABLE.");
+  if (pg_call([&] { return has_unenforceable_index(relation); })) reject_unique_constraint();
+  if (relation->rd_rel->relhastriggers) reject_foreign_key();
+}
+
+void record_created_table(Relation relation, const TableOptions& options,
+                          std::span<const KeyRange> ranges) {
+  const Oid relation_id = RelationGetRelid(relation);
+  Schema schema = get_relation_table(relation)->schema;
+  for (ColumnSchema& column : schema.columns) {
+    if (!schema.is_key_column(column.id)) {
+      column.default_value = find_constant_default(relation, column).value_or(Value());
+    }
   }
-  if (list_length(pg_call([&] { return RelationGetIndexList(relation); })) != 1) {
-    throw_unsupported("UNIQUE and EXCLUDE constraints are not supported by Nyala",
-                      "Only the primary key is unique.");
+  // The masters have accepted a replayed table, which can have placeholders for dropped columns.
+  if (!is_catalog_worker()) get_or_throw(validate_schema(schema));
+  // Without a primary key, hash_columns waits for ADD PRIMARY KEY, as in the output of pg_dump.
+  const size_t hash_column_count =
+      has_hidden_key(schema) ? kHiddenKeyColumns.size() : options.hash_column_count;
+  if (hash_column_count > schema.key_columns.size()) {
+    throw SqlError{.sqlstate = ERRCODE_INVALID_PARAMETER_VALUE,
+                   .message = fmt::format("hash_columns={} exceeds the {} primary key columns",
+                                          options.hash_column_count, schema.key_columns.size())};
   }
-  if (relation->rd_rel->relhastriggers) {
-    throw_unsupported("foreign keys are not supported by Nyala",
-                      "Omit the constraint, or document it with NOT ENFORCED.");
+  pb::TableChange change;
+  pb::CreateTable& creation = *change.mutable_create_table();
+  creation.set_schema(encode_schema(schema));
+  creation.set_max_column_id(RelationGetNumberOfAttributes(relation));
+  creation.set_history_window_ms(options.history_window_ms);
+  creation.set_replication_factor(options.replication_factor);
+  pb::PartitionSchema& partition_schema = *creation.mutable_partition_schema();
+  partition_schema.set_bucket_count(options.tablet_count);
+  partition_schema.set_hash_column_count(hash_column_count);
+  if (const AttrNumber attribute = get_range_attribute(relation_id);
+      attribute != InvalidAttrNumber) {
+    const auto key_column = std::ranges::find(schema.key_columns, get_column_id(attribute));
+    if (key_column == schema.key_columns.end()) {
+      throw_unsupported("the primary key must include the column of PARTITION BY RANGE");
+    }
+    partition_schema.set_range_key_index(key_column - schema.key_columns.begin());
   }
+  for (const KeyRange& range : ranges) *creation.add_ranges() = convert_to_message(range);
+  record_table_change(relation_id, get_table_name(relation_id), std::move(change));
+  if (is_catalog_worker()) return;
+  pb::TableChange rule_change;
+  *rule_change.mutable_set_sql_rules() =
+      remove_shared_defaults(read_relation_rules(relation), schema);
+  if (has_rules(rule_change.set_sql_rules()))
+    record_table_change(relation_id, get_table_name(relation_id), std::move(rule_change));
 }
 
 void create_table(CreateStmt* statement, const RunStatement& run_statement) {
   check_create_statement(statement);
-  List* option_list = std::exchange(statement->options, NIL);
-  const TableOptions options = parse_table_options(option_list);
-  const PartitionSpec* partitioning = std::exchange(statement->partspec, nullptr);
+  const TableOptions options = parse_create_options(statement);
+  List* option_list = std::exchange(statement->options, list_heap_options(statement->options));
+  statement->partspec = nullptr;
   statement->accessMethod = const_cast<char*>(kAccessMethodName);
 
   const bool is_present = OidIsValid(find_created_relation(statement->relation));
@@ -168,8 +224,16 @@ void create_table(CreateStmt* statement, const RunStatement& run_statement) {
   const Oid relation_id = find_created_relation(statement->relation);
   store_table_options(relation_id, option_list);
   const OpenRelation table(relation_id, NoLock);
+  const std::vector<KeyRange> ranges = define_ranges(table.get_relation(), options);
   check_table_definition(table.get_relation());
-  record_created_table(table.get_relation(), options, partitioning);
+  record_created_table(table.get_relation(), options, ranges);
+}
+
+void create_index(const RunStatement& run_statement) {
+  run_statement();
+  pg_call([] {
+    ereport(NOTICE, errmsg("Nyala keeps the definition of the index, but queries do not use it"));
+  });
 }
 
 }  // namespace nyala

@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "gateway/catalog/internal_objects.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
@@ -87,6 +88,8 @@ void run_cluster_statement(Node* statement, const RunStatement& run_statement) {
     case T_AlterRoleStmt:
       run_statement();
       return record_password_change(castNode(AlterRoleStmt, statement));
+    case T_IndexStmt:
+      return create_index(run_statement);
     case T_TruncateStmt:
       return truncate_tables(castNode(TruncateStmt, statement), run_statement);
     case T_AlterObjectSchemaStmt:
@@ -185,6 +188,8 @@ void run_worker_statement(PlannedStmt* planned, const RunPlannedStatement& run_p
     return replay_nonblocking_restart(castNode(AlterSeqStmt, statement));
   }
   drop_dependent_objects(statement);
+  if (IsA(statement, DropStmt))
+    pg_call([&] { omit_internal_functions(castNode(DropStmt, statement)); });
   allow_stored_roles(statement);
   create_missing_collations(statement);
   // A nextval that waits for this replay releases the sequence, but does not end its transaction.
@@ -276,8 +281,6 @@ void check_object_change(ObjectAccessType access, Oid class_id, Oid object_id, i
   const char* rejection = nullptr;
   if (access == OAT_POST_CREATE && class_id == LargeObjectRelationId) {
     rejection = "large objects are not supported by Nyala";
-  } else if (access == OAT_DROP && class_id == AccessMethodRelationId) {
-    rejection = "the nyala access method cannot be dropped";
   } else if (access == OAT_DROP && class_id == RelationRelationId && column_number == 0 &&
              is_nyala_relation(object_id)) {
     cpp_call([&] { record_dropped_table(object_id); });

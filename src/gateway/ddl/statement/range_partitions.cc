@@ -1,21 +1,31 @@
-// The SQL functions that add, drop and list the range partitions of a table.
+// range_partitions.h, and the SQL functions that add, drop and list the range partitions of a
+// table.
 #include "protocol/master.pb.h"
 
 #include <algorithm>
 #include <array>
 
+#include "gateway/catalog/internal_objects.h"
+#include "gateway/catalog/range_column.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/table_cache.h"
+#include "gateway/catalog/visible_ddl.h"
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/statement/range_partitions.h"
+#include "gateway/ddl/statement/sql_rules.h"
 #include "gateway/ddl/statement/table_statements.h"
 #include "gateway/postgres/datum_conversion.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
+#include <access/reloptions.h>
 #include <funcapi.h>
+#include <parser/parsetree.h>
 #include <tcop/utility.h>
 #include <utils/acl.h>
+#include <utils/array.h>
+#include <utils/fmgroids.h>
 }
 
 namespace nyala {
@@ -49,13 +59,9 @@ ColumnSchema get_range_column(Relation relation, const TableHandle& table) {
   return *local->schema.find_column(local->schema.key_columns[*key_index]);
 }
 
-/// Converts an argument of any type through its text form. NULL is unbounded.
-std::string encode_bound(FunctionCallInfo fcinfo, int argument_index, const ColumnSchema& column) {
+std::string parse_bound(char* text, const ColumnSchema& column) {
   std::string bound;
-  if (PG_ARGISNULL(argument_index)) return bound;
   append_key_column(bound, pg_call([&] {
-                      char* text = format_datum(get_fn_expr_argtype(fcinfo->flinfo, argument_index),
-                                                PG_GETARG_DATUM(argument_index));
                       const PostgresType type = get_postgres_type(column.type);
                       Oid input_function = InvalidOid;
                       Oid io_parameter = InvalidOid;
@@ -65,6 +71,90 @@ std::string encode_bound(FunctionCallInfo fcinfo, int argument_index, const Colu
                           OidInputFunctionCall(input_function, text, io_parameter, type.modifier));
                     }));
   return bound;
+}
+
+/// Converts an argument of any type through its text form. NULL is unbounded.
+std::string encode_bound(FunctionCallInfo fcinfo, int argument_index, const ColumnSchema& column) {
+  if (PG_ARGISNULL(argument_index)) return {};
+  char* text = pg_call([&] {
+    return format_datum(get_fn_expr_argtype(fcinfo->flinfo, argument_index),
+                        PG_GETARG_DATUM(argument_index));
+  });
+  return parse_bound(text, column);
+}
+
+/// The lower and the upper bound of each range in turn, as values of type text.
+struct BoundTexts {
+  Datum* values = nullptr;
+  bool* nulls = nullptr;
+};
+
+BoundTexts format_bounds(std::span<const KeyRange> ranges, Type type) {
+  const BoundTexts texts = pg_call([&] {
+    return BoundTexts{palloc0_array(Datum, 2 * ranges.size()),
+                      palloc_array(bool, 2 * ranges.size())};
+  });
+  std::string scratch;
+  for (size_t index = 0; index < 2 * ranges.size(); ++index) {
+    const std::string& bound = index % 2 == 0 ? ranges[index / 2].lower : ranges[index / 2].upper;
+    texts.nulls[index] = bound.empty();
+    if (bound.empty()) continue;
+    const ValueView value = decode_key_column(bound, get_physical_type(type), scratch);
+    texts.values[index] = pg_call([&] { return CStringGetTextDatum(format_value(type, value)); });
+  }
+  return texts;
+}
+
+/// The inverse of parse_ranges. The result means the same in every session.
+const char* format_ranges(std::span<const KeyRange> ranges, Type type) {
+  BoundTexts texts;
+  run_with_rule_settings([&] { texts = format_bounds(ranges, type); });
+  return pg_call([&] {
+    std::array dimensions = {static_cast<int>(ranges.size()), 2};
+    std::array first_indexes = {1, 1};
+    const ArrayType* array =
+        construct_md_array(texts.values, texts.nulls, 2, dimensions.data(), first_indexes.data(),
+                           TEXTOID, -1, false, TYPALIGN_INT);
+    return format_datum(TEXTARRAYOID, PointerGetDatum(array));
+  });
+}
+
+/// Returns the DefElems range_column and ranges, or NIL for a relation without a range column.
+/// Takes no lock, as a query of pg_class does not.
+List* list_range_options(Oid relation_id) {
+  if (!pg_call([&] { return is_nyala_relation(relation_id); })) return NIL;
+  const AttrNumber number = get_range_attribute(relation_id);
+  const HeapTuple tuple = pg_call([&] { return SearchSysCacheCopyAttNum(relation_id, number); });
+  if (tuple == nullptr) return NIL;
+  auto& attribute = *static_cast<Form_pg_attribute>(GETSTRUCT(tuple));
+  const char* ranges =
+      format_ranges(fetch_ranges(relation_id), find_column_type(attribute).value());
+  const auto make_option = [](const char* name, const char* value) {
+    return makeDefElem(pstrdup(name), reinterpret_cast<Node*>(makeString(pstrdup(value))), -1);
+  };
+  return pg_call([&] {
+    return lappend(lappend(NIL, make_option("range_column", NameStr(attribute.attname))),
+                   make_option("ranges", ranges));
+  });
+}
+
+/// Replaces pg_class.reloptions by nyala.add_range_options(oid, reloptions). Requires PostgreSQL
+/// mode.
+Node* wrap_options_column(Node* node, void* range_table) {
+  if (node == nullptr || IsA(node, Query)) return node;
+  if (!IsA(node, Var)) return expression_tree_mutator(node, wrap_options_column, range_table);
+  const Var* column = castNode(Var, node);
+  if (column->varattno != Anum_pg_class_reloptions || column->varlevelsup != 0 ||
+      rt_fetch(column->varno, static_cast<List*>(range_table))->relid != RelationRelationId) {
+    return node;
+  }
+  Var* id_column = makeVar(column->varno, Anum_pg_class_oid, OIDOID, -1, InvalidOid, 0);
+  id_column->varnullingrels = bms_copy(column->varnullingrels);
+  constexpr std::array<Oid, 2> kArgumentTypes = {OIDOID, TEXTARRAYOID};
+  return reinterpret_cast<Node*>(
+      makeFuncExpr(find_internal_function("add_range_options", kArgumentTypes), TEXTARRAYOID,
+                   lappend(lappend(NIL, id_column), node), column->varcollid, column->varcollid,
+                   COERCE_EXPLICIT_CALL));
 }
 
 /// Raises the error at the call, where it can be caught. The masters check again at the commit.
@@ -112,24 +202,72 @@ void list_ranges(FunctionCallInfo fcinfo) {
   const Type type = get_range_column(relation.get_relation(), table).type;
   pg_call([&] { InitMaterializedSRF(fcinfo, 0); });
   const auto* result = castNode(ReturnSetInfo, fcinfo->resultinfo);
-  for (const KeyRange& range : get_pending_ddl().list_ranges(PG_GETARG_OID(0), table.get())) {
-    const std::array bounds = {range.lower, range.upper};
-    std::array<Datum, 2> values{};
-    std::array<bool, 2> nulls{};
-    for (size_t index = 0; index < bounds.size(); ++index) {
-      nulls[index] = bounds[index].empty();
-      if (nulls[index]) continue;
-      std::string scratch;
-      const ValueView value = decode_key_column(bounds[index], get_physical_type(type), scratch);
-      values[index] = pg_call([&] { return CStringGetTextDatum(format_value(type, value)); });
-    }
+  const auto ranges = get_pending_ddl().list_ranges(PG_GETARG_OID(0), table.get());
+  const BoundTexts texts = format_bounds(ranges, type);
+  for (size_t index = 0; index < 2 * ranges.size(); index += 2) {
     pg_call([&] {
-      tuplestore_putvalues(result->setResult, result->setDesc, values.data(), nulls.data());
+      tuplestore_putvalues(result->setResult, result->setDesc, texts.values + index,
+                           texts.nulls + index);
     });
   }
 }
 
 }  // namespace
+
+std::vector<KeyRange> fetch_ranges(Oid relation_id) {
+  const TableId id = get_table_id(relation_id);
+  Result<TableHandle> table = id ? fetch_table(id, kFetchTimeout) : TableHandle();
+  if (!table && table.error().code == ErrorCode::kNotFound) {
+    throw_concurrent_ddl("A table with range partitions has been dropped or rewritten.");
+  }
+  return get_pending_ddl().list_ranges(relation_id, get_or_throw(std::move(table)).get());
+}
+
+std::vector<KeyRange> parse_ranges(const std::string& array_text, const ColumnSchema& column) {
+  const SqlError invalid_option{
+      .sqlstate = ERRCODE_INVALID_PARAMETER_VALUE,
+      .message = "table option \"ranges\" must list ranges that are not empty and do not overlap",
+      .hint = "Write '{{lower,upper},...}', with NULL for no bound."};
+  BoundTexts texts;
+  int bound_count = 0;
+  const bool has_pairs = pg_call([&] {
+    ArrayType* array = DatumGetArrayTypeP(
+        OidInputFunctionCall(F_ARRAY_IN, pstrdup(array_text.c_str()), TEXTOID, -1));
+    deconstruct_array_builtin(array, TEXTOID, &texts.values, &texts.nulls, &bound_count);
+    return bound_count == 0 || (ARR_NDIM(array) == 2 && ARR_DIMS(array)[1] == 2);
+  });
+  if (!has_pairs) throw SqlError(invalid_option);
+  const auto get_bound = [&](int index) {
+    return texts.nulls[index]
+               ? ""
+               : parse_bound(pg_call([&] { return TextDatumGetCString(texts.values[index]); }),
+                             column);
+  };
+  std::vector<KeyRange> ranges;
+  for (int index = 0; index < bound_count; index += 2)
+    ranges.push_back({get_bound(index), get_bound(index + 1)});
+  std::ranges::sort(ranges, {}, &KeyRange::lower);
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const std::string& lower = ranges[index].lower;
+    if (!ranges[index].contains_key(lower) ||
+        (index > 0 && ranges[index - 1].contains_key(lower))) {
+      throw SqlError(invalid_option);
+    }
+  }
+  return ranges;
+}
+
+PlannedStmt* plan_range_options(const PlannerCall& call, NextPlanner plan_next) {
+  Query* query = call.query;
+  foreach_node(RangeTblEntry, entry, query->commandType == CMD_SELECT ? query->rtable : NIL) {
+    if (entry->relid != RelationRelationId) continue;
+    query->targetList = castNode(
+        List, wrap_options_column(reinterpret_cast<Node*>(query->targetList), query->rtable));
+    break;
+  }
+  return plan_next(call);
+}
+
 }  // namespace nyala
 
 extern "C" {
@@ -144,6 +282,16 @@ PG_FUNCTION_INFO_V1(nyala_drop_range_partition);
 Datum nyala_drop_range_partition(PG_FUNCTION_ARGS) {
   nyala::cpp_call([&] { nyala::change_range(fcinfo, false); });
   PG_RETURN_VOID();
+}
+
+PG_FUNCTION_INFO_V1(nyala_add_range_options);
+Datum nyala_add_range_options(PG_FUNCTION_ARGS) {
+  const Oid relation_id = PG_ARGISNULL(0) ? InvalidOid : PG_GETARG_OID(0);
+  List* range_options = nyala::cpp_call([&] { return nyala::list_range_options(relation_id); });
+  const Datum options = transformRelOptions(PG_ARGISNULL(1) ? 0 : PG_GETARG_DATUM(1), range_options,
+                                            nullptr, nullptr, false, false);
+  fcinfo->isnull = options == 0;
+  return options;
 }
 
 PG_FUNCTION_INFO_V1(nyala_list_range_partitions);

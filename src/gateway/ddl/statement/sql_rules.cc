@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "common/data/hidden_key.h"
 #include "gateway/backend_client.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/ddl/ddl_transaction.h"
@@ -128,11 +129,11 @@ pb::SqlRules read_rule_expressions(Relation relation) {
   pb::SqlRules rules;
   if (relation->rd_rel->relrowsecurity) rules.mutable_details()->set_has_row_security(true);
   if (relation->rd_rel->relforcerowsecurity) rules.mutable_details()->set_forces_row_security(true);
-  const TupleConstr* constraints = RelationGetDescr(relation)->constr;
-  if (constraints == nullptr) return rules;
   // An invalidation can replace the relation's descriptor while an expression is formatted.
-  constraints =
+  const TupleConstr* constraints =
       pg_call([&] { return CreateTupleDescCopyConstr(RelationGetDescr(relation)); })->constr;
+  const TupleConstr no_constraints{};
+  if (constraints == nullptr) constraints = &no_constraints;
   const auto table = get_relation_table(relation);
   for (const ConstrCheck& check : std::span(constraints->check, constraints->num_check)) {
     add_check(
@@ -148,6 +149,7 @@ pb::SqlRules read_rule_expressions(Relation relation) {
     add_function_signatures(column_default.adbin, rules);
   }
   for (const ColumnSchema& column : table->schema.columns) {
+    if (is_hidden_column(column.id)) continue;
     const int index = get_attribute_number(column.id) - 1;
     const FormData_pg_attribute attribute = *TupleDescAttr(RelationGetDescr(relation), index);
     if (attribute.attidentity != '\0') rules.add_defaults()->set_column_id(column.id.value);
@@ -223,6 +225,7 @@ pb::SqlRules read_relation_rules(Relation relation) {
   const auto existing_defaults = std::exchange(*rules.mutable_defaults(), {});
   const auto table = get_relation_table(relation);
   for (const ColumnSchema& column : table->schema.columns) {
+    if (is_hidden_column(column.id)) continue;
     pb::SqlRules::Default& rule = *rules.add_defaults();
     const auto existing =
         std::ranges::find(existing_defaults, column.id.value, &pb::SqlRules::Default::column_id);

@@ -26,12 +26,12 @@ constexpr std::array kSharedObjectTypes = {OBJECT_COLUMN,    OBJECT_FUNCTION, OB
 const char* get_rejection_hint(Node* statement) {
   switch (nodeTag(statement)) {
     case T_IndexStmt:
-      return "Nyala tables have a primary key and no other index or unique constraint.";
+      return "Only the PRIMARY KEY is unique. CREATE INDEX is accepted without UNIQUE and "
+             "CONCURRENTLY.";
     case T_CreateEnumStmt:
       return "Use a text column, with a CHECK constraint that lists the values.";
     case T_CreateTableAsStmt:
-      return "A permanent table needs a primary key. Use CREATE TABLE and INSERT ... SELECT, a "
-             "view, or a temporary table.";
+      return "Use CREATE TABLE and INSERT ... SELECT, a view, or a temporary table.";
     case T_CreatedbStmt:
       return "A cluster has one database. Use schemas to separate tables.";
     case T_AlterSystemStmt:
@@ -347,6 +347,8 @@ bool is_cluster_statement(Node* statement) {
     case T_TruncateStmt:
     case T_ViewStmt:
       return true;
+    case T_IndexStmt:
+      return !castNode(IndexStmt, statement)->unique && !castNode(IndexStmt, statement)->concurrent;
     case T_CreateFunctionStmt:
       return has_supported_language(castNode(CreateFunctionStmt, statement));
     case T_AlterObjectSchemaStmt:

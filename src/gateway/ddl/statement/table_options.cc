@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 
+#include <algorithm>
+
 #include "common/limits.h"
 #include "gateway/postgres/error_bridge.h"
 
@@ -48,6 +50,26 @@ uint64_t parse_history_window_ms(DefElem* option) {
   return static_cast<uint64_t>(seconds * 1000);
 }
 
+bool is_heap_option(const DefElem* option) {
+  const std::string_view name = option->defname;
+  return name.contains("vacuum_") || name == "fillfactor" || name == "parallel_workers" ||
+         name == "toast_tuple_target";
+}
+
+/// False for an option that PostgreSQL stores itself, or that plan_range_options computes.
+bool is_stored_option(const DefElem* option) {
+  const std::string_view name = option->defname;
+  return !is_heap_option(option) && name != "range_column" && name != "ranges";
+}
+
+List* filter_options(List* options, bool (*is_selected)(const DefElem*)) {
+  List* selection = NIL;
+  foreach_node(DefElem, option, options) {
+    if (is_selected(option)) selection = pg_call([&] { return lappend(selection, option); });
+  }
+  return selection;
+}
+
 void update_class_options(Oid relation_id, List* options) {
   const Relation catalog = table_open(RelationRelationId, RowExclusiveLock);
   const HeapTuple tuple = SearchSysCacheLockedCopy1(RELOID, ObjectIdGetDatum(relation_id));
@@ -67,6 +89,14 @@ void update_class_options(Oid relation_id, List* options) {
 
 }  // namespace
 
+List* list_heap_options(List* options) { return filter_options(options, is_heap_option); }
+
+std::string make_history_option(uint64_t window_ms) {
+  return fmt::format(
+      "history_window = '{} ms'",
+      std::clamp<uint64_t>(window_ms, 1000, uint64_t{1000} * kMaxHistoryDays * SECS_PER_DAY));
+}
+
 TableOptions parse_table_options(List* options) {
   TableOptions parsed;
   foreach_node(DefElem, option, options) {
@@ -79,17 +109,33 @@ TableOptions parse_table_options(List* options) {
       parsed.replication_factor = parse_count(option, kMaxReplicationFactor);
     } else if (name == "history_window") {
       parsed.history_window_ms = parse_history_window_ms(option);
-    } else {
+    } else if (name == "range_column") {
+      parsed.range_column = pg_call([&] { return defGetString(option); });
+    } else if (name == "ranges") {
+      parsed.ranges = pg_call([&] { return defGetString(option); });
+    } else if (!is_heap_option(option)) {
       throw_unsupported(
           fmt::format("table option \"{}\" is not supported by Nyala", option->defname),
-          "The options are tablets, hash_columns, replication_factor and history_window.");
+          "The options are tablets, hash_columns, replication_factor, history_window, range_column "
+          "and ranges.");
     }
   }
   return parsed;
 }
 
 void store_table_options(Oid relation_id, List* options) {
+  options = filter_options(options, is_stored_option);
   if (options != NIL) pg_call([&] { update_class_options(relation_id, options); });
+}
+
+TableOptions read_table_options(Oid relation_id) {
+  return parse_table_options(pg_call([&] {
+    bool is_null = false;
+    const Datum options =
+        SysCacheGetAttr(RELOID, SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(relation_id)),
+                        Anum_pg_class_reloptions, &is_null);
+    return is_null ? NIL : untransformRelOptions(options);
+  }));
 }
 
 }  // namespace nyala

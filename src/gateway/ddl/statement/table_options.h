@@ -2,6 +2,9 @@
 // statement and written to pg_class afterwards, where \d+ shows them. Requires C++ mode.
 #pragma once
 
+#include <optional>
+#include <string>
+
 #include <cstdint>
 
 #include "gateway/postgres.h"
@@ -14,12 +17,23 @@ struct TableOptions {
   uint32_t hash_column_count = 0;
   uint32_t replication_factor = 0;
   uint64_t history_window_ms = 0;
+  /// See range_partitions.h.
+  std::optional<std::string> range_column;
+  std::optional<std::string> ranges;
 };
+
+/// Returns those of `options` that tune PostgreSQL's heap, such as fillfactor. PostgreSQL validates
+/// and stores them, and they have no effect.
+List* list_heap_options(List* options);
+
+/// Returns `history_window = '...'` with the nearest value to `window_ms` that SQL accepts.
+std::string make_history_option(uint64_t window_ms);
 
 /// Parses a list of DefElem. Throws for an unknown option or an invalid value.
 TableOptions parse_table_options(List* options);
 
 /// Adds `options` to those that pg_class holds for the relation.
 void store_table_options(Oid relation_id, List* options);
+TableOptions read_table_options(Oid relation_id);
 
 }  // namespace nyala

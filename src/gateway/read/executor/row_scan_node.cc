@@ -12,6 +12,7 @@
 #include "gateway/read/executor/remote_scan.h"
 #include "gateway/read/executor/row_buffer.h"
 #include "gateway/read/executor/scan_node.h"
+#include "gateway/read/hidden_key_slot.h"
 #include "gateway/read/planner/group_limit.h"
 
 extern "C" {
@@ -84,12 +85,17 @@ bool has_hashed_subquery(Node* node, void* /*context*/) {
          expression_tree_walker(node, has_hashed_subquery, nullptr);
 }
 
+bool outputs_hidden_key(const ScanDescription& description) {
+  return list_member_int(description.columns, get_attribute_number(kHiddenKeyColumns.front()));
+}
+
 class RowScan {
  public:
   RowScan(CustomScanState& node, MemoryContext row_memory)
       : node_(node),
         plan_(*castNode(CustomScan, node.ss.ps.plan)),
         description_(unpack_description(plan_)),
+        outputs_hidden_key_(outputs_hidden_key(description_)),
         remote_(node, node.ss.ss_currentRelation, linitial_node(List, plan_.custom_exprs)),
         unpushed_conditions_(node.ss.ps.qual),
         checks_all_conditions_(
@@ -112,7 +118,14 @@ class RowScan {
   /// Returns false at the end of the scan.
   bool load_batch();
   /// Requires a buffered row and PostgreSQL mode.
-  void store_row(TupleTableSlot* slot) { rows_.store_row(slot_indexes_, slot); }
+  void store_row(TupleTableSlot* slot) {
+    if (outputs_hidden_key_) {
+      const RowRange rows = rows_.get_remaining_rows();
+      store_hidden_key(slot, std::span(rows.batch->columns).subspan(slot_indexes_.size()),
+                       rows.begin);
+    }
+    rows_.store_row(slot_indexes_, slot);
+  }
   void explain_scan(ExplainState* output) const {
     explain_execution(remote_, fallback_count_, output);
   }
@@ -140,6 +153,8 @@ class RowScan {
   CustomScanState& node_;
   const CustomScan& plan_;
   const ScanDescription description_;
+  /// In a batch, the hidden key then follows the columns of slot_indexes_.
+  const bool outputs_hidden_key_;
   RemoteScan remote_;
   ExprState* const unpushed_conditions_;
   /// Each compiled form of the conditions has its own hash table of a subquery's rows. So a node
@@ -287,7 +302,9 @@ void RowScan::select_columns(List* local_conditions, ScanPlan& plan) {
   const int attribute_count = slot->tts_tupleDescriptor->natts;
   // Attribute 0 is the whole row.
   std::vector<bool> is_needed(attribute_count + 1);
-  foreach_int(attribute, description_.columns) is_needed[attribute] = true;
+  foreach_int(attribute, description_.columns) {
+    if (attribute >= 0) is_needed[attribute] = true;
+  }
   for (int member = -FirstLowInvalidHeapAttributeNumber - 1;
        (member = bms_next_member(checked_attributes, member)) >= 0;) {
     is_needed[member + FirstLowInvalidHeapAttributeNumber] = true;
@@ -304,6 +321,10 @@ void RowScan::select_columns(List* local_conditions, ScanPlan& plan) {
     plan.projections.push_back({.kind = ExpressionKind::kColumn,
                                 .type = find_column_type(*attribute).value(),
                                 .column = get_column_id(attribute->attnum)});
+  }
+  if (!outputs_hidden_key_) return;
+  for (const ColumnId id : kHiddenKeyColumns) {
+    plan.projections.push_back(make_column_reference(*remote_.get_schema().find_column(id)));
   }
 }
 
@@ -460,10 +481,17 @@ const CustomExecMethods kRowExecutorMethods = {.CustomName = "NyalaScan",
                                                .ReScanCustomScan = restart_row_scan,
                                                .ExplainCustomScan = explain_row_scan};
 
+Node* create_row_scan_state(CustomScan* plan) {
+  Node* node = create_scan_state<RowScanState, kRowExecutorMethods>(plan);
+  if (outputs_hidden_key(unpack_description(*plan))) {
+    castNode(CustomScanState, node)->slotOps = get_hidden_key_slot_type();
+  }
+  return node;
+}
+
 }  // namespace
 
-const CustomScanMethods kRowScanMethods = {
-    .CustomName = "NyalaScan",
-    .CreateCustomScanState = create_scan_state<RowScanState, kRowExecutorMethods>};
+const CustomScanMethods kRowScanMethods = {.CustomName = "NyalaScan",
+                                           .CreateCustomScanState = create_row_scan_state};
 
 }  // namespace nyala

@@ -7,6 +7,7 @@
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/executor/read_ahead.h"
 #include "gateway/read/executor/row_scan_node.h"
+#include "gateway/read/hidden_key_slot.h"
 #include "gateway/read/planner/join_analysis.h"
 #include "gateway/read/planner/scan_path.h"
 #include "gateway/read/planner/table_conditions.h"
@@ -36,7 +37,10 @@ constexpr double kRowsPerPageEstimate = 100;
 constexpr double kMinFilteredRowEstimate = 100;
 
 const IndexOptInfo* find_primary_key(const RelOptInfo* table) {
-  return table->indexlist != NIL ? linitial_node(IndexOptInfo, table->indexlist) : nullptr;
+  foreach_node(IndexOptInfo, index, table->indexlist) {
+    if (index->unique) return index;
+  }
+  return nullptr;
 }
 
 /// The members are offset by FirstLowInvalidHeapAttributeNumber.
@@ -79,8 +83,16 @@ const Bitmapset* get_selected_columns(PlannerInfo* root, const RelOptInfo* table
 
 /// Returns the attribute numbers that the nodes above the scan read.
 List* find_output_columns(PlannerInfo* root, RelOptInfo* table) {
-  const Bitmapset* attributes = find_attributes(table->reltarget->exprs, table);
   List* columns = NIL;
+  List* visible_outputs = NIL;
+  foreach_ptr(Node, output, table->reltarget->exprs) {
+    if (is_hidden_key_variable(output)) {
+      columns = lappend_int(columns, castNode(Var, output)->varattno);
+    } else {
+      visible_outputs = lappend(visible_outputs, output);
+    }
+  }
+  const Bitmapset* attributes = find_attributes(visible_outputs, table);
   for (int member = -1; (member = bms_next_member(attributes, member)) >= 0;) {
     const int attribute = member + FirstLowInvalidHeapAttributeNumber;
     // The planner itself adds the ctid of tables that are joined to the target of an UPDATE.

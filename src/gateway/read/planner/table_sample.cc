@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/data/hidden_key.h"
 #include "gateway/backend_client.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/context/statement_context.h"
@@ -98,8 +99,10 @@ bool fetch_sample_row(TableScanDesc base, ::TransactionId /*oldest_id*/, double*
   std::fill_n(slot->tts_isnull, attribute_count, true);
   MemoryContextReset(scan.row_memory);
   const MemoryContext caller_context = MemoryContextSwitchTo(scan.row_memory);
-  for (size_t index = 0; const Column& column : scan.sample->rows.columns) {
-    const int slot_index = get_attribute_number(scan.sample->table->schema.columns[index++].id) - 1;
+  auto column_schema = scan.sample->table->schema.columns.begin();
+  for (const Column& column : scan.sample->rows.columns) {
+    while (is_hidden_column(column_schema->id)) ++column_schema;
+    const int slot_index = get_attribute_number(column_schema++->id) - 1;
     if (slot_index >= attribute_count || column.is_null(row)) continue;
     const FormData_pg_attribute& attribute = *TupleDescAttr(slot->tts_tupleDescriptor, slot_index);
     if (attribute.attisdropped || find_column_type(attribute) != column.get_type()) continue;

@@ -216,6 +216,7 @@ bool BlindWriter::evaluate_values(const SourceRow& source) {
   for (size_t position = 0; update_constraints_->has_checks() && position < key_values.size();
        ++position) {
     const ColumnId id = writes_.get_schema().key_columns[position];
+    if (is_hidden_column(id)) continue;
     const int index = get_attribute_number(id) - 1;
     updated_row_->tts_values[index] =
         make_datum(writes_.get_schema().find_column(id)->type, key_values[position]);

@@ -108,6 +108,7 @@ bool EvaluatedWriter::is_full() const {
 void EvaluatedWriter::load_old_row(const Row& row) {
   for (size_t position = 0; position < row.size(); ++position) {
     const ColumnSchema& column = schema_.columns[position];
+    if (is_hidden_column(column.id)) continue;
     const int index = get_attribute_number(column.id) - 1;
     old_row_->tts_isnull[index] = is_null(row[position]);
     if (is_null(row[position])) continue;
@@ -145,10 +146,12 @@ void EvaluatedWriter::compute_new_row() {
   }
   constraints_->enforce_constraints(new_row_);
   for (const ColumnId id : schema_.key_columns) {
+    if (is_hidden_column(id)) continue;
     const ColumnSchema& column = *schema_.find_column(id);
     if (is_same_value(get_slot_value(old_row_, column), get_slot_value(new_row_, column))) continue;
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-            errmsg("cannot change primary key column \"%s\" of a Nyala table", column.name.c_str()),
+            errmsg("cannot change %s column \"%s\" of a Nyala table",
+                   has_hidden_key(schema_) ? "range" : "primary key", column.name.c_str()),
             errhint("Insert a new row and delete the old one."));
   }
 }
@@ -191,9 +194,7 @@ BatchBuilder& EvaluatedWriter::get_builder(OperationKind kind) {
       }
     }
   } else if (kind == OperationKind::kInsert) {
-    for (const ColumnSchema& column : schema_.columns) {
-      if (!schema_.is_key_column(column.id)) spec.assignments.push_back({.column = column.id});
-    }
+    spec = make_insert_spec(schema_);
   }
   return builders_.emplace_back(schema_, std::move(spec), ChunkOptions{});
 }

@@ -32,6 +32,15 @@ TupleTableSlot* create_row_slot(Relation relation, EState* executor) {
   return ExecInitNullTupleSlot(executor, RelationGetDescr(relation), &TTSOpsVirtual);
 }
 
+HiddenKeyGenerator create_key_generator() {
+  uint64_t writer_id = 0;
+  if (!pg_strong_random(&writer_id, sizeof writer_id)) {
+    throw SqlError{.message = "could not generate a writer ID"};
+  }
+  return {writer_id, std::chrono::duration_cast<std::chrono::microseconds>(
+                         std::chrono::system_clock::now().time_since_epoch())};
+}
+
 SourceRow::SourceRow(const WritePlan& plan, Relation relation, const Schema& schema,
                      EState* executor)
     : plan_(plan),
@@ -39,6 +48,7 @@ SourceRow::SourceRow(const WritePlan& plan, Relation relation, const Schema& sch
       key_values_(schema.key_columns.size()) {
   for (const ColumnId id : schema.key_columns) key_columns_.push_back(schema.find_column(id));
   if (!is_insertion(plan.command)) return;
+  if (has_hidden_key(schema)) key_generator_ = create_key_generator();
   pg_call([&] {
     proposed_row_ = create_row_slot(relation, executor);
     constraints_ = RowConstraints::create_for_insert(relation, executor);
@@ -54,7 +64,9 @@ bool SourceRow::load_row(TupleTableSlot* slot) {
       proposed_row_->tts_isnull[attribute - 1] = slot->tts_isnull[foreach_current_index(attribute)];
     }
     context_->ecxt_innertuple = proposed_row_;
-    for (size_t index = 0; index < key_columns_.size(); ++index) {
+    if (key_generator_) std::ranges::copy(key_generator_->generate_key(), key_values_.begin());
+    for (size_t index = key_generator_ ? kHiddenKeyColumns.size() : 0; index < key_columns_.size();
+         ++index) {
       key_values_[index] = get_slot_value(proposed_row_, *key_columns_[index]);
     }
     return true;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/data/hidden_key.h"
 #include "common/data/schema.h"
 #include "gateway/write/executor/row_constraints.h"
 #include "gateway/write/planner/write_plan.h"
@@ -20,6 +21,9 @@ ValueView get_slot_value(const TupleTableSlot* row, const ColumnSchema& column);
 
 /// Returns a virtual tuple of the table whose attributes are all NULL. Requires PostgreSQL mode.
 TupleTableSlot* create_row_slot(Relation relation, EState* executor);
+
+/// Returns a generator with a new writer ID. Requires C++ mode.
+HiddenKeyGenerator create_key_generator();
 
 /// Allocates in the per-tuple memory of `context` while it exists, and then frees that memory.
 class RowMemoryScope {
@@ -62,6 +66,8 @@ class SourceRow {
   std::vector<const ColumnSchema*> key_columns_;
   TupleTableSlot* proposed_row_ = nullptr;
   std::optional<RowConstraints> constraints_;
+  /// Set for an insertion into a table without a primary key.
+  std::optional<HiddenKeyGenerator> key_generator_;
   std::vector<ValueView> key_values_;
   std::string key_;
 };

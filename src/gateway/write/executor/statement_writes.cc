@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "common/data/hidden_key.h"
 #include "common/data/row_program.h"
 #include "gateway/backend_client.h"
 #include "gateway/catalog/table_cache.h"
@@ -65,6 +66,14 @@ TableHandle confirm_ranges(const TableHandle& table, const ColumnBatch& rows) {
 }
 
 }  // namespace
+
+WriteSpec make_insert_spec(const Schema& schema) {
+  WriteSpec spec{.kind = OperationKind::kInsert};
+  for (const ColumnSchema& column : schema.columns) {
+    if (!schema.is_key_column(column.id)) spec.assignments.push_back({.column = column.id});
+  }
+  return spec;
+}
 
 BatchBuilder::BatchBuilder(const Schema& schema, WriteSpec spec, ChunkOptions options)
     : batch{.spec = std::move(spec)}, options(options) {
@@ -174,6 +183,10 @@ void StatementWrites::check_range_partitions(WriteBatch& batch) {
 }
 
 void StatementWrites::validate_rows(WriteBatch& batch) {
+  // Only the range column of a table without a primary key can lack a NOT NULL constraint.
+  if (batch.rows.columns[get_schema().key_columns.size() - 1].has_nulls()) {
+    throw make_missing_range_error(relation_);
+  }
   get_or_throw(validate_write_batch(get_schema(), batch));
   check_range_partitions(batch);
 }
@@ -322,7 +335,10 @@ void StatementWrites::buffer_blind_rows(BatchBuilder& builder) {
     full.options.allowed_outcomes.add_outcome(RowOutcome::kDuplicateKey);
   }
   validate_rows(full.batch);
-  if (needs_prediction(full.batch)) {
+  if (kind == OperationKind::kInsert && has_hidden_key(get_schema())) {
+    // Generated keys are new. With both outcomes allowed, the tablets need not check or lock them.
+    full.options.allowed_outcomes = {RowOutcome::kInserted, RowOutcome::kDuplicateKey};
+  } else if (needs_prediction(full.batch)) {
     remove_skipped_rows(full.batch, predict_outcomes(full));
     full.options.is_predicted = true;
     full.options.has_condition = has_condition(full.batch.spec);

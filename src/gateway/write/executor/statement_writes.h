@@ -13,6 +13,9 @@
 
 namespace nyala {
 
+/// Returns the spec of an insert that sets every column.
+WriteSpec make_insert_spec(const Schema& schema);
+
 /// Collects operations that share a WriteSpec.
 struct BatchBuilder {
   BatchBuilder(const Schema& schema, WriteSpec spec, ChunkOptions options);

@@ -139,7 +139,7 @@ void plan_blind_write(WritePlan& plan, Relation relation, List* key_attributes) 
   WritePlan blind_plan = plan;
   Bitmapset* known_attributes = nullptr;
   foreach_int(attribute, key_attributes) {
-    if (!has_signed_zeros(relation, attribute))
+    if (attribute > 0 && !has_signed_zeros(relation, attribute))
       known_attributes = bms_add_member(known_attributes, attribute);
   }
   const Bitmapset* checked_attributes = find_checked_attributes(relation, plan.assignments);

@@ -1,6 +1,7 @@
 #include "gateway/write/planner/source_query.h"
 
 #include "gateway/catalog/relation_table.h"
+#include "gateway/read/hidden_key_slot.h"
 #include "gateway/write/planner/expression_forms.h"
 #include "gateway/write/planner/function_calls.h"
 #include "gateway/write/planner/key_conditions.h"
@@ -211,7 +212,9 @@ class StatementSplitter {
         key_attributes_(key_attributes),
         target_index_(query->resultRelation),
         excluded_index_(query->onConflict != nullptr ? query->onConflict->exclRelIndex : 0) {
-    foreach_int(attribute, key_attributes) key_set_ = bms_add_member(key_set_, attribute);
+    foreach_int(attribute, key_attributes) {
+      if (attribute > 0) key_set_ = bms_add_member(key_set_, attribute);
+    }
   }
 
   WritePlan split_statement() {
@@ -248,6 +251,8 @@ class StatementSplitter {
   }
 
  private:
+  bool has_primary_key() const { return linitial_int(key_attributes_) > 0; }
+
   Bitmapset* find_target_attributes(void* node) const {
     return bms_union(find_used_attributes(static_cast<Node*>(node), target_index_, relation_),
                      find_used_attributes(static_cast<Node*>(node), excluded_index_, relation_));
@@ -272,6 +277,7 @@ class StatementSplitter {
   }
 
   Var* make_target_variable(AttrNumber number) const {
+    if (number < 0) return make_hidden_key_variable(target_index_, number);
     const Form_pg_attribute attribute = TupleDescAttr(RelationGetDescr(relation_), number - 1);
     return makeVar(target_index_, number, attribute->atttypid, attribute->atttypmod,
                    attribute->attcollation, 0);
@@ -327,7 +333,7 @@ class StatementSplitter {
     foreach_node(InferenceElem, element, clause->arbiterElems) {
       attributes = bms_add_member(attributes, get_column_attribute(element->expr, target_index_));
     }
-    if ((attributes != nullptr && !bms_equal(attributes, key_set_)) ||
+    if ((attributes != nullptr && !(has_primary_key() && bms_equal(attributes, key_set_))) ||
         (OidIsValid(clause->constraint) && !OidIsValid(get_constraint_index(clause->constraint)))) {
       ereport(ERROR, errcode(ERRCODE_INVALID_COLUMN_REFERENCE),
               errmsg("there is no unique or exclusion constraint matching the ON CONFLICT "
@@ -345,6 +351,7 @@ class StatementSplitter {
     if (query_->hasSubLinks)
       clause = castNode(OnConflictExpr, convert_volatile_tests(reinterpret_cast<Node*>(clause)));
     check_conflict_target(clause);
+    if (!has_primary_key()) return;
     plan_.command =
         clause->action == ONCONFLICT_NOTHING ? WriteCommand::kInsertOrSkip : WriteCommand::kUpsert;
     if (find_subquery_attributes(clause->onConflictSet) != nullptr ||
