@@ -154,6 +154,19 @@ bool has_immovable_replicas(MasterConnection& masters, const Address& address) {
                                        &pb::RecoverTabletsResponse::LostServer::address);
 }
 
+/// Returns kResourceExhausted if no replica moves, because a server lacks the capacity for one.
+Result<void> check_repair_capacity(const pb::GetClusterStatusResponse& status) {
+  for (const pb::ServerStatus& server : status.servers()) {
+    if (server.exhausted_resource().empty() || status.health().moving_count() > 0) continue;
+    return make_error(
+        ErrorCode::kResourceExhausted,
+        "the remaining replicas cannot move: {} has too little {}. They move once you "
+        "add a server, delete data or raise that limit; `nyala server activate` cancels that",
+        server.address(), server.exhausted_resource());
+  }
+  return {};
+}
+
 Result<void> decommission_server(MasterConnection& masters, const AdminArguments& arguments) {
   const Address& address = arguments.address;
   ASSIGN_OR_RETURN(const ProbeResult probe, masters.probe_tablet_server(address));
@@ -164,12 +177,19 @@ Result<void> decommission_server(MasterConnection& masters, const AdminArguments
       set_server_mode(masters, address, pb::SERVER_MODE_DECOMMISSIONING, is_declared_lost));
   if (arguments.skips_wait) return {};
   bool is_blocked = false;
+  Result<void> capacity;
+  auto progress_time = std::chrono::steady_clock::now();
   RETURN_IF_ERROR(wait_for_status(masters, "replicas to move", [&](const auto& status) -> size_t {
     const size_t count = sum_at_address(status, address, &pb::ServerStatus::replica_count);
     is_blocked = count > 0 && status.health().unavailable_count() > 0 &&
                  has_immovable_replicas(masters, address);
-    return is_blocked ? 0 : count;
+    // No replica moves for a moment between two rounds of copies.
+    const auto now = std::chrono::steady_clock::now();
+    if (count == 0 || check_repair_capacity(status)) progress_time = now;
+    if (now - progress_time > 5s) capacity = check_repair_capacity(status);
+    return is_blocked || !capacity ? 0 : count;
   }));
+  RETURN_IF_ERROR(capacity);
   if (!is_blocked) {
     RETURN_IF_ERROR(
         wait_for_status(masters, "records of removed tablets to move", [&](const auto& status) {

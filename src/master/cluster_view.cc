@@ -46,6 +46,7 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
   server.is_disk_full = request.is_disk_full();
   server.rejects_replicas = request.rejects_replicas();
   server.is_slow = request.is_slow();
+  server.capacity = request.capacity();
   server.is_relayed = request.is_relayed();
   server.relayed_connection_count = request.relayed_connection_count();
   server.open_scans = request.open_scans();
@@ -65,6 +66,7 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
     if (const auto tablet = tablets_.find({statistics.tablet_id()}); tablet != tablets_.end()) {
       tablet->second.row_count = statistics.row_count();
       tablet->second.disk_bytes = statistics.disk_bytes();
+      tablet->second.pinned_bytes = statistics.pinned_bytes();
       tablet->second.has_statistics = true;
     }
   }

@@ -37,7 +37,8 @@ struct TabletView {
   uint64_t recovery_epoch = 0;
   uint64_t row_count = 0;
   uint64_t disk_bytes = 0;
-  /// A leader has reported the two counts.
+  uint64_t pinned_bytes = 0;
+  /// A leader has reported the three counts.
   bool has_statistics = false;
 
   /// Returns null if the server has reported no replica.
@@ -88,6 +89,9 @@ struct ServerView {
   bool is_disk_full = false;
   bool rejects_replicas = false;
   bool is_slow = false;
+  pb::ServerCapacity capacity;
+  /// As of the last full reconciliation pass. See pb::ServerStatus.
+  std::string_view exhausted_resource;
   std::set<TabletId> tablet_ids;
   uint64_t gateway_fence = 0;
   google::protobuf::RepeatedPtrField<pb::Metric> metrics;
@@ -121,6 +125,10 @@ class ClusterView {
   }
   /// Makes the server not live until its next heartbeat, because another process has replaced it.
   void mark_server_unresponsive(ServerId server_id);
+  /// `resource` must be a literal.
+  void set_exhausted_resource(ServerId server_id, std::string_view resource) {
+    servers_[server_id].exhausted_resource = resource;
+  }
   /// Forgets a membership that may have been reported by servers that are lost.
   void forget_membership(TabletId tablet_id) { tablets_[tablet_id].newest_membership.Clear(); }
   /// Forgets the dropped replicas of a tablet that the catalog no longer has.

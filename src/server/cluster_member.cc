@@ -82,7 +82,13 @@ class ClusterMemberImpl final : public ClusterMember {
   bool is_ready() const override {
     return command_executor_ && core_->get_verifier().has_finished();
   }
-  Result<void> check_health() const override { return core_->get_host().check_health(); }
+  Result<void> check_health() const override {
+    RETURN_IF_ERROR(core_->get_host().check_health());
+    const std::string& resource = heartbeater_->get_exhausted_resource();
+    if (resource.empty()) return {};
+    return make_error(ErrorCode::kResourceExhausted,
+                      "too little {} for the replicas that repair needs", resource);
+  }
   ServerId get_server_id() const override { return core_->get_server_id(); }
   void report_tablet(TabletId tablet_id) override { heartbeater_->report_tablet(tablet_id); }
 

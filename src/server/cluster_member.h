@@ -18,6 +18,8 @@ struct TabletSummary {
   uint64_t disk_bytes = 0;
   /// See pb::TabletReport.
   bool is_closed = false;
+  /// See pb::TabletStatistics.
+  uint64_t pinned_bytes = 0;
 };
 
 /// What the tablet server supplies to ClusterMember. These methods run on the event loop.
@@ -46,6 +48,8 @@ class TabletService {
   virtual void drain_tablet(TabletId tablet_id, Task on_drained) = 0;
   /// Must be cheap; the counts may be estimates.
   virtual TabletSummary get_tablet_summary(Replica& replica) = 0;
+  /// Sets the fields about memory.
+  virtual pb::ServerCapacity get_capacity() const { return {}; }
   virtual const std::vector<pb::OpenScans>& get_open_scans() const = 0;
 };
 

@@ -184,6 +184,7 @@ class Store final : public TabletStore {
     const StoreLock lock(state.mutex);
     const FileUsage& usage = state.durable.file_usage;
     return {.buffer_bytes = state.accounts.get_buffer_bytes(),
+            .metadata_bytes = state.accounts.metadata.get_bytes(),
             .disk_bytes = usage.get_disk_bytes(),
             .history_bytes = usage.get_history_bytes() + state.accounts.undo.get_bytes(),
             .row_count_bound = state.live->get_row_count(),

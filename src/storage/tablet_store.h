@@ -141,6 +141,8 @@ struct FlushMark {
 struct StoreStatus {
   /// This store's share of StorageMemoryUsage::buffer_bytes.
   size_t buffer_bytes = 0;
+  /// The same for metadata_bytes, without the dictionaries.
+  size_t metadata_bytes = 0;
   uint64_t disk_bytes = 0;
   /// Undo and replaced rowsets, in memory and on disk.
   uint64_t history_bytes = 0;

@@ -52,6 +52,13 @@ bool can_revert_to(const Schema& current, const Schema& previous) {
   });
 }
 
+/// See pb::TabletStatistics.
+size_t estimate_pinned_bytes(const Tablet& tablet, const StoreStatus& status) {
+  /// The Raft group and the other objects without an account.
+  constexpr size_t kEmptyReplicaBytes = 8 << 10;
+  return kEmptyReplicaBytes + status.metadata_bytes + tablet.get_summary().retry_record_bytes;
+}
+
 class TabletServer final : public Server, public TabletService {
  public:
   TabletServer(Environment& environment, const TabletServerOptions& options)
@@ -103,7 +110,9 @@ class TabletServer final : public Server, public TabletService {
   }
 
   bool is_ready() const override { return member_->is_ready(); }
-  Result<void> check_health() const override { return member_->check_health(); }
+  Result<void> check_health() const override {
+    return budget_.check_pinned_bytes().and_then([&] { return member_->check_health(); });
+  }
   void prepare_shutdown(Task on_done) override { member_->prepare_shutdown(std::move(on_done)); }
 
   void start_service(RpcServer& rpc_server, ReplicaHost& host) override {
@@ -181,7 +190,17 @@ class TabletServer final : public Server, public TabletService {
     const auto& tablet = static_cast<const Tablet&>(replica.get_state_machine());
     const StoreStatus status = tablet.get_store()->get_status();
     return {tablet.get_descriptor()->schema->version, status.row_count_bound, status.disk_bytes,
-            closed_ids_.contains(tablet.get_tablet_id())};
+            closed_ids_.contains(tablet.get_tablet_id()), estimate_pinned_bytes(tablet, status)};
+  }
+
+  pb::ServerCapacity get_capacity() const override {
+    pb::ServerCapacity capacity;
+    capacity.set_memory_limit_bytes(budget_.get_limit_bytes());
+    if (read_resident_bytes_)
+      capacity.set_max_pinned_bytes(get_max_pinned_bytes(budget_.get_limit_bytes()));
+    capacity.set_base_pinned_bytes(budget_.get_base_pinned_bytes());
+    capacity.set_is_memory_full(!budget_.check_pinned_bytes());
+    return capacity;
   }
 
   const std::vector<pb::OpenScans>& get_open_scans() const override { return open_scans_; }
@@ -284,6 +303,7 @@ class TabletServer final : public Server, public TabletService {
     StoreStatus total;
     size_t leader_count = 0;
     size_t lease_count = 0;
+    size_t replica_bytes = 0;
     for (const auto& [tablet_id, tablet] : registry_.get_tablets()) {
       const StoreStatus status = tablet->get_store()->get_status();
       total.disk_bytes += status.disk_bytes;
@@ -292,7 +312,9 @@ class TabletServer final : public Server, public TabletService {
       total.rowset_count = std::max(total.rowset_count, status.rowset_count);
       leader_count += tablet->get_replica().is_leader() ? 1 : 0;
       lease_count += tablet->get_summary().lease_count;
+      replica_bytes += estimate_pinned_bytes(*tablet, status);
     }
+    budget_.observe_replica_bytes(replica_bytes, environment_.get_loop().get_monotonic_time());
     metrics_.replicas.Set(static_cast<double>(registry_.get_tablets().size()));
     metrics_.leaders.Set(static_cast<double>(leader_count));
     metrics_.snapshot_leases.Set(static_cast<double>(lease_count));

@@ -225,6 +225,8 @@ void describe_servers(const Catalog& catalog, const ClusterView& view, const Mas
             return std::ranges::contains(copy.source_addresses, record.address());
           }));
     }
+    status.set_is_memory_full(server_view.capacity.is_memory_full());
+    status.set_exhausted_resource(server_view.exhausted_resource);
     status.set_heartbeat_sequence(server_view.sequence);
     status.set_relayed_connection_count(server_view.relayed_connection_count);
     if (includes_metrics) *status.mutable_metrics() = server_view.metrics;

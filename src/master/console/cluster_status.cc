@@ -50,6 +50,19 @@ void add_server_problems(const ClusterView& view, Status& status) {
   }
 }
 
+void add_capacity_problems(Status& status) {
+  for (const pb::ServerStatus& server : status.servers()) {
+    if (server.is_memory_full()) {
+      add_problem(status, true,
+                  fmt::format("the memory of {} is full, so it rejects writes", server.address()));
+    }
+    if (server.exhausted_resource().empty()) continue;
+    add_problem(status, false,
+                fmt::format("{} has too little {} for the replicas that repair needs",
+                            server.address(), server.exhausted_resource()));
+  }
+}
+
 void add_gateway_problems(const Catalog& catalog, Status& status) {
   // The catalog of an earlier release lists no gateway, but its DDL log shows that it serves SQL.
   const auto serves_sql = [&] {
@@ -189,6 +202,7 @@ void describe_problems(const Catalog& catalog, const ClusterView& view, Status& 
   add_count_problem(response, false, response.waiting_replicas_size(), "replica",
                     "waiting for a disk check");
   add_server_problems(view, response);
+  add_capacity_problems(response);
   add_gateway_problems(catalog, response);
   add_link_problems(response);
   add_lost_change_problems(catalog, view, response);

@@ -117,6 +117,8 @@ function describeHealth(health, includesCount = true) {
 function describeServerState(server) {
   if (!server.is_live) return [server.is_replaced ? "replaced" : "down", "bad"];
   if (getMetric(server, "nyala_disk_full")) return ["disk full", "bad"];
+  if (server.is_memory_full) return ["memory full", "bad"];
+  if (server.exhausted_resource) return [`too little ${server.exhausted_resource}`, "warning"];
   if (server.mode === "SERVER_MODE_MAINTENANCE") return ["maintenance", "warning"];
   if (server.mode === "SERVER_MODE_DECOMMISSIONING") return ["leaving", "warning"];
   return ["live", "good"];

@@ -10,7 +10,6 @@
 namespace nyala {
 namespace {
 
-constexpr std::string_view kMemoryLimitMetric = "nyala_memory_limit_bytes";
 // What a tablet server keeps for a table with one block in each tablet.
 constexpr size_t kReplicaBytes = 10 << 10;
 constexpr size_t kBlockColumnBytes = 100;
@@ -100,16 +99,14 @@ Growth estimate_growth(const Catalog& catalog, const pb::ChangeCatalogRequest& r
 
 Result<void> check_server_memory(const Catalog& catalog, const ClusterView& view,
                                  const pb::ChangeCatalogRequest& request) {
-  // Placement ignores memory, so the least limit applies to the mean load.
+  // New tablets are spread by count, so the least limit applies to the mean load.
   size_t limit_bytes = SIZE_MAX;
   size_t server_count = 0;
   for (const auto& [server_id, record] : catalog.get_servers()) {
     if (record.is_replaced() || record.mode() == pb::SERVER_MODE_DECOMMISSIONING) continue;
     ++server_count;
-    for (const pb::Metric& metric : view.get_server(server_id).metrics) {
-      if (metric.name() != kMemoryLimitMetric) continue;
-      limit_bytes = std::min(limit_bytes,
-                             std::max(static_cast<size_t>(metric.value()), kMinServerMemoryBytes));
+    if (const size_t bytes = view.get_server(server_id).capacity.memory_limit_bytes()) {
+      limit_bytes = std::min(limit_bytes, std::max(bytes, kMinServerMemoryBytes));
     }
   }
   const Growth growth = estimate_growth(catalog, request, server_count);

@@ -307,6 +307,7 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   response.set_gateway_fence(get_gateway_fence());
   response.set_timestamp(view.get_timestamp().value);
   // By then a pass has seen this server's predecessor as replaced.
+  response.set_exhausted_resource(view.get_server(server_id).exhausted_resource);
   response.set_can_remove_suspect_data(coordinator_.is_fully_replicated() &&
                                        view.get_stable_duration() >
                                            coordinator_.get_options().liveness_timeout * 2);

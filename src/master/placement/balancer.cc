@@ -82,7 +82,7 @@ class ReplicaBalancer {
     const auto is_busy = load_.make_copy_limit_test(max_copies_per_server);
     for (ServerLoad* target : servers | std::views::reverse) {
       if (!distribution_.has_gap(*servers.front(), *target)) break;
-      if (is_busy(target)) continue;
+      if (is_busy(target) || full_target_ids_.contains(target->server_id)) continue;
       const std::optional<Candidate> candidate = find_candidate(servers, *target);
       if (!candidate) continue;
       add_replica_move(load_, *candidate->tablet, *candidate->source, *target, moves);
@@ -103,6 +103,7 @@ class ReplicaBalancer {
   std::optional<Candidate> find_candidate(const std::vector<ServerLoad*>& servers,
                                           const ServerLoad& target) {
     std::optional<Candidate> best;
+    bool lacks_capacity = false;
     for (ServerLoad* source : servers) {
       if (!distribution_.has_gap(*source, target)) break;
       if (!distribution_.should_move(*source, target)) continue;
@@ -110,20 +111,27 @@ class ReplicaBalancer {
       if (best ? !target.peer_ids.contains(source->server_id) : blocked_racks_.contains(racks)) {
         continue;
       }
-      update_best_candidate(*source, target, best);
-      if (!best && racks.first != racks.second) blocked_racks_.insert(racks);
+      lacks_capacity |= update_best_candidate(*source, target, best);
+      if (!best && !lacks_capacity && racks.first != racks.second) blocked_racks_.insert(racks);
     }
+    if (!best && lacks_capacity) full_target_ids_.insert(target.server_id);
     return best;
   }
 
-  void update_best_candidate(ServerLoad& source, const ServerLoad& target,
+  /// Returns true if only the capacity of `target` has excluded a tablet.
+  bool update_best_candidate(ServerLoad& source, const ServerLoad& target,
                              std::optional<Candidate>& best) {
+    bool lacks_capacity = false;
     for (const TabletId tablet_id : source.tablet_ids) {
       const pb::TabletRecord* tablet = find_movable_tablet_(tablet_id);
       if (tablet == nullptr || find_member(tablet->membership(), target.server_id)) continue;
       const ServerList staying = exclude_server(load_.list_voters(tablet->membership()), source);
       if (count_domain_conflicts(target, staying) > count_domain_conflicts(source, staying) ||
           count_broken_links(target, staying) > 0) {
+        continue;
+      }
+      if (!target.has_capacity(load_.get_tablet_view(*tablet), CopyPurpose::kBalance)) {
+        lacks_capacity = true;
         continue;
       }
       const TableId table_id{tablet->table_id()};
@@ -133,6 +141,7 @@ class ReplicaBalancer {
                             !target.peer_ids.contains(source.server_id), -table_skew);
       if (!best || cost < best->cost) best = {cost, tablet, &source};
     }
+    return lacks_capacity;
   }
 
   ClusterLoad& load_;
@@ -140,6 +149,8 @@ class ReplicaBalancer {
   const Distribution distribution_;
   /// Pairs of a source and a target rack between which a search found nothing.
   std::set<std::pair<uint32_t, uint32_t>> blocked_racks_;
+  /// The servers for which a search found only tablets that do not fit.
+  std::set<ServerId> full_target_ids_;
 };
 
 /// A leadership can only move to a Raft peer, so this searches breadth-first for a chain of moves

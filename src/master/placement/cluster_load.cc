@@ -50,7 +50,8 @@ pb::Member ServerLoad::make_member() const {
 }
 
 ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
-                         const MasterOptions& options, Scope scope) {
+                         const MasterOptions& options, Scope scope)
+    : view_(view) {
   std::map<std::string, uint32_t> rack_indexes;
   std::map<std::string, uint32_t> host_indexes;
   const std::map<std::string_view, ServerId> address_owners = find_address_owners(catalog, view);
@@ -77,7 +78,8 @@ ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
          .has_failed = !is_live && (is_superseded || is_overdue),
          .is_stalled = is_repairable && view.is_server_stalled(server_id),
          .is_disk_full = view.get_server(server_id).is_disk_full,
-         .rejects_replicas = is_live && view.get_server(server_id).rejects_replicas});
+         .rejects_replicas = is_live && view.get_server(server_id).rejects_replicas,
+         .capacity = ProjectedCapacity(view.get_server(server_id).capacity)});
   }
   for (ServerLoad& server : servers_) {
     for (const ServerId peer_id :
@@ -158,8 +160,11 @@ std::function<bool(const ServerLoad*)> ClusterLoad::make_copy_limit_test(
 
 void ClusterLoad::add_tablet(TabletId tablet_id, TableId table_id,
                              const pb::Membership& membership) {
+  const TabletView& tablet = view_.get_tablet(tablet_id);
   for (const pb::Member& member : membership.members()) {
     ServerLoad& server = get_server({member.server_id()});
+    const ReplicaView* replica = tablet.find_replica(server.server_id);
+    server.capacity.add_replica(tablet, replica != nullptr && replica->membership_index);
     server.add_replicas(table_id, 1);
     if (member.server_id() == membership.preferred_leader()) server.add_leaders(table_id, 1);
     if (member.is_learner()) ++server.incoming_copy_count;
@@ -173,6 +178,7 @@ void ClusterLoad::add_tablet(TabletId tablet_id, TableId table_id,
 void ClusterLoad::add_copy(const pb::TabletRecord& tablet, ServerId source_id, ServerLoad& target) {
   target.add_replicas({tablet.table_id()}, 1);
   ++target.incoming_copy_count;
+  target.capacity.add_replica(get_tablet_view(tablet), /*has_data=*/false);
   for (const ServerLoad* peer : list_voters(tablet.membership())) {
     if (peer->server_id != source_id) target.peer_ids.insert(peer->server_id);
   }

@@ -13,6 +13,7 @@
 
 #include "master/catalog/catalog.h"
 #include "master/cluster_view.h"
+#include "master/placement/capacity.h"
 
 namespace nyala {
 
@@ -41,6 +42,9 @@ struct ServerLoad {
   bool is_disk_full = false;
   /// It is live, and its disk is too full to create a replica.
   bool rejects_replicas = false;
+  ProjectedCapacity capacity;
+  /// Set by choose_repair_target. See pb::ServerStatus.
+  std::string_view exhausted_resource;
   /// It has the address of a replaced server that a tablet needs for its majority. It may run on an
   /// empty mount point, whose replicas disappear when the disk is mounted.
   bool is_provisional = false;
@@ -66,6 +70,9 @@ struct ServerLoad {
   bool is_leaving() const {
     return has_failed || is_stalled || record->mode() == pb::SERVER_MODE_DECOMMISSIONING;
   }
+  bool has_capacity(const TabletView& tablet, CopyPurpose purpose) const {
+    return capacity.find_exhausted_resource(tablet, purpose).empty();
+  }
   ReplicaCounts get_table_counts(TableId table_id) const;
   void add_replicas(TableId table_id, int count);
   void add_leaders(TableId table_id, int count);
@@ -80,7 +87,7 @@ class ClusterLoad {
   /// replaced.
   enum class Scope : uint8_t { kServers, kServersAndTablets };
 
-  /// Refers to `catalog`, and is invalid once that changes.
+  /// Refers to `catalog` and `view`, and is invalid once `catalog` changes.
   ClusterLoad(const Catalog& catalog, const ClusterView& view, const MasterOptions& options,
               Scope scope = Scope::kServersAndTablets);
 
@@ -88,6 +95,9 @@ class ClusterLoad {
   std::span<ServerLoad> get_servers() { return servers_; }
   /// A server that the catalog does not know has failed.
   ServerLoad& get_server(ServerId server_id);
+  const TabletView& get_tablet_view(const pb::TabletRecord& tablet) const {
+    return view_.get_tablet({tablet.tablet_id()});
+  }
   ServerList list_voters(const pb::Membership& membership);
   std::vector<ServerLoad*> list_assignable_servers();
   /// Returns a test, valid until a copy is added, for a server that may receive no further copy.
@@ -101,6 +111,7 @@ class ClusterLoad {
  private:
   void mark_provisional_servers(const Catalog& catalog);
 
+  const ClusterView& view_;
   std::vector<ServerLoad> servers_;
   absl::flat_hash_map<ServerId, size_t> indexes_;
   std::map<ServerId, ServerLoad> unknown_servers_;

@@ -63,6 +63,13 @@ class ClusterModel {
     check_ok(catalog_.apply_entry(entry));
   }
 
+  /// Each replica pins kReplicaBytes of memory, and takes as much disk space.
+  static constexpr uint64_t kReplicaBytes = 1 << 20;
+  void set_limits(ServerId server_id, uint64_t max_pinned_bytes, uint64_t disk_bytes = UINT64_MAX) {
+    servers_.at(server_id).max_pinned_bytes = max_pinned_bytes;
+    servers_.at(server_id).disk_bytes = disk_bytes;
+  }
+
   /// Discards the planned moves, as an election among the masters does.
   void reset_reconciler_state() { state_ = {}; }
 
@@ -113,6 +120,8 @@ class ClusterModel {
  private:
   struct ModelServer {
     uint64_t sequence = 0;
+    uint64_t max_pinned_bytes = 0;
+    uint64_t disk_bytes = UINT64_MAX;
     std::set<TabletId> tablet_ids;
     std::set<TabletId> changed_ids;
   };
@@ -139,10 +148,17 @@ class ClusterModel {
     request.set_server_id(server_id.value);
     request.set_sequence(++server.sequence);
     request.set_is_full_report(server.sequence == 1);
+    request.mutable_capacity()->set_max_pinned_bytes(server.max_pinned_bytes);
+    request.mutable_capacity()->set_available_disk_bytes(
+        server.disk_bytes - std::min(server.disk_bytes, kReplicaBytes * server.tablet_ids.size()));
     for (const TabletId tablet_id : std::exchange(server.changed_ids, {})) {
       pb::TabletReport& report = *request.add_tablets();
       report.set_tablet_id(tablet_id.value);
       if (!server.tablet_ids.contains(tablet_id)) continue;
+      pb::TabletStatistics& statistics = *request.add_statistics();
+      statistics.set_tablet_id(tablet_id.value);
+      statistics.set_pinned_bytes(kReplicaBytes);
+      statistics.set_disk_bytes(kReplicaBytes);
       const Configuration& configuration = groups_.at(tablet_id);
       report.set_state(pb::REPLICA_STATE_RUNNING);
       report.set_schema_version(1);

@@ -34,7 +34,7 @@ struct Exchange {
 
 /// Returns the exchange that removes the most conflicts, even if its target is busy: a lesser
 /// improvement would cost a second copy.
-std::optional<Exchange> find_best_exchange(const ServerList& voters,
+std::optional<Exchange> find_best_exchange(const TabletView& tablet, const ServerList& voters,
                                            const std::vector<ServerLoad*>& targets,
                                            const ServerPredicate& is_busy) {
   /// A new Raft peer costs as much as this many replicas on the target.
@@ -47,7 +47,8 @@ std::optional<Exchange> find_best_exchange(const ServerList& voters,
     for (ServerLoad* target : targets) {
       const int conflict_change = count_domain_conflicts(*target, staying) - conflict_count;
       if (conflict_change >= 0 || std::ranges::contains(voters, target) ||
-          count_broken_links(*target, staying) > 0) {
+          count_broken_links(*target, staying) > 0 ||
+          !target->has_capacity(tablet, CopyPurpose::kRepair)) {
         continue;
       }
       const int new_peer_count = count_new_peers(*target, staying);
@@ -115,7 +116,8 @@ bool plan_domain_moves(ClusterLoad& load, std::span<const pb::TabletRecord* cons
   for (const pb::TabletRecord* tablet : tablets) {
     const ServerList voters = load.list_voters(tablet->membership());
     if (!idle_domains.can_improve_placement(voters)) continue;
-    const std::optional<Exchange> exchange = find_best_exchange(voters, targets, is_busy);
+    const std::optional<Exchange> exchange =
+        find_best_exchange(load.get_tablet_view(*tablet), voters, targets, is_busy);
     if (!exchange || is_busy(exchange->target)) continue;
     add_replica_move(load, *tablet, *exchange->source, *exchange->target, moves);
     if (++move_count == kMaxMovesPerPass) break;

@@ -66,6 +66,7 @@ bool MembershipPlanner::adopt_replica_move(TabletId tablet_id, const ReplicaMove
     return false;
   }
   const pb::Member* target_member = find_member(tablet->membership(), move.target_id);
+  if (target_member == nullptr && target.capacity.is_memory_full()) return false;
   const bool has_source = find_member(tablet->membership(), move.source_id) != nullptr;
   if (target_member != nullptr && !target_member->is_learner() && !has_source) return false;
   if (has_source) load_.get_server(move.source_id).add_replicas({tablet->table_id()}, -1);
@@ -149,7 +150,10 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_addition(const pb::T
     const ServerId learner_id{learner->server_id()};
     const ServerLoad& server = load_.get_server(learner_id);
     const bool is_needed = needs_repair || (has_move && move->second.target_id == learner_id);
-    if (!is_needed || server.is_leaving() || server.is_disk_full) return make_removal(learner_id);
+    if (!is_needed || server.is_leaving() || server.is_disk_full ||
+        server.capacity.is_memory_full()) {
+      return make_removal(learner_id);
+    }
     if (!std::ranges::contains(leader.caught_up_ids, learner_id)) return std::nullopt;
     // Two identities of one machine must never both vote: one more change of its disk would then
     // lose both.
@@ -241,10 +245,9 @@ void MembershipPlanner::plan_repairs() {
   std::ranges::stable_sort(repairs_, {}, &Repair::healthy_count);
   for (const Repair& repair : repairs_) {
     const ServerLoad* target =
-        repair.is_for_link
-            ? choose_link_repair_target(*repair.tablet)
-            : choose_repair_target(load_, list_staying_voters(*repair.tablet),
-                                   repair.tablet->membership(), options_.max_copies_per_server);
+        repair.is_for_link ? choose_link_repair_target(*repair.tablet)
+                           : choose_repair_target(load_, list_staying_voters(*repair.tablet),
+                                                  *repair.tablet, options_.max_copies_per_server);
     if (target == nullptr) continue;
     const TabletId tablet_id{repair.tablet->tablet_id()};
     const ReplicaMove move{.target_id = target->server_id};
@@ -258,7 +261,7 @@ const ServerLoad* MembershipPlanner::choose_link_repair_target(const pb::TabletR
   if (source == nullptr) return nullptr;
   const ServerList staying = exclude_server(voters, *source);
   const ServerLoad* target =
-      choose_repair_target(load_, staying, tablet.membership(), options_.max_copies_per_server);
+      choose_repair_target(load_, staying, tablet, options_.max_copies_per_server);
   // The relay keeps the tablet fully replicated, so no move is better than a worse rack.
   const bool is_improvement =
       target != nullptr && count_broken_links(*target, staying) == 0 &&

@@ -11,7 +11,10 @@ namespace {
 /// cluster can create tables during an outage.
 std::vector<ServerLoad*> list_candidates(ClusterLoad& load, uint32_t replication_factor) {
   std::vector<ServerLoad*> candidates = load.list_assignable_servers();
-  std::erase_if(candidates, [](const ServerLoad* server) { return server->is_provisional; });
+  const auto is_avoided = [](const ServerLoad* server) {
+    return server->is_provisional || !server->has_capacity({}, CopyPurpose::kBalance);
+  };
+  std::erase_if(candidates, is_avoided);
   // After a server's disk has been exchanged twice, one of its former identities is not replaced.
   const auto shares_address = [&](const ServerLoad& server) {
     return std::ranges::any_of(candidates, [&](const ServerLoad* candidate) {
@@ -20,14 +23,14 @@ std::vector<ServerLoad*> list_candidates(ClusterLoad& load, uint32_t replication
   };
   std::vector<ServerLoad*> others;
   for (ServerLoad& server : load.get_servers()) {
-    if ((!server.is_assignable() || server.is_provisional) && !server.has_successor() &&
+    if ((!server.is_assignable() || is_avoided(&server)) && !server.has_successor() &&
         server.record->mode() != pb::SERVER_MODE_DECOMMISSIONING) {
       others.push_back(&server);
     }
   }
   std::ranges::stable_sort(others, {}, [](const ServerLoad* server) {
     return std::tuple(server->has_failed, !server->is_live, server->rejects_replicas,
-                      server->is_provisional);
+                      server->is_provisional, server->capacity.is_memory_full());
   });
   for (ServerLoad* server : others) {
     if (candidates.size() < replication_factor && !shares_address(*server)) {
@@ -168,14 +171,27 @@ Result<std::vector<pb::Membership>> place_tablets(ClusterLoad& load,
 }
 
 ServerLoad* choose_repair_target(ClusterLoad& load, const ServerList& staying,
-                                 const pb::Membership& members, uint32_t max_copies_per_server) {
+                                 const pb::TabletRecord& tablet, uint32_t max_copies_per_server) {
   std::vector<ServerLoad*> candidates = load.list_assignable_servers();
   int64_t replica_count = 0;
   for (const ServerLoad* server : candidates) replica_count += server->total.replica_count;
   const double overload_count = 1.05 * replica_count / std::max<size_t>(1, candidates.size());
-  std::erase_if(candidates,
-                [&](const ServerLoad* server) { return find_member(members, server->server_id); });
-  if (candidates.empty()) return nullptr;
+  std::erase_if(candidates, [&](const ServerLoad* server) {
+    return find_member(tablet.membership(), server->server_id);
+  });
+  const auto find_exhausted_resource =
+      [&view = load.get_tablet_view(tablet)](const ServerLoad* server) {
+        return server->capacity.find_exhausted_resource(view, CopyPurpose::kRepair);
+      };
+  const auto is_full = [&](const ServerLoad* server) {
+    return !find_exhausted_resource(server).empty();
+  };
+  if (std::ranges::all_of(candidates, is_full)) {
+    for (ServerLoad* server : candidates)
+      server->exhausted_resource = find_exhausted_resource(server);
+    return nullptr;
+  }
+  std::erase_if(candidates, is_full);
   const auto is_busy = load.make_copy_limit_test(max_copies_per_server);
   // Repair waits for a busy server rather than share a rack, but not to preserve a copyset.
   ServerLoad* target = std::ranges::min(candidates, {}, [&](const ServerLoad* server) {

@@ -23,9 +23,10 @@ Result<std::vector<pb::Membership>> place_tablets(ClusterLoad& load,
                                                   TabletId first_tablet_id, uint32_t copyset_width);
 
 /// Returns the server for a further replica beside `staying`, or null if there is none or the best
-/// ones are busy with copies. `members` are excluded.
+/// ones are busy with copies. The members of `tablet` are excluded. If no other server has the
+/// capacity for it, sets their exhausted_resource.
 ServerLoad* choose_repair_target(ClusterLoad& load, const ServerList& staying,
-                                 const pb::Membership& members, uint32_t max_copies_per_server);
+                                 const pb::TabletRecord& tablet, uint32_t max_copies_per_server);
 
 /// Returns the assignable server of `candidates` that leads the fewest tablets, or null.
 ServerLoad* choose_leader(const ServerList& candidates, TableId table_id);

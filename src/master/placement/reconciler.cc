@@ -57,6 +57,9 @@ class ReconciliationPass {
     drop_orphan_replicas();
     continue_recoveries();
     plan_.needs_next_pass = is_view_complete_ && planner.plan_moves();
+    for (const ServerLoad& server : load_.get_servers()) {
+      view_.set_exhausted_resource(server.server_id, server.exhausted_resource);
+    }
     return finish_pass();
   }
 

@@ -125,6 +125,9 @@ void Heartbeater::send_heartbeat() {
                                   .value_or(UINT64_MAX);
   request.set_rejects_replicas(free_bytes <
                                (host.is_disk_full() ? kMinFreeBytes : kMinUsableBytes));
+  *request.mutable_capacity() = service_.get_capacity();
+  request.mutable_capacity()->set_available_disk_bytes(free_bytes -
+                                                       std::min(free_bytes, kMinFreeBytes));
   request.set_rejects_entries(host.is_disk_full());
   request.set_retired_id_count(retired_id_count_);
   request.mutable_open_scans()->Add(service_.get_open_scans().begin(),
@@ -162,7 +165,10 @@ void Heartbeater::add_report(pb::HeartbeatRequest& request, const ReplicaStatus&
       status.tablet_id, std::string_view(pb::ReplicaState_Name(report.state())), status.term,
       status.is_leader, status.last_index, status.applied_index, status.configuration.index);
   if (status.is_leader) {
-    led_tablets_.insert(status.tablet_id);
+    // The masters must know the size of a tablet as soon as they can move it.
+    if (led_tablets_.insert(status.tablet_id).second && !request.is_full_report()) {
+      add_tablet_statistics(request, status.tablet_id);
+    }
   } else {
     led_tablets_.erase(status.tablet_id);
   }
@@ -187,20 +193,23 @@ void Heartbeater::add_statistics(pb::HeartbeatRequest& request) {
         core_.get_options().data_directory);
     is_disk_full_ = free_bytes.value_or(0) < kMinFreeBytes;
   });
-  for (const TabletId tablet_id : led_tablets_) {
-    Replica* replica = core_.get_host().find_replica(tablet_id);
-    if (replica == nullptr) continue;
-    const TabletSummary summary = service_.get_tablet_summary(*replica);
-    pb::TabletStatistics& statistics = *request.add_statistics();
-    statistics.set_tablet_id(tablet_id.value);
-    statistics.set_row_count(summary.row_count);
-    statistics.set_disk_bytes(summary.disk_bytes);
-  }
+  for (const TabletId tablet_id : led_tablets_) add_tablet_statistics(request, tablet_id);
   if (!core_.get_options().http_address.empty()) {
     const std::vector<pb::Metric> metrics = metrics_summary_.summarize_metrics(
         core_.get_environment().get_metrics(), loop_.get_monotonic_time());
     request.mutable_metrics()->Add(metrics.begin(), metrics.end());
   }
+}
+
+void Heartbeater::add_tablet_statistics(pb::HeartbeatRequest& request, TabletId tablet_id) {
+  Replica* replica = core_.get_host().find_replica(tablet_id);
+  if (replica == nullptr) return;
+  const TabletSummary summary = service_.get_tablet_summary(*replica);
+  pb::TabletStatistics& statistics = *request.add_statistics();
+  statistics.set_tablet_id(tablet_id.value);
+  statistics.set_row_count(summary.row_count);
+  statistics.set_disk_bytes(summary.disk_bytes);
+  statistics.set_pinned_bytes(summary.pinned_bytes);
 }
 
 void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
@@ -215,6 +224,7 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
 
   core_.get_host().observe_server_timestamp({response->timestamp()});
   fence_file_.raise_fence(response->gateway_fence());
+  exhausted_resource_ = response->exhausted_resource();
   StaleDiskDetector& witness = core_.get_stale_disk_detector();
   witness.observe_catalog_version(response->catalog_version());
   witness.set_recovery_count(response->recovery_count());

@@ -31,6 +31,8 @@ class Heartbeater {
   void suspend_reports(TabletId tablet_id) { suspended_tablets_.insert(tablet_id); }
   void resume_reports(TabletId tablet_id);
   FenceFile& get_fence_file() { return fence_file_; }
+  /// See pb::ServerStatus.
+  const std::string& get_exhausted_resource() const { return exhausted_resource_; }
 
  private:
   void schedule_heartbeat(Duration delay);
@@ -38,6 +40,7 @@ class Heartbeater {
   void add_report(pb::HeartbeatRequest& request, const ReplicaStatus& status);
   void add_peers(pb::HeartbeatRequest& request) const;
   void add_statistics(pb::HeartbeatRequest& request);
+  void add_tablet_statistics(pb::HeartbeatRequest& request, TabletId tablet_id);
   void handle_response(Result<pb::HeartbeatResponse> response);
 
   ServerCore& core_;
@@ -54,6 +57,7 @@ class Heartbeater {
   uint64_t retired_id_count_ = 0;
   bool needs_full_report_ = true;
   bool is_master_reachable_ = true;
+  std::string exhausted_resource_;
   std::set<TabletId> changed_tablets_;
   std::set<TabletId> dropped_tablets_;
   std::set<TabletId> suspended_tablets_;

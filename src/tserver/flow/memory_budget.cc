@@ -87,6 +87,17 @@ void MemoryBudget::observe_heap_bytes(size_t heap_bytes, const MemoryUsage& usag
   is_full_ = excess_time_ && now >= *excess_time_ + kMinExcessDuration;
 }
 
+void MemoryBudget::observe_replica_bytes(size_t replica_bytes, MonotonicTime now) {
+  const size_t base_bytes = subtract_saturating(pinned_bytes_, replica_bytes);
+  auto& [previous_minimum, minimum] = base_pinned_minima_;
+  if (!base_interval_time_) minimum = base_bytes;
+  if (!base_interval_time_ || now >= *base_interval_time_ + kPeakHoldTime) {
+    previous_minimum = std::exchange(minimum, base_bytes);
+    base_interval_time_ = now;
+  }
+  minimum = std::min(minimum, base_bytes);
+}
+
 Result<void> MemoryBudget::check_pinned_bytes() const {
   if (!is_full_) return {};
   return make_error(ErrorCode::kResourceExhausted,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 #include <optional>
 
@@ -58,6 +59,12 @@ class MemoryBudget {
   void observe_heap_bytes(size_t heap_bytes, const MemoryUsage& usage, MonotonicTime now);
   /// See get_max_pinned_bytes.
   size_t get_pinned_bytes() const { return pinned_bytes_; }
+  /// Takes the part of the pinned memory that the accounts of the replicas cover. Call it at least
+  /// once a second.
+  void observe_replica_bytes(size_t replica_bytes, MonotonicTime now);
+  /// Returns the rest of the pinned memory: its minimum over the last seconds, which excludes
+  /// temporary objects.
+  size_t get_base_pinned_bytes() const { return std::ranges::min(base_pinned_minima_); }
   /// Returns kResourceExhausted while so much is pinned that writes must not add to it.
   Result<void> check_pinned_bytes() const;
 
@@ -110,6 +117,9 @@ class MemoryBudget {
   MonotonicTime peak_transient_time_;
   size_t reserved_bytes_ = 0;
   size_t pinned_bytes_ = 0;
+  /// Of the previous interval and of the one since base_interval_time_.
+  std::array<size_t, 2> base_pinned_minima_{};
+  std::optional<MonotonicTime> base_interval_time_;
   /// The first of the consecutive observations at which too much was pinned.
   std::optional<MonotonicTime> excess_time_;
   bool is_full_ = false;

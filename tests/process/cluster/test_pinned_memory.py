@@ -1,5 +1,9 @@
 """Replicas, schemas and block metadata, which no flush releases, keep the memory limit."""
 
+import json
+from urllib.error import HTTPError
+from urllib.request import urlopen
+
 import nyala
 import psycopg
 import pytest
@@ -21,6 +25,26 @@ def restart_with_small_limit(cluster):
     cluster.stop_nodes("tserver-0")
     cluster.run_command("cluster", "start", "--memory-limit", f"{LIMIT_MIB}MiB")
     wait_until(lambda: cluster.run_command("check", check=False).returncode == 0)
+
+
+def get_cluster_status(cluster):
+    return json.loads(cluster.run_command("status", "--json").stdout)
+
+
+def has_problem(cluster, text):
+    return any(text in each["description"] for each in get_cluster_status(cluster)["problems"])
+
+
+def read_health_pages(cluster):
+    """Returns the text of /health on all live tablet servers."""
+    pages = []
+    for server in get_cluster_status(cluster)["servers"]:
+        if server["is_live"]:
+            try:
+                pages.append(urlopen(f"http://{server['http_address']}/health", timeout=30).read())
+            except HTTPError as error:
+                pages.append(error.read())
+    return b"".join(pages).decode()
 
 
 def test_tables_that_cannot_fit_are_rejected(create_cluster):
@@ -86,9 +110,35 @@ def test_server_with_too_many_wide_tablets_rejects_further_rows(create_cluster):
                 break
     else:
         pytest.fail("no write was refused")
+    wait_until(lambda: has_problem(cluster, "is full, so it rejects writes"))
+    assert "memory is full" in read_health_pages(cluster)
     assert_nodes_within(cluster, LIMIT_MIB)
 
     session.execute("DELETE FROM events WHERE id = 1")
     assert session.execute("SELECT id FROM events").fetchall() == [(2,)]
     session.execute("DROP TABLE readings")
     session.execute("INSERT INTO events VALUES (3)")
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_replicas_that_do_not_fit_wait_for_another_server(create_cluster, is_killed):
+    cluster = create_cluster(tservers=4, masters=1, memory_limit=f"{LIMIT_MIB}MiB")
+    session = cluster.open_connection()
+    session.execute("CREATE TABLE events (id bigint PRIMARY KEY)")
+    create_wide_table(session, "readings", 880)
+    for first_id in range(0, 5000, 100):
+        session.execute(f"INSERT INTO readings SELECT {first_id} + generate_series(1, 100)")
+
+    address = cluster.get_node("tserver-3")["address"]
+    if is_killed:
+        cluster.kill_nodes("tserver-3")
+    result = cluster.run_command("server", "decommission", address, check=False)
+    session.execute("INSERT INTO events SELECT generate_series(1, 100)")
+    assert "too little memory" in result.stderr
+    assert has_problem(cluster, "too little memory")
+    assert "too little memory" in read_health_pages(cluster)
+
+    cluster.run_command("cluster", "start", "--tservers", "5")
+    cluster.run_command("server", "decommission", address)
+    wait_until(lambda: "degraded" not in read_health_pages(cluster))
+    assert session.execute("SELECT count(*) FROM readings").fetchone() == (5000,)

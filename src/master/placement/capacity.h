@@ -1,0 +1,38 @@
+// Decides whether a tablet server has the memory and the disk space for another replica.
+#pragma once
+
+#include <string_view>
+
+#include "master/cluster_view.h"
+
+namespace nyala {
+
+enum class CopyPurpose : uint8_t {
+  /// Restores the replication factor or the failure domains.
+  kRepair,
+  /// Leaves more room, so that a repair can follow.
+  kBalance,
+};
+
+/// A server's resources once all of its copies have finished.
+class ProjectedCapacity {
+ public:
+  ProjectedCapacity() = default;
+  explicit ProjectedCapacity(const pb::ServerCapacity& report);
+
+  /// `has_data` is false if the replica is yet to be copied.
+  void add_replica(const TabletView& tablet, bool has_data);
+  /// Returns a value for pb::ServerStatus::exhausted_resource, which is empty if a copy of `tablet`
+  /// leaves the server room for writes.
+  std::string_view find_exhausted_resource(const TabletView& tablet, CopyPurpose purpose) const;
+  /// True if the server rejects writes now.
+  bool is_memory_full() const { return is_memory_full_; }
+
+ private:
+  uint64_t max_pinned_bytes_ = UINT64_MAX;
+  uint64_t pinned_bytes_ = 0;
+  uint64_t available_disk_bytes_ = UINT64_MAX;
+  bool is_memory_full_ = false;
+};
+
+}  // namespace nyala
