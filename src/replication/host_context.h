@@ -101,6 +101,8 @@ class HostContext {
   /// The host is shutting down, and its replicas no longer campaign.
   bool is_resigning = false;
   bool is_storage_full = false;
+  /// See ReplicaHost::record_master_contact.
+  bool is_isolated_from_masters = false;
   /// See ReplicaHost::set_time_source. May be null.
   std::function<std::optional<Timestamp>()> find_cluster_time;
   /// A configuration has changed, so the set of peers may have.

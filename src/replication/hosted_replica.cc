@@ -464,13 +464,19 @@ void HostedReplica::handle_leader_tick() {
   group_.send_commit_index();
   if (context_.tick_count % kTicksPerCopyOffer == 0) group_.send_copy_offers();
   offer_leadership_if_lagging();
-  if (context_.is_disk_full() && context_.tick_count >= next_transfer_tick_) {
-    next_transfer_tick_ = context_.tick_count + kTicksPerTransferAttempt;
-    for (const Progress& progress : group_.get_progress()) {
-      if (!context_.transport->is_peer_disk_full(progress.server_id) &&
-          transfer_leadership(progress.server_id)) {
-        break;
-      }
+  transfer_leadership_if_impaired();
+}
+
+void HostedReplica::transfer_leadership_if_impaired() {
+  const bool is_disk_full = context_.is_disk_full();
+  if (!is_disk_full && !context_.is_isolated_from_masters) return;
+  if (context_.tick_count < next_transfer_tick_) return;
+  next_transfer_tick_ = context_.tick_count + kTicksPerTransferAttempt;
+  for (const Progress& progress : group_.get_progress()) {
+    if (!context_.transport->is_peer_disk_full(progress.server_id) &&
+        (is_disk_full || context_.transport->has_master_contact(progress.server_id)) &&
+        transfer_leadership(progress.server_id)) {
+      return;
     }
   }
 }
@@ -491,9 +497,10 @@ void HostedReplica::offer_leadership_if_lagging() {
 }
 
 void HostedReplica::handle_leadership_offer(LogIndex term_start_index) {
-  // A full or saturated server would give the leadership up again.
+  // A full, saturated or isolated server would give the leadership up again.
   if (is_running() && get_applier()->get_applied_index() >= term_start_index &&
-      !context_.is_disk_full() && !context_.transport->is_saturated()) {
+      !context_.is_disk_full() && !context_.is_isolated_from_masters &&
+      !context_.transport->is_saturated()) {
     group_.request_leadership();
   }
 }

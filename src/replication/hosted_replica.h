@@ -166,6 +166,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   Result<void> check_proposal_capacity(ProposalClass proposal_class, size_t size_bytes) const;
   void start_campaign();
   void handle_leader_tick();
+  /// For a host whose disk is full, or that is isolated from the masters.
+  void transfer_leadership_if_impaired();
   /// Call it at each tick of a leader. It serves nothing until it has applied the first entry of
   /// its term, so it periodically invites the followers that have applied that entry to take over.
   void offer_leadership_if_lagging();

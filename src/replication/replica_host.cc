@@ -19,6 +19,10 @@ constexpr uint64_t kCongestedWalFactor = 8;
 constexpr uint64_t kMaxPressureExemptionTicks = 60 * kTicksPerFailureTimeout;
 /// Leaderships return to a server only after it has been healthy for this long, a few per tick.
 constexpr uint64_t kStableTicksBeforeLeading = 2 * kTicksPerFailureTimeout;
+/// An answer of the masters counts for this long.
+constexpr uint64_t kMasterContactTicks = 3 * kTicksPerFailureTimeout / 2;
+/// After an election among the masters, the servers find the leader within this time of each other.
+constexpr uint64_t kMasterIsolationTicks = 3 * kTicksPerFailureTimeout;
 constexpr size_t kLeadershipRequestsPerTick = 2;
 /// They leave a slow server this many times faster.
 constexpr size_t kSlowLeaderSpeedup = 32;
@@ -224,6 +228,9 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
                       std::ranges::count_if(live_replicas_, has_failed), live_replicas_.size(),
                       get_error_name((*failed)->get_failure()->code));
   }
+  void record_master_contact() override {
+    master_contact_end_tick_ = context_->tick_count + kMasterContactTicks;
+  }
   void set_storage_full(bool is_full) override { context_->is_storage_full = is_full; }
   bool is_disk_full() const override { return context_->is_disk_full(); }
   Timestamp get_last_timestamp() const override { return context_->clock->get_last_timestamp(); }
@@ -389,7 +396,17 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
             .is_congested = wal.get_queued_bytes() >
                             kCongestedWalFactor * context_->options.max_peer_queue_bytes,
             .write_pressure_percent = is_exempt ? uint8_t{0} : write_pressure_percent_,
-            .is_wal_reserve_low = wal.is_disk_full() && !wal.has_reserve_after(0)};
+            .is_wal_reserve_low = wal.is_disk_full() && !wal.has_reserve_after(0),
+            .has_master_contact = has_master_contact()};
+  }
+
+  bool has_master_contact() const { return context_->tick_count < master_contact_end_tick_; }
+
+  void detect_master_isolation() {
+    const bool is_isolated =
+        !has_master_contact() && context_->transport->has_peer_with_master_contact();
+    isolated_tick_count_ = is_isolated ? isolated_tick_count_ + 1 : 0;
+    context_->is_isolated_from_masters = isolated_tick_count_ >= kMasterIsolationTicks;
   }
 
   void prepare_frames() {
@@ -407,6 +424,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     release_dropped_replicas();
     failed_replicas_.Set(static_cast<double>(std::ranges::count_if(live_replicas_, has_failed)));
     count_followed_groups();
+    detect_master_isolation();
     for (HostedReplica* replica : live_replicas_) replica->handle_tick();
     update_stability();
     request_preferred_leaderships();
@@ -448,8 +466,8 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     const bool is_catching_up =
         is_recovering_ && (write_pressure_percent_ > 0 ||
                            std::ranges::any_of(live_replicas_, &HostedReplica::has_apply_backlog));
-    const bool is_stable =
-        !health.is_disk_hung && !health.is_disk_full && !health.is_congested && !is_catching_up;
+    const bool is_stable = !health.is_disk_hung && !health.is_disk_full && !health.is_congested &&
+                           !is_catching_up && !context_->is_isolated_from_masters;
     stable_tick_count_ = is_stable ? stable_tick_count_ + 1 : 0;
     if (stable_tick_count_ >= kStableTicksBeforeLeading) is_recovering_ = false;
   }
@@ -468,6 +486,8 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   RpcServer& rpc_server_;
   CopySource copy_source_;
   CopyTarget copy_target_;
+  uint64_t master_contact_end_tick_ = 0;
+  uint64_t isolated_tick_count_ = 0;
   ReplicaMap replicas_;
   absl::flat_hash_map<TabletId, HostedReplica*> replica_index_;
   /// Without the dropped ones, which have no periodic work, from the next tick on.

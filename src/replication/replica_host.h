@@ -368,6 +368,9 @@ class ReplicaHost {
   /// Returns kUnavailable while the WAL cannot be written or a replica has failed. The message has
   /// no path and no data, so anyone may see it.
   virtual Result<void> check_health() const = 0;
+  /// Reports that the leading master has answered a heartbeat. A host that lacks such answers for
+  /// seconds while its peers have them gives up its leaderships, because it gets no commands.
+  virtual void record_master_contact() = 0;
   /// Reports whether the state machines lack the space to flush.
   virtual void set_storage_full(bool is_full) = 0;
   /// True while the WAL or the state machines lack space. The host then rejects proposals, gives up

@@ -42,6 +42,8 @@ enum FrameFlag : uint8_t {
   kSlow = 128,
 };
 
+enum ExtraFrameFlag : uint8_t { kWalReserveLow = 1, kMasterContact = 2 };
+
 /// Rounds up, since zero means unknown.
 uint16_t encode_delay(Duration delay) {
   return static_cast<uint16_t>(
@@ -57,7 +59,7 @@ struct [[gnu::packed]] PeerTransport::FrameHeader {
   uint8_t format_version;
   uint8_t flags;
   uint8_t write_pressure_percent;
-  uint8_t is_wal_reserve_low;
+  uint8_t extra_flags;
   uint32_t free_disk_mib;
   uint16_t link_delay;
   uint16_t round_trip;
@@ -194,7 +196,8 @@ void PeerTransport::send_frame(Peer& peer) {
           health_.is_congested * kCongested | is_ping * kPing |
           clock_.is_synchronized() * kClockSynchronized | slow_detector_.is_slow() * kSlow),
       .write_pressure_percent = health_.write_pressure_percent,
-      .is_wal_reserve_low = health_.is_wal_reserve_low,
+      .extra_flags = static_cast<uint8_t>(health_.is_wal_reserve_low * kWalReserveLow |
+                                          health_.has_master_contact * kMasterContact),
       .free_disk_mib = static_cast<uint32_t>(
           std::min<uint64_t>(get_free_disk_bytes(options_.server_id) >> 20, UINT32_MAX)),
       .link_delay = encode_delay(peer.round_trip),
@@ -328,7 +331,8 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
                  .is_disk_full = (header.flags & kDiskFull) != 0,
                  .is_congested = (header.flags & kCongested) != 0,
                  .write_pressure_percent = header.write_pressure_percent,
-                 .is_wal_reserve_low = header.is_wal_reserve_low != 0};
+                 .is_wal_reserve_low = (header.extra_flags & kWalReserveLow) != 0,
+                 .has_master_contact = (header.extra_flags & kMasterContact) != 0};
   peer.free_disk_bytes = uint64_t{header.free_disk_mib} << 20;
   peer.timing = {peer.server_id,
                  decode_delay(header.link_delay),
@@ -539,6 +543,15 @@ bool PeerTransport::has_send_capacity(ServerId server_id) {
     peer->queued_bytes = rpc_client_.get_queued_bytes(peer->address);
   }
   return peer->queued_bytes + peer->get_frame_bytes() < options_.max_peer_queue_bytes;
+}
+
+bool PeerTransport::has_master_contact(ServerId server_id) const {
+  return is_peer_up(server_id) && find_peer(server_id)->health.has_master_contact;
+}
+
+bool PeerTransport::has_peer_with_master_contact() const {
+  return std::ranges::any_of(peers_,
+                             [&](const auto& entry) { return has_master_contact(entry.first); });
 }
 
 bool PeerTransport::is_peer_disk_full(ServerId server_id) const {

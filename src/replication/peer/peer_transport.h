@@ -29,6 +29,8 @@ struct ServerHealth {
   uint8_t write_pressure_percent = 0;
   /// The rest of its WAL is needed for elections and deletions.
   bool is_wal_reserve_low = false;
+  /// See ReplicaHost::record_master_contact.
+  bool has_master_contact = false;
 
   bool operator==(const ServerHealth&) const = default;
 };
@@ -77,6 +79,9 @@ class PeerTransport {
   /// False while the peer is congested or has not received enough of what was sent.
   bool has_send_capacity(ServerId server_id);
   bool has_full_peer() const { return full_peer_count_ > 0; }
+  /// These two count only peers that are up.
+  bool has_master_contact(ServerId server_id) const;
+  bool has_peer_with_master_contact() const;
   bool is_peer_disk_full(ServerId server_id) const;
   /// These two also accept this server's own ID. The free space is UINT64_MAX if it is unknown.
   bool is_wal_reserve_low(ServerId server_id) const;

@@ -222,6 +222,7 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
   if (!was_reachable) spdlog::info("heartbeats have resumed");
   if (response->needs_registration()) return on_needs_registration_();
 
+  core_.get_host().record_master_contact();
   core_.get_host().observe_server_timestamp({response->timestamp()});
   fence_file_.raise_fence(response->gateway_fence());
   exhausted_resource_ = response->exhausted_resource();

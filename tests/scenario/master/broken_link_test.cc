@@ -212,6 +212,39 @@ TEST_F(BrokenLinkTest, the_master_repeats_its_commands_as_soon_as_it_has_a_relay
   expect_progress(1300ms);
 }
 
+class MasterIsolationTest : public BrokenLinkTest, public testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(ServerCounts, MasterIsolationTest, testing::Values(3, 4));
+
+TEST_P(MasterIsolationTest, a_server_that_reaches_only_its_peers_blocks_no_ddl_and_no_repair) {
+  start_with_table(3, GetParam());
+  run_for(5s);
+  SimulatedNode& node = get_tserver(0);
+  ASSERT_GT(get_server_status(node).leader_count(), 0);
+  set_disconnected(node, cluster_->get_masters(), true);
+  for (const Duration delay : {0s, 60s}) {
+    run_for(delay);
+    pb::TableChange change;
+    change.set_table_name("events");
+    change.mutable_truncate_table();
+    ASSERT_TRUE(change_table(change, 15s));
+    ASSERT_TRUE(check_ok(get_table("events", 10s)).is_ready());
+    table_ = open_table("events");
+    row_count_ = 0;
+    expect_progress(4s);
+  }
+  set_disconnected(node, cluster_->get_masters(), false);
+  ASSERT_TRUE(wait_for_no_problem());
+  run_for(30s);
+  ASSERT_GT(get_server_status(node).leader_count(), 0);
+
+  set_disconnected(node, cluster_->get_masters(), true);
+  run_for(10s);
+  EXPECT_FALSE(wait_for_status(
+      [](const Status& status) { return status.health().leaderless_count() > 0; }, 15s));
+  run_for(40s);
+  EXPECT_EQ(get_status().health().under_replicated_count(), GetParam() == 3 ? 12 : 0);
+}
+
 TEST_F(BrokenLinkTest, masters_with_a_broken_link_all_follow_the_catalog) {
   start_with_table(3, 3);
   const std::string leader = find_leading_master().get_host_name();
