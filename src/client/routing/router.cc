@@ -166,9 +166,12 @@ void Router::poll_table(const pb::GetTableRequest& request, Duration timeout,
       return convert_cluster_table(message, {*cluster_pin_});
     });
     // The caller gets the routes that it would have cached, had it come before the range drop.
-    if (response && response->has_before_range_drop() &&
-        scheduler_.get_time() > range_drop_deadline) {
-      table = convert_cluster_table(response->before_range_drop(), {*cluster_pin_});
+    if (response && response->has_before_range_drop()) {
+      Result<TableHandle> earlier =
+          convert_cluster_table(response->before_range_drop(), {*cluster_pin_});
+      // The tablets may already reject the version of older handles.
+      if (earlier && tables_.contains((*earlier)->id)) resolve_table(*earlier);
+      if (scheduler_.get_time() > range_drop_deadline) table = std::move(earlier);
     }
     const Duration remaining = deadline - scheduler_.get_time();
     if (response && !table && table.error().code == ErrorCode::kUnavailable &&

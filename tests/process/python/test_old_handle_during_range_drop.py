@@ -1,14 +1,12 @@
-"""See journal/bugs/open/old-handle-stalls-during-range-drop.md."""
+"""A handle from before an added range works while a later range drop waits for a server."""
 
 import json
 import time
 
 import nyala
-from known_bugs.marks import assert_equal, timing_dependent_bug
 from sql.statements import try_statement
 
 
-@timing_dependent_bug
 def test_an_old_handle_scans_a_healthy_range(create_cluster):
     cluster = create_cluster(masters=1, tservers=3)
     session = cluster.open_connection()
@@ -29,8 +27,6 @@ def test_an_old_handle_scans_a_healthy_range(create_cluster):
     session.execute("SET statement_timeout = '2s'")
     try_statement(session, "SELECT nyala.add_range_partition('events', 20, 30)")
     try_statement(session, "SELECT nyala.drop_range_partition('events', 10, 20)")
-    try:
-        outcome = table.scan(filters=[("day", "<", 10)]).read_all().num_rows
-    except nyala.Error as error:
-        outcome = error
-    assert_equal(1, outcome)
+    assert table.scan(filters=[("day", "<", 10)]).read_all().num_rows == 1
+    table.upsert({"day": [6]})
+    assert table.scan(filters=[("day", "<", 10)]).read_all().num_rows == 2
