@@ -76,6 +76,7 @@ class StateMachineFactory {
   virtual ~StateMachineFactory() = default;
 
   /// Writes the state at index zero, durably. `metadata` is the argument of create_replica.
+  /// On a full disk, `directory` may be absent.
   virtual Result<void> create_state(TabletId tablet_id, const std::string& directory,
                                     std::string_view metadata) = 0;
   /// `directory` durably holds a checkpoint's files under their names. Writes, durably, whatever

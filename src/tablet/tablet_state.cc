@@ -86,19 +86,35 @@ void TabletState::set_descriptor(TabletDescriptor descriptor) {
   descriptor_ = std::make_shared<const TabletDescriptor>(std::move(descriptor));
 }
 
-Result<void> TabletState::create_state(StorageContext& context, FileSystem& file_system,
-                                       const std::string& directory, TabletDescriptor descriptor) {
+TabletState TabletState::make_empty_state(StorageContext& context, FileSystem& file_system,
+                                          const std::string& directory,
+                                          TabletDescriptor descriptor) {
   std::unique_ptr<TabletStore> store =
       TabletStore::create_store(context, directory, *descriptor.schema);
   TabletState state(std::move(store), std::move(descriptor), file_system, directory);
   if (state.descriptor_->partition_schema.range_key_index) state.empty_until_ = kMaxTimestamp;
   state.update_history_policy();
-  return state.begin_flush().run_flush();
+  return state;
+}
+
+Result<void> TabletState::create_state(StorageContext& context, FileSystem& file_system,
+                                       const std::string& directory, TabletDescriptor descriptor) {
+  return make_empty_state(context, file_system, directory, std::move(descriptor))
+      .begin_flush()
+      .run_flush();
 }
 
 Result<TabletState> TabletState::open_state(StorageContext& context, FileSystem& file_system,
-                                            const std::string& directory) {
-  ASSIGN_OR_RETURN(std::unique_ptr<TabletStore> store, TabletStore::open_store(context, directory));
+                                            const std::string& directory,
+                                            const std::optional<std::string>& initial_descriptor) {
+  auto opened = TabletStore::open_store(context, directory);
+  if (initial_descriptor && !opened && opened.error().code == ErrorCode::kNotFound) {
+    // The first flush creates it otherwise, but staged chunks may need it earlier.
+    std::ignore = file_system.create_directories(directory);
+    ASSIGN_OR_RETURN(TabletDescriptor descriptor, decode_descriptor(*initial_descriptor));
+    return make_empty_state(context, file_system, directory, std::move(descriptor));
+  }
+  ASSIGN_OR_RETURN(std::unique_ptr<TabletStore> store, std::move(opened));
   ASSIGN_OR_RETURN(const StoreCheckpoint checkpoint, store->get_checkpoint());
   const FlushMark& mark = checkpoint.mark;
   ByteReader reader(mark.caller_state);

@@ -85,9 +85,11 @@ class TabletState {
   /// Writes an empty tablet to `directory`, durably. Blocks.
   static Result<void> create_state(StorageContext& context, FileSystem& file_system,
                                    const std::string& directory, TabletDescriptor descriptor);
-  /// Opens the state of the last flush. Blocks.
+  /// Opens the state of the last flush. Without a flush, the result is an empty tablet with the
+  /// encoded `initial_descriptor`, if there is one. Blocks.
   static Result<TabletState> open_state(StorageContext& context, FileSystem& file_system,
-                                        const std::string& directory);
+                                        const std::string& directory,
+                                        const std::optional<std::string>& initial_descriptor = {});
   /// These two return the files besides the store's to which the flush with `mark` refers.
   static Result<std::vector<StagingFile>> list_staging_files(const FlushMark& mark);
   static Result<std::vector<RecordFile>> list_producer_files(const FlushMark& mark);
@@ -136,6 +138,8 @@ class TabletState {
               FileSystem& file_system, const std::string& directory,
               std::vector<RecordFile> producer_files = {});
 
+  static TabletState make_empty_state(StorageContext& context, FileSystem& file_system,
+                                      const std::string& directory, TabletDescriptor descriptor);
   Result<bool> apply_command(TabletCommand& command, const LogEntry& entry, ApplyMode mode,
                              CommandResult& result);
   Result<bool> apply_step(const TransactionCommand& command, const LogEntry& entry, ApplyMode mode,

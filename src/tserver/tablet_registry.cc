@@ -28,11 +28,24 @@ TabletRegistry::TabletRegistry(Environment& environment, StorageContext& storage
       metrics_(metrics),
       callbacks_(std::move(callbacks)) {}
 
-Result<void> TabletRegistry::create_state(TabletId, const std::string& directory,
+Result<void> TabletRegistry::create_state(TabletId tablet_id, const std::string& directory,
                                           std::string_view metadata) {
   ASSIGN_OR_RETURN(TabletDescriptor descriptor, decode_descriptor(metadata));
-  return TabletState::create_state(storage_, environment_.get_file_system(), directory,
-                                   std::move(descriptor));
+  Result<void> created = TabletState::create_state(storage_, environment_.get_file_system(),
+                                                   directory, std::move(descriptor));
+  if (created || created.error().code != ErrorCode::kDiskFull) return created;
+  return unsaved_tablets_.add_tablet(tablet_id, directory, metadata);
+}
+
+void TabletRegistry::poll_unsaved_tablets(const ReplicaHost& host) {
+  unsaved_tablets_.retain_tablets([&](TabletId tablet_id) {
+    if (Tablet* tablet = find_tablet(tablet_id)) {
+      if (tablet->get_flushed_index()) return false;
+      tablet->request_flush();
+    }
+    const std::optional<ReplicaStatus> status = host.get_replica_status(tablet_id);
+    return status && status->state < ReplicaState::kTombstone;
+  });
 }
 
 Result<void> TabletRegistry::install_checkpoint(TabletId tablet_id, const std::string& directory,
@@ -53,7 +66,8 @@ Result<void> TabletRegistry::install_checkpoint(TabletId tablet_id, const std::s
 Result<std::unique_ptr<StateMachine>> TabletRegistry::open_state(TabletId tablet_id,
                                                                  const std::string& directory) {
   ASSIGN_OR_RETURN(TabletState state,
-                   TabletState::open_state(storage_, environment_.get_file_system(), directory));
+                   TabletState::open_state(storage_, environment_.get_file_system(), directory,
+                                           unsaved_tablets_.find_descriptor(directory)));
   return std::make_unique<Tablet>(environment_, *this, tablet_id, directory, std::move(state));
 }
 

@@ -8,6 +8,7 @@
 #include "tablet/tablet.h"
 #include "tserver/flow/long_work_scheduler.h"
 #include "tserver/flow/memory_budget.h"
+#include "tserver/maintenance/unsaved_tablets.h"
 #include "tserver/tserver_metrics.h"
 
 namespace nyala {
@@ -57,6 +58,9 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   bool request_split() override { return callbacks_.request_split(); }
 
   const absl::btree_map<TabletId, Tablet*>& get_tablets() const { return tablets_; }
+  UnsavedTablets& get_unsaved_tablets() { return unsaved_tablets_; }
+  /// Requests the first flush of each unsaved tablet, and forgets those that need none any more.
+  void poll_unsaved_tablets(const ReplicaHost& host);
   LongWorkScheduler& get_long_work() { return long_work_; }
   /// Returns the pressure of the write buffers if they had `extra_bytes` more.
   double get_write_pressure(size_t extra_bytes = 0) const;
@@ -77,6 +81,7 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   TabletServerMetrics& metrics_;
   const Callbacks callbacks_;
   absl::btree_map<TabletId, Tablet*> tablets_;
+  UnsavedTablets unsaved_tablets_{environment_.get_file_system()};
   LongWorkScheduler long_work_{environment_,
                                std::bind_front(&TabletRegistry::get_write_pressure, this)};
   size_t retry_record_bytes_ = 0;

@@ -106,7 +106,8 @@ class TabletServer final : public Server, public TabletService {
     master_addresses_ = options.master_addresses;
     data_directory_ = options.data_directory;
     ASSIGN_OR_RETURN(member_, ClusterMember::start_member(environment_, options, registry_, *this));
-    return {};
+    // The directory is locked now, and no replica opens before the event loop runs.
+    return registry_.get_unsaved_tablets().open_file(data_directory_ + "/unsaved-tablets");
   }
 
   bool is_ready() const override { return member_->is_ready(); }
@@ -117,6 +118,7 @@ class TabletServer final : public Server, public TabletService {
 
   void start_service(RpcServer& rpc_server, ReplicaHost& host) override {
     host_ = &host;
+    registry_.get_unsaved_tablets().reserve_space();
     commit_order_.emplace(environment_, rpc_server, host, registry_, *member_, local_address_,
                           data_directory_ + "/tablet-servers");
     write_service_.emplace(environment_, rpc_server, host, registry_, scheduler_, budget_, metrics_,
@@ -222,6 +224,7 @@ class TabletServer final : public Server, public TabletService {
   }
 
   void poll_tablets() {
+    registry_.poll_unsaved_tablets(*host_);
     write_service_->observe_backlog(scheduler_.poll_tablets(host_->read_clock()));
     resolver_->poll_commits();
     host_->set_storage_full(scheduler_.is_disk_full());

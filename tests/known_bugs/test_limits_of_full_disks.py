@@ -59,21 +59,6 @@ def test_restarts_on_a_full_disk_do_not_exhaust_the_wal_reserve(create_cluster):
 
 
 @timing_dependent_bug
-def test_a_table_that_is_created_as_the_disk_fills_blocks_no_read(create_cluster):
-    cluster = create_single_server_cluster(create_cluster)
-    with mount_small_disks(cluster, "50m", "tserver-0"):
-        session = cluster.open_connection(options="-c statement_timeout=5s")
-        session.execute("INSERT INTO files VALUES (1)")
-        # The pause stands for the time until the next heartbeat.
-        cluster.pause_nodes("tserver-0")
-        fill_disk(cluster.directory / "tserver-0")
-        try_statement(session, "CREATE TABLE late (id int PRIMARY KEY)")
-        cluster.resume_nodes("tserver-0")
-        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
-        assert_equal([(1,)], try_statement(session, "SELECT id FROM files"))
-
-
-@timing_dependent_bug
 def test_full_copy_on_write_disks_serve_reads(create_cluster):
     cluster = create_cluster(masters=1)
     filler_path = cluster.scratch_directory / "filler"

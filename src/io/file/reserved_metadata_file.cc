@@ -93,11 +93,13 @@ Result<void> reset_reserve(FileSystem& file_system, const std::string& path, uin
 }  // namespace
 
 Result<void> write_reserved_metadata_file(FileSystem& file_system, const std::string& path,
-                                          uint32_t format_version, std::string_view contents) {
+                                          uint32_t format_version, std::string_view contents,
+                                          size_t min_reserved_bytes) {
   ASSIGN_OR_RETURN(Reserve reserve, read_reserve(file_system, path));
   const Result<void> written = write_metadata_file(file_system, path, format_version, contents);
   if (written) {
-    const uint64_t slot_bytes = std::max(kMinSlotBytes, std::bit_ceil(2 * contents.size() + 64));
+    const uint64_t slot_bytes =
+        std::max({kMinSlotBytes, min_reserved_bytes, std::bit_ceil(2 * contents.size() + 64)});
     if (!reserve.latest_slot && reserve.slot_bytes >= slot_bytes) return {};
     reserve.file.reset();  // Frees its space for the new file.
     RETURN_IF_ERROR(reset_reserve(file_system, path, slot_bytes));

@@ -227,8 +227,11 @@ void HostedReplica::create_replica(Configuration configuration, std::string meta
         context_.run_blocking(
             kReplicaFilePriority,
             [this, directory, metadata = std::move(metadata)]() -> Result<void> {
-              RETURN_IF_ERROR(context_.environment.get_file_system().create_directories(directory));
-              return context_.factory.create_state(tablet_id_, directory, metadata);
+              Result<void> made =
+                  context_.environment.get_file_system().create_directories(directory);
+              if (!made && made.error().code != ErrorCode::kDiskFull) return made;
+              return context_.factory.create_state(tablet_id_, directory, metadata)
+                  .transform_error([&](const Error& error) { return made.error_or(error); });
             },
             [this, directory, data = std::move(data),
              on_done = std::move(on_done)](Result<void> created) mutable {

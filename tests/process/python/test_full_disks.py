@@ -11,6 +11,7 @@ import pytest
 from cluster_control import poll_until, wait_until
 from faults.disks import fill_disk, mount_small_disks
 from faults.memory import assert_nodes_within
+from sql.statements import try_statement
 
 pytestmark = pytest.mark.usefixtures("mount_namespace")
 
@@ -86,6 +87,21 @@ def test_a_drop_frees_a_disk_that_filled_while_a_commit_was_executing(create_clu
             lambda: not any(has_large_file(cluster, pattern) for pattern in ("*.flush", "staged-*"))
         )
         session.execute("INSERT INTO owners SELECT generate_series(1, 100)")
+
+
+def test_a_table_that_is_created_as_the_disk_fills_blocks_no_read(create_cluster):
+    cluster = create_single_server_cluster(create_cluster)
+    with mount_small_disks(cluster, "50m", "tserver-0"):
+        session = cluster.open_connection(options="-c statement_timeout=5s")
+        session.execute("INSERT INTO files VALUES (1)")
+        # The pause stands for the time until the next heartbeat.
+        cluster.pause_nodes("tserver-0")
+        fill_disk(cluster.directory / "tserver-0")
+        try_statement(session, "CREATE TABLE late (id int PRIMARY KEY)")
+        cluster.resume_nodes("tserver-0")
+        session.execute("SET statement_timeout = '60s'")
+        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert session.execute("SELECT id FROM files").fetchall() == [(1,)]
 
 
 def test_a_backup_reads_from_a_full_disk(create_cluster):

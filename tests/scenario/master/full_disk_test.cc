@@ -86,6 +86,29 @@ TEST_F(FullDiskTest, a_table_or_range_whose_tablets_cannot_be_created_is_rejecte
   EXPECT_TRUE(change_table(change));
 }
 
+TEST_F(FullDiskTest, tablets_that_are_created_without_space_serve_reads_and_survive_restarts) {
+  options_.replication.wal_reserve_bytes = 8 << 20;
+  start_with_rows(1);
+  run_for(5s);
+  fill_disks();
+  pb::TableChange change;
+  change.set_table_name("events");
+  change.mutable_truncate_table();
+  ASSERT_TRUE(change_table(change));
+  table_ = open_table("events");
+  row_count_ = 0;
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_EQ(count_rows(table_), row_count_);
+    if (round > 0) {
+      for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_disk_full(false);
+      add_rows();
+    }
+    for (SimulatedNode& node : cluster_->get_tservers()) reboot_machine(node);
+  }
+  EXPECT_EQ(count_rows(table_), 200);
+  EXPECT_TRUE(wait_until_healthy());
+}
+
 TEST_F(FullDiskTest, restarts_continue_in_the_reserve) {
   options_.replication.wal_reserve_bytes = 8 << 20;
   start_with_rows(1);
