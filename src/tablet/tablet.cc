@@ -150,11 +150,58 @@ Result<void> Tablet::propose_command(SharedBytes payload, CommandCallback on_don
     if (replicated) return;
     if (Tablet* tablet = owner.find_tablet(tablet_id)) tablet->fail_proposals(term);
   };
+  const bool must_wait = summary_.running_work || !queued_entries_.empty();
+  const std::optional<TransactionHeader> header =
+      must_wait && proposal_class == ProposalClass::kReserved
+          ? decode_control_step(payload.get_view())
+          : std::nullopt;
   ASSIGN_OR_RETURN(
       const LogPosition position,
       replica_->propose_entry(std::move(payload), handle_replication_result, proposal_class));
   proposals_.push_back({position, std::move(on_done)});
+  if (header &&
+      (header->step == TransactionStep::kFence || header->step == TransactionStep::kForceCommit)) {
+    recovery_steps_.push_back({position.index, position.term, *header});
+    environment_.get_loop().defer_task([&owner = owner_, tablet_id = tablet_id_] {
+      if (Tablet* tablet = owner.find_tablet(tablet_id)) tablet->resume_apply();
+    });
+  }
   return {};
+}
+
+void Tablet::answer_recovery_steps() {
+  for (RecoveryStep& step : std::exchange(recovery_steps_, {})) {
+    const auto proposal = std::ranges::find_if(proposals_, [&](const Proposal& candidate) {
+      return candidate.position.index == step.index && candidate.position.term == step.term;
+    });
+    if (proposal == proposals_.end()) continue;
+    if (auto reply = state_.get_transactions().find_early_reply(step.header, step.index)) {
+      std::exchange(proposal->on_done, [](const CommandResult&) {})(*std::move(reply));
+    } else {
+      recovery_steps_.push_back(std::move(step));
+    }
+  }
+}
+
+void Tablet::remove_aborted_chunks(std::vector<AbortedBody> later_aborts) {
+  if (!pending_chunk_removal_ || !later_aborts.empty())
+    pending_chunk_removal_ = std::move(later_aborts);
+  run_next_writer_task();
+}
+
+void Tablet::submit_chunk_removal() {
+  is_writer_busy_ = true;
+  submit_work(
+      TaskPriority::kWrite,
+      [this, later_aborts = *std::exchange(pending_chunk_removal_, std::nullopt)] {
+        state_.remove_aborted_chunks(later_aborts);
+        return std::monostate();
+      },
+      [this](std::monostate) {
+        is_writer_busy_ = false;
+        if (is_active()) publish_state();
+        run_next_writer_task();
+      });
 }
 
 void Tablet::finish_proposal(const LogEntry& entry, CommandResult& result) {
@@ -297,9 +344,13 @@ void Tablet::run_next_writer_task() {
   if (pending_inspection_ && is_active()) {
     std::exchange(pending_inspection_, nullptr)(state_.get_transactions());
   }
+  if (!later_entries_.empty()) state_.skip_aborted_dry_run(std::exchange(later_entries_, {}));
+  if (is_active() && !recovery_steps_.empty()) answer_recovery_steps();
   if (is_active()) update_long_work();
   if (pending_flush_) {
     submit_flush();
+  } else if (is_active() && pending_chunk_removal_ && !is_in_maintenance_) {
+    submit_chunk_removal();
   } else if (is_active() && (!queued_entries_.empty() || summary_.has_executable_work) &&
              admit_slice()) {
     submit_queued_entries();
@@ -317,12 +368,10 @@ void Tablet::submit_queued_entries() {
   is_writer_busy_ = true;
   const size_t reserved_bytes = store_->estimate_block_bytes() + cost;
   owner_.reserve_apply_memory(reserved_bytes);
-  if (later_entries_.empty()) fetch_later_entries();
+  fetch_later_entries();
   submit_work(
       TaskPriority::kWrite,
-      [this, entries = std::move(entries),
-       later_entries = std::exchange(later_entries_, {})] mutable {
-        state_.skip_aborted_dry_run(std::exchange(later_entries, {}));
+      [this, entries = std::move(entries)] mutable {
         return apply_batch(state_, std::move(entries));
       },
       [this, reserved_bytes](Result<AppliedBatch> batch) {
@@ -343,12 +392,15 @@ void Tablet::submit_queued_entries() {
 }
 
 void Tablet::fetch_later_entries() {
-  if (!has_long_work_ || !summary_.abort_search_index || fetch_lifetime_) return;
+  if (!has_long_work_ || !summary_.abort_search_index || fetch_lifetime_ || !later_entries_.empty())
+    return;
   auto on_done =
       fetch_lifetime_.emplace().guard_callback([this](Result<std::vector<LogEntry>> entries) {
         fetch_lifetime_.reset();
         // The delivery of these entries reports a lasting error.
-        if (entries) later_entries_ = *std::move(entries);
+        if (!entries) return;
+        later_entries_ = *std::move(entries);
+        run_next_writer_task();
       });
   if (!replica_->fetch_committed_entries(summary_.abort_search_index, std::move(on_done))) {
     fetch_lifetime_.reset();

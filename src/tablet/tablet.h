@@ -106,6 +106,12 @@ class Tablet final : public StateMachine {
   /// TabletState::discard_later_writes. It is opened again unless it is deleted within seconds.
   void discard_waiting_writes();
 
+  /// Runs TabletState::remove_aborted_chunks as soon as no apply and no flush is running.
+  void remove_aborted_chunks(std::vector<AbortedBody> later_aborts);
+  /// Searches the entries behind a long dry run. Call it periodically, since a tablet that waits
+  /// for its next slice does not.
+  void fetch_later_entries();
+
   /// Stops serving, and has the replica rebuilt from another.
   void report_failure(const Error& reason);
 
@@ -124,6 +130,13 @@ class Tablet final : public StateMachine {
   struct Proposal {
     LogPosition position;
     CommandCallback on_done;
+  };
+
+  /// A proposed kFence or kForceCommit.
+  struct RecoveryStep {
+    LogIndex index;
+    Term term;
+    TransactionHeader header;
   };
 
   struct PendingFlush {
@@ -147,8 +160,9 @@ class Tablet final : public StateMachine {
   size_t apply_inline(std::span<const LogEntry> entries, size_t max_held_bytes);
   void run_next_writer_task();
   void submit_queued_entries();
-  /// Starts to read later_entries_, if a long dry run needs them.
-  void fetch_later_entries();
+  /// These two require !is_writer_busy_.
+  void answer_recovery_steps();
+  void submit_chunk_removal();
   void submit_flush();
   void publish_state();
   void finish_proposal(const LogEntry& entry, CommandResult& result);
@@ -184,18 +198,23 @@ class Tablet final : public StateMachine {
 
   /// Bounded by ReplicaHostOptions::max_unapplied_bytes, as is proposals_.
   std::deque<LogEntry> queued_entries_;
-  /// Committed entries behind the prepare of a long dry run, for its next slice.
+  /// Committed entries behind the prepare of a long dry run, until the running slice ends.
   std::vector<LogEntry> later_entries_;
   /// Set while they are read.
   std::optional<Lifetime> fetch_lifetime_;
   /// In the order of their proposal.
   std::deque<Proposal> proposals_;
+  /// Those of proposals_ that may get an early reply, so that other tablets need not wait for this
+  /// one's work.
+  std::vector<RecoveryStep> recovery_steps_;
   /// Committed and held, so a change of leadership does not end them.
   std::map<LogIndex, CommandCallback> deferred_proposals_;
   std::vector<SummaryObserver> observers_;
   std::move_only_function<void(const TransactionTable&)> pending_inspection_;
   bool has_applied_earlier_terms_ = false;
 
+  /// The argument of remove_aborted_chunks.
+  std::optional<std::vector<AbortedBody>> pending_chunk_removal_;
   std::optional<PendingFlush> pending_flush_;
   bool is_in_maintenance_ = false;
   bool is_flush_requested_ = false;

@@ -9,6 +9,9 @@ namespace {
 
 /// The first byte of a compressed payload, which wraps another one.
 constexpr char kCompressedKind = 64;
+constexpr char kTransactionKind = 4;
+static_assert(std::is_same_v<std::variant_alternative_t<kTransactionKind, TabletCommand>,
+                             TransactionCommand>);
 
 void write_fields(ByteWriter& writer, const WriteCommand& command) {
   write_identity(writer, command.identity);
@@ -32,6 +35,7 @@ void write_fields(ByteWriter& writer, const TransactionCommand& command) {
   FieldEncoder encoder(writer);
   encoder.code_fields(command.header, command.step);
   visit_trailing_fields(encoder, command.header);
+  encoder.code_fields(command.holds_rejected_work);
 }
 
 void write_fields(ByteWriter&, const CloseCommand&) {}
@@ -42,6 +46,8 @@ TransactionCommand read_transaction_command(ByteReader& reader) {
   TransactionCommand command;
   decoder.code_fields(command.header, command.step);
   if (!decoder.get_reader().is_at_end()) visit_trailing_fields(decoder, command.header);
+  command.holds_rejected_work = false;
+  if (!decoder.get_reader().is_at_end()) decoder.code_fields(command.holds_rejected_work);
   if (decoder.get_reader().has_failed()) reader.mark_failed();
   return command;
 }
@@ -99,9 +105,6 @@ size_t get_uncompressed_size(std::string_view payload) {
 }
 
 bool may_prepare_or_close(std::string_view payload) {
-  constexpr size_t kTransactionKind = 4;
-  static_assert(std::is_same_v<std::variant_alternative_t<kTransactionKind, TabletCommand>,
-                               TransactionCommand>);
   return payload.empty() || static_cast<uint8_t>(payload.front()) >= kTransactionKind;
 }
 
@@ -119,6 +122,15 @@ Result<TabletCommand> decode_command(std::string_view payload, std::string& scra
                       payload.size());
   }
   return command;
+}
+
+std::optional<TransactionHeader> decode_control_step(std::string_view payload) {
+  // Only payloads with operations are compressed.
+  if (!payload.starts_with(kTransactionKind)) return std::nullopt;
+  ByteReader reader(payload.substr(1));
+  TransactionCommand command = read_transaction_command(reader);
+  if (reader.has_failed() || has_operations(command.header.step)) return std::nullopt;
+  return std::move(command.header);
 }
 
 WriteCommand decode_blocked_write(const SharedBytes& payload) {

@@ -36,6 +36,9 @@ struct TransactionCommand {
   TransactionHeader header;
   /// When decoded, its bytes refer to the payload without owning it.
   TabletStep step;
+  /// For kPrepare: the work stays prepared until the decision even if its dry run votes no, so that
+  /// no other entry depends on that vote. False only in the logs of versions before 0.5.0.
+  bool holds_rejected_work = true;
 };
 
 /// Precedes the deletion of the tablet, which waits until its transactions have resolved.
@@ -58,6 +61,8 @@ size_t get_uncompressed_size(std::string_view payload);
 bool may_prepare_or_close(std::string_view payload);
 /// The result refers to `payload` or to `scratch`. Errors: kCorruption, kUnsupported.
 Result<TabletCommand> decode_command(std::string_view payload, std::string& scratch);
+/// Returns the header if `payload` is a transaction step without operations. Decompresses nothing.
+std::optional<TransactionHeader> decode_control_step(std::string_view payload);
 /// Requires the result of encode_command for a WriteCommand, to which the result refers.
 WriteCommand decode_blocked_write(const SharedBytes& payload);
 

@@ -139,6 +139,13 @@ Result<TabletState> TabletState::open_state(StorageContext& context, FileSystem&
     return make_error(ErrorCode::kCorruption, "open_state: malformed tablet state: directory={}",
                       directory);
   }
+  // remove_aborted_chunks may have run since the flush.
+  state.transactions_.discard_chunks([&](ClientId, const TransactionBody& body) {
+    if (body.file.size_bytes == 0) return false;
+    const auto file = state.staging_.open_file(body.file, OpenMode::kRead);
+    return !file && file.error().code == ErrorCode::kNotFound;
+  });
+  state.count_staged_bytes();
   const std::vector<StagingFile> files = state.transactions_.list_staging_files();
   RETURN_IF_ERROR(state.staging_.remove_other_files(files, LogIndex{UINT64_MAX}));
   state.has_staged_files_ = !files.empty();
@@ -175,6 +182,22 @@ std::optional<ProducerCapture> TabletState::capture_producers() const {
 void TabletState::discard_later_writes() {
   first_discarded_time_ = std::min({first_discarded_time_, log_time_ + 1,
                                     transactions_.get_queue().get_first_unexecuted_time()});
+}
+
+void TabletState::remove_aborted_chunks(std::span<const AbortedBody> later_aborts) {
+  transactions_.discard_chunks([&](ClientId coordinator_id, const TransactionBody& body) {
+    return !body.is_needed_by_replay &&
+           std::ranges::any_of(later_aborts, [&](const AbortedBody& aborted) {
+             return aborted.coordinator_id == coordinator_id &&
+                    aborted.first_sequence == body.first_sequence &&
+                    aborted.abort_index > applied_index_;
+           });
+  });
+  // The next flush removes a file that stays.
+  for (const StagingFile& file : transactions_.take_aborted_files()) {
+    std::ignore = staging_.remove_file(file);
+  }
+  count_staged_bytes();
 }
 
 StateFlush TabletState::begin_flush(bool must_spill) {
@@ -462,11 +485,14 @@ StateSummary TabletState::get_summary() const {
       .held_bytes = queue.get_memory_bytes(),
       .staged_bytes = staged_bytes_,
       .unpurged_count = transactions_.get_unpurged_count(),
-      .has_open_transactions = !queue.is_empty() || transactions_.has_staged_chunks(),
+      .has_open_transactions = !queue.is_empty() || transactions_.has_staged_chunks() ||
+                               transactions_.get_abort_search_index(),
       .has_executable_work = queue.has_executable_work(),
       .has_unwritten_chunk = transactions_.has_unwritten_chunk(),
       .running_work = transactions_.find_running_work(),
-      .abort_search_index = transactions_.get_abort_search_index()};
+      .abort_search_index = transactions_.get_abort_search_index(),
+      .aborted_bodies = transactions_.get_aborted_bodies(),
+      .has_aborted_files = transactions_.has_aborted_files()};
 }
 
 }  // namespace nyala

@@ -58,6 +58,9 @@ struct StateSummary {
   std::optional<RunningWork> running_work;
   /// See TransactionTable::get_abort_search_index.
   LogIndex abort_search_index;
+  /// See TransactionTable for these two.
+  std::shared_ptr<const std::vector<AbortedBody>> aborted_bodies;
+  bool has_aborted_files = false;
 };
 
 /// A flush of the rows and of everything else at the same applied index.
@@ -111,14 +114,17 @@ class TabletState {
   void skip_aborted_dry_run(std::span<const LogEntry> later_entries) {
     transactions_.skip_aborted_dry_run(later_entries);
   }
+  /// Removes the staging files of aborted transactions, including those of `later_aborts`, which
+  /// another replica has applied. Requires that no flush is running. Blocks.
+  void remove_aborted_chunks(std::span<const AbortedBody> later_aborts);
   /// While false, the work on staged chunks stops before it takes memory.
   void set_staged_work_allowed(bool is_allowed) { is_staged_work_allowed_ = is_allowed; }
   /// While false, an entry whose staged chunk cannot be written stays unapplied.
   void set_unwritten_chunks_allowed(bool is_allowed) { may_hold_unwritten_chunks_ = is_allowed; }
   /// Lets a dropped tablet resolve its transactions without memory or disk space. No further row is
   /// written. Snapshots that would include one never become complete, and results that may depend
-  /// on one are kOutcomeUnknown. A producer's write and a vote on checked rows give kDiskFull. No
-  /// flush may follow.
+  /// on one are kOutcomeUnknown. A producer's write and a vote of an earlier version's log give
+  /// kDiskFull. No flush may follow.
   void discard_later_writes();
   /// See TabletStore::begin_flush. It first moves the producers' records to a file, which blocks,
   /// if they are large or with `must_spill`.

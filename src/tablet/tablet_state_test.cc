@@ -338,7 +338,8 @@ TEST_F(TabletTransactionTest, reports_only_decisions_after_it_has_discarded_writ
   entry.kind = EntryKind::kCommand;
   entry.payload = encode_command(
       TransactionCommand{{.step = kPrepare, .id = kSecondId, .attempt_time = now_},
-                         {.schema_version = 1, .operations = encode_checked_group(1)}});
+                         {.schema_version = 1, .operations = encode_checked_group(1)},
+                         /*holds_rejected_work=*/false});
   CommandResult result;
   EXPECT_EQ(state_->apply_entry(entry, ApplyMode::kMayBlock, result).error_or(Error{}).code,
             ErrorCode::kDiskFull);
@@ -364,6 +365,54 @@ TEST_F(TabletTransactionTest, keeps_the_record_of_a_late_prepare_between_its_sli
   ASSERT_TRUE(check_ok(state_->apply_entry(entry, ApplyMode::kMayBlock, result)));
   EXPECT_EQ(result->transaction->state, kPrepared);
   EXPECT_FALSE(state_->get_summary().running_work);
+}
+
+TEST_F(TabletTransactionTest, replays_an_aborted_transaction_without_its_staging_file) {
+  for (const bool is_prepared_first : {false, true}) {
+    const TransactionId id = is_prepared_first ? kFirstId : kSecondId;
+    const auto finish_prepare = [&] {
+      apply_step(kStage, id, now_,
+                 {.staged_chunk_count = 1, .operations = encode_checked_group(2)});
+      apply_step(kPrepare, id, now_, {.staged_chunk_count = 2});
+    };
+    apply_step(kStage, id, now_, {.operations = encode_checked_group(1)});
+    if (is_prepared_first) finish_prepare();
+    flush_and_reopen_state();
+    const std::string path =
+        "/tablet/" + state_->get_transactions().list_staging_files().at(0).get_name();
+    const auto has_file = [&] {
+      return environment_.get_file_system().open_file(path, OpenMode::kRead).has_value();
+    };
+    const LogIndex index = state_->get_summary().applied_index;
+    state_->remove_aborted_chunks(std::array{AbortedBody{id.coordinator_id, 1, index},
+                                             AbortedBody{id.coordinator_id, 2, index + 3}});
+    EXPECT_TRUE(has_file());
+    state_->remove_aborted_chunks(std::array{AbortedBody{id.coordinator_id, 1, index + 3}});
+    EXPECT_FALSE(has_file());
+
+    reopen_state();
+    if (!is_prepared_first) finish_prepare();
+    flush_and_reopen_state();
+    EXPECT_NE(state_->get_summary().first_undecided_time, kMaxTimestamp);
+    EXPECT_EQ(apply_step(kAbort, id, now_).transaction->state, kAborted);
+    EXPECT_FALSE(state_->get_summary().has_open_transactions);
+  }
+}
+
+TEST_F(TabletTransactionTest, fails_if_a_commit_needs_a_missing_staging_file) {
+  apply_step(kStage, kFirstId, now_, {.operations = encode_checked_group(1)});
+  flush_and_reopen_state();
+  check_ok(environment_.get_file_system().remove_path(
+      "/tablet/" + state_->get_transactions().list_staging_files().at(0).get_name()));
+  reopen_state();
+  apply_step(kPrepare, kFirstId, now_, {.staged_chunk_count = 1});
+  apply_step(kCommit, kFirstId, now_);
+  std::vector<DeferredResult> results;
+  size_t remaining_bytes = SIZE_MAX;
+  EXPECT_EQ(state_->execute_blocked_work(ApplyMode::kMayBlock, remaining_bytes, results)
+                .error_or(Error{})
+                .code,
+            ErrorCode::kCorruption);
 }
 
 TEST_F(TabletTransactionTest, keeps_a_staging_file_that_is_created_during_a_flush) {

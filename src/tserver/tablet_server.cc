@@ -12,6 +12,7 @@
 #include "tserver/maintenance/scrubber.h"
 #include "tserver/read/open_scans.h"
 #include "tserver/read/read_service.h"
+#include "tserver/transaction/aborted_chunk_collector.h"
 #include "tserver/transaction/decision_service.h"
 #include "tserver/transaction/transaction_resolver.h"
 #include "tserver/write/write_service.h"
@@ -131,6 +132,7 @@ class TabletServer final : public Server, public TabletService {
     const CommandTarget target{environment_.get_loop(), host, registry_};
     resolver_.emplace(environment_, target, metrics_, local_address_, master_addresses_,
                       rpc_server);
+    chunk_collector_.emplace(environment_, rpc_server, registry_);
     decision_service_.emplace(target, rpc_server, metrics_,
                               [this](TransactionId id) { resolver_->record_ping(id); });
     poll_tablets();
@@ -228,6 +230,7 @@ class TabletServer final : public Server, public TabletService {
     write_service_->observe_backlog(scheduler_.poll_tablets(host_->read_clock()));
     resolver_->poll_commits();
     host_->set_storage_full(scheduler_.is_disk_full());
+    chunk_collector_->poll_tablets(host_->is_disk_full());
     balance_memory();
     update_tablet_metrics();
     open_scans_ =
@@ -355,13 +358,14 @@ class TabletServer final : public Server, public TabletService {
   Address local_address_;
   std::string data_directory_;
   std::vector<Address> master_addresses_;
-  /// These seven are set by start_service.
+  /// These are set by start_service.
   ReplicaHost* host_ = nullptr;
   std::optional<CommitOrder> commit_order_;
   std::optional<WriteService> write_service_;
   std::optional<ReadService> read_service_;
   std::optional<ProducerTransfer> producer_transfer_;
   std::optional<TransactionResolver> resolver_;
+  std::optional<AbortedChunkCollector> chunk_collector_;
   std::optional<DecisionService> decision_service_;
   /// Owns the tablets, so it is destroyed first.
   std::unique_ptr<ClusterMember> member_;

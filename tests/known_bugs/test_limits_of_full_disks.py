@@ -1,12 +1,9 @@
-"""Full disks that still block reads or drops.
+"""Full disks that still block reads.
 
-See journal/bugs/open/limits-of-full-disks.md,
-journal/bugs/open/new-tablets-on-full-disks-block-reads.md,
-journal/bugs/open/full-copy-on-write-disk-stops-reads.md and
-journal/bugs/open/executing-commit-blocks-drop.md.
+See journal/bugs/open/limits-of-full-disks.md and
+journal/bugs/open/full-copy-on-write-disk-stops-reads.md.
 """
 
-import shutil
 from contextlib import suppress
 
 import nyala
@@ -15,8 +12,7 @@ from cluster_control import poll_until
 from faults.disks import fill_disk, mount_small_disks
 from faults.preload import start_with_library
 from known_bugs.marks import assert_equal, timing_dependent_bug
-from process.python.test_full_disks import create_single_server_cluster, fill_disk_during_commit
-from sql.statements import try_statement
+from process.python.test_full_disks import create_single_server_cluster
 
 pytestmark = pytest.mark.usefixtures("mount_namespace")
 
@@ -77,15 +73,3 @@ def test_full_copy_on_write_disks_serve_reads(create_cluster):
     row_count = count_rows(files)
     filler_path.unlink()
     assert_equal(1, row_count)
-
-
-@timing_dependent_bug
-def test_a_drop_frees_space_while_a_commit_on_two_tables_is_stalled(create_cluster):
-    cluster = create_single_server_cluster(create_cluster)
-    session = cluster.open_connection(options="-c statement_timeout=10s")
-    session.execute("CREATE TABLE images (id bigint PRIMARY KEY, contents bytea)")
-    with fill_disk_during_commit(cluster, "files", *3 * ["images"]) as filler_path:
-        result = try_statement(session, "DROP TABLE files")
-        has_space = poll_until(lambda: shutil.disk_usage(filler_path).free > 50 << 20, timeout=5)
-        filler_path.unlink()
-    assert_equal(("DROP TABLE", True), (result, has_space))

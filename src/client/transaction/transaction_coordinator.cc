@@ -29,6 +29,8 @@ constexpr Duration kGraceDuration = 1s;
 /// The least time between two renewals of staged chunks, and the timeout of each.
 constexpr Duration kStagingRenewalInterval = 5s;
 constexpr size_t kMaxStagingRoundBytes = 32 << 20;
+/// The dry run of this many rows takes longer than the round trips of a vote.
+constexpr size_t kMinLongDryRunRowCount = 10'000;
 
 Error make_unknown_error(const Error& cause) {
   return {ErrorCode::kOutcomeUnknown,
@@ -287,7 +289,7 @@ void TransactionCoordinator::stage_chunks() {
     if (!age_) age_ = add_duration(attempt_time_, -call_->options.reservation_duration);
     // Under a stream of writes, a vote on all keys would always meet held work.
     const bool needs_reservation =
-        (buffer_.get_tablets().size() > 1 || call_->options.decide_in_catalog) &&
+        needs_votes() &&
         std::ranges::any_of(buffer_.get_tablets(), &BufferedTablet::locks_all_keys);
     return needs_reservation ? retry_attempt(true) : start_attempt();
   }
@@ -371,11 +373,20 @@ Result<bool> TransactionCoordinator::accept_reply(uint32_t position, Transaction
   return std::unexpected(std::move(error));
 }
 
+bool TransactionCoordinator::needs_votes() {
+  const auto is_large = [&](const BufferedTablet& tablet) {
+    return tablet.staged_chunk_count != 0 ||
+           (tablet.has_checked_rows && buffer_.get_row_count() >= kMinLongDryRunRowCount);
+  };
+  return call_->options.decide_in_catalog || buffer_.get_tablets().size() > 1 ||
+         std::ranges::any_of(buffer_.get_tablets(), is_large);
+}
+
 void TransactionCoordinator::start_attempt() {
   rejection_.reset();
   call_->commit_time = {};
   call_->replies.assign(buffer_.get_tablets().size(), {});
-  if (call_->options.decide_in_catalog || buffer_.get_tablets().size() > 1) return collect_votes();
+  if (needs_votes()) return collect_votes();
   if (buffer_.get_tablets().empty()) return finish_call({});
   execute_on_tablet();
 }

@@ -80,6 +80,8 @@ class TransactionCoordinator final : public Transaction {
   /// Sets attempt_time_, from a server's clock, and then runs `on_done`.
   void read_clock(Task on_done);
   void stage_chunks();
+  /// False if one kExecute step commits. Nothing can abort that, so it must be short.
+  bool needs_votes();
   void start_attempt();
   void fill_operations(uint32_t position, TabletStep& step);
   /// Keeps `reply`, and returns an error if its state is not `expected_state`.

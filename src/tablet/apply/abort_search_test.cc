@@ -95,7 +95,8 @@ class AbortSearchTest : public testing::Test {
                                      .timestamp = timestamp,
                                      .first_sequence = 1,
                                      .keeps_staged_chunks = true},
-                                    std::move(tablet_step)});
+                                    std::move(tablet_step),
+                                    holds_rejected_work_});
     if (id == kAbortedId) aborted_indexes_.push_back(log_.back().index);
   }
 
@@ -182,6 +183,7 @@ class AbortSearchTest : public testing::Test {
   std::vector<LogEntry> log_;
   std::vector<LogIndex> aborted_indexes_;
   LogIndex prepare_index_;
+  bool holds_rejected_work_ = true;
 };
 
 TEST_F(AbortSearchTest, skips_the_dry_run_among_younger_work) {
@@ -200,10 +202,29 @@ TEST_F(AbortSearchTest, skips_the_dry_run_among_younger_work) {
   EXPECT_TRUE(compare_replicas());
 }
 
-TEST_F(AbortSearchTest, finishes_the_dry_run_if_only_a_yes_parks_a_write) {
+TEST_F(AbortSearchTest, finishes_the_dry_run_in_the_log_of_an_earlier_version) {
+  holds_rejected_work_ = false;
   append_staging(false);
   append_prepare(false);
   append_write(2);
+  append_step(kAbort, kAbortedId);
+  EXPECT_FALSE(compare_replicas());
+}
+
+TEST_F(AbortSearchTest, skips_the_dry_run_among_older_work_and_schema_changes) {
+  append_staging(false);
+  append_prepare(true);
+  append_write(2);
+  append_step(kExecute, {ClientId{2}, 1}, make_checked_insert(4), kStartTime - 1);
+  append_entry(AlterCommand{make_descriptor(2)});
+  append_step(kAbort, kAbortedId);
+  EXPECT_TRUE(compare_replicas());
+}
+
+TEST_F(AbortSearchTest, finishes_the_dry_run_if_a_commit_precedes_the_abort) {
+  append_staging(true);
+  append_prepare(false);
+  append_step(kCommit, kAbortedId, {}, log_.back().timestamp);
   append_step(kAbort, kAbortedId);
   EXPECT_FALSE(compare_replicas());
 }

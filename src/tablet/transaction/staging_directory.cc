@@ -18,6 +18,10 @@ Result<std::shared_ptr<File>> StagingDirectory::open_file(const StagingFile& fil
   return file_system_->open_file(path_ + "/" + file.get_name(), mode);
 }
 
+Result<void> StagingDirectory::remove_file(const StagingFile& file) const {
+  return file_system_->remove_path(path_ + "/" + file.get_name());
+}
+
 Result<ChunkLocation> StagingDirectory::append_chunk(StagingFile& file,
                                                      std::string_view bytes) const {
   ASSIGN_OR_RETURN(const auto handle, open_file(file, file.size_bytes == 0 ? OpenMode::kCreate

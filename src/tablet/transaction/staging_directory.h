@@ -43,6 +43,7 @@ class StagingDirectory {
   /// Removes the files of entries through `last_index`, except for `kept_files`.
   Result<void> remove_other_files(std::span<const StagingFile> kept_files,
                                   LogIndex last_index) const;
+  Result<void> remove_file(const StagingFile& file) const;
   Result<std::shared_ptr<File>> open_file(const StagingFile& file, OpenMode mode) const;
 
  private:

@@ -11,6 +11,10 @@ TransactionBody::Chunk copy_chunk(const TabletStep& step) {
   return {step.schema_version, SharedBytes(std::string(step.operations.get_view()))};
 }
 
+TransactionBody::Chunk make_discarded_chunk(uint32_t schema_version, size_t size_bytes) {
+  return {.schema_version = schema_version, .location = ChunkLocation{.size_bytes = size_bytes}};
+}
+
 }  // namespace
 
 Error make_stale_rules_error(uint32_t schema_version) {
@@ -34,15 +38,19 @@ Result<bool> apply_to_store(const ExecutionContext& context, Timestamp timestamp
 
 bool TransactionBody::stage_chunk(const ExecutionContext& context, LogIndex index,
                                   const TabletStep& step) {
+  const bool was_discarded = is_discarded();
   // A running flush may remove the files of earlier entries that it does not list.
-  if (file.size_bytes == 0) file.index = index;
-  if (const auto location = context.staging.append_chunk(file, step.operations.get_view())) {
+  if (file.size_bytes == 0 && !was_discarded) file.index = index;
+  if (was_discarded) {
+    chunks.push_back(make_discarded_chunk(step.schema_version, step.operations.get_size()));
+  } else if (const auto location = context.staging.append_chunk(file, step.operations.get_view())) {
     chunks.push_back({.schema_version = step.schema_version, .location = *location});
   } else if (context.may_hold_unwritten_chunks) {
     spdlog::info("a staged chunk stays in memory: {}", location.error());
     chunks.push_back(copy_chunk(step));
   } else if (context.discards_writes) {
-    chunks.push_back({.schema_version = step.schema_version, .is_discarded = true});
+    discard_chunks();
+    chunks.push_back(make_discarded_chunk(step.schema_version, step.operations.get_size()));
   } else {
     return false;
   }
@@ -58,6 +66,13 @@ void TransactionBody::add_last_chunk(const TabletStep& step) {
 }
 
 void TransactionBody::remove_last_chunk() { chunks.resize(staged_chunk_count); }
+
+void TransactionBody::discard_chunks() {
+  for (Chunk& chunk : std::span(chunks).first(staged_chunk_count)) {
+    chunk = make_discarded_chunk(chunk.schema_version, chunk.get_size());
+  }
+  file = {};
+}
 
 ReadWriteSet TransactionBody::make_read_write_set() const {
   ReadWriteSet read_write_set;
@@ -88,8 +103,8 @@ uint64_t TransactionBody::get_size_bytes() const {
 Result<SharedBytes> TransactionBody::load_groups(const StagingDirectory& staging,
                                                  size_t chunk_index) const {
   const Chunk& chunk = chunks[chunk_index];
-  if (chunk.is_discarded) {
-    return make_error(ErrorCode::kDiskFull, "the dropped tablet has discarded chunk_index={}",
+  if (is_discarded()) {
+    return make_error(ErrorCode::kCorruption, "the staging file is missing: chunk_index={}",
                       chunk_index);
   }
   if (!chunk.location) return chunk.groups;

@@ -50,8 +50,6 @@ struct TransactionBody {
     uint32_t schema_version = 0;
     SharedBytes groups;
     std::optional<ChunkLocation> location;
-    /// Stored nowhere. Only in a state that discards writes, which is never saved.
-    bool is_discarded = false;
 
     size_t get_size() const { return location ? location->size_bytes : groups.get_size(); }
   };
@@ -62,6 +60,12 @@ struct TransactionBody {
   void add_last_chunk(const TabletStep& step);
   /// Undoes add_last_chunk, for another attempt.
   void remove_last_chunk();
+
+  /// Keeps only the sizes of the staged chunks, and of those that follow. The body then votes no.
+  void discard_chunks();
+  bool is_discarded() const {
+    return staged_chunk_count != 0 && !file.index && chunks.front().location;
+  }
 
   ReadWriteSet make_read_write_set() const;
   size_t get_memory_bytes() const;
@@ -93,6 +97,8 @@ struct TransactionBody {
   uint64_t next_row_index = 0;
   /// That SortedChunk between two slices, or null. Not saved.
   std::shared_ptr<SortedChunk> sorted_chunk;
+  /// An entry has depended on its vote, so its file must outlast an abort until a flush. Not saved.
+  bool is_needed_by_replay = false;
 };
 
 }  // namespace nyala

@@ -22,6 +22,8 @@ bool may_create_record(TransactionStep step) {
   return has_operations(step) || step == TransactionStep::kAbort || step == TransactionStep::kFence;
 }
 
+bool has_voted_no(const TransactionReply& reply) { return reply.error || reply.rejection; }
+
 void reject_attempt(TransactionRecord& record, Error error) {
   record.reply = {.state = kAborted, .error = std::move(error)};
 }
@@ -56,6 +58,7 @@ std::optional<Error> find_stale_catalog_error(std::optional<Timestamp> applied_c
 
 struct TransactionTable::Step {
   const ExecutionContext& context;
+  const TransactionCommand& command;
   const TransactionHeader& header;
   const TabletStep& tablet_step;
   LogIndex index;
@@ -121,7 +124,8 @@ Result<bool> TransactionTable::apply_step(const ExecutionContext& context,
     return true;
   }
   TransactionRecord& record = **found;
-  const Step step{context, command.header, command.step, index, timestamp, is_altering, record};
+  const Step step{context, command,   command.header, command.step,
+                  index,   timestamp, is_altering,    record};
   if (kind == TransactionStep::kCommit || kind == TransactionStep::kForceCommit) {
     if (Result<void> committed = commit_work(step); !committed) {
       result = std::unexpected(std::move(committed).error());
@@ -140,6 +144,10 @@ Result<bool> TransactionTable::apply_step(const ExecutionContext& context,
     result->is_deferred = true;
   } else {
     TransactionReply reply = record.reply;
+    // The recovery must abort held work, so only the coordinator learns the vote.
+    if (reply.state == kPrepared && has_voted_no(reply) && kind <= TransactionStep::kCommit) {
+      reply.state = kAborted;
+    }
     if (command.header.locks_all_keys) {
       reply.last_write_time = context.last_write_time;
       reply.last_row_growth_time =
@@ -150,6 +158,25 @@ Result<bool> TransactionTable::apply_step(const ExecutionContext& context,
     result = make_reply(std::move(reply));
   }
   return true;
+}
+
+std::optional<CommandReply> TransactionTable::find_early_reply(const TransactionHeader& header,
+                                                               LogIndex index) const {
+  const auto entry = records_.find(header.id.coordinator_id);
+  if (entry == records_.end() || header.id.sequence > entry->second.sequence) return std::nullopt;
+  const TransactionRecord& record = entry->second;
+  if (header.id.sequence < record.sequence) return make_reply({.state = kUnknown});
+  const bool is_fence = header.step == TransactionStep::kFence;
+  if (record.reply.state == kCommitted) {
+    return make_reply({.state = kCommitted,
+                       .timestamp = record.reply.timestamp,
+                       .is_unpurged = is_fence && record.participants.get_size() != 0});
+  }
+  if (is_fence && abort_search_ != nullptr && abort_search_->get_header().id == header.id &&
+      abort_search_->get_fence_index() >= index) {
+    return make_reply({.state = kPrepared});
+  }
+  return std::nullopt;
 }
 
 Result<bool> TransactionTable::dispatch_step(const Step& step) {
@@ -174,7 +201,8 @@ Result<bool> TransactionTable::dispatch_step(const Step& step) {
       break;
     case TransactionStep::kRelease:
       queue_.remove_reservation(step.get_coordinator_id());
-      if (!step.header.keeps_staged_chunks) staged_bodies_.erase(step.get_coordinator_id());
+      if (!step.header.keeps_staged_chunks)
+        abort_staged_body(step.get_coordinator_id(), step.index);
       break;
     default:
       break;
@@ -188,10 +216,13 @@ bool TransactionTable::stage_chunk(const Step& step) {
     reject_attempt(step.record, make_closed_error());
     return true;
   }
-  TransactionBody& body = staged_bodies_[step.get_coordinator_id()];
-  if (body.first_sequence != step.header.first_sequence) {
-    body = {.first_sequence = step.header.first_sequence};
+  if (const auto earlier = staged_bodies_.find(step.get_coordinator_id());
+      earlier != staged_bodies_.end() &&
+      earlier->second.first_sequence != step.header.first_sequence) {
+    abort_staged_body(step.get_coordinator_id(), step.index);
   }
+  TransactionBody& body = staged_bodies_[step.get_coordinator_id()];
+  body.first_sequence = step.header.first_sequence;
   const uint32_t chunk_index = step.tablet_step.staged_chunk_count;
   if (chunk_index == body.staged_chunk_count) {
     has_unwritten_chunk_ = !body.stage_chunk(step.context, step.index, step.tablet_step);
@@ -269,11 +300,24 @@ std::optional<RunningWork> TransactionTable::find_running_work() const {
                      .has_staged_chunks = staged_bodies_.contains(id.coordinator_id)};
 }
 
-void TransactionTable::skip_aborted_dry_run(std::span<const LogEntry> later_entries) {
-  if (abort_search_ == nullptr || !abort_search_->find_abort(later_entries)) return;
-  // The prepare has no effect on an attempt that is not open.
-  records_.at(dry_run_->get_transaction_id().coordinator_id).reply = {.state = kAborted};
+Result<bool> TransactionTable::compute_vote(const Step& step, const Work& work,
+                                            TransactionReply& reply) {
+  if (!step.command.holds_rejected_work)
+    return verify_work(step.context, work, step.timestamp, reply);
+  if (abort_search_ != nullptr && abort_search_->has_found_abort()) {
+    reply.error =
+        Error{ErrorCode::kTransactionFenced, "the transaction was aborted during its dry run"};
+  } else if (work.body.is_discarded()) {
+    reply.error = make_lost_chunk_error(work.body.staged_chunk_count, 0);
+  } else if (!step.context.discards_writes) {
+    ASSIGN_OR_RETURN(const bool is_done, verify_work(step.context, work, step.timestamp, reply));
+    if (dry_run_ != nullptr && abort_search_ == nullptr) {
+      abort_search_ = std::make_unique<AbortSearch>(step.command, step.index);
+    }
+    return is_done;
+  }
   end_dry_run();
+  return true;
 }
 
 Result<bool> TransactionTable::prepare_work(const Step& step) {
@@ -286,22 +330,22 @@ Result<bool> TransactionTable::prepare_work(const Step& step) {
   if (dry_run_ == nullptr && (step.is_altering || queue_.has_conflict(*work))) {
     reply.error = Error{ErrorCode::kConflict, "concurrent work uses the same rows"};
   } else if (verify_catalog_time(step.context, *work, reply)) {
-    ASSIGN_OR_RETURN(const bool is_done, verify_work(step.context, *work, step.timestamp, reply));
+    work->body.is_needed_by_replay |= !step.command.holds_rejected_work;
+    ASSIGN_OR_RETURN(const bool is_done, compute_vote(step, *work, reply));
     if (!is_done) {
-      if (dry_run_ != nullptr && abort_search_ == nullptr) {
-        abort_search_ =
-            std::make_unique<AbortSearch>(queue_, *work, step.index, step.record.expiry_time);
-      }
       retain_staged_chunks(*std::move(work));
       return false;
     }
+    if (step.command.holds_rejected_work || !has_voted_no(reply)) {
+      reply.state = kPrepared;
+      reply.timestamp = step.timestamp;
+    }
   }
-  if (reply.error || reply.rejection) {
-    step.record.reply = std::move(reply);
+  step.record.reply = std::move(reply);
+  if (step.record.reply.state == kAborted) {
     retain_staged_chunks(*std::move(work));
     return true;
   }
-  step.record.reply = {.state = kPrepared, .timestamp = step.timestamp};
   step.record.participants = SharedBytes(std::string(step.tablet_step.participants.get_view()));
   queue_.remove_reservation(step.get_coordinator_id());
   queue_.add_prepared_work(step.timestamp, *std::move(work));
@@ -329,6 +373,12 @@ Result<void> TransactionTable::commit_work(const Step& step) {
                       commit_time, prepare_time, step.timestamp);
   }
   Work work = queue_.take_prepared_work(prepare_time);
+  // The execution of a discarded body fails the replica, which has then lost a file that it needs.
+  if (has_voted_no(record.reply) && !work.body.is_discarded()) {
+    work.body.is_needed_by_replay = true;
+    queue_.add_prepared_work(prepare_time, std::move(work));
+    return {};
+  }
   if (work.body.removes_tablet) close_tablet(commit_time);
   queue_.add_committed_work(commit_time, std::move(work));
   max_commit_time_ = std::max(max_commit_time_, commit_time);
@@ -346,7 +396,7 @@ void TransactionTable::abort_attempt(const Step& step) {
     record.participants = {};
   }
   record.reply.state = kAborted;
-  if (!step.header.keeps_staged_chunks) staged_bodies_.erase(step.get_coordinator_id());
+  if (!step.header.keeps_staged_chunks) abort_staged_body(step.get_coordinator_id(), step.index);
   record.reply.is_contended = false;
   if (step.tablet_step.operations.get_size() == 0) {
     return queue_.remove_reservation(step.get_coordinator_id());
@@ -379,7 +429,7 @@ Result<bool> TransactionTable::execute_chunk(const ExecutionContext& context,
       if (!is_done) return false;
     }
     work.needs_verification = false;
-    reply.state = reply.error || reply.rejection ? kAborted : kCommitted;
+    reply.state = has_voted_no(reply) ? kAborted : kCommitted;
     record.reply = std::move(reply);
   }
   if (record.reply.state == kCommitted && !context.discards_writes) {
@@ -409,6 +459,13 @@ std::vector<UnresolvedTransaction> TransactionTable::list_unresolved(Timestamp c
   };
   for (const Work& work : queue_.get_prepared_work() | std::views::values) {
     add_transaction(Kind::kPrepared, work.id.coordinator_id);
+  }
+  if (abort_search_ != nullptr && abort_search_->get_next_index()) {
+    const TransactionHeader& header = abort_search_->get_header();
+    add_transaction(Kind::kChecking, header.id.coordinator_id);
+    transactions.back().is_fenced = static_cast<bool>(abort_search_->get_fence_index());
+    transactions.back().participants = abort_search_->get_participants();
+    transactions.back().earlier_attempt_count = header.id.sequence - header.first_sequence;
   }
   for (const ClientId id : queue_.get_reservations() | std::views::keys) {
     add_transaction(Kind::kReserved, id);

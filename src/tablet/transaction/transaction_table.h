@@ -19,6 +19,7 @@ struct TransactionRecord {
   Timestamp expiry_time;
   /// Of the last step, so that an observer can tell whether the coordinator is active.
   LogIndex last_index;
+  /// With kPrepared, a rejection or an error means that the dry run has voted no.
   TransactionReply reply;
   /// Set while another participant may need this one's decision, or this one needs another's.
   SharedBytes participants;
@@ -31,7 +32,8 @@ struct TransactionRecord {
 
 /// State that only a message can end. Without the coordinator, the tablet's leader must send it.
 struct UnresolvedTransaction {
-  enum class Kind : uint8_t { kPrepared, kCommitted, kReserved, kStaged };
+  /// kChecking is a prepare whose dry run is unfinished.
+  enum class Kind : uint8_t { kPrepared, kChecking, kCommitted, kReserved, kStaged };
 
   Kind kind;
   TransactionId id;
@@ -40,6 +42,15 @@ struct UnresolvedTransaction {
   bool is_fenced = false;
   /// See TabletStep::participants.
   SharedBytes participants;
+  /// Only for kChecking.
+  uint64_t earlier_attempt_count = 0;
+};
+
+/// Staged chunks that the entry at `abort_index` has dropped unexecuted.
+struct AbortedBody {
+  ClientId coordinator_id;
+  uint64_t first_sequence = 0;
+  LogIndex abort_index;
 };
 
 struct RunningWork {
@@ -80,9 +91,25 @@ class TransactionTable {
   LogIndex get_abort_search_index() const {
     return abort_search_ != nullptr ? abort_search_->get_next_index() : LogIndex{};
   }
-  /// Makes the unfinished prepare vote no if `later_entries`, which must be committed, show that
-  /// its vote has no effect. Only the replies to its steps then differ between replicas.
-  void skip_aborted_dry_run(std::span<const LogEntry> later_entries);
+  /// Makes the unfinished prepare vote no if `later_entries`, which must be committed, abort it.
+  /// Only the replies to its steps then differ between replicas. Does not block.
+  void skip_aborted_dry_run(std::span<const LogEntry> later_entries) {
+    if (abort_search_ != nullptr) abort_search_->search_entries(later_entries);
+  }
+  /// Returns a reply to the unapplied kFence or kForceCommit at `index`, if the entries before it
+  /// cannot change whether the attempt has committed.
+  std::optional<CommandReply> find_early_reply(const TransactionHeader& header,
+                                               LogIndex index) const;
+
+  /// Returns the last few, the newest first, or null.
+  const std::shared_ptr<const std::vector<AbortedBody>>& get_aborted_bodies() const {
+    return aborted_bodies_;
+  }
+  /// Calls TransactionBody::discard_chunks for the selected bodies among the undecided ones.
+  void discard_chunks(const std::function<bool(ClientId, const TransactionBody&)>& should_discard);
+  /// The files of aborted and discarded bodies may be removed without a flush.
+  bool has_aborted_files() const { return !aborted_files_.empty(); }
+  std::vector<StagingFile> take_aborted_files() { return std::exchange(aborted_files_, {}); }
 
   WorkQueue& get_queue() { return queue_; }
   const WorkQueue& get_queue() const { return queue_; }
@@ -115,10 +142,13 @@ class TransactionTable {
   /// Starts or continues dry_run_. See DryRun::verify_operations.
   Result<bool> verify_work(const ExecutionContext& context, const Work& work, Timestamp timestamp,
                            TransactionReply& reply);
+  /// Like verify_work, but omits a dry run whose vote cannot matter.
+  Result<bool> compute_vote(const Step& step, const Work& work, TransactionReply& reply);
   void end_dry_run();
   void enqueue_local_work(const Step& step);
   Result<void> commit_work(const Step& step);
   void abort_attempt(const Step& step);
+  void abort_staged_body(ClientId coordinator_id, LogIndex index);
   void forget_commit(TransactionRecord& record);
   /// Takes back the staged chunks of `work`, for another attempt.
   void retain_staged_chunks(Work work);
@@ -126,11 +156,13 @@ class TransactionTable {
   std::map<ClientId, TransactionRecord> records_;
   /// The chunks that no work in the queue owns.
   std::map<ClientId, TransactionBody> staged_bodies_;
+  std::shared_ptr<const std::vector<AbortedBody>> aborted_bodies_;
+  std::vector<StagingFile> aborted_files_;
   bool has_unwritten_chunk_ = false;
   WorkQueue queue_;
   /// Set between its slices. It belongs to the next entry, or to the executable work.
   std::unique_ptr<DryRun> dry_run_;
-  /// Set while dry_run_ is that of a prepare.
+  /// Set while dry_run_ is that of a prepare with holds_rejected_work.
   std::unique_ptr<AbortSearch> abort_search_;
   Timestamp max_commit_time_;
   Timestamp close_time_ = kMaxTimestamp;

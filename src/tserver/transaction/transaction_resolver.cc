@@ -15,6 +15,10 @@ constexpr Duration kPollInterval = 20ms;
 constexpr Duration kHomeHeadStart = 250ms;
 /// A coordinator's next attempt ends the earlier commit without a message. This is the wait for it.
 constexpr Duration kForgetDelay = kRetryWindow / 2;
+/// Replaces kCoordinatorTimeout during a dry run, which the next attempt repeats. It grows with the
+/// attempts, so that a coordinator with a lossy link still commits.
+constexpr Duration kDryRunTimeout = 2s;
+constexpr uint64_t kMaxDryRunTimeoutFactor = 4;
 constexpr Duration kCommitPollInterval = 2s;
 constexpr Duration kMaxDrainWait = 5s;
 constexpr size_t kMaxRecoveryCount = 1024;
@@ -90,7 +94,10 @@ bool TransactionResolver::poll_tablet(TabletId tablet_id, WatchedTablet& watched
   }
   if (target_.loop.get_monotonic_time() > watched.drain_deadline) watched.on_drained = nullptr;
   if (!summary.has_open_transactions && !is_closed(summary)) return watched.on_drained != nullptr;
-  if (tablet->has_applied_earlier_terms()) {
+  tablet->fetch_later_entries();
+  // A new leader may be in the dry run of its predecessor's prepare.
+  if (tablet->has_applied_earlier_terms() ||
+      (summary.abort_search_index && tablet->get_replica().is_leader())) {
     inspect_tablet(*tablet, is_closed(summary) ? kMaxTimestamp : Timestamp{});
   } else {
     watched.activities.clear();
@@ -128,6 +135,7 @@ void TransactionResolver::handle_unresolved(
   const auto watched = watched_tablets_.find(tablet_id);
   std::map<ClientId, Activity> activities;
   for (const UnresolvedTransaction& transaction : transactions) {
+    if (transaction.kind != Kind::kChecking && !tablet->has_applied_earlier_terms()) continue;
     Activity activity{transaction.last_index, now};
     if (transaction.kind != Kind::kCommitted && watched != watched_tablets_.end()) {
       const auto known = watched->second.activities.find(transaction.id.coordinator_id);
@@ -152,16 +160,21 @@ bool TransactionResolver::is_due(const Tablet& tablet, const UnresolvedTransacti
   if (transaction.kind == Kind::kStaged) return idle_duration > kStagingTimeout;
   if (transaction.kind == Kind::kReserved) return idle_duration > kCoordinatorTimeout;
   if (environment_.should_inject_fault("tserver.resolve_early")) return true;
-  if (!transaction.is_fenced && idle_duration <= kCoordinatorTimeout) return false;
+  const auto factor = static_cast<int64_t>(
+      std::clamp<uint64_t>(transaction.earlier_attempt_count, 1, kMaxDryRunTimeoutFactor));
+  const Duration timeout =
+      transaction.kind == Kind::kChecking ? factor * kDryRunTimeout : kCoordinatorTimeout;
+  if (!transaction.is_fenced && idle_duration <= timeout) return false;
   const auto list = decode_message<ParticipantList>(transaction.participants);
   const bool has_other_home = list && list->participants[0].tablet_id != tablet.get_tablet_id();
-  return !has_other_home || idle_duration > kCoordinatorTimeout + kHomeHeadStart;
+  return !has_other_home || idle_duration > timeout + kHomeHeadStart;
 }
 
 void TransactionResolver::start_recovery(Tablet& tablet, const UnresolvedTransaction& transaction) {
-  const Key key{tablet.get_tablet_id(), transaction.id.coordinator_id};
+  const bool is_release = transaction.kind == Kind::kReserved || transaction.kind == Kind::kStaged;
+  const Key key{tablet.get_tablet_id(), transaction.id.coordinator_id, is_release};
   if (recoveries_.size() >= kMaxRecoveryCount || !recoveries_.insert(key).second) return;
-  if (transaction.kind == Kind::kReserved || transaction.kind == Kind::kStaged) {
+  if (is_release) {
     const TransactionHeader header{.step = TransactionStep::kRelease,
                                    .id = transaction.id,
                                    .attempt_time = transaction.attempt_time,

@@ -29,7 +29,8 @@ class TransactionResolver {
 
  private:
   using Kind = UnresolvedTransaction::Kind;
-  using Key = std::tuple<TabletId, ClientId>;
+  /// The last element is true for the release of keys or chunks, which can wait behind a dry run.
+  using Key = std::tuple<TabletId, ClientId, bool>;
 
   struct Activity {
     LogIndex last_index;

@@ -7,6 +7,7 @@ from contextlib import contextmanager, suppress
 from itertools import cycle
 
 import nyala
+import psycopg
 import pytest
 from cluster_control import poll_until, wait_until
 from faults.disks import fill_disk, mount_small_disks
@@ -102,6 +103,50 @@ def test_a_table_that_is_created_as_the_disk_fills_blocks_no_read(create_cluster
         session.execute("SET statement_timeout = '60s'")
         session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
         assert session.execute("SELECT id FROM files").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("table_names", [["files", *3 * ["images"]], [*3 * ["images"], "files"]])
+def test_a_drop_frees_space_while_a_commit_on_two_tables_is_stalled(create_cluster, table_names):
+    cluster = create_single_server_cluster(create_cluster)
+    session = cluster.open_connection(options="-c statement_timeout=90s")
+    directories = [path.parent for path in (cluster.directory / "tserver-0").rglob("*.flush")]
+    assert directories
+    session.execute("CREATE TABLE images (id bigint PRIMARY KEY, contents bytea)")
+    with fill_disk_during_commit(cluster, *table_names) as filler_path:
+        session.execute("DROP TABLE files")
+        is_removed = poll_until(lambda: not any(map(os.path.exists, directories)), timeout=60)
+        filler_path.unlink()
+        assert is_removed
+        assert session.execute("SELECT count(*) FROM images").fetchone() == (225_000,)
+
+
+@pytest.mark.parametrize(("tablet_count", "is_compressible"), [(1, True), (1, False), (4, False)])
+def test_a_follower_frees_the_chunks_of_an_aborted_transaction_that_did_not_fit(
+    create_cluster, tablet_count, is_compressible
+):
+    cluster = create_cluster(masters=1, tservers=3, memory_limit="256MiB")
+    session = cluster.open_connection()
+    session.execute(
+        "CREATE TABLE files (id bigint PRIMARY KEY, contents bytea) "
+        f"WITH (tablets = {tablet_count})"
+    )
+    session.execute("INSERT INTO files VALUES (1)")
+    directory = cluster.directory / "tserver-2"
+    make_contents = bytes if is_compressible else os.urandom
+
+    def insert_rows():
+        with session.cursor().copy("COPY files FROM STDIN") as copy:
+            for key in range(20_000, 0, -1):
+                copy.write_row((key, make_contents(10_000)))
+
+    with mount_small_disks(cluster, "500m", "tserver-2"):
+        fill_disk(directory, free_bytes=100 << 20)
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            insert_rows()
+        wait_until(lambda: not any(directory.rglob("staged-*")))
+        cluster.kill_nodes("tserver-0")
+        session.execute("INSERT INTO files SELECT generate_series(2, 100)")
+        assert session.execute("SELECT count(*) FROM files").fetchone() == (100,)
 
 
 def test_a_backup_reads_from_a_full_disk(create_cluster):

@@ -1,13 +1,27 @@
-"""The cancellation of a large commit ends its dry run."""
+"""The cancellation of a large commit, or the death of its client, ends its dry run."""
 
 import psycopg
+import pytest
 from faults.dry_runs import interrupt_dry_run
 
 
-def test_table_is_available_after_a_cancelled_dry_run(create_cluster):
+@pytest.mark.parametrize("tablet_count", [1, 2, 40])
+def test_table_is_available_after_the_client_of_a_dry_run_dies(create_cluster, tablet_count):
+    cluster = create_cluster(masters=1, tservers=1, gateways=2, memory_limit="1GiB")
+    cluster.stop_nodes("tserver-0")
+    cluster.run_command("cluster", "start", "--tserver-flag=--threads=2")
+    session = cluster.open_connection("gateway-0")
+    interrupt_dry_run(cluster, session, tablet_count, lambda: cluster.kill_nodes("gateway-0"))
+    reader = cluster.open_connection("gateway-1")
+    reader.execute("UPDATE notes SET tag = 1 WHERE id BETWEEN 1 AND 10")
+    assert reader.execute("SELECT sum(tag) FROM notes").fetchone() == (10,)
+
+
+@pytest.mark.parametrize("tablet_count", [1, 2])
+def test_table_is_available_after_a_cancelled_dry_run(create_cluster, tablet_count):
     cluster = create_cluster(masters=1, memory_limit="1GiB")
     session = cluster.open_connection()
-    error = interrupt_dry_run(cluster, session, 2, session.cancel)
+    error = interrupt_dry_run(cluster, session, tablet_count, session.cancel)
     assert isinstance(error, psycopg.errors.QueryCanceled)
 
     query = "SELECT sum(tag) FROM notes"
