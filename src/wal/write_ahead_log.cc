@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "common/check.h"
 
@@ -24,6 +25,9 @@ constexpr size_t kIdleTicksBeforeEmptyBatch = 3;
 /// With this much free space, nothing is likely to take it before a segment has been created.
 constexpr uint64_t kAmpleFreeBytes = 2ULL << 30;
 constexpr size_t kSpaceRequestTicks = 16;
+/// A new segment takes at most this fraction of the free space, so that flushes and its successor
+/// fit.
+constexpr uint64_t kFreeSpaceDivisor = 16;
 
 }  // namespace
 
@@ -104,12 +108,15 @@ uint64_t WriteAheadLog::get_allocated_free_bytes() const {
   return free_bytes - std::min(free_bytes, get_queued_bytes());
 }
 
+uint64_t WriteAheadLog::read_free_disk_bytes() const {
+  // The kernel answers this from memory.
+  return environment_.get_file_system().get_free_bytes(options_.directory).value_or(0);
+}
+
 Result<void> WriteAheadLog::request_space(uint64_t size_bytes) {
   if (size_bytes <= get_allocated_free_bytes()) return {};
   const uint64_t needed_bytes = round_to_blocks(get_queued_bytes() + size_bytes);
-  // The kernel answers this from memory.
-  const uint64_t free_bytes =
-      environment_.get_file_system().get_free_bytes(options_.directory).value_or(0);
+  const uint64_t free_bytes = read_free_disk_bytes();
   if (free_bytes >= needed_bytes + kAmpleFreeBytes && !is_disk_full()) return {};
   requested_bytes_ = std::max(segment_bytes_, needed_bytes);
   request_tick_count_ = kSpaceRequestTicks;
@@ -153,6 +160,12 @@ void WriteAheadLog::adapt_segment_size(const Segment& full_segment) {
   } else if (fill_time > kMaxFillTime) {
     segment_bytes_ = std::min(segment_bytes_, round_to_blocks(size_bytes / kSizeFactor));
   }
+  limit_segment_size();
+}
+
+void WriteAheadLog::limit_segment_size() {
+  segment_bytes_ = std::min(
+      segment_bytes_, round_to_blocks(std::bit_floor(read_free_disk_bytes() / kFreeSpaceDivisor)));
   segment_bytes_ =
       std::min(std::max(segment_bytes_, options_.min_segment_bytes), options_.max_segment_bytes);
 }
@@ -272,6 +285,7 @@ void WriteAheadLog::handle_tick() {
   if (write_error_ && !is_writing_) start_write();
   if (request_tick_count_ > 0 && --request_tick_count_ == 0) requested_bytes_ = 0;
   if (pool_.get_error()) {
+    if (is_disk_full()) limit_segment_size();
     const uint64_t batch_bytes = queued_batches_.empty() ? 0 : queued_batches_.front().bytes.size();
     pool_.prepare_file(std::max({segment_bytes_, requested_bytes_, round_to_blocks(batch_bytes)}),
                        false);

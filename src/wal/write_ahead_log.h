@@ -107,6 +107,9 @@ class WriteAheadLog {
   void delay_batch(Duration delay);
   void write_batch();
   void adapt_segment_size(const Segment& full_segment);
+  /// Bounds segment_bytes_ by the options and the free disk space.
+  void limit_segment_size();
+  uint64_t read_free_disk_bytes() const;
   void start_write();
   void finish_write(const Result<void>& result, MonotonicTime start_time);
 
