@@ -12,6 +12,7 @@
 #include "exec/plan/plan_codec.h"
 #include "exec/scan_executor.h"
 #include "io/network/free_address.h"
+#include "protocol/timestamp_protocol.h"
 #include "protocol/tserver_protocol.h"
 
 namespace nyala {
@@ -103,8 +104,7 @@ class MockCluster {
     check_ok(servers_.emplace_back(*environment_).start_listening(address));
     register_mock(kWriteMethod, &MockCluster::handle_write);
     register_mock(kLatestSnapshotMethod, &MockCluster::handle_latest_snapshot);
-    register_mock(kVoterStateMethod, &MockCluster::handle_voter_state);
-    register_mock(kCloseTimestampMethod, &MockCluster::handle_close_timestamp);
+    register_timestamp_mocks(address);
     register_mock(kScanMethod, &MockCluster::handle_scan);
     register_mock(kReadChunkMethod, &MockCluster::handle_read_chunk);
     return address;
@@ -127,14 +127,26 @@ class MockCluster {
     return {.confirmed_tablets = request.tablets};
   }
 
-  /// Each response counts as that of another server, and each tablet has three voters.
-  VoterStateResponse handle_voter_state(const VoterStateRequest& request) {
-    return {.server_id = {environment_->get_random().draw_uint64()},
-            .voters = std::vector(request.tablets.size(), TabletVoter{VoterRole::kFollower, 3})};
-  }
-
-  CloseTimestampResponse handle_close_timestamp(const CloseTimestampRequest& request) {
-    return {.covered_tablets = request.tablets};
+  /// The first three servers are the voters of the timestamp tablet.
+  void register_timestamp_mocks(const Address& address) {
+    if (vote_.voters_size() < 3) {
+      pb::TimestampVote::Voter& voter = *vote_.add_voters();
+      voter.set_server_id(servers_.size());
+      voter.set_address(address);
+      fetched_.mutable_route()->add_voter_addresses(address);
+    }
+    vote_.set_clock(make_timestamp(environment_->get_loop().get_wall_time()).value);
+    fetched_.set_timestamp(vote_.clock());
+    servers_.back().register_handler(
+        kClientVoteMethod, PeerRole::kReadOnly,
+        [this, server_id = servers_.size()](const SharedBytes&, RpcResponder responder) {
+          vote_.set_server_id(server_id);
+          responder.send_response(vote_.SerializeAsString());
+        });
+    servers_.back().register_handler(kProxyFetchMethod, PeerRole::kReadOnly,
+                                     [this](const SharedBytes&, RpcResponder responder) {
+                                       responder.send_response(fetched_.SerializeAsString());
+                                     });
   }
 
   ScanResponse handle_scan(const ScanRequest& request) {
@@ -161,6 +173,8 @@ class MockCluster {
   std::unique_ptr<Environment> environment_ = check_ok(create_real_environment({}));
   std::list<RpcServer> servers_;
   SharedBytes chunk_;
+  pb::TimestampVote vote_;
+  pb::FetchedTimestamp fetched_;
   TableHandle table_;
   std::unique_ptr<BlockingClient> client_;
   bool is_stopped_ = false;

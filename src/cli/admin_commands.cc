@@ -1,6 +1,9 @@
 // nyala status, nyala tables, nyala server ..., nyala master remove, nyala recover
+#include <fmt/ranges.h>
+
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <ranges>
 
 #include "cli/commands.h"
 #include "cli/master_connection.h"
@@ -71,6 +74,12 @@ Result<void> print_status(MasterConnection& masters, const AdminArguments& argum
   for (const auto& gateway : status.gateways()) {
     fmt::println("{:<23} {}", gateway.address(), gateway.is_live() ? "live" : "down");
   }
+  auto timestamp_addresses = status.timestamp_tablet().members() |
+                             std::views::filter(std::not_fn(&pb::Member::is_learner)) |
+                             std::views::transform(&pb::Member::address);
+  if (!timestamp_addresses.empty()) {
+    fmt::print("\nTimestamp voters: {}", fmt::join(timestamp_addresses, ", "));
+  }
   fmt::println("\n{} tablets: {}", status.health().tablet_count(),
                describe_health(status.health()));
   for (const auto& problem : status.problems()) {
@@ -137,16 +146,6 @@ size_t sum_at_address(const pb::GetClusterStatusResponse& status, const std::str
   return sum;
 }
 
-Result<void> set_server_mode(MasterConnection& masters, const std::string& address,
-                             pb::ServerMode mode, bool is_declared_lost = false) {
-  pb::SetServerModeRequest request;
-  request.set_address(address);
-  request.set_mode(mode);
-  request.set_is_unreachable(is_declared_lost);
-  RETURN_IF_ERROR(masters.run_call(kSetServerModeMethod, request));
-  return {};
-}
-
 /// True if the server has failed, and one of its tablets has lost its majority.
 bool has_immovable_replicas(MasterConnection& masters, const Address& address) {
   const auto plan = masters.run_call(kRecoverTabletsMethod);
@@ -170,17 +169,22 @@ Result<void> check_repair_capacity(const pb::GetClusterStatusResponse& status) {
 Result<void> decommission_server(MasterConnection& masters, const AdminArguments& arguments) {
   const Address& address = arguments.address;
   ASSIGN_OR_RETURN(const ProbeResult probe, masters.probe_tablet_server(address));
-  const bool is_declared_lost =
-      probe == ProbeResult::kRejected ||
-      (probe == ProbeResult::kUnresponsive && arguments.accepts_data_loss);
-  RETURN_IF_ERROR(
-      set_server_mode(masters, address, pb::SERVER_MODE_DECOMMISSIONING, is_declared_lost));
+  pb::SetServerModeRequest request;
+  request.set_address(address);
+  request.set_mode(pb::SERVER_MODE_DECOMMISSIONING);
+  request.set_is_unreachable(probe == ProbeResult::kRejected ||
+                             (probe == ProbeResult::kUnresponsive && arguments.accepts_data_loss));
+  request.set_accepts_data_loss(arguments.accepts_data_loss);
+  ASSIGN_OR_RETURN(const auto response, masters.run_call(kSetServerModeMethod, request));
+  const bool is_declared_lost = response.is_declared_lost();
   if (arguments.skips_wait) return {};
   bool is_blocked = false;
   Result<void> capacity;
   auto progress_time = std::chrono::steady_clock::now();
   RETURN_IF_ERROR(wait_for_status(masters, "replicas to move", [&](const auto& status) -> size_t {
-    const size_t count = sum_at_address(status, address, &pb::ServerStatus::replica_count);
+    const size_t count = sum_at_address(status, address, [](const pb::ServerStatus& server) {
+      return server.replica_count() + server.has_timestamp_replica();
+    });
     is_blocked = count > 0 && status.health().unavailable_count() > 0 &&
                  has_immovable_replicas(masters, address);
     // No replica moves for a moment between two rounds of copies.
@@ -265,7 +269,11 @@ Result<void> begin_maintenance(MasterConnection& masters, const AdminArguments& 
 }
 
 Result<void> activate_server(MasterConnection& masters, const AdminArguments& arguments) {
-  return set_server_mode(masters, arguments.address, pb::SERVER_MODE_ACTIVE);
+  pb::SetServerModeRequest request;
+  request.set_address(arguments.address);
+  request.set_mode(pb::SERVER_MODE_ACTIVE);
+  RETURN_IF_ERROR(masters.run_call(kSetServerModeMethod, request));
+  return {};
 }
 
 Result<void> remove_master(MasterConnection& masters, const AdminArguments& arguments) {
@@ -322,7 +330,9 @@ Result<void> recover_tablets(MasterConnection& masters, const AdminArguments& ar
                  tablet.survivor_address().empty() ? "no replica survives"
                                                    : "survives on " + tablet.survivor_address());
   }
-  if (response.tablets().empty()) {
+  if (response.has_timestamp_tablet()) {
+    fmt::println("The timestamp tablet: needs new voters without the lost servers");
+  } else if (response.tablets().empty()) {
     fmt::println(
         "No tablet has lost its majority. A server counts as lost once it has been "
         "replaced, or down for the repair grace period.");
@@ -337,11 +347,21 @@ Result<void> recover_tablets(MasterConnection& masters, const AdminArguments& ar
   Result<pb::RecoverTabletsResponse> remaining;
   poll_until(kUnlimitedWait, [&] {
     remaining = masters.run_call(kRecoverTabletsMethod, request);
-    return !remaining || std::ranges::all_of(remaining->tablets(), [](const auto& tablet) {
-      return tablet.survivor_address().empty();
-    });
+    if (!remaining) return true;
+    // Every other recovery waits for that tablet.
+    if (remaining->has_timestamp_tablet()) {
+      return !remaining->timestamp_tablet().awaited_address().empty();
+    }
+    return std::ranges::all_of(
+        remaining->tablets(), [](const auto& tablet) { return tablet.survivor_address().empty(); });
   });
   RETURN_IF_ERROR(remaining);
+  if (remaining->has_timestamp_tablet()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the new timestamp tablet waits for {}, which does not count as lost: start "
+                      "it, or end its maintenance if it cannot return, and repeat the command",
+                      remaining->timestamp_tablet().awaited_address());
+  }
   fmt::println("Recovered {} tablets.", response.tablets_size() - lost_count - waiting_count);
   if (waiting_count != 0) {
     return make_error(ErrorCode::kUnavailable,

@@ -2,7 +2,8 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
-#include "cli/connection_options.h"
+#include "cli/master_connection.h"
+#include "cli/polling.h"
 #include "client/cluster_check.h"
 
 namespace nyala {
@@ -27,6 +28,23 @@ void print_check(const TableCheck& check) {
   }
 }
 
+Result<void> check_timestamp_tablet(const ClusterEndpoint& endpoint, Duration timeout) {
+  ASSIGN_OR_RETURN(auto masters, MasterConnection::create_connection(endpoint));
+  Result<pb::GetClusterStatusResponse> status;
+  const bool has_finished = poll_until(timeout, [&] {
+    status = masters.run_call(kGetClusterStatusMethod);
+    if (!status) return true;
+    const pb::TabletHealth& health = status->timestamp_tablet().health();
+    return health.leaderless_count() + health.under_replicated_count() + health.misplaced_count() ==
+           0;
+  });
+  RETURN_IF_ERROR(status);
+  if (has_finished) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "the timestamp tablet lacks a voter or a leader, or too many of its voters "
+                    "share a rack: see `nyala status`");
+}
+
 Result<void> run_check(const CheckOptions& options) {
   ASSIGN_OR_RETURN(const ClusterEndpoint endpoint, resolve_endpoint(options.connection));
   ASSIGN_OR_RETURN(
@@ -47,6 +65,9 @@ Result<void> run_check(const CheckOptions& options) {
                       "{} of {} tables failed the check. Start any stopped server, or wait for "
                       "re-replication, and check again",
                       failed_count, checks.size());
+  }
+  if (options.table_names.empty()) {
+    RETURN_IF_ERROR(check_timestamp_tablet(endpoint, client_options.default_timeout));
   }
   fmt::println("Every tablet is fully replicated and its replicas agree: table_count={}",
                checks.size());

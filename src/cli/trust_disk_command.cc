@@ -46,11 +46,17 @@ Result<size_t> send_trust_request(MasterConnection& masters, const Address& addr
 using RelayMap = std::map<Address, std::vector<Address>>;
 
 std::vector<Address> list_replica_addresses(MasterConnection& masters,
+                                            const pb::TimestampTabletStatus& timestamp_tablet,
                                             const pb::WaitingReplica& replica) {
+  std::vector<Address> addresses;
+  if (replica.tablet_id() == timestamp_tablet.tablet_id()) {
+    for (const pb::Member& member : timestamp_tablet.members())
+      addresses.push_back(member.address());
+    return addresses;
+  }
   pb::GetTableRequest request;
   request.set_name(replica.table_name());
   const auto table = masters.run_call(kGetTableMethod, request).value_or(pb::GetTableResponse());
-  std::vector<Address> addresses;
   for (const pb::TabletLocation& tablet : table.tablets()) {
     if (tablet.tablet_id() != replica.tablet_id()) continue;
     for (const pb::Member& member : tablet.replicas()) addresses.push_back(member.address());
@@ -70,7 +76,8 @@ Result<RelayMap> list_waiting_servers(MasterConnection& masters, Duration timeou
   RelayMap servers;
   for (const auto& replica : status->waiting_replicas()) {
     if (servers.contains(replica.address())) continue;
-    servers[replica.address()] = list_replica_addresses(masters, replica);
+    servers[replica.address()] =
+        list_replica_addresses(masters, status->timestamp_tablet(), replica);
   }
   return servers;
 }
@@ -113,7 +120,9 @@ void print_waiting_replicas(const pb::GetClusterStatusResponse& status) {
   if (status.waiting_replicas().empty()) return;
   std::map<std::pair<Address, std::string>, std::vector<uint64_t>> tablet_ids;
   for (const pb::WaitingReplica& replica : status.waiting_replicas()) {
-    tablet_ids[{replica.address(), replica.table_name()}].push_back(replica.tablet_id());
+    const bool has_table = replica.tablet_id() != status.timestamp_tablet().tablet_id();
+    tablet_ids[{replica.address(), has_table ? replica.table_name() : "(timestamps)"}].push_back(
+        replica.tablet_id());
   }
   fmt::println("\n{:<24}{:<33}{}", "WAITING ON", "TABLE", "TABLETS");
   for (const auto& [key, ids] : tablet_ids) {

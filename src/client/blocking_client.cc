@@ -39,6 +39,7 @@ class BlockingClient::Impl {
       : options_(std::move(options)),
         environment_(std::move(environment)),
         client_(*environment_, options_.client) {
+    get_context().is_blocking = true;
     get_context().scheduler.suspend_time();
     get_context().start_lease = [this](client_internal::LeaseDescription lease) {
       return start_lease(std::move(lease));

@@ -8,6 +8,7 @@
 #include "client/write/sql_values.h"
 #include "common/data/hidden_key.h"
 #include "protocol/master_conversion.h"
+#include "protocol/timestamp_protocol.h"
 
 namespace nyala {
 namespace {
@@ -210,28 +211,29 @@ OperationId Client::get_latest_snapshot(std::span<const SnapshotTarget> targets,
       });
 }
 
-OperationId Client::confirm_generation(const TableHandle& table, size_t tablet_index,
-                                       Callback<void> on_result) {
+OperationId Client::confirm_generation(const TableHandle& table, Callback<void> on_result) {
   return context_->operations.start_operation(std::move(on_result), [&](Callback<void> on_done) {
-    const client_internal::RoutesHandle& routes = context_->router.resolve_table(table);
-    client_internal::TabletSet tablets{{routes}};
-    if (!routes->tablets.empty()) {
-      tablets.tablets.push_back(routes->tablets[tablet_index % routes->tablets.size()].get());
-    }
-    auto confirmation = std::make_shared<client_internal::LeaderConfirmation>(
-        *context_, std::move(tablets), context_->options.default_timeout);
-    confirmation->start_calls(std::move(on_done));
-    return confirmation;
+    context_->router.resolve_table(table);
+    return context_->timestamps.fetch_snapshot(
+        {}, context_->options.default_timeout,
+        [on_done = std::move(on_done)](const Result<IssuedTimestamp>& issued) mutable {
+          on_done(issued.transform([](const IssuedTimestamp&) {}));
+        });
   });
 }
 
 OperationId Client::check_generation(const Address& address, Callback<void> on_result) {
   return context_->operations.start_operation(std::move(on_result), [&](Callback<void> on_done) {
     context_->servers.send_call(
-        context_->servers.get_server(address), kLatestSnapshotMethod,
-        encode_message(LatestSnapshotRequest{.timeout = context_->options.default_timeout}),
-        [on_done = std::move(on_done)](const Result<SharedBytes>& response) mutable {
-          on_done(response.transform([](const SharedBytes&) {}));
+        context_->servers.get_server(address), kProxyFetchMethod,
+        pb::TimestampRequest().SerializeAsString(),
+        [generation = context_->servers.get_gateway_generation(),
+         on_done = std::move(on_done)](const Result<SharedBytes>& response) mutable {
+          on_done(response.and_then([&](const SharedBytes& bytes) -> Result<void> {
+            ASSIGN_OR_RETURN(const auto result,
+                             parse_message<pb::FetchedTimestamp>(bytes.get_view()));
+            return check_gateway_generation(generation, result.gateway_fence());
+          }));
         });
     return nullptr;
   });

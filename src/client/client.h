@@ -64,16 +64,13 @@ struct ClientOptions {
   std::shared_ptr<std::atomic<uint64_t>> cluster_pin;
   /// If set, it returns further addresses when no known master answers. Any thread may call it.
   std::function<std::vector<Address>()> find_master_addresses;
-  /// A client's writes are stamped above its earlier commits and snapshots. If this is set, that
-  /// also holds among the clients of one cluster that share it. It must outlive the client.
-  std::atomic<Timestamp>* shared_min_timestamp = nullptr;
 };
 
 /// Totals since the client was created.
 struct ClientStatistics {
   /// Calls to tablet servers, of any kind.
   uint64_t call_count = 0;
-  /// The number, counted like call_count, of the latest read for which a tablet's majority
+  /// The number, counted like call_count, of the latest read for which the timestamp tablet
   /// confirmed that the generation was not fenced.
   uint64_t last_confirmed_call = 0;
   /// The latest commit timestamp of a transaction with DDL whose rows a read may have returned.
@@ -84,8 +81,8 @@ struct ClientStatistics {
   uint64_t commit_retry_count = 0;
   /// Tablets that a read reissued because their server was slow or unresponsive.
   uint64_t hedged_tablet_count = 0;
-  /// Choices of the latest snapshot that needed a confirmation by leaders after their first round.
-  uint64_t leader_confirmation_count = 0;
+  /// Scans that started again, after waiting for admission by overloaded servers.
+  uint64_t delayed_scan_count = 0;
 };
 
 class MasterClient;
@@ -141,11 +138,10 @@ class Client {
   /// not confirm a range that the client has yet to learn of; see Snapshot::confirmed_tablets.
   OperationId get_latest_snapshot(std::span<const SnapshotTarget> targets,
                                   Callback<Snapshot> on_result);
-  /// Has the leader of one tablet of `table` confirm the gateway's generation. `tablet_index` is
-  /// taken modulo the number of tablets. Errors: kStaleCatalog, and those of a read.
-  OperationId confirm_generation(const TableHandle& table, size_t tablet_index,
-                                 Callback<void> on_result);
-  /// Succeeds if the tablet server at `address` does not reject the gateway's generation.
+  /// Has the timestamp tablet confirm the gateway's generation. The servers of `table` name its
+  /// voters. Errors: kStaleCatalog, kTimedOut.
+  OperationId confirm_generation(const TableHandle& table, Callback<void> on_result);
+  /// Has the tablet server at `address` confirm the gateway's generation with the timestamp tablet.
   OperationId check_generation(const Address& address, Callback<void> on_result);
   /// Starts a scan. Errors, those of an invalid plan included, come from Scanner::read_batch.
   std::unique_ptr<Scanner> open_scanner(TableHandle table, ScanPlan plan, ScanOptions options = {});

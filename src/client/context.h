@@ -13,6 +13,7 @@
 #include "client/scheduler.h"
 #include "client/snapshot/cluster_clock.h"
 #include "client/snapshot/lease.h"
+#include "client/snapshot/timestamp_client.h"
 #include "client/write/write_pipeline.h"
 #include "protocol/master_client.h"
 
@@ -76,9 +77,10 @@ struct Context {
       : environment(environment),
         options(std::move(client_options)),
         scheduler(environment.get_loop()),
-        clock(environment.get_loop(), options.shared_min_timestamp),
+        clock(environment.get_loop()),
         master(environment, options.master_addresses),
         servers(environment, scheduler, clock, options.circuit_breaker_table),
+        timestamps(environment, scheduler, clock, servers),
         router(scheduler, servers, master),
         writes(*this),
         start_lease(
@@ -98,11 +100,14 @@ struct Context {
   const ClientOptions options;
   /// Set while the members are destroyed, when no operation may start.
   bool is_closing = false;
+  /// The loop runs only during the calls of a BlockingClient.
+  bool is_blocking = false;
   ClientStatistics statistics;
   Scheduler scheduler;
   ClusterClock clock;
   MasterClient master;
   ServerPool servers;
+  TimestampClient timestamps;
   Router router;
   WritePipeline writes;
   /// A blocking client replaces it, to renew leases on another thread.

@@ -16,6 +16,8 @@
 
 namespace nyala {
 
+struct IssuedTimestamp;
+
 struct Snapshot {
   /// True if the tablet is known to belong to a range that was added after the snapshot.
   bool is_later_tablet(TableId table_id, TabletId tablet_id) const;
@@ -31,6 +33,8 @@ struct Snapshot {
   bool has_unconfirmed_table = false;
   /// The targets whose omission_timeout expired. They also set has_unconfirmed_table.
   std::vector<TableId> omitted_tables;
+  /// Spares the servers a fetch of their own. Null for a timestamp that the caller chose.
+  std::shared_ptr<const IssuedTimestamp> issued;
 };
 
 struct SnapshotTarget {

@@ -54,7 +54,6 @@ ConnectOptions make_connect_options() {
 BlockingClient* create_backend_client() {
   retain_freed_memory();
   ConnectOptions options = make_connect_options();
-  options.client.shared_min_timestamp = &get_shared_state().min_write_timestamp;
   options.client.circuit_breaker_table = &get_shared_state().circuit_breaker_table;
   options.client.cluster_pin = {std::shared_ptr<void>(), &get_registration().cluster_id};
   options.client.find_master_addresses = read_master_addresses;

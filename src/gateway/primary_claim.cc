@@ -3,7 +3,10 @@
 #include "gateway/primary_claim.h"
 
 #include <chrono>
+#include <filesystem>
+#include <fstream>
 
+#include "common/bytes.h"
 #include "gateway/context/settings.h"
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/postgres/error_bridge.h"
@@ -16,11 +19,23 @@ namespace {
 constexpr auto kMaxStartDelay = std::chrono::seconds(15);
 constexpr int kPollMicroseconds = 100'000;
 
+/// Equal for two gateways only if the start of the later one has ended the earlier one's processes.
+uint64_t get_instance_id() {
+  static const uint64_t instance_id = [] {
+    std::string boot_id;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+    std::error_code ignored_error;
+    const auto pid_namespace = std::filesystem::read_symlink("/proc/self/ns/pid", ignored_error);
+    return hash_bytes(fmt::format("{} {} {}", boot_id, pid_namespace.string(), cluster_name)) | 1;
+  }();
+  return instance_id;
+}
+
 }  // namespace
 
 void add_primary_claim(pb::ReadDdlLogRequest& request) {
   if (!get_settings().is_primary_gateway) return;
-  request.set_primary_id(request.instance_id());
+  request.set_primary_id(get_instance_id());
   request.set_was_primary(get_registration().is_primary);
 }
 

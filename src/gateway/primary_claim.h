@@ -9,7 +9,6 @@ class ReadDdlLogRequest;
 class ReadDdlLogResponse;
 }  // namespace pb
 
-/// Requires the instance_id of `request`.
 void add_primary_claim(pb::ReadDdlLogRequest& request);
 
 /// Stops the gateway if another is the primary. Call it before the response's generation is used.

@@ -81,8 +81,6 @@ struct SharedState {
   /// Serializes the writers of the table cache.
   LWLock* table_cache_lock = nullptr;
   CircuitBreakerTable circuit_breaker_table;
-  /// See ClientOptions::shared_min_timestamp.
-  std::atomic<Timestamp> min_write_timestamp;
   std::array<TableSlot, 16384> table_slots;
   std::array<std::atomic<uint64_t>, 16384> sequence_lock_counts;
   /// By ProcNumber. See pb::SessionCounts.

@@ -28,12 +28,6 @@ Error make_size_error(size_t size) {
       .error();
 }
 
-Result<void> check_generation(uint64_t generation, uint64_t fence) {
-  if (generation == 0 || generation >= fence) return {};
-  return make_error(ErrorCode::kStaleCatalog,
-                    "this gateway may have missed DDL: generation={} fence={}", generation, fence);
-}
-
 Error make_cluster_error(ErrorCode code, uint64_t caller_cluster_id, uint64_t server_cluster_id) {
   return {code, fmt::format("the server belongs to cluster {:016x}, and this client to {:016x}: if "
                             "that cluster is gone, restart the client or gateway",
@@ -41,6 +35,12 @@ Error make_cluster_error(ErrorCode code, uint64_t caller_cluster_id, uint64_t se
 }
 
 }  // namespace
+
+Result<void> check_gateway_generation(uint64_t generation, uint64_t fence) {
+  if (generation == 0 || generation >= fence) return {};
+  return make_error(ErrorCode::kStaleCatalog,
+                    "this gateway may have missed DDL: generation={} fence={}", generation, fence);
+}
 
 class RpcClient::Impl {
  public:
@@ -339,7 +339,8 @@ void RpcResponder::send_response(std::string_view response) const {
   if (!session || call_id_ == 0) return;
   session->tracked_calls.erase(call_id_);
   if (response.size() > kMaxMessageBytes) return send_error(make_size_error(response.size()));
-  if (const Result<void> current = check_generation(generation_, *session->fence); !current) {
+  if (const Result<void> current = check_fence(*session->fence);
+      !current && fence_.is_checked_at_response) {
     return send_error(current.error());
   }
   send_rpc_frame(*session->connection,
@@ -394,7 +395,7 @@ class RpcServer::Impl {
           .on_close = [this, session_id](const Error&) { sessions_.erase(session_id); },
           .on_oversized_frame =
               [this, session_id](SharedBytes prefix, const Error& error) {
-                RpcResponder(sessions_.at(session_id), split_header(prefix).call_id, 0)
+                RpcResponder(sessions_.at(session_id), split_header(prefix).call_id, {})
                     .send_error(error);
               }};
     };
@@ -457,7 +458,7 @@ class RpcServer::Impl {
   void handle_request(uint64_t session_id, FrameHeader header, SharedBytes frame) {
     const std::shared_ptr<RpcSession>& session = sessions_.at(session_id);
     const uint64_t generation = header.fence / 2;
-    RpcResponder responder(session, header.call_id, header.fence % 2 == 1 ? generation : 0);
+    RpcResponder responder(session, header.call_id, {generation, header.fence % 2 == 1});
     const RpcMethod method{header.method};
     const auto found = registrations.find(method);
     if (found == registrations.end()) {
@@ -479,7 +480,7 @@ class RpcServer::Impl {
       if (header.call_id == 0) return;
       send_error_frame(*session->connection, header.call_id, supported.error(),
                        version_gate_.get_min_version());
-    } else if (const Result<void> current = check_generation(generation, fence); !current) {
+    } else if (const Result<void> current = check_gateway_generation(generation, fence); !current) {
       responder.send_error(current.error());
     } else {
       session->is_admitted = true;

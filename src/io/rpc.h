@@ -33,6 +33,9 @@ struct RpcFence {
   bool is_checked_at_response = false;
 };
 
+/// Returns kStaleCatalog if a server with `fence` rejects `generation`.
+Result<void> check_gateway_generation(uint64_t generation, uint64_t fence);
+
 /// The ID of the first cluster that has answered, or 0. Another cluster at the same addresses has
 /// other tables and sequences under the same IDs.
 using ClusterPin = std::atomic<uint64_t>;
@@ -79,11 +82,16 @@ class RpcSession;
 class RpcResponder {
  public:
   RpcResponder() = default;
-  RpcResponder(std::weak_ptr<RpcSession> session, uint64_t call_id, uint64_t generation)
-      : session_(std::move(session)), call_id_(call_id), generation_(generation) {}
+  RpcResponder(std::weak_ptr<RpcSession> session, uint64_t call_id, RpcFence fence)
+      : session_(std::move(session)), call_id_(call_id), fence_(fence) {}
 
   void send_response(std::string_view response) const;
   void send_error(const Error& error) const;
+  /// Returns kStaleCatalog if the server's fence has risen above the call's generation since it
+  /// arrived.
+  Result<void> check_fence(uint64_t fence) const {
+    return check_gateway_generation(fence_.generation, fence);
+  }
   /// Returns a token that any thread may test. It expires when the caller cancels the call or
   /// disconnects, and with the response. Call this in the handler, before a cancellation can
   /// arrive.
@@ -92,8 +100,7 @@ class RpcResponder {
  private:
   std::weak_ptr<RpcSession> session_;
   uint64_t call_id_ = 0;
-  /// To check at the response, or 0.
-  uint64_t generation_ = 0;
+  RpcFence fence_;
 };
 
 using RpcHandler = std::function<void(SharedBytes request, RpcResponder responder)>;

@@ -52,7 +52,8 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
   server.open_scans = request.open_scans();
   server.incarnation = request.incarnation();
   server.sequence = request.sequence();
-  server.gateway_fence = request.gateway_fence();
+  server.timestamp_tablet_id = {request.timestamp_tablet_id()};
+  for (const uint64_t fetcher_id : request.fetcher_ids()) servers_[{fetcher_id}].fetch_time = now_;
   server.wal_position = std::max(server.wal_position, request.durable_wal_position());
   if (!request.metrics().empty()) server.metrics = request.metrics();
   timestamp_ = std::max(timestamp_, Timestamp{request.timestamp()});
@@ -205,11 +206,18 @@ bool ClusterView::is_server_live(ServerId server_id) const {
   return server.has_full_report && now_ - *server.heartbeat_time < options_.liveness_timeout;
 }
 
+bool ClusterView::is_server_heard_by_others(ServerId server_id) const {
+  const ServerView& server = get_server(server_id);
+  const MonotonicTime min_time = now_ - options_.liveness_timeout;
+  return server.fetch_time >= min_time ||
+         std::ranges::any_of(server.peer_observations, [&](const auto& entry) {
+           return entry.second.is_up && entry.second.time >= min_time;
+         });
+}
+
 bool ClusterView::is_server_unreachable(ServerId server_id) const {
   return get_idle_duration(server_id) > options_.liveness_timeout &&
-         std::ranges::none_of(get_server(server_id).peer_observations, [&](const auto& entry) {
-           return entry.second.is_up && now_ - entry.second.time <= options_.liveness_timeout;
-         });
+         !is_server_heard_by_others(server_id);
 }
 
 bool ClusterView::is_server_stalled(ServerId server_id) const {

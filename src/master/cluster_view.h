@@ -93,7 +93,10 @@ struct ServerView {
   /// As of the last full reconciliation pass. See pb::ServerStatus.
   std::string_view exhausted_resource;
   std::set<TabletId> tablet_ids;
-  uint64_t gateway_fence = 0;
+  /// See pb::HeartbeatRequest.
+  TabletId timestamp_tablet_id;
+  /// When another server last reported that this one had fetched a timestamp from it.
+  std::optional<MonotonicTime> fetch_time;
   google::protobuf::RepeatedPtrField<pb::Metric> metrics;
 };
 
@@ -134,14 +137,6 @@ class ClusterView {
   /// Forgets the dropped replicas of a tablet that the catalog no longer has.
   void remove_dropped_replicas(TabletId tablet_id);
 
-  /// The fence that heartbeat responses announce, if it is not yet in force. See GatewayRegistry.
-  void set_gateway_fence(uint64_t fence) { gateway_fence_ = fence; }
-  uint64_t get_gateway_fence() const { return gateway_fence_; }
-  /// Takes the durable fence of a server that has reported it outside a heartbeat.
-  void record_server_fence(ServerId server_id, uint64_t fence) {
-    servers_[server_id].gateway_fence = std::max(servers_[server_id].gateway_fence, fence);
-  }
-
   /// These return an empty view for an unknown ID.
   const ServerView& get_server(ServerId server_id) const;
   const TabletView& get_tablet(TabletId tablet_id) const;
@@ -156,7 +151,10 @@ class ClusterView {
   bool are_connected(ServerId first_id, ServerId second_id) const;
   /// True if the server has sent a full report and a recent heartbeat.
   bool is_server_live(ServerId server_id) const;
-  /// True if neither this master nor one of the server's peers has heard it for the liveness
+  /// True if a Raft peer reports the server as up, or it has fetched a timestamp, within the
+  /// liveness timeout.
+  bool is_server_heard_by_others(ServerId server_id) const;
+  /// True if neither this master nor another server has heard it for the liveness
   /// timeout.
   bool is_server_unreachable(ServerId server_id) const;
   /// The time since the server's last heartbeat. It starts again after a time in which no server
@@ -196,7 +194,6 @@ class ClusterView {
   MonotonicTime arrival_time_;
   MonotonicTime heartbeat_time_;
   Timestamp timestamp_;
-  uint64_t gateway_fence_ = 0;
   std::map<ServerId, ServerView> servers_;
   std::map<TabletId, TabletView> tablets_;
   std::map<std::string, GatewayView> gateways_;

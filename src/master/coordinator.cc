@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "master/console/cluster_report.h"
+#include "master/placement/timestamp_placement.h"
 
 namespace nyala {
 namespace {
@@ -30,7 +31,8 @@ bool has_changes(const pb::CatalogEntry::UpdateCluster& update) {
          !update.memberships().empty() || !update.placements().empty() ||
          !update.fenced_tablet_ids().empty() || !update.returned_server_ids().empty() ||
          !update.closed_tablet_ids().empty() || !update.undrained_tablet_ids().empty() ||
-         update.has_listed_gateways() || !update.diverged_table_ids().empty();
+         update.has_listed_gateways() || !update.diverged_table_ids().empty() ||
+         update.has_preceding_timestamp_tablet_id() || update.has_timestamp_placement();
 }
 
 pb::DiskStateReport make_position(ServerId server_id, uint64_t wal_position) {
@@ -146,6 +148,17 @@ std::vector<Address> Coordinator::list_peer_addresses(const Address& address) co
     if (master.server_id != status.leader_id) addresses.push_back(master.address);
   }
   return addresses;
+}
+
+pb::TimestampRoute Coordinator::get_timestamp_route() const {
+  pb::TimestampRoute route = make_timestamp_route(get_catalog());
+  route.MergeFrom(term_->timestamp_proxies);
+  return route;
+}
+
+bool Coordinator::is_timestamp_tablet_growing() const {
+  const MonotonicTime arrival_time = term_->view.get_time() - term_->view.get_stable_duration();
+  return term_->reconciler_state.timestamp_growth_end_time < arrival_time;
 }
 
 void Coordinator::schedule_pass() {
@@ -268,6 +281,7 @@ void Coordinator::update_health() {
       std::ranges::count_if(get_catalog().get_servers() | std::views::keys,
                             [&](ServerId server_id) { return view.is_server_live(server_id); });
   const auto links = list_broken_links(get_catalog(), view);
+  term_->timestamp_proxies = choose_timestamp_proxies(get_catalog(), view);
   term_->relay_addresses = choose_relay_addresses(get_catalog(), view, links);
   publish_health(environment_.get_metrics(), health, live_count, links.size(), true);
 }

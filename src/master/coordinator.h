@@ -32,6 +32,9 @@ class Coordinator {
   bool is_fully_replicated() const { return term_->is_fully_replicated; }
   /// HeartbeatResponse.relay_addresses, as of the last pass.
   const std::set<Address>& get_relay_addresses() const { return term_->relay_addresses; }
+  /// See pb::HeartbeatResponse. The proxies are those of the last pass.
+  pb::TimestampRoute get_timestamp_route() const;
+  bool is_timestamp_tablet_growing() const;
   /// Returns the relays for the tablet server at `address`: the tablet servers that report a
   /// working link to it, or else the live ones, and then the other masters.
   std::vector<Address> list_peer_addresses(const Address& address) const;
@@ -54,6 +57,7 @@ class Coordinator {
     ReconcilerState reconciler_state;
     bool is_fully_replicated = false;
     std::set<Address> relay_addresses;
+    pb::TimestampRoute timestamp_proxies;
     MonotonicTime next_position_update_time;
     /// The tables that the DDL log through `examined_version` has changed, until they are ready.
     std::set<TableId> changing_table_ids;

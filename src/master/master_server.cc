@@ -9,7 +9,6 @@
 #include "master/catalog/producer_service.h"
 #include "master/catalog/table_service.h"
 #include "master/console/console.h"
-#include "master/membership/durable_contact_log.h"
 #include "master/membership/master_disk_check.h"
 #include "master/membership/master_group.h"
 #include "master/membership/server_service.h"
@@ -76,16 +75,13 @@ class MasterServer final : public Server {
                return !entry.second.is_replaced() && entry.second.address() == target;
              });
     });
-    contact_log_.emplace(*core_);
     register_trust_handler(core_->get_rpc_server(),
                            std::bind_front(&MasterServer::handle_trust_request, this));
     start_disk_check();
     return {};
   }
 
-  bool is_ready() const override {
-    return is_voter_ && !contact_log_->is_fetch_pending() && core_->get_verifier().has_finished();
-  }
+  bool is_ready() const override { return is_voter_ && core_->get_verifier().has_finished(); }
   Result<void> check_health() const override { return core_->get_host().check_health(); }
 
   void prepare_shutdown(Task on_done) override {
@@ -100,12 +96,14 @@ class MasterServer final : public Server {
  private:
   struct Services {
     Services(ServerCore& core, CatalogReplica& replica, Coordinator& coordinator)
-        : gate(core, replica, coordinator),
+        : fence_logger(core, replica, coordinator),
+          gate(core, replica, fence_logger),
           master_group(core, gate, replica),
           producer_service(gate, replica, coordinator),
           table_service(core.get_environment(), gate, replica, coordinator),
           server_service(core, gate, replica, coordinator) {}
 
+    FenceLogger fence_logger;
     LeaderGate gate;
     MasterGroup master_group;
     ProducerService producer_service;
@@ -117,16 +115,8 @@ class MasterServer final : public Server {
 
   void handle_applied_entries(const Catalog& catalog) {
     follow_catalog_versions(environment_, catalog.get_cluster_versions());
-    update_witness(catalog);
-  }
-
-  void update_witness(const Catalog& catalog) {
-    std::map<ServerId, Address> tablet_servers;
-    for (const auto& [server_id, server] : catalog.get_servers()) {
-      if (is_master_witness(server)) tablet_servers[server_id] = server.address();
-    }
-    core_->get_stale_disk_detector().observe_catalog_version(catalog.get_version());
-    core_->get_stale_disk_detector().set_tablet_servers(std::move(tablet_servers));
+    store_master_witnesses(catalog, core_->get_stale_disk_detector());
+    if (services_) services_->fence_logger.log_fence();
   }
 
   /// Serves until the replica starts.
@@ -160,7 +150,6 @@ class MasterServer final : public Server {
       start_replica(disk_check_->get_cluster_id());
     } else if (check_result == kStale) {
       if (std::exchange(is_disk_stale_, true)) return;
-      contact_log_->mark_incomplete();
       replace_stale_disk();
     } else if (const std::string wait = disk_check_->describe_wait(); !wait.empty()) {
       if (std::exchange(logged_wait_, wait) != wait) spdlog::warn("{}", wait);
@@ -327,7 +316,6 @@ class MasterServer final : public Server {
                    format_hex_id(core_->get_server_id().value),
                    format_hex_id(core_->get_cluster_id().value));
       is_voter_ = true;
-      contact_log_->fetch_bound();
       core_->get_directory().remove_suspect_data();
       return;
     }
@@ -348,8 +336,6 @@ class MasterServer final : public Server {
   CatalogReplica replica_;
   Coordinator coordinator_;
   std::unique_ptr<ServerCore> core_;
-  /// Present with core_.
-  std::optional<DurableContactLog> contact_log_;
   /// Present until the claim is accepted.
   std::optional<MasterDiskCheck> disk_check_;
   std::string logged_wait_;

@@ -23,6 +23,9 @@ concept MessageOf = std::same_as<std::remove_const_t<Value>, Message>;
 void visit_fields(auto& codec, MessageOf<Error> auto& value) {
   codec.code_fields(value.code, value.message);
 }
+void visit_fields(auto& codec, MessageOf<IssuedTimestamp> auto& value) {
+  codec.code_fields(value.timestamp, value.tablet_id, value.fence_epoch);
+}
 void visit_fields(auto& codec, MessageOf<TabletError> auto& value) {
   codec.code_fields(value.tablet_id, value.error, value.leader_id, value.leader_address,
                     value.retry_delay);

@@ -58,8 +58,6 @@ inline constexpr ProtobufMethod<pb::WaitForDdlRequest, pb::WaitForDdlResponse> k
     {223}, PeerRole::kAdmin, kChangeCatalogMethod.max_server_wait};
 inline constexpr ProtobufMethod<pb::LocateTabletsRequest, pb::LocateTabletsResponse>
     kLocateTabletsMethod{{224}, PeerRole::kServer};
-inline constexpr ProtobufMethod<pb::SetProbeServersRequest, pb::SetProbeServersResponse>
-    kSetProbeServersMethod{{225}, PeerRole::kAdmin};
 inline constexpr ProtobufMethod<pb::MarkRedundantDdlRequest, pb::MarkRedundantDdlResponse>
     kMarkRedundantDdlMethod{{226}, PeerRole::kAdmin};
 inline constexpr ProtobufMethod<pb::SaveRemovedProducersRequest, pb::SaveRemovedProducersResponse>
@@ -68,8 +66,6 @@ inline constexpr ProtobufMethod<pb::GetRemovedProducerRequest, pb::GetRemovedPro
     kGetRemovedProducerMethod{{231}, PeerRole::kReadOnly};
 /// A one-way pb::ExecuteCommandsRequest, served by tablet servers.
 inline constexpr RpcMethod kExecuteCommandsMethod{250};
-/// pb::RaiseFenceRequest and pb::RaiseFenceResponse, served by tablet servers.
-inline constexpr RpcMethod kRaiseFenceMethod{260};
 
 /// Sends each call to the leading master, and retries across the masters until a timeout.
 /// Thread ownership: the event loop. Destroying it discards the pending callbacks.

@@ -5,7 +5,7 @@
 namespace nyala {
 
 void visit_fields(auto& codec, MessageOf<TransactionRequest> auto& value) {
-  codec.code_fields(value.timeout, value.header, value.steps, value.min_timestamp);
+  codec.code_fields(value.timeout, value.header, value.steps, value.issued);
   visit_trailing_fields(codec, value.header);
 }
 void visit_fields(auto& codec, MessageOf<TransactionResponse> auto& value) {

@@ -101,8 +101,8 @@ struct TransactionRequest {
   Duration timeout{};
   TransactionHeader header;
   std::vector<TabletStep> steps;
-  /// For the steps with operations. See WriteRequest::min_timestamp.
-  Timestamp min_timestamp;
+  /// For kPrepare and kExecute. See WriteRequest::issued.
+  IssuedTimestamp issued;
 };
 
 /// The values are part of the wire and file formats: append only.

@@ -8,7 +8,7 @@ void visit_fields(auto& codec, MessageOf<TabletWrite> auto& value) {
   codec.code_fields(value.tablet_id, value.identity, value.schema_version, value.operations);
 }
 void visit_fields(auto& codec, MessageOf<WriteRequest> auto& value) {
-  codec.code_fields(value.timeout, value.writes, value.max_delay, value.min_timestamp);
+  codec.code_fields(value.timeout, value.writes, value.max_delay, value.issued);
 }
 void visit_fields(auto& codec, MessageOf<TabletWriteResult> auto& value) {
   codec.code_fields(value.status);
@@ -28,20 +28,10 @@ void visit_fields(auto& codec, MessageOf<LatestSnapshotRequest> auto& value) {
 void visit_fields(auto& codec, MessageOf<LatestSnapshotResponse> auto& value) {
   codec.code_fields(value.server_clock, value.confirmed_tablets, value.errors);
 }
-constexpr VoterRole get_last_value(VoterRole) { return VoterRole::kLeader; }
-void visit_fields(auto& codec, MessageOf<VoterStateRequest> auto& value) {
-  codec.code_fields(value.tablets);
+void visit_fields(auto& codec, MessageOf<CheckVersionRequest> auto& value) {
+  codec.code_fields(value.timeout, value.issued, value.schema_version, value.tablets);
 }
-void visit_fields(auto& codec, MessageOf<TabletVoter> auto& value) {
-  codec.code_fields(value.role, value.voter_count, value.configuration_index, value.term);
-}
-void visit_fields(auto& codec, MessageOf<VoterStateResponse> auto& value) {
-  codec.code_fields(value.server_clock, value.server_id, value.is_overloaded, value.voters);
-}
-void visit_fields(auto& codec, MessageOf<CloseTimestampRequest> auto& value) {
-  codec.code_fields(value.timeout, value.timestamp, value.schema_version, value.tablets);
-}
-void visit_fields(auto& codec, MessageOf<CloseTimestampResponse> auto& value) {
+void visit_fields(auto& codec, MessageOf<CheckVersionResponse> auto& value) {
   codec.code_fields(value.server_clock, value.covered_tablets, value.errors);
 }
 void visit_fields(auto& codec, MessageOf<SnapshotLeaseRequest> auto& value) {
@@ -52,12 +42,15 @@ void visit_fields(auto& codec, MessageOf<SnapshotLeaseResponse> auto& value) {
 }
 void visit_fields(auto& codec, MessageOf<ScanRequest> auto& value) {
   codec.code_fields(value.timeout, value.snapshot_mode, value.timestamp, value.schema_version,
-                    value.plan, value.tablets);
+                    value.plan, value.tablets, value.issued, value.is_new_query);
+}
+void visit_fields(auto& codec, MessageOf<TabletLeader> auto& value) {
+  codec.code_fields(value.tablet_id, value.address);
 }
 void visit_fields(auto& codec, MessageOf<ScanResponse> auto& value) {
   codec.code_fields(value.server_clock, value.snapshot, value.covered_tablets, value.errors,
                     value.partial_result, value.catalog_commit_time, value.snapshot_wait,
-                    value.queue_wait, value.scan_time);
+                    value.queue_wait, value.scan_time, value.other_leaders);
 }
 void visit_fields(auto& codec, MessageOf<ReadChunkRequest> auto& value) {
   codec.code_fields(value.scan, value.start_keys, value.target_bytes);
@@ -150,10 +143,8 @@ NYALA_INSTANTIATE_MESSAGE(WriteRequest);
 NYALA_INSTANTIATE_MESSAGE(WriteResponse);
 NYALA_INSTANTIATE_MESSAGE(LatestSnapshotRequest);
 NYALA_INSTANTIATE_MESSAGE(LatestSnapshotResponse);
-NYALA_INSTANTIATE_MESSAGE(VoterStateRequest);
-NYALA_INSTANTIATE_MESSAGE(VoterStateResponse);
-NYALA_INSTANTIATE_MESSAGE(CloseTimestampRequest);
-NYALA_INSTANTIATE_MESSAGE(CloseTimestampResponse);
+NYALA_INSTANTIATE_MESSAGE(CheckVersionRequest);
+NYALA_INSTANTIATE_MESSAGE(CheckVersionResponse);
 NYALA_INSTANTIATE_MESSAGE(SnapshotLeaseRequest);
 NYALA_INSTANTIATE_MESSAGE(SnapshotLeaseResponse);
 NYALA_INSTANTIATE_MESSAGE(ScanRequest);

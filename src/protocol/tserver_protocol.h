@@ -26,8 +26,7 @@ inline constexpr RpcMethod kScanMethod{102};
 inline constexpr RpcMethod kReadChunkMethod{103};
 inline constexpr RpcMethod kSnapshotLeaseMethod{104};
 inline constexpr RpcMethod kChecksumMethod{105};
-inline constexpr RpcMethod kVoterStateMethod{106};
-inline constexpr RpcMethod kCloseTimestampMethod{107};
+inline constexpr RpcMethod kCheckVersionMethod{107};
 
 /// Why a server did not serve one tablet.
 ///
@@ -38,7 +37,7 @@ inline constexpr RpcMethod kCloseTimestampMethod{107};
 ///   kResourceExhausted  Retry after retry_delay. So does kDiskFull.
 ///   kTimedOut           The request's timeout passed. A write may still apply.
 ///   kOutcomeUnknown     Leadership was lost after the append. A write may still apply.
-///   kSnapshotNotConfirmed  See SnapshotMode::kLatest.
+///   kSnapshotNotConfirmed  See SnapshotMode::kLatest and ScanRequest::is_new_query.
 ///   kSnapshotTooOld     This replica has discarded the history.
 ///   kSchemaMismatch     The client's table definition is stale: reload it.
 ///   kInvalidArgument, kLimitExceeded  Permanent.
@@ -50,6 +49,14 @@ struct TabletError {
   ServerId leader_id;  ///< Zero if unknown.
   Address leader_address;
   Duration retry_delay{};
+};
+
+/// The result of a client's fetch from the timestamp tablet. All zero if the client has none, and
+/// the server then fetches.
+struct IssuedTimestamp {
+  Timestamp timestamp;
+  TabletId tablet_id;
+  uint64_t fence_epoch = 0;
 };
 
 // Writes
@@ -109,8 +116,8 @@ struct WriteRequest {
   /// The time until the client abandons the last of the writes. A request that the server cannot
   /// admit by then is rejected at once.
   Duration max_delay = std::chrono::minutes(1);
-  /// The writes are stamped above it. It covers the client's earlier commits and snapshots.
-  Timestamp min_timestamp;
+  /// Its fetch began after all of the writes did.
+  IssuedTimestamp issued;
 };
 
 /// The values are part of the wire format: append only.
@@ -155,7 +162,8 @@ struct WriteResponse {
 
 // Snapshots
 
-/// With no tablets, this only reads the server's clock, as a first write needs.
+/// Has a majority of each tablet confirm that the server leads it, and that it is not dropped. With
+/// no tablets, this only reads the server's clock, as a first write needs.
 struct LatestSnapshotRequest {
   Duration timeout{};
   std::vector<TabletId> tablets;
@@ -170,49 +178,16 @@ struct LatestSnapshotResponse {
   std::vector<TabletError> errors;
 };
 
-struct VoterStateRequest {
-  std::vector<TabletId> tablets;
-};
-
-/// The values are part of the wire format: append only.
-enum class VoterRole : uint8_t {
-  kAbstaining = 1,
-  kFollower,
-  /// Its log may have a prepare without a decision, or the entry that closes the tablet.
-  kUndecidedFollower,
-  /// The response has waited for the decisions of the prepares for which it had voted.
-  kLeader,
-};
-
-struct TabletVoter {
-  VoterRole role = VoterRole::kAbstaining;
-  /// These three are zero with kAbstaining. The configuration is the replica's last, and committed.
-  uint32_t voter_count = 0;
-  LogIndex configuration_index;
-  Term term;
-};
-
-/// client/snapshot/snapshot_quorum.h says which responses make a latest snapshot.
-struct VoterStateResponse {
-  Timestamp server_clock;
-  ServerId server_id;
-  /// Queries should ask it for their snapshot with LatestSnapshotRequest::is_for_query.
-  bool is_overloaded = false;
-  /// One per tablet, in request order.
-  std::vector<TabletVoter> voters;
-};
-
-/// Ensures that whatever a tablet receives after the response is stamped above `timestamp`. Any
+/// A tablet that has a newer schema version by `issued.timestamp` gives kSchemaMismatch. Any
 /// replica answers.
-struct CloseTimestampRequest {
+struct CheckVersionRequest {
   Duration timeout{};
-  Timestamp timestamp;
-  /// If not zero, a tablet that has a newer version by `timestamp` gives kSchemaMismatch.
+  IssuedTimestamp issued;
   uint32_t schema_version = 0;
   std::vector<TabletId> tablets;
 };
 
-struct CloseTimestampResponse {
+struct CheckVersionResponse {
   Timestamp server_clock;
   std::vector<TabletId> covered_tablets;
   std::vector<TabletError> errors;
@@ -262,6 +237,16 @@ struct ScanRequest {
   SharedBytes plan;
   /// Distinct, and all of one table.
   std::vector<TabletId> tablets;
+  /// The fetch that returned `timestamp`. Empty if the user or a leader chose it.
+  IssuedTimestamp issued;
+  /// The client can still choose a later snapshot, so an overloaded server gives
+  /// kSnapshotNotConfirmed.
+  bool is_new_query = false;
+};
+
+struct TabletLeader {
+  TabletId tablet_id;
+  Address address;
 };
 
 /// An evaluation error such as kDivisionByZero is the RPC's error. So is kLimitExceeded if the
@@ -280,6 +265,8 @@ struct ScanResponse {
   Duration snapshot_wait{};
   Duration queue_wait{};
   Duration scan_time{};
+  /// The leaders of the covered tablets that the server only follows.
+  std::vector<TabletLeader> other_leaders;
 };
 
 /// Reads the next rows of a row stream. The server keeps no state between requests.

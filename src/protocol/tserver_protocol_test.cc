@@ -14,17 +14,21 @@ using namespace std::chrono_literals;
 const TabletError kTabletError{
     TabletId{7}, {ErrorCode::kNotLeader, "not the leader"}, ServerId{UINT64_MAX}, "host:1", 20ms};
 const WriteIdentity kIdentity{ClientId{9}, 300, 120, 299, Timestamp{1 << 30}, true};
-const ScanRequest kScanRequest{1s, SnapshotMode::kLatest, Timestamp{55},
-                               3,  SharedBytes("plan"),   {TabletId{2}, TabletId{900}}};
+const IssuedTimestamp kIssued{Timestamp{1024}, TabletId{UINT64_MAX}, 4};
+const ScanRequest kScanRequest{1s,
+                               SnapshotMode::kLatest,
+                               Timestamp{55},
+                               3,
+                               SharedBytes("plan"),
+                               {TabletId{2}, TabletId{900}},
+                               kIssued,
+                               true};
 
 /// One message of each type, with every field set.
 const auto kMessages = std::tuple(
-    VoterStateRequest{{TabletId{2}, TabletId{900}}},
-    VoterStateResponse{Timestamp{8},
-                       ServerId{UINT64_MAX},
-                       true,
-                       {{}, {VoterRole::kLeader, 3, LogIndex{7}, Term{2}}}},
-    WriteRequest{2s, {{TabletId{2}, kIdentity, 4, SharedBytes("operations")}}},
+    CheckVersionRequest{1s, kIssued, 3, {TabletId{2}, TabletId{900}}},
+    CheckVersionResponse{Timestamp{8}, {TabletId{2}}, {kTabletError}},
+    WriteRequest{2s, {{TabletId{2}, kIdentity, 4, SharedBytes("operations")}}, 3s, kIssued},
     WriteResponse{
         Timestamp{8},
         {{WriteStatus::kApplied, Timestamp{7}, {RowOutcome::kInserted, RowOutcome::kSkipped}},
@@ -34,7 +38,16 @@ const auto kMessages = std::tuple(
     LatestSnapshotResponse{Timestamp{8}, {TabletId{2}}, {kTabletError}},
     SnapshotLeaseRequest{1s, 77, Timestamp{5}, 30s, {TabletId{2}}},
     SnapshotLeaseResponse{Timestamp{8}, {kTabletError}}, kScanRequest,
-    ScanResponse{Timestamp{8}, Timestamp{6}, {TabletId{2}}, {kTabletError}, SharedBytes("partial")},
+    ScanResponse{Timestamp{8},
+                 Timestamp{6},
+                 {TabletId{2}},
+                 {kTabletError},
+                 SharedBytes("partial"),
+                 Timestamp{5},
+                 1ms,
+                 2ms,
+                 3ms,
+                 {{TabletId{2}, "host:1"}}},
     ReadChunkRequest{kScanRequest, {"", "key"}, 1 << 20},
     ReadChunkResponse{Timestamp{8},
                       Timestamp{6},
@@ -103,9 +116,8 @@ TEST(TabletProtocol, rejects_inconsistent_sequence_numbers) {
 
 TEST(TabletProtocol, rejects_more_tablets_than_a_cluster_can_have) {
   std::vector<TabletId> tablet_ids(kMaxTabletsPerCluster, TabletId{1});
-  EXPECT_TRUE(reencode_message(VoterStateRequest{tablet_ids}));
+  EXPECT_TRUE(reencode_message(LatestSnapshotRequest{1s, tablet_ids}));
   tablet_ids.emplace_back(1);
-  EXPECT_FALSE(reencode_message(VoterStateRequest{tablet_ids}));
   EXPECT_FALSE(reencode_message(LatestSnapshotRequest{1s, tablet_ids}));
 }
 

@@ -15,7 +15,7 @@ Result<std::unique_ptr<HostContext>> HostContext::open_context(
     Environment& environment, StateMachineFactory& factory, ReplicaHostOptions options,
     std::vector<RecoveredReplica>& replicas) {
   auto context = std::make_unique<HostContext>(environment, factory, std::move(options));
-  WalReplay replay;
+  WalReplay replay(context->options.on_logged_command);
   ASSIGN_OR_RETURN(context->wal,
                    WriteAheadLog::open_log(
                        environment,

@@ -82,6 +82,10 @@ class HostContext {
   DirectoryId draw_directory_id() { return {environment.get_random().draw_uint64() | 1}; }
   /// Removes a directory that no record names, on the executor.
   void remove_directory(std::string path);
+  void raise_entry_timestamp_floor(Timestamp timestamp) {
+    clock->observe_timestamp(timestamp);
+    entry_timestamp_floor = std::max(entry_timestamp_floor, timestamp);
+  }
   bool is_disk_full() const { return is_storage_full || wal->is_disk_full(); }
   Duration get_tick_period() const { return options.failure_timeout / kTicksPerFailureTimeout; }
 
@@ -104,7 +108,10 @@ class HostContext {
   /// See ReplicaHost::record_master_contact.
   bool is_isolated_from_masters = false;
   /// See ReplicaHost::set_time_source. May be null.
-  std::function<std::optional<Timestamp>()> find_cluster_time;
+  std::function<bool(TabletId)> request_cluster_time;
+  /// Every later entry of this server is stamped above the first. Both are at most the clock.
+  Timestamp entry_timestamp_floor;
+  Timestamp max_entry_timestamp;
   /// A configuration has changed, so the set of peers may have.
   bool are_members_changed = false;
   /// Of the groups that this server led at the last tick, the number in which each peer votes.

@@ -69,8 +69,7 @@ HostedReplica::HostedReplica(HostContext& context, CopyTarget& copy_target,
              std::move(recovered.log), recovered.record.state == StoredState::kPresent,
              choose_raft_options(context)),
       election_timer_(context, tablet_id_, group_, [this] { start_campaign(); }),
-      phase_(recovered.record.state),
-      last_barrier_index_(group_.get_log().get_last_index()) {
+      phase_(recovered.record.state) {
   group_.set_may_campaign(false);
   // A copy may have been in progress before a restart.
   if (group_.has_data()) retain_log({});
@@ -116,22 +115,13 @@ ReplicaStatus HostedReplica::get_status() const {
   return status;
 }
 
-VoterState HostedReplica::get_voter_state() const {
+const Configuration* HostedReplica::find_voter_configuration() const {
   const Configuration& configuration = group_.get_configuration();
-  const RaftLog& log = group_.get_log();
-  // A server that follows no leader may be isolated, with a clock that the others would reject.
-  if (!has_leader() || !group_.has_data() || group_.is_unverified() ||
-      log.get_last_id() < group_.get_hard_state().min_candidate_entry_id ||
-      configuration.index > group_.get_commit_index() ||
-      !configuration.has_voter(context_.options.server_id)) {
-    return {};
-  }
-  return {.voter_count = static_cast<uint32_t>(configuration.count_voters()),
-          .configuration_index = configuration.index,
-          .term = get_term(),
-          .is_leader = is_leader() && group_.has_committed_in_term(),
-          .has_unapplied_barrier = get_applier()->get_applied_index() <
-                                   std::min(last_barrier_index_, log.get_last_index())};
+  const bool may_have_forgotten_entries =
+      !group_.has_data() || group_.is_unverified() ||
+      group_.get_log().get_last_id() < group_.get_hard_state().min_candidate_entry_id;
+  const bool is_voter = configuration.has_voter(context_.options.server_id);
+  return is_voter && !may_have_forgotten_entries ? &configuration : nullptr;
 }
 
 bool HostedReplica::has_free_disk_space(uint64_t size_bytes) const {
@@ -141,6 +131,11 @@ bool HostedReplica::has_free_disk_space(uint64_t size_bytes) const {
            context_.transport->get_free_disk_bytes(member.server_id) >= size_bytes;
   });
   return 2 * count > configuration.count_voters();
+}
+
+bool HostedReplica::may_lead() const {
+  return context_.options.may_lead({tablet_id_, group_.get_configuration().count_voters(),
+                                    get_term(), group_.get_log().get_last_id().term});
 }
 
 Result<void> HostedReplica::check_leadership() const {
@@ -175,7 +170,8 @@ Result<void> HostedReplica::check_proposal_capacity(ProposalClass proposal_class
 }
 
 Result<LogPosition> HostedReplica::propose_entry(SharedBytes payload, CompletionCallback on_done,
-                                                 ProposalClass proposal_class) {
+                                                 ProposalClass proposal_class,
+                                                 Timestamp max_timestamp) {
   RETURN_IF_ERROR(check_leadership());
   const size_t size_bytes = payload.get_size();
   if (size_bytes > kMaxEntryBytes) {
@@ -190,14 +186,37 @@ Result<LogPosition> HostedReplica::propose_entry(SharedBytes payload, Completion
     }
     return std::unexpected(std::move(capacity).error());
   }
+  context_.raise_entry_timestamp_floor(
+      add_duration(context_.clock->peek_timestamp(), -context_.options.max_entry_timestamp_lag));
   if (const uint64_t step_count = context_.clock->get_step_count();
       std::exchange(clock_step_count_, step_count) != step_count) [[unlikely]] {
     group_.append_no_op();
+    context_.schedule_worker(*this);
+  }
+  if (get_next_entry_timestamp() > max_timestamp) {
+    return make_error(ErrorCode::kConflict, "the entry would have timestamp={}: max_timestamp={}",
+                      get_next_entry_timestamp(), max_timestamp);
   }
   const LogPosition position = group_.append_command(std::move(payload));
   get_applier()->add_proposal(position.index, sizeof(LogEntry) + size_bytes, std::move(on_done));
   context_.schedule_worker(*this);
   return position;
+}
+
+// Only the clock is known to be above the entries and closed timestamps of earlier leaders. The
+// later entries of a term stay as low as they may, which is usually within a tick that is issued
+// already.
+Timestamp HostedReplica::issue_timestamp() {
+  ServerClock& clock = *context_.clock;
+  if (std::exchange(last_entry_term_, get_term()) != get_term()) {
+    last_entry_timestamp_ = clock.issue_timestamp();
+  } else {
+    last_entry_timestamp_ = get_next_entry_timestamp();
+    clock.observe_timestamp(last_entry_timestamp_);
+    clock.extend_clock_upper_bound();
+  }
+  context_.max_entry_timestamp = std::max(context_.max_entry_timestamp, last_entry_timestamp_);
+  return last_entry_timestamp_;
 }
 
 void HostedReplica::change_configuration(const ConfigurationChange& change,
@@ -450,7 +469,8 @@ void HostedReplica::handle_leader_tick() {
   if (yields_leadership) next_transfer_tick_ = context_.tick_count + kTicksPerTransferAttempt;
   const bool is_blocked = is_blocked_by_full_voters();
   if (is_blocked) next_campaign_tick_ = context_.tick_count + kMaxBlockedTicks;
-  if (quorumless_tick_count_ >= kMaxQuorumlessTicks || yields_leadership || is_blocked) {
+  if (quorumless_tick_count_ >= kMaxQuorumlessTicks || yields_leadership || is_blocked ||
+      !may_lead()) {
     group_.step_down();
     return context_.schedule_worker(*this);
   }
@@ -528,7 +548,7 @@ bool HostedReplica::request_preferred_leadership() {
   if (!preferred_leader || is_leader() ||
       (preferred_leader == group_.get_leader_id() && !has_slow_leader()) || !is_running() ||
       !group_.get_leader_id() || has_apply_backlog() || context_.tick_count < next_transfer_tick_ ||
-      election_timer_.compute_rank() != 0) {
+      election_timer_.compute_rank() != 0 || !may_lead()) {
     return false;
   }
   next_transfer_tick_ = context_.tick_count + kTicksPerTransferAttempt;
@@ -552,18 +572,14 @@ bool HostedReplica::is_record_durable() const {
 void HostedReplica::start_campaign() {
   // While the last vote is being synced, a new term would only void an election that is slow.
   if (!is_record_durable() || context_.tick_count < next_campaign_tick_ ||
-      !context_.transport->is_started())
+      !context_.transport->is_started() || !may_lead())
     return;
   // Any other candidate takes the time of a running cluster from the frames that elect it.
   if (group_.get_configuration().count_voters() == 1 && context_.transport->awaits_peer_clock())
     return;
   if (group_.get_configuration().count_voters() == 1 && !context_.clock->is_synchronized() &&
-      context_.find_cluster_time) {
-    const std::optional<Timestamp> cluster_time = context_.find_cluster_time();
-    if (!cluster_time) return;
-    if (*cluster_time) {
-      context_.clock->synchronize_with_peer(*cluster_time, HybridClock::kMaxWallClockSkew);
-    }
+      context_.request_cluster_time && context_.request_cluster_time(tablet_id_)) {
+    return;
   }
   group_.start_campaign();
   context_.schedule_worker(*this);
@@ -601,11 +617,9 @@ void HostedReplica::persist_state() {
 }
 
 void HostedReplica::persist_entry(const LogEntry& entry) {
+  if (entry.kind == EntryKind::kCommand)
+    context_.options.on_logged_command(entry.payload.get_view());
   if (entry.kind == EntryKind::kConfiguration) is_membership_settled_ = false;
-  if (entry.kind == EntryKind::kCommand &&
-      context_.factory.is_barrier_command(entry.payload.get_view())) {
-    last_barrier_index_ = entry.index;
-  }
   store_.append_entry(entry);
 }
 

@@ -27,7 +27,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   ReplicaStatus get_status() const override;
   bool has_free_disk_space(uint64_t size_bytes) const override;
   Result<LogPosition> propose_entry(SharedBytes payload, CompletionCallback on_done,
-                                    ProposalClass proposal_class) override;
+                                    ProposalClass proposal_class, Timestamp max_timestamp) override;
   void report_applied(LogIndex index) override;
   void suspend_delivery(LogIndex last_kept_index, Timestamp last_kept_timestamp) override;
   void resume_delivery() override;
@@ -47,8 +47,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   /// True while it reads entries back from the WAL, or applies entries that are a second old.
   bool has_apply_backlog() const;
   bool has_leader() const { return static_cast<bool>(group_.get_leader_id()); }
-  /// See ReplicaHost::report_voter_states. Requires is_running().
-  VoterState get_voter_state() const;
+  /// See ReplicaHost::find_voter_configuration.
+  const Configuration* find_voter_configuration() const;
   bool has_slow_leader() const {
     return context_.transport->is_server_slow(group_.get_leader_id());
   }
@@ -131,7 +131,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void persist_state() override;
   void persist_entry(const LogEntry& entry) override;
   void fetch_entries(ServerId target, LogIndex first_index) override;
-  Timestamp issue_timestamp() override { return context_.clock->issue_timestamp(); }
+  Timestamp issue_timestamp() override;
   void advance_clock(Timestamp timestamp) override { context_.clock->observe_timestamp(timestamp); }
   Timestamp get_clock_upper_bound() override {
     return context_.clock->get_covering_clock_upper_bound();
@@ -150,6 +150,10 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   LogIndex get_flushed_index() const {
     return phase_.find_runtime()->state_machine->get_flushed_index();
   }
+  /// Requires a leader.
+  Timestamp get_next_entry_timestamp() const {
+    return std::max(last_entry_timestamp_, context_.entry_timestamp_floor) + 1;
+  }
   bool is_record_durable() const;
   /// Returns false if `append` is dropped because the WAL has no space for its entries.
   bool admit_append(ServerId sender, const RaftMessage& append);
@@ -162,6 +166,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   bool has_majority_without(ServerId server_id) const;
   /// True if the followers that are not slow can elect a leader without this one.
   bool has_fast_majority() const;
+  bool may_lead() const;
   Result<void> check_leadership() const;
   Result<void> check_proposal_capacity(ProposalClass proposal_class, size_t size_bytes) const;
   void start_campaign();
@@ -224,8 +229,9 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   const std::shared_ptr<bool> callback_token_ = std::make_shared<bool>();
   std::optional<DroppedAppend> dropped_append_;
 
-  /// No later entry is a barrier. Every recovered entry counts as one.
-  LogIndex last_barrier_index_;
+  /// Of the last entry that this replica has stamped.
+  Term last_entry_term_;
+  Timestamp last_entry_timestamp_;
   uint64_t start_count_ = 0;
   /// A follower's periodic apply is scheduled.
   bool is_apply_tick_ = false;

@@ -71,26 +71,29 @@ class FaultScenario {
     return leader != nullptr && random_.draw_bool(0.5) ? *leader : draw_host();
   }
 
-  /// No majority of one configuration may have timestamps below an acknowledged write.
-  void check_voter_states() {
-    std::map<std::pair<TabletId, LogIndex>, uint32_t> stale_counts;
+  /// No majority of one configuration may have clocks below an acknowledged write. The voters of
+  /// the timestamp tablet depend on that.
+  void check_voter_clocks() {
+    std::map<std::pair<TabletId, std::string>, size_t> stale_counts;
     for (SimulatedHost& host : cluster_.get_hosts()) {
       if (!host.host) continue;
-      const VoterReport report = host.host->report_voter_states(kTabletIds);
-      for (const auto& [tablet_id, state] : std::views::zip(kTabletIds, report.states)) {
-        if (state.voter_count == 0 ||
-            report.timestamp >= cluster_.get_history(tablet_id).get_acknowledged_timestamp()) {
+      for (const TabletId tablet_id : kTabletIds) {
+        const Configuration* configuration = host.host->find_voter_configuration(tablet_id);
+        if (configuration == nullptr ||
+            host.host->get_last_timestamp() >=
+                cluster_.get_history(tablet_id).get_acknowledged_timestamp()) {
           continue;
         }
-        const uint32_t stale_count = ++stale_counts[{tablet_id, state.configuration_index}];
-        EXPECT_LE(2 * stale_count, state.voter_count)
+        const size_t stale_count =
+            ++stale_counts[{tablet_id, encode_configuration(*configuration)}];
+        EXPECT_LE(2 * stale_count, configuration->count_voters())
             << "stale majority: tablet=" << tablet_id.value;
       }
     }
   }
 
   void start_operations() {
-    if (random_.draw_bool(0.3)) check_voter_states();
+    if (random_.draw_bool(0.3)) check_voter_clocks();
     for (SimulatedHost& host : cluster_.get_hosts()) {
       if (!host.host) continue;
       const size_t size_bytes = random_.draw_bool(0.01) ? 8 + random_.draw_below(100'000) : 40;

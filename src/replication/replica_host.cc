@@ -192,12 +192,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
 
   void wait_until_safe(std::span<const TabletId> tablet_ids, Timestamp timestamp, Duration timeout,
                        ReadCallback on_done) override {
-    read_coordinator_.close_timestamp(tablet_ids, timestamp, true, timeout, std::move(on_done));
-  }
-
-  void close_timestamp(std::span<const TabletId> tablet_ids, Timestamp timestamp, Duration timeout,
-                       ReadCallback on_done) override {
-    read_coordinator_.close_timestamp(tablet_ids, timestamp, false, timeout, std::move(on_done));
+    read_coordinator_.wait_until_safe(tablet_ids, timestamp, timeout, std::move(on_done));
   }
 
   void wait_until_latest(std::span<const TabletId> tablet_ids, Duration timeout,
@@ -205,8 +200,9 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     read_coordinator_.wait_until_latest(tablet_ids, timeout, std::move(on_done));
   }
 
-  VoterReport report_voter_states(std::span<const TabletId> tablet_ids) override {
-    return read_coordinator_.report_voter_states(tablet_ids);
+  const Configuration* find_voter_configuration(TabletId tablet_id) const override {
+    const HostedReplica* replica = find_hosted_replica(tablet_id);
+    return replica == nullptr ? nullptr : replica->find_voter_configuration();
   }
 
   Timestamp read_clock() override {
@@ -234,26 +230,39 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   void set_storage_full(bool is_full) override { context_->is_storage_full = is_full; }
   bool is_disk_full() const override { return context_->is_disk_full(); }
   Timestamp get_last_timestamp() const override { return context_->clock->get_last_timestamp(); }
-  Timestamp get_physical_timestamp() const override {
-    return context_->clock->get_physical_timestamp();
+  Timestamp get_max_entry_timestamp() const override { return context_->max_entry_timestamp; }
+
+  void set_time_source(std::function<bool(TabletId)> request_time) override {
+    context_->request_cluster_time = std::move(request_time);
   }
 
-  void set_time_source(std::function<std::optional<Timestamp>()> find_time) override {
-    context_->find_cluster_time = std::move(find_time);
+  void synchronize_clock(Timestamp cluster_time) override {
+    context_->clock->synchronize_with_peer(cluster_time, HybridClock::kMaxWallClockSkew);
   }
 
   void observe_server_timestamp(Timestamp timestamp) override {
-    if (timestamp <= kMaxTimestamp) context_->clock->observe_timestamp(timestamp);
+    if (timestamp <= kMaxTimestamp) context_->raise_entry_timestamp_floor(timestamp);
   }
 
-  Result<void> observe_client_timestamp(Timestamp timestamp) override {
-    return read_coordinator_.observe_client_timestamp(timestamp);
+  Result<void> check_client_timestamp(Timestamp timestamp) const override {
+    return read_coordinator_.check_client_timestamp(timestamp);
+  }
+
+  void advance_clock_durably(Timestamp timestamp, Task on_durable) override {
+    context_->clock->observe_timestamp(timestamp);
+    const auto position = context_->clock->find_pending_clock_upper_bound(timestamp);
+    // The clock upper bound may have been extended ahead of need.
+    context_->schedule_flush();
+    position ? context_->run_when_durable(*position, std::move(on_durable)) : on_durable();
   }
 
   WalPosition get_wal_position() const override { return context_->wal->get_durable_position(); }
 
   void set_relay_addresses(std::vector<Address> addresses) override {
     context_->transport->set_relay_addresses(std::move(addresses));
+  }
+  std::vector<Address> list_relay_addresses() const override {
+    return context_->transport->list_relay_addresses();
   }
   std::vector<PeerStatus> get_peers() const override { return context_->transport->get_peers(); }
 

@@ -102,13 +102,14 @@ class Replica {
   /// delivers is this one if and only if term and index equal the returned position.
   ///
   /// An error means "not applied", and `on_done` is dropped: kNotLeader, kResourceExhausted (too
-  /// many unapplied bytes, or the WAL is full), kDiskFull, kLimitExceeded.
+  /// many unapplied bytes, or the WAL is full), kDiskFull, kLimitExceeded, and kConflict if the
+  /// timestamp would be above `max_timestamp`.
   /// Otherwise `on_done`, which may be null, gets success after report_applied covers the entry,
   /// which is then durable on a majority, or kOutcomeUnknown if this replica stops leading before
   /// the entry commits, or is stopped. That takes about a second at most without a majority.
-  virtual Result<LogPosition> propose_entry(
-      SharedBytes payload, CompletionCallback on_done,
-      ProposalClass proposal_class = ProposalClass::kNormal) = 0;
+  virtual Result<LogPosition> propose_entry(SharedBytes payload, CompletionCallback on_done,
+                                            ProposalClass proposal_class = ProposalClass::kNormal,
+                                            Timestamp max_timestamp = kMaxTimestamp) = 0;
 
   /// Reports that the entries through `index` are applied and visible to reads.
   virtual void report_applied(LogIndex index) = 0;
@@ -162,27 +163,6 @@ struct ReadGrant {
 /// The only error is kInvalidArgument, for a timestamp that is too far in the future.
 using ReadCallback = std::move_only_function<void(Result<ReadGrant>)>;
 
-/// A replica's part in choosing a latest snapshot without its leader.
-struct VoterState {
-  /// Zero if the replica abstains: it is no running voter with a leader, it may have forgotten an
-  /// entry, or its last configuration is not known to be committed.
-  uint32_t voter_count = 0;
-  LogIndex configuration_index;
-  Term term;
-  /// It leads, and has committed an entry of its term.
-  bool is_leader = false;
-  /// Its log may have an unapplied command for which StateMachineFactory::is_barrier_command holds.
-  bool has_unapplied_barrier = false;
-};
-
-struct VoterReport {
-  ServerId server_id;
-  /// At or above every entry of the replicas that do not abstain.
-  Timestamp timestamp;
-  /// One per requested tablet.
-  std::vector<VoterState> states;
-};
-
 struct PeerStatus {
   ServerId server_id;
   Address address;
@@ -196,12 +176,21 @@ struct PeerStatus {
   bool is_disk_full = false;
 };
 
-/// See server/identity/disk_generation.h.
+/// See common/disk_generation.h.
 enum class DiskGenerationCheckResult : uint8_t {
   kStale,
   /// Accepted, but a restart of this server would accept the previous disk generation again.
   kNotDurable,
   kDurable,
+};
+
+/// A replica that leads, or is about to campaign.
+struct LeadershipClaim {
+  TabletId tablet_id;
+  size_t voter_count = 0;
+  Term term;
+  /// Of its last entry.
+  Term last_term;
 };
 
 struct ReplicaHostOptions {
@@ -219,6 +208,13 @@ struct ReplicaHostOptions {
   std::function<void(WalPosition)> on_wal_write;
   /// The same for each clock upper bound that is written outside the WAL. May be null.
   std::function<void(Timestamp)> on_clock_upper_bound_write;
+  /// Gets the payload of each command that is appended to the WAL or recovered from it, committed
+  /// or not, before any message depends on it.
+  std::function<void(std::string_view payload)> on_logged_command = [](std::string_view) {};
+  /// A replica for which this is false does not campaign, and steps down at its next tick.
+  std::function<bool(const LeadershipClaim&)> may_lead = [](const LeadershipClaim&) {
+    return true;
+  };
   /// Returns this server's disk generation, which must not change once replication has started.
   std::function<uint64_t()> get_disk_generation = [] { return 0; };
   /// Judges the disk generation in a peer's frame. `address` is empty unless the frame has it.
@@ -239,6 +235,10 @@ struct ReplicaHostOptions {
   Duration max_commit_delay = std::chrono::microseconds(500);
   /// A client's timestamp is rejected if it is this far ahead of the local clock.
   Duration max_client_clock_lead = std::chrono::milliseconds(500);
+  /// After the first entry of its term, a leader stamps just above its previous entry and the
+  /// timestamps that the host has observed or closed, unless that is more than this behind the
+  /// clock.
+  Duration max_entry_timestamp_lag{};
 
   /// Segments start small and grow to this size.
   uint64_t max_segment_bytes = 64 << 20;
@@ -323,7 +323,7 @@ class ReplicaHost {
   virtual std::vector<ReplicaStatus> get_replica_statuses() const = 0;
   virtual std::optional<ReplicaStatus> get_replica_status(TabletId tablet_id) const = 0;
 
-  /// The first step of a read of the latest snapshot. For each tablet that is not rejected, a
+  /// For each tablet that is not rejected, a
   /// majority has confirmed after this call that the replica leads, and the granted timestamp is at
   /// or above every write that was acknowledged before this call.
   virtual void confirm_leadership(std::span<const TabletId> tablet_ids, Duration timeout,
@@ -336,14 +336,9 @@ class ReplicaHost {
   /// committed.
   virtual void wait_until_latest(std::span<const TabletId> tablet_ids, Duration timeout,
                                  ReadCallback on_done) = 0;
-  /// Like wait_until_safe, but waits only until every new entry will be stamped above `timestamp`.
-  virtual void close_timestamp(std::span<const TabletId> tablet_ids, Timestamp timestamp,
-                               Duration timeout, ReadCallback on_done) = 0;
-  /// The alternative to confirm_leadership that needs no round. If more than half of `voter_count`
-  /// servers report one `configuration_index` for a tablet, the greatest of their timestamps is at
-  /// or above every entry that had committed before the first of those calls. Leaders also renew
-  /// their voters' promises, so that wait_until_safe will need no round for that timestamp.
-  virtual VoterReport report_voter_states(std::span<const TabletId> tablet_ids) = 0;
+  /// Returns the last configuration in the replica's log, committed or not. Null unless this server
+  /// is one of its voters and can have forgotten no entry. Valid during the current task.
+  virtual const Configuration* find_voter_configuration(TabletId tablet_id) const = 0;
 
   /// Returns the hybrid clock without advancing it. It is not confirmed, so it is no latest
   /// snapshot. Zero until the server leads or has a peer's time, since its wall clock may be wrong.
@@ -351,15 +346,27 @@ class ReplicaHost {
   /// Returns the highest timestamp that was issued or observed. Unlike read_clock, it does not
   /// follow the wall clock of a server that has no peers to bound it.
   virtual Timestamp get_last_timestamp() const = 0;
-  /// Returns the clock without the lead of any observed timestamp. Requires a nonzero read_clock.
-  virtual Timestamp get_physical_timestamp() const = 0;
-  /// A single voter that has no peer's time asks `find_time` before it campaigns. That returns the
-  /// time of other running servers, zero if there are none, or nothing while that is unknown.
-  virtual void set_time_source(std::function<std::optional<Timestamp>()> find_time) = 0;
-  /// Advances the clock to a timestamp from another server, such as a master.
+  /// Returns the greatest timestamp that this process has given to an entry.
+  virtual Timestamp get_max_entry_timestamp() const = 0;
+  /// A single voter that has no peer's time calls `request_time` instead of campaigning. If that
+  /// returns false, it takes the wall clock's, and otherwise it waits for synchronize_clock.
+  virtual void set_time_source(std::function<bool(TabletId)> request_time) = 0;
+  /// Adopts the current time of another server, unless read_clock is nonzero.
+  virtual void synchronize_clock(Timestamp cluster_time) = 0;
+  /// Advances the clock to a timestamp from another server, such as a master. Every later entry of
+  /// this server is stamped above it.
   virtual void observe_server_timestamp(Timestamp timestamp) = 0;
-  /// The same for a client's timestamp. kInvalidArgument beyond max_client_clock_lead.
-  virtual Result<void> observe_client_timestamp(Timestamp timestamp) = 0;
+  /// Returns kInvalidArgument for a timestamp beyond max_client_clock_lead, or kReplicaLagging if
+  /// read_clock is still zero.
+  virtual Result<void> check_client_timestamp(Timestamp timestamp) const = 0;
+  /// Both of the above.
+  Result<void> observe_client_timestamp(Timestamp timestamp) {
+    return check_client_timestamp(timestamp).transform(
+        [&] { observe_server_timestamp(timestamp); });
+  }
+  /// Advances the clock without an effect on the timestamps of entries. `on_durable` runs, perhaps
+  /// inside this call, once every restart resumes at or above `timestamp`.
+  virtual void advance_clock_durably(Timestamp timestamp, Task on_durable) = 0;
 
   /// True while one WAL write has taken longer than disk_hang_timeout.
   virtual bool is_disk_hung() const = 0;
@@ -382,6 +389,8 @@ class ReplicaHost {
   virtual std::vector<PeerStatus> get_peers() const = 0;
   /// Names servers that may relay traffic to a peer, in addition to the other peers.
   virtual void set_relay_addresses(std::vector<Address> addresses) = 0;
+  /// Returns those, and the peers that this server reaches directly.
+  virtual std::vector<Address> list_relay_addresses() const = 0;
   /// Returns the memory that log entries use, for the server's memory limit.
   virtual size_t get_log_memory_bytes() const = 0;
 

@@ -86,8 +86,6 @@ class StateMachineFactory {
   /// An error counts as in Replica::report_failure.
   virtual Result<std::unique_ptr<StateMachine>> open_state(TabletId tablet_id,
                                                            const std::string& directory) = 0;
-  /// See VoterState::has_unapplied_barrier. Runs on the event loop for each appended command.
-  virtual bool is_barrier_command(std::string_view payload) const { return false; }
 };
 
 }  // namespace nyala

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
 
 #include "server/heartbeat/command_executor.h"
 #include "server/identity/trust_disk.h"
@@ -22,12 +21,16 @@ std::string_view get_host_name(std::string_view address) {
   return address.substr(0, address.rfind(':'));
 }
 
-/// True if the directory may be a copy whose original still runs in this cluster, at another
-/// address. Requires that the host is passive.
+/// True if the directory may be a copy whose original still runs in this cluster, and does not look
+/// like a rebooted one. Requires that the host is passive.
 bool may_be_copy(ServerCore& core) {
   const pb::ServerIdentity& identity = core.get_directory().get_identity();
   const Address& address = core.get_options().get_advertised_address();
-  if (core.get_verifier().is_disk_current() || identity.last_address() == address) return false;
+  if (core.get_verifier().is_disk_current()) return false;
+  // The listening socket then excludes another process.
+  if (identity.last_address() == address && core.get_options().listen_address == address) {
+    return false;
+  }
   // The directory's lock then excludes another process.
   if (identity.last_path() == core.get_directory().get_path() &&
       get_host_name(identity.last_address()) == get_host_name(address)) {
@@ -40,12 +43,12 @@ bool may_be_copy(ServerCore& core) {
              last_masters.end();
 }
 
-/// True if a process at a former address of this server may commit without any peer.
-bool may_have_single_voter_elsewhere(ServerCore& core) {
+/// True if a process at a former address of this server may commit rows without any peer.
+bool may_have_single_voter_elsewhere(ServerCore& core, TabletId timestamp_tablet_id) {
   return std::ranges::any_of(core.get_host().get_replica_statuses(), [&](const auto& status) {
     const Member* member = status.configuration.find_member(core.get_server_id());
     // A passive host reports the first configuration of each log.
-    return !status.configuration.members.empty() &&
+    return status.tablet_id != timestamp_tablet_id && !status.configuration.members.empty() &&
            (status.configuration.count_voters() <= 2 || status.has_pending_configuration) &&
            (member == nullptr || member->address != core.get_options().get_advertised_address());
   });
@@ -55,18 +58,27 @@ bool may_have_single_voter_elsewhere(ServerCore& core) {
 /// service once they accept it, and sends heartbeats once the masters have accepted it.
 class ClusterMemberImpl final : public ClusterMember {
  public:
-  ClusterMemberImpl(Environment& environment, const ServerOptions& options, TabletService& service)
+  ClusterMemberImpl(Environment& environment, const ServerOptions& options,
+                    StateMachineFactory& data_factory, TabletService& service)
       : environment_(environment),
         service_(service),
-        master_client_(environment, options.master_addresses) {}
+        master_client_(environment, options.master_addresses),
+        fence_store_(environment, [this] { heartbeater_->request_heartbeat(); }),
+        factory_(environment, data_factory,
+                 std::bind_front(&FenceStore::merge_state, &fence_store_)) {}
 
-  Result<void> open_member(const ServerOptions& options, StateMachineFactory& factory) {
+  Result<void> open_member(ServerOptions options) {
+    options.replication.may_lead = std::bind_front(&FenceStore::may_lead, &fence_store_);
+    options.replication.on_logged_command = [this](std::string_view payload) {
+      if (const auto update = decode_timestamp_state(payload)) fence_store_.merge_state(*update);
+    };
     ASSIGN_OR_RETURN(
         core_, ServerCore::open_core(environment_, options, pb::ServerIdentity::ROLE_TABLET_SERVER,
-                                     /*is_irreplaceable=*/false, factory,
+                                     /*is_irreplaceable=*/false, factory_,
                                      std::bind_front(&ClusterMemberImpl::report_tablet, this)));
+    RETURN_IF_ERROR(fence_store_.load_file(*core_));
     master_client_.add_addresses(core_->get_stale_disk_detector().get_master_addresses());
-    heartbeater_.emplace(*core_, master_client_, service_, [this] {
+    heartbeater_.emplace(*core_, master_client_, service_, fence_store_, [this] {
       claim_ = core_->make_claim();
       send_registration();
     });
@@ -78,9 +90,13 @@ class ClusterMemberImpl final : public ClusterMember {
   }
 
   MasterClient& get_master_client() override { return master_client_; }
+  TimestampMembership& get_timestamp_membership() override { return fence_store_; }
 
   bool is_ready() const override {
-    return command_executor_ && core_->get_verifier().has_finished();
+    // The failure of an older server must not stop the cluster once its new servers are ready.
+    const bool is_joining =
+        core_->get_directory().is_identity_new() && heartbeater_->awaits_timestamp_voters();
+    return command_executor_ && !is_joining && core_->get_verifier().has_finished();
   }
   Result<void> check_health() const override {
     RETURN_IF_ERROR(core_->get_host().check_health());
@@ -91,15 +107,6 @@ class ClusterMemberImpl final : public ClusterMember {
   }
   ServerId get_server_id() const override { return core_->get_server_id(); }
   void report_tablet(TabletId tablet_id) override { heartbeater_->report_tablet(tablet_id); }
-
-  pb::ProcessIdentity get_process_identity() const override {
-    pb::ProcessIdentity identity;
-    identity.set_server_id(claim_.claim().server_id());
-    identity.set_incarnation(claim_.claim().incarnation());
-    identity.set_recovery_count(core_->get_stale_disk_detector().get_recovery_count());
-    identity.set_is_registered(registration_ == Registration::kAccepted);
-    return identity;
-  }
 
   void prepare_shutdown(Task on_done) override {
     if (poll_) return on_done();
@@ -126,6 +133,7 @@ class ClusterMemberImpl final : public ClusterMember {
   /// `live_address` is that of pb::RegisterServerResponse.
   void present_claim(const Address& live_address = {}) {
     claim_ = core_->make_claim();
+    claim_.set_registration_epoch(fence_store_.get_registration_epoch());
     registration_ = Registration::kNotSent;
     std::vector<Address> addresses = core_->list_witness_addresses();
     if (!live_address.empty() && live_address != core_->get_options().get_advertised_address() &&
@@ -144,14 +152,10 @@ class ClusterMemberImpl final : public ClusterMember {
     request.set_http_address(options.http_address);
     request.set_rack(options.rack);
     request.set_may_be_copy(may_be_copy_);
-    for (const ReplicaStatus& status : core_->get_host().get_replica_statuses()) {
-      if (!status.configuration.members.empty()) request.add_tablet_ids(status.tablet_id.value);
-    }
+    request.set_is_takeover(fence_store_.is_takeover_pending());
     request.set_is_disk_unproven(poll_ && !core_->get_verifier().is_disk_current());
     request.set_predecessor_id(core_->get_directory().get_identity().predecessor_id());
-    request.set_catalog_version(core_->get_stale_disk_detector().get_catalog_version());
-    request.set_recovery_count(core_->get_stale_disk_detector().get_recovery_count());
-    *request.mutable_master_positions() = core_->get_stale_disk_detector().get_master_positions();
+    *request.mutable_master_evidence() = fence_store_.make_master_evidence();
     master_client_.send_call(
         kRegisterServerMethod, request, registration_timeout_,
         [this, server_id = get_server_id()](Result<pb::RegisterServerResponse> response) {
@@ -174,12 +178,11 @@ class ClusterMemberImpl final : public ClusterMember {
       return handle_stale_disk("a Raft peer has reported a later position to the masters");
     }
     registration_ = Registration::kAccepted;
-    if (poll_) heartbeater_->get_fence_file().save_first_fence(response->gateway_fence());
-    heartbeater_->get_fence_file().raise_fence(response->gateway_fence());
     cluster_id_ = {response->cluster_id()};
     next_tablet_id_ = {response->next_tablet_id()};
-    abandoned_tablet_ids_.insert_range(response->abandoned_tablet_ids());
     retired_ids_ = response->retired_ids();
+    if (!poll_) drop_retired_replicas();
+    fence_store_.apply_registration(*response);
     if (poll_) return evaluate_claim();
     if (command_executor_) start_heartbeats();
   }
@@ -221,8 +224,10 @@ class ClusterMemberImpl final : public ClusterMember {
       return send_registration();
     }
     if (registration_ == Registration::kAccepted) return start_service();
-    if (heartbeater_->get_fence_file().get_durable_fence() == 0 || poll_->is_claimant_lost() ||
-        awaits_operator_ || (may_be_copy_ && may_have_single_voter_elsewhere(*core_))) {
+    if (!fence_store_.has_loaded_file() || fence_store_.is_fenced() ||
+        poll_->is_claimant_fenced() || awaits_operator_ ||
+        (may_be_copy_ && may_have_single_voter_elsewhere(
+                             *core_, {fence_store_.get_timestamp_route().tablet_id()}))) {
       return;
     }
     // A rejection after the start ends the process, so a disk that is probably old awaits every
@@ -256,30 +261,16 @@ class ClusterMemberImpl final : public ClusterMember {
     if (const auto saved = core_->accept_incarnation(cluster_id_); !saved) {
       return environment_.abort_process(saved.error());
     }
+    fence_store_.start_saving();
     service_.start_service(core_->get_rpc_server(), core_->get_host());
     const Result<void> started = core_->start_replication(
         [this] { finish_start(); },
         [this] { handle_stale_disk("a Raft peer has run with another copy of this disk"); });
-    if (!started) environment_.abort_process(started.error());
-  }
-
-  /// The first heartbeat's response ends the masters' check for these replicas, so their deletion
-  /// must be durable by then.
-  void discard_abandoned_replicas() {
-    // A callback may run inside its call.
-    for (const uint64_t tablet_id : std::set(abandoned_tablet_ids_)) {
-      spdlog::warn("discarding a replica that `nyala recover` has given up: tablet_id={}",
-                   tablet_id);
-      core_->get_host().discard_replica({tablet_id}, [this, tablet_id](Result<void> discarded) {
-        if (!discarded) return environment_.abort_process(discarded.error());
-        abandoned_tablet_ids_.erase(tablet_id);
-        if (abandoned_tablet_ids_.empty()) start_heartbeats();
-      });
-    }
+    if (!started) return environment_.abort_process(started.error());
+    fence_store_.start_enforcement();
   }
 
   void start_heartbeats() {
-    if (!abandoned_tablet_ids_.empty()) return discard_abandoned_replicas();
     core_->get_verifier().lower_horizon(next_tablet_id_);
     heartbeater_->start_heartbeats();
   }
@@ -298,7 +289,8 @@ class ClusterMemberImpl final : public ClusterMember {
 
   void finish_start() {
     drop_retired_replicas();
-    command_executor_.emplace(*core_, service_, *heartbeater_);
+    command_executor_.emplace(*core_, service_, fence_store_, *heartbeater_);
+    heartbeater_->watch_master_contact();
     if (registration_ == Registration::kAccepted) start_heartbeats();
     spdlog::info("serving: server_id={} cluster_id={}", format_hex_id(get_server_id().value),
                  format_hex_id(core_->get_cluster_id().value));
@@ -307,6 +299,8 @@ class ClusterMemberImpl final : public ClusterMember {
   Environment& environment_;
   TabletService& service_;
   MasterClient master_client_;
+  FenceStore fence_store_;
+  TimestampTabletFactory factory_;
   std::unique_ptr<ServerCore> core_;
   /// Fixed before the host starts, so that the masters judge the disk as it was found.
   pb::CheckClaimRequest claim_;
@@ -318,7 +312,6 @@ class ClusterMemberImpl final : public ClusterMember {
   TabletId next_tablet_id_;
   google::protobuf::RepeatedPtrField<pb::IdRange> retired_ids_;
   /// See pb::RegisterServerRequest and pb::RegisterServerResponse.
-  std::set<uint64_t> abandoned_tablet_ids_;
   bool may_be_copy_ = false;
   bool awaits_operator_ = false;
   bool has_repeated_claim_ = false;
@@ -335,8 +328,8 @@ Result<std::unique_ptr<ClusterMember>> ClusterMember::start_member(Environment& 
   if (options.master_addresses.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "master_addresses is empty");
   }
-  auto member = std::make_unique<ClusterMemberImpl>(environment, options, service);
-  RETURN_IF_ERROR(member->open_member(options, factory));
+  auto member = std::make_unique<ClusterMemberImpl>(environment, options, factory, service);
+  RETURN_IF_ERROR(member->open_member(options));
   return member;
 }
 

@@ -6,8 +6,8 @@
 #include <string>
 
 #include "protocol/master.pb.h"
-#include "server/heartbeat/contact_log.pb.h"
 #include "server/server.h"
+#include "server/timestamp_membership.h"
 
 namespace nyala {
 
@@ -30,10 +30,6 @@ class TabletService {
   /// Called once, after the disk has been verified and just before ReplicaHost::start_replication.
   /// Register the data handlers here. Both arguments live as long as the ClusterMember.
   virtual void start_service(RpcServer& rpc_server, ReplicaHost& host) = 0;
-  /// Takes the masters' lists of all tablet servers and of the masters, after start_service.
-  virtual void set_server_lists(const pb::HeartbeatResponse&) {}
-  /// True if the service knows a tablet server at the address, even without those lists.
-  virtual bool is_tablet_server(const Address&) const { return false; }
   /// Returns the `metadata` argument of StateMachineFactory::create_state, deterministically.
   virtual Result<std::string> encode_replica_metadata(const pb::TableDefinition& table,
                                                       const pb::Partition& partition) = 0;
@@ -46,6 +42,8 @@ class TabletService {
   /// Calls `on_drained` once the tablet may be deleted, because no other tablet depends on its
   /// transactions. It may never do so: the master repeats the command.
   virtual void drain_tablet(TabletId tablet_id, Task on_drained) = 0;
+  /// Starts a fetch from the timestamp tablet, for its side effects.
+  virtual void fetch_timestamp() = 0;
   /// Must be cheap; the counts may be estimates.
   virtual TabletSummary get_tablet_summary(Replica& replica) = 0;
   /// Sets the fields about memory.
@@ -67,9 +65,9 @@ class ClusterMember : public Server {
   /// Reports the tablet to the master soon. Call it after applying a schema change.
   virtual void report_tablet(TabletId tablet_id) = 0;
   virtual MasterClient& get_master_client() = 0;
+  virtual TimestampMembership& get_timestamp_membership() = 0;
   /// Final once start_service has been called.
   virtual ServerId get_server_id() const = 0;
-  virtual pb::ProcessIdentity get_process_identity() const = 0;
 };
 
 }  // namespace nyala

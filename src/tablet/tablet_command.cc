@@ -104,10 +104,6 @@ size_t get_uncompressed_size(std::string_view payload) {
                                               : payload.size();
 }
 
-bool may_prepare_or_close(std::string_view payload) {
-  return payload.empty() || static_cast<uint8_t>(payload.front()) >= kTransactionKind;
-}
-
 Result<TabletCommand> decode_command(std::string_view payload, std::string& scratch) {
   ByteReader reader(payload);
   if (payload.starts_with(kCompressedKind)) {

@@ -57,8 +57,6 @@ SharedBytes encode_command(const TabletCommand& command);
 SharedBytes compress_payload(std::string_view payload);
 /// Returns the size of `payload` before compression.
 size_t get_uncompressed_size(std::string_view payload);
-/// False only if `payload` is neither a TransactionCommand nor a CloseCommand. Reads one byte.
-bool may_prepare_or_close(std::string_view payload);
 /// The result refers to `payload` or to `scratch`. Errors: kCorruption, kUnsupported.
 Result<TabletCommand> decode_command(std::string_view payload, std::string& scratch);
 /// Returns the header if `payload` is a transaction step without operations. Decompresses nothing.

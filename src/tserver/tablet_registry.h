@@ -37,9 +37,6 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
                                   std::string_view metadata) override;
   Result<std::unique_ptr<StateMachine>> open_state(TabletId tablet_id,
                                                    const std::string& directory) override;
-  bool is_barrier_command(std::string_view payload) const override {
-    return may_prepare_or_close(payload);
-  }
 
   void add_tablet(Tablet& tablet) override;
   void remove_tablet(Tablet& tablet) override;

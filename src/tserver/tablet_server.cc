@@ -12,6 +12,7 @@
 #include "tserver/maintenance/scrubber.h"
 #include "tserver/read/open_scans.h"
 #include "tserver/read/read_service.h"
+#include "tserver/timestamp/catalog_command.h"
 #include "tserver/transaction/aborted_chunk_collector.h"
 #include "tserver/transaction/decision_service.h"
 #include "tserver/transaction/transaction_resolver.h"
@@ -23,6 +24,8 @@ namespace {
 constexpr int kIdlePollFactor = 4;
 /// DDL waits this long for the deletion of a closed tablet, which frees its space.
 constexpr Duration kDrainTimeout = std::chrono::seconds(2);
+/// Bounds the age of the fetched timestamp at which an entry is stamped.
+constexpr Duration kMaxEntryTimestampLag = std::chrono::seconds(1);
 /// While memory use changes, one sample per poll would miss its peaks.
 constexpr Duration kMemorySampleInterval = std::chrono::milliseconds(20);
 
@@ -102,6 +105,7 @@ class TabletServer final : public Server, public TabletService {
         std::min(replication.max_peer_queue_bytes, budget_.get_peer_queue_bytes());
     replication.wal_target_bytes =
         std::min<uint64_t>(replication.wal_target_bytes, 2 * max_unflushed_bytes);
+    replication.max_entry_timestamp_lag = kMaxEntryTimestampLag;
     replication.on_damaged_copy = std::bind_front(&Scrubber::prioritize_tablet, &scrubber_);
     local_address_ = options.get_advertised_address();
     master_addresses_ = options.master_addresses;
@@ -120,30 +124,22 @@ class TabletServer final : public Server, public TabletService {
   void start_service(RpcServer& rpc_server, ReplicaHost& host) override {
     host_ = &host;
     registry_.get_unsaved_tablets().reserve_space();
-    commit_order_.emplace(environment_, rpc_server, host, registry_, *member_, local_address_,
-                          data_directory_ + "/tablet-servers");
+    timestamps_.emplace(environment_, rpc_server, host, member_->get_timestamp_membership(),
+                        member_->get_server_id(), local_address_, master_addresses_);
     write_service_.emplace(environment_, rpc_server, host, registry_, scheduler_, budget_, metrics_,
-                           *commit_order_);
+                           *timestamps_);
     read_service_.emplace(environment_, rpc_server, host, registry_, read_memory_,
-                          scan_cache_.get(), metrics_);
+                          scan_cache_.get(), metrics_, *timestamps_);
     producer_transfer_.emplace(environment_, rpc_server, host, registry_,
                                member_->get_master_client(), member_->get_server_id(),
                                data_directory_ + "/removed-tablets");
-    const CommandTarget target{environment_.get_loop(), host, registry_};
+    const CommandTarget target{environment_.get_loop(), host, registry_, *timestamps_};
     resolver_.emplace(environment_, target, metrics_, local_address_, master_addresses_,
                       rpc_server);
     chunk_collector_.emplace(environment_, rpc_server, registry_);
     decision_service_.emplace(target, rpc_server, metrics_,
                               [this](TransactionId id) { resolver_->record_ping(id); });
     poll_tablets();
-  }
-
-  void set_server_lists(const pb::HeartbeatResponse& response) override {
-    commit_order_->set_server_lists(response);
-  }
-
-  bool is_tablet_server(const Address& address) const override {
-    return commit_order_ && commit_order_->is_peer(address);
   }
 
   void drain_tablet(TabletId tablet_id, Task on_drained) override {
@@ -176,21 +172,19 @@ class TabletServer final : public Server, public TabletService {
         !can_revert_to(*current.schema, *altered->schema)) {
       return on_done();
     }
-    const Result<void> proposed = altered.and_then([&](TabletDescriptor& descriptor) {
-      return tablet->propose_command(
-          encode_command(AlterCommand{std::move(descriptor)}),
-          [on_done](const CommandResult&) { on_done(); }, ProposalClass::kSchemaChange);
-    });
-    if (!proposed) {
-      spdlog::info("tablet {}: schema change deferred: {}", replica.get_tablet_id(),
-                   proposed.error());
+    auto finish_change = [tablet_id = replica.get_tablet_id(),
+                          on_done](const Result<void>& applied) {
+      if (!applied)
+        spdlog::info("tablet {}: schema change deferred: {}", tablet_id, applied.error());
       on_done();
-    }
+    };
+    if (!altered) return finish_change(std::unexpected(altered.error()));
+    propose_catalog_command(*timestamps_, registry_, *tablet,
+                            encode_command(AlterCommand{*std::move(altered)}),
+                            ProposalClass::kSchemaChange, finish_change);
   }
 
   TabletSummary get_tablet_summary(Replica& replica) override {
-    // Clients learn of a tablet's leader only after this report.
-    commit_order_->announce_first_floor();
     const auto& tablet = static_cast<const Tablet&>(replica.get_state_machine());
     const StoreStatus status = tablet.get_store()->get_status();
     return {tablet.get_descriptor()->schema->version, status.row_count_bound, status.disk_bytes,
@@ -207,6 +201,7 @@ class TabletServer final : public Server, public TabletService {
     return capacity;
   }
 
+  void fetch_timestamp() override { timestamps_->start_fetch(); }
   const std::vector<pb::OpenScans>& get_open_scans() const override { return open_scans_; }
 
  private:
@@ -227,7 +222,8 @@ class TabletServer final : public Server, public TabletService {
 
   void poll_tablets() {
     registry_.poll_unsaved_tablets(*host_);
-    write_service_->observe_backlog(scheduler_.poll_tablets(host_->read_clock()));
+    const Timestamp min_entry_timestamp = add_duration(host_->read_clock(), -kMaxEntryTimestampLag);
+    write_service_->observe_backlog(scheduler_.poll_tablets(min_entry_timestamp));
     resolver_->poll_commits();
     host_->set_storage_full(scheduler_.is_disk_full());
     chunk_collector_->poll_tablets(host_->is_disk_full());
@@ -360,7 +356,7 @@ class TabletServer final : public Server, public TabletService {
   std::vector<Address> master_addresses_;
   /// These are set by start_service.
   ReplicaHost* host_ = nullptr;
-  std::optional<CommitOrder> commit_order_;
+  std::optional<TimestampSource> timestamps_;
   std::optional<WriteService> write_service_;
   std::optional<ReadService> read_service_;
   std::optional<ProducerTransfer> producer_transfer_;

@@ -4,6 +4,7 @@ import shutil
 import struct
 import tarfile
 
+import nyala
 import pytest
 from cluster_control import wait_until
 from compatibility.stored_table import (
@@ -15,6 +16,7 @@ from compatibility.stored_table import (
     GENERATED_ROWS,
     NODE_NAMES,
 )
+from faults.preload import CLOCK_OFFSET_SOURCE, preload_library
 from process.interchange.table_helpers import assert_rejected
 
 
@@ -28,12 +30,16 @@ def extract_fixture(create_cluster, version):
     return cluster
 
 
-def start_servers_from_fixture(create_cluster, version):
-    cluster = extract_fixture(create_cluster, version)
+def start_servers(cluster):
     # Until the server registers, routes have its stored port, which another cluster may use now.
     cluster.start_nodes("master-0", "tserver-0", wait=False)
     address = cluster.get_node("tserver-0")["address"]
     wait_until(lambda: address in cluster.run_command("status", "--json", check=False).stdout)
+
+
+def start_servers_from_fixture(create_cluster, version):
+    cluster = extract_fixture(create_cluster, version)
+    start_servers(cluster)
     return cluster
 
 
@@ -79,6 +85,19 @@ def test_a_prepared_transaction_that_the_master_committed_applies_once(create_cl
     with start_from_fixture(create_cluster, version).open_connection() as connection:
         assert connection.execute("SELECT * FROM ledger ORDER BY id").fetchall() == expected_rows
         assert connection.execute("DELETE FROM ledger WHERE id IN (1, 101)").rowcount == 2
+
+
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+def test_the_first_snapshot_has_all_rows_although_the_clocks_are_years_behind(
+    create_cluster, version
+):
+    cluster = extract_fixture(create_cluster, version)
+    with preload_library(cluster, "#define OFFSET_MS (-1000 * 86400000L)" + CLOCK_OFFSET_SOURCE):
+        cluster.start_nodes("tserver-0", wait=False)
+    start_servers(cluster)
+    table = nyala.connect(cluster.directory, timeout_seconds=120).open_table("stored")
+    assert table.scan().read_all().num_rows == 9091
+    assert not list(cluster.directory.glob("tserver-0/gateway-fence*"))
 
 
 def test_the_first_start_upgrades_the_catalog_and_the_clock_upper_bound_files(

@@ -2,8 +2,6 @@
 
 journal/bugs/open/limits-of-disk-checks.md,
 journal/bugs/fixed/replication/restored-sole-voter-loses-writes.md,
-journal/bugs/open/copy-of-silent-server-takes-identity.md,
-journal/bugs/open/drop-table-trusts-declared-loss.md,
 journal/bugs/open/former-identity-blocks-masters-after-power-loss.md and
 journal/bugs/open/unreachable-witnesses.md say why.
 """
@@ -16,8 +14,6 @@ from cluster_control import poll_until, wait_until
 from faults.disks import restore_images, save_images
 from known_bugs.marks import assert_equal, timing_dependent_bug
 from process.cluster.checked_load import get_cluster_status, wait_until_healthy
-from process.cluster.test_copied_servers import resume_original_beside_copy, write_to_dropped_table
-from process.cluster.test_unresponsive_servers import create_single_replica_cluster
 
 
 @timing_dependent_bug
@@ -86,49 +82,6 @@ def test_abandoned_servers_do_not_serve_without_the_masters_and_the_survivor(cre
     cluster.start_nodes("tserver-0", "tserver-1", wait=False)
     with suppress(nyala.Error):
         assert_equal(2, orders.scan().read_all().num_rows)
-
-
-@timing_dependent_bug
-def test_a_copy_with_the_address_of_its_paused_original_loses_no_write(
-    create_cluster, free_addresses
-):
-    cluster = create_single_replica_cluster(create_cluster)
-    orders = nyala.connect(cluster.directory).open_table("orders")
-    orders.insert({"id": [2]})
-    # No witness of the write lease remains that could refuse the original.
-    cluster.kill_nodes("tserver-1")
-    with resume_original_beside_copy(cluster, free_addresses[0]):
-        orders.insert({"id": [3]})
-        cluster.start_nodes("master-0")
-        is_evicted = poll_until(lambda: not cluster.get_node("tserver-0")["pid"], timeout=10)
-    assert_equal(None, is_evicted)
-
-
-@timing_dependent_bug
-def test_a_server_that_rejects_all_new_connections_is_not_declared_lost(
-    network_namespace, create_cluster
-):
-    cluster = create_single_replica_cluster(create_cluster)
-    assert_equal(False, write_to_dropped_table(cluster, exempt_names=[]))
-
-
-@timing_dependent_bug
-def test_a_restored_master_waits_for_a_tablet_server_that_is_newer_than_its_image(
-    create_cluster, runtime_directory
-):
-    cluster = create_cluster("--master-flag=--replication-factor=1", masters=1, tservers=2)
-    cluster.run_command("server", "decommission", cluster.get_node("tserver-1")["address"])
-    cluster.wipe_node("tserver-1")
-    cluster.kill_nodes("tserver-0", "master-0")
-    save_images(cluster, "master-0")
-    cluster.start_nodes("master-0", "tserver-1")
-    cluster.open_connection().execute("CREATE TABLE orders (id bigint PRIMARY KEY)")
-    cluster.kill_nodes("tserver-1", "gateway-0")
-    restore_images(cluster, "master-0")
-    shutil.rmtree(runtime_directory)
-    cluster.start_nodes("master-0", "tserver-0", wait=False)
-    tables = cluster.run_command("tables", check=False)
-    assert_equal(True, tables.returncode != 0 or "orders" in tables.stdout)
 
 
 @timing_dependent_bug

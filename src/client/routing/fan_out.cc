@@ -157,12 +157,17 @@ bool FanOut::finish_call(uint32_t call_id, const Result<SharedBytes>& response) 
       options_.snapshot <= context_.clock.get_greatest_clock()) {
     failures = make_error(ErrorCode::kReplicaLagging, "{}", response.error().message);
   }
+  // Overload gives this code for single tablets, and a replaced timestamp tablet for the whole
+  // call.
+  if (!response && response.error().code == ErrorCode::kSnapshotNotConfirmed) {
+    context_.timestamps.forget_voters();
+  }
   if (!failures && unserved_count_ != previous_unserved_count) {
     finish_fan_out(std::unexpected(failures.error()));
     return false;
   }
-  if (unserved_count_ != previous_unserved_count &&
-      (options_.method == kLatestSnapshotMethod || options_.routing == Routing::kLeaderOnce)) {
+  // The leader has fetched a timestamp for this read.
+  if (unserved_count_ != previous_unserved_count && options_.routing == Routing::kLeaderOnce) {
     context_.servers.record_confirmed_call(call.rpc_id);
   }
   Result<void> result = account_for_tablets(call_id, call, failures);

@@ -70,6 +70,8 @@ class FanOut {
   /// Marks all of `ids` served, or none if another call has served one of them. kCorruption if the
   /// current call did not request one.
   Result<bool> claim_tablets(std::span<const TabletId> ids);
+  /// Returns nothing unless the current call has requested the tablet.
+  std::optional<uint32_t> find_position(TabletId id);
   /// Requires a tablet that the current call has claimed.
   uint32_t get_position(TabletId id) { return *find_position(id); }
   std::span<const uint32_t> get_current_positions() const { return current_call_->positions; }
@@ -127,7 +129,6 @@ class FanOut {
   Duration get_slow_latency() const;
   bool is_call_slow(const Call& call, MonotonicTime now) const;
   Result<void> check_call(uint32_t call_id, const Call& call, MonotonicTime now);
-  std::optional<uint32_t> find_position(TabletId id);
   bool has_pending_call(const RemoteServer& server, uint32_t position) const;
   void cancel_calls();
   void finish_fan_out(Result<void> result);

@@ -38,7 +38,7 @@ void link_successors(const TableRoutes& old_routes, const TableRoutes& routes) {
       continue;
     }
     tablet->successor = routes.tablets[successor - candidates.begin()];
-    tablet->successor->disk_generation_id = tablet->disk_generation_id;
+    tablet->successor->tablet_chain_id = tablet->tablet_chain_id;
   }
 }
 
@@ -119,7 +119,7 @@ void Router::install_routes(RemoteTable& remote_table, const TableHandle& table)
     auto tablet =
         old_tablet == old_tablets.end() ? std::make_shared<RemoteTablet>() : old_tablet->second;
     tablet->id = route.id;
-    if (!tablet->disk_generation_id) tablet->disk_generation_id = route.id;
+    if (!tablet->tablet_chain_id) tablet->tablet_chain_id = route.id;
     tablet->creation_timestamp = route.creation_timestamp;
     tablet->has_removed_producers = route.has_removed_producers;
     tablet->table = &remote_table;
@@ -222,7 +222,6 @@ void Router::refresh_table(RemoteTable& table, Duration min_interval) {
     return;
   }
   table.is_refreshing = true;
-  table.has_configuration_change = false;
   pb::GetTableRequest request;
   request.set_table_id(table.routes->table->id.value);
   fetch_table(request, kRefreshTimeout, [this, &table](const Result<TableHandle>& result) {
@@ -274,11 +273,13 @@ void Router::set_leader(RemoteTablet& tablet, RemoteServer& server) {
   tablet.leader = &server;
 }
 
-void Router::observe_configuration(RemoteTablet& tablet, LogIndex index) {
-  RemoteTable& table = *tablet.table;
-  table.has_configuration_change |=
-      std::exchange(tablet.configuration_index, index).value_or(index) != index;
-  if (table.has_configuration_change) refresh_table(table, kFailureRefreshInterval);
+void Router::observe_leader(RemoteTablet& tablet, const Address& leader_address) {
+  if (leader_address.empty()) return;
+  RemoteServer& leader = servers_.get_server(leader_address);
+  if (!std::ranges::contains(tablet.replicas, &leader)) {
+    refresh_table(*tablet.table, kFailureRefreshInterval);
+  }
+  set_leader(tablet, leader);
 }
 
 void Router::rotate_leader(RemoteTablet& tablet) {

@@ -30,7 +30,7 @@ struct RemoteTablet : std::enable_shared_from_this<RemoteTablet> {
 
   TabletId id;
   /// The ID of the first tablet that this client knew for the partition.
-  TabletId disk_generation_id;
+  TabletId tablet_chain_id;
   /// The tablet that replaced this one in a truncation.
   std::shared_ptr<RemoteTablet> successor;
   Timestamp creation_timestamp;
@@ -41,8 +41,6 @@ struct RemoteTablet : std::enable_shared_from_this<RemoteTablet> {
   absl::InlinedVector<RemoteServer*, 4> replicas;
   /// The table was dropped, or its newest version lacks this tablet.
   bool is_deleted = false;
-  /// The last that a majority of the replicas has reported.
-  std::optional<LogIndex> configuration_index;
   uint32_t next_candidate_index = 0;
   MonotonicTime next_probe_time;
   /// Until then, writes do not share a request with those of healthy tablets.
@@ -71,8 +69,6 @@ struct RemoteTable {
   RoutesHandle routes;
   bool is_dropped = false;
   bool is_refreshing = false;
-  /// A tablet's configuration has changed since the last refresh began.
-  bool has_configuration_change = false;
   std::optional<MonotonicTime> last_refresh_time;
 };
 
@@ -116,8 +112,9 @@ class Router {
   /// Requires distinct `addresses`, whose servers then also relay for each other.
   void assign_replicas(RemoteTablet& tablet, const std::vector<Address>& addresses);
   void set_leader(RemoteTablet& tablet, RemoteServer& server);
-  /// Refreshes the routes if `index` shows that the replicas of `tablet` may have changed.
-  void observe_configuration(RemoteTablet& tablet, LogIndex index);
+  /// Follows the hint of a replica that has served a read, and refreshes the routes if they lack
+  /// it.
+  void observe_leader(RemoteTablet& tablet, const Address& leader_address);
 
  private:
   /// After `range_drop_deadline`, it accepts GetTableResponse.before_range_drop.

@@ -45,12 +45,11 @@ RemoteServer& ServerPool::get_server(const Address& address) {
 }
 
 RpcFence ServerPool::make_fence(RpcMethod method) const {
-  if (!get_generation_ || method == kSnapshotLeaseMethod || method == kDecisionMethod ||
-      method == kCloseTimestampMethod) {
-    return {};
-  }
-  return {get_generation_(), method == kLatestSnapshotMethod || method == kVoterStateMethod ||
-                                 method == kScanMethod || method == kReadChunkMethod};
+  const bool is_read =
+      method == kLatestSnapshotMethod || method == kScanMethod || method == kReadChunkMethod;
+  const bool is_fenced = is_read || method == kWriteMethod || method == kTransactionMethod ||
+                         method == kCatalogPrepareMethod;
+  return {is_fenced ? get_gateway_generation() : 0, is_read};
 }
 
 RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::string_view request,
@@ -121,6 +120,15 @@ bool ServerPool::is_avoided(const RemoteServer& server) const {
     server.circuit_breaker->expire_circuit_breaker(now);
   }
   return is_unresponsive(server);
+}
+
+std::vector<Address> ServerPool::list_healthy_addresses() const {
+  std::vector<Address> healthy_addresses;
+  std::vector<Address> avoided_addresses;
+  for (const RemoteServer& server : servers_) {
+    (is_avoided(server) ? avoided_addresses : healthy_addresses).push_back(server.address);
+  }
+  return healthy_addresses.empty() ? avoided_addresses : healthy_addresses;
 }
 
 bool is_transient(ErrorCode code) {

@@ -58,6 +58,8 @@ class ServerPool {
   void set_generation_source(std::function<uint64_t()> source) {
     get_generation_ = std::move(source);
   }
+  /// Returns 0 unless the client is a gateway.
+  uint64_t get_gateway_generation() const { return get_generation_ ? get_generation_() : 0; }
   /// The masters and all other servers may relay for a server that has no peers.
   void set_master_source(std::function<std::vector<Address>()> list_addresses) {
     list_master_addresses_ = std::move(list_addresses);
@@ -105,6 +107,8 @@ class ServerPool {
   /// Makes other replicas preferable, because they have overtaken `server`.
   void record_slowness(RemoteServer& server);
   bool is_avoided(const RemoteServer& server) const;
+  /// Returns the servers that are not avoided, or all if there is none.
+  std::vector<Address> list_healthy_addresses() const;
 
  private:
   static constexpr int kFanOutsPerHedge = 20;

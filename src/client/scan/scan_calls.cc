@@ -34,8 +34,11 @@ ReadFanOut::ReadFanOut(Context& context, RpcMethod method, std::vector<RemoteTab
       settings_(settings) {}
 
 ScanRequest ReadFanOut::make_request(std::span<const uint32_t> positions, Duration timeout) const {
-  return settings_.plan->make_request(get_tablet_ids(positions), settings_.snapshot_mode,
-                                      settings_.timestamp, timeout);
+  ScanRequest request = settings_.plan->make_request(
+      get_tablet_ids(positions), settings_.snapshot_mode, settings_.timestamp, timeout);
+  request.issued = settings_.issued;
+  request.is_new_query = settings_.is_new_query;
+  return request;
 }
 
 Result<void> ReadFanOut::accept_timestamp(Timestamp timestamp) {
@@ -50,7 +53,6 @@ Result<void> ReadFanOut::accept_timestamp(Timestamp timestamp) {
     }
     settings_.timestamp = timestamp;
   }
-  context_.clock.raise_min_timestamp(timestamp);
   if (timestamp == settings_.timestamp) return {};
   return make_error(ErrorCode::kInternal, "the server read another snapshot: expected={} actual={}",
                     settings_.timestamp, timestamp);
@@ -71,6 +73,11 @@ Result<std::vector<TabletError>> MergedRead::handle_response(const Result<Shared
   if (is_claimed && !response.covered_tablets.empty()) {
     RETURN_IF_ERROR(accept_timestamp(response.snapshot));
     record_timing(response);
+    for (const auto& [tablet_id, address] : response.other_leaders) {
+      if (const std::optional<uint32_t> position = find_position(tablet_id)) {
+        context_.router.observe_leader(*get_tablet_set().tablets[*position], address);
+      }
+    }
     RETURN_IF_ERROR(merger_.add_partial_result(response.partial_result.get_view()));
   }
   return std::move(response.errors);

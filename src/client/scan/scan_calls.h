@@ -19,6 +19,9 @@ struct ReadSettings {
   Timestamp timestamp;
   ReplicaPreference replica_preference = ReplicaPreference::kLeader;
   Duration retry_timeout{};
+  /// See ScanRequest for these two.
+  IssuedTimestamp issued;
+  bool is_new_query = false;
 };
 
 class ReadFanOut : public FanOut {

@@ -149,6 +149,9 @@ void TableScanner::start_scan() {
     result = check_snapshot(*options_.snapshot);
   }
   if (!result) return fail_scan(std::move(result).error());
+  issued_ = options_.snapshot && options_.snapshot->issued ? *options_.snapshot->issued
+                                                           : IssuedTimestamp{};
+  is_new_query_ = false;
   if (options_.snapshot) {
     return start_reading(SnapshotMode::kAtTimestamp, options_.snapshot->timestamp);
   }
@@ -162,30 +165,35 @@ void TableScanner::choose_snapshot() {
       context_.servers.is_avoided(*leader) ||
       !std::ranges::all_of(tablets_,
                            [&](const auto* tablet) { return tablet->leader == leader; })) {
-    return start_choice();
+    return start_choice(/*needs_admission=*/false);
   }
   start_reading(SnapshotMode::kLatest, {});
 }
 
-void TableScanner::start_choice() {
+void TableScanner::start_choice(bool needs_admission) {
   stop_reading();
   is_preparing_ = true;
+  context_.statistics.delayed_scan_count += needs_admission ? 1 : 0;
   choice_ = std::make_unique<SnapshotChoice>(
       context_, TabletSet{{bound_plan_->get_routes()}, tablets_}, get_retry_timeout(),
-      /*needs_closure=*/uses_stream_,
-      [this, start_time = context_.scheduler.get_time()](const Result<void>& result) {
+      needs_admission ? SnapshotChecks::kAdmission : SnapshotChecks::kNone,
+      [this, needs_admission,
+       start_time = context_.scheduler.get_time()](const Result<void>& result) {
         timing_.snapshot_choice += context_.scheduler.get_time() - start_time;
         if (!result) return handle_read_failure(result.error());
-        const Timestamp timestamp = choice_->get_timestamp();
+        issued_ = choice_->get_issued_timestamp();
+        // A stream may have delivered rows by the time that a server rejects it.
+        is_new_query_ = !needs_admission && !uses_stream_;
         stop_reading();
-        start_reading(SnapshotMode::kAtTimestamp, timestamp);
+        start_reading(SnapshotMode::kAtTimestamp, issued_.timestamp);
       });
 }
 
 void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp) {
   timestamp_ = timestamp;
-  const ReadSettings settings{bound_plan_, snapshot_mode, timestamp, options_.replica_preference,
-                              get_retry_timeout()};
+  const ReadSettings settings{
+      bound_plan_,         snapshot_mode, timestamp,    options_.replica_preference,
+      get_retry_timeout(), issued_,       is_new_query_};
   const bool is_snapshot_fixed = snapshot_mode == SnapshotMode::kAtTimestamp && !tablets_.empty();
   // The consumer may not run the loop again for a long time, so a timer would not do for a scan
   // that cannot start again at a later snapshot.
@@ -221,7 +229,7 @@ void TableScanner::handle_merged_read(const Result<void>& result) {
 
 // `plan` is right only at this snapshot, so plan_ stays as it is, for start_scan to use another.
 void TableScanner::start_next_round(const ScanPlan& plan) {
-  plan_.allows_group_pruning = false;
+  plan_.allows_group_pruning = is_new_query_ = false;
   bound_plan_ = std::make_shared<const BoundPlan>(bound_plan_->get_routes(), plan);
   merged_read_.reset();
   start_reading(SnapshotMode::kAtTimestamp, timestamp_);
@@ -235,7 +243,12 @@ void TableScanner::handle_stream_progress(const Result<void>& result) {
 }
 
 void TableScanner::handle_read_failure(const Error& error) {
-  if (error.code == ErrorCode::kSnapshotNotConfirmed) return start_choice();
+  if (error.code == ErrorCode::kSnapshotNotConfirmed && !options_.snapshot &&
+      delivered_row_count_ == 0) {
+    // A second round's plan is right only at its own snapshot.
+    bound_plan_ = std::make_shared<const BoundPlan>(bound_plan_->get_routes(), plan_);
+    return start_choice(/*needs_admission=*/is_new_query_);
+  }
   if (error.code == ErrorCode::kLimitExceeded && !uses_stream_ && is_streaming_plan(plan_)) {
     uses_stream_ = true;  // The rows are too large for one response.
     return start_scan();

@@ -13,8 +13,8 @@
 namespace nyala::client_internal {
 
 /// If one server leads all tablets, it chooses the latest snapshot as part of the read. Otherwise,
-/// or if that fails, a SnapshotChoice precedes the read, which any replica can then serve. A top N
-/// of groups may need a second round at the same timestamp.
+/// or if that fails, the fetch of a timestamp precedes the read, which any replica can then serve.
+/// A top N of groups may need a second round at the same timestamp.
 class TableScanner : public Scanner {
  public:
   using BatchResult = Result<std::optional<ColumnBatch>>;
@@ -40,7 +40,8 @@ class TableScanner : public Scanner {
   void start_scan();
   void verify_routes();
   void choose_snapshot();
-  void start_choice();
+  /// With `needs_admission`, first waits until the leaders' servers admit another query.
+  void start_choice(bool needs_admission);
   void start_reading(SnapshotMode snapshot_mode, Timestamp timestamp);
   void handle_merged_read(const Result<void>& result);
   void start_next_round(const ScanPlan& plan);
@@ -60,6 +61,9 @@ class TableScanner : public Scanner {
   std::vector<RemoteTablet*> tablets_;
   bool uses_stream_ = false;
   Timestamp timestamp_;
+  /// See ScanRequest for these two.
+  IssuedTimestamp issued_;
+  bool is_new_query_ = false;
   ScanTiming timing_;
 
   /// Waiting for the master or for the choice of the snapshot.

@@ -15,12 +15,6 @@ constexpr Duration kMaxAnchorAge = 100ms;
 
 }  // namespace
 
-void ClusterClock::raise_min_timestamp(Timestamp timestamp) {
-  Timestamp current = min_timestamp_.load();
-  while (current < timestamp && !min_timestamp_.compare_exchange_weak(current, timestamp)) {
-  }
-}
-
 void ClusterClock::observe_clock(Timestamp server_clock) {
   if (!server_clock) return;
   const MonotonicTime now = loop_.get_monotonic_time();

@@ -1,7 +1,6 @@
 // What the client knows of cluster time. No promise depends on the accuracy of its estimates.
 #pragma once
 
-#include <atomic>
 #include <optional>
 
 #include "io/event_loop.h"
@@ -10,15 +9,7 @@ namespace nyala::client_internal {
 
 class ClusterClock {
  public:
-  /// See ClientOptions::shared_min_timestamp.
-  explicit ClusterClock(const EventLoop& loop,
-                        std::atomic<Timestamp>* shared_min_timestamp = nullptr)
-      : loop_(loop),
-        min_timestamp_(shared_min_timestamp ? *shared_min_timestamp : own_min_timestamp_) {}
-
-  /// Takes the timestamp of a commit or a snapshot, which later writes must be stamped above.
-  void raise_min_timestamp(Timestamp timestamp);
-  Timestamp get_min_timestamp() const { return min_timestamp_.load(); }
+  explicit ClusterClock(const EventLoop& loop) : loop_(loop) {}
 
   /// Ignores zero, which a server reports until it has the cluster's time.
   void observe_clock(Timestamp server_clock);
@@ -35,8 +26,6 @@ class ClusterClock {
 
  private:
   const EventLoop& loop_;
-  std::atomic<Timestamp> own_min_timestamp_;
-  std::atomic<Timestamp>& min_timestamp_;
   Timestamp greatest_clock_;
   /// The most advanced of the recent observations. One wrong clock therefore has no lasting effect.
   Timestamp anchor_clock_;

@@ -1,6 +1,7 @@
 #include "client/snapshot/latest_snapshot.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "client/context.h"
 #include "client/routing/tablet_selection.h"
@@ -31,67 +32,85 @@ std::string LeaderConfirmation::encode_request(std::span<const uint32_t> positio
 Result<std::vector<TabletError>> LeaderConfirmation::handle_response(
     const Result<SharedBytes>& bytes) {
   ASSIGN_OR_RETURN(auto response, context_.servers.decode_response<LatestSnapshotResponse>(bytes));
-  ASSIGN_OR_RETURN(const bool is_claimed, claim_tablets(response.confirmed_tablets));
-  if (is_claimed && !response.confirmed_tablets.empty()) {
-    timestamp_ = std::max(timestamp_, response.server_clock);
-  }
+  RETURN_IF_ERROR(claim_tablets(response.confirmed_tablets));
   return std::move(response.errors);
 }
 
 SnapshotChoice::SnapshotChoice(Context& context, TabletSet tablets, Duration retry_timeout,
-                               bool needs_closure, Callback<void> on_done)
+                               SnapshotChecks checks, Callback<void> on_done)
     : context_(context),
       tablets_(std::move(tablets)),
       retry_timeout_(retry_timeout),
-      needs_closure_(needs_closure),
       on_done_(std::move(on_done)),
-      quorum_(context, tablets_.tablets, std::bind_front(&SnapshotChoice::handle_quorum, this)) {}
-
-void SnapshotChoice::handle_quorum(Result<std::vector<RemoteTablet*>> remaining_tablets) {
-  if (!remaining_tablets || remaining_tablets->empty()) {
-    return handle_timestamp(remaining_tablets.transform([](const auto&) {}));
+      refresh_timer_(context.scheduler),
+      issued_{.timestamp = get_earliest_snapshot(tablets_)} {
+  if (checks == SnapshotChecks::kNone && !tablets_.tablets.empty()) {
+    fetch_timestamp();
+    return;
   }
-  ++context_.statistics.leader_confirmation_count;
-  confirmation_.emplace(context_, TabletSet{tablets_.owners, *std::move(remaining_tablets)},
-                        retry_timeout_);
-  confirmation_->start_calls(std::bind_front(&SnapshotChoice::handle_timestamp, this));
+  if (checks == SnapshotChecks::kRoutes) sampled_tablets_ = sample_tablets();
+  confirmation_.emplace(
+      context_,
+      TabletSet{tablets_.owners,
+                checks == SnapshotChecks::kRoutes ? sampled_tablets_ : tablets_.tablets},
+      retry_timeout_);
+  confirmation_->start_calls([this](const Result<void>& confirmed) {
+    confirmed && !tablets_.tablets.empty() ? fetch_timestamp() : finish_choice(confirmed);
+  });
+}
+
+// The sample is random so that every server takes part in the admission of these queries.
+std::vector<RemoteTablet*> SnapshotChoice::sample_tablets() const {
+  const std::vector<RemoteTablet*>& tablets = tablets_.tablets;
+  const size_t first_index = context_.environment.get_random().draw_below(tablets.size() + 1);
+  std::map<TableId, RemoteTablet*> samples;
+  for (size_t offset = 0; offset < tablets.size(); ++offset) {
+    RemoteTablet* tablet = tablets[(first_index + offset) % tablets.size()];
+    RemoteTablet*& sample = samples[tablet->table->routes->table->id];
+    if (sample == nullptr || context_.servers.is_avoided(*sample->leader)) sample = tablet;
+  }
+  return {std::from_range, samples | std::views::values};
+}
+
+void SnapshotChoice::schedule_route_refresh() {
+  static constexpr Duration kRefreshInterval = std::chrono::seconds(1);
+  refresh_timer_.start_timer(kRefreshInterval, [this] {
+    context_.router.refresh_table(*tablets_.tablets.front()->table, kRefreshInterval);
+    schedule_route_refresh();
+  });
+}
+
+void SnapshotChoice::fetch_timestamp() {
+  schedule_route_refresh();
+  fetch_ = context_.timestamps.fetch_snapshot(
+      issued_.timestamp, retry_timeout_, [this](const Result<IssuedTimestamp>& issued) {
+        refresh_timer_.cancel_timer();
+        if (!issued) return finish_choice(std::unexpected(issued.error()));
+        issued_ = *issued;
+        check_versions();
+      });
 }
 
 // A new range takes writes only after every older tablet has the table's new version. So one tablet
 // per table can show that the routes were complete at the timestamp.
-void SnapshotChoice::handle_timestamp(const Result<void>& result) {
-  if (!result || !needs_closure_ || tablets_.tablets.empty()) {
-    return std::exchange(on_done_, nullptr)(result);
-  }
-  std::map<TableId, RoutesHandle> unprobed_routes;
+void SnapshotChoice::check_versions() {
+  std::map<TableId, RoutesHandle> ranged_routes;
   for (const RoutesHandle& routes : tablets_.owners) {
-    if (routes->table->partition_schema.range_key_index)
-      unprobed_routes.emplace(routes->table->id, routes);
+    if (routes->table->partition_schema.range_key_index) ranged_routes[routes->table->id] = routes;
   }
-  TabletSet other_tablets{tablets_.owners};
-  for (RemoteTablet* tablet : tablets_.tablets) {
-    if (const auto entry = unprobed_routes.extract(tablet->table->routes->table->id)) {
-      closures_.emplace_back(context_, TabletSet{{entry.mapped()}, {tablet}}, get_timestamp(),
-                             retry_timeout_, entry.mapped()->table->schema.version);
-    } else {
-      other_tablets.tablets.push_back(tablet);
-    }
-  }
-  closures_.emplace_back(context_, std::move(other_tablets), get_timestamp(), retry_timeout_);
-  for (auto closure = closures_.begin(); closure != closures_.end(); ++closure) {
-    closure->start_calls([this, closure](const Result<void>& closed) {
-      closures_.erase(closure);
-      if (closed && !closures_.empty()) return;
-      closures_.clear();
-      if (closed) context_.clock.raise_min_timestamp(get_timestamp());
-      std::exchange(on_done_, nullptr)(closed);
+  for (RemoteTablet* tablet : sampled_tablets_) {
+    const auto routes = ranged_routes.find(tablet->table->routes->table->id);
+    if (routes == ranged_routes.end()) continue;
+    const auto check = version_checks_.emplace(version_checks_.end(), context_, routes->second,
+                                               tablet, issued_, retry_timeout_);
+    check->start_calls([this, check](const Result<void>& checked) {
+      version_checks_.erase(check);
+      if (checked && !version_checks_.empty()) return;
+      version_checks_.clear();
+      finish_choice(checked);
     });
   }
-}
-
-Timestamp SnapshotChoice::get_timestamp() const {
-  return std::max({get_earliest_snapshot(tablets_), quorum_.get_timestamp(),
-                   confirmation_ ? confirmation_->get_timestamp() : Timestamp{}});
+  if (version_checks_.empty()) finish_choice({});
 }
 
 Snapshot SnapshotChoice::make_snapshot() const {
@@ -105,7 +124,10 @@ Snapshot SnapshotChoice::make_snapshot() const {
     for (const TabletRoute& tablet : routes->table->tablets) last_id = std::max(last_id, tablet.id);
     last_ids->emplace(routes->table->id, last_id);
   }
-  return {get_timestamp(), std::move(ids), std::move(last_ids)};
+  return {.timestamp = issued_.timestamp,
+          .confirmed_tablets = std::move(ids),
+          .last_tablet_ids = std::move(last_ids),
+          .issued = std::make_shared<IssuedTimestamp>(issued_)};
 }
 
 LatestSnapshotOperation::LatestSnapshotOperation(Context& context,
@@ -130,8 +152,8 @@ void LatestSnapshotOperation::start_probes() {
     Result<TabletSet> tablets = select_all_tablets({&target, 1});
     if (!tablets) continue;
     probes_.emplace_back(
-        context_, *std::move(tablets), *target.omission_timeout,
-        /*needs_closure=*/true, [this, table_id = target.table->id](const Result<void>& result) {
+        context_, *std::move(tablets), *target.omission_timeout, SnapshotChecks::kRoutes,
+        [this, table_id = target.table->id](const Result<void>& result) {
           // The choice itself handles replaced and dropped tables.
           if (result || !on_result_ || result.error().code == ErrorCode::kSchemaMismatch ||
               result.error().code == ErrorCode::kNotFound) {
@@ -188,7 +210,7 @@ void LatestSnapshotOperation::start_choice() {
     if (routes->tablets.empty()) empty_tables.push_back(routes->table);
   }
   choice_ = std::make_unique<SnapshotChoice>(
-      context_, *std::move(tablets), context_.options.default_timeout, /*needs_closure=*/true,
+      context_, *std::move(tablets), context_.options.default_timeout, SnapshotChecks::kRoutes,
       [this, empty_tables = std::move(empty_tables)](const Result<void>& result) {
         if (result && !empty_tables.empty()) return verify_empty_tables(empty_tables);
         if (!result && result.error().code == ErrorCode::kSchemaMismatch) return start_choice();

@@ -9,52 +9,63 @@
 
 #include "client/routing/fan_out.h"
 #include "client/scan.h"
-#include "client/snapshot/snapshot_quorum.h"
-#include "client/snapshot/timestamp_closure.h"
+#include "client/snapshot/timestamp_client.h"
+#include "client/snapshot/version_check.h"
 
 namespace nyala::client_internal {
 
-/// Every leader confirms its leadership and reports its clock, in two round trips.
+/// Every leader confirms its leadership in two round trips, once its server admits another query.
 class LeaderConfirmation : public FanOut {
  public:
   LeaderConfirmation(Context& context, TabletSet tablets, Duration retry_timeout);
 
-  /// Once the fan-out has succeeded, covers every earlier acknowledged write to its tablets.
-  Timestamp get_timestamp() const { return timestamp_; }
-
  private:
   std::string encode_request(std::span<const uint32_t> positions, Duration timeout) override;
   Result<std::vector<TabletError>> handle_response(const Result<SharedBytes>& bytes) override;
-
-  Timestamp timestamp_;
 };
 
-/// A SnapshotQuorum, and then a LeaderConfirmation of the tablets that it leaves.
+enum class SnapshotChecks : uint8_t {
+  /// For a scan that follows at once, and so finds stale routes by itself.
+  kNone,
+  /// The same, but the servers of all leaders must admit the query before the fetch.
+  kAdmission,
+  /// One tablet of each table shows before the fetch that the table was not truncated or dropped,
+  /// and after it that the table has no newer range.
+  kRoutes,
+};
+
+/// Fetches a timestamp for `tablets`, unless there are none.
 class SnapshotChoice {
  public:
-  /// `on_done` never runs inside this call, and may destroy the object. `needs_closure` is for a
-  /// caller that does not read every tablet at once: the tablets then close the timestamp, so that
-  /// no later write falls into the snapshot, and confirm that their tables have no newer range.
-  SnapshotChoice(Context& context, TabletSet tablets, Duration retry_timeout, bool needs_closure,
+  /// `on_done` never runs inside this call, and may destroy the object.
+  SnapshotChoice(Context& context, TabletSet tablets, Duration retry_timeout, SnapshotChecks checks,
                  Callback<void> on_done);
 
-  /// After success, covers every earlier acknowledged write to the tablets.
-  Timestamp get_timestamp() const;
-  /// Requires `needs_closure`.
+  /// After success, covers every earlier acknowledged write.
+  const IssuedTimestamp& get_issued_timestamp() const { return issued_; }
+  /// Requires SnapshotChecks::kRoutes.
   Snapshot make_snapshot() const;
 
  private:
-  void handle_quorum(Result<std::vector<RemoteTablet*>> remaining_tablets);
-  void handle_timestamp(const Result<void>& result);
+  /// Returns one tablet of each table, with a healthy leader if possible.
+  std::vector<RemoteTablet*> sample_tablets() const;
+  void fetch_timestamp();
+  /// Repeats during the fetch, since every server that the client knows may have left the cluster.
+  void schedule_route_refresh();
+  void check_versions();
+  void finish_choice(Result<void> result) { std::exchange(on_done_, nullptr)(std::move(result)); }
 
   Context& context_;
   const TabletSet tablets_;
   const Duration retry_timeout_;
-  const bool needs_closure_;
+  /// Empty except with SnapshotChecks::kRoutes.
+  std::vector<RemoteTablet*> sampled_tablets_;
   Callback<void> on_done_;
-  SnapshotQuorum quorum_;
   std::optional<LeaderConfirmation> confirmation_;
-  std::list<TimestampClosure> closures_;
+  TimestampClient::PendingFetch fetch_;
+  Timer refresh_timer_;
+  IssuedTimestamp issued_;
+  std::list<VersionCheck> version_checks_;
 };
 
 /// Client::get_latest_snapshot. Starts again if a table's tablets are replaced meanwhile.

@@ -16,7 +16,7 @@ StepFanOut::StepFanOut(Context& context, TabletSet tablets, StepOptions options)
 
 std::string StepFanOut::encode_request(std::span<const uint32_t> positions, Duration timeout) {
   TransactionRequest request{timeout, step_options_.header};
-  request.min_timestamp = context_.clock.get_min_timestamp();
+  request.issued = step_options_.issued;
   request.steps.reserve(positions.size());
   for (const uint32_t position : positions) {
     // The tablet is asked again later, so a coordinator that dies has reached only some.

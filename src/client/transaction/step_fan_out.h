@@ -17,6 +17,8 @@ struct StepOptions {
   /// Returns false to repeat the step on that tablet after a delay. An error ends the fan-out.
   /// May be null.
   std::function<Result<bool>(uint32_t, TransactionReply&)> accept_reply;
+  /// See TransactionRequest.
+  IssuedTimestamp issued;
 };
 
 /// A tablet that the catalog no longer lists replies kUnknown to a step without operations: it

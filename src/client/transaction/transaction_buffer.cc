@@ -42,8 +42,7 @@ std::string BufferedTablet::encode_read_write_set(bool reserves_all_keys) const 
 BufferedTablet& TransactionBuffer::find_or_add_tablet(const RoutesHandle& routes,
                                                       RemoteTablet& tablet) {
   // A native transaction's rows all move to the successor of a truncated tablet, in their order.
-  const TabletId id =
-      context_.options.get_gateway_generation ? tablet.id : tablet.disk_generation_id;
+  const TabletId id = context_.options.get_gateway_generation ? tablet.id : tablet.tablet_chain_id;
   const auto [entry, is_new] = positions_.try_emplace(id, tablets_.size());
   if (!is_new) return tablets_[entry->second];
   if (owners_.empty() || owners_.back() != routes) owners_.push_back(routes);

@@ -212,7 +212,7 @@ void TransactionCoordinator::finish_call(Result<CommitResult> result) {
   context_.operations.remove_operation(call->operation_id);
   phase_ = Phase::kIdle;
   fan_out_.reset();
-  closure_.reset();
+  fetch_.reset();
   deadline_timer_.cancel_timer();
   vote_timer_.cancel_timer();
   ping_timer_.cancel_timer();
@@ -250,7 +250,7 @@ void TransactionCoordinator::send_step(TabletSet tablets, StepOptions options,
                                        Callback<void> on_done) {
   // By default, deadline_timer_ ends the retries.
   if (options.retry_timeout == 0s) options.retry_timeout = ServerPool::kMaxCallDuration;
-  closure_.reset();
+  fetch_.reset();
   is_attempt_open_ |= options.header.step != TransactionStep::kPing;
   fan_out_ = std::make_unique<StepFanOut>(context_, std::move(tablets), std::move(options));
   fan_out_->start_calls(std::move(on_done));
@@ -386,6 +386,16 @@ void TransactionCoordinator::start_attempt() {
   rejection_.reset();
   call_->commit_time = {};
   call_->replies.assign(buffer_.get_tablets().size(), {});
+  const auto has_other_leader = [this](const BufferedTablet& buffered) {
+    return buffered.tablet->leader != buffer_.get_tablets()[0].tablet->leader;
+  };
+  if (std::ranges::any_of(buffer_.get_tablets(), has_other_leader)) {
+    fetch_ = context_.timestamps.fetch_for_writes([this](const IssuedTimestamp& issued) {
+      call_->issued = issued;
+      collect_votes();
+    });
+    return;
+  }
   if (needs_votes()) return collect_votes();
   if (buffer_.get_tablets().empty()) return finish_call({});
   execute_on_tablet();
@@ -464,28 +474,16 @@ void TransactionCoordinator::send_prepares(const SharedBytes& all, const SharedB
              .accept_reply =
                  [this, positions](uint32_t index, TransactionReply& reply) {
                    return accept_reply(positions[index], reply, kPrepared);
-                 }},
+                 },
+             .issued = call_->issued},
             [this, all, home](const Result<void>& result) {
               if (!result) return handle_rejection(result.error());
               if (!call_->unprepared_positions.empty()) return send_prepares(all, home);
-              close_commit_time([this](const Result<void>& closed) {
-                if (!closed) return handle_rejection(closed.error());
-                vote_timer_.cancel_timer();
-                phase_ = Phase::kCommitting;
-                if (call_->options.decide_in_catalog) return decide_in_catalog();
-                send_commit();
-              });
+              vote_timer_.cancel_timer();
+              phase_ = Phase::kCommitting;
+              if (call_->options.decide_in_catalog) return decide_in_catalog();
+              send_commit();
             });
-}
-
-void TransactionCoordinator::close_commit_time(Callback<void> on_done) {
-  std::vector<uint32_t> positions;
-  for (uint32_t position = 0; position < call_->replies.size(); ++position) {
-    if (call_->replies[position].timestamp < call_->commit_time) positions.push_back(position);
-  }
-  closure_ = std::make_unique<TimestampClosure>(context_, buffer_.make_tablet_set(positions),
-                                                call_->commit_time, ServerPool::kMaxCallDuration);
-  closure_->start_calls(std::move(on_done));
 }
 
 void TransactionCoordinator::send_pings() {
@@ -536,9 +534,14 @@ void TransactionCoordinator::decide_in_catalog() {
   auto on_decision = [this](const Result<Timestamp>& commit_time) {
     if (commit_time) {
       call_->is_decided = true;
-      if (std::exchange(call_->commit_time, *commit_time) == *commit_time) return send_commit();
-      // The masters have raised the timestamp. Their decision stands even if a tablet is deleted.
-      return close_commit_time([this](const Result<void>&) { send_commit(); });
+      if (std::exchange(call_->commit_time, *commit_time) == *commit_time ||
+          buffer_.get_tablets().empty()) {
+        return send_commit();
+      }
+      // The masters have raised the timestamp above the votes, so it may not be issued yet.
+      fetch_ = context_.timestamps.fetch_snapshot(*commit_time, ServerPool::kMaxCallDuration,
+                                                  [this](const auto&) { send_commit(); });
+      return;
     }
     if (commit_time.error().code == ErrorCode::kOutcomeUnknown) {
       return finish_call(std::unexpected(commit_time.error()));
@@ -577,7 +580,6 @@ void TransactionCoordinator::send_commit() {
 }
 
 CommitResult TransactionCoordinator::make_commit_result() {
-  context_.clock.raise_min_timestamp(call_->commit_time);
   CommitResult result{.commit_timestamp = call_->commit_time};
   if (call_->options.reports_row_outcomes) {
     result.outcomes.assign(buffer_.get_row_count(), RowOutcome::kUnknown);
@@ -613,9 +615,6 @@ void TransactionCoordinator::send_abort(bool reserves_keys, bool keeps_staged_ch
                             uint32_t position, TabletStep& step) {
       step.operations =
           SharedBytes(buffer_.get_tablets()[position].encode_read_write_set(reserves_all_keys));
-    };
-    options.accept_reply = [](uint32_t, TransactionReply& reply) -> Result<bool> {
-      return !reply.is_contended;
     };
   }
   send_step(buffer_.make_tablet_set(), std::move(options),

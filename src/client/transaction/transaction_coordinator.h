@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "client/snapshot/lease.h"
-#include "client/snapshot/timestamp_closure.h"
+#include "client/snapshot/timestamp_client.h"
 #include "client/transaction/step_fan_out.h"
 #include "client/transaction/transaction_buffer.h"
 
@@ -61,6 +61,7 @@ class TransactionCoordinator final : public Transaction {
     /// The masters have committed the transaction.
     bool is_decided = false;
     /// Of the current attempt.
+    IssuedTimestamp issued;
     Timestamp commit_time;
     std::vector<TransactionReply> replies;
     /// Ends the callbacks of this call.
@@ -93,9 +94,6 @@ class TransactionCoordinator final : public Transaction {
   /// home, and for the other tablets.
   void send_prepares(const SharedBytes& all, const SharedBytes& home);
   void start_vote_timer();
-  /// Closes the commit timestamp on the tablets that prepared below it. Otherwise one of them could
-  /// stamp a write below it after another tablet has shown the commit.
-  void close_commit_time(Callback<void> on_done);
   void send_pings();
   /// Tells the leaders of the tablets with staged chunks to keep them, and then runs `on_done`.
   void renew_staged_chunks(Task on_done);
@@ -141,7 +139,7 @@ class TransactionCoordinator final : public Transaction {
   MonotonicTime renewal_time_;
 
   std::unique_ptr<StepFanOut> fan_out_;
-  std::unique_ptr<TimestampClosure> closure_;
+  TimestampClient::PendingFetch fetch_;
   Timer deadline_timer_;
   Timer vote_timer_;
   Timer ping_timer_;

@@ -56,7 +56,7 @@ uint64_t get_sequence(const PendingWrite& write) {
 }
 
 WriteQueue& get_queue(const PendingWrite& write) {
-  return write.submission->session->queues.find(write.tablet->disk_generation_id)->second;
+  return write.submission->session->queues.find(write.tablet->tablet_chain_id)->second;
 }
 
 bool is_in_call(const PendingWrite& write, uint64_t call_id) {
@@ -378,7 +378,7 @@ void WritePipeline::abandon_blocked_submission(Submission& submission, const Err
 }
 
 void WritePipeline::enqueue_write(PendingWrite& write, MonotonicTime now) {
-  WriteQueue& queue = write.submission->session->queues[write.tablet->disk_generation_id];
+  WriteQueue& queue = write.submission->session->queues[write.tablet->tablet_chain_id];
   write.previous = std::exchange(queue.last, &write);
   (write.previous ? write.previous->next : queue.first) = &write;
   if (!queue.is_recovering) dispatch_write(write, queue, now);
@@ -499,14 +499,31 @@ void WritePipeline::schedule_flush(MonotonicTime now) {
 }
 
 void WritePipeline::flush_outboxes() {
+  if (fetch_) return;
   last_flush_time_ = context_.scheduler.get_time();
-  for (const size_t index : used_outboxes_) {
+  std::vector<Batch> batches;
+  for (const size_t index : std::exchange(used_outboxes_, {})) {
     Outbox& outbox = outboxes_[index];
-    RemoteServer& server = *std::exchange(outbox.server, nullptr);
-    send_writes(server, outbox.isolated, true);
-    send_writes(server, outbox.healthy, false);
+    batches.push_back({std::exchange(outbox.server, nullptr), std::exchange(outbox.healthy, {}),
+                       std::exchange(outbox.isolated, {})});
   }
-  used_outboxes_.clear();
+  // One fetch here replaces one on each server. A blocking client may not run its loop again for
+  // long, so it must send its writes now.
+  if (batches.size() <= 1 || context_.is_blocking) return send_batches(batches, {});
+  fetch_ = context_.timestamps.fetch_for_writes(
+      [this, batches = std::move(batches)](const IssuedTimestamp& issued) {
+        fetch_.reset();
+        send_batches(batches, issued);
+        if (!used_outboxes_.empty()) schedule_flush(context_.scheduler.get_time());
+      });
+}
+
+void WritePipeline::send_batches(const std::vector<Batch>& batches, const IssuedTimestamp& issued) {
+  request_.issued = issued;
+  for (const Batch& batch : batches) {
+    send_writes(*batch.server, batch.isolated, true);
+    send_writes(*batch.server, batch.healthy, false);
+  }
 }
 
 // Only Raft peers synchronize their clocks, so another server's time is no estimate for a sole
@@ -520,11 +537,10 @@ std::optional<Timestamp> WritePipeline::find_attempt_time(const RemoteServer& se
   return has_single_voter ? std::nullopt : context_.clock.find_recent_clock();
 }
 
-void WritePipeline::send_writes(RemoteServer& server, WriteList& list, bool is_isolated) {
+void WritePipeline::send_writes(RemoteServer& server, const WriteList& list, bool is_isolated) {
   const std::vector<PendingWrite*>& writes = list.writes;
   if (writes.empty()) return;
   const std::optional<Timestamp> clock = find_attempt_time(server, list);
-  request_.min_timestamp = context_.clock.get_min_timestamp();
   request_.timeout =
       std::clamp(call_latency_ * kTimeoutLatencyFactor,
                  is_isolated ? kIsolatedCallTimeout : kHealthyCallTimeout, kIsolatedCallTimeout);
@@ -551,8 +567,6 @@ void WritePipeline::send_writes(RemoteServer& server, WriteList& list, bool is_i
     start_call(std::move(call), clock ? encode_message(request_)
                                       : encode_message(LatestSnapshotRequest{request_.timeout}));
   }
-  list.writes.clear();
-  list.owners.clear();
 }
 
 void WritePipeline::start_call(Call call, const std::string& request) {
@@ -623,7 +637,6 @@ void WritePipeline::handle_result(PendingWrite& write, RemoteServer& server,
                                      "the number of outcomes differs from the number of rows"});
       }
       record_commit(write, result);
-      context_.clock.raise_min_timestamp(result.commit_timestamp);
       return finish_write(write);
     case WriteStatus::kAlreadyFinished:
       if (!write.submission->session->is_restartable) {
@@ -732,13 +745,13 @@ void WritePipeline::retry_write(PendingWrite& write, Duration min_delay) {
                                ? 0s
                                : get_retry_delay(now - queue.first_failure_time);
   queue.retry_time = std::max(queue.retry_time, now + std::max(min_delay, backoff));
-  advance_queue(write.submission->session, write.tablet->disk_generation_id);
+  advance_queue(write.submission->session, write.tablet->tablet_chain_id);
 }
 
 // Requires a recovering queue that is not empty.
 void WritePipeline::advance_queue(const std::shared_ptr<SessionState>& session,
-                                  TabletId disk_generation_id) {
-  WriteQueue& queue = session->queues.find(disk_generation_id)->second;
+                                  TabletId tablet_chain_id) {
+  WriteQueue& queue = session->queues.find(tablet_chain_id)->second;
   if (queue.active_count > 0) return;
   const MonotonicTime now = context_.scheduler.get_time();
   if (std::exchange(queue.is_leader_known, false) || !queue.has_failed) {
@@ -751,7 +764,7 @@ void WritePipeline::advance_queue(const std::shared_ptr<SessionState>& session,
     queue.has_failed = false;
     dispatch_write(*queue.first, queue, now);
   } else if (!std::exchange(queue.is_retry_scheduled, true)) {
-    retries_.emplace(queue.retry_time, std::pair(session, disk_generation_id));
+    retries_.emplace(queue.retry_time, std::pair(session, tablet_chain_id));
     if (!retry_timer_.is_pending() || queue.retry_time < retry_timer_.get_deadline()) {
       retry_timer_.start_timer(queue.retry_time - now, [this] { run_retries(); });
     }
@@ -761,12 +774,11 @@ void WritePipeline::advance_queue(const std::shared_ptr<SessionState>& session,
 void WritePipeline::run_retries() {
   const MonotonicTime now = context_.scheduler.get_time();
   while (!retries_.empty() && retries_.begin()->first <= now) {
-    const auto [session, disk_generation_id] =
-        std::move(retries_.extract(retries_.begin()).mapped());
-    const auto queue = session->queues.find(disk_generation_id);
+    const auto [session, tablet_chain_id] = std::move(retries_.extract(retries_.begin()).mapped());
+    const auto queue = session->queues.find(tablet_chain_id);
     if (queue != session->queues.end() && std::exchange(queue->second.is_retry_scheduled, false) &&
         queue->second.is_recovering) {
-      advance_queue(session, disk_generation_id);
+      advance_queue(session, tablet_chain_id);
     }
   }
   if (retries_.empty()) return;
@@ -807,7 +819,7 @@ void WritePipeline::finish_write(PendingWrite& write) {
   write.lookup.reset();
   Submission& submission = *write.submission;
   auto& queues = submission.session->queues;
-  const auto entry = queues.find(write.tablet->disk_generation_id);
+  const auto entry = queues.find(write.tablet->tablet_chain_id);
   WriteQueue& queue = entry->second;
   if (std::exchange(write.state, WriteState::kFinished) != WriteState::kWaiting) {
     --queue.active_count;
@@ -817,7 +829,7 @@ void WritePipeline::finish_write(PendingWrite& write) {
   if (queue.first == nullptr) {
     queues.erase(entry);
   } else if (queue.is_recovering) {
-    advance_queue(submission.session, write.tablet->disk_generation_id);
+    advance_queue(submission.session, write.tablet->tablet_chain_id);
   }
   if (--submission.unfinished_write_count == 0) finish_submission(submission);
 }

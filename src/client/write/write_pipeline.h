@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "client/snapshot/cluster_clock.h"
+#include "client/snapshot/timestamp_client.h"
 #include "client/write/submission.h"
 
 namespace nyala::client_internal {
@@ -76,7 +77,7 @@ struct SessionState {
   size_t unreported_count = 0;
   /// Counts submissions and cancellations.
   uint64_t request_count = 0;
-  /// By RemoteTablet::disk_generation_id, so that writes keep their order across a truncation.
+  /// By RemoteTablet::tablet_chain_id, so that writes keep their order across a truncation.
   absl::flat_hash_map<TabletId, WriteQueue> queues;
 };
 
@@ -105,6 +106,13 @@ class WritePipeline {
     WriteList isolated;
     /// Observes only this server.
     std::unique_ptr<ClusterClock> clock;
+  };
+
+  /// The contents of an Outbox at a flush.
+  struct Batch {
+    RemoteServer* server = nullptr;
+    WriteList healthy;
+    WriteList isolated;
   };
 
   struct Call {
@@ -136,10 +144,11 @@ class WritePipeline {
   void move_to_successor(PendingWrite& write);
   void schedule_flush(MonotonicTime now);
   void flush_outboxes();
+  void send_batches(const std::vector<Batch>& batches, const IssuedTimestamp& issued);
   /// Returns the first_attempt for `list`, or nothing if the clock of `server` must be fetched.
   std::optional<Timestamp> find_attempt_time(const RemoteServer& server,
                                              const WriteList& list) const;
-  void send_writes(RemoteServer& server, WriteList& list, bool is_isolated);
+  void send_writes(RemoteServer& server, const WriteList& list, bool is_isolated);
   void start_call(Call call, const std::string& request);
 
   void finish_call(uint64_t call_id, const Result<SharedBytes>& bytes);
@@ -149,7 +158,7 @@ class WritePipeline {
   void check_calls();
 
   void retry_write(PendingWrite& write, Duration min_delay);
-  void advance_queue(const std::shared_ptr<SessionState>& session, TabletId disk_generation_id);
+  void advance_queue(const std::shared_ptr<SessionState>& session, TabletId tablet_chain_id);
   void run_retries();
   void abandon_write(PendingWrite& write, const Error& cause);
   void fail_write(PendingWrite& write, RowOutcome outcome, const Error& cause);
@@ -167,6 +176,8 @@ class WritePipeline {
   std::vector<Outbox> outboxes_;
   std::vector<size_t> used_outboxes_;
   Timer flush_timer_;
+  /// Set while a flush waits for its timestamp. The next flush must not overtake it.
+  TimestampClient::PendingFetch fetch_;
   MonotonicTime last_flush_time_;
   /// A moving average over the calls to healthy tablets.
   Duration call_latency_{};

@@ -135,7 +135,7 @@ TableHandle find_probe_table() {
   return nullptr;
 }
 
-/// Asks one tablet at first, and then more tablets and the masters, until any has answered.
+/// Asks the timestamp tablet at first, and then also the masters, until any has answered.
 class GenerationProbe {
  public:
   ~GenerationProbe() {
@@ -173,22 +173,18 @@ class GenerationProbe {
     const TableHandle table = find_probe_table();
     if (table == nullptr) return false;
     operations_.push_back(client_.get_async_client().confirm_generation(
-        table, MyProcPid + get_history().probe_index,
-        [answers = answers_](const Result<void>& result) {
+        table, [answers = answers_](const Result<void>& result) {
           answers->is_fenced |= !result && result.error().code == ErrorCode::kStaleCatalog;
         }));
     return true;
   }
 
-  /// One of these servers has the fence before DDL returns.
   void ask_all_servers() {
-    const std::vector<Address> addresses = list_cached_server_addresses(get_statement_generation());
-    const auto remaining_count = std::make_shared<size_t>(addresses.size());
-    for (const Address& address : addresses) {
+    for (const Address& address : list_cached_server_addresses()) {
       operations_.push_back(client_.get_async_client().check_generation(
-          address, [answers = answers_, remaining_count](const Result<void>& result) {
+          address, [answers = answers_](const Result<void>& result) {
             answers->is_fenced |= !result && result.error().code == ErrorCode::kStaleCatalog;
-            answers->is_confirmed_without_tablet |= result && --*remaining_count == 0;
+            answers->is_confirmed_without_tablet |= result.has_value();
           }));
     }
   }

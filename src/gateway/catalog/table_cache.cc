@@ -6,7 +6,7 @@
 
 #include <filesystem>
 #include <fstream>
-#include <map>
+#include <ranges>
 #include <sstream>
 
 #include "gateway/backend_client.h"
@@ -27,7 +27,6 @@ struct CachedTables {
 namespace {
 
 constexpr char kServerFileName[] = "servers";
-/// A gateway needs all of its probe servers, and DDL after its eviction needs any.
 constexpr size_t kMaxProbeServerCount = 5;
 
 std::string get_cache_path(const auto& name) {
@@ -86,28 +85,6 @@ Result<TableHandle> get_placed_table(const pb::GetTableResponse& response) {
   return get_backend_client().open_table(TableId{response.table().table_id()});
 }
 
-/// The file has the reader ID and the generation, and then the servers that the masters have
-/// recorded for them.
-Result<void> set_probe_servers(const std::map<uint64_t, Address>& addresses, Duration timeout) {
-  pb::SetProbeServersRequest request;
-  request.set_reader_id(get_shared_state().reader_id);
-  request.set_gateway_generation(get_registration().generation);
-  request.set_sequence(std::chrono::steady_clock::now().time_since_epoch().count());
-  std::string contents = fmt::format("{} {}\n", request.reader_id(), request.gateway_generation());
-  for (const auto& [server_id, address] : addresses) {
-    request.add_server_ids(server_id);
-    contents += fmt::format("{} {}\n", server_id, address);
-  }
-  if (contents == read_cache_file(kServerFileName)) return {};
-  std::error_code error;
-  std::filesystem::remove(get_cache_path(kServerFileName), error);
-  if (error)
-    return make_error(ErrorCode::kIoError, "remove {}: {}", kServerFileName, error.message());
-  RETURN_IF_ERROR(call_master(get_backend_client(), kSetProbeServersMethod, request, timeout));
-  replace_cache_file(get_cache_path(kServerFileName), contents);
-  return {};
-}
-
 }  // namespace
 
 TableHandle find_cached_table(TableId id) {
@@ -153,26 +130,21 @@ Result<void> fetch_server_addresses(Duration timeout) {
   request.set_accepts_missing_reports(true);
   ASSIGN_OR_RETURN(const pb::GetClusterStatusResponse status,
                    call_master(get_backend_client(), kGetClusterStatusMethod, request, timeout));
-  std::map<uint64_t, Address> addresses;
-  for (const pb::ServerStatus& server : status.servers()) {
-    if (server.is_live() && server.mode() != pb::SERVER_MODE_DECOMMISSIONING &&
-        addresses.size() < kMaxProbeServerCount) {
-      addresses[server.server_id()] = server.address();
-    }
+  std::string contents;
+  for (const pb::ServerStatus& server : status.servers() |
+                                            std::views::filter(&pb::ServerStatus::is_live) |
+                                            std::views::take(kMaxProbeServerCount)) {
+    contents += server.address() + "\n";
   }
-  return set_probe_servers(addresses, timeout);
+  if (!contents.empty() && contents != read_cache_file(kServerFileName)) {
+    replace_cache_file(get_cache_path(kServerFileName), contents);
+  }
+  return {};
 }
 
-Result<void> release_server_addresses(Duration timeout) { return set_probe_servers({}, timeout); }
-
-std::vector<Address> list_cached_server_addresses(uint64_t generation) {
+std::vector<Address> list_cached_server_addresses() {
   std::istringstream contents(read_cache_file(kServerFileName));
-  uint64_t id = 0;
-  uint64_t recorded_generation = 0;
-  if (!(contents >> id >> recorded_generation) || recorded_generation < generation) return {};
-  std::vector<Address> addresses;
-  for (Address address; contents >> id >> address;) addresses.push_back(address);
-  return addresses;
+  return std::views::istream<Address>(contents) | std::ranges::to<std::vector>();
 }
 
 }  // namespace nyala

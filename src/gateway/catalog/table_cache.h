@@ -31,12 +31,9 @@ void refresh_cached_table(TableId id, Duration timeout);
 
 void remove_cached_table(TableId id);
 
-/// Chooses the tablet servers that confirm the generation of a gateway that knows no tablet. The
-/// masters record them, and so fence one of them after an eviction. For the catalog worker.
+/// Caches some tablet servers, any of which can confirm the generation of a gateway that knows no
+/// tablet. For the catalog worker.
 Result<void> fetch_server_addresses(Duration timeout);
-/// Undoes that, so that DDL no longer depends on these servers.
-Result<void> release_server_addresses(Duration timeout);
-/// Returns those servers if they were chosen in `generation` or a later one.
-std::vector<Address> list_cached_server_addresses(uint64_t generation);
+std::vector<Address> list_cached_server_addresses();
 
 }  // namespace nyala

@@ -9,10 +9,8 @@
 #include "master/catalog/removed_producers.h"
 #include "master/catalog/sql_object_checks.h"
 #include "master/catalog/table_change.h"
-#include "master/membership/stop_approval.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
-#include "server/identity/stale_disk_detector.h"
 
 namespace nyala {
 namespace {
@@ -270,6 +268,7 @@ Catalog::Catalog(const pb::CatalogState& state)
       is_bootstrapped_(state.is_bootstrapped()),
       recovery_position_(state.recovery_position()),
       recovery_count_(state.recovery_count()),
+      timestamp_record_(state.timestamp_record()),
       gateways_(state.gateways()),
       undrained_tablet_ids_(std::from_range, state.undrained_tablet_ids()) {
   sql_objects_ = state.sql_objects();
@@ -324,6 +323,7 @@ pb::CatalogState Catalog::make_state() const {
   state.set_is_bootstrapped(is_bootstrapped_);
   state.set_recovery_position(recovery_position_);
   state.set_recovery_count(recovery_count_);
+  *state.mutable_timestamp_record() = timestamp_record_;
   *state.mutable_gateways() = gateways_;
   state.mutable_undrained_tablet_ids()->Add(undrained_tablet_ids_.begin(),
                                             undrained_tablet_ids_.end());
@@ -358,6 +358,9 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
     case pb::CatalogEntry::kAbandonServers:
       abandon_servers(entry.abandon_servers());
       return {};
+    case pb::CatalogEntry::kUpdateFence:
+      update_fence(entry.update_fence());
+      return {};
     case pb::CatalogEntry::kSkipToVersion:
       skip_to_version(entry.skip_to_version());
       return {};
@@ -373,7 +376,7 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
       update_gateways(entry.update_gateways());
       return {};
     case pb::CatalogEntry::kSetProbeServers:
-      return set_probe_servers(entry.set_probe_servers());
+      return {};
     case pb::CatalogEntry::kSaveRemovedProducers:
       if (const auto table = tables_.find({entry.save_removed_producers().table_id()});
           table != tables_.end()) {
@@ -453,31 +456,25 @@ void Catalog::update_gateways(const pb::UpdateGateways& update) {
   const auto is_removed = [&](const Gateway& gateway) {
     return std::ranges::contains(update.removed_ids(), gateway.reader_id());
   };
-  for (const Gateway& gateway : gateways) {
-    if (update.is_eviction() && is_removed(gateway)) {
-      *gateways_.add_unfenced_gateways() = gateway;
-    }
-  }
   const auto removed = std::ranges::remove_if(gateways, is_removed);
   gateways.erase(removed.begin(), removed.end());
   if (update.registered_id() != 0 &&
       !std::ranges::contains(gateways, update.registered_id(), &Gateway::reader_id)) {
     Gateway& gateway = *gateways.Add();
     gateway.set_reader_id(update.registered_id());
-    gateway.set_instance_id(update.registered_instance_id());
     gateway.set_position(get_version());
   }
-  gateways_.set_recorded_eviction_count(gateways_.recorded_eviction_count() + update.is_eviction());
   gateways_.set_enforced_position(
       std::max(gateways_.enforced_position(), update.enforced_position()));
   gateways_.set_fenced_eviction_count(
       std::max(gateways_.fenced_eviction_count(), update.fenced_eviction_count()));
-  // Masters that were recovered from old disks adopt the tablet servers' count.
+  // Recovered masters of version 0.4.0 have adopted the tablet servers' count in this way.
   gateways_.set_eviction_count(std::max(gateways_.eviction_count() + update.is_eviction(),
                                         gateways_.fenced_eviction_count()));
-  if (gateways_.fenced_eviction_count() == gateways_.eviction_count()) {
-    gateways_.clear_unfenced_gateways();
-    gateways_.clear_recorded_eviction_count();
+  if (update.gateway_fence() > get_fence().gateway_fence()) {
+    pb::FenceRecord addition;
+    addition.set_gateway_fence(update.gateway_fence());
+    extend_fence(addition);
   }
   if (!update.has_primary()) return;
   pb::GatewayRecords::Primary& primary = *gateways_.mutable_primary();
@@ -487,20 +484,6 @@ void Catalog::update_gateways(const pb::UpdateGateways& update) {
     primary = update.primary();
     primary.set_eviction_count(gateways_.eviction_count());
   }
-}
-
-Result<void> Catalog::set_probe_servers(const pb::SetProbeServersRequest& request) {
-  auto& gateways = *gateways_.mutable_gateways();
-  const auto gateway =
-      std::ranges::find(gateways, request.reader_id(), &pb::GatewayRecords::Gateway::reader_id);
-  if (gateway == gateways.end() || request.gateway_generation() != gateways_.eviction_count() + 1 ||
-      request.sequence() < gateway->probe_sequence()) {
-    return make_error(ErrorCode::kConflict, "the request is outdated: generation={} sequence={}",
-                      request.gateway_generation(), request.sequence());
-  }
-  gateway->set_probe_sequence(request.sequence());
-  *gateway->mutable_probe_server_ids() = request.server_ids();
-  return {};
 }
 
 Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry) {
@@ -678,6 +661,15 @@ void Catalog::store_table(TableId table_id, pb::TableRecord* table,
   }
 }
 
+bool Catalog::is_id_retired(TabletId tablet_id) const {
+  return tablet_id.value < next_id_ && !tablets_.contains(tablet_id) &&
+         tablet_id.value != get_timestamp_tablet().tablet_id();
+}
+
+uint64_t Catalog::count_retired_ids() const {
+  return next_id_ - kFirstId - tablets_.size() - (get_timestamp_tablet().tablet_id() != 0);
+}
+
 std::vector<pb::IdRange> Catalog::list_retired_ids() const {
   std::vector<pb::IdRange> ranges;
   uint64_t first = kFirstId;
@@ -688,7 +680,11 @@ std::vector<pb::IdRange> Catalog::list_retired_ids() const {
     }
     first = end + 1;
   };
-  for (const auto& [tablet_id, tablet] : tablets_) end_range(tablet_id.value);
+  auto tablet_ids = tablets_ | std::views::keys | std::ranges::to<std::vector>();
+  if (const TabletId timestamp_id{get_timestamp_tablet().tablet_id()}) {
+    tablet_ids.insert(std::ranges::lower_bound(tablet_ids, timestamp_id), timestamp_id);
+  }
+  for (const TabletId tablet_id : tablet_ids) end_range(tablet_id.value);
   end_range(next_id_);
   return ranges;
 }
@@ -711,14 +707,8 @@ void Catalog::update_cluster(const pb::CatalogEntry::UpdateCluster& entry) {
       server->second.set_is_declared_lost(false);
     }
   }
-  for (const pb::TabletRecord& update : entry.memberships()) {
-    const auto tablet = tablets_.find({update.tablet_id()});
-    if (tablet != tablets_.end() &&
-        is_membership_newer(update.membership(), update.recovery_epoch(), tablet->second)) {
-      tablet->second.set_recovery_epoch(update.recovery_epoch());
-      *tablet->second.mutable_membership() = update.membership();
-    }
-  }
+  for (const pb::TabletRecord& update : entry.memberships()) record_membership(update);
+  update_timestamp_tablet(entry);
   if (entry.has_listed_gateways()) *gateways_.mutable_listed() = entry.listed_gateways();
   for (const uint64_t table_id : entry.diverged_table_ids()) {
     if (const auto table = tables_.find({table_id}); table != tables_.end()) {
@@ -734,6 +724,22 @@ void Catalog::update_cluster(const pb::CatalogEntry::UpdateCluster& entry) {
   }
   std::set<TableId> placed_table_ids;
   for (const auto& placement : entry.placements()) place_range(placement, placed_table_ids);
+}
+
+void Catalog::record_membership(const pb::TabletRecord& update) {
+  const bool is_timestamp_tablet = update.tablet_id() == get_timestamp_tablet().tablet_id();
+  if (!is_timestamp_tablet && !tablets_.contains({update.tablet_id()})) return;
+  pb::TabletRecord& tablet =
+      is_timestamp_tablet ? *timestamp_record_.mutable_tablet() : tablets_.at({update.tablet_id()});
+  if (!is_membership_newer(update.membership(), update.recovery_epoch(), tablet)) return;
+  // The next change waits for this epoch, with which the tablet logs the masters' positions. So a
+  // majority of the voters that an image of a master names has seen a position beyond that image.
+  if (is_timestamp_tablet &&
+      count_voters(update.membership()) != count_voters(tablet.membership())) {
+    extend_fence({});
+  }
+  tablet.set_recovery_epoch(update.recovery_epoch());
+  *tablet.mutable_membership() = update.membership();
 }
 
 void Catalog::delete_tablet(TabletId tablet_id) {
@@ -780,102 +786,18 @@ bool Catalog::fence_tablet(TabletId tablet_id, uint64_t timestamp) {
   return true;
 }
 
-Result<void> Catalog::register_server(const pb::RegisterServerRequest& request) {
-  const ServerId server_id{request.claim().server_id()};
-  const auto [entry, is_new] = servers_.try_emplace(server_id);
-  pb::ServerRecord& server = entry->second;
-  if (!is_new && is_claim_stale(server.claim(), request.claim())) {
-    return make_error(ErrorCode::kConflict, "the disk is outdated");
-  }
-  if (server.claim().incarnation() != request.claim().incarnation())
-    server.clear_is_stop_approved();
-  *server.mutable_claim() = request.claim();
-  server.set_address(request.address());
-  server.set_http_address(request.http_address());
-  server.set_rack(request.rack());
-  server.set_is_replaced(false);
-  server.set_is_declared_lost(false);
-  for (auto& [other_id, other] : servers_) {
-    if (other.address() == request.address()) other.set_has_lost_address(other_id != server_id);
-  }
-  // Known servers that exchange addresses replace nobody.
-  if (!is_new) return {};
-  for (auto& [other_id, other] : servers_) {
-    if (other_id != server_id &&
-        (other.address() == request.address() || other_id.value == request.predecessor_id())) {
-      other.set_is_replaced(true);
-    }
-  }
-  return {};
-}
-
-Result<void> Catalog::set_server_mode(const pb::SetServerModeRequest& request) {
-  if (!pb::ServerMode_IsValid(request.mode())) {
-    return make_error(ErrorCode::kInvalidArgument, "unknown server mode");
-  }
-  std::vector<pb::ServerRecord*> selected;
-  uint32_t remaining_count = 0;
-  for (auto& [server_id, server] : servers_) {
-    if (server.address() == request.address()) {
-      selected.push_back(&server);
-    } else if (!server.is_replaced() && server.mode() != pb::SERVER_MODE_DECOMMISSIONING) {
-      ++remaining_count;
-    }
-  }
-  if (selected.empty()) {
-    return make_error(ErrorCode::kNotFound,
-                      "no tablet server has the address {}: see `nyala status`", request.address());
-  }
-  for (const auto& [table_id, table] : tables_) {
-    if (request.mode() == pb::SERVER_MODE_DECOMMISSIONING &&
-        table.definition().replication_factor() > remaining_count) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "table \"{}\" needs {} tablet servers and {} would remain: add one first",
-                        table.definition().name(), table.definition().replication_factor(),
-                        remaining_count);
-    }
-  }
-  RETURN_IF_ERROR(check_remaining_majorities(*this, request));
-  for (pb::ServerRecord* server : selected) {
-    server->set_is_stop_approved(request.mode() == pb::SERVER_MODE_MAINTENANCE &&
-                                 (request.approves_stop() || server->is_stop_approved()));
-    server->set_mode(request.mode());
-    server->set_is_declared_lost(request.mode() == pb::SERVER_MODE_DECOMMISSIONING &&
-                                 request.is_unreachable());
-  }
-  return {};
-}
-
-void Catalog::abandon_servers(const pb::CatalogEntry::AbandonServers& entry) {
-  for (const pb::Member& member : entry.unknown_servers()) {
-    if (const auto [server, is_new] = servers_.try_emplace({member.server_id()}); is_new) {
-      server->second.mutable_claim()->set_server_id(member.server_id());
-      server->second.set_address(member.address());
-    }
-  }
-  for (const uint64_t server_id : entry.server_ids()) {
-    if (const auto server = servers_.find({server_id}); server != servers_.end()) {
-      server->second.set_is_replaced(true);
-      server->second.mutable_claim()->set_incarnation(UINT64_MAX);
-    }
-  }
-  for (const pb::TabletRecord& update : entry.tablets()) {
-    if (const auto tablet = tablets_.find({update.tablet_id()}); tablet != tablets_.end()) {
-      tablet->second.set_is_recovered(true);
-      tablet->second.set_survivor_id(update.survivor_id());
-      tablet->second.set_recovery_epoch(
-          std::min(tablet->second.recovery_epoch(), update.recovery_epoch()));
-      pb::Membership& membership = *tablet->second.mutable_membership();
-      membership.set_index(std::min(membership.index(), update.membership().index()));
-    }
-  }
-}
-
 void Catalog::record_recovery(uint64_t skipped_id_count) {
   recovery_position_ = get_version();
   ++recovery_count_;
   next_id_ += skipped_id_count;
-  for (auto& [tablet_id, tablet] : tablets_) tablet.clear_is_recovered();
+  // The lost changes may have used epochs too, and may have placed the timestamp tablet.
+  pb::FenceRecord skipped_epochs;
+  skipped_epochs.set_epoch(get_fence().epoch() + skipped_id_count);
+  extend_fence(skipped_epochs);
+  fence_lost_servers();
+  if (get_timestamp_tablet().tablet_id() != 0 && !is_timestamp_tablet_placed()) {
+    allocate_timestamp_tablet({});
+  }
   for (auto& [table_id, table] : tables_) {
     reserve_lost_versions(table);
     for (pb::RangeRecord& range : *table.mutable_ranges()) {
@@ -898,8 +820,8 @@ bool is_membership_newer(const pb::Membership& membership, uint64_t recovery_epo
          std::pair(tablet.recovery_epoch(), tablet.membership().index());
 }
 
-bool is_server_abandoned(const pb::ServerRecord& server) {
-  return server.claim().incarnation() == UINT64_MAX;
+size_t count_voters(const pb::Membership& membership) {
+  return std::ranges::count(membership.members(), false, &pb::Member::is_learner);
 }
 
 const pb::Member* find_member(const pb::Membership& membership, ServerId server_id) {

@@ -44,10 +44,10 @@ class Catalog {
   ClusterId get_cluster_id() const { return cluster_id_; }
   const pb::ClusterVersions& get_cluster_versions() const { return cluster_versions_; }
   bool is_bootstrapped() const { return is_bootstrapped_; }
-  bool is_id_allocated(TabletId tablet_id) const { return tablet_id.value < next_id_; }
   TabletId get_next_tablet_id() const { return {next_id_}; }
   /// Retired IDs are the allocated ones that belong to no tablet. The ranges are ascending.
-  uint64_t count_retired_ids() const { return next_id_ - kFirstId - tablets_.size(); }
+  bool is_id_retired(TabletId tablet_id) const;
+  uint64_t count_retired_ids() const;
   std::vector<pb::IdRange> list_retired_ids() const;
   uint64_t get_version() const { return ddl_log_.size(); }
   /// Returns the position of the last entry for which changes_definitions is true, or 0.
@@ -55,7 +55,14 @@ class Catalog {
 
   const std::map<TableId, pb::TableRecord>& get_tables() const { return tables_; }
   const std::map<std::string, TableId>& get_table_ids() const { return table_ids_; }
+  /// Those of tables, without the timestamp tablet.
   const std::map<TabletId, pb::TabletRecord>& get_tablets() const { return tablets_; }
+  const pb::TimestampTabletRecord& get_timestamp_record() const { return timestamp_record_; }
+  const pb::TabletRecord& get_timestamp_tablet() const { return timestamp_record_.tablet(); }
+  bool is_timestamp_tablet_placed() const { return get_timestamp_tablet().has_membership(); }
+  const pb::FenceRecord& get_fence() const { return timestamp_record_.fence(); }
+  uint64_t get_enforced_fence_epoch() const { return timestamp_record_.enforced_epoch(); }
+  bool is_fence_enforced() const { return get_enforced_fence_epoch() == get_fence().epoch(); }
   const std::map<ServerId, pb::ServerRecord>& get_servers() const { return servers_; }
   const pb::SqlObjectNames& get_sql_objects() const { return sql_objects_; }
   const std::map<uint64_t, int64_t>& get_sequence_values() const { return sequence_values_; }
@@ -102,19 +109,34 @@ class Catalog {
   void raise_cluster_versions(const pb::ClusterVersions& versions);
   Result<void> update_sequence(const pb::UpdateSequenceRequest& request);
   void update_gateways(const pb::UpdateGateways& update);
-  Result<void> set_probe_servers(const pb::SetProbeServersRequest& request);
   void update_cluster(const pb::CatalogEntry::UpdateCluster& entry);
+  void record_membership(const pb::TabletRecord& update);
   /// `placed_table_ids` has the tables whose last initial table the current entry has added.
   void place_range(const pb::CatalogEntry::PlaceRange& placement,
                    std::set<TableId>& placed_table_ids);
   void delete_tablet(TabletId tablet_id);
   /// Returns false unless the tablet has a record and is dropped.
   bool fence_tablet(TabletId tablet_id, uint64_t timestamp);
-  Result<void> register_server(const pb::RegisterServerRequest& request);
-  Result<void> set_server_mode(const pb::SetServerModeRequest& request);
-  void abandon_servers(const pb::CatalogEntry::AbandonServers& entry);
   void record_recovery(uint64_t skipped_id_count);
   void skip_to_version(uint64_t version);
+
+  // In catalog_servers.cc.
+  Result<void> register_server(const pb::RegisterServerRequest& request);
+  Result<void> set_server_mode(const pb::SetServerModeRequest& request);
+  /// False if `address` has a voter, and the other voters that are not lost are no majority.
+  bool has_timestamp_majority_without(const std::string& address) const;
+  void declare_server_lost(pb::ServerRecord& server);
+  void abandon_servers(const pb::CatalogEntry::AbandonServers& entry);
+  /// Fences every process of `server` until it registers again.
+  void fence_server(pb::ServerRecord& server);
+  void fence_lost_servers();
+  /// Merges `addition` into the record, and starts the next epoch.
+  void extend_fence(const pb::FenceRecord& addition);
+  void update_fence(const pb::CatalogEntry::UpdateFence& update);
+  void create_fence();
+  /// `reported_id` is that of a timestamp tablet which only the tablet servers know, or 0.
+  void allocate_timestamp_tablet(TabletId reported_id);
+  void update_timestamp_tablet(const pb::CatalogEntry::UpdateCluster& entry);
 
   ClusterId cluster_id_;
   pb::ClusterVersions cluster_versions_;
@@ -124,6 +146,7 @@ class Catalog {
   uint64_t recovery_count_;
   std::map<TableId, pb::TableRecord> tables_;
   std::map<TabletId, pb::TabletRecord> tablets_;
+  pb::TimestampTabletRecord timestamp_record_;
   std::map<ServerId, pb::ServerRecord> servers_;
   std::deque<pb::DdlEntry> ddl_log_;
   /// Never removed, because a gateway that is late could otherwise start a sequence again.
@@ -156,6 +179,7 @@ inline auto list_tablet_ids(const pb::TableRecord& table, const pb::RangeRecord&
          std::views::transform([](uint64_t id) { return TabletId{id}; });
 }
 
+size_t count_voters(const pb::Membership& membership);
 /// Returns null if `server_id` is not a member.
 const pb::Member* find_member(const pb::Membership& membership, ServerId server_id);
 
@@ -165,5 +189,9 @@ bool is_membership_newer(const pb::Membership& membership, uint64_t recovery_epo
 
 /// True after pb::CatalogEntry::AbandonServers.
 bool is_server_abandoned(const pb::ServerRecord& server);
+/// True if the server was abandoned, replaced or declared lost. The fence record then has it.
+bool is_server_lost(const pb::ServerRecord& server);
+/// False if the server was replaced, has lost its address, or is being decommissioned.
+bool is_server_permanent(const pb::ServerRecord& server);
 
 }  // namespace nyala

@@ -8,7 +8,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint32_t kCatalogFormatVersion = 5;
+constexpr uint32_t kCatalogFormatVersion = 6;
 /// Bounds the replay at a restart.
 constexpr uint64_t kMaxUnflushedEntryCount = 5000;
 
@@ -20,11 +20,11 @@ std::string get_catalog_path(const std::string& directory) { return directory + 
 /// A tablet server or gateway that restarts on a full disk has to register before it serves reads,
 /// and a recovered master has to record its recovery.
 ProposalClass choose_proposal_class(const pb::CatalogEntry& entry) {
-  if (entry.has_register_server() || entry.has_record_recovery() || entry.has_skip_to_version()) {
+  if (entry.has_register_server() || entry.has_record_recovery() || entry.has_skip_to_version() ||
+      entry.has_update_fence()) {
     return ProposalClass::kReserved;
   }
-  return entry.has_update_gateways() || entry.has_set_probe_servers() ? ProposalClass::kSchemaChange
-                                                                      : ProposalClass::kNormal;
+  return entry.has_update_gateways() ? ProposalClass::kSchemaChange : ProposalClass::kNormal;
 }
 
 }  // namespace

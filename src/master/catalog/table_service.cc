@@ -150,7 +150,6 @@ TableService::TableService(Environment& environment, LeaderGate& gate, CatalogRe
   using enum Admission;
   gate.register_handler(kChangeCatalogMethod, kLeader, *this, &TableService::change_catalog);
   gate.register_handler(kWaitForDdlMethod, kConfirmedLeader, *this, &TableService::wait_for_ddl);
-  gate.register_handler(kSetProbeServersMethod, kLeader, *this, &TableService::set_probe_servers);
   gate.register_handler(kLocateTabletsMethod, kConfirmedLeader, *this,
                         &TableService::locate_tablets);
   gate.register_handler(kResolveTransactionMethod, kLeader, *this,
@@ -341,7 +340,7 @@ Result<void> TableService::check_in_force(const DdlRequirements& requirements,
   if (position == 0 || gateways_.is_position_in_force(position, own_reader_id)) return {};
   return make_error(ErrorCode::kOutcomeUnknown,
                     "the change is committed, and takes effect once every gateway has applied it, "
-                    "or every tablet refuses those that have not: position={}",
+                    "or the timestamp tablet fences those that have not: position={}",
                     position);
 }
 
@@ -352,15 +351,6 @@ bool TableService::are_tables_ready(const pb::DdlEntry& entry) {
     const Result<const pb::TableRecord*> table =
         catalog.find_table({change.table().table_id()}, {});
     return !table || is_table_ready(catalog, view, **table);
-  });
-}
-
-void TableService::set_probe_servers(const pb::SetProbeServersRequest& request,
-                                     Reply<pb::SetProbeServersResponse> reply) {
-  pb::CatalogEntry entry;
-  *entry.mutable_set_probe_servers() = request;
-  replica_.propose_entry(entry, [reply](const Result<void>& applied) {
-    reply(applied.transform([] { return pb::SetProbeServersResponse(); }));
   });
 }
 

@@ -20,8 +20,6 @@ class TableService {
   void change_catalog(const pb::ChangeCatalogRequest& request,
                       Reply<pb::ChangeCatalogResponse> reply);
   void wait_for_ddl(const pb::WaitForDdlRequest& request, Reply<pb::WaitForDdlResponse> reply);
-  void set_probe_servers(const pb::SetProbeServersRequest& request,
-                         Reply<pb::SetProbeServersResponse> reply);
   void locate_tablets(const pb::LocateTabletsRequest& request,
                       Reply<pb::LocateTabletsResponse> reply);
   void resolve_transaction(const pb::ResolveTransactionRequest& request,

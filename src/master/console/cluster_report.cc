@@ -6,6 +6,7 @@
 #include "master/catalog/table_change.h"
 #include "master/placement/archive_repair.h"
 #include "master/placement/cluster_load.h"
+#include "master/placement/timestamp_placement.h"
 
 namespace nyala {
 namespace {
@@ -183,12 +184,39 @@ pb::ListTablesResponse describe_tables(const Catalog& catalog, const ClusterView
   return response;
 }
 
+pb::TimestampTabletStatus describe_timestamp_tablet(const Catalog& catalog,
+                                                    const ClusterView& view) {
+  const pb::TabletRecord& tablet = catalog.get_timestamp_tablet();
+  pb::TimestampTabletStatus status;
+  if (catalog.get_servers().empty()) return status;
+  status.set_tablet_id(tablet.tablet_id());
+  *status.mutable_members() = tablet.membership().members();
+  ClusterLoad load(catalog, view, view.get_options(), ClusterLoad::Scope::kServers);
+  PlacementChecker placement(catalog, view);
+  const size_t voter_count = choose_timestamp_voters(load, tablet.membership()).size();
+  add_tablet_health(view, placement, tablet, std::max<size_t>(voter_count, 1),
+                    *status.mutable_health());
+  if (catalog.is_timestamp_tablet_placed()) return status;
+  for (const ServerId server_id : list_unreported_servers(catalog, view)) {
+    status.add_awaited_addresses(catalog.get_servers().at(server_id).address());
+  }
+  return status;
+}
+
 pb::TabletHealth assess_cluster_health(const Catalog& catalog, const ClusterView& view) {
   pb::TabletHealth health;
   PlacementChecker placement(catalog, view);
   for (const auto& [table_id, table] : catalog.get_tables()) {
     add_table_health(catalog, view, placement, table, health);
   }
+  // Procedures that wait for counts of zero, such as a rolling restart, must wait for this one too.
+  const pb::TabletHealth other = describe_timestamp_tablet(catalog, view).health();
+  health.set_leaderless_count(std::max(health.leaderless_count(), other.leaderless_count()));
+  health.set_under_replicated_count(
+      std::max(health.under_replicated_count(), other.under_replicated_count()));
+  health.set_unavailable_count(std::max(health.unavailable_count(), other.unavailable_count()));
+  health.set_moving_count(std::max(health.moving_count(), other.moving_count()));
+  health.set_misplaced_count(std::max(health.misplaced_count(), other.misplaced_count()));
   return health;
 }
 
@@ -196,12 +224,15 @@ void describe_servers(const Catalog& catalog, const ClusterView& view, const Mas
                       bool includes_metrics, pb::GetClusterStatusResponse& response) {
   std::map<ServerId, uint32_t> leader_counts;
   for (const auto& [tablet_id, tablet] : view.get_tablets()) {
+    if (tablet_id.value == catalog.get_timestamp_tablet().tablet_id()) continue;
     if (const ReplicaView* leader = view.find_leader(tablet)) ++leader_counts[leader->server_id];
   }
   ClusterLoad load(catalog, view, options);
   for (const ServerLoad& server : load.get_servers()) {
     const pb::ServerRecord& record = *server.record;
-    if (!server.is_live && server.total.replica_count == 0 &&
+    const bool has_timestamp_replica =
+        find_member(catalog.get_timestamp_tablet().membership(), server.server_id) != nullptr;
+    if (!server.is_live && server.total.replica_count == 0 && !has_timestamp_replica &&
         (server.has_successor() || record.mode() == pb::SERVER_MODE_DECOMMISSIONING)) {
       continue;
     }
@@ -215,6 +246,7 @@ void describe_servers(const Catalog& catalog, const ClusterView& view, const Mas
     status.set_is_replaced(server.is_live ? record.is_replaced() : server.has_successor());
     status.set_incarnation(record.claim().incarnation());
     status.set_replica_count(server.total.replica_count);
+    status.set_has_timestamp_replica(has_timestamp_replica);
     status.set_leader_count(leader_counts[server.server_id]);
     status.set_peer_count(server.peer_ids.size());
     if (!server.is_live) continue;

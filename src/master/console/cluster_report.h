@@ -25,6 +25,10 @@ void add_tablet_health(const ClusterView& view, PlacementChecker& placement,
 std::vector<pb::GetClusterStatusResponse::BrokenLink> list_broken_links(const Catalog& catalog,
                                                                         const ClusterView& view);
 
+pb::TimestampTabletStatus describe_timestamp_tablet(const Catalog& catalog,
+                                                    const ClusterView& view);
+
+/// See pb::GetClusterStatusResponse::health.
 pb::TabletHealth assess_cluster_health(const Catalog& catalog, const ClusterView& view);
 
 /// Omits the servers that have left for good: replaced or decommissioned, down and without

@@ -1,5 +1,7 @@
 #include "master/console/cluster_status.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "master/catalog/table_change.h"
@@ -26,6 +28,19 @@ void add_count_problem(Status& status, bool is_critical, size_t count, std::stri
   if (count == 0) return;
   add_problem(status, is_critical,
               fmt::format("{} {}{} {}", count, noun, count == 1 ? " is" : "s are", state));
+}
+
+void add_timestamp_problems(Status& status) {
+  const pb::TimestampTabletStatus& tablet = status.timestamp_tablet();
+  if (!tablet.awaited_addresses().empty()) {
+    add_problem(status, true,
+                fmt::format("the new timestamp tablet waits for {}: start those servers, or see "
+                            "`nyala recover`",
+                            fmt::join(tablet.awaited_addresses(), ", ")));
+  } else if (tablet.health().unavailable_count() > 0) {
+    add_problem(status, true,
+                "the timestamp tablet has no majority, so no table can be read or written");
+  }
 }
 
 void add_server_problems(const ClusterView& view, Status& status) {
@@ -195,6 +210,7 @@ void describe_open_scans(const Catalog& catalog, const ClusterView& view,
 void describe_problems(const Catalog& catalog, const ClusterView& view, Status& response) {
   const pb::TabletHealth& health = response.health();
   add_count_problem(response, true, health.unavailable_count(), "tablet", "unavailable");
+  add_timestamp_problems(response);
   add_count_problem(response, true, health.leaderless_count(), "tablet", "leaderless");
   add_count_problem(response, false, health.under_replicated_count(), "tablet", "under-replicated");
   add_count_problem(response, false, health.misplaced_count(), "tablet",

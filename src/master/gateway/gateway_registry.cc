@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "protocol/ddl_entry.h"
-#include "protocol/master_client.h"
 
 namespace nyala {
 namespace {
@@ -19,71 +18,9 @@ constexpr Duration kIdleTimeout = 4s;
 constexpr Duration kStallTimeout = 15s;
 /// The silence of a gateway after which its staged tables are dropped.
 constexpr Duration kStagingTimeout = 10s;
-constexpr Duration kFenceCallTimeout = 2s;
-/// A firewall refuses connections too. This many calls, one per tick, outlast a search for a relay.
-constexpr size_t kMinRejectionCount = 12;
 constexpr int kMaxGatewayCount = 4096;
 
-/// A majority with the fence passes it to every later leader with its votes, and to an earlier one
-/// with its confirmations. Only the leader of the latest term could still commit a write.
-bool is_tablet_fenced(const Catalog& catalog, const pb::TabletRecord& tablet,
-                      const ClusterView& view, uint64_t fence) {
-  const auto has_fence = [&](uint64_t id) { return view.get_server({id}).gateway_fence >= fence; };
-  size_t voter_count = 0;
-  size_t fenced_count = 0;
-  size_t lost_count = 0;
-  for (const pb::Member& member : tablet.membership().members()) {
-    if (member.is_learner()) continue;
-    ++voter_count;
-    const auto server = catalog.get_servers().find({member.server_id()});
-    if (has_fence(member.server_id())) {
-      ++fenced_count;
-    } else if (server != catalog.get_servers().end() && server->second.is_replaced()) {
-      ++lost_count;
-    }
-  }
-  if (fenced_count + lost_count == voter_count) return true;
-  const TabletView& tablet_view = view.get_tablet({tablet.tablet_id()});
-  const ReplicaView* leader = view.find_leader(tablet_view);
-  return 2 * fenced_count > voter_count && leader != nullptr &&
-         has_fence(leader->server_id.value) &&
-         leader->term ==
-             std::ranges::max_element(tablet_view.replicas, {}, &ReplicaView::term)->term;
-}
-
-bool is_decommissioning(const Catalog& catalog, uint64_t server_id) {
-  const auto server = catalog.get_servers().find({server_id});
-  return server != catalog.get_servers().end() &&
-         server->second.mode() == pb::SERVER_MODE_DECOMMISSIONING;
-}
-
-/// A gateway that knows no tablet needs the confirmation of each of its probe servers.
-bool is_probe_fenced(const Catalog& catalog, const pb::GatewayRecords::Gateway& gateway,
-                     const ClusterView& view, uint64_t fence,
-                     const std::set<Address>& rejecting_addresses) {
-  const auto has_fence = [&](uint64_t id) { return view.get_server({id}).gateway_fence >= fence; };
-  const auto is_lost = [&](uint64_t id) {
-    const auto server = catalog.get_servers().find({id});
-    return server == catalog.get_servers().end() || server->second.is_replaced() ||
-           server->second.is_declared_lost() ||
-           (is_decommissioning(catalog, id) &&
-            rejecting_addresses.contains(server->second.address()));
-  };
-  return std::ranges::any_of(gateway.probe_server_ids(), has_fence) ||
-         std::ranges::all_of(gateway.probe_server_ids(), is_lost);
-}
-
 }  // namespace
-
-bool is_fence_in_force(const Catalog& catalog, const ClusterView& view, uint64_t fence,
-                       const std::set<Address>& rejecting_addresses) {
-  for (const pb::GatewayRecords::Gateway& gateway : catalog.get_gateways().unfenced_gateways()) {
-    if (!is_probe_fenced(catalog, gateway, view, fence, rejecting_addresses)) return false;
-  }
-  return std::ranges::all_of(catalog.get_tablets() | std::views::values, [&](const auto& tablet) {
-    return is_tablet_fenced(catalog, tablet, view, fence);
-  });
-}
 
 GatewayRegistry::GatewayRegistry(Environment& environment, CatalogReplica& replica,
                                  Coordinator& coordinator)
@@ -91,12 +28,7 @@ GatewayRegistry::GatewayRegistry(Environment& environment, CatalogReplica& repli
       loop_(environment.get_loop()),
       replica_(replica),
       coordinator_(coordinator),
-      rpc_client_(environment),
       tick_time_(loop_.get_monotonic_time()) {
-  rpc_client_.enable_relays(std::bind_front(&Coordinator::list_peer_addresses, &coordinator));
-  rpc_client_.set_disconnect_callback([this](const Address& address, bool is_rejected) {
-    rejection_counts_[address] = is_rejected ? rejection_counts_[address] + 1 : 0;
-  });
   loop_.start_timer(kTickInterval, [this] { handle_tick(); });
 }
 
@@ -111,7 +43,6 @@ void GatewayRegistry::check_term() {
   const Term term = replica_.get_replica().get_status().term;
   if (std::exchange(term_, term) == term) return;
   progress_.clear();
-  rejection_counts_.clear();
   required_position_ = 0;
 }
 
@@ -135,7 +66,6 @@ void GatewayRegistry::handle_poll(const pb::ReadDdlLogRequest& request,
     progress.position = std::max(progress.position, request.after_position());
   }
   progress.generation = std::max(progress.generation, request.gateway_generation());
-  progress.instance_id = request.instance_id();
   progress.contact_time = loop_.get_monotonic_time();
   progress.request_time = progress.contact_time;
   if (request.primary_id() != 0) claim_primary(request, update);
@@ -149,7 +79,6 @@ void GatewayRegistry::handle_poll(const pb::ReadDdlLogRequest& request,
   }
   progress.stall_start_time.reset();
   update.set_registered_id(request.reader_id());
-  update.set_registered_instance_id(request.instance_id());
   propose_update(update, std::move(on_done));
 }
 
@@ -214,31 +143,10 @@ bool GatewayRegistry::is_generation_acknowledged() {
   });
 }
 
-bool GatewayRegistry::has_returned(const pb::GatewayRecords::Gateway& evicted, uint64_t position,
-                                   uint64_t own_reader_id) const {
-  return std::ranges::any_of(progress_, [&](const auto& entry) {
-    const auto& [reader_id, progress] = entry;
-    const bool is_same_gateway =
-        reader_id == evicted.reader_id() ||
-        (progress.instance_id != 0 && progress.instance_id == evicted.instance_id());
-    // A new registration does not suffice: until it has caught up, it can use its old generation.
-    return is_same_gateway && (reader_id == own_reader_id || progress.position >= position);
-  });
-}
-
 bool GatewayRegistry::is_position_in_force(uint64_t position, uint64_t own_reader_id) {
   const pb::GatewayRecords& records = get_records();
   if (position <= records.enforced_position()) return true;
-  if (records.fenced_eviction_count() < records.eviction_count()) {
-    if (records.fenced_eviction_count() + records.recorded_eviction_count() <
-            records.eviction_count() ||
-        !is_generation_acknowledged()) {
-      return false;
-    }
-    for (const pb::GatewayRecords::Gateway& gateway : records.unfenced_gateways()) {
-      if (!has_returned(gateway, position, own_reader_id)) return false;
-    }
-  }
+  if (records.fenced_eviction_count() < records.eviction_count()) return false;
   return std::ranges::all_of(records.gateways(), [&](const auto& gateway) {
     return gateway.reader_id() == own_reader_id || gateway.position() >= position ||
            get_progress(gateway.reader_id()).position >= position;
@@ -287,12 +195,7 @@ void GatewayRegistry::evict_late_gateways(pb::UpdateGateways& update) {
       progress.stall_start_time = now;
     }
     const bool is_unresponsive = now - progress.contact_time > kIdleTimeout;
-    // The fence must reach such a server before it is shut down.
-    const bool needs_leaving_server = std::ranges::any_of(
-        gateway.probe_server_ids(),
-        [this](uint64_t id) { return is_decommissioning(replica_.get_catalog(), id); });
-    if ((is_unresponsive &&
-         (is_behind || needs_leaving_server || records.gateways_size() >= kMaxGatewayCount)) ||
+    if ((is_unresponsive && (is_behind || records.gateways_size() >= kMaxGatewayCount)) ||
         now - progress.stall_start_time.value_or(now) > kStallTimeout) {
       spdlog::warn("evicting a gateway: reader_id={:016x} position={} required_position={}",
                    gateway.reader_id(), progress.position, required_position_);
@@ -306,51 +209,18 @@ void GatewayRegistry::evict_late_gateways(pb::UpdateGateways& update) {
 }
 
 void GatewayRegistry::advance_fence(pb::UpdateGateways& update) {
-  const Catalog& catalog = replica_.get_catalog();
-  ClusterView& view = coordinator_.get_view();
-  for (const ServerId server_id : catalog.get_servers() | std::views::keys) {
-    if (const uint64_t fence = view.get_server(server_id).gateway_fence; fence > get_generation()) {
-      return update.set_fenced_eviction_count(fence - 1);
-    }
-  }
-  if (get_records().fenced_eviction_count() == get_records().eviction_count()) {
-    return rejection_counts_.clear();
-  }
   // An earlier fence would reject the gateways that are still registered.
-  if (!is_generation_acknowledged()) return;
-  view.set_gateway_fence(get_generation());
-  std::set<Address> rejecting_addresses;
-  for (const auto& [server_id, server] : catalog.get_servers()) {
-    if (view.is_server_live(server_id)) rejection_counts_.erase(server.address());
+  if (get_records().fenced_eviction_count() == get_records().eviction_count() ||
+      !is_generation_acknowledged()) {
+    return;
   }
-  for (const auto& [address, count] : rejection_counts_) {
-    if (count >= kMinRejectionCount) rejecting_addresses.insert(address);
+  const Catalog& catalog = replica_.get_catalog();
+  if (catalog.get_servers().empty()) {
+    // Only the masters confirm generations.
+    update.set_fenced_eviction_count(get_records().eviction_count());
+  } else if (catalog.get_fence().gateway_fence() < get_generation()) {
+    update.set_gateway_fence(get_generation());
   }
-  if (is_fence_in_force(catalog, view, get_generation(), rejecting_addresses)) {
-    return update.set_fenced_eviction_count(get_records().eviction_count());
-  }
-  for (const auto& [server_id, server] : catalog.get_servers()) {
-    if (!server.is_replaced() && !view.is_server_live(server_id) &&
-        view.get_server(server_id).gateway_fence < get_generation()) {
-      send_fence(server_id, server.address());
-    }
-  }
-}
-
-void GatewayRegistry::send_fence(ServerId server_id, const Address& address) {
-  if (!called_server_ids_.insert(server_id).second) return;
-  pb::RaiseFenceRequest request;
-  request.set_server_id(server_id.value);
-  request.set_gateway_fence(get_generation());
-  const auto on_response = [this, server_id](const Result<SharedBytes>& bytes) {
-    called_server_ids_.erase(server_id);
-    if (!bytes || !replica_.is_leader()) return;
-    if (const auto response = parse_message<pb::RaiseFenceResponse>(bytes->get_view())) {
-      coordinator_.get_view().record_server_fence(server_id, response->gateway_fence());
-    }
-  };
-  rpc_client_.send_call(address, kRaiseFenceMethod, request.SerializeAsString(), kFenceCallTimeout,
-                        on_response);
 }
 
 // If the owner is still running, its commit fails and has no effect.

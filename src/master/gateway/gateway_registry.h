@@ -3,16 +3,15 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "master/coordinator.h"
 
 namespace nyala {
 
 /// A gateway registers in the catalog, and DDL waits until every registered one has applied it. One
-/// that does not is evicted, which starts a new generation. The others adopt that, and the tablet
-/// servers then raise their fence to it. DDL returns only once no tablet can serve an older
-/// generation, or the evicted gateways have returned and applied it. The timeouts decide who is
+/// that does not is evicted, which starts a new generation. The others adopt that, and the fence
+/// record then rises to it. DDL returns only once the timestamp tablet has committed that record,
+/// after which no statement of an older generation is confirmed. The timeouts decide who is
 /// evicted, and never whether an answer is right.
 ///
 /// Thread ownership: the event loop. Every method requires that this master leads.
@@ -39,7 +38,6 @@ class GatewayRegistry {
   struct Progress {
     uint64_t position = 0;
     uint64_t generation = 0;
-    uint64_t instance_id = 0;
     /// Of the last request or response.
     MonotonicTime contact_time;
     MonotonicTime request_time;
@@ -57,9 +55,6 @@ class GatewayRegistry {
   Progress& get_progress(uint64_t reader_id);
   /// True if every registered gateway has the current generation.
   bool is_generation_acknowledged();
-  /// True if `evicted`, or the gateway that a restart has made of it, has applied `position`.
-  bool has_returned(const pb::GatewayRecords::Gateway& evicted, uint64_t position,
-                    uint64_t own_reader_id) const;
 
   /// Leaves `update` as it is unless the gateway can become the primary now.
   void claim_primary(const pb::ReadDdlLogRequest& request, pb::UpdateGateways& update);
@@ -67,8 +62,6 @@ class GatewayRegistry {
   void handle_tick();
   void evict_late_gateways(pb::UpdateGateways& update);
   void advance_fence(pb::UpdateGateways& update);
-  /// Reaches a server that cannot connect to the masters, but accepts their connections.
-  void send_fence(ServerId server_id, const Address& address);
   void drop_abandoned_tables();
   void propose_update(const pb::UpdateGateways& update, CompletionCallback on_done);
 
@@ -76,21 +69,11 @@ class GatewayRegistry {
   EventLoop& loop_;
   CatalogReplica& replica_;
   Coordinator& coordinator_;
-  RpcClient rpc_client_;
-  /// The servers with a pending call of send_fence.
-  std::set<ServerId> called_server_ids_;
-  /// The number of such calls in a row that each address has rejected.
-  std::map<Address, size_t> rejection_counts_;
   MonotonicTime tick_time_;
   Term term_;
   std::map<uint64_t, Progress> progress_;
   uint64_t required_position_ = 0;
   bool is_tick_proposal_pending_ = false;
 };
-
-/// True if no tablet can accept a write, or confirm a snapshot, for a generation below `fence`.
-/// A decommissioned server counts as stopped if it is among `rejecting_addresses`.
-bool is_fence_in_force(const Catalog& catalog, const ClusterView& view, uint64_t fence,
-                       const std::set<Address>& rejecting_addresses = {});
 
 }  // namespace nyala

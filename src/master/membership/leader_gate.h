@@ -2,7 +2,7 @@
 #pragma once
 
 #include "master/catalog/catalog_replica.h"
-#include "master/membership/position_recorder.h"
+#include "master/membership/fence_logger.h"
 #include "protocol/master_client.h"
 #include "server/server_core.h"
 
@@ -30,8 +30,8 @@ enum class Admission : uint8_t {
 class LeaderGate {
  public:
   /// The references must outlive this object.
-  LeaderGate(ServerCore& core, CatalogReplica& replica, Coordinator& coordinator)
-      : core_(core), replica_(replica), position_recorder_(core, replica, coordinator) {}
+  LeaderGate(ServerCore& core, CatalogReplica& replica, FenceLogger& fence_logger)
+      : core_(core), replica_(replica), fence_logger_(fence_logger) {}
 
   /// Registers `(service.*handler)(request, reply)` for `method`.
   template <class Request, class Response, class Service>
@@ -52,8 +52,8 @@ class LeaderGate {
                 recorded ? responder.send_response(encoded)
                          : responder.send_error(recorded.error());
               };
-              if (!needs_recorded_positions(method.id)) return send_response({});
-              position_recorder_.record_positions(std::move(send_response));
+              if (!needs_logged_positions(method.id)) return send_response({});
+              fence_logger_.log_positions(std::move(send_response));
             });
           });
         });
@@ -74,7 +74,7 @@ class LeaderGate {
 
   ServerCore& core_;
   CatalogReplica& replica_;
-  PositionRecorder position_recorder_;
+  FenceLogger& fence_logger_;
   bool is_catalog_verified_ = false;
   bool is_recovery_pending_ = false;
   /// After this time, requests no longer wait for a tablet server.

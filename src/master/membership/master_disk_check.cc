@@ -82,17 +82,31 @@ void MasterDiskCheck::listen_to_tablet_servers(ProtobufMethod<Request, Response>
         responder.send_error({ErrorCode::kNotLeader, "this master is starting"});
         const auto request = parse_message<Request>(bytes.get_view());
         if (*self == nullptr || !request) return;
-        (*self)->observe_positions(get_sender_id(*request), request->master_positions());
+        (*self)->observe_evidence(get_sender_id(*request), request->master_evidence());
       });
 }
 
-void MasterDiskCheck::observe_positions(ServerId server_id, const ClaimList& positions) {
+void MasterDiskCheck::observe_evidence(ServerId server_id, const pb::MasterEvidence& evidence) {
   // The tablet servers that are newer than this disk get their time as well.
   if (!std::exchange(has_heard_tablet_server_, true)) start_evidence_timer(kEvidenceTimeout);
-  if (unreported_tablet_servers_.erase(server_id) > 0 && !evidence_timer_) start_evidence_timer({});
-  const bool is_stale = std::ranges::any_of(positions, [&](const pb::DiskStateReport& known) {
-    return known.server_id() == claim_.server_id() && known.wal_position() > claim_.wal_position();
-  });
+  const size_t unreported_count = unreported_tablet_servers_.size();
+  unreported_tablet_servers_.erase(server_id);
+  const StaleDiskDetector& detector = core_.get_stale_disk_detector();
+  if (detector.has_timestamp_voters() && detector.get_tablet_servers().contains(server_id) &&
+      evidence.has_verified_replica()) {
+    verified_voter_ids_.insert(server_id);
+  }
+  if (2 * verified_voter_ids_.size() > detector.get_tablet_servers().size()) {
+    unreported_tablet_servers_.clear();
+  }
+  if (unreported_tablet_servers_.size() < unreported_count && !evidence_timer_) {
+    start_evidence_timer({});
+  }
+  const bool is_stale =
+      std::ranges::any_of(evidence.positions(), [&](const pb::DiskStateReport& known) {
+        return known.server_id() == claim_.server_id() &&
+               known.wal_position() > claim_.wal_position();
+      });
   if (is_stale && !std::exchange(is_rejected_by_tablet_server_, true)) start_evidence_timer({});
 }
 
@@ -175,6 +189,20 @@ bool MasterDiskCheck::has_tablet_server_evidence() const {
   return !evidence_timer_ &&
          (has_heard_tablet_server_ || poll_->get_acceptance_count() * 2 > count_masters() ||
           core_.get_stale_disk_detector().get_catalog_version() == 0);
+}
+
+void store_master_witnesses(const Catalog& catalog, StaleDiskDetector& detector) {
+  std::map<ServerId, Address> witnesses;
+  for (const pb::Member& member : catalog.get_timestamp_tablet().membership().members()) {
+    if (!member.is_learner()) witnesses[{member.server_id()}] = member.address();
+  }
+  if (!catalog.is_timestamp_tablet_placed()) {
+    for (const auto& [server_id, server] : catalog.get_servers()) {
+      if (is_server_permanent(server)) witnesses[server_id] = server.address();
+    }
+  }
+  detector.observe_catalog_version(catalog.get_version());
+  detector.set_tablet_servers(std::move(witnesses), catalog.is_timestamp_tablet_placed());
 }
 
 size_t count_known_voters(ReplicaHost& host) {

@@ -3,14 +3,18 @@
 // A majority of the masters is not enough as witnesses: the one master that saw this one's last
 // acknowledgement may be the one that is down. So the tablet servers remember the masters' WAL
 // positions too, and present them in the requests with which they search for a leader. Nor are all
-// masters enough if a majority has no proof of its disks: it may have been restored. Any one tablet
-// server may then be the only witness, so all of them must be heard.
+// masters enough if a majority has no proof of its disks: it may have been restored. The
+// timestamp tablet has logged the positions of every acknowledged change, so the check then needs a
+// majority of its voters with verified replicas, or all of them. Until that tablet exists, it needs
+// every tablet server.
 #pragma once
 
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
+#include "master/catalog/catalog.h"
 #include "protocol/master_client.h"
 #include "server/server_core.h"
 
@@ -49,7 +53,7 @@ class MasterDiskCheck {
  private:
   template <class Request, class Response>
   void listen_to_tablet_servers(ProtobufMethod<Request, Response> method);
-  void observe_positions(ServerId server_id, const ClaimList& positions);
+  void observe_evidence(ServerId server_id, const pb::MasterEvidence& evidence);
   /// Repeats itself, because another master may start after it has answered, and the tablet servers
   /// then go there.
   void poll_masters();
@@ -69,13 +73,19 @@ class MasterDiskCheck {
   /// Always present.
   std::optional<WitnessPoll> poll_;
   TimerId poll_timer_;
+  /// Empty once enough of them have reported.
   std::map<ServerId, Address> unreported_tablet_servers_;
+  std::set<ServerId> verified_voter_ids_;
   /// Lets the RPC handlers outlive this object.
   const std::shared_ptr<MasterDiskCheck*> self_;
   TimerId evidence_timer_;
   bool has_heard_tablet_server_ = false;
   bool is_rejected_by_tablet_server_ = false;
 };
+
+/// Has `detector` save the tablet servers that the next check needs, since the catalog is not open
+/// during that.
+void store_master_witnesses(const Catalog& catalog, StaleDiskDetector& detector);
 
 /// Returns the number of voters in the last configuration that the replica knows to be committed,
 /// or 0 if there is no replica.

@@ -8,9 +8,9 @@
 #include "master/catalog/table_description.h"
 #include "master/console/cluster_report.h"
 #include "master/console/cluster_status.h"
-#include "master/membership/lease_probe.h"
 #include "master/membership/master_group.h"
 #include "master/membership/tablet_recovery.h"
+#include "protocol/fence_record.h"
 #include "server/heartbeat/membership_conversion.h"
 
 namespace nyala {
@@ -20,84 +20,62 @@ pb::WaitingReplica make_waiting_replica(const Catalog& catalog, const pb::Tablet
                                         const Address& address) {
   pb::WaitingReplica replica;
   replica.set_tablet_id(tablet.tablet_id());
-  replica.set_table_name(catalog.get_tables().at({tablet.table_id()}).definition().name());
+  if (tablet.table_id() != 0) {
+    replica.set_table_name(catalog.get_tables().at({tablet.table_id()}).definition().name());
+  }
   replica.set_address(address);
   return replica;
 }
 
-/// Returns the replicas of `server_id`, now at `address`, whose tablets could still commit at
-/// former addresses. In the other tablets, voters that have not moved reject its former process.
-std::vector<pb::WaitingReplica> list_unfenced_replicas(const Catalog& catalog, ServerId server_id,
+/// True if `server_id` and the members that have changed their addresses could still commit at
+/// their former ones. Otherwise the remaining voters reject those processes.
+bool can_former_processes_commit(const Catalog& catalog, const pb::Membership& membership,
+                                 ServerId server_id, size_t max_voter_count) {
+  const size_t moved_count = std::ranges::count_if(membership.members(), [&](const auto& member) {
+    const auto record = catalog.get_servers().find({member.server_id()});
+    return member.server_id() == server_id.value ||
+           (record != catalog.get_servers().end() && record->second.address() != member.address());
+  });
+  // The group may have removed a surplus voter already.
+  return find_member(membership, server_id) &&
+         2 * moved_count > std::min(count_voters(membership), max_voter_count);
+}
+
+/// Returns the replicas for whose sake a possible copy of `server`, at `address`, must wait.
+std::vector<pb::WaitingReplica> list_unfenced_replicas(const Catalog& catalog,
+                                                       const pb::ServerRecord& server,
                                                        const Address& address) {
   std::vector<pb::WaitingReplica> replicas;
-  for (const pb::TabletRecord& tablet : catalog.get_tablets() | std::views::values) {
-    if (tablet.is_dropped() || !find_member(tablet.membership(), server_id)) continue;
-    uint32_t voter_count = 0;
-    uint32_t moved_count = 0;
-    for (const pb::Member& member : tablet.membership().members()) {
-      const auto record = catalog.get_servers().find({member.server_id()});
-      voter_count += !member.is_learner();
-      moved_count +=
-          member.server_id() == server_id.value ||
-          (record != catalog.get_servers().end() && record->second.address() != member.address());
-    }
-    // The group may have removed a surplus voter already.
-    const pb::TableDefinition& table = catalog.get_tables().at({tablet.table_id()}).definition();
-    if (2 * moved_count > std::min(voter_count, table.replication_factor())) {
+  const auto add_if_unfenced = [&](const pb::TabletRecord& tablet, size_t max_voter_count) {
+    if (can_former_processes_commit(catalog, tablet.membership(), {server.claim().server_id()},
+                                    max_voter_count)) {
       replicas.push_back(make_waiting_replica(catalog, tablet, address));
     }
+  };
+  add_if_unfenced(catalog.get_timestamp_tablet(), kMaxMemberCount);
+  // At the same address, a reboot is likely, and the fence record stops an original.
+  if (address == server.address()) return replicas;
+  for (const pb::TabletRecord& tablet : catalog.get_tablets() | std::views::values) {
+    if (tablet.is_dropped()) continue;
+    add_if_unfenced(tablet,
+                    catalog.get_tables().at({tablet.table_id()}).definition().replication_factor());
   }
   return replicas;
 }
 
-/// Returns the server's replicas that may belong to a group that `nyala recover` has given up.
-/// Recovered masters can have missed that membership, and then did not abandon the server.
-std::vector<uint64_t> list_abandoned_tablet_ids(const Catalog& catalog,
-                                                const pb::RegisterServerRequest& request) {
-  std::vector<uint64_t> tablet_ids;
-  if (request.recovery_count() >= catalog.get_recovery_count()) return tablet_ids;
-  for (const uint64_t tablet_id : request.tablet_ids()) {
-    const auto tablet = catalog.get_tablets().find({tablet_id});
-    if (tablet == catalog.get_tablets().end() || !tablet->second.is_recovered()) continue;
-    // It may be recorded as a learner until its first report as the single voter.
-    if (tablet->second.survivor_id() == request.claim().server_id()) continue;
-    const pb::Member* member =
-        find_member(tablet->second.membership(), {request.claim().server_id()});
-    if (member == nullptr || member->is_learner()) tablet_ids.push_back(tablet_id);
-  }
-  return tablet_ids;
-}
-
 void describe_waiting_replicas(const Catalog& catalog, const ClusterView& view,
                                pb::GetClusterStatusResponse& response) {
-  for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
-    if (tablet.is_dropped()) continue;
-    for (const ReplicaView& replica : view.get_tablet(tablet_id).replicas) {
+  const auto describe_tablet = [&](const pb::TabletRecord& tablet) {
+    for (const ReplicaView& replica : view.get_tablet({tablet.tablet_id()}).replicas) {
       if (!replica.is_waiting || !view.is_server_live(replica.server_id)) continue;
       *response.add_waiting_replicas() = make_waiting_replica(
           catalog, tablet, catalog.get_servers().at(replica.server_id).address());
     }
+  };
+  for (const pb::TabletRecord& tablet : catalog.get_tablets() | std::views::values) {
+    if (!tablet.is_dropped()) describe_tablet(tablet);
   }
-}
-
-void list_tablet_servers(const Catalog& catalog, pb::HeartbeatResponse& response) {
-  absl::flat_hash_set<uint64_t> member_ids;
-  for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
-    for (const pb::Member& member : tablet.membership().members()) {
-      member_ids.insert(member.server_id());
-    }
-  }
-  std::vector<Address> other_addresses;
-  for (const auto& [server_id, server] : catalog.get_servers()) {
-    if (server.is_replaced()) continue;
-    if (member_ids.contains(server_id.value) && !server.is_declared_lost()) {
-      response.add_replica_server_ids(server_id.value);
-      response.add_server_addresses(server.address());
-    } else {
-      other_addresses.push_back(server.address());
-    }
-  }
-  response.mutable_server_addresses()->Add(other_addresses.begin(), other_addresses.end());
+  describe_tablet(catalog.get_timestamp_tablet());
 }
 
 }  // namespace
@@ -124,8 +102,8 @@ ServerService::ServerService(ServerCore& core, LeaderGate& gate, CatalogReplica&
                         &ServerService::recover_tablets);
 }
 
-Result<void> ServerService::check_server_history(ClusterId cluster_id, uint64_t catalog_version,
-                                                 uint64_t recovery_count) {
+Result<void> ServerService::check_server_history(ClusterId cluster_id,
+                                                 const pb::MasterEvidence& evidence) {
   const Catalog& catalog = replica_.get_catalog();
   if (cluster_id && cluster_id != catalog.get_cluster_id()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -134,8 +112,9 @@ Result<void> ServerService::check_server_history(ClusterId cluster_id, uint64_t 
                       format_hex_id(cluster_id.value),
                       format_hex_id(catalog.get_cluster_id().value));
   }
+  const uint64_t catalog_version = evidence.catalog_version();
   if (catalog_version <= catalog.get_version()) return {};
-  handle_later_catalog_version(catalog_version, recovery_count);
+  handle_later_catalog_version(catalog_version, evidence.recovery_count());
   return make_error(ErrorCode::kNotLeader, "the catalog is outdated: expected={} actual={}",
                     catalog_version, catalog.get_version());
 }
@@ -163,28 +142,7 @@ void ServerService::handle_later_catalog_version(uint64_t catalog_version,
 
 void ServerService::register_server(const pb::RegisterServerRequest& request,
                                     Reply<pb::RegisterServerResponse> reply) {
-  process_registration(request, reply, std::nullopt);
-}
-
-void ServerService::probe_original(const pb::RegisterServerRequest& request,
-                                   const Reply<pb::RegisterServerResponse>& reply) {
-  std::vector<Address> addresses;
-  for (const auto& [server_id, server] : replica_.get_catalog().get_servers()) {
-    if (coordinator_.get_view().is_server_live(server_id)) addresses.push_back(server.address());
-  }
-  probe_write_lease(rpc_client_, request.address(), addresses, [=, this](bool is_inbound_alive) {
-    gate_.confirm_leadership([=, this](const Result<void>& confirmed) {
-      if (!confirmed) return reply(std::unexpected(confirmed.error()));
-      process_registration(request, reply, is_inbound_alive);
-    });
-  });
-}
-
-void ServerService::process_registration(const pb::RegisterServerRequest& request,
-                                         const Reply<pb::RegisterServerResponse>& reply,
-                                         std::optional<bool> is_lease_renewed) {
-  if (auto valid = check_server_history({request.cluster_id()}, request.catalog_version(),
-                                        request.recovery_count());
+  if (auto valid = check_server_history({request.cluster_id()}, request.master_evidence());
       !valid) {
     return reply(std::unexpected(valid.error()));
   }
@@ -195,18 +153,8 @@ void ServerService::process_registration(const pb::RegisterServerRequest& reques
   pb::RegisterServerResponse response;
   response.set_cluster_id(replica_.get_catalog().get_cluster_id().value);
   response.set_next_tablet_id(replica_.get_catalog().get_next_tablet_id().value);
-  // The server may have lost the fence that it has reported.
-  response.set_gateway_fence(
-      std::max(get_gateway_fence(), coordinator_.get_view().get_server(server_id).gateway_fence));
-  const std::vector<uint64_t> abandoned_ids =
-      list_abandoned_tablet_ids(replica_.get_catalog(), request);
-  response.mutable_abandoned_tablet_ids()->Add(abandoned_ids.begin(), abandoned_ids.end());
-  // A new identity then costs no replica, and keeps the files as suspect data.
-  const bool has_only_abandoned_replicas =
-      !abandoned_ids.empty() && std::ssize(abandoned_ids) == request.tablet_ids_size();
   // The view has positions that are not yet in the catalog.
-  if (request.claim().wal_position() < coordinator_.get_view().get_server(server_id).wal_position ||
-      has_only_abandoned_replicas) {
+  if (request.claim().wal_position() < coordinator_.get_view().get_server(server_id).wal_position) {
     response.set_is_disk_stale(true);
     return reply(response);
   }
@@ -219,7 +167,7 @@ void ServerService::process_registration(const pb::RegisterServerRequest& reques
         has_moved
             ? view.get_idle_duration(server_id) < coordinator_.get_options().liveness_timeout
             : request.is_disk_unproven() && (view.is_server_live(server_id) || view.is_new() ||
-                                             is_lease_renewed.value_or(false));
+                                             view.is_server_heard_by_others(server_id));
     if (may_original_run) {
       if (has_moved && !view.is_server_live(server_id)) {
         return reply(make_error(ErrorCode::kUnavailable,
@@ -228,10 +176,6 @@ void ServerService::process_registration(const pb::RegisterServerRequest& reques
       }
       response.set_live_address(record->second.address());
       return reply(response);
-    }
-    // An original that is cut off from the masters gets its lease from tablet servers.
-    if (!has_moved && request.is_disk_unproven() && !is_lease_renewed.has_value()) {
-      return probe_original(request, reply);
     }
     if (hold_possible_copy(request, record->second)) {
       response.set_live_address(record->second.address());
@@ -244,7 +188,7 @@ void ServerService::process_registration(const pb::RegisterServerRequest& reques
   }
   pb::CatalogEntry entry;
   *entry.mutable_register_server() = request;
-  entry.mutable_register_server()->clear_tablet_ids();
+  entry.mutable_register_server()->clear_master_evidence();
   replica_.propose_entry(entry, [=, this](const Result<void>& applied) mutable {
     if (!applied && applied.error().code != ErrorCode::kConflict) {
       return reply(std::unexpected(applied.error()));
@@ -252,7 +196,12 @@ void ServerService::process_registration(const pb::RegisterServerRequest& reques
     spdlog::info("{} a tablet server: address={} server_id={} incarnation={}",
                  applied ? "registered" : "refused the old disk of", request.address(),
                  format_hex_id(server_id.value), request.claim().incarnation());
-    if (applied && replica_.is_leader()) {
+    if (applied && !replica_.is_leader()) {
+      return reply(make_error(ErrorCode::kNotLeader, "this master has stopped leading"));
+    }
+    if (applied) {
+      *response.mutable_fence() = replica_.get_catalog().get_fence();
+      *response.mutable_timestamp_route() = coordinator_.get_timestamp_route();
       for (const auto& [other_id, other] : replica_.get_catalog().get_servers()) {
         if (other.is_replaced()) coordinator_.get_view().mark_server_unresponsive(other_id);
       }
@@ -268,11 +217,8 @@ bool ServerService::hold_possible_copy(const pb::RegisterServerRequest& request,
                                        const pb::ServerRecord& record) {
   const ServerId server_id{request.claim().server_id()};
   held_copies_.erase(server_id);
-  if (!request.may_be_copy() || record.address() == request.address() ||
-      is_claim_stale(record.claim(), request.claim())) {
-    return false;
-  }
-  auto replicas = list_unfenced_replicas(replica_.get_catalog(), server_id, request.address());
+  if (!request.may_be_copy() || is_claim_stale(record.claim(), request.claim())) return false;
+  auto replicas = list_unfenced_replicas(replica_.get_catalog(), record, request.address());
   if (replicas.empty()) return false;
   held_copies_[server_id] = {coordinator_.get_view().get_time(), std::move(replicas)};
   return true;
@@ -280,8 +226,7 @@ bool ServerService::hold_possible_copy(const pb::RegisterServerRequest& request,
 
 void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
                                       Reply<pb::HeartbeatResponse> reply) {
-  if (auto valid = check_server_history({request.cluster_id()}, request.catalog_version(),
-                                        request.recovery_count());
+  if (auto valid = check_server_history({request.cluster_id()}, request.master_evidence());
       !valid) {
     return reply(std::unexpected(valid.error()));
   }
@@ -289,7 +234,7 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   const ServerId server_id{request.server_id()};
   pb::HeartbeatResponse response;
   const auto record = catalog.get_servers().find(server_id);
-  if (record == catalog.get_servers().end() || record->second.is_replaced() ||
+  if (record == catalog.get_servers().end() || is_server_lost(record->second) ||
       record->second.claim().incarnation() != request.incarnation()) {
     response.set_needs_registration(true);
     return reply(response);
@@ -304,7 +249,6 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   response.set_needs_full_report(!view.get_server(server_id).has_full_report);
   response.set_catalog_version(catalog.get_version());
   response.set_recovery_count(catalog.get_recovery_count());
-  response.set_gateway_fence(get_gateway_fence());
   response.set_timestamp(view.get_timestamp().value);
   // By then a pass has seen this server's predecessor as replaced.
   response.set_exhausted_resource(view.get_server(server_id).exhausted_resource);
@@ -322,14 +266,11 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   if (request.is_full_report() ||
       request.sequence() % std::min(catalog.get_servers().size(), kMaxHeartbeatsPerServerList) ==
           0) {
-    list_tablet_servers(catalog, response);
-    witness_agreement_.update_response(catalog, view, replica_.get_replica().get_status().term,
-                                       response);
+    for (const pb::ServerRecord& server : catalog.get_servers() | std::views::values) {
+      if (!server.is_replaced()) response.add_server_addresses(server.address());
+    }
   }
-  for (const auto& [other_id, other] : catalog.get_servers()) {
-    if (other.is_declared_lost() || other.is_replaced())
-      response.add_lost_server_ids(other_id.value);
-  }
+  exchange_fences(request, response);
   describe_masters(response);
   if (!response.relay_addresses().empty() &&
       std::ranges::count(catalog.get_servers() | std::views::values, false,
@@ -340,9 +281,19 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   reply(response);
 }
 
-uint64_t ServerService::get_gateway_fence() {
-  return std::max(coordinator_.get_view().get_gateway_fence(),
-                  replica_.get_catalog().get_gateways().fenced_eviction_count() + 1);
+void ServerService::exchange_fences(const pb::HeartbeatRequest& request,
+                                    pb::HeartbeatResponse& response) {
+  const Catalog& catalog = replica_.get_catalog();
+  *response.mutable_timestamp_route() = coordinator_.get_timestamp_route();
+  response.set_is_timestamp_tablet_growing(coordinator_.is_timestamp_tablet_growing());
+  response.set_enforced_fence_epoch(catalog.get_enforced_fence_epoch());
+  const pb::FenceRecord& fence = catalog.get_fence();
+  if (request.fence().epoch() < fence.epoch()) *response.mutable_fence() = fence;
+  if (fence.epoch() == 0 || includes_fence_record(fence, request.fence())) return;
+  // A recovery of the masters has lost a change of the record.
+  pb::CatalogEntry entry;
+  *entry.mutable_update_fence()->mutable_addition() = request.fence();
+  replica_.propose_entry(entry, [](const Result<void>&) {});
 }
 
 void ServerService::describe_masters(pb::HeartbeatResponse& response) {
@@ -376,6 +327,7 @@ void ServerService::get_cluster_status(const pb::GetClusterStatusRequest& reques
     if (view.get_time() - copy.request_time > coordinator_.get_options().liveness_timeout) continue;
     response.mutable_waiting_replicas()->Add(copy.replicas.begin(), copy.replicas.end());
   }
+  *response.mutable_timestamp_tablet() = describe_timestamp_tablet(catalog, view);
   *response.mutable_health() = assess_cluster_health(catalog, view);
   describe_links(catalog, view, core_.get_options().get_advertised_address(),
                  core_.get_host().get_peers(), response);
@@ -416,20 +368,30 @@ void ServerService::set_server_mode(const pb::SetServerModeRequest& request,
                                     Reply<pb::SetServerModeResponse> reply) {
   pb::CatalogEntry entry;
   *entry.mutable_set_server_mode() = request;
-  replica_.propose_entry(entry, [this, reply](const Result<void>& applied) {
-    if (replica_.is_leader()) coordinator_.schedule_pass();
-    reply(applied.transform([] { return pb::SetServerModeResponse(); }));
+  replica_.propose_entry(entry, [this, request, reply](const Result<void>& applied) {
+    if (!applied) return reply(std::unexpected(applied.error()));
+    if (!replica_.is_leader()) {
+      return reply(make_error(ErrorCode::kOutcomeUnknown, "this master has stopped leading"));
+    }
+    coordinator_.schedule_pass();
+    pb::SetServerModeResponse response;
+    response.set_is_declared_lost(std::ranges::any_of(
+        replica_.get_catalog().get_servers() | std::views::values, [&](const auto& server) {
+          return server.address() == request.address() && server.is_declared_lost();
+        }));
+    reply(response);
   });
 }
 
 void ServerService::recover_tablets(const pb::RecoverTabletsRequest& request,
                                     Reply<pb::RecoverTabletsResponse> reply) {
-  if (!is_view_complete(replica_.get_catalog(), coordinator_.get_view())) {
+  const Catalog& catalog = replica_.get_catalog();
+  if (!is_view_complete(catalog, coordinator_.get_view()) ||
+      (catalog.get_timestamp_tablet().tablet_id() == 0 && !catalog.get_servers().empty())) {
     return reply(make_error(ErrorCode::kUnavailable, "the tablet servers are still reporting"));
   }
-  RecoveryPlan plan =
-      plan_recovery(replica_.get_catalog(), coordinator_.get_view(), coordinator_.get_options());
-  if (!request.accepts_data_loss() || plan.abandonment.server_ids().empty())
+  RecoveryPlan plan = plan_recovery(catalog, coordinator_.get_view(), coordinator_.get_options());
+  if (!request.accepts_data_loss() || plan.abandonment.ByteSizeLong() == 0)
     return reply(plan.description);
   for (const auto& [tablet_id, command] : plan.commands)
     coordinator_.get_view().forget_membership(tablet_id);

@@ -4,7 +4,6 @@
 #include "master/coordinator.h"
 #include "master/membership/leader_gate.h"
 #include "master/membership/version_service.h"
-#include "master/membership/witness_agreement.h"
 #include "protocol/console_methods.h"
 
 namespace nyala {
@@ -37,22 +36,14 @@ class ServerService {
   void recover_tablets(const pb::RecoverTabletsRequest& request,
                        Reply<pb::RecoverTabletsResponse> reply);
 
-  /// `is_lease_renewed` is the result of probe_write_lease for the request's address, if it has
-  /// run.
-  void process_registration(const pb::RegisterServerRequest& request,
-                            const Reply<pb::RegisterServerResponse>& reply,
-                            std::optional<bool> is_lease_renewed);
-  /// Calls process_registration again, with the answers of the live tablet servers.
-  void probe_original(const pb::RegisterServerRequest& request,
-                      const Reply<pb::RegisterServerResponse>& reply);
   /// Returns true if the registration must wait for `nyala trust-disk` or for the original's
   /// answer.
   bool hold_possible_copy(const pb::RegisterServerRequest& request, const pb::ServerRecord& record);
-  uint64_t get_gateway_fence();
+  /// Describes the timestamp tablet, and gives the server and the catalog each other's record.
+  void exchange_fences(const pb::HeartbeatRequest& request, pb::HeartbeatResponse& response);
   void describe_masters(pb::HeartbeatResponse& response);
   /// Fails for a server of another cluster, and for one that has seen a later catalog version.
-  Result<void> check_server_history(ClusterId cluster_id, uint64_t catalog_version,
-                                    uint64_t recovery_count);
+  Result<void> check_server_history(ClusterId cluster_id, const pb::MasterEvidence& evidence);
   /// Stops the process if the catalog has lost changes, unless the operator is recovering it, or
   /// has done so since the server saw `recovery_count`.
   void handle_later_catalog_version(uint64_t catalog_version, uint64_t recovery_count);
@@ -63,7 +54,6 @@ class ServerService {
   Coordinator& coordinator_;
   VersionService version_service_{core_, gate_, replica_, coordinator_};
   RpcClient rpc_client_;
-  WitnessAgreement witness_agreement_;
   std::map<ServerId, HeldCopy> held_copies_;
 };
 

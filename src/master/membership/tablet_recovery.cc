@@ -4,6 +4,7 @@
 #include <set>
 #include <tuple>
 
+#include "master/placement/timestamp_placement.h"
 #include "raft/recovery_epoch.h"
 
 namespace nyala {
@@ -30,79 +31,164 @@ bool blocks_deletion(const ServerLoad* voter) {
          (voter->record->is_replaced() || voter->record->mode() == pb::SERVER_MODE_DECOMMISSIONING);
 }
 
-}  // namespace
+/// True if `fence` has `entry` already, apart from its epoch.
+bool has_tablet_fence(const pb::FenceRecord& fence, const pb::FenceRecord::Tablet& entry) {
+  const auto known = std::ranges::lower_bound(fence.tablets(), entry.tablet_id(), {},
+                                              &pb::FenceRecord::Tablet::tablet_id);
+  return known != fence.tablets().end() && known->tablet_id() == entry.tablet_id() &&
+         known->recovery_epoch() == entry.recovery_epoch() &&
+         std::ranges::equal(known->survivor_ids(), entry.survivor_ids());
+}
 
-RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
-                           const MasterOptions& options) {
-  ClusterLoad load(catalog, view, options);
-  RecoveryPlan plan;
-  std::set<uint64_t> lost_ids;
-  std::set<ServerId> described_ids;
-  std::vector<const pb::Member*> unknown_servers;
-  for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
-    const ServerList voters = load.list_voters(tablet.membership());
-    const size_t failed_count = std::ranges::count_if(voters, &ServerLoad::has_failed);
-    const TabletView& tablet_view = view.get_tablet(tablet_id);
-    if (voters.empty() || 2 * failed_count < voters.size() ||
-        view.find_leader(tablet_view) != nullptr) {
-      continue;
-    }
-    if (tablet.is_dropped() && std::ranges::none_of(voters, blocks_deletion)) continue;
-    for (const ServerLoad* voter : voters) {
-      if (!voter->has_failed || !described_ids.insert(voter->server_id).second) continue;
-      pb::RecoverTabletsResponse::LostServer& server = *plan.description.add_lost_servers();
-      server.set_address(voter->record->address());
-      if (!catalog.get_servers().contains(voter->server_id)) {
-        unknown_servers.push_back(find_member(tablet.membership(), voter->server_id));
-        server.set_address(unknown_servers.back()->address());
+class RecoveryPlanner {
+ public:
+  RecoveryPlanner(const Catalog& catalog, const ClusterView& view, const MasterOptions& options)
+      : catalog_(catalog), view_(view), load_(catalog, view, options) {}
+
+  RecoveryPlan make_plan() && {
+    for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) plan_tablet(tablet);
+    plan_timestamp_tablet();
+    plan_.abandonment.mutable_server_ids()->Add(abandoned_ids_.begin(), abandoned_ids_.end());
+    for (const pb::Member& member : unknown_servers_) {
+      if (abandoned_ids_.contains(member.server_id()) ||
+          std::ranges::contains(plan_.abandonment.lost_server_ids(), member.server_id())) {
+        *plan_.abandonment.add_unknown_servers() = member;
       }
-      server.set_has_successor(
-          voter->has_successor() ||
-          std::ranges::any_of(load.get_servers(), [&](const ServerLoad& other) {
-            return other.is_live && other.record->address() == server.address();
-          }));
     }
-    pb::RecoverTabletsResponse::Tablet& entry = *plan.description.add_tablets();
-    entry.set_tablet_id(tablet_id.value);
+    return std::move(plan_);
+  }
+
+ private:
+  void describe_lost_server(const ServerLoad& lost, const pb::Membership& membership) {
+    if (!described_ids_.insert(lost.server_id).second) return;
+    pb::RecoverTabletsResponse::LostServer& server = *plan_.description.add_lost_servers();
+    server.set_address(lost.record->address());
+    if (!catalog_.get_servers().contains(lost.server_id)) {
+      unknown_servers_.push_back(*find_member(membership, lost.server_id));
+      server.set_address(unknown_servers_.back().address());
+    }
+    server.set_has_successor(lost.has_successor() ||
+                             std::ranges::any_of(load_.get_servers(), [&](const ServerLoad& other) {
+                               return other.is_live && other.record->address() == server.address();
+                             }));
+  }
+
+  void plan_tablet(const pb::TabletRecord& tablet) {
+    const ServerList voters = load_.list_voters(tablet.membership());
+    const size_t failed_count = std::ranges::count_if(voters, &ServerLoad::has_failed);
+    const TabletView& tablet_view = view_.get_tablet({tablet.tablet_id()});
+    if (voters.empty() || 2 * failed_count < voters.size() ||
+        view_.find_leader(tablet_view) != nullptr) {
+      return;
+    }
+    if (tablet.is_dropped() && std::ranges::none_of(voters, blocks_deletion)) return;
+    for (const ServerLoad* voter : voters) {
+      if (voter->has_failed) describe_lost_server(*voter, tablet.membership());
+    }
+    pb::RecoverTabletsResponse::Tablet& entry = *plan_.description.add_tablets();
+    entry.set_tablet_id(tablet.tablet_id());
     if (tablet.is_dropped()) {
       entry.set_is_dropped(true);
       for (const ServerLoad* voter : voters) {
-        if (blocks_deletion(voter)) lost_ids.insert(voter->server_id.value);
+        if (blocks_deletion(voter)) abandoned_ids_.insert(voter->server_id.value);
       }
-      continue;
+      return;
     }
-    entry.set_table_name(catalog.get_tables().at({tablet.table_id()}).definition().name());
+    entry.set_table_name(catalog_.get_tables().at({tablet.table_id()}).definition().name());
     const auto awaited = std::ranges::find_if(voters, [&](const ServerLoad* voter) {
       if (!voter->is_live) return !voter->has_failed;
       const ReplicaView* replica = tablet_view.find_replica(voter->server_id);
       return replica != nullptr && replica->state == pb::REPLICA_STATE_OPENING;
     });
-    if (awaited != voters.end()) {
-      entry.set_awaited_address((*awaited)->record->address());
-      continue;
-    }
-    const ReplicaView* survivor = find_survivor(view, tablet_view, tablet.membership());
-    if (survivor == nullptr) continue;
-    entry.set_survivor_address(load.get_server(survivor->server_id).record->address());
-    pb::TabletRecord& reset = *plan.abandonment.add_tablets();
-    reset.set_tablet_id(tablet_id.value);
-    reset.mutable_membership()->set_index(survivor->last_index.value);
-    reset.set_recovery_epoch(get_recovery_epoch(survivor->last_term));
-    reset.set_survivor_id(survivor->server_id.value);
-    PlannedCommand& planned = plan.commands[tablet_id] = {survivor->server_id};
-    planned.command.set_tablet_id(tablet_id.value);
-    pb::ForceSingleVoter& command = *planned.command.mutable_force_single_voter();
-    command.set_expected_index(survivor->membership_index.value_or(LogIndex{}).value);
+    if (awaited != voters.end()) return entry.set_awaited_address((*awaited)->record->address());
+    const ReplicaView* survivor = find_survivor(view_, tablet_view, tablet.membership());
+    if (survivor == nullptr) return;
+    entry.set_survivor_address(load_.get_server(survivor->server_id).record->address());
     for (const ServerLoad* voter : voters) {
-      if (voter->has_failed) command.add_abandoned_server_ids(voter->server_id.value);
+      if (voter->has_failed) abandoned_ids_.insert(voter->server_id.value);
     }
-    lost_ids.insert_range(command.abandoned_server_ids());
+    plan_restart(tablet, *survivor);
   }
-  plan.abandonment.mutable_server_ids()->Add(lost_ids.begin(), lost_ids.end());
-  for (const pb::Member* member : unknown_servers) {
-    if (lost_ids.contains(member->server_id())) *plan.abandonment.add_unknown_servers() = *member;
+
+  void plan_restart(const pb::TabletRecord& tablet, const ReplicaView& survivor) {
+    pb::TabletRecord& reset = *plan_.abandonment.add_tablets();
+    reset.set_tablet_id(tablet.tablet_id());
+    reset.mutable_membership()->set_index(survivor.last_index.value);
+    reset.set_recovery_epoch(get_recovery_epoch(survivor.last_term));
+    PlannedCommand& planned = plan_.commands[{tablet.tablet_id()}] = {survivor.server_id};
+    planned.command.set_tablet_id(tablet.tablet_id());
+    planned.command.mutable_force_single_voter()->set_expected_index(
+        survivor.membership_index.value_or(LogIndex{}).value);
+    // Only recovered masters can have missed so many changes that the group has a majority without
+    // the abandoned servers.
+    if (catalog_.get_recovery_count() == 0) return;
+    pb::FenceRecord::Tablet fence;
+    fence.set_tablet_id(tablet.tablet_id());
+    fence.set_recovery_epoch(reset.recovery_epoch() + 1);
+    for (const pb::Member& member : tablet.membership().members()) {
+      if (!load_.get_server({member.server_id()}).has_failed)
+        fence.add_survivor_ids(member.server_id());
+    }
+    if (has_tablet_fence(catalog_.get_fence(), fence)) return;
+    *plan_.abandonment.add_fenced_tablets() = std::move(fence);
   }
-  return plan;
+
+  bool has_lost_timestamp_majority(const ServerList& voters) const {
+    const pb::TabletRecord& tablet = catalog_.get_timestamp_tablet();
+    const TabletView& tablet_view = view_.get_tablet({tablet.tablet_id()});
+    const size_t lost_count = std::ranges::count_if(voters, [&](const ServerLoad* voter) {
+      if (!voter->is_live) return voter->has_failed;
+      const ReplicaView* replica = tablet_view.find_replica(voter->server_id);
+      if (replica != nullptr && replica->state != pb::REPLICA_STATE_FAILED) return false;
+      // Otherwise the masters still create the replica.
+      return tablet.membership().index() > 0 || (replica != nullptr && replica->last_index);
+    });
+    return !voters.empty() && 2 * lost_count >= voters.size() &&
+           view_.find_leader(tablet_view) == nullptr;
+  }
+
+  /// A survivor's clock is no bound of the issued timestamps, so the tablet is replaced. The failed
+  /// servers are only declared lost: they may return with other tablets' data.
+  void plan_timestamp_tablet() {
+    const pb::TabletRecord& tablet = catalog_.get_timestamp_tablet();
+    const ServerList voters = load_.list_voters(tablet.membership());
+    std::set<ServerId> required_ids;
+    if (has_lost_timestamp_majority(voters)) {
+      plan_.abandonment.set_lost_timestamp_tablet_id(tablet.tablet_id());
+      for (const ServerLoad* voter : voters) required_ids.insert(voter->server_id);
+      for (const auto& [server_id, server] : catalog_.get_servers()) {
+        if (!is_server_lost(server)) required_ids.insert(server_id);
+      }
+    } else if (!catalog_.is_timestamp_tablet_placed()) {
+      required_ids.insert_range(list_unreported_servers(catalog_, view_));
+    }
+    for (const ServerId server_id : required_ids) {
+      auto& description = *plan_.description.mutable_timestamp_tablet();
+      const ServerLoad& server = load_.get_server(server_id);
+      if (server.has_failed) {
+        describe_lost_server(server, tablet.membership());
+        plan_.abandonment.add_lost_server_ids(server_id.value);
+      } else if (!server.is_live) {
+        description.set_awaited_address(server.record->address());
+      }
+    }
+  }
+
+  const Catalog& catalog_;
+  const ClusterView& view_;
+  ClusterLoad load_;
+  RecoveryPlan plan_;
+  std::set<uint64_t> abandoned_ids_;
+  std::set<ServerId> described_ids_;
+  /// The failed members whose registration recovered masters have missed.
+  std::vector<pb::Member> unknown_servers_;
+};
+
+}  // namespace
+
+RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
+                           const MasterOptions& options) {
+  return RecoveryPlanner(catalog, view, options).make_plan();
 }
 
 }  // namespace nyala

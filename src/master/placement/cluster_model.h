@@ -73,7 +73,9 @@ class ClusterModel {
   /// Discards the planned moves, as an election among the masters does.
   void reset_reconciler_state() { state_ = {}; }
 
+  /// Requires a server. The next pass places the table.
   void create_table(uint32_t bucket_count, uint32_t replication_factor = 3) {
+    while (!catalog_.is_timestamp_tablet_placed()) run_pass({});
     pb::CatalogEntry entry;
     pb::ChangeCatalogRequest& request = *entry.mutable_change_tables()->mutable_request();
     request.set_request_id(catalog_.get_version() + 1);
@@ -87,7 +89,8 @@ class ClusterModel {
     check_ok(catalog_.apply_entry(entry));
   }
 
-  /// Advances by `duration`, in which every server reports, and runs one pass.
+  /// Advances by `duration`, in which every server reports, and runs one pass. The result omits the
+  /// commands for the timestamp tablet.
   ReconciliationPlan run_pass(Duration duration = std::chrono::seconds(1)) {
     view_.advance_time(view_.get_time() + duration);
     for (auto& [server_id, server] : servers_) send_heartbeat(server_id, server);
@@ -96,6 +99,11 @@ class ClusterModel {
     pb::CatalogEntry entry;
     *entry.mutable_update_cluster() = plan.update;
     check_ok(catalog_.apply_entry(entry));
+    *entry.mutable_update_fence()->mutable_enforced() = catalog_.get_fence();
+    check_ok(catalog_.apply_entry(entry));
+    std::erase_if(plan.commands, [this](const PlannedCommand& planned) {
+      return planned.command.tablet_id() == catalog_.get_timestamp_tablet().tablet_id();
+    });
     return plan;
   }
 
@@ -114,7 +122,7 @@ class ClusterModel {
   const Catalog& get_catalog() const { return catalog_; }
   const ClusterView& get_view() const { return view_; }
   ClusterLoad compute_load() const { return {catalog_, view_, options_}; }
-  /// The number of learners that have been added.
+  /// The number of learners that have been added to the tablets of tables.
   size_t get_copy_count() const { return copy_count_; }
 
  private:
@@ -147,6 +155,7 @@ class ClusterModel {
     pb::HeartbeatRequest request;
     request.set_server_id(server_id.value);
     request.set_sequence(++server.sequence);
+    request.set_timestamp_tablet_id(catalog_.get_timestamp_tablet().tablet_id());
     request.set_is_full_report(server.sequence == 1);
     request.mutable_capacity()->set_max_pinned_bytes(server.max_pinned_bytes);
     request.mutable_capacity()->set_available_disk_bytes(
@@ -177,8 +186,11 @@ class ClusterModel {
     const pb::TabletCommand& command = planned.command;
     const TabletId tablet_id{command.tablet_id()};
     server->second.changed_ids.insert(tablet_id);
-    if (command.has_create_replica()) {
-      groups_.try_emplace(tablet_id, convert_from_message(command.create_replica().membership()));
+    if (command.has_create_replica() || command.has_create_timestamp_replica()) {
+      const pb::Membership& membership = command.has_create_replica()
+                                             ? command.create_replica().membership()
+                                             : command.create_timestamp_replica().membership();
+      groups_.try_emplace(tablet_id, convert_from_message(membership));
       server->second.tablet_ids.insert(tablet_id);
     } else if (command.has_delete_replica()) {
       NYALA_CHECK(groups_.at(tablet_id).find_member(planned.server_id) == nullptr);
@@ -193,7 +205,8 @@ class ClusterModel {
     const Configuration previous =
         std::exchange(configuration, check_ok(apply_configuration_change(configuration, change)));
     ++configuration.index;
-    copy_count_ += change.kind == ConfigurationChange::Kind::kAddLearner;
+    copy_count_ += change.kind == ConfigurationChange::Kind::kAddLearner &&
+                   catalog_.get_tablets().contains(tablet_id);
     for (const Configuration* affected : {&previous, &std::as_const(configuration)}) {
       for (const Member& member : affected->members) {
         if (const auto server = servers_.find(member.server_id); server != servers_.end()) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "io/backoff.h"
+#include "master/placement/timestamp_placement.h"
 #include "protocol/master_client.h"
 
 namespace nyala {
@@ -30,9 +31,10 @@ class RequestBuilder {
     }
   }
 
-  std::string encode_request(ServerId server_id, uint64_t catalog_version, Timestamp timestamp) {
+  std::string encode_request(ServerId server_id, const Catalog& catalog, Timestamp timestamp) {
     request_.set_server_id(server_id.value);
-    request_.set_catalog_version(catalog_version);
+    request_.set_catalog_version(catalog.get_version());
+    *request_.mutable_timestamp_route() = make_timestamp_route(catalog);
     request_.set_timestamp(timestamp.value);
     return request_.SerializeAsString();
   }
@@ -88,7 +90,7 @@ void CommandDispatcher::dispatch_commands(const Catalog& catalog, Timestamp time
     const Address& address = catalog.get_servers().at(server_id).address();
     if (rpc_client_.get_queued_bytes(address) > kMaxQueuedBytes) continue;
     rpc_client_.send_message(address, kExecuteCommandsMethod,
-                             request.encode_request(server_id, catalog.get_version(), timestamp));
+                             request.encode_request(server_id, catalog, timestamp));
   }
 }
 

@@ -4,16 +4,11 @@
 #include <tuple>
 
 #include "master/placement/failure_domains.h"
+#include "master/placement/membership_steps.h"
 #include "master/placement/placement.h"
 
 namespace nyala {
 namespace {
-
-pb::ChangeMembership make_removal(ServerId server_id) {
-  pb::ChangeMembership change;
-  change.set_remove_member(server_id.value);
-  return change;
-}
 
 pb::ChangeMembership make_leader_change(ServerId server_id) {
   pb::ChangeMembership change;
@@ -33,11 +28,6 @@ const ServerLoad* find_relayed_voter(const ServerList& voters) {
 ServerList exclude_relayed_voter(const ServerList& voters) {
   const ServerLoad* voter = find_relayed_voter(voters);
   return voter == nullptr ? voters : exclude_server(voters, *voter);
-}
-
-const pb::Member* find_learner(const pb::Membership& membership) {
-  const auto learner = std::ranges::find_if(membership.members(), &pb::Member::is_learner);
-  return learner == membership.members().end() ? nullptr : &*learner;
 }
 
 }  // namespace
@@ -103,7 +93,7 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_change(const pb::Tab
       std::ranges::contains(voters, move->second.target_id, &ServerLoad::server_id)) {
     moves_.replicas.erase(move);
   }
-  std::optional<pb::ChangeMembership> change = plan_member_update(tablet);
+  std::optional<pb::ChangeMembership> change = plan_member_update(load_, tablet.membership());
   if (!change) change = plan_leader(tablet, voters);
   if (!change) change = plan_addition(tablet, leader, needs_repair);
   if (!change && has_surplus) change = plan_removal(tablet, voters);
@@ -120,23 +110,6 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_change(const pb::Tab
   return change;
 }
 
-std::optional<pb::ChangeMembership> MembershipPlanner::plan_member_update(
-    const pb::TabletRecord& tablet) {
-  for (const pb::Member& member : tablet.membership().members()) {
-    const ServerLoad& server = load_.get_server({member.server_id()});
-    // Its machine has lost the disk. While it is a member, a rebooted voter waits for it.
-    if (server.has_failed && server.record->is_replaced() && server.has_lost_address) {
-      return make_removal(server.server_id);
-    }
-    if (server.is_live && server.record->address() != member.address()) {
-      pb::ChangeMembership change;
-      *change.mutable_set_address() = server.make_member();
-      return change;
-    }
-  }
-  return std::nullopt;
-}
-
 std::optional<pb::ChangeMembership> MembershipPlanner::plan_addition(const pb::TabletRecord& tablet,
                                                                      const ReplicaView& leader,
                                                                      bool needs_repair) {
@@ -145,7 +118,6 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_addition(const pb::T
     moves_.replicas.erase(std::exchange(move, moves_.replicas.end()));
   }
   const bool has_move = move != moves_.replicas.end();
-  pb::ChangeMembership change;
   if (const pb::Member* learner = find_learner(tablet.membership())) {
     const ServerId learner_id{learner->server_id()};
     const ServerLoad& server = load_.get_server(learner_id);
@@ -154,17 +126,10 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_addition(const pb::T
         server.capacity.is_memory_full()) {
       return make_removal(learner_id);
     }
-    if (!std::ranges::contains(leader.caught_up_ids, learner_id)) return std::nullopt;
-    // Two identities of one machine must never both vote: one more change of its disk would then
-    // lose both.
-    for (const ServerLoad* voter : load_.list_voters(tablet.membership())) {
-      if (voter->has_successor() && voter->has_failed) return make_removal(voter->server_id);
-      if (voter->record->address() == server.record->address()) return std::nullopt;
-    }
-    change.set_promote_learner(learner_id.value);
-    return change;
+    return plan_promotion(load_, tablet.membership(), leader, server);
   }
   if (!has_move || find_member(tablet.membership(), move->second.target_id)) return std::nullopt;
+  pb::ChangeMembership change;
   *change.mutable_add_learner() = load_.get_server(move->second.target_id).make_member();
   return change;
 }

@@ -38,7 +38,6 @@ class MembershipPlanner {
   const pb::TabletRecord* find_tablet(TabletId tablet_id) const;
   bool adopt_replica_move(TabletId tablet_id, const ReplicaMove& move);
   bool adopt_leader_move(TabletId tablet_id, ServerId leader_id);
-  std::optional<pb::ChangeMembership> plan_member_update(const pb::TabletRecord& tablet);
   std::optional<pb::ChangeMembership> plan_addition(const pb::TabletRecord& tablet,
                                                     const ReplicaView& leader, bool needs_repair);
   std::optional<pb::ChangeMembership> plan_removal(const pb::TabletRecord& tablet,

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "master/catalog/table_change.h"
-#include "master/membership/position_recorder.h"
 #include "master/placement/membership_planner.h"
 #include "master/placement/placement.h"
+#include "master/placement/timestamp_placement.h"
 #include "raft/recovery_epoch.h"
 
 namespace nyala {
@@ -47,6 +47,7 @@ class ReconciliationPass {
 
   ReconciliationPlan run_full_pass() && {
     MembershipPlanner& planner = planner_.emplace(catalog_, view_, options_, load_, state_.moves);
+    reconcile_timestamp_tablet();
     for (const auto& [table_id, table] : catalog_.get_tables()) reconcile_table(table);
     for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) {
       if (tablet.is_dropped()) reconcile_dropped_tablet(tablet);
@@ -102,21 +103,9 @@ class ReconciliationPass {
   ReconciliationPlan finish_pass() {
     for (const ServerLoad& server : load_.get_servers()) {
       state_.server_totals[server.server_id] = server.total;
-      if (has_returned(server)) plan_.update.add_returned_server_ids(server.server_id.value);
     }
     plan_.update.set_timestamp(view_.get_timestamp().value);
     return std::move(plan_);
-  }
-
-  /// A server that was killed just before its declaration is still live for a moment.
-  bool has_returned(const ServerLoad& server) {
-    if (!server.record->is_declared_lost()) {
-      state_.declaration_times.erase(server.server_id);
-      return false;
-    }
-    const MonotonicTime declaration_time =
-        state_.declaration_times.try_emplace(server.server_id, view_.get_time()).first->second;
-    return view_.get_server(server.server_id).heartbeat_time > declaration_time;
   }
 
   pb::TabletCommand& add_command(ServerId server_id, TabletId tablet_id,
@@ -124,6 +113,67 @@ class ReconciliationPass {
     PlannedCommand& planned = plan_.commands.emplace_back(server_id, pb::TabletCommand(), table);
     planned.command.set_tablet_id(tablet_id.value);
     return planned.command;
+  }
+
+  void reconcile_timestamp_tablet() {
+    const pb::TabletRecord& tablet = catalog_.get_timestamp_tablet();
+    const TabletId tablet_id{tablet.tablet_id()};
+    TabletId reported_id;
+    for (const ServerLoad& server : load_.get_servers()) {
+      reported_id = std::max(reported_id, view_.get_server(server.server_id).timestamp_tablet_id);
+    }
+    // Recovered masters can have missed a replacement of the tablet.
+    if (reported_id > tablet_id ||
+        (!tablet_id && is_view_complete_ && !load_.get_servers().empty())) {
+      return plan_.update.set_preceding_timestamp_tablet_id(reported_id.value);
+    }
+    if (!tablet_id) return;
+    if (!catalog_.is_timestamp_tablet_placed()) return plan_timestamp_placement(tablet_id);
+    const TabletView& tablet_view = view_.get_tablet(tablet_id);
+    if (record_membership(tablet, tablet_view)) return;
+    for (const ServerId server_id : list_uncreated_replicas(tablet, tablet_view)) {
+      auto& command = *add_command(server_id, tablet_id).mutable_create_timestamp_replica();
+      *command.mutable_membership() = tablet.membership();
+      *command.mutable_fence() = catalog_.get_fence();
+      command.set_min_timestamp(catalog_.get_timestamp_record().min_timestamp());
+    }
+    delete_removed_replicas(tablet, tablet_view);
+    if (is_view_complete_) change_timestamp_voters(tablet, tablet_view);
+  }
+
+  void plan_timestamp_placement(TabletId tablet_id) {
+    if (!is_view_complete_ || !list_unreported_servers(catalog_, view_).empty()) return;
+    pb::Membership membership = place_timestamp_tablet(load_);
+    if (membership.members().empty()) return;
+    plan_.update.mutable_timestamp_placement()->set_tablet_id(tablet_id.value);
+    *plan_.update.mutable_timestamp_placement()->mutable_membership() = std::move(membership);
+  }
+
+  void change_timestamp_voters(const pb::TabletRecord& tablet, const TabletView& tablet_view) {
+    const ServerList voters = load_.list_voters(tablet.membership());
+    const ServerList expected_voters = choose_timestamp_voters(load_, tablet.membership());
+    const ReplicaView* leader = view_.find_leader(tablet_view);
+    const bool has_live_majority =
+        2 * std::ranges::count_if(voters, &ServerLoad::is_live) > std::ssize(voters);
+    if (!has_live_majority || (leader != nullptr && !can_add_voter(voters, expected_voters))) {
+      state_.timestamp_growth_end_time = view_.get_time();
+    }
+    // See Catalog::record_membership.
+    if (leader == nullptr || !catalog_.is_fence_enforced()) return;
+    if (auto change = plan_timestamp_change(load_, view_, tablet, *leader, expected_voters)) {
+      *add_command(leader->server_id, {tablet.tablet_id()}).mutable_change_membership() =
+          *std::move(change);
+    }
+  }
+
+  /// A replicated table must not depend on a timestamp tablet that one failure stops, unless the
+  /// servers for a larger one are missing.
+  bool has_timestamp_voters_for(const pb::TableDefinition& table) {
+    if (!catalog_.is_timestamp_tablet_placed()) return false;
+    const pb::Membership& membership = catalog_.get_timestamp_tablet().membership();
+    const ServerList voters = load_.list_voters(membership);
+    return voters.size() >= table.replication_factor() ||
+           !can_add_voter(voters, choose_timestamp_voters(load_, membership));
   }
 
   void reconcile_table(const pb::TableRecord& table) {
@@ -230,14 +280,23 @@ class ReconciliationPass {
   }
 
   /// Once the membership has changed, the group is running and its leader copies to absent members.
+  std::vector<ServerId> list_uncreated_replicas(const pb::TabletRecord& tablet,
+                                                const TabletView& tablet_view) {
+    std::vector<ServerId> server_ids;
+    if (tablet.membership().index() > 0) return server_ids;
+    for (const pb::Member& member : tablet.membership().members()) {
+      const ServerId server_id{member.server_id()};
+      if (is_missing(tablet_view.find_replica(server_id)) && load_.get_server(server_id).is_live) {
+        server_ids.push_back(server_id);
+      }
+    }
+    return server_ids;
+  }
+
   void create_initial_replicas(const pb::TabletRecord& tablet, const TabletView& tablet_view,
                                const pb::RangeRecord& range,
                                const pb::TableDefinition& initial_table) {
-    if (tablet.membership().index() > 0) return;
-    for (const pb::Member& member : tablet.membership().members()) {
-      const ServerId server_id{member.server_id()};
-      const ReplicaView* replica = tablet_view.find_replica(server_id);
-      if (!is_missing(replica) || !load_.get_server(server_id).is_live) continue;
+    for (const ServerId server_id : list_uncreated_replicas(tablet, tablet_view)) {
       pb::CreateReplica& command =
           *add_command(server_id, {tablet.tablet_id()}, &initial_table).mutable_create_replica();
       command.mutable_partition()->set_bucket(tablet.tablet_id() - range.first_tablet_id());
@@ -278,11 +337,9 @@ class ReconciliationPass {
   void discard_abandoned_replica(const pb::TabletRecord& tablet, const TabletView& tablet_view,
                                  const ReplicaView& replica) {
     if (!replica.is_leader && view_.find_leader(tablet_view) == nullptr) return;
-    pb::DeleteReplica& command =
-        *add_command(replica.server_id, {tablet.tablet_id()}).mutable_delete_replica();
-    command.set_recovery_epoch(tablet.recovery_epoch());
-    // A server of version 0.3.0 reads only this.
-    command.set_membership_index(tablet.membership().index());
+    add_command(replica.server_id, {tablet.tablet_id()})
+        .mutable_delete_replica()
+        ->set_recovery_epoch(tablet.recovery_epoch());
   }
 
   void instruct_leader(const pb::TabletRecord& tablet, const TabletView& tablet_view,
@@ -328,12 +385,13 @@ class ReconciliationPass {
     }
     // Servers that the catalog does not know need time to register.
     return view_.is_new() || std::ranges::any_of(catalog_.get_servers(), [this](const auto& entry) {
-             return is_master_witness(entry.second) && !view_.is_server_live(entry.first);
+             return is_server_permanent(entry.second) && !view_.is_server_live(entry.first);
            });
   }
 
   void place_new_ranges(const pb::TableRecord& table) {
     if (std::ranges::all_of(table.ranges(), &pb::RangeRecord::has_initial_table_index)) return;
+    if (!has_timestamp_voters_for(table.definition())) return;
     if (!planner_) add_table_counts(table);
     for (const pb::RangeRecord& range : table.ranges()) {
       if (range.has_initial_table_index() || may_have_unreported_tablets(table, range)) continue;
@@ -393,10 +451,12 @@ class ReconciliationPass {
   /// replaced disk can be mounted again, so these count only for a dropped table: writes to the old
   /// tablets of another table would be lost.
   bool is_lost(const ServerLoad& server, const pb::TabletRecord& tablet) const {
-    if (!server.has_failed) return false;
+    if (!server.has_failed || !is_server_lost(*server.record) ||
+        catalog_.get_enforced_fence_epoch() < server.record->fence_epoch()) {
+      return false;
+    }
     return is_server_abandoned(*server.record) ||
-           ((server.record->is_replaced() || server.record->is_declared_lost()) &&
-            !catalog_.get_tables().contains({tablet.table_id()}));
+           !catalog_.get_tables().contains({tablet.table_id()});
   }
 
   /// True if the group has yet to resolve its transactions and can still get a majority to do so.
@@ -460,9 +520,7 @@ class ReconciliationPass {
   void drop_orphan_replicas() {
     std::vector<TabletId> orphan_ids;
     for (const auto& [tablet_id, tablet_view] : view_.get_tablets()) {
-      if (!catalog_.is_id_allocated(tablet_id) || catalog_.get_tablets().contains(tablet_id)) {
-        continue;
-      }
+      if (!catalog_.is_id_retired(tablet_id)) continue;
       orphan_ids.push_back(tablet_id);
       for (const ReplicaView& replica : tablet_view.replicas) {
         if (replica.state != pb::REPLICA_STATE_DROPPED && view_.is_server_live(replica.server_id)) {
@@ -480,6 +538,8 @@ class ReconciliationPass {
       return view_.find_leader(tablet_view) != nullptr ||
              !view_.is_replica_healthy(tablet_view, recovery.server_id);
     });
+    // Until then, the abandoned groups could serve beside the recovered ones.
+    if (!catalog_.is_fence_enforced()) return;
     plan_.commands.append_range(state_.recoveries | std::views::values);
   }
 

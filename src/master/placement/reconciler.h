@@ -34,8 +34,8 @@ struct ReconcilerState {
   std::map<ServerId, ReplicaCounts> server_totals;
   /// When a pass first saw each dropped tablet. No replica of it is requested afterwards.
   std::map<TabletId, MonotonicTime> drop_times;
-  /// When a pass first saw each server with is_declared_lost.
-  std::map<ServerId, MonotonicTime> declaration_times;
+  /// The last time at which a pass found no voter that it could add to the timestamp tablet.
+  MonotonicTime timestamp_growth_end_time;
 };
 
 /// Runs one pass over every tablet, in time linear in their number.

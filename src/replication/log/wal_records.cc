@@ -159,6 +159,7 @@ Result<void> WalReplay::replay_record(WalPosition position, std::string_view con
       if (entry.kind == EntryKind::kConfiguration) {
         entry.payload = SharedBytes(std::string(reader.get_remaining()));
       }
+      if (entry.kind == EntryKind::kCommand && on_command_) on_command_(reader.get_remaining());
       if (!is_entry_valid(entry)) reader.mark_failed();
       history.keep_entries({}, entry.index - 1);
       // The files of overwritten entries may have been released.

@@ -61,6 +61,10 @@ struct RecoveredReplica {
 /// Rebuilds every replica's log from the records of a WAL. Errors: kCorruption.
 class WalReplay {
  public:
+  /// `on_command`, which may be null, gets the payload of each command.
+  explicit WalReplay(std::function<void(std::string_view)> on_command = nullptr)
+      : on_command_(std::move(on_command)) {}
+
   Result<void> replay_record(WalPosition position, std::string_view contents);
   /// Discards what is left of the replicas whose records `retired_tablets` has replaced.
   void forget_dropped_replicas(const RetiredTablets& retired_tablets);
@@ -87,6 +91,7 @@ class WalReplay {
     bool matches_record(const ReplicaRecord& record) const;
   };
 
+  std::function<void(std::string_view)> on_command_;
   std::map<TabletId, ReplicaHistory> histories_;
   Timestamp clock_upper_bound_;
 };

@@ -106,11 +106,11 @@ class PeerTransport {
   /// Returns the empty string for an unknown server.
   Address get_peer_address(ServerId server_id) const;
   std::vector<PeerStatus> get_peers() const;
+  std::vector<Address> list_relay_addresses() const;
   void set_relay_addresses(std::vector<Address> addresses) {
     relay_addresses_ = std::move(addresses);
   }
   /// Returns the servers that may relay a connection to a peer.
-  std::vector<Address> list_relay_addresses() const;
 
  private:
   struct FrameHeader;

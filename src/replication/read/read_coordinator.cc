@@ -8,8 +8,8 @@ ReadCoordinator::ReadCoordinator(HostContext& context,
                                  std::function<HostedReplica*(TabletId)> find_replica)
     : context_(context), find_replica_(std::move(find_replica)) {}
 
-Result<void> ReadCoordinator::observe_client_timestamp(Timestamp timestamp) {
-  ServerClock& clock = *context_.clock;
+Result<void> ReadCoordinator::check_client_timestamp(Timestamp timestamp) const {
+  const ServerClock& clock = *context_.clock;
   if (timestamp <= clock.get_last_timestamp()) return {};
   // A limit that included the lead of earlier requests would let a series of them set the time.
   const Timestamp limit =
@@ -21,7 +21,6 @@ Result<void> ReadCoordinator::observe_client_timestamp(Timestamp timestamp) {
         clock.is_synchronized() ? ErrorCode::kInvalidArgument : ErrorCode::kReplicaLagging,
         "timestamp is too far in the future: timestamp={} limit={}", timestamp, limit);
   }
-  clock.observe_timestamp(timestamp);
   return {};
 }
 
@@ -71,14 +70,14 @@ void ReadCoordinator::confirm_leadership(std::span<const TabletId> tablet_ids, D
   start_read(std::move(read), timeout, std::move(on_done));
 }
 
-void ReadCoordinator::close_timestamp(std::span<const TabletId> tablet_ids, Timestamp timestamp,
-                                      bool needs_safe_time, Duration timeout,
-                                      ReadCallback on_done) {
-  if (const Result<void> observed = observe_client_timestamp(timestamp); !observed) {
-    return complete_read(std::unexpected(observed.error()), std::move(on_done));
+void ReadCoordinator::wait_until_safe(std::span<const TabletId> tablet_ids, Timestamp timestamp,
+                                      Duration timeout, ReadCallback on_done) {
+  if (const Result<void> valid = check_client_timestamp(timestamp); !valid) {
+    return complete_read(std::unexpected(valid.error()), std::move(on_done));
   }
+  context_.clock->observe_timestamp(timestamp);
   PendingRead read = prepare_read(tablet_ids);
-  read.request.needs_safe_time = needs_safe_time;
+  read.request.needs_safe_time = true;
   read.request.grant.timestamp = timestamp;
   start_read(std::move(read), timeout, std::move(on_done));
 }
@@ -89,27 +88,6 @@ void ReadCoordinator::wait_until_latest(std::span<const TabletId> tablet_ids, Du
   read.request.needs_confirmation = read.request.needs_safe_time = true;
   read.request.grant.timestamp = choose_committed_timestamp(read.replicas);
   start_read(std::move(read), timeout, std::move(on_done));
-}
-
-VoterReport ReadCoordinator::report_voter_states(std::span<const TabletId> tablet_ids) {
-  ServerClock& clock = *context_.clock;
-  VoterReport report{.server_id = context_.options.server_id};
-  report.states.reserve(tablet_ids.size());
-  std::optional<Timestamp> physical_time;
-  for (const TabletId tablet_id : tablet_ids) {
-    const HostedReplica* replica = find_replica_(tablet_id);
-    report.states.push_back(replica != nullptr ? replica->get_voter_state() : VoterState{});
-    if (!report.states.back().is_leader) continue;
-    if (!physical_time) {
-      // Without peers or writes, the last timestamp could be older than the history window.
-      clock.issue_timestamp();
-      context_.schedule_flush();
-      physical_time = clock.get_physical_timestamp();
-    }
-    replica->get_read_waiters()->renew_closed_timestamp_limit(*physical_time);
-  }
-  report.timestamp = clock.get_last_timestamp();
-  return report;
 }
 
 void ReadCoordinator::start_read(PendingRead prepared, Duration timeout, ReadCallback on_done) {

@@ -15,12 +15,11 @@ class ReadCoordinator {
 
   void confirm_leadership(std::span<const TabletId> tablet_ids, Duration timeout,
                           ReadCallback on_done);
-  void close_timestamp(std::span<const TabletId> tablet_ids, Timestamp timestamp,
-                       bool needs_safe_time, Duration timeout, ReadCallback on_done);
+  void wait_until_safe(std::span<const TabletId> tablet_ids, Timestamp timestamp, Duration timeout,
+                       ReadCallback on_done);
   void wait_until_latest(std::span<const TabletId> tablet_ids, Duration timeout,
                          ReadCallback on_done);
-  VoterReport report_voter_states(std::span<const TabletId> tablet_ids);
-  Result<void> observe_client_timestamp(Timestamp timestamp);
+  Result<void> check_client_timestamp(Timestamp timestamp) const;
 
   /// True while a read that started at or before `tick` may refer to its replicas.
   bool has_reads_through(uint64_t tick) const {

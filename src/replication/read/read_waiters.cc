@@ -59,14 +59,12 @@ void ReadWaiters::add_waiter(Waiter waiter) {
   }
 }
 
-void ReadWaiters::renew_closed_timestamp_limit(Timestamp physical_time) {
+void ReadWaiters::renew_closed_timestamp_limit() {
   const Timestamp requested = group_.get_requested_closed_timestamp_limit();
-  const Timestamp promise = add_duration(physical_time, kClosedTimestampLimitLead);
-  if (requested >
-          add_duration(context_.clock->get_last_timestamp(), kClosedTimestampLimitLead / 2) ||
-      promise < add_duration(requested, kMinLimitExtension)) {
-    return;
-  }
+  const ServerClock& clock = *context_.clock;
+  if (requested > add_duration(clock.get_last_timestamp(), kClosedTimestampLimitLead / 2)) return;
+  const Timestamp promise = add_duration(clock.get_physical_timestamp(), kClosedTimestampLimitLead);
+  if (promise < add_duration(requested, kMinLimitExtension)) return;
   group_.request_closed_timestamp_limit(promise);
   context_.schedule_worker(owner_);
 }
@@ -79,6 +77,10 @@ bool ReadWaiters::is_promised(const Waiter& waiter) const {
 bool ReadWaiters::request_closure(Waiter& waiter) {
   waiter.leader_epoch = group_.get_leader_epoch();
   if (group_.is_leader()) {
+    context_.raise_entry_timestamp_floor(waiter.timestamp);
+    if (waiter.request == nullptr || !waiter.request->needs_confirmation) {
+      renew_closed_timestamp_limit();
+    }
     waiter.stage = Stage::kAwaitingRound;
     waiter.round = is_promised(waiter) ? 0 : group_.request_round();
     waiter.closing_index = group_.find_closing_index(waiter.timestamp);

@@ -43,10 +43,6 @@ class ReadWaiters {
   /// Rejects everything, because the replica stops.
   void reject_requests();
 
-  /// Has the voters promise a timestamp ahead of `physical_time`, unless the last promise will last
-  /// long enough. Requires a leader.
-  void renew_closed_timestamp_limit(Timestamp physical_time);
-
   /// Handles the kClose kinds of message.
   void handle_message(ServerId sender, const RaftMessage& message);
   /// Completes what the latest events allow.
@@ -75,6 +71,9 @@ class ReadWaiters {
   Timestamp get_safe_time() const;
   /// Requires a leader.
   bool is_promised(const Waiter& waiter) const;
+  /// Has the voters promise a timestamp ahead of the physical time, unless the last promise will
+  /// last long enough. Requires a leader.
+  void renew_closed_timestamp_limit();
   /// Each returns true if the waiter has been completed or rejected.
   bool request_closure(Waiter& waiter);
   bool advance_waiter(Waiter& waiter, uint64_t confirmed_round);

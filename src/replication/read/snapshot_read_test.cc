@@ -14,6 +14,12 @@ using enum SimulatedHosts::ReadKind;
 
 constexpr TabletId kTabletId{2};
 
+/// Returns 0 if the replica abstains.
+size_t get_voter_count(const SimulatedHost& host) {
+  const Configuration* configuration = host.host->find_voter_configuration(kTabletId);
+  return configuration == nullptr ? 0 : configuration->count_voters();
+}
+
 class SnapshotRead : public testing::Test {
  protected:
   SnapshotRead() {
@@ -37,7 +43,7 @@ class SnapshotRead : public testing::Test {
 
   /// Returns a future timestamp that the leader has granted after it was isolated.
   Timestamp close_within_limit() {
-    leader_.host->report_voter_states({&kTabletId, 1});
+    EXPECT_EQ(get_outcome(leader_, kSafe, leader_.host->read_clock()), "granted");
     cluster_.get_simulation().run_for(5ms);
     cluster_.isolate_host(leader_);
     const Timestamp timestamp = add_duration(leader_.host->read_clock(), 190ms);
@@ -98,7 +104,7 @@ TEST_F(SnapshotRead, a_promise_survives_power_loss_and_clocks_that_jump_back) {
 TEST_F(SnapshotRead, a_series_of_elections_does_not_accumulate_promises) {
   for (size_t round = 0; round < 50; ++round) {
     SimulatedHost& leader = cluster_.wait_for_leader(kTabletId);
-    leader.host->report_voter_states({&kTabletId, 1});
+    get_outcome(leader, kSafe, leader.host->read_clock() + 1);
     cluster_.get_simulation().run_for(5ms);
     std::ignore = leader.find_replica(kTabletId)->transfer_leadership({});
     cluster_.get_simulation().run_for(20ms);
@@ -107,16 +113,12 @@ TEST_F(SnapshotRead, a_series_of_elections_does_not_accumulate_promises) {
             leader_.environment->get_loop().get_wall_time() + 210ms);
 }
 
-TEST_F(SnapshotRead, a_voter_abstains_while_its_last_configuration_is_not_committed) {
-  const auto get_voter_count = [&] {
-    return leader_.host->report_voter_states({&kTabletId, 1}).states.at(0).voter_count;
-  };
-  EXPECT_EQ(get_voter_count(), 3);
+TEST_F(SnapshotRead, a_voter_reports_its_last_configuration_before_it_has_committed) {
+  EXPECT_EQ(get_voter_count(leader_), 3);
   leader_.find_replica(kTabletId)->change_configuration(
       {ConfigurationChange::Kind::kRemoveMember, follower_.server_id}, [](const Result<void>&) {});
-  EXPECT_EQ(get_voter_count(), 0);
-  cluster_.get_simulation().run_for(100ms);
-  EXPECT_EQ(get_voter_count(), 2);
+  EXPECT_EQ(get_voter_count(leader_), 2);
+  EXPECT_EQ(get_voter_count(cluster_.get_host(2)), 3);
 }
 
 TEST_F(SnapshotRead, a_voter_abstains_below_its_min_candidate_entry_id) {
@@ -126,13 +128,10 @@ TEST_F(SnapshotRead, a_voter_abstains_below_its_min_candidate_entry_id) {
   follower_.host->begin_verification(/*has_lost_writes=*/false, [] {});
   // The leader sends no entries to a full server.
   follower_.host->set_storage_full(true);
-  const auto get_voter_count = [&] {
-    return follower_.host->report_voter_states({&kTabletId, 1}).states.at(0).voter_count;
-  };
-  EXPECT_FALSE(cluster_.wait_until([&] { return get_voter_count() != 0; }, 3s));
+  EXPECT_FALSE(cluster_.wait_until([&] { return get_voter_count(follower_) != 0; }, 3s));
   EXPECT_EQ(follower_.host->get_replica_status(kTabletId)->leader_id, leader_.server_id);
   follower_.host->set_storage_full(false);
-  EXPECT_TRUE(cluster_.wait_until([&] { return get_voter_count() == 3; }));
+  EXPECT_TRUE(cluster_.wait_until([&] { return get_voter_count(follower_) == 3; }));
 }
 
 TEST_F(SnapshotRead, a_read_of_the_latest_snapshot_does_not_wait_for_uncommitted_entries) {

@@ -7,9 +7,11 @@
 
 namespace nyala {
 
-CommandExecutor::CommandExecutor(ServerCore& core, TabletService& service, Heartbeater& heartbeater)
+CommandExecutor::CommandExecutor(ServerCore& core, TabletService& service, FenceStore& fence_store,
+                                 Heartbeater& heartbeater)
     : core_(core),
       service_(service),
+      fence_store_(fence_store),
       heartbeater_(heartbeater),
       queue_(core.get_environment().get_loop()) {
   core.get_rpc_server().register_handler(
@@ -19,26 +21,13 @@ CommandExecutor::CommandExecutor(ServerCore& core, TabletService& service, Heart
           execute_commands(*std::move(request));
         }
       });
-  core.get_rpc_server().register_handler(kRaiseFenceMethod, PeerRole::kServer,
-                                         std::bind_front(&CommandExecutor::raise_fence, this));
-}
-
-// The fence is saved in the background, so only the response to a later request reports it.
-void CommandExecutor::raise_fence(const SharedBytes& bytes, RpcResponder responder) {
-  const auto request = parse_message<pb::RaiseFenceRequest>(bytes.get_view());
-  if (!request || request->server_id() != core_.get_server_id().value) {
-    return responder.send_error({ErrorCode::kNotFound, "the request has another server_id"});
-  }
-  heartbeater_.get_fence_file().raise_fence(request->gateway_fence());
-  pb::RaiseFenceResponse response;
-  response.set_gateway_fence(heartbeater_.get_fence_file().get_durable_fence());
-  responder.send_response(response.SerializeAsString());
 }
 
 void CommandExecutor::execute_commands(pb::ExecuteCommandsRequest request) {
   core_.get_stale_disk_detector().observe_catalog_version(request.catalog_version());
   // New tablets must stamp their writes above those of the tablets that they replace or extend.
   core_.get_host().observe_server_timestamp({request.timestamp()});
+  fence_store_.observe_timestamp_voters(request.timestamp_route());
   std::vector<SharedTable> tables;
   for (pb::TableDefinition& table : *request.mutable_tables()) {
     core_.get_host().observe_server_timestamp(
@@ -59,6 +48,9 @@ Result<void> CommandExecutor::execute_command(std::span<const SharedTable> table
   switch (command.command_case()) {
     case pb::TabletCommand::kCreateReplica:
       return enqueue_command(tables, command.create_replica().table_index(), command);
+    case pb::TabletCommand::kCreateTimestampReplica:
+      create_timestamp_replica(tablet_id, command.create_timestamp_replica());
+      return {};
     case pb::TabletCommand::kDeleteReplica:
       queue_.cancel_command(tablet_id);
       delete_replica(tablet_id, command.delete_replica());
@@ -74,9 +66,6 @@ Result<void> CommandExecutor::execute_command(std::span<const SharedTable> table
       return {};
     }
     case pb::TabletCommand::kForceSingleVoter:
-      for (const uint64_t server_id : command.force_single_voter().abandoned_server_ids()) {
-        core_.get_stale_disk_detector().reject_server({server_id});
-      }
       core_.get_host().force_single_voter(
           tablet_id, {command.force_single_voter().expected_index()}, make_completion(tablet_id));
       return {};
@@ -130,6 +119,15 @@ Result<void> CommandExecutor::create_replica(TabletId tablet_id, const pb::Table
                                     on_done();
                                   });
   return {};
+}
+
+void CommandExecutor::create_timestamp_replica(TabletId tablet_id,
+                                               const pb::CreateTimestampReplica& command) {
+  core_.get_host().observe_server_timestamp({command.min_timestamp()});
+  pb::TimestampTabletState state;
+  *state.mutable_fence() = command.fence();
+  core_.get_host().create_replica(tablet_id, convert_from_message(command.membership()),
+                                  encode_timestamp_state(state), make_completion(tablet_id));
 }
 
 void CommandExecutor::delete_replica(TabletId tablet_id, const pb::DeleteReplica& command) {

@@ -11,12 +11,12 @@ namespace nyala {
 class CommandExecutor {
  public:
   /// Registers the RPC handlers. All references must outlive this object.
-  CommandExecutor(ServerCore& core, TabletService& service, Heartbeater& heartbeater);
+  CommandExecutor(ServerCore& core, TabletService& service, FenceStore& fence_store,
+                  Heartbeater& heartbeater);
 
  private:
   using SharedTable = std::shared_ptr<const pb::TableDefinition>;
 
-  void raise_fence(const SharedBytes& bytes, RpcResponder responder);
   void execute_commands(pb::ExecuteCommandsRequest request);
   Result<void> execute_command(std::span<const SharedTable> tables,
                                const pb::TabletCommand& command);
@@ -29,6 +29,7 @@ class CommandExecutor {
                               const std::function<void()>& on_done);
   Result<void> alter_schema(TabletId tablet_id, const pb::TableDefinition& table,
                             const pb::AlterSchema& command, const std::function<void()>& on_done);
+  void create_timestamp_replica(TabletId tablet_id, const pb::CreateTimestampReplica& command);
   void delete_replica(TabletId tablet_id, const pb::DeleteReplica& command);
   Result<Replica*> find_leader(TabletId tablet_id);
   /// Returns a callback that logs a failure and reports the tablet.
@@ -36,6 +37,7 @@ class CommandExecutor {
 
   ServerCore& core_;
   TabletService& service_;
+  FenceStore& fence_store_;
   Heartbeater& heartbeater_;
   TableCommandQueue queue_;
 };

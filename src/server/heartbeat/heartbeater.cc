@@ -12,6 +12,9 @@ using namespace std::chrono_literals;
 constexpr Duration kHeartbeatInterval = 500ms;
 /// Lets the changes of many replicas share one heartbeat.
 constexpr Duration kReportDelay = 5ms;
+/// For kStartDuration, a server that waits for the timestamp tablet asks the masters this often.
+constexpr Duration kStartHeartbeatInterval = 25ms;
+constexpr Duration kStartDuration = 5s;
 constexpr Duration kStatisticsInterval = 2s;
 constexpr Duration kHeartbeatTimeout = 5s;
 constexpr uint64_t kMinFreeBytes = 256 << 20;
@@ -33,27 +36,39 @@ pb::ReplicaState convert_to_message(ReplicaState state) {
   }
 }
 
+Replica* find_data_replica(ReplicaHost& host, TabletId tablet_id) {
+  Replica* replica = host.find_replica(tablet_id);
+  return replica == nullptr || is_timestamp_replica(*replica) ? nullptr : replica;
+}
+
 }  // namespace
 
 Heartbeater::Heartbeater(ServerCore& core, MasterClient& master_client, TabletService& service,
-                         std::function<void()> on_needs_registration)
+                         FenceStore& fence_store, std::function<void()> on_needs_registration)
     : core_(core),
       loop_(core.get_environment().get_loop()),
       master_client_(master_client),
       service_(service),
-      on_needs_registration_(std::move(on_needs_registration)),
-      fence_file_(core.get_environment(), core.get_rpc_server(),
-                  core.get_directory().get_path() + "/gateway-fence") {
-  core_.relay_to_tablet_servers(std::bind_front(&TabletService::is_tablet_server, &service));
+      fence_store_(fence_store),
+      on_needs_registration_(std::move(on_needs_registration)) {}
+
+void Heartbeater::watch_master_contact() {
+  if (!std::exchange(has_response_, false)) service_.fetch_timestamp();
+  loop_.start_timer(2 * kHeartbeatInterval, [this] { watch_master_contact(); });
 }
 
 void Heartbeater::start_heartbeats() {
+  start_time_ = loop_.get_monotonic_time();
   needs_full_report_ = true;
   schedule_heartbeat({});
 }
 
 void Heartbeater::report_tablet(TabletId tablet_id) {
   changed_tablets_.insert(tablet_id);
+  request_heartbeat();
+}
+
+void Heartbeater::request_heartbeat() {
   if (timer_ && is_master_reachable_) schedule_heartbeat(kReportDelay);
 }
 
@@ -89,12 +104,16 @@ void Heartbeater::send_heartbeat() {
   request.set_sequence(++sequence_);
   request.set_durable_wal_position(host.get_wal_position().value);
   request.set_timestamp(host.get_last_timestamp().value);
-  request.set_catalog_version(core_.get_stale_disk_detector().get_catalog_version());
-  request.set_recovery_count(core_.get_stale_disk_detector().get_recovery_count());
-  *request.mutable_master_positions() = core_.get_stale_disk_detector().get_master_positions();
-  request.set_gateway_fence(fence_file_.get_durable_fence());
+  request.set_timestamp_tablet_id(fence_store_.get_saved_tablet_id().value);
+  *request.mutable_master_evidence() = fence_store_.make_master_evidence();
+  const pb::FenceRecord& fence = fence_store_.get_state().fence();
+  request.mutable_fence()->set_epoch(fence.epoch());
+  for (const ServerId fetcher_id : fence_store_.take_fetcher_ids()) {
+    request.add_fetcher_ids(fetcher_id.value);
+  }
   request.set_is_full_report(std::exchange(needs_full_report_, false));
   if (request.is_full_report()) {
+    *request.mutable_fence() = fence;
     led_tablets_.clear();
     for (const ReplicaStatus& status : host.get_replica_statuses()) {
       if (status.state != ReplicaState::kTombstone) add_report(request, status);
@@ -154,7 +173,7 @@ void Heartbeater::add_report(pb::HeartbeatRequest& request, const ReplicaStatus&
   for (const MemberProgress& progress : status.progress) {
     if (progress.is_caught_up) report.add_caught_up_ids(progress.server_id.value);
   }
-  if (Replica* replica = core_.get_host().find_replica(status.tablet_id)) {
+  if (Replica* replica = find_data_replica(core_.get_host(), status.tablet_id)) {
     const TabletSummary summary = service_.get_tablet_summary(*replica);
     report.set_schema_version(summary.schema_version);
     report.set_is_closed(summary.is_closed);
@@ -202,7 +221,7 @@ void Heartbeater::add_statistics(pb::HeartbeatRequest& request) {
 }
 
 void Heartbeater::add_tablet_statistics(pb::HeartbeatRequest& request, TabletId tablet_id) {
-  Replica* replica = core_.get_host().find_replica(tablet_id);
+  Replica* replica = find_data_replica(core_.get_host(), tablet_id);
   if (replica == nullptr) return;
   const TabletSummary summary = service_.get_tablet_summary(*replica);
   pb::TabletStatistics& statistics = *request.add_statistics();
@@ -217,30 +236,34 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
   if (!response) {
     if (was_reachable) spdlog::warn("heartbeat failed: {}", response.error());
     needs_full_report_ = true;
+    awaits_timestamp_voters_ = false;
     return schedule_heartbeat(kHeartbeatInterval);
   }
+  has_response_ = true;
   if (!was_reachable) spdlog::info("heartbeats have resumed");
   if (response->needs_registration()) return on_needs_registration_();
+  fence_store_.apply_heartbeat(*response);
+  if (fence_store_.is_fenced()) {
+    // The masters may have yet to adopt the record that fences this server.
+    loop_.start_timer(kStartHeartbeatInterval, on_needs_registration_);
+    return;
+  }
+  awaits_timestamp_voters_ &= response->is_timestamp_tablet_growing() && is_starting();
 
   core_.get_host().record_master_contact();
   core_.get_host().observe_server_timestamp({response->timestamp()});
-  fence_file_.raise_fence(response->gateway_fence());
   exhausted_resource_ = response->exhausted_resource();
   StaleDiskDetector& witness = core_.get_stale_disk_detector();
   witness.observe_catalog_version(response->catalog_version());
   witness.set_recovery_count(response->recovery_count());
   witness.observe_master_positions(response->master_positions());
-  witness.set_lost_server_ids(
-      {response->lost_server_ids().begin(), response->lost_server_ids().end()});
   witness.set_master_addresses(
       {response->master_addresses().begin(), response->master_addresses().end()});
   core_.set_relay_addresses(
       {response->relay_addresses().begin(), response->relay_addresses().end()});
   if (const auto& addresses = response->server_addresses(); !addresses.empty()) {
-    service_.set_server_lists(*response);
-    core_.relay_to_tablet_servers([&service = service_, addresses](const Address& target) {
-      return std::ranges::contains(addresses, target) || service.is_tablet_server(target);
-    });
+    core_.relay_to_tablet_servers(
+        [addresses](const Address& target) { return std::ranges::contains(addresses, target); });
   }
   master_client_.add_addresses(witness.get_master_addresses());
   if (retired_id_count_ != response->retired_id_count()) {
@@ -253,8 +276,17 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
   }
   if (response->can_remove_suspect_data()) core_.get_directory().remove_suspect_data();
   needs_full_report_ = response->needs_full_report();
-  const bool has_changes = needs_full_report_ || !changed_tablets_.empty();
-  schedule_heartbeat(has_changes ? kReportDelay : kHeartbeatInterval);
+  schedule_heartbeat(choose_heartbeat_delay());
+}
+
+Duration Heartbeater::choose_heartbeat_delay() const {
+  if (needs_full_report_ || !changed_tablets_.empty()) return kReportDelay;
+  const bool is_waiting = awaits_timestamp_voters_ || fence_store_.awaits_takeover_fence();
+  return is_waiting && is_starting() ? kStartHeartbeatInterval : kHeartbeatInterval;
+}
+
+bool Heartbeater::is_starting() const {
+  return loop_.get_monotonic_time() - start_time_ < kStartDuration;
 }
 
 }  // namespace nyala

@@ -18,6 +18,18 @@ namespace {
 constexpr uint32_t kBaseIdentityFormatVersion = 2;
 constexpr std::string_view kReplicasPrefix = "replicas-";
 
+/// Removes the files of release 0.4.0 that the timestamp tablet replaces, with their reserve files.
+Result<void> remove_obsolete_files(FileSystem& file_system, const std::string& directory) {
+  constexpr std::string_view kObsoleteNames[] = {"gateway-fence", "tablet-servers",
+                                                 "witnessed-time"};
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(directory));
+  for (const std::string& name : names) {
+    if (!std::ranges::contains(kObsoleteNames, name.substr(0, name.find('.')))) continue;
+    RETURN_IF_ERROR(file_system.remove_path(fmt::format("{}/{}", directory, name)));
+  }
+  return {};
+}
+
 uint64_t draw_nonzero_id(Random& random) { return random.draw_below(Random::max()) + 1; }
 
 Result<std::vector<std::string>> list_suspect_paths(FileSystem& file_system,
@@ -158,7 +170,10 @@ Result<void> DataDirectory::accept_incarnation(ClusterId cluster_id) {
   if (cluster_id) identity_.set_cluster_id(cluster_id.value);
   identity_.set_is_incarnation_accepted(true);
   identity_.set_min_version(get_min_version());
-  return save_identity();
+  RETURN_IF_ERROR(save_identity());
+  // The next start tries again.
+  std::ignore = remove_obsolete_files(environment_->get_file_system(), path_);
+  return {};
 }
 
 Result<void> DataDirectory::update_identity(

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "common/check.h"
-#include "server/identity/disk_generation.h"
+#include "common/disk_generation.h"
 
 namespace nyala {
 namespace {

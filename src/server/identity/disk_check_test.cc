@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "common/disk_generation.h"
 #include "common/random.h"
-#include "server/identity/disk_generation.h"
 
 namespace nyala {
 namespace {

@@ -4,9 +4,10 @@
 
 #include <algorithm>
 
+#include "common/disk_generation.h"
 #include "io/file/reserved_metadata_file.h"
 #include "io/resource_errors.h"
-#include "server/identity/disk_generation.h"
+#include "protocol/fence_record.h"
 
 namespace nyala {
 namespace {
@@ -54,7 +55,7 @@ StaleDiskDetector::StaleDiskDetector(Environment& environment, RpcServer& rpc_se
     for (const pb::Member& server : state->tablet_servers()) {
       tablet_servers_[{server.server_id()}] = server.address();
     }
-    lost_server_ids_.assign_range(state->lost_server_ids());
+    has_timestamp_voters_ = state->has_timestamp_voters();
   } else if (is_resource_error(state.error())) {
     // The state may be intact, and an empty one would accept an old disk.
     environment.abort_process(add_context(state.error(), "read the witness state").error());
@@ -69,8 +70,6 @@ StaleDiskDetector::StaleDiskDetector(Environment& environment, RpcServer& rpc_se
   rpc_server.register_handler(
       kShareDiskGenerationsMethod, PeerRole::kServer,
       std::bind_front(&StaleDiskDetector::handle_shared_disk_generations, this));
-  rpc_server.register_handler(kRecordMasterPositionsMethod, PeerRole::kServer,
-                              std::bind_front(&StaleDiskDetector::handle_master_positions, this));
   // The first save creates the reserve file, without which a full disk could store no disk
   // generation.
   is_dirty_ = !state;
@@ -181,31 +180,12 @@ void StaleDiskDetector::observe_master_positions(ClaimList positions) {
   master_positions_ = std::move(positions);
 }
 
-void StaleDiskDetector::set_tablet_servers(std::map<ServerId, Address> tablet_servers) {
-  if (tablet_servers == tablet_servers_) return;
+void StaleDiskDetector::set_tablet_servers(std::map<ServerId, Address> tablet_servers,
+                                           bool are_timestamp_voters) {
+  if (tablet_servers == tablet_servers_ && are_timestamp_voters == has_timestamp_voters_) return;
   tablet_servers_ = std::move(tablet_servers);
+  has_timestamp_voters_ = are_timestamp_voters;
   is_dirty_ = is_save_urgent_ = true;
-  start_save();
-}
-
-void StaleDiskDetector::set_lost_server_ids(std::vector<uint64_t> server_ids) {
-  if (server_ids == lost_server_ids_) return;
-  lost_server_ids_ = std::move(server_ids);
-  is_dirty_ = is_save_urgent_ = true;
-  start_save();
-}
-
-void StaleDiskDetector::handle_master_positions(const SharedBytes& request_bytes,
-                                                RpcResponder responder) {
-  const auto request = parse_message<pb::RecordMasterPositionsRequest>(request_bytes.get_view());
-  if (!request) return responder.send_error(request.error());
-  if (request->cluster_id() != callbacks_.get_identity().cluster_id()) {
-    return responder.send_error({ErrorCode::kUnavailable, "this server has another cluster_id"});
-  }
-  observe_catalog_version(request->catalog_version());
-  observe_master_positions(request->master_positions());
-  is_dirty_ = true;
-  pending_responses_.emplace_back(std::move(responder), "");
   start_save();
 }
 
@@ -236,8 +216,9 @@ void StaleDiskDetector::handle_claim(const SharedBytes& request_bytes, RpcRespon
         {ErrorCode::kUnavailable, "a peer with the claimed server_id is still up"});
   }
   response.set_master_count(callbacks_.count_led_masters());
-  response.set_is_claimant_lost(
-      std::ranges::contains(lost_server_ids_, request->claim().server_id()));
+  response.set_is_claimant_fenced(
+      request->registration_epoch() <
+      get_min_registration_epoch(*fence_record_, {request->claim().server_id()}));
   known = request->claim();
   is_dirty_ = true;
   pending_responses_.emplace_back(std::move(responder), response.SerializeAsString());
@@ -247,6 +228,11 @@ void StaleDiskDetector::handle_claim(const SharedBytes& request_bytes, RpcRespon
 uint64_t StaleDiskDetector::get_wal_position(ServerId server_id) const {
   const auto known = claims_.find(server_id);
   return known == claims_.end() ? 0 : known->second.wal_position();
+}
+
+uint64_t StaleDiskDetector::get_disk_generation(ServerId server_id) const {
+  const auto known = claims_.find(server_id);
+  return known == claims_.end() ? 0 : known->second.disk_generation();
 }
 
 void StaleDiskDetector::collect_peer_positions() {
@@ -283,7 +269,7 @@ void StaleDiskDetector::start_save() {
     server.set_server_id(server_id.value);
     server.set_address(address);
   }
-  state.mutable_lost_server_ids()->Add(lost_server_ids_.begin(), lost_server_ids_.end());
+  state.set_has_timestamp_voters(has_timestamp_voters_);
   auto finish_save =
       [this, state, responses = std::exchange(pending_responses_, {})](const Result<void>& saved) {
         if (saved) record_durable_disk_generations(state);
@@ -360,7 +346,7 @@ void WitnessPoll::handle_response(size_t index, Result<SharedBytes> response_byt
   } else {
     ++acceptance_count_;
     started_count_ += response->has_started();
-    is_claimant_lost_ |= response->is_claimant_lost();
+    is_claimant_fenced_ |= response->is_claimant_fenced();
     has_witness_with_data_ |= response->has_data();
     master_count_ = std::max<size_t>(master_count_, response->master_count());
     if (cluster_id) cluster_id_ = cluster_id;

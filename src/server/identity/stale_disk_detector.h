@@ -20,9 +20,6 @@ namespace nyala {
 
 using ClaimList = google::protobuf::RepeatedPtrField<pb::DiskStateReport>;
 
-/// Takes a pb::RecordMasterPositionsRequest.
-inline constexpr RpcMethod kRecordMasterPositionsMethod{249};
-
 /// Returns true if `claim` comes from an older disk than the one that reported `known`.
 bool is_claim_stale(const pb::DiskStateReport& known, const pb::DiskStateReport& claim);
 
@@ -49,6 +46,11 @@ class StaleDiskDetector {
   bool has_loaded_state() const { return has_loaded_state_; }
   /// Returns the highest position of a peer as of the last save, or 0.
   uint64_t get_wal_position(ServerId server_id) const;
+  /// Returns the latest known disk generation of a peer, or 0.
+  uint64_t get_disk_generation(ServerId server_id) const;
+  /// Makes the responses to claims tell whether `record` fences the claimant. `record` must stay
+  /// valid while the event loop runs.
+  void set_fence_record(const pb::FenceRecord& record) { fence_record_ = &record; }
 
   /// Implements ReplicaHostOptions::admit_disk_generation, and tells a stale peer at `address`.
   DiskGenerationCheckResult admit_disk_generation(ServerId server_id, uint64_t disk_generation,
@@ -71,13 +73,12 @@ class StaleDiskDetector {
   /// The highest WAL position seen of each current master.
   const ClaimList& get_master_positions() const { return master_positions_; }
   void observe_master_positions(ClaimList positions);
-  /// See pb::WitnessState for these two.
+  /// See pb::WitnessState for these three.
   const std::map<ServerId, Address>& get_tablet_servers() const { return tablet_servers_; }
-  void set_tablet_servers(std::map<ServerId, Address> tablet_servers);
-  void set_lost_server_ids(std::vector<uint64_t> server_ids);
+  bool has_timestamp_voters() const { return has_timestamp_voters_; }
+  void set_tablet_servers(std::map<ServerId, Address> tablet_servers, bool are_timestamp_voters);
 
  private:
-  void handle_master_positions(const SharedBytes& request_bytes, RpcResponder responder);
   void handle_claim(const SharedBytes& request_bytes, RpcResponder responder);
   void handle_disk_generation_rejection(const SharedBytes& claim_bytes, const RpcResponder&) const;
   void handle_shared_disk_generations(const SharedBytes& state_bytes, const RpcResponder&);
@@ -97,7 +98,8 @@ class StaleDiskDetector {
   std::vector<Address> master_addresses_;
   ClaimList master_positions_;
   std::map<ServerId, Address> tablet_servers_;
-  std::vector<uint64_t> lost_server_ids_;
+  bool has_timestamp_voters_ = false;
+  const pb::FenceRecord* fence_record_ = &pb::FenceRecord::default_instance();
   bool has_loaded_state_ = false;
   bool is_dirty_ = false;
   bool is_saving_ = false;
@@ -126,7 +128,7 @@ class WitnessPoll {
   ClusterId get_cluster_id() const { return cluster_id_; }
   /// These three summarize the fields of the accepting witnesses' pb::CheckClaimResponse.
   size_t get_started_count() const { return started_count_; }
-  bool is_claimant_lost() const { return is_claimant_lost_; }
+  bool is_claimant_fenced() const { return is_claimant_fenced_; }
   bool has_witness_with_data() const { return has_witness_with_data_; }
   /// True once every witness has answered or the grace period has ended. A single witness may be
   /// the only one that saw a lost acknowledgement, so a quorum is not a reason to stop earlier.
@@ -147,7 +149,7 @@ class WitnessPoll {
   TimerId grace_timer_;
   TimerId progress_timer_;
   bool is_disk_stale_ = false;
-  bool is_claimant_lost_ = false;
+  bool is_claimant_fenced_ = false;
   bool has_witness_with_data_ = false;
   size_t started_count_ = 0;
   size_t acceptance_count_ = 0;

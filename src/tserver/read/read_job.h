@@ -69,6 +69,7 @@ struct ReadInput {
   /// See ScanResponse.
   Timestamp catalog_commit_time;
   Duration snapshot_wait{};
+  std::vector<TabletLeader> other_leaders;
 };
 
 /// One thread's share of a job. Its steps run one at a time, on any thread.

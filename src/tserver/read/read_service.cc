@@ -8,7 +8,6 @@
 #include "tserver/read/checksum_job.h"
 #include "tserver/read/chunk_job.h"
 #include "tserver/read/scan_job.h"
-#include "tserver/read/voter_states.h"
 
 namespace nyala {
 namespace {
@@ -53,9 +52,10 @@ std::string_view describe_rejection(ErrorCode code) {
 
 ReadService::ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
                          TabletRegistry& registry, ReadMemory& memory, ScanCache* scan_cache,
-                         TabletServerMetrics& metrics)
+                         TabletServerMetrics& metrics, TimestampSource& timestamps)
     : host_(host),
       registry_(registry),
+      timestamps_(timestamps),
       resources_{environment, metrics, memory, scan_cache},
       admission_(environment, metrics),
       warmer_(resources_, host, registry) {
@@ -63,8 +63,7 @@ ReadService::ReadService(Environment& environment, RpcServer& rpc_server, Replic
     rpc_server.register_handler(method, PeerRole::kReadOnly, std::bind_front(handler, this));
   };
   register_handler(kLatestSnapshotMethod, &ReadService::handle_latest_snapshot);
-  register_handler(kVoterStateMethod, &ReadService::handle_voter_state);
-  register_handler(kCloseTimestampMethod, &ReadService::handle_close_timestamp);
+  register_handler(kCheckVersionMethod, &ReadService::handle_check_version);
   register_handler(kScanMethod, &ReadService::handle_scan);
   register_handler(kReadChunkMethod, &ReadService::handle_read_chunk);
   register_handler(kChecksumMethod, &ReadService::handle_checksum);
@@ -99,50 +98,51 @@ void ReadService::confirm_leadership(const LatestSnapshotRequest& request, RpcRe
                            std::move(on_grant));
 }
 
-void ReadService::handle_voter_state(const SharedBytes& encoded, RpcResponder responder) {
-  Result<VoterStateRequest> request = decode_message<VoterStateRequest>(encoded);
+void ReadService::handle_check_version(const SharedBytes& encoded, RpcResponder responder) {
+  const Result<CheckVersionRequest> request = decode_message<CheckVersionRequest>(encoded);
   if (!request) return responder.send_error(request.error());
-  collect_voter_states(resources_.environment.get_loop(), host_, registry_,
-                       std::move(request->tablets),
-                       [this, responder = std::move(responder)](VoterStateResponse response) {
-                         response.is_overloaded = admission_.must_wait();
-                         responder.send_response(encode_message(response));
-                       });
+  wait_until_safe(
+      request->tablets, request->issued.timestamp, request->issued, request->timeout,
+      [this, request = *request, responder = std::move(responder)](const Result<ReadGrant>& grant) {
+        if (!grant) return responder.send_error(grant.error());
+        responder.send_response(encode_message(check_versions(request, *grant)));
+      });
 }
 
-void ReadService::handle_close_timestamp(const SharedBytes& encoded, RpcResponder responder) {
-  const Result<CloseTimestampRequest> request = decode_message<CloseTimestampRequest>(encoded);
-  if (!request) return responder.send_error(request.error());
-  auto send_response = [this, request = *request,
-                        responder = std::move(responder)](const Result<ReadGrant>& grant) {
-    if (!grant) return responder.send_error(grant.error());
-    CloseTimestampResponse response{.server_clock = host_.read_clock(),
-                                    .errors = convert_rejections(grant->rejections)};
-    const absl::flat_hash_set<TabletId> rejected_tablets = get_rejected_tablets(*grant);
-    for (const TabletId tablet_id : request.tablets) {
-      if (rejected_tablets.contains(tablet_id)) continue;
-      const Tablet* tablet = registry_.find_tablet(tablet_id);
-      if (tablet == nullptr) {
-        response.errors.push_back(make_absent_tablet_error(host_, tablet_id));
-      } else if (const uint32_t version = tablet->get_summary().newest_schema_version;
-                 request.schema_version != 0 && version > request.schema_version) {
-        response.errors.push_back(make_tablet_error(
-            tablet_id,
-            {ErrorCode::kSchemaMismatch,
-             fmt::format("tablet {} has schema version {} and the routes have version {}",
-                         tablet_id, version, request.schema_version)}));
-      } else {
-        response.covered_tablets.push_back(tablet_id);
-      }
+CheckVersionResponse ReadService::check_versions(const CheckVersionRequest& request,
+                                                 const ReadGrant& grant) {
+  CheckVersionResponse response{.server_clock = host_.read_clock(),
+                                .errors = convert_rejections(grant.rejections)};
+  const absl::flat_hash_set<TabletId> rejected_tablets = get_rejected_tablets(grant);
+  for (const TabletId tablet_id : request.tablets) {
+    if (rejected_tablets.contains(tablet_id)) continue;
+    const Tablet* tablet = registry_.find_tablet(tablet_id);
+    if (tablet == nullptr) {
+      response.errors.push_back(make_absent_tablet_error(host_, tablet_id));
+    } else if (const uint32_t version = tablet->get_summary().newest_schema_version;
+               version > request.schema_version) {
+      response.errors.push_back(make_tablet_error(
+          tablet_id, {ErrorCode::kSchemaMismatch,
+                      fmt::format("tablet {} has schema version {} and the routes have version {}",
+                                  tablet_id, version, request.schema_version)}));
+    } else {
+      response.covered_tablets.push_back(tablet_id);
     }
-    responder.send_response(encode_message(response));
-  };
-  const Duration timeout = std::min(request->timeout, kMaxSnapshotWait);
-  if (request->schema_version != 0) {
-    host_.wait_until_safe(request->tablets, request->timestamp, timeout, std::move(send_response));
-  } else {
-    host_.close_timestamp(request->tablets, request->timestamp, timeout, std::move(send_response));
   }
+  return response;
+}
+
+void ReadService::wait_until_safe(std::vector<TabletId> tablet_ids, Timestamp timestamp,
+                                  const IssuedTimestamp& issued, Duration timeout,
+                                  ReadCallback on_grant) {
+  timestamps_.admit_read(timestamp, issued,
+                         [this, tablet_ids = std::move(tablet_ids), timestamp, timeout,
+                          on_grant = std::move(on_grant)](const Result<void>& admitted) mutable {
+                           if (!admitted) return on_grant(std::unexpected(admitted.error()));
+                           host_.wait_until_safe(tablet_ids, timestamp,
+                                                 std::min(timeout, kMaxSnapshotWait),
+                                                 std::move(on_grant));
+                         });
 }
 
 void ReadService::handle_scan(const SharedBytes& encoded, RpcResponder responder) {
@@ -218,22 +218,25 @@ void ReadService::start_read(Read read) {
   if (const Result<void> valid = validate_distinct_tablets(read.request.tablets); !valid) {
     return finish_read(read, std::unexpected(valid.error()));
   }
+  const bool is_latest = read.request.snapshot_mode == SnapshotMode::kLatest;
+  // A read of one tablet at the server's own timestamp is usually a cheap point read.
+  const bool is_delayed =
+      (is_latest ? tablet_ids.size() != 1 : read.request.is_new_query) && admission_.must_wait();
+  // The leader's confirmation cannot show that its whole group has been fenced.
+  if (is_latest && !is_delayed) read.fetch_number = timestamps_.start_fetch();
   auto owned_read = std::make_unique<Read>(std::move(read));
   const ScanRequest& request = owned_read->request;
-  ReadCallback on_grant = [this, read = std::move(owned_read)](Result<ReadGrant> grant) mutable {
-    const bool must_be_latest = read->request.snapshot_mode != SnapshotMode::kAtTimestamp;
-    wait_for_execution(std::move(read), std::move(grant), must_be_latest);
+  ReadCallback on_grant = [this, is_latest,
+                           read = std::move(owned_read)](Result<ReadGrant> grant) mutable {
+    wait_for_execution(std::move(read), std::move(grant), is_latest);
   };
-  const Duration timeout = std::min(request.timeout, kMaxSnapshotWait);
-  if (request.snapshot_mode == SnapshotMode::kAtTimestamp) {
-    host_.wait_until_safe(request.tablets, request.timestamp, timeout, std::move(on_grant));
-    return;
+  if (is_delayed) return on_grant(reject_snapshot(request));
+  if (is_latest) {
+    return host_.wait_until_latest(request.tablets, std::min(request.timeout, kMaxSnapshotWait),
+                                   std::move(on_grant));
   }
-  // A read of one tablet at the server's own timestamp is usually a cheap point read.
-  if (request.tablets.size() != 1 && admission_.must_wait()) {
-    return on_grant(reject_snapshot(request));
-  }
-  host_.wait_until_latest(request.tablets, timeout, std::move(on_grant));
+  wait_until_safe(request.tablets, request.timestamp, request.issued, request.timeout,
+                  std::move(on_grant));
 }
 
 ReadGrant ReadService::reject_snapshot(const ScanRequest& request) const {
@@ -278,6 +281,7 @@ void ReadService::handle_grant(std::unique_ptr<Read> read, Result<ReadGrant> gra
   Result<ReadInput> input =
       grant.and_then([&](const ReadGrant& granted) { return make_input(*read, granted); });
   if (!input) return finish_read(*read, std::unexpected(std::move(input).error()));
+  if (read->fetch_number && !input->targets.empty()) read->latest_snapshot = input->snapshot;
   start_job(std::move(read), *std::move(input));
 }
 
@@ -307,6 +311,9 @@ Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& gra
                              grant.timestamp < tablet->get_summary().empty_until});
     input.catalog_commit_time =
         std::max(input.catalog_commit_time, tablet->get_summary().catalog_commit_time);
+    if (const Replica& replica = tablet->get_replica(); !replica.is_leader()) {
+      input.other_leaders.push_back({tablet_id, replica.get_leader_hint().address});
+    }
     if (read.has_plan &&
         tablet->get_descriptor()->table_id != input.targets.front().descriptor->table_id) {
       return make_error(ErrorCode::kInvalidArgument, "tablets {} and {} are of different tables",
@@ -324,10 +331,25 @@ void ReadService::start_job(std::unique_ptr<Read> read, ReadInput input) {
       return start_job(std::move(read), std::move(outcome.input));
     }
     log_outcome(*read, outcome);
-    if (!outcome.damaged_tablet) return finish_read(*read, outcome.response);
+    if (!outcome.damaged_tablet) return finish_job(std::move(read), std::move(outcome.response));
     exclude_damaged_tablet(outcome.input, *outcome.damaged_tablet, outcome.response.error());
     start_job(std::move(read), std::move(outcome.input));
   });
+}
+
+void ReadService::finish_job(std::unique_ptr<Read> read, Result<std::string> response) {
+  const Timestamp snapshot = read->latest_snapshot;
+  if (!snapshot) return finish_read(*read, response);
+  const FetchNumber fetch_number = read->fetch_number;
+  const size_t size_bytes = response ? response->size() : 0;
+  resources_.memory.add_bytes(size_bytes);
+  timestamps_.wait_until_issued(
+      snapshot, fetch_number,
+      [this, size_bytes, read = std::move(read),
+       response = std::move(response)](const Result<void>& issued) mutable {
+        finish_read(*read, issued.and_then([&] { return std::move(response); }));
+        resources_.memory.release_bytes(0, size_bytes);
+      });
 }
 
 void ReadService::log_outcome(const Read& read, const ReadJob::Outcome& outcome) const {

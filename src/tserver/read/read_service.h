@@ -10,6 +10,7 @@
 #include "tserver/read/follower_warmer.h"
 #include "tserver/read/read_job.h"
 #include "tserver/tablet_registry.h"
+#include "tserver/timestamp/timestamp_source.h"
 #include "tserver/transaction/decision_wait.h"
 
 namespace nyala {
@@ -38,7 +39,7 @@ class ReadService {
   /// Registers its handlers with `rpc_server`.
   ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
               TabletRegistry& registry, ReadMemory& memory, ScanCache* scan_cache,
-              TabletServerMetrics& metrics);
+              TabletServerMetrics& metrics, TimestampSource& timestamps);
 
   uint64_t get_started_count() const { return started_count_; }
   const std::list<RunningRead>& get_running_reads() const { return running_reads_; }
@@ -58,19 +59,26 @@ class ReadService {
     MonotonicTime arrival_time;
     Duration snapshot_wait{};
     std::list<RunningRead>::iterator registration;
+    /// With SnapshotMode::kLatest, the fetch that runs beside the read.
+    FetchNumber fetch_number;
+    /// With SnapshotMode::kLatest, the snapshot, if any tablet serves it.
+    Timestamp latest_snapshot;
   };
 
   void handle_latest_snapshot(const SharedBytes& encoded, RpcResponder responder);
-  void handle_voter_state(const SharedBytes& encoded, RpcResponder responder);
-  void handle_close_timestamp(const SharedBytes& encoded, RpcResponder responder);
+  void handle_check_version(const SharedBytes& encoded, RpcResponder responder);
   void handle_scan(const SharedBytes& encoded, RpcResponder responder);
   void handle_read_chunk(const SharedBytes& encoded, RpcResponder responder);
   void handle_checksum(const SharedBytes& encoded, RpcResponder responder);
 
   void confirm_leadership(const LatestSnapshotRequest& request, RpcResponder responder);
+  CheckVersionResponse check_versions(const CheckVersionRequest& request, const ReadGrant& grant);
   void record_row_stream(const ReadChunkRequest& request);
   void start_read(Read read);
-  /// Makes the client ask for the snapshot in a request of its own.
+  /// Like ReplicaHost::wait_until_safe, after TimestampSource::admit_read.
+  void wait_until_safe(std::vector<TabletId> tablet_ids, Timestamp timestamp,
+                       const IssuedTimestamp& issued, Duration timeout, ReadCallback on_grant);
+  /// Makes the client wait in QueryAdmission before it chooses a snapshot.
   ReadGrant reject_snapshot(const ScanRequest& request) const;
   /// Continues with handle_grant once no held work precedes the snapshot. With `must_be_latest`,
   /// the snapshot must also cover the transactions that were prepared before it.
@@ -79,6 +87,8 @@ class ReadService {
   void handle_grant(std::unique_ptr<Read> read, Result<ReadGrant> grant);
   Result<ReadInput> make_input(const Read& read, const ReadGrant& grant);
   void start_job(std::unique_ptr<Read> read, ReadInput input);
+  /// Calls finish_read once Read::latest_snapshot is issued.
+  void finish_job(std::unique_ptr<Read> read, Result<std::string> response);
   void log_outcome(const Read& read, const ReadJob::Outcome& outcome) const;
   void exclude_damaged_tablet(ReadInput& input, TabletId tablet_id, const Error& error);
   void finish_read(const Read& read, const Result<std::string>& response);
@@ -86,6 +96,7 @@ class ReadService {
 
   ReplicaHost& host_;
   TabletRegistry& registry_;
+  TimestampSource& timestamps_;
   ReadResources resources_;
   QueryAdmission admission_;
   FollowerWarmer warmer_;

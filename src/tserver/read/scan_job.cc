@@ -266,7 +266,8 @@ Result<std::string> ScanJob::encode_response() {
   ScanResponse response{.server_clock = input.server_clock,
                         .snapshot = input.snapshot,
                         .errors = input.errors,
-                        .catalog_commit_time = input.catalog_commit_time};
+                        .catalog_commit_time = input.catalog_commit_time,
+                        .other_leaders = input.other_leaders};
   for (const ReadTarget& target : input.targets)
     response.covered_tablets.push_back(target.tablet_id);
   if (block_scan_) {

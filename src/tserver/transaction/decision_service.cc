@@ -71,11 +71,12 @@ Result<void> DecisionService::accept_request(RpcMethod method, const Transaction
     target_.host.observe_server_timestamp(header.timestamp);
   }
   if (header.step != TransactionStep::kCommit) return {};
-  // If it is another participant's clock, that reaches this server in a frame, a heartbeat or the
-  // transaction's recovery, so the coordinator repeats the step.
-  return target_.host.observe_client_timestamp(header.timestamp).transform_error([](Error error) {
-    return Error{ErrorCode::kReplicaLagging, std::move(error.message)};
-  });
+  // This server's clock may be far behind the cluster's, so the coordinator repeats the step.
+  return target_.host.observe_client_timestamp(header.timestamp)
+      .transform_error([this](Error error) {
+        target_.timestamps.start_fetch();
+        return Error{ErrorCode::kReplicaLagging, std::move(error.message)};
+      });
 }
 
 void DecisionService::handle_request(RpcMethod method, const SharedBytes& encoded,

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "tserver/timestamp/catalog_command.h"
+
 namespace nyala {
 namespace {
 
@@ -66,8 +68,9 @@ void TransactionResolver::drain_tablet(TabletId tablet_id, Task on_drained) {
   if (tablet == nullptr) return;
   if (tablet->get_replica().is_leader() && !is_closed(tablet->get_summary())) {
     // After an error, the master repeats the command.
-    std::ignore = tablet->propose_command(
-        encode_command(CloseCommand{}), [](const CommandResult&) {}, ProposalClass::kReserved);
+    propose_catalog_command(target_.timestamps, target_.registry, *tablet,
+                            encode_command(CloseCommand{}), ProposalClass::kReserved,
+                            [](const Result<void>&) {});
   }
   watch_tablet(tablet_id);
   WatchedTablet& watched = watched_tablets_[tablet_id];

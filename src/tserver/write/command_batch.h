@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tserver/tablet_registry.h"
+#include "tserver/timestamp/timestamp_source.h"
 
 namespace nyala {
 
@@ -20,6 +21,7 @@ struct CommandTarget {
   EventLoop& loop;
   ReplicaHost& host;
   TabletRegistry& registry;
+  TimestampSource& timestamps;
 };
 
 /// The commands of one request. It responds when each has a result, or at the timeout, so that a

@@ -92,6 +92,11 @@ std::string_view ReceivedWrite::get_operations(size_t index) const {
              : std::get<TransactionRequest>(request).steps[index].operations.get_view();
 }
 
+bool ReceivedWrite::is_staging() const {
+  const auto* transaction = std::get_if<TransactionRequest>(&request);
+  return transaction != nullptr && transaction->header.step == TransactionStep::kStage;
+}
+
 bool ReceivedWrite::stores_values() const {
   if (const auto* writes = std::get_if<WriteRequest>(&request)) {
     return std::ranges::any_of(writes->writes, [](const TabletWrite& write) {

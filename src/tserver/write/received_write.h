@@ -16,6 +16,8 @@ struct ReceivedWrite {
   size_t get_command_count() const;
   TabletId get_tablet_id(size_t index) const;
   std::string_view get_operations(size_t index) const;
+  /// True for TransactionStep::kStage, which shows and changes no row.
+  bool is_staging() const;
   /// False if every operation is a deletion or only checks its row.
   bool stores_values() const;
   /// Validates a command and appends the payload of its log entry.
@@ -33,6 +35,8 @@ struct ReceivedWrite {
   /// Empty, or for each command the result of make_compressed_payload if it has been made.
   std::vector<std::optional<Result<SharedBytes>>> payloads;
   size_t pending_payload_count = 0;
+  /// That of TimestampSource::admit_write, once it has one.
+  std::optional<Result<void>> fetch_result;
 };
 
 /// Makes the payloads of one request, with one allocation for all the small ones.

@@ -9,10 +9,12 @@ constexpr size_t kMinPreparedBytes = 8 << 10;
 }  // namespace
 
 WriteQueue::WriteQueue(Environment& environment, TabletRegistry& registry,
-                       const MemoryBudget& budget, std::function<void(ReceivedWrite)> on_ready)
+                       const MemoryBudget& budget, TimestampSource& timestamps,
+                       std::function<void(ReceivedWrite)> on_ready)
     : environment_(environment),
       registry_(registry),
       budget_(budget),
+      timestamps_(timestamps),
       on_ready_(std::move(on_ready)) {}
 
 void WriteQueue::add_write(ReceivedWrite write) {
@@ -22,7 +24,26 @@ void WriteQueue::add_write(ReceivedWrite write) {
   if (queued_bytes_ <= budget_.get_throttled_write_bytes() / 2) {
     prepare_large_payloads(writes_.back());
   }
-  release_ready_writes();
+  fetch_timestamp(writes_.back());
+}
+
+void WriteQueue::fetch_timestamp(ReceivedWrite& write) {
+  auto on_fetched = [this, &write](Result<void> fetched) {
+    write.fetch_result = std::move(fetched);
+    release_ready_writes();
+  };
+  if (write.is_staging()) return on_fetched({});
+  timestamps_.admit_write(
+      std::visit([](const auto& request) { return request.issued; }, write.request),
+      [this, &write] { return !leads_any_tablet(write); }, std::move(on_fetched));
+}
+
+bool WriteQueue::leads_any_tablet(const ReceivedWrite& write) const {
+  for (size_t index = 0; index < write.get_command_count(); ++index) {
+    const Tablet* tablet = registry_.find_tablet(write.get_tablet_id(index));
+    if (tablet != nullptr && tablet->get_replica().is_leader()) return true;
+  }
+  return false;
 }
 
 void WriteQueue::prepare_large_payloads(ReceivedWrite& write) {
@@ -46,7 +67,8 @@ void WriteQueue::prepare_large_payloads(ReceivedWrite& write) {
 
 void WriteQueue::release_ready_writes() {
   EventLoop& loop = environment_.get_loop();
-  while (!writes_.empty() && writes_.front().pending_payload_count == 0 && !is_timer_running_) {
+  while (!writes_.empty() && writes_.front().pending_payload_count == 0 &&
+         writes_.front().fetch_result.has_value() && !is_timer_running_) {
     const Duration delay = writes_.front().admission_time - loop.get_monotonic_time();
     if (delay > Duration::zero()) {
       is_timer_running_ = true;

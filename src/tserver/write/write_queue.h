@@ -6,16 +6,18 @@
 
 #include "tserver/flow/memory_budget.h"
 #include "tserver/tablet_registry.h"
+#include "tserver/timestamp/timestamp_source.h"
 #include "tserver/write/received_write.h"
 
 namespace nyala {
 
-/// Holds each request until its admission time. Meanwhile the executor validates and compresses its
-/// large writes. Requests leave in arrival order. Thread ownership: the event loop.
+/// Holds each request until its admission time, and until a timestamp has been fetched for it.
+/// Meanwhile the executor validates and compresses its large writes. Requests leave in arrival
+/// order. Thread ownership: the event loop.
 class WriteQueue {
  public:
   WriteQueue(Environment& environment, TabletRegistry& registry, const MemoryBudget& budget,
-             std::function<void(ReceivedWrite)> on_ready);
+             TimestampSource& timestamps, std::function<void(ReceivedWrite)> on_ready);
 
   /// May call `on_ready` at once.
   void add_write(ReceivedWrite write);
@@ -23,13 +25,16 @@ class WriteQueue {
 
  private:
   void prepare_large_payloads(ReceivedWrite& write);
+  void fetch_timestamp(ReceivedWrite& write);
+  bool leads_any_tablet(const ReceivedWrite& write) const;
   void release_ready_writes();
 
   Environment& environment_;
   TabletRegistry& registry_;
   const MemoryBudget& budget_;
+  TimestampSource& timestamps_;
   const std::function<void(ReceivedWrite)> on_ready_;
-  /// Executor tasks refer to the elements, which do not move.
+  /// Executor tasks and fetches refer to the elements, which do not move.
   std::deque<ReceivedWrite> writes_;
   size_t queued_bytes_ = 0;
   bool is_timer_running_ = false;

@@ -25,16 +25,18 @@ Duration get_max_delay(const TransactionRequest& request) { return request.timeo
 WriteService::WriteService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
                            TabletRegistry& registry, const MaintenanceScheduler& scheduler,
                            const MemoryBudget& budget, TabletServerMetrics& metrics,
-                           CommitOrder& commit_order)
+                           TimestampSource& timestamps)
     : environment_(environment),
-      target_{environment.get_loop(), host, registry},
+      rpc_server_(rpc_server),
+      target_{environment.get_loop(), host, registry, timestamps},
       host_(host),
       registry_(registry),
       scheduler_(scheduler),
       budget_(budget),
       metrics_(metrics),
-      commit_order_(commit_order),
-      queue_(environment, registry, budget, std::bind_front(&WriteService::propose_request, this)) {
+      timestamps_(timestamps),
+      queue_(environment, registry, budget, timestamps,
+             std::bind_front(&WriteService::propose_request, this)) {
   rpc_server.register_handler(
       kWriteMethod, PeerRole::kReadWrite,
       std::bind_front(&WriteService::handle_request<WriteRequest>, this, kWriteMethod));
@@ -63,15 +65,6 @@ void WriteService::handle_request(RpcMethod method, const SharedBytes& encoded,
                       .responder = std::move(responder),
                       .size_bytes = encoded.get_size(),
                       .arrival_time = environment_.get_loop().get_monotonic_time()};
-  if (const Result<void> admitted = commit_order_.admit_write(); !admitted) {
-    return reject_write(write, admitted.error());
-  }
-  // A timestamp from another server also reaches this one in a frame or a heartbeat.
-  if (const Result<void> observed =
-          host_.observe_client_timestamp(std::get<Request>(write.request).min_timestamp);
-      !observed) {
-    return reject_write(write, {ErrorCode::kReplicaLagging, observed.error().message});
-  }
   if (const Result<void> capacity = budget_.check_pinned_bytes();
       !capacity && write.stores_values()) {
     return reject_write(write, capacity.error());
@@ -137,30 +130,54 @@ void WriteService::record_latency(MonotonicTime arrival_time, uint64_t row_count
       convert_to_seconds(environment_.get_loop().get_monotonic_time() - arrival_time));
 }
 
+bool WriteService::has_single_voter(const ReceivedWrite& write) const {
+  for (size_t index = 0; index < write.get_command_count(); ++index) {
+    const Configuration* configuration = host_.find_voter_configuration(write.get_tablet_id(index));
+    if (configuration != nullptr && configuration->count_voters() == 1) return true;
+  }
+  return false;
+}
+
 void WriteService::send_ordered_response(RpcResponder responder, Timestamp timestamp,
-                                         std::string response) {
-  commit_order_.wait_until_passed(
-      timestamp, [responder = std::move(responder), response = std::move(response)] {
-        responder.send_response(response);
+                                         bool needs_fetch, std::string response) {
+  if (!timestamp) return responder.send_response(response);
+  timestamps_.wait_until_issued(
+      timestamp, needs_fetch ? timestamps_.start_fetch() : FetchNumber{},
+      [responder = std::move(responder),
+       response = std::move(response)](const Result<void>& issued) {
+        // The writes have applied, so the error must be one after which a client assumes they may
+        // have.
+        issued ? responder.send_response(response)
+               : responder.send_error({ErrorCode::kTimedOut, issued.error().message});
       });
 }
 
 void WriteService::propose_request(ReceivedWrite write) {
+  if (!*write.fetch_result) {
+    return reject_write(write, {ErrorCode::kReplicaLagging, write.fetch_result->error().message});
+  }
+  // The fetch may have brought the fence of DDL that was acknowledged before the write began.
+  if (const Result<void> current = write.responder.check_fence(rpc_server_.get_fence()); !current) {
+    return write.responder.send_error(current.error());
+  }
+  const bool needs_fetch = has_single_voter(write);
   if (const auto* request = std::get_if<TransactionRequest>(&write.request)) {
-    auto on_results = [this, responder = std::move(write.responder),
+    auto on_results = [this, needs_fetch, responder = std::move(write.responder),
                        arrival_time = write.arrival_time](const TransactionResponse& response) {
       record_latency(arrival_time, count_executed_rows(response));
-      // A commit timestamp is that of one of its prepares.
+      // A commit timestamp is that of one of its prepares. A rejection shows the earlier entries.
       Timestamp timestamp;
       for (const TransactionReply& reply : response.replies) {
-        timestamp = std::max(timestamp, reply.timestamp);
+        const bool is_rejection = reply.rejection || reply.error;
+        timestamp =
+            std::max(timestamp, is_rejection ? host_.get_max_entry_timestamp() : reply.timestamp);
       }
-      send_ordered_response(responder, timestamp, encode_message(response));
+      send_ordered_response(responder, timestamp, needs_fetch, encode_message(response));
     };
     return propose_commands(write, *create_step_batch(target_, *request, std::move(on_results)),
                             request->timeout);
   }
-  auto send_response = [this, responder = std::move(write.responder),
+  auto send_response = [this, needs_fetch, responder = std::move(write.responder),
                         arrival_time = write.arrival_time](std::vector<TabletWriteResult> results) {
     size_t row_count = 0;
     Timestamp timestamp;
@@ -169,7 +186,7 @@ void WriteService::propose_request(ReceivedWrite write) {
       timestamp = std::max(timestamp, result.commit_timestamp);
     }
     record_latency(arrival_time, row_count);
-    send_ordered_response(responder, timestamp,
+    send_ordered_response(responder, timestamp, needs_fetch,
                           encode_message(WriteResponse{host_.read_clock(), std::move(results)}));
   };
   const auto batch = std::make_shared<CommandBatch<TabletWriteResult>>(
@@ -180,8 +197,7 @@ void WriteService::propose_request(ReceivedWrite write) {
 // Only a flush removes staging files, and a commit cannot be undone if its rows do not fit. So a
 // transaction must leave the space for both.
 uint64_t WriteService::get_required_disk_bytes(const ReceivedWrite& write) const {
-  const auto* request = std::get_if<TransactionRequest>(&write.request);
-  if (request == nullptr || request->header.step != TransactionStep::kStage) return 0;
+  if (!write.is_staging()) return 0;
   uint64_t staged_bytes = 0;
   for (const auto& [tablet_id, tablet] : registry_.get_tablets()) {
     staged_bytes += tablet->get_summary().staged_bytes;
@@ -220,6 +236,7 @@ void WriteService::propose_commands(ReceivedWrite& write, Batch& batch, Duration
     };
     batch.propose_command(write.get_tablet_id(index), make_payload);
   }
+  timestamps_.start_issuing(host_.get_max_entry_timestamp());
   batch.wait_for_results(timeout);
 }
 
@@ -246,6 +263,8 @@ void WriteService::handle_lease(const SharedBytes& encoded, RpcResponder respond
   };
   const auto batch = std::make_shared<CommandBatch<TabletWriteResult>>(
       target_, request->tablets.size(), std::move(send_response));
+  // The duration counts from the timestamp of the entry.
+  host_.observe_server_timestamp(host_.read_clock());
   const Result<SharedBytes> payload =
       encode_command(LeaseCommand{request->lease_id, request->timestamp, request->duration});
   for (const TabletId tablet_id : request->tablets) {

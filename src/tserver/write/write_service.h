@@ -6,7 +6,7 @@
 #include "tserver/flow/flow_controller.h"
 #include "tserver/maintenance/maintenance_scheduler.h"
 #include "tserver/tablet_registry.h"
-#include "tserver/timestamp/commit_order.h"
+#include "tserver/timestamp/timestamp_source.h"
 #include "tserver/write/command_batch.h"
 #include "tserver/write/write_queue.h"
 
@@ -19,7 +19,8 @@ class WriteService {
   /// Registers its handlers with `rpc_server`.
   WriteService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
                TabletRegistry& registry, const MaintenanceScheduler& scheduler,
-               const MemoryBudget& budget, TabletServerMetrics& metrics, CommitOrder& commit_order);
+               const MemoryBudget& budget, TabletServerMetrics& metrics,
+               TimestampSource& timestamps);
 
   void observe_backlog(const Backlog& backlog) { flow_.observe_backlog(backlog); }
   double get_own_pressure() const { return flow_.get_own_pressure(get_flow_state()); }
@@ -37,19 +38,24 @@ class WriteService {
   void propose_request(ReceivedWrite write);
   template <class Batch>
   void propose_commands(ReceivedWrite& write, Batch& batch, Duration timeout);
-  /// Sends `response` once no later write can be stamped at or below `timestamp`.
-  void send_ordered_response(RpcResponder responder, Timestamp timestamp, std::string response);
+  /// A single voter commits without any peer that could reject it after a copy of its disk has
+  /// taken over, so only a fetch after the commit shows that it is not fenced.
+  bool has_single_voter(const ReceivedWrite& write) const;
+  /// Sends `response` once `timestamp` is issued, or at once if that is zero.
+  void send_ordered_response(RpcResponder responder, Timestamp timestamp, bool needs_fetch,
+                             std::string response);
   void record_latency(MonotonicTime arrival_time, uint64_t row_count);
   void handle_lease(const SharedBytes& encoded, RpcResponder responder);
 
   Environment& environment_;
+  const RpcServer& rpc_server_;
   const CommandTarget target_;
   ReplicaHost& host_;
   TabletRegistry& registry_;
   const MaintenanceScheduler& scheduler_;
   const MemoryBudget& budget_;
   TabletServerMetrics& metrics_;
-  CommitOrder& commit_order_;
+  TimestampSource& timestamps_;
 
   FlowController flow_;
   WriteQueue queue_;

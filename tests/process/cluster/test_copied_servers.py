@@ -24,7 +24,7 @@ def write_to_dropped_table(cluster, exempt_names):
 
     Returns whether a write is acknowledged after the drop has finished.
     """
-    assign_group_ids(cluster, "master-0", "tserver-0", "tserver-1")
+    assign_group_ids(cluster, "master-0", *cluster.list_node_names("tserver"))
     session = cluster.open_connection()
     orders = nyala.connect(cluster.directory, timeout_seconds=20).open_table("orders")
     orders.insert({"id": [2]})
@@ -48,6 +48,14 @@ def test_a_server_that_another_one_reaches_is_not_declared_lost(network_namespac
     assert not write_to_dropped_table(cluster, exempt_names=["tserver-1"])
 
 
+@pytest.mark.parametrize("tserver_count", [2, 3])
+def test_a_server_that_rejects_all_new_connections_serves_no_dropped_table(
+    network_namespace, create_cluster, tserver_count
+):
+    cluster = create_single_replica_cluster(create_cluster, tserver_count)
+    assert not write_to_dropped_table(cluster, exempt_names=[])
+
+
 def test_a_copy_with_the_address_of_its_running_original_does_not_evict_it(
     create_cluster, free_addresses
 ):
@@ -68,11 +76,16 @@ def test_a_copy_with_the_address_of_its_running_original_does_not_evict_it(
 @contextmanager
 def resume_original_beside_copy(cluster, listen_address):
     """Lets a copy register while tserver-0 is paused, and resumes that without the master."""
+
+    def is_copy_leading():
+        servers = get_cluster_status(cluster)["servers"]
+        return any(int(server["incarnation"]) == 2 and server["leader_count"] for server in servers)
+
     cluster.pause_nodes("tserver-0")
     save_images(cluster, "tserver-0")
     with run_copy_at_same_address(cluster, "tserver-0", listen_address) as wait_for_copy_log:
         wait_for_copy_log("serving")
-        wait_until_healthy(cluster)
+        wait_until(is_copy_leading)
         cluster.kill_nodes("master-0")
         cluster.resume_nodes("tserver-0")
         yield
@@ -83,19 +96,32 @@ def test_a_paused_original_admits_no_write_after_its_copy_has_registered(
 ):
     cluster = create_single_replica_cluster(create_cluster)
     orders = nyala.connect(cluster.directory, timeout_seconds=15).open_table("orders")
-    witness_address = cluster.get_node("tserver-1")["address"].encode()
-    list_path = cluster.directory / "tserver-0" / "tablet-servers"
-    wait_until(lambda: list_path.exists() and witness_address in list_path.read_bytes())
     orders.insert({"id": [2]})
     with resume_original_beside_copy(cluster, free_addresses[0]), pytest.raises(nyala.WriteError):
         orders.insert({"id": [3]})
 
 
-def test_a_copy_waits_while_its_original_has_a_lease_without_the_masters(
+def test_the_copy_of_the_only_timestamp_voter_waits_for_its_paused_original(
+    create_cluster, free_addresses
+):
+    cluster = create_single_replica_cluster(create_cluster, tserver_count=1)
+    orders = nyala.connect(cluster.directory, timeout_seconds=120).open_table("orders")
+    cluster.pause_nodes("tserver-0")
+    save_images(cluster, "tserver-0")
+    with run_copy_at_same_address(cluster, "tserver-0", free_addresses[0]) as wait_for_copy_log:
+        wait_for_copy_log("serving", "may be a copy")
+        cluster.kill_nodes("master-0")
+        cluster.resume_nodes("tserver-0")
+        orders.insert({"id": [2]})
+        cluster.start_nodes("master-0")
+        assert count_orders(cluster) == 2
+
+
+def test_a_copy_waits_while_its_original_runs_without_the_masters(
     network_namespace, create_cluster, free_addresses
 ):
     cluster = create_single_replica_cluster(create_cluster)
-    assign_group_ids(cluster, "master-0", "tserver-0", "tserver-1")
+    assign_group_ids(cluster, "master-0", *cluster.list_node_names("tserver"))
     orders = nyala.connect(cluster.directory, timeout_seconds=120).open_table("orders")
     orders.insert({"id": [2]})
     break_link(cluster, "master-0", "tserver-0")
@@ -118,6 +144,8 @@ def test_one_peer_does_not_admit_the_copies_of_a_majority(create_cluster):
         "CREATE TABLE orders (id bigint PRIMARY KEY) WITH (tablets = 1)"
     )
     cluster.start_cluster(tservers=5)
+    for copy in copies:
+        cluster.run_command("server", "decommission", cluster.get_node(copy)["address"])
     wait_until_healthy(cluster)
     orders = nyala.connect(cluster.directory, timeout_seconds=120).open_table("orders")
     orders.insert({"id": [1]})
@@ -131,12 +159,9 @@ def test_one_peer_does_not_admit_the_copies_of_a_majority(create_cluster):
         wait_for_log(cluster, copy, "cannot register with the masters")
     # A copy that has started sends its lineage to tserver-2 within this time.
     time.sleep(2)
-    # With three of five servers silent, the originals would get no write lease.
-    cluster.kill_nodes(*copies)
     cluster.pause_nodes("tserver-2")
     cluster.resume_nodes(*originals)
     orders.insert({"id": [2]})
     cluster.resume_nodes("tserver-2")
-    cluster.start_nodes(*copies, wait=False)
     cluster.start_nodes("master-0")
     assert count_orders(cluster) == 2

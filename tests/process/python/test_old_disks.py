@@ -84,7 +84,8 @@ def test_a_majority_restarts_after_a_kill_and_waits_after_a_reboot(
     )
     masters = [cluster.get_node(name)["address"] for name in majority[:2]]
     cluster.run_command("trust-disk", "--accept-data-loss", *masters)
-    wait_until(lambda: len(list_waiting_addresses(cluster)) == 2 * TABLET_COUNT)
+    # The timestamp tablet waits too.
+    wait_until(lambda: len(list_waiting_addresses(cluster)) == 2 * (TABLET_COUNT + 1))
     assert "events" in cluster.run_command("status").stdout
     assert cluster.run_command("trust-disk", check=False).returncode == 1
     cluster.run_command("trust-disk", "--accept-data-loss")

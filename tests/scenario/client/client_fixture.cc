@@ -103,7 +103,7 @@ Snapshot ClientTest::get_latest_snapshot() {
 }
 
 SimulatedNode& ClientTest::find_leader(size_t tablet_index) {
-  get_latest_snapshot();
+  check_ok(collect_rows({.aggregates = {{}}, .is_aggregation = true}));
   return find_node(client_->get_current_routes(table_)->tablets[tablet_index].replicas[0]);
 }
 

@@ -18,6 +18,8 @@ using namespace std::chrono_literals;
 
 inline constexpr ColumnId kKeyColumn{1};
 inline constexpr ColumnId kCountColumn{2};
+/// With the default of four tablet servers.
+inline constexpr size_t kTimestampVoterCount = 3;
 
 /// The contents of the table: `count` by `key`.
 using Counts = std::map<int64_t, int64_t>;

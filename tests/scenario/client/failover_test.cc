@@ -79,18 +79,17 @@ TEST_F(FailoverTest, an_unresponsive_failure_stalls_only_its_tablets_for_about_a
   EXPECT_LT(stalls.without_replica, 20ms);
 }
 
-TEST_F(FailoverTest, scans_need_no_third_round_while_leaderships_move) {
+TEST_F(FailoverTest, scans_alone_follow_leaderships_that_move) {
   SimulatedNode& node = find_leader(0);
   node.get_machine().kill_process();
   get_simulation().run_for(5s);
   measure_scan(count_plan_);
   get_simulation().run_for(5s);
   check_ok(node.start_server());
-  const uint64_t confirmation_count = client_->get_statistics().leader_confirmation_count;
   for (size_t count = 0; count < 30; ++count, get_simulation().run_for(150ms)) {
     measure_scan(count_plan_);
   }
-  EXPECT_EQ(client_->get_statistics().leader_confirmation_count, confirmation_count);
+  EXPECT_EQ(client_->get_current_routes(table_)->tablets[0].replicas[0], node.get_address());
 }
 
 TEST_F(FailoverTest, the_choice_of_the_latest_snapshot_does_not_wait_for_a_paused_leader) {
@@ -111,27 +110,15 @@ TEST_F(FailoverTest, the_latest_snapshot_waits_for_at_most_one_election) {
   EXPECT_LT(get_time() - start_time, 1s);
 }
 
-TEST_F(FailoverTest, a_server_that_a_route_names_twice_is_no_majority) {
-  auto table = std::make_shared<Table>(*client_->get_current_routes(table_));
-  for (TabletRoute& route : table->tablets) route.replicas = {route.replicas[1], route.replicas[1]};
-  restart_client();
-  const SnapshotTarget target{table};
-  check_ok(run_operation<Snapshot>(
-      [&](auto on_result) { client_->get_latest_snapshot({&target, 1}, on_result); }));
-  EXPECT_EQ(client_->get_statistics().leader_confirmation_count, 1);
-}
-
-TEST_F(FailoverTest, a_scan_at_the_latest_snapshot_needs_no_raft_round) {
-  const SnapshotTarget target{table_};
-  const Snapshot snapshot = check_ok(run_operation<Snapshot>(
-      [&](auto on_result) { client_->get_latest_snapshot({&target, 1}, on_result); }));
-  get_simulation().run_for(5ms);
+TEST_F(FailoverTest, a_scan_soon_after_another_needs_no_raft_round) {
+  measure_scan(count_plan_);
+  get_simulation().run_for(50ms);
   for (const SimulatedNode& source : cluster_->get_tservers()) {
     for (const SimulatedNode& target_node : cluster_->get_tservers()) {
       get_simulation().set_link_blocked(source.get_host_name(), target_node.get_host_name(), true);
     }
   }
-  EXPECT_LT(measure_scan(count_plan_, {snapshot}), 5ms);
+  EXPECT_LT(measure_scan(count_plan_), 5ms);
 }
 
 TEST_F(FailoverTest, scans_avoid_a_slow_server_that_answers_pings) {

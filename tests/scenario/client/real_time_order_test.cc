@@ -101,11 +101,6 @@ TEST_F(RealTimeOrderTest, the_writes_of_independent_clients_have_ascending_times
 }
 
 TEST_F(RealTimeOrderTest, a_server_learns_the_writes_that_it_missed_while_paused_or_down) {
-  // The other servers get replicas, and so become witnesses.
-  CreateTable definition = make_count_table(4);
-  definition.name = "replicated";
-  check_ok(run_operation<TableHandle>(
-      [&](auto on_result) { client_->create_table(definition, on_result); }));
   SimulatedNode& fast_node = find_leader(0);
   SimulatedNode& slow_node = find_leader(1);
   for (SimulatedNode& node : cluster_->get_masters()) node.get_machine().set_paused(true);

@@ -97,7 +97,8 @@ TEST_F(ClientScanTest, aggregates_in_two_rounds_without_advancing_cluster_time) 
   start_with_rows();
   const ClientStatistics previous = client_->get_statistics();
   for (int index = 0; index < 200; ++index) EXPECT_EQ(count_rows(), kRowCount);
-  EXPECT_EQ(client_->get_statistics().call_count - previous.call_count, 200 * 2 * 4);
+  EXPECT_EQ(client_->get_statistics().call_count - previous.call_count,
+            200 * (kTimestampVoterCount + 4));
   const Timestamp timestamp = increment_rows(0, 1);
   EXPECT_LT(get_physical_time(timestamp) - environment_->get_loop().get_wall_time(), 10ms);
 }
@@ -122,7 +123,8 @@ TEST_F(ClientScanTest, finds_the_top_groups_in_a_second_round) {
                              .is_aggregation = true,
                              .sort_keys = {{1, true}},
                              .limit = 2}));
-  EXPECT_EQ(client_->get_statistics().call_count - previous_call_count, 3 * 4);
+  EXPECT_EQ(client_->get_statistics().call_count - previous_call_count,
+            kTimestampVoterCount + 2 * 4);
   const std::vector<Column>& columns = result.batches.at(0).columns;
   EXPECT_THAT(columns[0].get_int64_values(), testing::ElementsAre(39, 38));
   EXPECT_TRUE(columns[1].get_int128(0) == 1047 && columns[1].get_int128(1) == 1046);

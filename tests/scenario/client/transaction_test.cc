@@ -108,8 +108,8 @@ TEST_F(TransactionTest, takes_one_round_of_calls_for_one_tablet_and_three_for_mo
   check_ok(commit_batches({make_inserts(10, 11)}));
   EXPECT_EQ(client_->get_statistics().call_count - initial_count, 1);
   check_ok(commit_batches({make_inserts(11, 30)}));
-  // Only the tablet with the lower prepare has to close the commit timestamp.
-  EXPECT_EQ(client_->get_statistics().call_count - initial_count, 1 + 2 * leader_count + 1);
+  EXPECT_EQ(client_->get_statistics().call_count - initial_count,
+            1 + kTimestampVoterCount + 2 * leader_count);
 }
 
 TEST_F(TransactionTest, never_repeats_unchecked_upserts_of_the_same_keys) {

@@ -74,7 +74,7 @@ TEST_F(ClientWriteTest, sends_one_call_per_server_for_concurrent_sessions) {
                                                      [&](const WriteResult&) { ++result_count; }));
   }
   wait_until([&] { return result_count == 10; });
-  EXPECT_EQ(client_->get_statistics().call_count - previous_call_count, 4);
+  EXPECT_EQ(client_->get_statistics().call_count - previous_call_count, kTimestampVoterCount + 4);
   EXPECT_EQ(read_counts(), make_counts(0, 500, 11));
 }
 

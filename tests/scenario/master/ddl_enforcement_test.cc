@@ -37,14 +37,6 @@ class DdlEnforcementTest : public MasterTest {
     return nodes;
   }
 
-  void declare_server_lost(const SimulatedNode& node) {
-    pb::SetServerModeRequest request;
-    request.set_address(node.get_address());
-    request.set_mode(pb::SERVER_MODE_DECOMMISSIONING);
-    request.set_is_unreachable(true);
-    check_ok(run_call(kSetServerModeMethod, request));
-  }
-
   /// Commits concurrent transactions, each of which leaves a record on every tablet.
   void commit_transactions(const std::vector<TableHandle>& tables) {
     constexpr int64_t kRowCount = 100;

@@ -42,8 +42,8 @@ TEST_F(DiskEvidenceTest, a_single_voter_serves_after_a_reboot_but_waits_with_a_r
   EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
   reboot_machine(node);
   EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
-  EXPECT_EQ(get_status().waiting_replicas_size(), 1);
-  EXPECT_EQ(trust_disk(node), 1);
+  EXPECT_EQ(get_status().waiting_replicas_size(), 2);
+  EXPECT_EQ(trust_disk(node), 2);
   EXPECT_EQ(count_rows(table_), 100);
 }
 
@@ -53,7 +53,7 @@ TEST_F(DiskEvidenceTest, a_lost_write_survives_a_reboot_before_the_replicas_star
   restore_servers(1);
   reboot_machine(get_tserver(0));
   EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
-  EXPECT_EQ(get_status().waiting_replicas_size(), 1);
+  EXPECT_EQ(get_status().waiting_replicas_size(), 2);
 }
 
 TEST_F(DiskEvidenceTest, a_refuted_image_does_not_recreate_a_single_replica_empty) {
@@ -73,7 +73,7 @@ TEST_F(DiskEvidenceTest, two_refuted_voters_of_three_wait_for_the_operator) {
   get_tserver(2).get_machine().kill_process();
   restore_servers(2);
   EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
-  EXPECT_EQ(trust_disk(get_tserver(0)), 4);
+  EXPECT_EQ(trust_disk(get_tserver(0)), 5);
   EXPECT_EQ(count_rows(table_), 100);
   EXPECT_TRUE(wait_until_healthy());
 }
@@ -232,7 +232,7 @@ TEST_F(DiskEvidenceTest, the_copy_of_a_running_server_without_peers_joins_as_a_n
   SimulatedNode& moved = cluster_->add_tserver();
   restart_with_disk(moved, original.get_machine().save_disk());
   run_for(10s);
-  ASSERT_EQ(trust_disk(moved), 1);
+  ASSERT_EQ(trust_disk(moved), 2);
   run_for(5s);
   EXPECT_EQ(get_server_status(moved).server_id(), server_id);
   EXPECT_EQ(count_rows(table_), row_count_);
@@ -334,7 +334,7 @@ TEST_F(DiskEvidenceTest, a_server_with_a_damaged_fence_file_does_not_vote_withou
   get_tserver(0).get_machine().kill_process();
   get_tserver(1).get_machine().kill_process();
   for (int count = 0; count < 5000; ++count) {
-    ASSERT_TRUE(get_tserver(1).get_machine().corrupt_file("gateway-fence"));
+    ASSERT_TRUE(get_tserver(1).get_machine().corrupt_file("fence"));
   }
   check_ok(get_tserver(1).start_server());
   EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));

@@ -82,6 +82,7 @@ class DiskTest : public MasterTest {
     check_ok(node.start_server());
   }
 
+  /// Returns the number of waiting replicas, including that of the timestamp tablet.
   size_t trust_disk(const SimulatedNode& node) {
     if (!operator_environment_)
       operator_environment_ = &cluster_->create_client_environment("admin");

@@ -197,7 +197,7 @@ TEST_P(RecentImageTest, waits_for_the_voter_that_has_the_writes) {
   EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
   const pb::GetClusterStatusResponse status = get_status();
   EXPECT_EQ(status.health().unavailable_count(), 4);
-  ASSERT_EQ(status.waiting_replicas_size(), 4);
+  ASSERT_EQ(status.waiting_replicas_size(), 5);
   EXPECT_EQ(status.waiting_replicas(0).address(), get_tserver(1).get_address());
   EXPECT_EQ(status.waiting_replicas(0).table_name(), "events");
 
@@ -272,7 +272,7 @@ TEST_F(DiskTest, a_rebooted_server_with_a_dead_peer_waits_until_the_operator_tru
   add_rows();
   reboot_machine(get_tserver(1));
   EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
-  EXPECT_EQ(trust_disk(get_tserver(1)), 4);
+  EXPECT_EQ(trust_disk(get_tserver(1)), 5);
   EXPECT_EQ(count_rows(table_), row_count_);
 
   get_tserver(1).get_machine().kill_process();
@@ -303,6 +303,7 @@ TEST_F(DiskTest, a_dead_peer_delays_only_the_tablets_that_it_shares) {
   const pb::GetClusterStatusResponse status = get_status();
   std::vector<uint64_t> waiting_ids;
   for (const auto& replica : status.waiting_replicas()) waiting_ids.push_back(replica.tablet_id());
+  std::erase(waiting_ids, status.timestamp_tablet().tablet_id());
   EXPECT_EQ(waiting_ids, shared_ids);
   EXPECT_EQ(status.health().leaderless_count(), shared_ids.size());
 }
@@ -318,7 +319,7 @@ TEST_F(DiskTest, a_rebooted_server_of_five_waits_for_all_of_the_others) {
   get_tserver(0).get_machine().cut_power();
   reboot_machine(get_tserver(1));
   run_for(10s);
-  EXPECT_EQ(get_status().waiting_replicas_size(), 2);
+  EXPECT_EQ(get_status().waiting_replicas_size(), 3);
   add_rows();
   get_tserver(2).get_machine().cut_power();
   EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
@@ -512,7 +513,7 @@ TEST_F(DiskTest, a_majority_restarts_after_a_power_loss_once_the_operator_trusts
   EXPECT_TRUE(response.error().message.contains("trust-disk"));
   for (size_t index = 1; index < 3; ++index) {
     EXPECT_EQ(trust_disk(get_master(index)), 1);
-    EXPECT_EQ(trust_disk(get_tserver(index)), 4);
+    EXPECT_EQ(trust_disk(get_tserver(index)), 5);
   }
   ASSERT_TRUE(cluster_->wait_until_ready());
   EXPECT_EQ(count_rows(open_table("events")), row_count_);

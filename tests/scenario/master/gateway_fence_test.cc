@@ -1,6 +1,5 @@
 // Acknowledged DDL is in force on every gateway: the masters wait for one, or have it rejected.
 #include "protocol/ddl_entry.h"
-#include "protocol/tserver_protocol.h"
 #include "scenario/master/master_fixture.h"
 
 namespace nyala {
@@ -44,34 +43,39 @@ class GatewayFenceTest : public MasterTest {
     return run_call(kChangeCatalogMethod, request, timeout);
   }
 
-  /// Returns the number of tablets of `table` whose leaders confirm `generation`.
-  size_t count_serving_tablets(const TableHandle& table, uint64_t generation) {
+  Client& create_gateway_client(uint64_t generation) {
     ClientOptions options{.master_addresses = client_->get_master_client().get_addresses(),
                           .default_timeout = 10s,
                           .get_gateway_generation = [generation] { return generation; }};
-    Client& client = clients_.emplace_back(
+    return clients_.emplace_back(
         cluster_->create_client_environment(fmt::format("gateway{}", clients_.size())), options);
+  }
+
+  /// Returns the number of tablets of `table` that serve a latest read of `generation`.
+  size_t count_serving_tablets(const TableHandle& table, uint64_t generation) {
+    Client& client = create_gateway_client(generation);
     size_t answer_count = 0;
     size_t serving_count = 0;
-    for (size_t index = 0; index < table->tablets.size(); ++index) {
-      client.confirm_generation(table, index, [&](const Result<void>& result) {
-        ++answer_count;
-        serving_count += result.has_value();
-      });
+    for (const TabletRoute& tablet : table->tablets) {
+      const ScanOptions options{.first_tablet = tablet.id, .end_tablet = tablet.id + 1};
+      client.collect_rows(table, {.aggregates = {{}}, .is_aggregation = true}, options,
+                          [&](const Result<ScanResult>& result) {
+                            ++answer_count;
+                            serving_count += result.has_value();
+                          });
     }
     EXPECT_TRUE(wait_until([&] { return answer_count == table->tablets.size(); }));
     return serving_count;
   }
 
-  Result<pb::SetProbeServersResponse> set_probe_server(const Gateway& gateway,
-                                                       const SimulatedNode& node,
-                                                       uint64_t sequence) {
-    pb::SetProbeServersRequest request;
-    request.set_reader_id(gateway.request.reader_id());
-    request.set_gateway_generation(gateway.request.gateway_generation());
-    request.set_sequence(sequence);
-    request.add_server_ids(get_server_status(node).server_id());
-    return run_call(kSetProbeServersMethod, request);
+  /// Asks as a gateway does that knows no tablet.
+  bool confirms_generation(const SimulatedNode& node, uint64_t generation) {
+    std::optional<bool> is_confirmed;
+    create_gateway_client(generation)
+        .check_generation(node.get_address(),
+                          [&](const Result<void>& result) { is_confirmed = result.has_value(); });
+    EXPECT_TRUE(wait_until([&] { return is_confirmed.has_value(); }));
+    return *is_confirmed;
   }
 
   std::deque<Gateway> gateways_;
@@ -92,83 +96,80 @@ TEST_F(GatewayFenceTest, an_unresponsive_gateway_is_served_until_it_misses_ddl) 
   EXPECT_TRUE(run_ddl(1s));
 }
 
-TEST_F(GatewayFenceTest, ddl_waits_for_a_server_that_a_gateway_without_tablets_asks) {
-  start_cluster(1, 3);
-  Gateway& unresponsive = start_gateway();
-  ASSERT_TRUE(set_probe_server(unresponsive, get_tserver(0), 2));
-  EXPECT_FALSE(set_probe_server(unresponsive, get_tserver(1), 1));
-  unresponsive.is_polling = false;
-  set_disconnected(get_tserver(0), cluster_->get_masters(), true);
-  // Otherwise they would relay the fence.
-  set_disconnected(get_tserver(0), cluster_->get_tservers(), true);
-  EXPECT_EQ(run_ddl().error_or(Error{}).code, ErrorCode::kTimedOut);
-  set_disconnected(get_tserver(0), cluster_->get_masters(), false);
-  EXPECT_TRUE(run_ddl());
-}
-
-TEST_F(GatewayFenceTest, a_returned_gateway_replaces_the_fence_once_it_has_caught_up) {
-  start_cluster(1, 3);
-  create_table("events", 4);
-  Gateway& gateway = start_gateway();
-  gateway.is_polling = false;
-  for (size_t index = 0; index < 2; ++index) get_tserver(index).get_machine().kill_process();
-  EXPECT_FALSE(run_ddl(10s));
-  start_gateway();
-  EXPECT_FALSE(run_ddl(10s));
-
-  // It registers at the end of the log, but can still use its old generation.
-  gateway.is_polling = true;
-  gateway.applies_entries = false;
-  send_poll(gateway);
-  pb::WaitForDdlRequest request;
-  request.set_position(check_ok(run_call(kListTablesMethod)).catalog_version());
-  EXPECT_FALSE(run_call(kWaitForDdlMethod, request, 3s));
-  gateway.applies_entries = true;
-  EXPECT_TRUE(run_call(kWaitForDdlMethod, request, 3s));
-  EXPECT_TRUE(run_ddl(3s));
-  gateway.is_polling = false;
-  EXPECT_FALSE(run_ddl(10s));
-}
-
-TEST_F(GatewayFenceTest, ddl_does_not_wait_for_a_decommissioned_server_that_has_stopped) {
-  start_cluster(1, 3);
-  for (const bool is_stopped_at_once : {true, false}) {
-    SimulatedNode& server = get_tserver(is_stopped_at_once);
+TEST_F(GatewayFenceTest, an_isolated_server_confirms_no_evicted_gateway) {
+  for (const pb::ServerMode mode : {pb::SERVER_MODE_ACTIVE, pb::SERVER_MODE_DECOMMISSIONING}) {
+    clients_.clear();
+    client_.reset();
+    start_cluster(1, 3);
+    SimulatedNode& server = get_tserver(0);
     Gateway& unresponsive = start_gateway();
-    ASSERT_TRUE(set_probe_server(unresponsive, server, 1));
+    const uint64_t generation = unresponsive.request.gateway_generation();
+    ASSERT_TRUE(confirms_generation(server, generation));
     unresponsive.is_polling = false;
-    pb::SetServerModeRequest request;
-    request.set_address(get_server_status(server).address());
-    request.set_mode(pb::SERVER_MODE_DECOMMISSIONING);
-    ASSERT_TRUE(run_call(kSetServerModeMethod, request));
-    if (is_stopped_at_once) {
-      server.get_machine().kill_process();
-    } else {
-      run_for(10s);
-      set_disconnected(server, cluster_->get_masters(), true);
-    }
-    EXPECT_TRUE(run_ddl(20s));
+    set_disconnected(server, cluster_->get_masters(), true);
+    set_disconnected(server, cluster_->get_tservers(), true);
+    set_server_mode(server, mode);
+    ASSERT_TRUE(run_ddl());
+    EXPECT_FALSE(confirms_generation(server, generation));
+    set_disconnected(server, cluster_->get_tservers(), false);
+    EXPECT_FALSE(confirms_generation(server, generation));
+    run_for(10s);
+    EXPECT_TRUE(confirms_generation(server, generation + 1));
   }
 }
 
-TEST_F(GatewayFenceTest, a_decommissioned_server_behind_a_rejecting_link_gets_the_fence) {
+TEST_F(GatewayFenceTest, a_tablet_without_a_majority_blocks_no_ddl_and_serves_no_evicted_gateway) {
   start_cluster(1, 3);
-  SimulatedNode& server = get_tserver(0);
-  Gateway& unresponsive = start_gateway();
-  ASSERT_TRUE(set_probe_server(unresponsive, server, 1));
-  unresponsive.is_polling = false;
-  set_server_mode(server, pb::SERVER_MODE_DECOMMISSIONING);
-  Simulation& simulation = cluster_->get_simulation();
-  simulation.reject_connections(server.get_host_name(), get_master(0).get_host_name());
-  simulation.reset_connections(server.get_host_name());
-  ASSERT_TRUE(run_ddl(20s));
-  RpcClient rpc_client(cluster_->create_client_environment("evicted"));
-  std::optional<ErrorCode> code;
-  rpc_client.send_call(server.get_address(), kLatestSnapshotMethod, {}, 1s,
-                       [&](const auto& response) { code = response.error_or(Error{}).code; },
-                       {.generation = unresponsive.request.gateway_generation()});
-  ASSERT_TRUE(wait_until([&] { return code.has_value(); }));
-  EXPECT_EQ(code, ErrorCode::kStaleCatalog);
+  add_timestamp_servers();
+  const TableHandle table = create_table("events", 4);
+  Gateway& gateway = start_gateway();
+  const uint64_t generation = gateway.request.gateway_generation();
+  gateway.is_polling = false;
+  for (const size_t index : {0, 1}) get_tserver(index).get_machine().set_paused(true);
+  ASSERT_TRUE(run_ddl(10s));
+
+  for (SimulatedNode* node : {&get_master(0), &get_tserver(2)}) node->get_machine().cut_power();
+  for (const size_t index : {0, 1}) get_tserver(index).get_machine().set_paused(false);
+  EXPECT_EQ(count_serving_tablets(table, generation), 0);
+  EXPECT_EQ(count_serving_tablets(table, generation + 1), 4);
+}
+
+TEST_F(GatewayFenceTest, a_leader_that_learns_the_fence_from_the_fetch_of_a_write_rejects_it) {
+  start_cluster(1, 1);
+  add_timestamp_servers();
+  pb::TableChange change = make_create_table("events", 1);
+  change.mutable_create_table()->set_replication_factor(1);
+  ASSERT_TRUE(change_table(change));
+  const TableHandle table = open_table("events");
+  Gateway& gateway = start_gateway();
+  gateway.is_polling = false;
+  run_for(10s);
+  set_disconnected(get_tserver(0), cluster_->get_masters(), true);
+  ASSERT_TRUE(run_ddl());
+
+  Client& client = create_gateway_client(gateway.request.gateway_generation());
+  WriteBatch batch{.rows = {.row_count = 1, .columns = {Column({})}}};
+  batch.rows.columns[0].append_int64(1);
+  std::vector<std::optional<Error>> errors;
+  check_ok(client.create_session()->submit_write(
+      table, {&batch, 1}, {}, [&](const WriteResult& result) { errors.push_back(result.error); }));
+  client.confirm_generation(
+      table, [&](const Result<void>& result) { errors.emplace_back(result.error_or(Error{})); });
+  ASSERT_TRUE(wait_until([&] { return errors.size() == 2; }));
+  for (const std::optional<Error>& error : errors) {
+    EXPECT_EQ(error.value_or(Error{}).code, ErrorCode::kStaleCatalog);
+  }
+  EXPECT_EQ(count_rows(table), 0);
+}
+
+TEST_F(GatewayFenceTest, a_gateway_is_evicted_before_any_tablet_server_exists) {
+  start_cluster(1, 0);
+  Gateway& gateway = start_gateway();
+  gateway.is_polling = false;
+  ASSERT_TRUE(run_ddl());
+  add_tservers(1);
+  EXPECT_FALSE(confirms_generation(get_tserver(0), gateway.request.gateway_generation()));
+  EXPECT_TRUE(confirms_generation(get_tserver(0), gateway.request.gateway_generation() + 1));
 }
 
 TEST_F(GatewayFenceTest, a_pause_of_the_master_evicts_no_gateway) {
@@ -202,8 +203,9 @@ TEST_F(GatewayFenceTest, a_new_leading_master_knows_which_ddl_is_in_force) {
 }
 
 TEST_F(GatewayFenceTest, ddl_does_not_wait_for_dead_servers_without_replicas) {
-  start_cluster(1, 6);
-  for (size_t index = 0; index < 3; ++index) get_tserver(index).get_machine().kill_process();
+  start_cluster(1, 3);
+  add_tservers(3);
+  for (size_t index = 3; index < 6; ++index) get_tserver(index).get_machine().kill_process();
   run_for(2 * options_.master.repair_grace_period);
   const TableHandle table = create_table("events", 4);
   Gateway& unresponsive = start_gateway();
@@ -291,6 +293,7 @@ TEST_F(GatewayFenceTest, ddl_is_not_acknowledged_while_a_majority_could_serve_th
 
 TEST_F(GatewayFenceTest, a_tablet_whose_majority_was_wiped_does_not_block_ddl) {
   start_cluster(1, 3);
+  add_timestamp_servers();
   create_table("events", 4);
   start_gateway().is_polling = false;
   for (const size_t index : {0, 1}) restart_with_disk(get_tserver(index), nullptr);

@@ -98,6 +98,51 @@ void MasterTest::set_server_mode(const SimulatedNode& node, pb::ServerMode mode)
   check_ok(run_call(kSetServerModeMethod, request));
 }
 
+bool MasterTest::declare_server_lost(const SimulatedNode& node, bool accepts_data_loss) {
+  pb::SetServerModeRequest request;
+  request.set_address(node.get_address());
+  request.set_mode(pb::SERVER_MODE_DECOMMISSIONING);
+  request.set_is_unreachable(true);
+  request.set_accepts_data_loss(accepts_data_loss);
+  return check_ok(run_call(kSetServerModeMethod, request)).is_declared_lost();
+}
+
+pb::RecoverTabletsResponse MasterTest::run_tablet_recovery(bool accepts_data_loss) {
+  pb::RecoverTabletsRequest request;
+  request.set_accepts_data_loss(accepts_data_loss);
+  return check_ok(run_call(kRecoverTabletsMethod, request));
+}
+
+void MasterTest::add_tservers(size_t server_count) {
+  for (size_t count = 0; count < server_count; ++count) cluster_->add_tserver();
+  NYALA_CHECK(cluster_->wait_until_ready());
+}
+
+void MasterTest::add_timestamp_servers() {
+  const size_t old_count = cluster_->get_tservers().size();
+  add_tservers(3);
+  for (size_t index = 0; index < old_count; ++index) {
+    set_server_mode(get_tserver(index), pb::SERVER_MODE_DECOMMISSIONING);
+  }
+  NYALA_CHECK(wait_until_healthy());
+  for (size_t index = 0; index < cluster_->get_tservers().size(); ++index) {
+    set_server_mode(get_tserver(index),
+                    index < old_count ? pb::SERVER_MODE_ACTIVE : pb::SERVER_MODE_MAINTENANCE);
+  }
+  NYALA_CHECK(wait_until_healthy());
+}
+
+std::vector<SimulatedNode*> MasterTest::list_timestamp_voters() {
+  std::vector<SimulatedNode*> nodes;
+  const pb::GetClusterStatusResponse status = get_status();
+  for (const pb::Member& member : status.timestamp_tablet().members()) {
+    if (member.is_learner()) continue;
+    nodes.push_back(&*std::ranges::find(cluster_->get_tservers(), member.address(),
+                                        &SimulatedNode::get_address));
+  }
+  return nodes;
+}
+
 pb::TableChange MasterTest::make_create_table(const std::string& name, uint32_t bucket_count) {
   pb::TableChange change;
   change.set_table_name(name);

@@ -53,6 +53,15 @@ class MasterTest : public testing::Test {
   /// Waits until every tablet has a leader and exactly its replication factor of running voters.
   [[nodiscard]] bool wait_until_healthy(Duration timeout = 120s);
   void set_server_mode(const SimulatedNode& node, pb::ServerMode mode);
+  /// Decommissions an unreachable server, and returns whether that has declared it lost.
+  bool declare_server_lost(const SimulatedNode& node, bool accepts_data_loss = true);
+  pb::RecoverTabletsResponse run_tablet_recovery(bool accepts_data_loss = true);
+  /// Waits until they are ready.
+  void add_tservers(size_t server_count);
+  /// Adds three servers in maintenance that hold a majority of the timestamp voters, so that the
+  /// failures of the others affect only their tables. Requires that there is no table.
+  void add_timestamp_servers();
+  std::vector<SimulatedNode*> list_timestamp_voters();
 
   static pb::TableChange make_create_table(const std::string& name, uint32_t bucket_count);
   Result<pb::DdlEntry> change_table(const pb::TableChange& change, Duration timeout = 60s);

@@ -49,7 +49,7 @@ TEST_F(MissingWitnessTest, a_reservation_is_not_acknowledged_without_a_tablet_se
   EXPECT_TRUE(run_call(kUpdateSequenceMethod, request));
 }
 
-TEST_F(MissingWitnessTest, a_server_stores_its_first_gateway_fence_before_it_serves) {
+TEST_F(MissingWitnessTest, a_server_stores_its_first_fence_record_before_it_serves) {
   // A save in the background is late only in some schedules.
   options_.simulation.max_executor_delay = 50ms;
   start_cluster(1, 1);
@@ -58,7 +58,7 @@ TEST_F(MissingWitnessTest, a_server_stores_its_first_gateway_fence_before_it_ser
     ASSERT_TRUE(cluster_->wait_until_ready());
     node.get_machine().cut_power();
     FileSystem& files = node.get_machine().start_process([] {}).get_file_system();
-    EXPECT_TRUE(files.open_file("/data/gateway-fence", OpenMode::kRead));
+    EXPECT_TRUE(files.open_file("/data/fence", OpenMode::kRead));
   }
 }
 

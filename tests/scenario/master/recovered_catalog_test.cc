@@ -39,10 +39,9 @@ class RecoveredCatalogTest : public MasterTest {
     set_site_running(1, true);
   }
 
-  pb::RecoverTabletsResponse run_tablet_recovery() {
-    pb::RecoverTabletsRequest request;
-    request.set_accepts_data_loss(true);
-    return check_ok(run_call(kRecoverTabletsMethod, request));
+  void replace_timestamp_tablet() {
+    run_for(40s);
+    ASSERT_TRUE(run_tablet_recovery().has_timestamp_tablet());
   }
 
   void recover_tablets() {
@@ -89,10 +88,13 @@ class RecoveredCatalogTest : public MasterTest {
     EXPECT_EQ(count_rows(open_table(table->name)), 1000);
   }
 
+  /// Site 0 then has all timestamp voters.
   void start_without_second_site() {
-    start_cluster(3, 6);
+    start_cluster(3, 3);
+    add_tservers(3);
     run_for(1s);
     set_site_running(1, false);
+    ASSERT_TRUE(wait_until_healthy());
   }
 };
 
@@ -101,6 +103,7 @@ TEST_F(RecoveredCatalogTest, a_new_table_gets_no_id_of_a_missed_one) {
   get_master(1).get_machine().kill_process();
   write_missed_rows(create_table("missed", 3));
   recover_masters();
+  replace_timestamp_tablet();
   expect_rows_after_return(create_table("events", 3));
 }
 
@@ -178,7 +181,12 @@ TEST_P(AbandonedServersTest, that_the_surviving_master_never_knew_are_rejected) 
   EXPECT_EQ(count_rows(table), 100);
 }
 
-TEST_F(RecoveredCatalogTest, an_abandoned_group_does_not_depose_the_survivor) {
+/// With the parameter, the group reboots, and learns the survivor's term from its disk check.
+class AbandonedGroupTest : public RecoveredCatalogTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Reboots, AbandonedGroupTest, testing::Bool());
+
+TEST_P(AbandonedGroupTest, does_not_depose_the_survivor) {
   start_cluster(3, 3);
   const TableHandle table = create_table("events", 1);
   run_for(1s);
@@ -201,6 +209,11 @@ TEST_F(RecoveredCatalogTest, an_abandoned_group_does_not_depose_the_survivor) {
   check_ok(insert_rows(open_table("events"), 0, 100));
 
   get_master(1).get_machine().kill_process();
+  for (const size_t index : {1, 2}) {
+    if (!GetParam()) break;
+    get_tserver(index).get_machine().cut_power();
+    check_ok(get_tserver(index).start_server());
+  }
   cluster_->get_simulation().unblock_links();
   run_for(30s);
   EXPECT_EQ(get_tserver(0).get_metric("nyala_tablet_leaders"), 1);
@@ -333,6 +346,8 @@ class MissedMembersTest : public RecoveredCatalogTest, public testing::WithParam
       GetParam() ? get_tserver(index).get_machine().kill_process() : set_isolated(index, true);
     }
     set_modes({0, 1, 2}, pb::SERVER_MODE_ACTIVE);
+    ASSERT_TRUE(wait_for_status(
+        [](const auto& status) { return status.timestamp_tablet().members_size() == 3; }));
     events_ = create_table("events", 1);
     run_for(1s);
     get_master(1).get_machine().kill_process();
@@ -384,8 +399,11 @@ TEST_P(MissedMembersTest, missed_members_of_a_recovered_tablet_keep_their_other_
   get_tserver(0).get_machine().kill_process();
   for (const size_t index : {3, 4}) check_ok(get_tserver(index).start_server());
   run_for(10s);
-  EXPECT_EQ(count_rows(open_table("notes")), 100);
+  for (const size_t index : {3, 4}) {
+    EXPECT_EQ(get_tserver(index).get_metric("nyala_tablet_replicas"), 1);
+  }
   check_ok(get_tserver(0).start_server());
+  EXPECT_EQ(count_rows(open_table("notes")), 100);
   ASSERT_TRUE(wait_until_healthy());
   EXPECT_EQ(count_rows(open_table("events")), 30);
 }
@@ -489,6 +507,7 @@ TEST_F(RecoveredCatalogTest, a_server_that_returns_after_the_flag_is_removed_sto
   get_master(1).get_machine().kill_process();
   for (const char* name : {"first", "second", "third"}) create_table(name, 1);
   recover_masters();
+  replace_timestamp_tablet();
   for (const size_t index : {0, 2}) restart_with_disk(get_master(index), nullptr);
   ASSERT_TRUE(cluster_->wait_until_ready());
   get_master(1).get_machine().kill_process();

@@ -6,12 +6,6 @@ namespace {
 
 class RecoveryTest : public DiskTest {
  protected:
-  pb::RecoverTabletsResponse recover_tablets(bool accepts_data_loss) {
-    pb::RecoverTabletsRequest request;
-    request.set_accepts_data_loss(accepts_data_loss);
-    return check_ok(run_call(kRecoverTabletsMethod, request));
-  }
-
   /// Restarts a master that is in its first incarnation.
   Result<void> recover_master(SimulatedNode& master) {
     if (master.get_machine().is_running()) master.get_machine().kill_process();
@@ -38,12 +32,12 @@ TEST_F(RecoveryTest, restarts_tablets_from_a_survivor_and_fences_the_lost_server
   get_tserver(2).get_machine().kill_process();
   check_ok(get_tserver(0).start_server());
   run_for(10s);
-  EXPECT_EQ(recover_tablets(true).tablets_size(), 0);
+  EXPECT_EQ(run_tablet_recovery().tablets_size(), 0);
 
   run_for(options_.master.repair_grace_period);
-  EXPECT_EQ(recover_tablets(false).tablets_size(), 6);
+  EXPECT_EQ(run_tablet_recovery(false).tablets_size(), 6);
   EXPECT_FALSE(count_rows(table, {.timeout = 5s}));
-  EXPECT_EQ(recover_tablets(true).tablets(0).survivor_address(), get_tserver(0).get_address());
+  EXPECT_EQ(run_tablet_recovery().tablets(0).survivor_address(), get_tserver(0).get_address());
   EXPECT_EQ(count_rows(table), 100);
 
   check_ok(get_tserver(1).start_server());
@@ -85,7 +79,7 @@ TEST_F(RecoveryTest, prefers_a_later_term_to_a_longer_log) {
   run_for(2s);
   check_ok(old_leader->start_server());
   run_for(options_.master.repair_grace_period + 5s);
-  EXPECT_NE(recover_tablets(true).tablets(0).survivor_address(), old_leader->get_address());
+  EXPECT_NE(run_tablet_recovery().tablets(0).survivor_address(), old_leader->get_address());
   EXPECT_EQ(count_rows(table_), row_count_);
 }
 
@@ -103,7 +97,7 @@ TEST_F(RecoveryTest, restarts_a_tablet_from_a_learner) {
   get_tserver(0).get_machine().cut_power();
   check_ok(get_master(0).start_server());
   run_for(options_.master.repair_grace_period + 10s);
-  EXPECT_EQ(recover_tablets(true).tablets(0).survivor_address(), learner.get_address());
+  EXPECT_EQ(run_tablet_recovery().tablets(0).survivor_address(), learner.get_address());
   EXPECT_EQ(count_rows(table_), row_count_);
 }
 
@@ -113,7 +107,7 @@ TEST_F(RecoveryTest, the_survivor_rejects_the_lost_servers_while_the_masters_are
   add_rows();
   for (const size_t index : {0, 1}) get_tserver(index).get_machine().kill_process();
   run_for(options_.master.repair_grace_period + 5s);
-  ASSERT_EQ(recover_tablets(true).tablets_size(), 6);
+  ASSERT_EQ(run_tablet_recovery().tablets_size(), 6);
   run_for(5s);
   kill_masters();
   for (const size_t index : {0, 1}) check_ok(get_tserver(index).start_server());
@@ -131,10 +125,10 @@ TEST_F(RecoveryTest, waits_for_a_voter_that_is_down_for_maintenance) {
   run_for(5s);
   for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().kill_process();
   run_for(options_.master.repair_grace_period + 5s);
-  EXPECT_EQ(recover_tablets(true).tablets(0).awaited_address(), get_tserver(2).get_address());
+  EXPECT_EQ(run_tablet_recovery().tablets(0).awaited_address(), get_tserver(2).get_address());
   check_ok(get_tserver(2).start_server());
   run_for(options_.master.repair_grace_period + 5s);
-  EXPECT_EQ(recover_tablets(true).tablets(0).survivor_address(), get_tserver(2).get_address());
+  EXPECT_EQ(run_tablet_recovery().tablets(0).survivor_address(), get_tserver(2).get_address());
   EXPECT_EQ(count_rows(table_), row_count_);
 }
 
@@ -143,14 +137,14 @@ TEST_F(RecoveryTest, a_table_without_survivors_can_be_truncated) {
   create_table("events", 2);
   for (SimulatedNode& node : cluster_->get_tservers()) restart_with_disk(node, nullptr);
   run_for(5s);
-  EXPECT_EQ(recover_tablets(true).tablets(0).survivor_address(), "");
+  EXPECT_EQ(run_tablet_recovery().tablets(0).survivor_address(), "");
   pb::TableChange truncation;
   truncation.set_table_name("events");
   truncation.mutable_truncate_table();
   const auto truncated = change_table(truncation);
   ASSERT_FALSE(truncated);
   EXPECT_EQ(truncated.error().code, ErrorCode::kTimedOut);
-  EXPECT_TRUE(recover_tablets(true).tablets(0).is_dropped());
+  EXPECT_TRUE(run_tablet_recovery().tablets(0).is_dropped());
   EXPECT_EQ(count_rows(open_table("events")), 0);
   EXPECT_TRUE(wait_until_healthy());
 }
@@ -166,12 +160,13 @@ TEST_F(RecoveryTest, a_truncation_waits_for_replaced_disks_until_they_are_abando
   const auto truncated = change_table(truncation);
   ASSERT_FALSE(truncated);
   EXPECT_EQ(truncated.error().code, ErrorCode::kTimedOut);
-  ASSERT_EQ(recover_tablets(true).tablets_size(), 2);
+  ASSERT_EQ(run_tablet_recovery().tablets_size(), 2);
   EXPECT_TRUE(insert_rows(open_table("events"), 0, 10));
 }
 
 TEST_F(RecoveryTest, a_truncation_drops_tablets_that_only_one_server_has_created) {
   start_cluster(1, 3);
+  add_timestamp_servers();
   for (const size_t index : {1, 2}) get_tserver(index).get_machine().kill_process();
   ASSERT_TRUE(change_table(make_create_table("events", 2)));
   ASSERT_EQ(get_server_status(get_tserver(0)).replica_count(), 2);

@@ -96,6 +96,7 @@ TEST_P(LostParticipantTest, dropping_its_table_does_not_split_a_transaction) {
   options_.master.repair_grace_period = 1h;
   options_.master.balance_delay = 1h;
   start_cluster(1, 3);
+  add_timestamp_servers();
   const std::vector<std::string> names = {"first", "second", "third"};
   std::vector<SimulatedNode*> nodes;
   std::unique_ptr<Transaction> transaction = client_->create_transaction();

@@ -52,16 +52,16 @@ class UnresponsiveWitnessTest : public DiskTest {
   }
 };
 
-TEST_F(UnresponsiveWitnessTest, a_restored_master_waits_for_the_only_server_that_saw_its_changes) {
+TEST_F(UnresponsiveWitnessTest, a_restored_master_waits_for_the_servers_that_saw_its_changes) {
   start_cluster(1, 3);
-  for (const size_t index : {1, 2}) get_tserver(index).get_machine().kill_process();
+  get_tserver(2).get_machine().kill_process();
   run_for(5s);
   const Images images = save_master_images(1);
   ASSERT_TRUE(reserve_first_block());
   run_for(5s);
-  get_tserver(0).get_machine().kill_process();
+  for (const size_t index : {0, 1}) get_tserver(index).get_machine().kill_process();
   reboot_masters_with(images);
-  for (const size_t index : {1, 2}) check_ok(get_tserver(index).start_server());
+  check_ok(get_tserver(2).start_server());
   cluster_->add_tserver();
   EXPECT_FALSE(reserve_first_block());
   const auto status = run_call(kGetClusterStatusMethod, {}, 5s);
@@ -74,16 +74,60 @@ TEST_F(UnresponsiveWitnessTest, a_restored_master_waits_for_the_only_server_that
   EXPECT_FALSE(reserve_first_block());
 }
 
-TEST_F(UnresponsiveWitnessTest, an_empty_mount_point_does_not_vouch_for_a_restored_master) {
+TEST_F(UnresponsiveWitnessTest, an_empty_or_restored_disk_does_not_vouch_for_a_restored_master) {
+  for (const bool is_empty : {true, false}) {
+    client_.reset();
+    start_cluster(1, 3);
+    get_tserver(2).get_machine().kill_process();
+    run_for(5s);
+    const Images images = save_master_images(1);
+    const auto server_image = is_empty ? nullptr : get_tserver(0).get_machine().save_disk();
+    ASSERT_TRUE(reserve_first_block());
+    for (const size_t index : {0, 1}) get_tserver(index).get_machine().cut_power();
+    restart_with_disk(get_tserver(0), server_image);
+    reboot_masters_with(images);
+    check_ok(get_tserver(2).start_server());
+    EXPECT_FALSE(run_call(kReadSequencesMethod));
+  }
+}
+
+TEST_F(UnresponsiveWitnessTest, a_restored_master_detects_changes_that_only_newer_servers_logged) {
   start_cluster(1, 3);
-  for (const size_t index : {1, 2}) get_tserver(index).get_machine().kill_process();
   run_for(5s);
   const Images images = save_master_images(1);
+  add_tservers(3);
+  for (const size_t index : {0, 1, 2}) {
+    set_server_mode(get_tserver(index), pb::SERVER_MODE_DECOMMISSIONING);
+  }
+  // They stop before they have saved the positions from a heartbeat response.
+  while (std::ranges::any_of(std::array{0, 1, 2}, [&](size_t index) {
+    return get_server_status(get_tserver(index)).has_timestamp_replica();
+  })) {
+    run_for(10ms);
+  }
+  for (const size_t index : {0, 1, 2}) get_tserver(index).get_machine().cut_power();
   ASSERT_TRUE(reserve_first_block());
-  restart_with_disk(get_tserver(0), nullptr);
+  for (const size_t index : {3, 4, 5}) get_tserver(index).get_machine().cut_power();
   reboot_masters_with(images);
-  for (const size_t index : {1, 2}) check_ok(get_tserver(index).start_server());
-  EXPECT_FALSE(reserve_first_block());
+  for (const size_t index : {0, 1, 2}) check_ok(get_tserver(index).start_server());
+  EXPECT_FALSE(run_call(kReadSequencesMethod));
+}
+
+TEST_F(UnresponsiveWitnessTest, rebooted_masters_need_only_a_majority_of_the_timestamp_voters) {
+  start_cluster(3, 3);
+  add_tservers(5);
+  for (size_t index = 3; index < 8; ++index) get_tserver(index).get_machine().cut_power();
+  for (SimulatedNode& master : cluster_->get_masters()) reboot_machine(master);
+  EXPECT_TRUE(reserve_first_block());
+}
+
+TEST_F(UnresponsiveWitnessTest, after_a_power_loss_the_masters_need_only_the_timestamp_voters) {
+  start_cluster(3, 8);
+  const std::vector<SimulatedNode*> voters = list_timestamp_voters();
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().cut_power();
+  for (SimulatedNode& master : cluster_->get_masters()) reboot_machine(master);
+  for (SimulatedNode* node : voters) check_ok(node->start_server());
+  EXPECT_TRUE(reserve_first_block());
 }
 
 TEST_F(UnresponsiveWitnessTest, a_lagging_master_does_not_vouch_for_a_restored_majority) {
@@ -138,7 +182,7 @@ TEST_F(UnresponsiveWitnessTest,
   const uint64_t server_id = get_server_status(get_tserver(0)).server_id();
   const SimulatedNode& copy = start_copy_of_paused_server();
   const pb::GetClusterStatusResponse status = get_status();
-  ASSERT_EQ(status.waiting_replicas_size(), 1);
+  ASSERT_EQ(status.waiting_replicas_size(), 2);
   EXPECT_EQ(status.waiting_replicas(0).address(), copy.get_address());
 
   kill_masters();
@@ -177,11 +221,7 @@ TEST_F(UnresponsiveWitnessTest, a_server_that_was_declared_lost_does_not_serve_i
   cluster_->add_tserver();
   ASSERT_TRUE(cluster_->wait_until_ready());
   get_tserver(0).get_machine().kill_process();
-  pb::SetServerModeRequest request;
-  request.set_address(get_tserver(0).get_address());
-  request.set_mode(pb::SERVER_MODE_DECOMMISSIONING);
-  request.set_is_unreachable(true);
-  check_ok(run_call(kSetServerModeMethod, request));
+  ASSERT_TRUE(declare_server_lost(get_tserver(0), /*accepts_data_loss=*/false));
   pb::TableChange drop = make_create_table("events", 1);
   drop.mutable_drop_table();
   check_ok(change_table(drop));
@@ -231,7 +271,7 @@ TEST_F(UnresponsiveWitnessTest, the_operator_reaches_a_waiting_server_across_a_b
   run_for(10s);
   EXPECT_EQ(trust_disk(get_tserver(2)), 0);
   cluster_->get_simulation().set_link_blocked("admin", get_tserver(1).get_host_name(), true);
-  EXPECT_EQ(trust_disk(get_tserver(1)), 4);
+  EXPECT_EQ(trust_disk(get_tserver(1)), 5);
   EXPECT_EQ(count_rows(table_), row_count_);
 }
 
@@ -251,7 +291,8 @@ TEST_F(UnresponsiveWitnessTest, a_majority_of_the_masters_restarts_with_removed_
 }
 
 TEST_F(UnresponsiveWitnessTest, a_new_tablet_prefers_a_restarting_server_to_long_dead_ones) {
-  start_cluster(1, 12);
+  start_cluster(1, 3);
+  add_tservers(9);
   for (size_t index = 3; index < 12; ++index) get_tserver(index).get_machine().cut_power();
   run_for(60s);
   for (size_t index = 0; index < 3; ++index) {

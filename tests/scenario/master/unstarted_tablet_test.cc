@@ -29,6 +29,7 @@ TEST_F(UnstartedTabletTest, a_truncation_drops_tablets_whose_only_replica_has_ca
     SCOPED_TRACE(delay);
     client_.reset();
     start_cluster(1, 3);
+    add_timestamp_servers();
     create_table("other", 1);
     get_tserver(1).get_machine().kill_process();
     cluster_->get_simulation().schedule_task(

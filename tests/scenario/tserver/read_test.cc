@@ -135,20 +135,20 @@ TEST_F(ReadTest, has_no_scan_cache_of_size_zero) {
   EXPECT_EQ(leader.get_metric("nyala_scanned_rows_total"), 3000);
 }
 
-TEST_F(ReadTest, reports_voters_whose_majorities_cover_an_acknowledged_write) {
+TEST_F(ReadTest, a_follower_that_serves_a_scan_names_the_leader) {
   start_cluster();
-  const Timestamp commit_timestamp = write_keys(0, 10);
-  size_t covering_count = 0;
-  for (const SimulatedNode& node : cluster_->get_tservers()) {
-    const auto response = check_ok(run_call<VoterStateResponse>(
-        node, kVoterStateMethod, VoterStateRequest{{tablets_[0], TabletId{999}}}));
-    EXPECT_EQ(response.voters.at(0).role,
-              &node == &find_leader() ? VoterRole::kLeader : VoterRole::kFollower);
-    EXPECT_EQ(response.voters.at(0).voter_count, 3);
-    EXPECT_EQ(response.voters.at(1).role, VoterRole::kAbstaining);
-    covering_count += response.server_clock >= commit_timestamp;
-  }
-  EXPECT_GE(covering_count, 2);
+  const ScanRequest request = make_scan(make_totals_plan(), write_keys(0, 10));
+  EXPECT_TRUE(
+      check_ok(run_call<ScanResponse>(find_leader(), kScanMethod, request)).other_leaders.empty());
+  const auto response = check_ok(run_call<ScanResponse>(find_follower(), kScanMethod, request));
+  EXPECT_EQ(response.other_leaders.at(0).address, find_leader().get_address());
+}
+
+TEST_F(ReadTest, rejects_a_snapshot_of_another_timestamp_tablet) {
+  start_cluster();
+  ScanRequest request = make_scan(make_totals_plan(), write_keys(0, 10));
+  request.issued = {request.timestamp, TabletId{999}};
+  EXPECT_EQ(scan_totals(find_leader(), request).error().code, ErrorCode::kSnapshotNotConfirmed);
 }
 
 TEST_F(ReadTest, does_not_serve_the_latest_snapshot_from_a_deposed_leader) {
@@ -305,8 +305,10 @@ TEST_F(ReadTest, delays_the_snapshots_of_queries_while_short_scans_are_slow) {
       leader, kLatestSnapshotMethod, LatestSnapshotRequest{1s, tablets_, /*is_for_query=*/true},
       [&](const auto& response) { delayed_snapshot = response.value().server_clock; });
   const auto is_overloaded = [&] {
-    return check_ok(run_call<VoterStateResponse>(leader, kVoterStateMethod, VoterStateRequest{}))
-        .is_overloaded;
+    ScanRequest request = make_scan(make_totals_plan(), timestamp);
+    request.is_new_query = true;
+    const Result<Totals> totals = scan_totals(leader, request);
+    return !totals && totals.error().code == ErrorCode::kSnapshotNotConfirmed;
   };
   EXPECT_TRUE(is_overloaded());
   const auto probe = run_call<LatestSnapshotResponse>(leader, kLatestSnapshotMethod,

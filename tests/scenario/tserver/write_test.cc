@@ -1,3 +1,4 @@
+#include "protocol/timestamp_protocol.h"
 #include "scenario/tserver/tserver_fixture.h"
 
 namespace nyala {
@@ -113,12 +114,41 @@ TEST_F(WriteTest, rejects_a_retry_after_its_record_has_expired_and_frees_the_rec
   EXPECT_EQ(scan_totals(find_leader()), (Totals{10, 10}));
 }
 
-TEST_F(WriteTest, does_not_acknowledge_without_a_majority) {
+/// With it, a leader appends a write although it reaches no voter of the timestamp tablet.
+IssuedTimestamp fetch_timestamp(Simulation& simulation, RpcClient& rpc_client,
+                                const SimulatedNode& proxy) {
+  IssuedTimestamp issued;
+  rpc_client.send_call(
+      proxy.get_address(), kProxyFetchMethod, "", kRequestTimeout, [&](Result<SharedBytes> bytes) {
+        const auto result =
+            check_ok(parse_message<pb::FetchedTimestamp>(check_ok(std::move(bytes)).get_view()));
+        issued = {{result.timestamp()}, {result.route().tablet_id()}, result.fence().epoch()};
+      });
+  NYALA_CHECK(
+      simulation.run_until([&] { return static_cast<bool>(issued.timestamp); }, kRequestTimeout));
+  return issued;
+}
+
+TEST_F(WriteTest, appends_nothing_without_a_majority_of_the_timestamp_tablet) {
   start_cluster();
   const SimulatedNode& leader = find_leader();
   set_isolated(leader, true);
+  EXPECT_EQ(send_write(leader, make_write(0, 10)).failure->error.code, ErrorCode::kNotLeader);
+  set_isolated(leader, false);
+  EXPECT_EQ(scan_totals(find_leader()).value().row_count, 0);
+}
+
+TEST_F(WriteTest, does_not_acknowledge_without_a_majority) {
+  start_cluster();
+  const SimulatedNode& leader = find_leader();
   const TabletWrite write = make_write(0, 10);
-  EXPECT_EQ(send_write(leader, write).failure->error.code, ErrorCode::kOutcomeUnknown);
+  const WriteRequest request{
+      .timeout = kRequestTimeout,
+      .writes = {write},
+      .issued = fetch_timestamp(cluster_->get_simulation(), *rpc_client_, leader)};
+  set_isolated(leader, true);
+  const auto response = check_ok(run_call<WriteResponse>(leader, kWriteMethod, request));
+  EXPECT_EQ(response.results[0].failure->error.code, ErrorCode::kOutcomeUnknown);
   EXPECT_EQ(send_write(leader, write).failure->error.code, ErrorCode::kNotLeader);
 
   EXPECT_EQ(deliver_write(write).status, WriteStatus::kApplied);
@@ -131,9 +161,12 @@ TEST_F(WriteTest, does_not_acknowledge_without_a_majority) {
 TEST_F(WriteTest, responds_at_the_timeout_of_the_request) {
   start_cluster();
   const SimulatedNode& leader = find_leader();
+  const WriteRequest request{
+      .timeout = 20ms,
+      .writes = {make_write(0, 1)},
+      .issued = fetch_timestamp(cluster_->get_simulation(), *rpc_client_, leader)};
   set_isolated(leader, true);
-  const auto response = check_ok(
-      run_call<WriteResponse>(leader, kWriteMethod, WriteRequest{20ms, {make_write(0, 1)}}));
+  const auto response = check_ok(run_call<WriteResponse>(leader, kWriteMethod, request));
   EXPECT_EQ(response.results[0].failure->error.code, ErrorCode::kTimedOut);
 }
 

@@ -113,9 +113,7 @@ class TableCacheRefresher {
   /// Fetches every new or changed table, and the routes of a few others. This costs time for each
   /// table, so it does not follow every entry.
   Result<void> refresh_all_tables() {
-    // A new generation cannot use the probe servers of an earlier one.
-    const uint64_t generation = get_registration().generation;
-    if (Clock::now() < next_refresh_time_ && generation == generation_) return {};
+    if (Clock::now() < next_refresh_time_) return {};
     pb::ListTablesRequest request;
     request.set_omits_definitions(true);
     ASSIGN_OR_RETURN(const pb::ListTablesResponse response,
@@ -135,10 +133,7 @@ class TableCacheRefresher {
     refresh_oldest_routes();
     if (std::ranges::all_of(get_registration().probe_table_ids, std::logical_not())) {
       RETURN_IF_ERROR(fetch_server_addresses(kMasterTimeout));
-    } else {
-      RETURN_IF_ERROR(release_server_addresses(kMasterTimeout));
     }
-    generation_ = generation;
     next_refresh_time_ = Clock::now() + kPollInterval / 2;
     return {};
   }
@@ -184,7 +179,6 @@ class TableCacheRefresher {
   LogFollower& follower_;
   std::map<TableId, FetchedTable> tables_;
   Clock::time_point next_refresh_time_;
-  uint64_t generation_ = 0;
 };
 
 void leave_cluster(int, Datum) {

@@ -2,10 +2,6 @@
 
 #include "gateway/ddl/replay/log_follower.h"
 
-#include <filesystem>
-#include <fstream>
-
-#include "common/bytes.h"
 #include "gateway/backend_client.h"
 #include "gateway/connection_limit.h"
 #include "gateway/ddl/ddl_transaction.h"
@@ -29,18 +25,6 @@ constexpr auto kMasterTimeout = 3s;
 constexpr auto kReportTimeout = 300ms;
 constexpr auto kProgressInterval = 1s;
 
-/// Equal for two gateways only if the start of the later one has ended the earlier one's processes.
-uint64_t get_instance_id() {
-  static const uint64_t instance_id = [] {
-    std::string boot_id;
-    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
-    std::error_code ignored_error;
-    const auto pid_namespace = std::filesystem::read_symlink("/proc/self/ns/pid", ignored_error);
-    return hash_bytes(fmt::format("{} {} {}", boot_id, pid_namespace.string(), cluster_name)) | 1;
-  }();
-  return instance_id;
-}
-
 /// After a failure, the next DDL waits until the masters have evicted the reader.
 void remove_reader(uint64_t reader_id) {
   pb::ReadDdlLogRequest request;
@@ -57,7 +41,6 @@ void report_replay_progress() {
   if (!get_shared_state().is_serving) return;
   pb::ReadDdlLogRequest request;
   request.set_reader_id(get_shared_state().reader_id);
-  request.set_instance_id(get_instance_id());
   *request.mutable_session_counts() = count_sessions();
   request.set_after_position(kEndOfDdlLog);
   std::ignore = call_master(get_backend_client(), kReadDdlLogMethod, request, kReportTimeout);
@@ -77,7 +60,6 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
   pb::ReadDdlLogRequest request;
   // A gateway that cannot apply the log does not register, so that only one DDL waits for it.
   if (last_outcome_ != ReplayOutcome::kFailed) request.set_reader_id(shared_state.reader_id);
-  request.set_instance_id(get_instance_id());
   request.set_after_position(shared_state.applied_position);
   request.set_gateway_generation(received_generation_);
   request.set_wait_ms(wait_time.count());

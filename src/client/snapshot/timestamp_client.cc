@@ -1,0 +1,114 @@
+#include "client/snapshot/timestamp_client.h"
+
+#include "protocol/timestamp_fetcher.h"
+
+namespace nyala::client_internal {
+namespace {
+
+constexpr Duration kWriteFetchTimeout = std::chrono::milliseconds(200);
+
+IssuedTimestamp convert_result(const pb::FetchedTimestamp& result) {
+  return {{result.timestamp()}, {result.route().tablet_id()}, result.fence().epoch()};
+}
+
+}  // namespace
+
+class TimestampClient::Impl {
+ public:
+  Impl(Environment& environment, Scheduler& scheduler, ClusterClock& clock, ServerPool& servers)
+      : scheduler(scheduler),
+        clock_(clock),
+        servers_(servers),
+        fetcher_(environment, make_fetcher_options()) {}
+
+  void fetch_timestamp(const std::weak_ptr<void>& token, Timestamp min_timestamp,
+                       MonotonicTime deadline, decltype(TimestampWaiter::on_done) on_done) {
+    fetcher_.add_waiter(
+        {.min_fetch_number = fetcher_.get_next_fetch_number(),
+         .min_timestamp = min_timestamp,
+         .is_expired = [=, this] { return token.expired() || scheduler.get_time() >= deadline; },
+         .on_done =
+             [token, on_done = std::move(on_done)](const auto& result) mutable {
+               if (!token.expired()) on_done(result);
+             }});
+  }
+
+  void fetch_snapshot(const std::weak_ptr<void>& token, Timestamp min_timestamp,
+                      MonotonicTime deadline, Callback<IssuedTimestamp> on_result) {
+    auto check_generation = [=, this, generation = servers_.get_gateway_generation(),
+                             first_call_id = RpcCallId{servers_.get_call_count() + 1},
+                             on_result = std::move(on_result)](
+                                const Result<pb::FetchedTimestamp>& result) mutable {
+      if (!result) return on_result(make_error(ErrorCode::kTimedOut, "{}", result.error().message));
+      const Result<void> current = check_gateway_generation(generation, result->gateway_fence());
+      if (current) {
+        servers_.record_confirmed_call(first_call_id);
+      } else if (servers_.get_gateway_generation() != generation) {
+        return fetch_snapshot(token, min_timestamp, deadline, std::move(on_result));
+      }
+      on_result(current.transform([&] { return convert_result(*result); }));
+    };
+    fetch_timestamp(token, min_timestamp, deadline, std::move(check_generation));
+  }
+
+  Scheduler& scheduler;
+  pb::TimestampRoute route;
+
+ private:
+  TimestampFetcherOptions make_fetcher_options() {
+    return {
+        .vote_method = kClientVoteMethod,
+        .send_call =
+            [this](const Address& address, RpcMethod method, std::string_view request,
+                   RpcCallback on_response) {
+              servers_.send_call(servers_.get_server(address), method, request,
+                                 std::move(on_response));
+            },
+        .check_server =
+            [this](const Address& address) { servers_.check_server(servers_.get_server(address)); },
+        .get_route = [this]() -> const pb::TimestampRoute& { return route; },
+        .list_proxies = std::bind_front(&ServerPool::list_healthy_addresses, &servers_),
+        .on_result = std::bind_front(&Impl::adopt_result, this)};
+  }
+
+  void adopt_result(const pb::FetchedTimestamp& result, bool is_from_proxy) {
+    clock_.observe_clock({result.timestamp()});
+    // A configuration can still have the former address of a voter that has moved.
+    if (is_from_proxy || result.route().configuration_index() != route.configuration_index()) {
+      route = result.route();
+    }
+  }
+
+  ClusterClock& clock_;
+  ServerPool& servers_;
+  TimestampFetcher fetcher_;
+};
+
+TimestampClient::TimestampClient(Environment& environment, Scheduler& scheduler,
+                                 ClusterClock& clock, ServerPool& servers)
+    : impl_(std::make_unique<Impl>(environment, scheduler, clock, servers)) {}
+
+TimestampClient::~TimestampClient() = default;
+
+TimestampClient::PendingFetch TimestampClient::fetch_snapshot(Timestamp min_timestamp,
+                                                              Duration timeout,
+                                                              Callback<IssuedTimestamp> on_result) {
+  const PendingFetch token = std::make_shared<bool>();
+  impl_->fetch_snapshot(token, min_timestamp, impl_->scheduler.get_time() + timeout,
+                        std::move(on_result));
+  return token;
+}
+
+TimestampClient::PendingFetch TimestampClient::fetch_for_writes(
+    std::move_only_function<void(const IssuedTimestamp&)> on_result) {
+  const PendingFetch token = std::make_shared<bool>();
+  impl_->fetch_timestamp(token, {}, impl_->scheduler.get_time() + kWriteFetchTimeout,
+                         [on_result = std::move(on_result)](const auto& result) mutable {
+                           on_result(result ? convert_result(*result) : IssuedTimestamp{});
+                         });
+  return token;
+}
+
+void TimestampClient::forget_voters() { impl_->route.clear_voter_addresses(); }
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,206 @@
+#include "master/placement/timestamp_placement.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "master/placement/membership_steps.h"
+#include "server/timestamp_membership.h"
+
+namespace nyala {
+namespace {
+
+constexpr size_t kSmallVoterCount = 3;
+constexpr size_t kLargeVoterCount = 5;
+
+/// Lower is better.
+enum class Suitability : uint8_t {
+  kUsable,
+  /// It cannot become a voter now, or runs on a disk that may be exchanged.
+  kLastResort,
+  /// A voter that stays only while no server can replace it: one that has failed, and may return
+  /// while the masters are down, or one that is being decommissioned and still has data.
+  kLeaving,
+  kExcluded,
+};
+
+Suitability assess_server(const ServerLoad& server, bool is_voter) {
+  const bool serves_data = server.is_live && server.total.replica_count > 0;
+  if ((server.record->mode() == pb::SERVER_MODE_DECOMMISSIONING && !serves_data) ||
+      (server.has_successor() && (server.has_failed || !is_voter))) {
+    return Suitability::kExcluded;
+  }
+  if (server.is_leaving()) return is_voter ? Suitability::kLeaving : Suitability::kExcluded;
+  return is_voter || (server.is_assignable() && !server.is_provisional) ? Suitability::kUsable
+                                                                        : Suitability::kLastResort;
+}
+
+size_t choose_voter_count(const std::vector<ServerLoad*>& usable_servers) {
+  std::map<uint32_t, size_t> rack_sizes;
+  size_t minority_count = 0;
+  for (const ServerLoad* server : usable_servers) {
+    minority_count += ++rack_sizes[server->rack_index] <= kLargeVoterCount / 2;
+  }
+  const size_t max_count =
+      rack_sizes.size() >= kSmallVoterCount ? minority_count : usable_servers.size();
+  return max_count >= kLargeVoterCount ? kLargeVoterCount : kSmallVoterCount;
+}
+
+bool can_create_replica(const ServerLoad* server) {
+  return server->is_live && !server->rejects_replicas;
+}
+
+/// Returns the voter outside `expected_voters` whose removal costs the least, or null.
+const ServerLoad* choose_removed_voter(const ClusterView& view, const TabletView& tablet_view,
+                                       const ServerList& voters,
+                                       const ServerList& expected_voters) {
+  const auto is_current = [&](const ServerLoad* server) {
+    return view.is_replica_current(tablet_view, server->server_id);
+  };
+  const ServerLoad* removed = std::ranges::max(voters, {}, [&](const ServerLoad* server) {
+    return std::tuple(!std::ranges::contains(expected_voters, server), !is_current(server),
+                      count_domain_conflicts(*server, exclude_server(voters, *server)));
+  });
+  const bool is_needed = is_current(removed) && !std::ranges::all_of(voters, is_current);
+  return is_needed ? nullptr : removed;
+}
+
+std::optional<pb::ChangeMembership> plan_voter_change(ClusterLoad& load, const ClusterView& view,
+                                                      const pb::TabletRecord& tablet,
+                                                      const ReplicaView& leader,
+                                                      const ServerList& expected_voters) {
+  const pb::Membership& membership = tablet.membership();
+  if (const pb::Member* learner = find_learner(membership)) {
+    const ServerLoad& server = load.get_server({learner->server_id()});
+    if (!std::ranges::contains(expected_voters, &server)) return make_removal(server.server_id);
+    return plan_promotion(load, membership, leader, server);
+  }
+  const ServerList voters = load.list_voters(membership);
+  if (voters.size() > expected_voters.size()) {
+    const TabletView& tablet_view = view.get_tablet({tablet.tablet_id()});
+    if (const auto* removed = choose_removed_voter(view, tablet_view, voters, expected_voters)) {
+      return make_removal(removed->server_id);
+    }
+  }
+  for (const ServerLoad* server : expected_voters) {
+    if (!can_create_replica(server) || find_member(membership, server->server_id)) continue;
+    pb::ChangeMembership change;
+    *change.mutable_add_learner() = server->make_member();
+    return change;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+ServerList choose_timestamp_voters(ClusterLoad& load, const pb::Membership& membership) {
+  const ServerList voters = load.list_voters(membership);
+  const auto get_suitability = [&](const ServerLoad* server) {
+    return assess_server(*server, std::ranges::contains(voters, server));
+  };
+  std::vector<ServerLoad*> candidates;
+  std::vector<ServerLoad*> usable_servers;
+  for (ServerLoad& server : load.get_servers()) {
+    const Suitability suitability = get_suitability(&server);
+    if (suitability != Suitability::kExcluded) candidates.push_back(&server);
+    if (suitability == Suitability::kUsable) usable_servers.push_back(&server);
+  }
+  const size_t voter_count = std::min(choose_voter_count(usable_servers), candidates.size());
+  ServerList selected;
+  while (selected.size() < voter_count) {
+    selected.push_back(std::ranges::min(candidates, {}, [&](const ServerLoad* server) {
+      return std::tuple(
+          get_suitability(server), count_domain_conflicts(*server, selected, voter_count),
+          !std::ranges::contains(voters, server), !find_member(membership, server->server_id),
+          count_broken_links(*server, selected), count_new_peers(*server, selected));
+    }));
+    std::erase(candidates, selected.back());
+  }
+  return selected;
+}
+
+bool can_add_voter(const ServerList& voters, const ServerList& expected_voters) {
+  return std::ranges::any_of(expected_voters, [&](const ServerLoad* server) {
+    return can_create_replica(server) && !std::ranges::contains(voters, server);
+  });
+}
+
+pb::Membership place_timestamp_tablet(ClusterLoad& load) {
+  pb::Membership membership;
+  for (const ServerLoad* server : choose_timestamp_voters(load, {})) {
+    // Even on full disks, since the drop that frees them needs timestamps.
+    if (server->is_live) *membership.add_members() = server->make_member();
+  }
+  return membership;
+}
+
+std::optional<pb::ChangeMembership> plan_timestamp_change(ClusterLoad& load,
+                                                          const ClusterView& view,
+                                                          const pb::TabletRecord& tablet,
+                                                          const ReplicaView& leader,
+                                                          const ServerList& expected_voters) {
+  std::optional<pb::ChangeMembership> change = plan_member_update(load, tablet.membership());
+  if (!change && !expected_voters.empty()) {
+    change = plan_voter_change(load, view, tablet, leader, expected_voters);
+  }
+  if (change) change->set_expected_index(tablet.membership().index());
+  return change;
+}
+
+std::vector<ServerId> list_unreported_servers(const Catalog& catalog, const ClusterView& view) {
+  const pb::TimestampTabletRecord& record = catalog.get_timestamp_record();
+  const auto has_reported = [&](uint64_t server_id) {
+    return view.get_server({server_id}).timestamp_tablet_id.value == record.tablet().tablet_id();
+  };
+  // Without an earlier timestamp tablet, no server commits before it has this one. So one majority
+  // of each tablet has seen all of that tablet's timestamps.
+  std::set<ServerId> required_ids;
+  for (const pb::TabletRecord& tablet : catalog.get_tablets() | std::views::values) {
+    auto voter_ids = tablet.membership().members() |
+                     std::views::filter(std::not_fn(&pb::Member::is_learner)) |
+                     std::views::transform(&pb::Member::server_id);
+    if (2 * std::ranges::count_if(voter_ids, has_reported) > std::ranges::distance(voter_ids)) {
+      continue;
+    }
+    for (const uint64_t server_id : voter_ids) required_ids.insert({server_id});
+  }
+  std::vector<ServerId> server_ids;
+  for (const auto& [server_id, server] : catalog.get_servers()) {
+    if ((record.has_predecessor() || required_ids.contains(server_id)) && !is_server_lost(server) &&
+        !has_reported(server_id.value)) {
+      server_ids.push_back(server_id);
+    }
+  }
+  return server_ids;
+}
+
+pb::TimestampRoute make_timestamp_route(const Catalog& catalog) {
+  const pb::TabletRecord& tablet = catalog.get_timestamp_tablet();
+  pb::TimestampRoute route;
+  route.set_tablet_id(tablet.tablet_id());
+  route.set_configuration_index(tablet.membership().index());
+  for (const pb::Member& member : tablet.membership().members()) {
+    if (member.is_learner()) continue;
+    // Without a leader, the membership keeps the former address of a server that has moved.
+    const auto server = catalog.get_servers().find({member.server_id()});
+    route.add_voter_addresses(server == catalog.get_servers().end() ? member.address()
+                                                                    : server->second.address());
+  }
+  return route;
+}
+
+pb::TimestampRoute choose_timestamp_proxies(const Catalog& catalog, const ClusterView& view) {
+  pb::TimestampRoute route;
+  for (const auto& [server_id, server] : catalog.get_servers()) {
+    if (!view.is_server_live(server_id)) continue;
+    route.set_server_count(route.server_count() + 1);
+    if (std::cmp_less(route.proxy_addresses_size(), kTimestampProxyCount) &&
+        server.mode() == pb::SERVER_MODE_ACTIVE && !view.get_server(server_id).is_slow &&
+        !find_member(catalog.get_timestamp_tablet().membership(), server_id)) {
+      route.add_proxy_addresses(server.address());
+    }
+  }
+  if (route.server_count() <= kMaxDirectFetcherCount) route.clear_proxy_addresses();
+  return route;
+}
+
+}  // namespace nyala

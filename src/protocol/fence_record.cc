@@ -1,0 +1,64 @@
+#include "protocol/fence_record.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+namespace nyala {
+namespace {
+
+template <class Entry>
+using Entries = google::protobuf::RepeatedPtrField<Entry>;
+
+uint64_t get_entry_id(const pb::FenceRecord::Server& entry) { return entry.server_id(); }
+uint64_t get_entry_id(const pb::FenceRecord::Tablet& entry) { return entry.tablet_id(); }
+
+/// Returns 0 if no entry has `id`.
+template <class Entry>
+uint64_t find_epoch(const Entries<Entry>& entries, uint64_t id) {
+  const auto entry = std::ranges::lower_bound(
+      entries, id, {}, [](const Entry& other) { return get_entry_id(other); });
+  return entry != entries.end() && get_entry_id(*entry) == id ? entry->epoch() : 0;
+}
+
+template <class Entry>
+bool includes_entries(const Entries<Entry>& entries, const Entries<Entry>& others) {
+  return std::ranges::all_of(others, [&](const Entry& other) {
+    return other.epoch() <= find_epoch(entries, get_entry_id(other));
+  });
+}
+
+template <class Entry>
+void merge_entries(Entries<Entry>& entries, const Entries<Entry>& others) {
+  entries.MergeFrom(others);
+  std::map<uint64_t, Entry> merged;
+  for (Entry& entry : entries) {
+    Entry& latest = merged[get_entry_id(entry)];
+    if (entry.epoch() >= latest.epoch()) latest = std::move(entry);
+  }
+  entries.Clear();
+  for (Entry& entry : merged | std::views::values) entries.Add(std::move(entry));
+}
+
+}  // namespace
+
+uint64_t get_min_registration_epoch(const pb::FenceRecord& record, ServerId server_id) {
+  return find_epoch(record.servers(), server_id.value);
+}
+
+bool includes_fence_record(const pb::FenceRecord& record, const pb::FenceRecord& other) {
+  return other.epoch() <= record.epoch() && other.gateway_fence() <= record.gateway_fence() &&
+         includes_entries(record.servers(), other.servers()) &&
+         includes_entries(record.tablets(), other.tablets());
+}
+
+bool merge_fence_record(pb::FenceRecord& record, const pb::FenceRecord& other) {
+  if (includes_fence_record(record, other)) return false;
+  record.set_epoch(std::max(record.epoch(), other.epoch()));
+  record.set_gateway_fence(std::max(record.gateway_fence(), other.gateway_fence()));
+  merge_entries(*record.mutable_servers(), other.servers());
+  merge_entries(*record.mutable_tablets(), other.tablets());
+  return true;
+}
+
+}  // namespace nyala

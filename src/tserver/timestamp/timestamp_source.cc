@@ -1,0 +1,226 @@
+#include "tserver/timestamp/timestamp_source.h"
+
+#include <algorithm>
+#include <set>
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kFetchTimeout = 2s;
+/// Below ReplicaHostOptions::max_client_clock_lead.
+constexpr Duration kMaxProposalLead = 400ms;
+
+}  // namespace
+
+TimestampSource::TimestampSource(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
+                                 TimestampMembership& membership, ServerId server_id,
+                                 Address local_address, std::vector<Address> master_addresses)
+    : loop_(environment.get_loop()),
+      rpc_server_(rpc_server),
+      host_(host),
+      membership_(membership),
+      server_id_(server_id),
+      local_address_(std::move(local_address)),
+      master_addresses_(std::move(master_addresses)),
+      fetch_counter_(get_counter(environment.get_metrics(), "nyala_timestamp_fetches_total",
+                                 "Timestamps that this server has fetched.")),
+      rpc_client_(environment),
+      voter_(environment, rpc_server, host, membership, server_id),
+      fetcher_(environment, make_fetcher_options()) {
+  rpc_client_.set_cluster_pin(std::make_shared<ClusterPin>(rpc_server.get_cluster_id()));
+  rpc_client_.enable_relays([this](const Address&) { return list_relays(); });
+  rpc_server.register_handler(kProxyFetchMethod, PeerRole::kReadOnly,
+                              std::bind_front(&TimestampSource::handle_proxy_request, this));
+  host.set_time_source([this](TabletId tablet_id) {
+    if (tablet_id.value == membership_.get_timestamp_route().tablet_id()) return false;
+    start_fetch();
+    return true;
+  });
+}
+
+TimestampFetcherOptions TimestampSource::make_fetcher_options() {
+  return {.vote_method = kServerVoteMethod,
+          .send_call = std::bind_front(&TimestampSource::send_call, this),
+          .get_route = std::bind_front(&TimestampMembership::get_timestamp_route, &membership_),
+          .list_proxies = std::bind_front(&TimestampSource::list_proxies, this),
+          .fill_request =
+              [this](pb::TimestampRequest& request) {
+                request.set_caller_id(server_id_.value);
+                request.set_min_timestamp(host_.read_clock().value);
+                request.set_known_fence_epoch(membership_.get_adopted_fence().epoch());
+              },
+          .on_result = [this](const pb::FetchedTimestamp& result, bool) { adopt_result(result); },
+          .local_address = local_address_};
+}
+
+void TimestampSource::send_call(const Address& address, RpcMethod method, std::string_view request,
+                                RpcCallback on_response) {
+  if (address == local_address_) {
+    return loop_.defer_task([this, method, request = std::string(request),
+                             on_response = std::move(on_response)]() mutable {
+      voter_.handle_request(method, request, std::move(on_response));
+    });
+  }
+  rpc_client_.send_call(
+      address, method, request, kFetchTimeout,
+      [this, address, on_response = std::move(on_response)](Result<SharedBytes> response) mutable {
+        // TCP backs off for minutes, so a connection across a partition is replaced instead.
+        if (!response && response.error().code == ErrorCode::kTimedOut) {
+          rpc_client_.close_connection(address);
+        }
+        on_response(std::move(response));
+      });
+}
+
+std::vector<Address> TimestampSource::list_proxies() const {
+  std::set<Address> addresses(std::from_range, membership_.get_timestamp_route().voter_addresses());
+  for (const PeerStatus& peer : host_.get_peers()) {
+    if (peer.is_alive) addresses.insert(peer.address);
+  }
+  return {std::from_range, addresses};
+}
+
+std::vector<Address> TimestampSource::list_relays() const {
+  std::set<Address> addresses(std::from_range, host_.list_relay_addresses());
+  addresses.insert_range(membership_.get_timestamp_route().voter_addresses());
+  addresses.insert_range(master_addresses_);
+  addresses.erase(local_address_);
+  return {std::from_range, addresses};
+}
+
+void TimestampSource::adopt_result(const pb::FetchedTimestamp& result) {
+  fetch_counter_.Increment();
+  finished_fetch_number_ = fetcher_.get_next_fetch_number() - 1;
+  membership_.observe_timestamp_voters(result.route());
+  if (result.fence().epoch() > membership_.get_adopted_fence().epoch()) {
+    membership_.adopt_fence(result.fence());
+  }
+  rpc_server_.raise_fence(result.gateway_fence());
+  const Timestamp timestamp{result.timestamp()};
+  host_.synchronize_clock(timestamp);
+  host_.observe_server_timestamp(timestamp);
+  issued_tick_ = std::max(issued_tick_, timestamp);
+}
+
+void TimestampSource::handle_proxy_request(const SharedBytes& encoded, RpcResponder responder) {
+  const auto request = parse_message<pb::TimestampRequest>(encoded.get_view());
+  if (!request) return responder.send_error(request.error());
+  const Timestamp min_timestamp{request->min_timestamp()};
+  if (const Result<void> valid = host_.check_client_timestamp(min_timestamp); !valid) {
+    return responder.send_error(valid.error());
+  }
+  auto send_result = [this, request = *request,
+                      responder = std::move(responder)](const Result<void>& fetched) {
+    if (!fetched) return responder.send_error(fetched.error());
+    pb::FetchedTimestamp result;
+    result.set_timestamp(issued_tick_.value);
+    *result.mutable_route() = membership_.get_timestamp_route();
+    result.mutable_route()->clear_server_count();
+    result.mutable_route()->clear_proxy_addresses();
+    *result.mutable_fence() = select_fence_fields(membership_.get_adopted_fence(), request);
+    result.set_gateway_fence(rpc_server_.get_fence());
+    responder.send_response(result.SerializeAsString());
+  };
+  wait_for_fetch({.min_fetch_number = fetcher_.get_next_fetch_number(),
+                  .min_timestamp = min_timestamp,
+                  .may_use_proxy = false},
+                 std::move(send_result));
+}
+
+void TimestampSource::wait_for_fetch(TimestampWaiter waiter, CompletionCallback on_done) {
+  waiter.is_expired = [this, deadline = loop_.get_monotonic_time() + kFetchTimeout,
+                       is_abandoned = std::move(waiter.is_expired)]() mutable {
+    return loop_.get_monotonic_time() >= deadline || (is_abandoned && is_abandoned());
+  };
+  if (on_done) {
+    waiter.on_done = [this, on_done = std::move(on_done)](const auto& result) mutable {
+      on_done(result.and_then([this](const auto&) { return membership_.check_fence(); }));
+    };
+  }
+  fetcher_.add_waiter(std::move(waiter));
+}
+
+bool TimestampSource::is_up_to_date(const IssuedTimestamp& issued) const {
+  return issued.tablet_id &&
+         issued.tablet_id.value == membership_.get_timestamp_route().tablet_id() &&
+         issued.fence_epoch <= membership_.get_adopted_fence().epoch();
+}
+
+void TimestampSource::admit_write(const IssuedTimestamp& issued, std::function<bool()> is_abandoned,
+                                  CompletionCallback on_done) {
+  // A client that may write could overwrite every row, so its claim needs no proof.
+  if (is_up_to_date(issued) && host_.observe_client_timestamp(issued.timestamp)) {
+    issued_tick_ = std::max(issued_tick_, round_down_to_tick(issued.timestamp));
+    return on_done(membership_.check_fence());
+  }
+  TimestampWaiter waiter{.min_fetch_number = fetcher_.get_next_fetch_number(),
+                         .is_expired = std::move(is_abandoned)};
+  wait_for_fetch(std::move(waiter), std::move(on_done));
+}
+
+void TimestampSource::admit_read(Timestamp timestamp, const IssuedTimestamp& issued,
+                                 CompletionCallback on_done) {
+  const bool is_known_issued = issued.tablet_id
+                                   ? is_up_to_date(issued) && timestamp <= issued.timestamp
+                                   : is_issued(timestamp);
+  if (host_.observe_client_timestamp(timestamp) && is_known_issued) {
+    return on_done(membership_.check_fence());
+  }
+  // The fetch also corrects this server's clock, if that is far behind the cluster's.
+  auto check_timestamp = [this, timestamp, tablet_id = issued.tablet_id]() -> Result<void> {
+    if (tablet_id && tablet_id.value != membership_.get_timestamp_route().tablet_id()) {
+      return make_error(ErrorCode::kSnapshotNotConfirmed,
+                        "the snapshot precedes a recovery of the timestamp tablet: snapshot={}",
+                        timestamp);
+    }
+    return host_.observe_client_timestamp(timestamp);
+  };
+  wait_for_fetch({.min_fetch_number = fetcher_.get_next_fetch_number()},
+                 [=, this, on_done = std::move(on_done)](const Result<void>& fetched) mutable {
+                   const Result<void> checked = fetched.and_then(check_timestamp);
+                   if (!checked) return on_done(checked);
+                   wait_until_issued(timestamp, {}, std::move(on_done));
+                 });
+}
+
+FetchNumber TimestampSource::start_fetch() {
+  const FetchNumber fetch_number = fetcher_.get_next_fetch_number();
+  wait_for_fetch({.min_fetch_number = fetch_number}, nullptr);
+  return fetch_number;
+}
+
+void TimestampSource::start_issuing(Timestamp timestamp) {
+  if (!is_issued(timestamp))
+    wait_for_fetch({.min_timestamp = round_down_to_tick(timestamp)}, nullptr);
+}
+
+void TimestampSource::wait_until_issued(Timestamp timestamp, FetchNumber fetch_number,
+                                        CompletionCallback on_done) {
+  if (is_issued(timestamp) && fetch_number <= finished_fetch_number_) {
+    return on_done(membership_.check_fence());
+  }
+  wait_for_fetch({fetch_number, round_down_to_tick(timestamp)}, std::move(on_done));
+}
+
+// A read during the fetch can move this server's stamps beyond its result. It cannot if the result
+// is still ahead of the clock when it arrives, so each attempt asks for a greater lead.
+void TimestampSource::attempt_proposal(Duration lead, Proposer propose,
+                                       CompletionCallback on_done) {
+  TimestampWaiter waiter{fetcher_.get_next_fetch_number(), add_duration(host_.read_clock(), lead)};
+  wait_for_fetch(std::move(waiter), [this, lead, start_time = loop_.get_monotonic_time(),
+                                     propose = std::move(propose), on_done = std::move(on_done)](
+                                        const Result<void>& fetched) mutable {
+    const Result<void> proposed =
+        fetched.and_then([&] { return propose(get_max_issued_timestamp()); });
+    if (proposed || proposed.error().code != ErrorCode::kConflict || lead == kMaxProposalLead) {
+      return on_done(proposed);
+    }
+    const Duration fetch_duration = loop_.get_monotonic_time() - start_time;
+    const Duration next_lead = 2 * std::max<Duration>({lead, fetch_duration, 1ms});
+    attempt_proposal(std::min(next_lead, kMaxProposalLead), std::move(propose), std::move(on_done));
+  });
+}
+
+}  // namespace nyala

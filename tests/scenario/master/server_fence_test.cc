@@ -1,0 +1,155 @@
+// Servers that were given up or taken over, and that keep running without reaching any master.
+#include "scenario/master/disk_fixture.h"
+
+namespace nyala {
+namespace {
+
+class ServerFenceTest : public DiskTest {
+ protected:
+  static constexpr size_t kVoterCount = 5;
+
+  /// Creates a table with 100 rows on servers that are no timestamp voters.
+  void start_with_data_servers(uint32_t replication_factor) {
+    options_.master.balance_delay = 1h;
+    start_cluster(1, kVoterCount);
+    for (const SimulatedNode& node : cluster_->get_tservers()) {
+      set_server_mode(node, pb::SERVER_MODE_MAINTENANCE);
+    }
+    add_tservers(replication_factor);
+    table_ = create_replicated_table("events", replication_factor);
+    add_rows();
+    run_for(1s);
+  }
+
+  SimulatedNode& get_data_server(size_t index) { return get_tserver(kVoterCount + index); }
+
+  /// Leaves the first `server_count` data servers connected only to each other and to the client.
+  void isolate_data_servers(size_t server_count) {
+    for (size_t index = 0; index < server_count; ++index) {
+      set_disconnected(get_data_server(index), cluster_->get_masters(), true);
+      set_disconnected(get_data_server(index), cluster_->get_tservers(), true);
+    }
+    for (size_t pair = 0; pair < server_count * server_count; ++pair) {
+      cluster_->get_simulation().set_link_blocked(
+          get_data_server(pair / server_count).get_host_name(),
+          get_data_server(pair % server_count).get_host_name(), false);
+    }
+    run_for(options_.master.repair_grace_period + 10s);
+  }
+
+  Result<pb::DdlEntry> drop_table() {
+    pb::TableChange drop;
+    drop.set_table_name("events");
+    drop.mutable_drop_table();
+    return change_table(drop);
+  }
+
+  void expect_no_service() {
+    EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
+    EXPECT_FALSE(insert_rows(table_, row_count_, 1));
+  }
+};
+
+TEST_F(ServerFenceTest, an_abandoned_majority_serves_nothing_without_masters_and_survivor) {
+  start_with_data_servers(3);
+  isolate_data_servers(2);
+  ASSERT_EQ(run_tablet_recovery().tablets(0).survivor_address(), get_data_server(2).get_address());
+  ASSERT_TRUE(
+      wait_until([&] { return get_data_server(2).get_metric("nyala_tablet_leaders") > 0; }));
+  kill_masters();
+  get_data_server(2).get_machine().cut_power();
+  // The voters then have the record only from their disks.
+  for (size_t index = 0; index < kVoterCount; ++index) reboot_machine(get_tserver(index));
+  cluster_->get_simulation().unblock_links();
+  expect_no_service();
+}
+
+TEST_F(ServerFenceTest, a_recovery_waits_until_the_timestamp_tablet_has_the_fence) {
+  start_with_data_servers(3);
+  isolate_data_servers(2);
+  for (const size_t index : {0, 1, 2}) get_tserver(index).get_machine().set_paused(true);
+  run_tablet_recovery();
+  run_for(20s);
+  EXPECT_EQ(get_data_server(2).get_metric("nyala_tablet_leaders"), 0);
+  get_tserver(0).get_machine().set_paused(false);
+  EXPECT_TRUE(
+      wait_until([&] { return get_data_server(2).get_metric("nyala_tablet_leaders") > 0; }));
+}
+
+TEST_F(ServerFenceTest, a_server_that_was_wrongly_declared_lost_does_not_serve_its_dropped_table) {
+  start_with_data_servers(1);
+  const TableHandle notes = create_replicated_table("notes", 1);
+  check_ok(insert_rows(notes, 0, 10));
+  isolate_data_servers(1);
+  ASSERT_TRUE(declare_server_lost(get_data_server(0), /*accepts_data_loss=*/false));
+  ASSERT_TRUE(drop_table());
+  kill_masters();
+  cluster_->get_simulation().unblock_links();
+  expect_no_service();
+
+  check_ok(get_master(0).start_server());
+  EXPECT_EQ(count_rows(notes), 10);
+  expect_no_service();
+}
+
+TEST_F(ServerFenceTest, a_majority_of_the_voters_is_declared_lost_only_with_the_flag) {
+  start_cluster(1, 3);
+  for (const size_t index : {0, 1}) get_tserver(index).get_machine().kill_process();
+  EXPECT_TRUE(declare_server_lost(get_tserver(0), /*accepts_data_loss=*/false));
+  EXPECT_FALSE(declare_server_lost(get_tserver(1), /*accepts_data_loss=*/false));
+  run_for(60s);
+  EXPECT_EQ(list_timestamp_voters().size(), 3);
+  EXPECT_TRUE(declare_server_lost(get_tserver(1)));
+  EXPECT_TRUE(insert_rows(create_replicated_table("events", 1), 0, 1));
+  EXPECT_EQ(list_timestamp_voters(), std::vector{&get_tserver(2)});
+}
+
+TEST_F(ServerFenceTest, a_fenced_server_leaves_its_leaderships_to_the_other_replicas) {
+  start_with_data_servers(3);
+  table_ = create_table("notes", 6);
+  row_count_ = 0;
+  set_disconnected(get_data_server(0), cluster_->get_masters(), true);
+  ASSERT_TRUE(declare_server_lost(get_data_server(0)));
+  // Before the masters have changed the preferred leaders.
+  run_for(100ms);
+  kill_masters();
+  add_rows();
+  EXPECT_EQ(count_rows(table_), row_count_);
+  run_for(20s);
+  EXPECT_EQ(get_data_server(0).get_metric("nyala_tablet_leaders"), 0);
+}
+
+TEST_F(ServerFenceTest, the_original_of_a_trusted_copy_serves_nothing_without_the_masters) {
+  start_with_data_servers(1);
+  get_data_server(0).get_machine().set_paused(true);
+  SimulatedNode& copy = cluster_->add_tserver();
+  restart_with_disk(copy, get_data_server(0).get_machine().save_disk());
+  run_for(20s);
+  ASSERT_EQ(trust_disk(copy), 1);
+  ASSERT_TRUE(wait_until([&] { return copy.get_metric("nyala_tablet_leaders") > 0; }));
+  kill_masters();
+  copy.get_machine().cut_power();
+  get_data_server(0).get_machine().set_paused(false);
+  expect_no_service();
+}
+
+TEST_F(ServerFenceTest, only_the_single_voters_of_a_rebooted_server_wait_for_the_masters) {
+  start_with_data_servers(3);
+  const TableHandle notes = create_replicated_table("notes", 1);
+  check_ok(insert_rows(notes, 0, 10));
+  kill_masters();
+  for (const size_t index : {0, 1, 2}) reboot_machine(get_data_server(index));
+  run_for(10s);
+  // A start with the boot record's proof does not end the wait.
+  for (const size_t index : {0, 1, 2}) {
+    get_data_server(index).get_machine().kill_process();
+    check_ok(get_data_server(index).start_server());
+  }
+  add_rows();
+  EXPECT_FALSE(insert_rows(notes, 10, 1));
+  check_ok(get_master(0).start_server());
+  EXPECT_TRUE(insert_rows(notes, 11, 1));
+}
+
+}  // namespace
+}  // namespace nyala

@@ -1,0 +1,214 @@
+// The creation, repair and replacement of the timestamp tablet.
+#include <algorithm>
+
+#include "scenario/master/disk_fixture.h"
+
+namespace nyala {
+namespace {
+
+class TimestampTabletTest : public DiskTest {
+ protected:
+  uint64_t get_tablet_id() { return get_status().timestamp_tablet().tablet_id(); }
+
+  bool has_problem(std::string_view text) {
+    return std::ranges::any_of(get_status().problems(), [&](const auto& problem) {
+      return problem.is_critical() && problem.description().contains(text);
+    });
+  }
+
+  Result<pb::SetServerModeResponse> approve_stop(const SimulatedNode& node) {
+    pb::SetServerModeRequest request;
+    request.set_address(node.get_address());
+    request.set_mode(pb::SERVER_MODE_MAINTENANCE);
+    request.set_approves_stop(true);
+    return run_call(kSetServerModeMethod, request);
+  }
+
+  /// Servers 0 to 4 are the voters, and servers 5 and 6 each have the only replica of one table.
+  std::array<TableHandle, 2> start_with_separate_voters() {
+    options_.master.balance_delay = 1h;
+    start_cluster(1, 5);
+    for (const SimulatedNode& node : cluster_->get_tservers()) {
+      set_server_mode(node, pb::SERVER_MODE_MAINTENANCE);
+    }
+    std::array<TableHandle, 2> tables;
+    for (size_t index = 0; index < tables.size(); ++index) {
+      add_tservers(1);
+      tables[index] = create_replicated_table(fmt::format("table{}", index), 1);
+      check_ok(insert_rows(tables[index], 0, 1));
+    }
+    for (const SimulatedNode& node : cluster_->get_tservers()) {
+      set_server_mode(node, pb::SERVER_MODE_ACTIVE);
+    }
+    return tables;
+  }
+};
+
+TEST_F(TimestampTabletTest, grows_and_shrinks_with_the_cluster) {
+  constexpr std::array kVoterCounts = {1, 2, 3, 3, 5, 5};
+  start_cluster(1, 1);
+  table_ = create_replicated_table("events", 1);
+  for (size_t index = 1; index < kVoterCounts.size(); ++index) {
+    add_tservers(1);
+    EXPECT_EQ(list_timestamp_voters().size(), kVoterCounts[index]);
+    add_rows();
+  }
+  for (size_t index = 0; index + 1 < kVoterCounts.size(); ++index) {
+    set_server_mode(get_tserver(index), pb::SERVER_MODE_DECOMMISSIONING);
+    ASSERT_TRUE(wait_until_healthy());
+    EXPECT_FALSE(get_server_status(get_tserver(index)).has_timestamp_replica());
+    get_tserver(index).get_machine().cut_power();
+    EXPECT_EQ(list_timestamp_voters().size(), kVoterCounts[kVoterCounts.size() - index - 2]);
+    add_rows();
+  }
+  EXPECT_EQ(count_rows(table_), row_count_);
+}
+
+TEST_F(TimestampTabletTest, survives_the_loss_of_all_of_its_first_voters) {
+  start_cluster(1, 8);
+  table_ = create_table("events", 8);
+  const uint64_t tablet_id = get_tablet_id();
+  for (SimulatedNode* node : list_timestamp_voters()) {
+    node->get_machine().cut_power();
+    add_rows();
+    ASSERT_TRUE(wait_until_healthy());
+  }
+  EXPECT_EQ(list_timestamp_voters().size(), 3);
+  EXPECT_EQ(get_tablet_id(), tablet_id);
+  EXPECT_EQ(count_rows(table_), row_count_);
+}
+
+TEST_F(TimestampTabletTest, a_failed_voter_of_three_counts_again_without_the_masters) {
+  start_cluster(1, 3);
+  table_ = create_table("events", 2);
+  get_tserver(0).get_machine().kill_process();
+  run_for(3 * options_.master.repair_grace_period);
+  kill_masters();
+  check_ok(get_tserver(0).start_server());
+  run_for(10s);
+  get_tserver(1).get_machine().cut_power();
+  add_rows();
+  EXPECT_EQ(count_rows(table_), row_count_);
+}
+
+TEST_F(TimestampTabletTest, servers_that_are_no_voters_restart_without_the_masters) {
+  start_cluster(1, 5);
+  for (const SimulatedNode& node : cluster_->get_tservers()) {
+    set_server_mode(node, pb::SERVER_MODE_MAINTENANCE);
+  }
+  add_tservers(3);
+  table_ = create_table("events", 2);
+  run_for(1s);
+  kill_masters();
+  for (const size_t index : {5, 6, 7}) reboot_machine(get_tserver(index));
+  add_rows();
+  EXPECT_EQ(count_rows(table_), row_count_);
+}
+
+TEST_F(TimestampTabletTest, the_status_shows_missing_voters_without_any_table) {
+  start_cluster(1, 3);
+  EXPECT_EQ(get_status().problems_size(), 0);
+  get_tserver(0).get_machine().kill_process();
+  run_for(5s);
+  EXPECT_EQ(get_status().health().under_replicated_count(), 1);
+  EXPECT_FALSE(has_problem("timestamp tablet"));
+  get_tserver(1).get_machine().kill_process();
+  run_for(5s);
+  EXPECT_EQ(get_status().health().unavailable_count(), 1);
+  EXPECT_TRUE(has_problem("timestamp tablet"));
+}
+
+TEST_F(TimestampTabletTest, maintenance_leaves_a_majority_of_the_voters) {
+  start_cluster(1, 2);
+  EXPECT_EQ(approve_stop(get_tserver(0)).error_or(Error{}).code, ErrorCode::kInvalidArgument);
+  add_tservers(3);
+  for (const size_t index : {0, 1}) EXPECT_TRUE(approve_stop(get_tserver(index)));
+  EXPECT_EQ(approve_stop(get_tserver(2)).error_or(Error{}).code, ErrorCode::kConflict);
+}
+
+TEST_F(TimestampTabletTest, its_successor_waits_for_the_clock_of_every_server_that_is_not_lost) {
+  const std::array<TableHandle, 2> tables = start_with_separate_voters();
+  const uint64_t old_id = get_tablet_id();
+  set_server_mode(get_tserver(5), pb::SERVER_MODE_MAINTENANCE);
+  const Timestamp early_timestamp = check_ok(insert_rows(tables[0], 1, 1));
+  // Only server 5 and the lost voters see a commit that is an hour ahead of all other clocks.
+  kill_masters();
+  for (const size_t index : {3, 4, 6}) get_tserver(index).get_machine().kill_process();
+  for (const size_t index : {0, 1, 2}) {
+    get_tserver(index).get_machine().kill_process();
+    get_tserver(index).get_machine().set_wall_clock_offset(1h);
+    check_ok(get_tserver(index).start_server());
+  }
+  run_for(30s);
+  const Timestamp last_timestamp = check_ok(insert_rows(tables[0], 2, 1));
+  ASSERT_GT(last_timestamp, add_duration(early_timestamp, 30min));
+  for (const size_t index : {0, 1, 2, 5}) get_tserver(index).get_machine().kill_process();
+  for (const size_t index : {3, 4, 6}) check_ok(get_tserver(index).start_server());
+  check_ok(get_master(0).start_server());
+  client_.emplace(cluster_->create_client_environment("writer"),
+                  ClientOptions{.master_addresses = cluster_->get_master_addresses()});
+  run_for(40s);
+
+  EXPECT_TRUE(run_tablet_recovery(false).has_timestamp_tablet());
+  EXPECT_EQ(get_tablet_id(), old_id);
+  EXPECT_EQ(run_tablet_recovery().timestamp_tablet().awaited_address(),
+            get_tserver(5).get_address());
+  EXPECT_GT(get_tablet_id(), old_id);
+  EXPECT_FALSE(insert_rows(tables[1], 1, 1));
+  EXPECT_TRUE(has_problem(get_tserver(5).get_address()));
+  check_ok(get_tserver(5).start_server());
+  EXPECT_GT(check_ok(insert_rows(tables[1], 2, 1)), last_timestamp);
+  EXPECT_EQ(count_rows(tables[0]), 3);
+}
+
+TEST_F(TimestampTabletTest, lost_voters_return_with_the_only_replicas_of_other_tablets) {
+  options_.master.balance_delay = 1h;
+  start_cluster(1, 1);
+  table_ = create_replicated_table("events", 1);
+  add_rows();
+  add_tservers(2);
+  for (const size_t index : {0, 1}) get_tserver(index).get_machine().cut_power();
+  run_for(40s);
+  ASSERT_TRUE(run_tablet_recovery().has_timestamp_tablet());
+  EXPECT_TRUE(insert_rows(create_replicated_table("notes", 1), 0, 1));
+  for (const size_t index : {0, 1}) check_ok(get_tserver(index).start_server());
+  ASSERT_TRUE(wait_until_healthy());
+  EXPECT_EQ(list_timestamp_voters().size(), 3);
+  EXPECT_EQ(count_rows(table_), row_count_);
+}
+
+TEST_F(TimestampTabletTest, a_damaged_single_replica_is_replaced) {
+  start_cluster(1, 1);
+  table_ = create_replicated_table("events", 1);
+  add_rows();
+  get_tserver(0).get_machine().kill_process();
+  ASSERT_TRUE(get_tserver(0).get_machine().corrupt_file("timestamp-tablet"));
+  check_ok(get_tserver(0).start_server());
+  run_for(10s);
+  ASSERT_TRUE(run_tablet_recovery().has_timestamp_tablet());
+  EXPECT_EQ(count_rows(table_), row_count_);
+}
+
+TEST_F(TimestampTabletTest, its_replacement_survives_a_crash_at_any_time) {
+  for (Duration delay{}; delay < 1200ms && !HasFailure(); delay += 5ms + delay / 4) {
+    SCOPED_TRACE(delay);
+    client_.reset();
+    start_cluster(3, 5);
+    table_ = create_replicated_table("events", 5);
+    const Timestamp last_timestamp = check_ok(insert_rows(table_, 0, 1));
+    run_for(1s);
+    for (const size_t index : {0, 1, 2}) get_tserver(index).get_machine().cut_power();
+    run_for(40s);
+    SimulatedNode& master = find_leading_master();
+    run_tablet_recovery();
+    run_for(delay);
+    for (SimulatedNode* node : {&master, &get_tserver(3), &get_tserver(4)}) reboot_machine(*node);
+    run_for(10s);
+    run_tablet_recovery();
+    EXPECT_GT(insert_rows(table_, 1, 1).value_or(Timestamp{}), last_timestamp);
+    EXPECT_EQ(count_rows(table_), 2);
+  }
+}
+
+}  // namespace
+}  // namespace nyala
