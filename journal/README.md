@@ -83,8 +83,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 ## Open bugs
 
 - [An abandoned group replaced the recovered one](bugs/open/abandoned-group-replaces-recovered-one.md)
-- [The chunks of an aborted transaction keep a disk full (open)](bugs/open/aborted-chunks-keep-disk-full.md)
-- [A cancelled dry run blocked its table](bugs/open/cancelled-dry-run-blocks-table.md)
 - [The copy of a silent server took its identity](bugs/open/copy-of-silent-server-takes-identity.md)
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
 - [DDL fails while a gateway and the majority of a tablet are missing (partly open)](bugs/open/ddl-needs-tablets-without-gateway.md)
@@ -92,7 +90,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
 - [`DROP TABLE` trusted a loss that nobody had declared](bugs/open/drop-table-trusts-declared-loss.md)
 - [A master election during a truncation makes a resend unknown (open)](bugs/open/election-in-truncate-makes-resend-unknown.md)
-- [A commit that is executing blocks `DROP TABLE` on a full disk](bugs/open/executing-commit-blocks-drop.md)
 - [`EXISTS` read ahead in an endless recursion](bugs/open/exists-reads-ahead-in-recursion.md)
 - [An exported row was refused as a repeated header](bugs/open/export-row-equal-to-header.md)
 - [A former identity kept the masters from starting after a power loss](bugs/open/former-identity-blocks-masters-after-power-loss.md)
@@ -103,8 +100,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Limits of disk checks that remain](bugs/open/limits-of-disk-checks.md)
 - [Full disks can still block reads](bugs/open/limits-of-full-disks.md)
 - [A moved tablet is unreachable while the masters are down (open)](bugs/open/moved-tablet-is-unreachable-without-masters.md)
-- [New tablets on full disks blocked reads](bugs/open/new-tablets-on-full-disks-block-reads.md)
-- [An old handle cannot scan while a range drop waits (open)](bugs/open/old-handle-stalls-during-range-drop.md)
 - [Heavy packet loss restarts a large commit without end (open)](bugs/open/packet-loss-restarts-large-commit.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [Rebuilt masters forgot the clock of a stopped server](bugs/open/rebuilt-masters-forget-witnessed-time.md)

@@ -2,7 +2,7 @@
 
 **Found by.** The author of the fixes for [restarts](../fixed/disk-space/restarts-on-full-disk-exhaust-wal.md) and
 [large commits](../fixed/disk-space/large-commit-fills-disks-and-blocks-drop.md), as their limits. Each was then reproduced on real processes. The second
-[is fixed](executing-commit-blocks-drop.md). The first is open. The operator has to free space outside the data directory.
+[is fixed](../fixed/disk-space/executing-commit-blocks-drop.md). The first is open. The operator has to free space outside the data directory.
 
 **Restarts use up the WAL reserve.** Each start logs an election of each tablet. A server with 1,000 tablets took about 20 restarts
 to fill the 8 MiB, and then elected no leader. A larger reserve only moves that number. To recycle the reserve, the WAL has to release

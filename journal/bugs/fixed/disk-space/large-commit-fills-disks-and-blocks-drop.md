@@ -12,7 +12,7 @@ tablets.
 its server, plus a margin of 64 to 128 MiB.
 
 The space is not reserved. If other writes or programs take it before the end of the execution,
-[a drop skips the pending rows](../../open/executing-commit-blocks-drop.md).
+[a drop skips the pending rows](executing-commit-blocks-drop.md).
 
 **Cost.** The check uses the uncompressed size, so it refuses some transactions that would have fitted.
 

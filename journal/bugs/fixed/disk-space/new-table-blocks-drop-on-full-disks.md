@@ -4,4 +4,4 @@
 
 **How it showed.** It was retried for 30 s under the gateway's DDL lock.
 
-**Cause, fix and test.** See [new-tablets-on-full-disks-block-reads.md](../../open/new-tablets-on-full-disks-block-reads.md).
+**Cause, fix and test.** See [new-tablets-on-full-disks-block-reads.md](new-tablets-on-full-disks-block-reads.md).

@@ -11,6 +11,6 @@ every version until the drop had taken effect.
 **Fix.** During a drop, they still send the version that a placed range waits for. New clients get its routes. By reading, the deadlock may remain
 for a leader whose version a recovery of the masters has lost, or across two tables.
 
-**Cost.** In that sequence, [older handles cannot scan](../../open/old-handle-stalls-during-range-drop.md) until the drop has taken effect. Before, new clients could not.
+**Cost.** In that sequence, [older handles cannot scan](old-handle-stalls-during-range-drop.md) until the drop has taken effect. Before, new clients could not.
 
 **Test.** `tests/process/python/test_range_drop_with_unstarted_range.py`.

@@ -27,7 +27,7 @@ The script's UPDATE takes 1.2 s, and the slowest write to the other table 0.2 s 
 A second reader found that the record of a prepare over 2 minutes late could expire between two slices, which left its dry run behind. A record now
 lasts at least until the timestamp of that entry (`tablet_state_test.cc`).
 
-An abort [did not stop a dry run](../../open/cancelled-dry-run-blocks-table.md) at first.
+An abort [did not stop a dry run](cancelled-dry-run-blocks-table.md) at first.
 
 **Cost.** A sort and a copy of each chunk. A commit can last longer than its timeout, but not longer than `statement_timeout`
 plus 5 µs per row. Its other tablets stay prepared until the slowest dry run ends.

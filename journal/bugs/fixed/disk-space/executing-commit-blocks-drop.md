@@ -1,6 +1,6 @@
 # A commit that is executing blocks `DROP TABLE` on a full disk
 
-**Found by.** The author of the fix for [large commits](../fixed/disk-space/large-commit-fills-disks-and-blocks-drop.md), as its limit.
+**Found by.** The author of the fix for [large commits](large-commit-fills-disks-and-blocks-drop.md), as its limit.
 
 **How it showed.** Another program filled the disk while a commit of 300 MB was executing. The write buffers filled, the server applied nothing more
 for any table, and `DROP TABLE` timed out and freed nothing.
@@ -18,9 +18,11 @@ recovery gets true answers. Everything that does is withheld:
 
 A placeholder file would not reserve the space. It must shrink before each flush, and the other program then takes what it frees.
 
-**Limits.** By reading, the drop still waits for space if such a vote or write entered the log just before the execution began. If the commit also
-has stalled rows in a table that is not dropped, `DROP TABLE` returns but can free nothing, as the expected failure
-`test_a_drop_frees_space_while_a_commit_on_two_tables_is_stalled` shows. No fix was built.
+**Second fix.** If the commit also had stalled rows in a table that was not dropped, `DROP TABLE` returned but freed nothing. The dropped tablet had to learn that
+the other participant has the commit, and that question was a log entry behind the stalled rows. A tablet now answers it from its applied state, which is final
+once it says committed. A vote on checked rows no longer reopens the tablet either, since [both votes have one effect](../../../design/held-rejections.md).
 
-**Test.** `test_a_drop_frees_a_disk_that_filled_while_a_commit_was_executing` in `tests/process/python/test_full_disks.py`;
-`reports_only_decisions_after_it_has_discarded_writes` in `src/tablet/tablet_state_test.cc`.
+**Limits.** By reading, the drop still waits for space behind a producer's write, or if the other participant stalled before it reached the commit.
+
+**Tests.** `test_a_drop_frees_a_disk_that_filled_while_a_commit_was_executing` and `test_a_drop_frees_space_while_a_commit_on_two_tables_is_stalled` in
+`tests/process/python/test_full_disks.py`; `reports_only_decisions_after_it_has_discarded_writes` in `src/tablet/tablet_state_test.cc`.
