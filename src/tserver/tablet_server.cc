@@ -226,7 +226,8 @@ class TabletServer final : public Server, public TabletService {
     write_service_->observe_backlog(scheduler_.poll_tablets(min_entry_timestamp));
     resolver_->poll_commits();
     host_->set_storage_full(scheduler_.is_disk_full());
-    chunk_collector_->poll_tablets(host_->is_disk_full());
+    chunk_collector_->poll_tablets(host_->is_disk_full() ||
+                                   environment_.should_inject_fault("tserver.collect_chunks"));
     balance_memory();
     update_tablet_metrics();
     open_scans_ =

@@ -29,7 +29,7 @@ constexpr Duration kGraceDuration = 1s;
 /// The least time between two renewals of staged chunks, and the timeout of each.
 constexpr Duration kStagingRenewalInterval = 5s;
 constexpr size_t kMaxStagingRoundBytes = 32 << 20;
-/// The dry run of this many rows takes longer than the round trips of a vote.
+/// From this many rows on, slow expressions can make a dry run last seconds.
 constexpr size_t kMinLongDryRunRowCount = 10'000;
 
 Error make_unknown_error(const Error& cause) {

@@ -17,6 +17,15 @@ def test_table_is_available_after_the_client_of_a_dry_run_dies(create_cluster, t
     assert reader.execute("SELECT sum(tag) FROM notes").fetchone() == (10,)
 
 
+def test_a_new_leader_ends_the_dry_run_of_a_dead_client(create_cluster):
+    cluster = create_cluster(masters=1, gateways=2, memory_limit="1GiB")
+    session = cluster.open_connection("gateway-0")
+    interrupt_dry_run(cluster, session, 3, lambda: cluster.kill_nodes("gateway-0", "tserver-0"))
+    reader = cluster.open_connection("gateway-1")
+    reader.execute("UPDATE notes SET tag = 1 WHERE id BETWEEN 1 AND 10")
+    assert reader.execute("SELECT sum(tag) FROM notes").fetchone() == (10,)
+
+
 @pytest.mark.parametrize("tablet_count", [1, 2])
 def test_table_is_available_after_a_cancelled_dry_run(create_cluster, tablet_count):
     cluster = create_cluster(masters=1, memory_limit="1GiB")
