@@ -71,7 +71,6 @@ struct [[gnu::packed]] PeerTransport::FrameHeader {
   uint64_t target;
   uint64_t wal_position;
   uint64_t timestamp;
-  uint64_t gateway_fence;
   ClockSample clock_sample;
   uint32_t part_offset;
   uint32_t body_bytes;
@@ -116,7 +115,6 @@ std::vector<Address> PeerTransport::list_relay_addresses() const {
 void PeerTransport::start_transport(RpcServer& rpc_server) {
   rpc_server.register_handler(kPeerFrameMethod, PeerRole::kServer,
                               [this](SharedBytes frame, RpcResponder) { handle_frame(frame); });
-  rpc_server_ = &rpc_server;
   is_started_ = true;
   start_time_ = environment_.get_loop().get_monotonic_time();
   for (auto& [server_id, peer] : peers_) open_frame(peer);
@@ -210,7 +208,6 @@ void PeerTransport::send_frame(Peer& peer) {
       .target = peer.server_id.value,
       .wal_position = wal_.get_durable_position().value,
       .timestamp = clock_.get_shared_timestamp(now).value,
-      .gateway_fence = rpc_server_->get_fence(),
       .clock_sample = peer.clock.make_sample(now, boot_id_),
       .body_bytes = static_cast<uint32_t>(peer.get_frame_bytes() - sizeof(FrameHeader))};
   size_t frame_offset = sizeof header;
@@ -256,7 +253,6 @@ void PeerTransport::handle_frame(const SharedBytes& frame) {
       (!is_ping && find_peer(sender) == nullptr)) {
     return;
   }
-  rpc_server_->raise_fence(header.gateway_fence);
   Peer& peer = get_or_add_peer(sender);
   if (!admit_disk_generation(peer, header.disk_generation, is_ping ? reader.get_remaining() : ""))
     return;

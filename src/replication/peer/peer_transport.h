@@ -198,8 +198,6 @@ class PeerTransport {
   uint64_t free_disk_bytes_ = UINT64_MAX;
   /// The WAL's position when free_disk_bytes_ was measured. Each tick resets it.
   std::optional<WalPosition> measured_position_;
-  /// Set by start_transport. Every frame passes on its fence.
-  RpcServer* rpc_server_ = nullptr;
   const uint64_t boot_id_;
   bool is_started_ = false;
   MonotonicTime start_time_;

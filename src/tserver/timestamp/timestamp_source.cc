@@ -70,6 +70,7 @@ void TimestampSource::send_call(const Address& address, RpcMethod method, std::s
         if (!response && response.error().code == ErrorCode::kTimedOut) {
           rpc_client_.close_connection(address);
         }
+        if (!response && response.error().code == ErrorCode::kConflict) ask_for_successor(address);
         on_response(std::move(response));
       });
 }
@@ -90,14 +91,30 @@ std::vector<Address> TimestampSource::list_relays() const {
   return {std::from_range, addresses};
 }
 
-void TimestampSource::adopt_result(const pb::FetchedTimestamp& result) {
-  fetch_counter_.Increment();
-  finished_fetch_number_ = fetcher_.get_next_fetch_number() - 1;
+void TimestampSource::ask_for_successor(const Address& address) {
+  pb::TimestampRequest request;
+  request.set_known_fence_epoch(membership_.get_adopted_fence().epoch());
+  rpc_client_.send_call(address, kProxyFetchMethod, request.SerializeAsString(), kFetchTimeout,
+                        [this](const Result<SharedBytes>& bytes) {
+                          if (!bytes) return;
+                          const auto result =
+                              parse_message<pb::FetchedTimestamp>(bytes->get_view());
+                          if (result) adopt_route_and_fence(*result);
+                        });
+}
+
+void TimestampSource::adopt_route_and_fence(const pb::FetchedTimestamp& result) {
   membership_.observe_timestamp_voters(result.route());
   if (result.fence().epoch() > membership_.get_adopted_fence().epoch()) {
     membership_.adopt_fence(result.fence());
   }
   rpc_server_.raise_fence(result.gateway_fence());
+}
+
+void TimestampSource::adopt_result(const pb::FetchedTimestamp& result) {
+  fetch_counter_.Increment();
+  finished_fetch_number_ = fetcher_.get_next_fetch_number() - 1;
+  adopt_route_and_fence(result);
   const Timestamp timestamp{result.timestamp()};
   host_.synchronize_clock(timestamp);
   host_.observe_server_timestamp(timestamp);

@@ -56,6 +56,10 @@ class TimestampSource {
   /// server.
   std::vector<Address> list_proxies() const;
   std::vector<Address> list_relays() const;
+  /// Asks a former voter for the tablet that has replaced this server's. The other voters may still
+  /// form a majority, so no fetch would fail.
+  void ask_for_successor(const Address& address);
+  void adopt_route_and_fence(const pb::FetchedTimestamp& result);
   void adopt_result(const pb::FetchedTimestamp& result);
   void handle_proxy_request(const SharedBytes& encoded, RpcResponder responder);
   /// True if this server has the timestamp tablet and the fence record of that fetch.

@@ -44,11 +44,13 @@ Result<pb::TimestampVote> TimestampVoter::cast_vote(RpcMethod method,
                                                     const pb::TimestampRequest& request) {
   if (method == kServerVoteMethod) membership_.observe_fetcher({request.caller_id()});
   const TabletId tablet_id{request.tablet_id()};
+  if (tablet_id.value < membership_.get_timestamp_route().tablet_id()) {
+    return make_error(ErrorCode::kConflict, "timestamp tablet {} has been replaced", tablet_id);
+  }
   const Configuration* configuration = host_.find_voter_configuration(tablet_id);
   const pb::LoggedFence* fence = configuration ? membership_.find_logged_fence(tablet_id) : nullptr;
   const Timestamp now = host_.read_clock();
-  if (fence == nullptr || !now || host_.is_disk_hung() ||
-      tablet_id.value < membership_.get_timestamp_route().tablet_id()) {
+  if (fence == nullptr || !now || host_.is_disk_hung()) {
     return make_error(ErrorCode::kUnavailable,
                       "server {:016x} is no voter, is starting, or waits for its disk check",
                       server_id_.value);

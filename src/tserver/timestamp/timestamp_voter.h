@@ -26,7 +26,7 @@ class TimestampVoter {
   void handle_request(RpcMethod method, std::string_view encoded, RpcCallback on_vote);
 
  private:
-  /// Returns kUnavailable if this server abstains.
+  /// Returns kUnavailable if this server abstains, and kConflict for a tablet that was replaced.
   Result<pb::TimestampVote> cast_vote(RpcMethod method, const pb::TimestampRequest& request);
   /// Without masters, the configuration keeps the former address of a voter that has moved.
   const Address& get_current_address(const Member& member);

@@ -104,6 +104,25 @@ TEST_F(ServerFenceTest, a_majority_of_the_voters_is_declared_lost_only_with_the_
   EXPECT_EQ(list_timestamp_voters(), std::vector{&get_tserver(2)});
 }
 
+TEST_F(ServerFenceTest, a_lost_majority_of_the_voters_stops_once_it_reaches_a_surviving_one) {
+  options_.master.balance_delay = 1h;
+  start_cluster(1, 2);
+  table_ = create_replicated_table("events", 2);
+  add_tservers(1);
+  add_rows();
+  for (const size_t index : {0, 1}) {
+    set_disconnected(get_tserver(index), cluster_->get_masters(), true);
+  }
+  set_disconnected(get_tserver(2), cluster_->get_tservers(), true);
+  run_for(options_.master.repair_grace_period + 10s);
+  ASSERT_TRUE(run_tablet_recovery().has_timestamp_tablet());
+  ASSERT_TRUE(drop_table());
+  kill_masters();
+  cluster_->get_simulation().unblock_links();
+  run_for(10s);
+  expect_no_service();
+}
+
 TEST_F(ServerFenceTest, a_fenced_server_leaves_its_leaderships_to_the_other_replicas) {
   start_with_data_servers(3);
   table_ = create_table("notes", 6);
