@@ -110,10 +110,15 @@ TEST_P(RemovedRecordsTest, survive_a_truncation_before_the_first_report_of_their
 TEST_P(RemovedRecordsTest, survive_a_truncation_on_full_disks) {
   send_sequences(false);
   set_disks_full(true);
-  start_truncation(10s);
-  for (const SimulatedNode& node : cluster_->get_tservers()) {
-    ASSERT_EQ(node.get_metric("nyala_tablet_replicas"), 0);
-  }
+  // Only the old tablet has files, since the new one is created without space.
+  const auto has_old_replica = [](const SimulatedNode& node) {
+    return node.get_metric("nyala_disk_bytes") > 0;
+  };
+  get_simulation().run_for(2s);
+  ASSERT_TRUE(std::ranges::any_of(cluster_->get_tservers(), has_old_replica));
+  start_truncation();
+  get_simulation().run_for(9s);
+  ASSERT_TRUE(std::ranges::none_of(cluster_->get_tservers(), has_old_replica));
   set_disks_full(false);
   get_simulation().run_for(1s);
   for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().cut_power();

@@ -326,6 +326,8 @@ TEST_F(ClientScanTest, fails_a_stream_that_learns_of_a_dropped_range_after_its_f
   CreateTable definition = make_count_table(1);
   definition.partition_schema.range_key_index = 0;
   definition.ranges = {make_range(0, 100), make_range(100, 200)};
+  // A leader that reaches no master would transfer its tablet to another replica.
+  definition.replication_factor = 1;
   start_cluster(definition);
   increment_rows(0, 200);
   // The remaining tablet keeps the old schema version, and so serves the client's old routes.
