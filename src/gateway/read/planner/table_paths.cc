@@ -10,6 +10,7 @@
 #include "gateway/read/hidden_key_slot.h"
 #include "gateway/read/planner/join_analysis.h"
 #include "gateway/read/planner/scan_path.h"
+#include "gateway/read/planner/system_columns.h"
 #include "gateway/read/planner/table_conditions.h"
 #include "gateway/read/translation/pushdown_scope.h"
 
@@ -101,8 +102,7 @@ List* find_output_columns(PlannerInfo* root, RelOptInfo* table) {
     } else if (attribute != TableOidAttributeNumber &&
                (root->rowMarks == NIL ||
                 bms_is_member(member, get_selected_columns(root, table)))) {
-      ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-              errmsg("a Nyala table has no system column other than tableoid"));
+      reject_system_column();
     }
   }
   return columns;
@@ -304,6 +304,7 @@ void replace_table_paths(PlannerInfo* root, RelOptInfo* table, ScanPlanningOptio
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
             errmsg("TABLESAMPLE is not supported on a Nyala table"));
   }
+  resolve_system_conditions(table);
   table->pathlist = table->partial_pathlist = NIL;
   table->consider_parallel = false;
   const double examined_rows =
