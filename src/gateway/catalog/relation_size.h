@@ -1,5 +1,5 @@
-// Makes pg_relation_size, pg_table_size and pg_total_relation_size return the masters' estimate of
-// a Nyala table's files, for one replica of each tablet.
+// Makes PostgreSQL's size functions use the masters' estimate of a Nyala table's files, for one
+// replica of each tablet. Those files include the index of the key, which has no size of its own.
 #pragma once
 
 #include <string>

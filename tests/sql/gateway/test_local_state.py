@@ -1,10 +1,26 @@
 """Features of PostgreSQL that would otherwise depend on the gateway's own files."""
 
 import json
+from functools import partial
 from pathlib import Path
 
 from cluster_control import wait_until
 from sql.write_comparison import fetch_rows, fetch_value, observe_statement
+
+CONTAINER_SIZES = [
+    "pg_database_size(current_database())",
+    "pg_database_size(oid) FROM pg_database WHERE datname = current_database()",
+    "pg_tablespace_size('pg_default')",
+    "pg_tablespace_size(oid) FROM pg_tablespace WHERE spcname = 'pg_default'",
+]
+
+
+def includes_table_size(connection, call):
+    """A flush between the two queries can make it return False."""
+    with connection.transaction(force_rollback=True):
+        [(table_size, size)] = fetch_rows(connection, f"SELECT pg_table_size('t'), {call}")
+        connection.execute("DROP TABLE t")
+        return size - fetch_value(connection, f"SELECT {call}") == table_size > 0
 
 
 def test_size_functions_describe_the_tablets(create_cluster):
@@ -31,6 +47,10 @@ def test_size_functions_describe_the_tablets(create_cluster):
 
         wait_until(write_until_flushed)
         wait_until(has_reported_size)
+        for call in CONTAINER_SIZES:
+            wait_until(partial(includes_table_size, connection, call))
+        index_query = "SELECT pg_indexes_size('t'), pg_total_relation_size('t_pkey')"
+        assert fetch_rows(connection, index_query) == [(0, 0)]
         connection.execute("CREATE TEMP TABLE heap AS SELECT 1 AS id")
         assert fetch_rows(connection, query.format("heap")) == [(8192, 8192, 8192, 8192, 0)]
         assert fetch_value(connection, "SELECT pg_relation_size(0)") is None
