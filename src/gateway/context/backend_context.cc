@@ -20,4 +20,6 @@ ProcessContext& get_process_context() {
   return *context;
 }
 
+void record_cluster_failure() { ++get_session_context().signal_flags.cluster_failure_count; }
+
 }  // namespace nyala

@@ -30,6 +30,7 @@ struct PendingCatalogCheck;
 struct QueryIndex;
 struct Registration;
 struct ReplayFailures;
+struct SequenceChanges;
 struct SessionCatalogView;
 struct SharedState;
 struct SnapshotHistory;
@@ -51,6 +52,7 @@ struct TransactionContext {
   ModuleState<BorrowedSnapshots> borrowed_snapshots;  // transaction/borrowed_snapshots.cc
   ModuleState<TransactionReads> reads;                // transaction/table_reads.cc
   ModuleState<TransactionDdl> ddl;                    // ddl/ddl_transaction.cc
+  ModuleState<SequenceChanges> sequence_changes;      // sequence/sequence_changes.cc
   ModuleState<UncommittedSequences> sequences;        // sequence/sequence_values.cc
 };
 
@@ -60,6 +62,8 @@ struct SignalFlags {
   std::atomic<bool> is_statement_running = false;
   /// That statement was cancelled, because it blocks the replay of the DDL log.
   std::atomic<bool> has_replay_conflict = false;
+  /// Counts the conflicts and unavailable servers that have failed a statement or an attempt.
+  std::atomic<uint64_t> cluster_failure_count = 0;
   /// The number of CommitScope objects.
   std::atomic<int> commit_scope_count = 0;
   /// The catalog worker's attempt was cancelled to release its locks.
@@ -115,5 +119,8 @@ TransactionContext& get_transaction_context();
 /// These two are safe in a signal handler after their first call.
 SessionContext& get_session_context();
 ProcessContext& get_process_context();
+
+/// Increments SignalFlags::cluster_failure_count. Safe in a signal handler.
+void record_cluster_failure();
 
 }  // namespace nyala

@@ -67,6 +67,8 @@ struct RetryContext {
   int failed_attempt_count = 0;
   /// PostgreSQL evaluates such a cursor during its own commit, where it can fail or write.
   bool has_declared_holdable_cursor = false;
+  /// An attempt has done something that a retry must not repeat.
+  bool has_permanent_effect = false;
   /// The state of the session before the first attempt.
   ModuleState<SavedSessionObjects> session_objects;  // write/retry/session_state.cc
   ModuleState<SavedSessionLocks> session_locks;      // write/retry/session_locks.cc

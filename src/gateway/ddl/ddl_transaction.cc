@@ -12,7 +12,7 @@
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/ddl/catalog_commit.h"
-#include "gateway/sequence/sequence_lock.h"
+#include "gateway/sequence/sequence_changes.h"
 #include "gateway/shared_state.h"
 #include "gateway/transaction/table_reads.h"
 #include "protocol/ddl_entry.h"
@@ -50,16 +50,9 @@ struct TransactionalList {
   }
 };
 
-struct PendingSequenceLock {
-  Oid relation_id = InvalidOid;
-  SubTransactionId subtransaction_id = InvalidSubTransactionId;
-  pb::SequenceLock lock;
-};
-
 }  // namespace
 
 struct TransactionDdl {
-  std::vector<PendingSequenceLock> sequence_locks;
   TransactionalList<LoggedStatement> statements;
   TransactionalList<PendingChange> changes;
   /// From PendingDdl::prepare_commit until the transaction ends.
@@ -143,15 +136,15 @@ class RecordedDdl final : public PendingDdl {
     get_ddl().running_commit.emplace(get_ddl().changes.elements,
                                      statements.empty() ? "" : encode_statements(statements),
                                      read_applied_position());
-    for (const PendingSequenceLock& pending : get_ddl().sequence_locks) {
-      get_ddl().running_commit->add_sequence_lock(pending.lock);
+    for (const pb::SequenceLock& lock : list_sequence_locks()) {
+      get_ddl().running_commit->add_sequence_lock(lock);
     }
     return get_ddl().running_commit->prepare_commit();
   }
   // If the local transaction fails now, the catalog worker replays the entry.
   void finish_commit() override {
     const pb::DdlEntry& entry = get_ddl().running_commit->get_entry();
-    get_ddl().sequence_locks.clear();
+    clear_sequence_changes();
     get_registration().applied_request_id = entry.request_id();
     if (changes_definitions(entry)) {
       get_registration().record_definitions(entry.position());
@@ -225,14 +218,6 @@ void mark_setval_statement() {
     get_ddl().statements.elements.back().is_nonblocking_restart = true;
 }
 
-void acquire_sequence_lock(Oid relation_id, uint64_t cluster_sequence_id) {
-  if (std::ranges::contains(get_ddl().sequence_locks, relation_id,
-                            &PendingSequenceLock::relation_id))
-    return;
-  get_ddl().sequence_locks.push_back(
-      {relation_id, GetCurrentSubTransactionId(), lock_sequence(cluster_sequence_id)});
-}
-
 void record_table_change(Oid relation_id, const std::string& table_name, pb::TableChange change) {
   change.set_table_id(get_table_id(relation_id).value);
   change.set_table_name(table_name);
@@ -296,12 +281,7 @@ void mark_entry_applied(const pb::DdlEntry& entry, uint64_t position) {
 void discard_ddl(SubTransactionId subtransaction_id) {
   get_ddl().statements.discard_subtransaction(subtransaction_id);
   get_ddl().changes.discard_subtransaction(subtransaction_id);
-  while (!get_ddl().sequence_locks.empty() &&
-         get_ddl().sequence_locks.back().subtransaction_id >= subtransaction_id) {
-    const pb::SequenceLock& lock = get_ddl().sequence_locks.back().lock;
-    release_sequence_lock(lock.sequence_id(), lock.position());
-    get_ddl().sequence_locks.pop_back();
-  }
+  roll_back_sequence_changes(subtransaction_id);
 }
 
 uint64_t read_applied_position() {

@@ -34,8 +34,6 @@ bool has_pending_ddl();
 void record_statement(LoggedStatement statement);
 /// Declares that the last recorded statement is the restart of a setval. Raises no error.
 void mark_setval_statement();
-/// Takes the pb::SequenceLock of a sequence that this transaction restarts, unless it has done so.
-void acquire_sequence_lock(Oid relation_id, uint64_t cluster_sequence_id);
 /// `table_name` is the table's name in the cluster before the change.
 void record_table_change(Oid relation_id, const std::string& table_name, pb::TableChange change);
 

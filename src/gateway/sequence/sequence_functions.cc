@@ -12,6 +12,7 @@
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/postgres/sql_execution.h"
+#include "gateway/sequence/sequence_changes.h"
 #include "gateway/sequence/sequence_values.h"
 
 extern "C" {
@@ -96,11 +97,11 @@ void record_temporary_change(Oid sequence_id) {
 
 /// Runs ALTER SEQUENCE ... RESTART as the owner, so the caller checks privileges. Requires C++
 /// mode.
-void restart_sequence(Oid sequence_id, int64_t value) {
+void restart_sequence(Oid sequence_id, SequenceState state) {
   const Oid owner_id = OpenRelation(sequence_id, AccessShareLock).get_relation()->rd_rel->relowner;
-  execute_sql_as(owner_id,
-                 fmt::format("ALTER SEQUENCE {} RESTART {}", get_relation_sql(sequence_id), value));
-  mark_setval_statement();
+  execute_sql_as(owner_id, fmt::format("ALTER SEQUENCE {} RESTART {}",
+                                       get_relation_sql(sequence_id), state.last_value));
+  if (state.is_called) skip_first_value(OpenRelation(sequence_id, NoLock).get_relation());
 }
 
 // All of the following require PostgreSQL mode.
@@ -135,6 +136,7 @@ int64_t advance_sequence(Oid sequence_id) {
   PreventCommandIfReadOnly("nextval()");
   return cpp_call([&] {
     const int64_t value = take_next_value(sequence_id);
+    record_next_value(sequence_id, value);
     get_session_values().last_sequence_id = sequence_id;
     return get_session_values().current_values[sequence_id] = value;
   });
@@ -181,6 +183,14 @@ Node* replace_identity_defaults(Node* expression, void* unused_context) {
                    InvalidOid, COERCE_EXPLICIT_CALL);
   return coerce_to_target_type(nullptr, reinterpret_cast<Node*>(call), INT8OID, identity->typeId,
                                -1, COERCION_ASSIGNMENT, COERCE_IMPLICIT_CAST, -1);
+}
+
+void run_scheduled_restarts() {
+  for (const auto& [sequence_id, state] : take_scheduled_restarts()) {
+    // The same ALTER TABLE may have dropped the identity.
+    if (pg_call([&] { return is_permanent_sequence(sequence_id); }))
+      restart_sequence(sequence_id, state);
+  }
 }
 
 void discard_sequence_state(const UtilityCall& call) {
@@ -264,10 +274,10 @@ Datum nyala_setval(PG_FUNCTION_ARGS) {
   require_any_privilege(sequence_id, ACL_UPDATE);
   const bool is_called = !has_flag || PG_GETARG_BOOL(2);
   cpp_call([&] {
-    restart_sequence(sequence_id, value);
-    if (!is_called) return;
-    skip_first_value(OpenRelation(sequence_id, NoLock).get_relation());
-    get_session_values().current_values[sequence_id] = value;
+    restart_sequence(sequence_id, {value, is_called});
+    mark_setval_statement();
+    record_setval(OpenRelation(sequence_id, NoLock).get_relation(), {value, is_called});
+    if (is_called) get_session_values().current_values[sequence_id] = value;
   });
   PG_RETURN_INT64(value);
 }

@@ -16,6 +16,9 @@ std::string make_sequence_bootstrap_sql(const std::string& quoted_library_path);
 /// subqueries, which have no defaults. Requires PostgreSQL mode.
 Node* replace_identity_defaults(Node* expression, void* unused_context = nullptr);
 
+/// Runs the restarts of schedule_restart, as statements of their own. Requires C++ mode.
+void run_scheduled_restarts();
+
 /// The hook step that clears the session's currval and lastval for DISCARD. Raises no error.
 void discard_sequence_state(const UtilityCall& call);
 

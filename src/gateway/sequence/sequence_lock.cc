@@ -7,6 +7,7 @@
 
 #include "gateway/backend_client.h"
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/sequence/sequence_values.h"
 #include "gateway/shared_state.h"
 #include "gateway/transaction/commit.h"
 #include "protocol/ddl_entry.h"
@@ -31,20 +32,37 @@ uint64_t fetch_lock_position(uint64_t cluster_sequence_id) {
 
 }  // namespace
 
-pb::SequenceLock lock_sequence(uint64_t cluster_sequence_id) {
+Result<pb::SequenceLock> lock_sequence(uint64_t cluster_sequence_id) {
   pb::ChangeCatalogRequest request;
-  request.set_request_id(generate_request_id());
+  try {
+    request.set_request_id(generate_request_id());
+  } catch (const SqlError& error) {
+    return make_error(ErrorCode::kInternal, "{}", error.message);
+  }
   request.set_reader_id(get_shared_state().reader_id);
   request.set_locked_sequence_id(cluster_sequence_id);
   const Result<pb::ChangeCatalogResponse> response =
       call_master(get_backend_client(), kChangeCatalogMethod, request, get_commit_timeout());
-  if (!response) {
-    throw_error(add_context(response.error(), "lock the sequence on all gateways").error());
-  }
+  if (!response) return add_context(response.error(), "lock the sequence on all gateways");
   pb::SequenceLock lock;
   lock.set_sequence_id(cluster_sequence_id);
   lock.set_position(response->entry().position());
   return lock;
+}
+
+Result<void> store_locked_state(const pb::SequenceLock& lock, SequenceState state) {
+  ++get_shared_state().get_sequence_lock_count(lock.sequence_id());
+  pb::UpdateSequenceRequest request;
+  request.mutable_expected()->set_sequence_id(lock.sequence_id());
+  request.set_required_lock_position(lock.position());
+  request.set_new_value(state.last_value);
+  request.set_is_new_value_unused(!state.is_called);
+  ASSIGN_OR_RETURN(
+      const pb::UpdateSequenceResponse response,
+      call_master(get_backend_client(), kUpdateSequenceMethod, request, get_commit_timeout()));
+  if (response.is_updated()) return {};
+  return make_error(ErrorCode::kConflict,
+                    "another gateway has used the sequence after this transaction called setval");
 }
 
 void release_sequence_lock(uint64_t cluster_sequence_id, uint64_t lock_position) {

@@ -6,14 +6,22 @@
 
 #include <cstdint>
 
+#include "common/result.h"
+
 namespace nyala {
+
+struct SequenceState;
 
 namespace pb {
 class SequenceLock;
 }
 
-/// Returns once no other gateway has a block of the sequence, or can reserve one.
-pb::SequenceLock lock_sequence(uint64_t cluster_sequence_id);
+/// Returns once no other gateway has a block of the sequence, or can reserve one. Raises no error.
+Result<pb::SequenceLock> lock_sequence(uint64_t cluster_sequence_id);
+
+/// Discards this gateway's block and sets the counter. Returns kConflict if `lock` has ended.
+/// Raises no error.
+Result<void> store_locked_state(const pb::SequenceLock& lock, SequenceState state);
 
 /// After a failure, wait_for_sequence_lock releases the lock. Raises no error.
 void release_sequence_lock(uint64_t cluster_sequence_id, uint64_t lock_position);

@@ -24,7 +24,6 @@
 
 extern "C" {
 #include <catalog/pg_authid_d.h>
-#include <catalog/pg_sequence.h>
 #include <commands/seclabel.h>
 #include <commands/sequence.h>
 #include <storage/bufmgr.h>
@@ -127,6 +126,9 @@ class LocalSequenceRow {
     return remaining_count >= 0 && remaining_count <= kMaxBlockSize;
   }
 
+  /// Requires has_block.
+  int64_t get_remaining_count(int64_t epoch) const { return row_->log_cnt ^ epoch; }
+
   std::optional<int64_t> take_value(int64_t increment, int64_t epoch) {
     const int64_t remaining_count = row_->log_cnt ^ epoch;
     if (!has_block(epoch) || remaining_count == 0) return std::nullopt;
@@ -172,7 +174,7 @@ void write_label(Oid sequence_id, const SequenceLabel& label) {
 }
 
 SequenceState make_state(const SequenceLabel& label, const pb::SequenceValue& reserved) {
-  if (reserved.has_value()) return {reserved.value(), true};
+  if (reserved.has_value()) return {reserved.value(), !reserved.is_unused()};
   return {label.first_value, label.is_first_value_used};
 }
 
@@ -187,16 +189,6 @@ SequenceLabel read_latest_label(Relation sequence) {
   const SequenceLabel label = read_label(sequence);
   if (cache.invalidation_count == initial_invalidation_count) cache.values[sequence->rd_id] = label;
   return label;
-}
-
-FormData_pg_sequence read_parameters(Relation sequence) {
-  return pg_call([&] {
-    const HeapTuple tuple = SearchSysCache1(SEQRELID, ObjectIdGetDatum(RelationGetRelid(sequence)));
-    if (tuple == nullptr) elog(ERROR, "cache lookup failed for sequence %u", sequence->rd_id);
-    const FormData_pg_sequence parameters = *static_cast<Form_pg_sequence>(GETSTRUCT(tuple));
-    ReleaseSysCache(tuple);
-    return parameters;
-  });
 }
 
 /// Returns the block that starts at `next_value`, or nothing if the sequence has ended before it.
@@ -328,7 +320,7 @@ std::optional<ValueBlock> reserve_block(Relation sequence, const SequenceLabel& 
 
 /// Returns nothing if the sequence has a pb::SequenceLock, or `label` has become stale.
 std::optional<int64_t> try_next_value(Relation sequence, const SequenceLabel& label) {
-  const FormData_pg_sequence parameters = read_parameters(sequence);
+  const FormData_pg_sequence parameters = read_sequence_parameters(sequence);
   const int64_t epoch = get_block_epoch(label);
   const auto take_local_value = [&] {
     return LocalSequenceRow(sequence).take_value(parameters.seqincrement, epoch);
@@ -385,6 +377,26 @@ uint64_t get_preceding_position(Relation sequence) {
 
 bool is_marked_unconfirmed(Relation sequence) { return read_label(sequence).is_unconfirmed; }
 
+FormData_pg_sequence read_sequence_parameters(Relation sequence) {
+  return pg_call([&] {
+    const HeapTuple tuple = SearchSysCache1(SEQRELID, ObjectIdGetDatum(RelationGetRelid(sequence)));
+    if (tuple == nullptr) elog(ERROR, "cache lookup failed for sequence %u", sequence->rd_id);
+    const FormData_pg_sequence parameters = *static_cast<Form_pg_sequence>(GETSTRUCT(tuple));
+    ReleaseSysCache(tuple);
+    return parameters;
+  });
+}
+
+std::optional<LocalBlock> read_local_block(Relation sequence) {
+  const int64_t epoch = get_block_epoch(read_latest_label(sequence));
+  const Int128 increment = read_sequence_parameters(sequence).seqincrement;
+  const LocalSequenceRow row(sequence);
+  if (!row.has_block(epoch)) return std::nullopt;
+  return LocalBlock{
+      row.get_last_value(),
+      static_cast<int64_t>(row.get_last_value() + increment * row.get_remaining_count(epoch))};
+}
+
 uint64_t get_cluster_sequence_id(Relation sequence) {
   return read_label(sequence).cluster_sequence_id;
 }
@@ -427,15 +439,11 @@ void skip_first_value(Relation sequence) {
   call_master_for_sequence(kUpdateSequenceMethod, request, sequence);
 }
 
-void record_committed_direction(Oid sequence_id) {
-  const OpenRelation sequence(sequence_id, AccessShareLock);
-  const Relation relation = sequence.get_relation();
-  if (relation->rd_rel->relkind != RELKIND_SEQUENCE) return;
-  pg_call([] { GetTopFullTransactionId(); });
+void record_committed_direction(Relation sequence) {
   UncommittedSequences& changes = get_uncommitted_changes();
-  const uint64_t id = get_cluster_sequence_id(relation);
+  const uint64_t id = get_cluster_sequence_id(sequence);
   if (!changes.is_discarded_by_rollback(id))
-    changes.restorable_parameters[id].push_back(read_parameters(relation));
+    changes.restorable_parameters[id].push_back(read_sequence_parameters(sequence));
 }
 
 TemporarySequenceState read_temporary_sequence(Oid sequence_id) {

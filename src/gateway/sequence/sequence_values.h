@@ -11,6 +11,10 @@
 
 #include "gateway/postgres.h"
 
+extern "C" {
+#include <catalog/pg_sequence.h>
+}
+
 namespace nyala {
 
 /// Gives the sequence a new ID. `statement_id` is the same on every gateway. `first_value` defaults
@@ -18,6 +22,7 @@ namespace nyala {
 void assign_sequence_id(Oid sequence_id, uint64_t statement_id,
                         std::optional<int64_t> first_value = std::nullopt);
 
+FormData_pg_sequence read_sequence_parameters(Relation sequence);
 uint64_t get_cluster_sequence_id(Relation sequence);
 int64_t get_first_value(Relation sequence);
 /// These two return the fields of pb::SqlRules::Sequence.
@@ -40,13 +45,20 @@ std::optional<SequenceState> fetch_sequence_state(Relation sequence);
 /// Reports that with SQLSTATE 55000. `level` is ERROR or WARNING. Requires PostgreSQL mode.
 void report_unconfirmed_sequence(int level, Oid sequence_id);
 
+struct LocalBlock {
+  int64_t last_returned_value = 0;
+  int64_t last_reserved_value = 0;
+};
+/// Returns this gateway's block, if it has one. ALTER SEQUENCE discards it.
+std::optional<LocalBlock> read_local_block(Relation sequence);
+
 /// Reserves the first value of a sequence that this transaction has just restarted.
 void skip_first_value(Relation sequence);
 
 /// Call it before an ALTER SEQUENCE that keeps the ID. Until the commit, take_next_value then
 /// refuses to move the counter backward, by part of a former increment, or past all values that the
 /// former bounds have left, which no rollback would undo.
-void record_committed_direction(Oid sequence_id);
+void record_committed_direction(Relation sequence);
 
 struct TemporarySequenceState {
   SequenceState state;

@@ -181,6 +181,7 @@ std::optional<uint64_t> GatewayTransaction::commit_statement() {
   rolled_back_.clear_writes();
   if (!applied_count) {
     clear_table_reads();
+    record_cluster_failure();
     return std::nullopt;
   }
   if (has_ddl) {

@@ -339,6 +339,7 @@ class Restoration {
       pb::UpdateSequenceRequest request;
       request.mutable_expected()->set_sequence_id(sequence.sequence_id());
       request.set_new_value(sequence.value());
+      request.set_is_new_value_unused(sequence.is_unused());
       while (true) {
         ASSIGN_OR_RETURN(const pb::UpdateSequenceResponse response,
                          call_master(client_, kUpdateSequenceMethod, request, kCatalogTimeout));

@@ -300,7 +300,7 @@ Catalog::Catalog(const pb::CatalogState& state)
     aborted_transactions_.insert(convert_from_message(id));
   }
   for (const pb::SequenceValue& sequence : state.sequences()) {
-    sequence_values_[sequence.sequence_id()] = sequence.value();
+    sequence_values_[sequence.sequence_id()] = sequence;
   }
   for (const pb::SequenceLock& lock : state.sequence_locks()) {
     sequence_lock_positions_[lock.sequence_id()] = lock.position();
@@ -332,7 +332,7 @@ pb::CatalogState Catalog::make_state() const {
   for (const auto& [tablet_id, tablet] : tablets_) *state.add_tablets() = tablet;
   for (const auto& [server_id, server] : servers_) *state.add_servers() = server;
   for (const pb::DdlEntry& entry : ddl_log_) *state.add_ddl_log() = entry;
-  for (const auto& [id, value] : sequence_values_) *state.add_sequences() = find_sequence(id);
+  for (const auto& [id, value] : sequence_values_) *state.add_sequences() = value;
   for (const auto& [id, position] : sequence_lock_positions_) {
     pb::SequenceLock& lock = *state.add_sequence_locks();
     lock.set_sequence_id(id);
@@ -423,7 +423,7 @@ pb::SequenceValue Catalog::find_sequence(uint64_t sequence_id) const {
   pb::SequenceValue sequence;
   sequence.set_sequence_id(sequence_id);
   const auto stored = sequence_values_.find(sequence_id);
-  if (stored != sequence_values_.end()) sequence.set_value(stored->second);
+  if (stored != sequence_values_.end()) sequence = stored->second;
   return sequence;
 }
 
@@ -442,11 +442,17 @@ Result<void> Catalog::update_sequence(const pb::UpdateSequenceRequest& request) 
     return {};
   }
   const pb::SequenceValue actual = find_sequence(expected.sequence_id());
-  if (lock_position != 0 || actual.has_value() != expected.has_value() ||
-      actual.value() != expected.value()) {
+  const bool is_expected =
+      request.required_lock_position() != 0
+          ? lock_position != 0 && lock_position <= request.required_lock_position()
+          : lock_position == 0 && actual.has_value() == expected.has_value() &&
+                actual.value() == expected.value() && actual.is_unused() == expected.is_unused();
+  if (!is_expected) {
     return make_error(ErrorCode::kConflict, "sequence {} has changed", expected.sequence_id());
   }
-  sequence_values_[expected.sequence_id()] = request.new_value();
+  pb::SequenceValue& stored = sequence_values_[expected.sequence_id()] = actual;
+  stored.set_value(request.new_value());
+  stored.set_is_unused(request.is_new_value_unused());
   return {};
 }
 

@@ -65,7 +65,9 @@ class Catalog {
   bool is_fence_enforced() const { return get_enforced_fence_epoch() == get_fence().epoch(); }
   const std::map<ServerId, pb::ServerRecord>& get_servers() const { return servers_; }
   const pb::SqlObjectNames& get_sql_objects() const { return sql_objects_; }
-  const std::map<uint64_t, int64_t>& get_sequence_values() const { return sequence_values_; }
+  const std::map<uint64_t, pb::SequenceValue>& get_sequence_values() const {
+    return sequence_values_;
+  }
   /// See pb::ReadSequencesResponse.
   uint64_t get_recovery_position() const { return recovery_position_; }
   uint64_t get_recovery_count() const { return recovery_count_; }
@@ -150,7 +152,7 @@ class Catalog {
   std::map<ServerId, pb::ServerRecord> servers_;
   std::deque<pb::DdlEntry> ddl_log_;
   /// Never removed, because a gateway that is late could otherwise start a sequence again.
-  std::map<uint64_t, int64_t> sequence_values_;
+  std::map<uint64_t, pb::SequenceValue> sequence_values_;
   std::map<uint64_t, uint64_t> sequence_lock_positions_;
   pb::SqlObjectNames sql_objects_;
   std::set<TransactionId> aborted_transactions_;

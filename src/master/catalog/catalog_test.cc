@@ -262,6 +262,31 @@ TEST_F(CatalogTest, updates_a_sequence_only_from_its_current_value) {
   EXPECT_EQ(catalog_.find_sequence(7).value(), -5);
 }
 
+TEST_F(CatalogTest, updates_a_locked_sequence_only_while_the_lock_lasts) {
+  pb::CatalogState state = catalog_.make_state();
+  pb::SequenceLock& lock = *state.add_sequence_locks();
+  lock.set_sequence_id(7);
+  lock.set_position(5);
+  catalog_ = Catalog(state);
+  pb::CatalogEntry release;
+  release.mutable_update_sequence()->mutable_expected()->set_sequence_id(7);
+  auto update_sequence = [this, entry = release](uint64_t lock_position) mutable {
+    pb::UpdateSequenceRequest& request = *entry.mutable_update_sequence();
+    request.set_required_lock_position(lock_position);
+    request.set_new_value(50);
+    request.set_is_new_value_unused(true);
+    return apply_entry(entry);
+  };
+  EXPECT_EQ(update_sequence(4), ErrorCode::kConflict);
+  ASSERT_FALSE(update_sequence(5));
+  catalog_ = Catalog(catalog_.make_state());
+  EXPECT_EQ(catalog_.find_sequence(7).value(), 50);
+  EXPECT_TRUE(catalog_.find_sequence(7).is_unused());
+  release.mutable_update_sequence()->set_released_lock_position(5);
+  ASSERT_FALSE(apply_entry(release));
+  EXPECT_EQ(update_sequence(5), ErrorCode::kConflict);
+}
+
 TEST_F(CatalogTest, applies_all_changes_of_a_request_or_none) {
   ASSERT_FALSE(apply_changes({make_creation("events")}));
   EXPECT_EQ(apply_changes({make_creation("other"), make_drop("events"), make_drop("events")}),

@@ -487,7 +487,7 @@ void TableService::read_sequences(const pb::ReadSequencesRequest& request,
   response.set_lock_position(catalog.find_sequence_lock(request.sequence_id()));
   for (const auto& [sequence_id, value] : catalog.get_sequence_values()) {
     if (request.sequence_id() == 0 || request.sequence_id() == sequence_id) {
-      *response.add_sequences() = catalog.find_sequence(sequence_id);
+      *response.add_sequences() = value;
     }
   }
   reply(response);

@@ -59,7 +59,7 @@ def test_reversal_is_rejected_only_if_a_rollback_keeps_the_counter(session, stat
 @pytest.mark.parametrize(
     ("options", "change", "expected"),
     [
-        ("AS int", "AS bigint MINVALUE 3000000000 START 3000000000", "0A000"),
+        ("AS int", "AS bigint INCREMENT 3000000000", [(1,)]),
         ("MAXVALUE 100", "NO MAXVALUE", [(1,)]),
         ("INCREMENT -1 MINVALUE -100", "NO MINVALUE", [(-1,)]),
     ],
@@ -71,6 +71,14 @@ def test_rolled_back_bounds_do_not_exhaust_the_sequence(session, options, change
     session.execute("ROLLBACK")
     assert try_statement(session, "SELECT abs(nextval('numbers')) < 10") == [(True,)]
     assert outcome == expected
+
+
+def test_nextval_does_not_jump_past_the_former_bound(session):
+    session.execute("CREATE SEQUENCE numbers AS int; SELECT setval('numbers', 1)")
+    session.execute("BEGIN; ALTER SEQUENCE numbers AS bigint INCREMENT 3000000000")
+    assert try_statement(session, "SELECT nextval('numbers')") == "0A000"
+    session.execute("ROLLBACK")
+    assert try_statement(session, "SELECT nextval('numbers')") == [(2,)]
 
 
 @pytest.mark.parametrize("used_count", [5, 100])

@@ -92,7 +92,7 @@ def test_restart_before_begin_takes_the_lock(sessions):
 @pytest.mark.parametrize("rollback", ["ROLLBACK", "ROLLBACK TO start; CREATE VIEW v AS SELECT"])
 def test_rolled_back_restart_leaves_the_sequence_usable(sessions, rollback):
     first, second = sessions
-    execute_statements(first, "BEGIN", "SAVEPOINT start", RESTARTS[0], rollback)
+    execute_statements(first, "BEGIN", "SAVEPOINT start", RESTARTS[1], rollback)
     assert try_statement(second, NEXTVAL) == [(1001,)]
     first.execute("COMMIT")
     assert try_statement(first, NEXTVAL) == [(2001,)]

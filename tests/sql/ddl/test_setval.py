@@ -60,7 +60,7 @@ def test_retried_setval_repeats_no_value(gateway_pair):
     ("options", "expected_outcome"),
     [
         ("INCREMENT -1", "0A000"),
-        ("MAXVALUE 100 CYCLE", "0A000"),
+        ("MAXVALUE 2000 CYCLE", [(1,)]),
         ("INCREMENT -1 RESTART 50", [(50,)]),
         ("INCREMENT 2", [(2002,)]),
     ],

@@ -27,6 +27,7 @@ void handle_conflict_signal(int, siginfo_t* information, void*) {
   }
   SignalFlags& flags = get_session_context().signal_flags;
   const int saved_errno = errno;
+  record_cluster_failure();
   if (flags.is_statement_running) {
     flags.has_replay_conflict = true;
     QueryCancelPending = true;

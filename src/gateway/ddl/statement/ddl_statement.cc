@@ -25,6 +25,7 @@
 #include "gateway/ddl/statement/temporary_objects.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/postgres/sql_execution.h"
+#include "gateway/sequence/sequence_functions.h"
 
 extern "C" {
 #include <catalog/namespace.h>
@@ -250,6 +251,7 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
     if (has_quota) charge_log_quota(logged);
     record_statement(std::move(logged));
   }
+  run_scheduled_restarts();
   if (restarts_sequences) restart_owned_sequences(castNode(TruncateStmt, statement));
   release_idle_ddl_lock();
   if (!has_pending_ddl()) wait_for_earlier_ddl(statement);

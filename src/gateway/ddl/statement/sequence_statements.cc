@@ -5,12 +5,12 @@
 #include <string_view>
 
 #include "gateway/catalog/relation_table.h"
-#include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/logged_statement.h"
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/statement/dependent_rules.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/postgres/sql_execution.h"
+#include "gateway/sequence/sequence_changes.h"
 #include "gateway/sequence/sequence_values.h"
 #include "gateway/transaction/gateway_transaction.h"
 
@@ -18,6 +18,7 @@ extern "C" {
 #include <catalog/dependency.h>
 #include <catalog/namespace.h>
 #include <commands/defrem.h>
+#include <commands/tablecmds.h>
 #include <tcop/pquery.h>
 #include <tcop/tcopprot.h>
 }
@@ -53,12 +54,58 @@ bool commits_with_request() {
          !absl::StrContainsIgnoreCase(debug_query_string, "transaction");
 }
 
-/// Keeps other gateways from returning values of the old ID after the restart has returned.
-void lock_restarted_sequence(Oid sequence_id) {
-  if (is_catalog_worker() || commits_with_request()) return;
-  const OpenRelation sequence(sequence_id, NoLock);
-  if (sequence.get_relation()->rd_createSubid != InvalidSubTransactionId) return;
-  acquire_sequence_lock(sequence_id, get_cluster_sequence_id(sequence.get_relation()));
+/// Locks the relation as ALTER SEQUENCE does. Returns InvalidOid unless it is a sequence.
+Oid lock_altered_sequence(const AlterSeqStmt* statement) {
+  return pg_call([&] {
+    const Oid id = RangeVarGetRelidExtended(statement->sequence, ShareRowExclusiveLock,
+                                            RVR_MISSING_OK, RangeVarCallbackOwnsRelation, nullptr);
+    return get_rel_relkind(id) == RELKIND_SEQUENCE ? id : InvalidOid;
+  });
+}
+
+void check_bounds(const FormData_pg_sequence& parameters, int64_t last_value, bool is_exact) {
+  const bool is_too_low = last_value < parameters.seqmin;
+  if (!is_too_low && last_value <= parameters.seqmax) return;
+  throw SqlError{.sqlstate = ERRCODE_INVALID_PARAMETER_VALUE,
+                 .message = fmt::format("RESTART value ({}) cannot be {} ({})", last_value,
+                                        is_too_low ? "less than MINVALUE" : "greater than MAXVALUE",
+                                        is_too_low ? parameters.seqmin : parameters.seqmax),
+                 .detail = is_exact ? "" : "That is the last value that a gateway has reserved.",
+                 .hint = is_exact ? "" : "Add RESTART with a value that is not in use."};
+}
+
+/// Other gateways must not pass the new bounds before the commit. So this locks the counter, and
+/// continues it under a new ID. `block` is this gateway's from before the change.
+void narrow_bounds(Relation sequence, const std::optional<LocalBlock>& block) {
+  // Such a sequence returns no value until a setval, which checks the bounds.
+  if (!fetch_sequence_state(sequence))
+    return record_sequence_change(sequence, /*needs_lock=*/false);
+  record_sequence_change(sequence, /*needs_lock=*/true);
+  SequenceState state = fetch_sequence_state(sequence).value();
+  const bool has_last_block =
+      block && state.is_called && block->last_reserved_value == state.last_value;
+  if (has_last_block) state.last_value = block->last_returned_value;
+  check_bounds(read_sequence_parameters(sequence), state.last_value,
+               has_last_block || !state.is_called);
+  schedule_restart(RelationGetRelid(sequence), state);
+}
+
+/// Runs an ALTER SEQUENCE without RESTART.
+void change_parameters(AlterSeqStmt* statement, Relation sequence,
+                       const RunStatement& run_statement) {
+  // PostgreSQL would compare the new bounds with this gateway's last value, so the statement could
+  // fail on some gateways only. A restart that keeps the ID just discards the block.
+  statement->options = pg_call(
+      [&] { return lappend(statement->options, makeDefElem(pstrdup("restart"), nullptr, -1)); });
+  if (is_catalog_worker()) return run_statement();
+  record_committed_direction(sequence);
+  const FormData_pg_sequence former = read_sequence_parameters(sequence);
+  const std::optional<LocalBlock> block = read_local_block(sequence);
+  run_statement();
+  const FormData_pg_sequence current = read_sequence_parameters(sequence);
+  if (current.seqmin > former.seqmin || current.seqmax < former.seqmax)
+    return narrow_bounds(sequence, block);
+  record_sequence_change(sequence, /*needs_lock=*/false);
 }
 
 }  // namespace
@@ -83,27 +130,21 @@ void alter_sequence(AlterSeqStmt* statement, const RunStatement& run_original_st
   const auto run_statement = [&] {
     report_owner();
     run_original_statement();
+    pg_call([] { CommandCounterIncrement(); });
     report_owner();
   };
   if (list_length(statement->options) == 1 && has_option(statement, "owned_by")) {
     return run_statement();
   }
-  const bool is_restart = has_option(statement, "restart");
-  if (!is_restart) {
-    const Oid id = pg_call([&] { return RangeVarGetRelid(statement->sequence, NoLock, true); });
-    if (OidIsValid(id) && !is_catalog_worker()) record_committed_direction(id);
-    // PostgreSQL would compare the new bounds with this gateway's last value, so the statement
-    // could fail on some gateways only. A restart that keeps the ID just discards the block.
-    statement->options = pg_call(
-        [&] { return lappend(statement->options, makeDefElem(pstrdup("restart"), nullptr, -1)); });
-  }
+  const Oid sequence_id = lock_altered_sequence(statement);
+  if (!OidIsValid(sequence_id)) return run_statement();
+  const OpenRelation sequence(sequence_id, NoLock);
+  if (!has_option(statement, "restart"))
+    return change_parameters(statement, sequence.get_relation(), run_statement);
   run_statement();
-  const Oid sequence_id = pg_call([&] {
-    CommandCounterIncrement();
-    return RangeVarGetRelid(statement->sequence, NoLock, true);
-  });
-  if (!is_restart || !OidIsValid(sequence_id)) return;
-  lock_restarted_sequence(sequence_id);
+  // Other gateways must not return values of the old ID after the restart has returned.
+  if (!is_catalog_worker())
+    record_sequence_change(sequence.get_relation(), !commits_with_request());
   assign_sequence_id(sequence_id, get_statement_id());
 }
 

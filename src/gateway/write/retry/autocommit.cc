@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "gateway/catalog/visible_ddl.h"
+#include "gateway/context/backend_context.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/commit_settings.h"
@@ -191,6 +192,7 @@ bool run_until_conflict(absl::FunctionRef<void()> run_statement) {
     });
     if (!has_conflict) ReThrowError(error);
     record_conflict();
+    record_cluster_failure();
   }
   PG_END_TRY();
   return !has_conflict;

@@ -24,7 +24,6 @@ struct SavedSessionObjects {
   std::map<std::string, std::pair<uint64, bool>> cursor_positions;
   /// The statements that the attempts have prepared.
   std::set<std::string> prepared_names;
-  bool has_lost_prepared_statement = false;
 };
 
 void record_session_changes(const UtilityCall& call) {
@@ -43,7 +42,7 @@ void record_session_changes(const UtilityCall& call) {
       cpp_call([&] { saved.prepared_names.insert(name); });
   } else if (IsA(statement, DeallocateStmt)) {
     const char* name = castNode(DeallocateStmt, statement)->name;
-    saved.has_lost_prepared_statement |=
+    retry->has_permanent_effect |=
         name == nullptr || !cpp_call([&] { return saved.prepared_names.contains(name); });
   }
 }
@@ -61,7 +60,7 @@ void save_session_state() {
 
 bool restore_session_state() {
   const SavedSessionObjects& saved = get_statement_context().retry->session_objects.get_state();
-  if (saved.has_lost_prepared_statement) return false;
+  if (get_statement_context().retry->has_permanent_effect) return false;
   for (const auto& [name, position] : saved.cursor_positions) {
     const Portal cursor = GetPortalByName(name.c_str());
     if (cursor == nullptr || position != std::pair(cursor->portalPos, cursor->atEnd)) return false;
