@@ -85,6 +85,13 @@ def test_reads_all_pages(tables, condition):
     tables.compare_statement(f"SELECT * FROM items WHERE {condition} AND amount = 1")
 
 
+@pytest.mark.parametrize("column", ["ctid", "xmin", "cmin"])
+def test_a_table_without_a_key_has_no_further_columns(session, column):
+    session.execute("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
+    for command in ["SELECT FROM items", "DELETE FROM items", "UPDATE items SET id = 2"]:
+        assert try_statement(session, f"{command} WHERE {column}::text <> ''") == "0A000"
+
+
 def test_rejects_a_policy_on_ctid(tables):
     script = """
         BEGIN; ALTER TABLE items ENABLE ROW LEVEL SECURITY;
@@ -105,7 +112,7 @@ def test_tableoid_has_its_value_in_queries(tables):
         "SELECT DISTINCT ON (tableoid) id FROM items ORDER BY tableoid, id DESC",
         "SELECT tableoid::regclass, id FROM items ORDER BY tableoid, id LIMIT 2",
         "SELECT count(*) FROM items a JOIN items b ON a.tableoid = b.tableoid",
-        "SELECT b.tableoid::regclass, sum(a.id) FROM items a JOIN items b USING (amount) GROUP BY 1",
+        "SELECT b.tableoid::regclass, count(*) FROM items a JOIN items b USING (amount) GROUP BY 1",
         "SELECT (SELECT tableoid::regclass FROM items b WHERE b.id = a.amount) FROM items a",
     ]:
         assert not isinstance(tables.compare_statement(query), str), query
