@@ -104,7 +104,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [Rebuilt masters forgot the clock of a stopped server](bugs/open/rebuilt-masters-forget-witnessed-time.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
-- [`ROLLBACK` undoes `setval` (open)](bugs/open/rollback-undoes-setval.md)
 - [Separated leaders committed out of order](bugs/open/separated-leaders-commit-out-of-order.md)
 - [A server behind two relays stopped the writes of another](bugs/open/server-behind-two-relays-stops-writes.md)
 - [Disjoint sets of processes commit out of order (open)](bugs/open/server-majority-misses-witnessed-time.md)

@@ -22,7 +22,8 @@ with the loaded keys. The DDL log already reaches every gateway and waits for th
 masters. The ID first derived from the transaction's start time, but a restart after `ROLLBACK TO` would
 have found the state of the one that was rolled back. Each logged statement now has a random ID.
 Later, [the replay of `setval`](../bugs/fixed/sequences/sequence-restart-repeats-values.md) stopped waiting for transactions, and
-[an open restart](../bugs/fixed/sequences/uncommitted-restart-repeats-values.md) got a lock on all gateways.
+[an open restart](../bugs/fixed/sequences/uncommitted-restart-repeats-values.md) got a lock on all gateways. Now
+[a rollback keeps `setval`](../bugs/fixed/sequences/rollback-undoes-setval.md).
 
 ## Replacing nextval
 
