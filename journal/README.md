@@ -86,7 +86,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The copy of a silent server took its identity](bugs/open/copy-of-silent-server-takes-identity.md)
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
 - [DDL fails while a gateway and the majority of a tablet are missing (partly open)](bugs/open/ddl-needs-tablets-without-gateway.md)
-- [Decommissioning beside a silent server can stop all writes (open)](bugs/open/decommission-beside-silent-witness-stops-writes.md)
+- [Decommissioning beside a silent server can stop all writes (open)](bugs/fixed/timestamps/decommission-beside-silent-witness-stops-writes.md)
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
 - [`DROP TABLE` trusted a loss that nobody had declared](bugs/open/drop-table-trusts-declared-loss.md)
 - [A master election during a truncation makes a resend unknown (open)](bugs/open/election-in-truncate-makes-resend-unknown.md)
@@ -94,7 +94,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [An exported row was refused as a repeated header](bugs/open/export-row-equal-to-header.md)
 - [A former identity kept the masters from starting after a power loss](bugs/open/former-identity-blocks-masters-after-power-loss.md)
 - [A full copy-on-write disk stops a server's reads (open)](bugs/open/full-copy-on-write-disk-stops-reads.md)
-- [A running tablet refuses writes without the masters (open)](bugs/open/healthy-tablet-refuses-writes-without-masters.md)
+- [A running tablet refuses writes without the masters (open)](bugs/fixed/timestamps/healthy-tablet-refuses-writes-without-masters.md)
 - [Updates of hot rows timed out with hundreds of sessions (narrowed)](bugs/open/hot-rows-time-out-with-many-sessions.md)
 - [Concurrent writes of the largest rows exceed the least memory limit](bugs/open/largest-rows-exceed-memory-limit.md)
 - [Limits of disk checks that remain](bugs/open/limits-of-disk-checks.md)
@@ -102,12 +102,12 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A moved tablet is unreachable while the masters are down (open)](bugs/open/moved-tablet-is-unreachable-without-masters.md)
 - [Heavy packet loss restarts a large commit without end (open)](bugs/open/packet-loss-restarts-large-commit.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
-- [Rebuilt masters forgot the clock of a stopped server](bugs/open/rebuilt-masters-forget-witnessed-time.md)
+- [Rebuilt masters forgot the clock of a stopped server](bugs/fixed/timestamps/rebuilt-masters-forget-witnessed-time.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
-- [Separated leaders committed out of order](bugs/open/separated-leaders-commit-out-of-order.md)
-- [A server behind two relays stopped the writes of another](bugs/open/server-behind-two-relays-stops-writes.md)
-- [Disjoint sets of processes commit out of order (open)](bugs/open/server-majority-misses-witnessed-time.md)
-- [A server refuses a snapshot as too far in the future (open)](bugs/open/server-timestamp-is-refused-as-future.md)
+- [Separated leaders committed out of order](bugs/fixed/timestamps/separated-leaders-commit-out-of-order.md)
+- [A server behind two relays stopped the writes of another](bugs/fixed/timestamps/server-behind-two-relays-stops-writes.md)
+- [Disjoint sets of processes commit out of order (open)](bugs/fixed/timestamps/server-majority-misses-witnessed-time.md)
+- [A server refuses a snapshot as too far in the future (open)](bugs/fixed/timestamps/server-timestamp-is-refused-as-future.md)
 - [An autocommit `setval` gives 40001 beside `ALTER TABLE` (open)](bugs/open/setval-conflicts-with-alter-table.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
 - [Old disks served if every witness against them was down](bugs/open/unreachable-witnesses.md)

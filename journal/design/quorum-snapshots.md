@@ -1,5 +1,7 @@
 # The latest snapshot in one round, and closure in advance
 
+**Replaced in part.** Since 0.5.0 the [timestamp tablet](timestamp-tablet.md) chooses the snapshot. The promises remain.
+
 **Problem.** On 30 servers under writes, a bare round to all of them took 7 ms at p50, and a query that scanned no row 61 ms. A scan first proposed a
 timestamp. With a round trip of 3 ms and wall clocks tens of milliseconds apart, some leader had nearly always committed above it, so clients stopped proposing. They then
 asked every leader for its clock, which the leader confirmed with a follower, and scanned, for which the leader closed the timestamp with a follower again. That is four

@@ -2,7 +2,7 @@
 
 ## The scripts of the known bugs
 
-At 12932c9, all 209 scripts passed. At 0a47fb0, 208 did: [a fix](../bugs/open/server-timestamp-is-refused-as-future.md) kept `future_reads_advance_cluster_time`
+At 12932c9, all 209 scripts passed. At 0a47fb0, 208 did: [a fix](../bugs/fixed/timestamps/server-timestamp-is-refused-as-future.md) kept `future_reads_advance_cluster_time`
 from finishing. That script passes at 53a22aa, which undoes it. The others were not repeated after 0a47fb0.
 
 At 0a8c19d, all 209 scripts passed. At the earlier c7e667a, on a busy machine, these nine did not:

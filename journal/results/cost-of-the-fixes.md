@@ -86,7 +86,7 @@ than in the two undisturbed runs of 7fde4f1.
 On `wide`, both runs of 27f3cd1 have higher medians than any run of 7fde4f1, and a higher p99 before the fault. The undisturbed one
 has a p50 that is 27% above the median of 7fde4f1 for writes, 24% for `status_board` and 79% for `track`. Neither commit meets the
 target of 300 ms for the longest stall, and the range of 7fde4f1 is too wide to show a change. Tablets without a replica on the killed
-server now stall about five times as long. That fits the [wait of up to 200 ms for a promised time](../bugs/open/separated-leaders-commit-out-of-order.md),
+server now stall about five times as long. That fits the [wait of up to 200 ms for a promised time](../bugs/fixed/timestamps/separated-leaders-commit-out-of-order.md),
 but the cause was not traced.
 
 For comparison, three `kill` runs of 0.2.0 stalled for 262, 405 and 1,503 ms, and for 42, 48 and 55 ms on the other tablets.

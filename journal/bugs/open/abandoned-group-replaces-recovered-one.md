@@ -36,7 +36,7 @@ master stop with "the masters' disks are older", until it is recovered again. A 
 
 With 5 of 101 values of `--gtest_random_seed`, such as 69, `do_not_replace_the_recovered_group_after_a_partition` times out in its first
 write to the recovered tablet. Seed 42 did so before the fix too. Two of the three servers with replicas are cut off at that time, which
-[stops writes](healthy-tablet-refuses-writes-without-masters.md). A trace of seed 42 confirmed it: the survivor's lease ends when the two
+[stops writes](../fixed/timestamps/healthy-tablet-refuses-writes-without-masters.md). A trace of seed 42 confirmed it: the survivor's lease ends when the two
 abandoned servers leave its list of witnesses.
 
 **Cost.** A second surviving replica is always copied again.

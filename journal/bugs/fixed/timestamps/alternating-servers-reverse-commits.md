@@ -1,6 +1,6 @@
 # Servers that never ran together committed out of order
 
-**Found by.** The review of the [write leases](../../open/separated-leaders-commit-out-of-order.md).
+**Found by.** The review of the [write leases](separated-leaders-commit-out-of-order.md).
 
 **How it showed.** One server committed with a clock 20 s ahead, and stopped. The other then started, and committed below it.
 

@@ -9,7 +9,7 @@
 **Fix.** After a step of more than 1 s, acknowledgements wait until a majority of the masters has saved it.
 
 **Not covered.** Writes must continue without the masters, so the wait needs their current grants and ends after 1 s, at the next tick.
-A step while they are down [can still reverse commits](../../open/server-majority-misses-witnessed-time.md).
+A step while they are down [can still reverse commits](server-majority-misses-witnessed-time.md).
 
 **Cost.** One round trip to the masters and one save, after a start, a step, or a pause of more than 0.5 s.
 

@@ -9,6 +9,6 @@ acknowledged writes, and after a clock step 49 of 49 pairs were reversed. In ano
 
 **Fix.** It stays in that list until the list is replaced.
 
-**Cost.** [An outage](../../open/decommission-beside-silent-witness-stops-writes.md) remains possible.
+**Cost.** [An outage](decommission-beside-silent-witness-stops-writes.md) remains possible.
 
 **Test.** `a_server_that_is_decommissioned_in_a_partition_still_counts_on_its_side` in `tests/scenario/client/write_lease_test.cc`.

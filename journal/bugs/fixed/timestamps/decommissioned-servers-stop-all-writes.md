@@ -1,6 +1,6 @@
 # Decommissioned servers stopped all writes
 
-**Found by.** The review of the fix for [witnesses that change in a partition](../../open/separated-leaders-commit-out-of-order.md).
+**Found by.** The review of the fix for [witnesses that change in a partition](separated-leaders-commit-out-of-order.md).
 
 **How it showed.** Most tablet servers were decommissioned at once, stopped right away, and later powered off. The others then refused every write. This was never released.
 

@@ -8,7 +8,7 @@ leader's clock is behind. A snapshot between the two timestamps showed B's write
 **Cause.** Time passed between the two leaders only in frames, heartbeats and the requests of one client or gateway.
 
 **Fix.** All tablet servers exchange their clocks, stamp above a floor that follows the fastest, and acknowledge a write only once every
-floor is known to have passed it ([replication.md](../../../../docs/internals/replication.md#commit-order)).
+floor is known to have passed it ([replication.md](../../../../docs/internals/timestamps.md)).
 
 | Alternative | Why not |
 |---|---|
@@ -21,7 +21,7 @@ The first version stalled writes for 2.5 s when a server was paused just after t
 been reported. Three failover tests showed that. A server now reports its first floor before it reports its first leader.
 
 **Not covered.** Two servers that could not reach each other for over 2 s kept committing, each with its own majority.
-[Write leases](../../open/separated-leaders-commit-out-of-order.md) followed. The extrapolation also needs monotonic clocks whose rates differ by at most 200 ppm.
+[Write leases](separated-leaders-commit-out-of-order.md) followed. The extrapolation also needs monotonic clocks whose rates differ by at most 200 ppm.
 
 **Cost.** Single inserts on 6 servers of a busy machine had medians of 1.54, 1.50 and 1.36 ms, against 1.53, 1.38 and 1.35 ms on 4fd9896,
 in alternating runs. The rest is counted. Two calls a second and two connections for each pair of tablet servers. One more round trip for the writes

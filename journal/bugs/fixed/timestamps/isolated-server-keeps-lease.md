@@ -1,6 +1,6 @@
 # The only server with replicas kept its lease in isolation
 
-**Found by.** The review of the [write leases](../../open/separated-leaders-commit-out-of-order.md).
+**Found by.** The review of the [write leases](separated-leaders-commit-out-of-order.md).
 
 **How it showed.** It was cut off, another server got its first table, and their writes were ordered in reverse.
 

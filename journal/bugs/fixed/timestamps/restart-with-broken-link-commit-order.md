@@ -8,7 +8,7 @@ had restarted, its writes committed below acknowledged ones of the first. A link
 **Cause.** `CommitOrder::send_report` took a refused direct call as proof that the peer is down, so `check_answers`
 admitted writes before the search for a relay had ended.
 
-**Fix.** A refusal excuses no peer any more. Only the witnesses of the [write lease](../../open/separated-leaders-commit-out-of-order.md) do.
+**Fix.** A refusal excuses no peer any more. Only the witnesses of the [write lease](separated-leaders-commit-out-of-order.md) do.
 The first proposal, to wait for one search after a start, would have missed
 [a running server whose relay stops](stopped-relay-of-rejecting-link-reverses-commits.md).
 

@@ -1,6 +1,6 @@
 # Masters in a restart loop stopped all writes
 
-**Found by.** The review of the [write leases](../../open/separated-leaders-commit-out-of-order.md).
+**Found by.** The review of the [write leases](separated-leaders-commit-out-of-order.md).
 
 **How it showed.** A tablet server had left, and each master was killed 1.2 s after each start. Every write timed out. This was never released.
 

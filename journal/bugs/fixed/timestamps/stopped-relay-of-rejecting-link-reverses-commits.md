@@ -6,6 +6,6 @@
 
 **Cause.** The failed search for another relay returned to the direct route, whose refusal counted as proof that the peer was down.
 
-**Fix and cost.** Those of the [write lease](../../open/separated-leaders-commit-out-of-order.md).
+**Fix and cost.** Those of the [write lease](separated-leaders-commit-out-of-order.md).
 
 **Test.** `tests/process/cluster/test_partitioned_commit_order.py`, and `a_server_behind_rejecting_links_is_awaited_until_its_lease_ends` in `tests/scenario/client/write_lease_test.cc`.

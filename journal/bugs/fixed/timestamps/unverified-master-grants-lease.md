@@ -1,6 +1,6 @@
 # A master on an old disk image granted write leases
 
-**Found by.** The review of the fix for [rebuilt masters](../../open/rebuilt-masters-forget-witnessed-time.md).
+**Found by.** The review of the fix for [rebuilt masters](rebuilt-masters-forget-witnessed-time.md).
 
 **How it showed.** One master rebooted on an old image, a second had missed the last write, and the third was down. A tablet server committed 52 s below that write.
 

@@ -1,5 +1,8 @@
 # Rebuilt masters forgot the clock of a stopped server
 
+**Closed in 0.5.0** by the [timestamp tablet](../../../design/timestamp-tablet.md). The masters keep no time any more. Test: `ClockStepTest` in `tests/scenario/client/commit_order_test.cc`.
+The rest describes 0.4.0.
+
 **Found by.** The independent check of a recorded history.
 
 **How it showed.** Servers with a fast clock committed and stopped. Each master in turn was rebuilt from an empty disk.

@@ -1,8 +1,9 @@
 # Separated leaders committed out of order
 
-**Status.** Fixed, except for the partitions under "Open".
+**Closed in 0.5.0** by the [timestamp tablet](../../../design/timestamp-tablet.md). At most one side of a partition has a majority of its voters. Tests: `tests/process/cluster/test_partitioned_commit_order.py` and `test_slewed_clock.py`.
+The rest describes 0.4.0.
 
-**Found by.** Reading, during the fix of the [order of independent clients' commits](../fixed/timestamps/independent-clients-commit-out-of-order.md).
+**Found by.** Reading, during the fix of the [order of independent clients' commits](independent-clients-commit-out-of-order.md).
 
 **How it showed.** Two servers could not reach each other, and one restarted with its clock 400 ms ahead. The other then stamped 49 of 49 writes
 below one that had been acknowledged before.
@@ -10,7 +11,7 @@ below one that had been acknowledged before.
 **Cause.** Each server stopped waiting for a peer that was silent for 2 s or refused a connection, and both kept committing.
 
 **Fix.** A server admits writes only under a lease from masters or tablet servers, and stops waiting for a peer only once those witnesses report
-it as silent ([replication.md](../../../docs/internals/replication.md#commit-order)). Two leases share a witness. A report and a grant both last 2 s, so that
+it as silent ([replication.md](../../../../docs/internals/timestamps.md)). Two leases share a witness. A report and a grant both last 2 s, so that
 witness tells at least one of the two servers that it hears the other. That one then waits, and uses the witness as a relay. After a gap in its
 grants, a server needs a new answer from every peer, since any of them may have committed without it.
 
@@ -36,7 +37,7 @@ which does not say whom it hears, so now only its grant counts. Letting each tab
 
 - A firewall refuses the calls of the masters' side. That looks like the crash of those servers. Not counting refusals would close it, and is one
   argument of `get_half_expiry`. But the crash of most tablet servers would then stop the writes of every healthy tablet. That breaks the promise of
-  [operations.md](../../../docs/guide/operations.md) that after every process is killed, a majority of the masters and of each tablet's replicas is enough to resume: two servers of five can
+  [operations.md](../../../../docs/guide/operations.md) that after every process is killed, a majority of the masters and of each tablet's replicas is enough to resume: two servers of five can
   hold all of those majorities. The four reproduction scripts that were tried with that change passed, so this promise is the only known obstacle.
 - The masters' side changes the witnesses during the partition, and the masters then elect a leader. It takes the current witnesses as agreed. Closing that needs the agreed
   list in the catalog, which was not built. A tablet server that restarts without the masters forgets it too. And each server gets the lists only every

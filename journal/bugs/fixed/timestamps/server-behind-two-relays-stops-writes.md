@@ -1,5 +1,8 @@
 # A server behind two relays stopped the writes of another
 
+**Closed in 0.5.0** by the [timestamp tablet](../../../design/timestamp-tablet.md). A leader needs a majority of its voters, and no other leader. Tests: `tests/process/cluster/test_partitioned_commit_order.py`.
+The rest describes 0.4.0.
+
 **Found by.** The review of the [write leases](separated-leaders-commit-out-of-order.md).
 
 **How it showed.** A server reached only one peer, whose link to a leader was broken too. That leader acknowledged no write. This was never released.

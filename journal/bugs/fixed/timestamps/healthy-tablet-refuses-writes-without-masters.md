@@ -1,4 +1,7 @@
-# A running tablet refuses writes without the masters (open)
+# A running tablet refuses writes without the masters
+
+**Closed in 0.5.0** by the [timestamp tablet](../../../design/timestamp-tablet.md). The masters no longer matter. Writes wait only without a majority of the timestamp tablet, which is a documented limit: the rest cannot tell that from a partition. Test: `a_majority_of_the_tablet_servers_needs_no_master` in `tests/scenario/client/commit_order_test.cc`.
+The rest describes 0.4.0.
 
 **Found by.** The independent check of the write leases.
 

@@ -1,0 +1,46 @@
+# Timestamps from the majority of one tablet
+
+**Problem.** The write leases of 0.4.0 extrapolated other servers' clocks. They reversed commits while NTP slewed a clock, and in several partitions.
+Every server called all others twice a second, so 130 idle servers used 8 cores, and one lossy leader delayed every acknowledgement.
+
+**Choice.** A proposal with a randomized model took every timestamp from a majority of one row-less tablet. Its core is right and was built.
+[timestamps.md](../../docs/internals/timestamps.md) describes the result. These options were rejected on paper:
+
+| Option | Objection |
+|---|---|
+| The masters as the quorum | Their outage would stop all requests |
+| Clock intervals with commit wait | A suspended machine reverses commits |
+| The tablet's leader alone issues timestamps | It needs a lease or a round of its own, and its failure stops every tablet for an election |
+| Stamp with the hybrid clock, read a majority before and write to one after | The simplest correct design, but each server fetches twice per request, and no client can fetch for several |
+
+## What differs from the proposal
+
+The model checked the proposal, not these changes. They rest on the arguments below and on the simulator.
+
+| Proposed | Built | Reason |
+|---|---|---|
+| A leader must stamp within an issued tick, and fetches before it takes office | It stamps as low as it can, and no response shows an unissued timestamp | Raft stays synchronous and unchanged. Elections, repair, snapshot leases and the decisions of transactions go on without the timestamp tablet. Stamping within the tick only saves a fetch |
+| The result is the highest clock of the lowest majority | Each vote has the clock before and after it | Voters that follow physical time never report equal clocks, so nearly every fetch would wait for all voters or a second round. Their intervals do overlap |
+| Servers fetch twice a second, for the expiry of idle tablets | An idle server sends nothing | An entry's timestamp is at most 1 s behind its server's clock anyway |
+| A commit fetches beside its prepares, and compares their epochs | It fetches before them | One more round trip without a sync or a lock, but prepares are then admitted like writes, and need no rule of their own |
+| Read-only clients use a proxy | They fetch directly | Servers trust their fetch only for their own read, and voters bound their minimum |
+| A read at a future timestamp waits until it is issued | Its server issues it, up to 500 ms ahead | The same order, and the limit of 0.4.0 |
+| The masters give clients the route | Any tablet server does | No master is on the path, and the table handle is unchanged |
+| Voters have a thread, connections, a clock and a file of their own; 50,000 fetches a second, and proxies above 100 servers | The server's event loop and durable clock; 25,000, and proxies above 64 | The clock and the log need no publication between threads, which the proposal itself listed as a trap. A majority hides one busy loop. The cost is that fetches queue behind other work when most voters are saturated |
+
+A schema change or drop is reported by heartbeats, which cannot wait for a fetch. So those entries alone must be stamped within an issued tick.
+A plain retry would starve under point reads, each of which closes the leader's clock. Each retry therefore asks for a timestamp further ahead.
+
+The snapshot quorum had three side jobs, which needed new homes: naming the leaders (now in scan responses), reporting overload (now a rejected scan),
+and revealing a truncation to `get_latest_snapshot` (now one confirmation per table).
+
+## Wrong guesses
+
+- The gateway fence was checked when a request arrived. Once the fence travelled in fetches, a write's own fetch could bring it, and the write still went on.
+  A leader's confirmation also counted as a check of the gateway, although it involves no fetch. Both were found before the first commit.
+- A server without Raft peers and without masters knew no relay or proxy. The voters and the masters are now candidates too.
+- A client whose known servers had all left never refreshed its routes, because the fetch preceded every call that would have failed.
+
+## Unchanged
+
+A point read takes its snapshot just below its leader's first uncommitted entry. So two point reads can see concurrent writes in another order than that of their timestamps.
