@@ -175,7 +175,13 @@ TEST_P(AbandonedServersTest, that_the_surviving_master_never_knew_are_rejected) 
   get_tserver(0).get_machine().kill_process();
   for (const size_t index : {1, 2}) check_ok(get_tserver(index).start_server());
   run_for(10s);
-  EXPECT_NE(get_server_status(get_tserver(1)).server_id(), lost_id);
+  for (const size_t index : {1, 2}) {
+    EXPECT_EQ(get_tserver(index).get_metric("nyala_tablet_replicas"), 0);
+  }
+  // Otherwise the masters may not have learned its ID, and have fenced only its replica.
+  if (!GetParam()) {
+    EXPECT_NE(get_server_status(get_tserver(1)).server_id(), lost_id);
+  }
   check_ok(get_tserver(0).start_server());
   ASSERT_TRUE(wait_until_healthy());
   EXPECT_EQ(count_rows(table), 100);

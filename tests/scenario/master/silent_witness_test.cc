@@ -246,11 +246,12 @@ TEST_F(UnresponsiveWitnessTest, a_disk_that_was_not_mounted_does_not_serve_its_d
 
 TEST_F(UnresponsiveWitnessTest,
        no_tablet_moves_to_empty_mount_points_while_others_wait_for_the_disks) {
-  start_cluster(1, 6);
+  start_cluster(1, 3);
+  add_tservers(3);
   table_ = create_table("events", 24);
   add_rows();
   Images disks;
-  for (size_t index = 0; index < 3; ++index) {
+  for (size_t index = 3; index < 6; ++index) {
     get_tserver(index).get_machine().kill_process();
     disks.push_back(get_tserver(index).get_machine().save_disk());
     restart_with_disk(get_tserver(index), nullptr);
@@ -258,7 +259,8 @@ TEST_F(UnresponsiveWitnessTest,
   run_for(60s);
   const TableHandle newer_table = create_table("newer", 24);
   ASSERT_TRUE(insert_rows(newer_table, 0, 100));
-  for (size_t index = 0; index < 3; ++index) restart_with_disk(get_tserver(index), disks[index]);
+  for (size_t index = 0; index < 3; ++index)
+    restart_with_disk(get_tserver(3 + index), disks[index]);
   EXPECT_EQ(count_rows(open_table("events")), row_count_);
   EXPECT_EQ(count_rows(newer_table), 100);
   EXPECT_TRUE(wait_until_healthy());
