@@ -13,18 +13,18 @@ using Entries = google::protobuf::RepeatedPtrField<Entry>;
 uint64_t get_entry_id(const pb::FenceRecord::Server& entry) { return entry.server_id(); }
 uint64_t get_entry_id(const pb::FenceRecord::Tablet& entry) { return entry.tablet_id(); }
 
-/// Returns 0 if no entry has `id`.
+/// Returns an empty entry if none has `id`.
 template <class Entry>
-uint64_t find_epoch(const Entries<Entry>& entries, uint64_t id) {
+const Entry& find_entry(const Entries<Entry>& entries, uint64_t id) {
   const auto entry = std::ranges::lower_bound(
       entries, id, {}, [](const Entry& other) { return get_entry_id(other); });
-  return entry != entries.end() && get_entry_id(*entry) == id ? entry->epoch() : 0;
+  return entry != entries.end() && get_entry_id(*entry) == id ? *entry : Entry::default_instance();
 }
 
 template <class Entry>
 bool includes_entries(const Entries<Entry>& entries, const Entries<Entry>& others) {
   return std::ranges::all_of(others, [&](const Entry& other) {
-    return other.epoch() <= find_epoch(entries, get_entry_id(other));
+    return other.epoch() <= find_entry(entries, get_entry_id(other)).epoch();
   });
 }
 
@@ -43,7 +43,11 @@ void merge_entries(Entries<Entry>& entries, const Entries<Entry>& others) {
 }  // namespace
 
 uint64_t get_min_registration_epoch(const pb::FenceRecord& record, ServerId server_id) {
-  return find_epoch(record.servers(), server_id.value);
+  return find_entry(record.servers(), server_id.value).epoch();
+}
+
+uint64_t get_min_recovery_epoch(const pb::FenceRecord& record, TabletId tablet_id) {
+  return find_entry(record.tablets(), tablet_id.value).recovery_epoch();
 }
 
 bool includes_fence_record(const pb::FenceRecord& record, const pb::FenceRecord& other) {

@@ -243,7 +243,8 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   const bool was_live = view.is_server_live(server_id);
   gate_.mark_catalog_verified();
   view.apply_heartbeat(request);
-  if (!was_live || request.is_full_report() || !request.tablets().empty()) {
+  if (!was_live || request.is_full_report() || !request.tablets().empty() ||
+      !catalog.is_timestamp_tablet_placed()) {
     coordinator_.schedule_pass();
   }
   response.set_needs_full_report(!view.get_server(server_id).has_full_report);

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "master/placement/timestamp_placement.h"
+#include "protocol/fence_record.h"
 #include "raft/recovery_epoch.h"
 
 namespace nyala {
@@ -77,7 +78,10 @@ class RecoveryPlanner {
     const ServerList voters = load_.list_voters(tablet.membership());
     const size_t failed_count = std::ranges::count_if(voters, &ServerLoad::has_failed);
     const TabletView& tablet_view = view_.get_tablet({tablet.tablet_id()});
-    if (voters.empty() || 2 * failed_count < voters.size() ||
+    // Its missed members may have returned since, and discarded their replicas.
+    const bool is_interrupted = std::max(tablet.recovery_epoch(), tablet_view.recovery_epoch) <
+                                get_min_recovery_epoch(catalog_.get_fence(), {tablet.tablet_id()});
+    if (voters.empty() || (2 * failed_count < voters.size() && !is_interrupted) ||
         view_.find_leader(tablet_view) != nullptr) {
       return;
     }

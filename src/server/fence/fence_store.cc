@@ -161,6 +161,11 @@ void FenceStore::apply_heartbeat(const pb::HeartbeatResponse& response) {
 bool FenceStore::may_lead(const LeadershipClaim& claim) const {
   // The fence that the other replicas wait for needs a leader there.
   if (claim.tablet_id.value == get_timestamp_route().tablet_id()) return true;
+  // Not even a survivor may continue that group, whose new replicas would all be discarded.
+  if (get_recovery_epoch(claim.last_term) <
+      get_min_recovery_epoch(get_state().fence(), claim.tablet_id)) {
+    return false;
+  }
   // The term is that of a recovered group, of which this log is no part. The check of the disk can
   // adopt it before the record arrives.
   if (claim.last_term && claim.term > claim.last_term + kRecoveryTermGap / 2) return false;

@@ -187,50 +187,121 @@ TEST_P(AbandonedServersTest, that_the_surviving_master_never_knew_are_rejected) 
   EXPECT_EQ(count_rows(table), 100);
 }
 
-/// With the parameter, the group reboots, and learns the survivor's term from its disk check.
-class AbandonedGroupTest : public RecoveredCatalogTest, public testing::WithParamInterface<bool> {};
+/// Servers 1 and 2 are a majority that the recovered master has missed, and server 0 is the
+/// survivor. With the parameter, the two reboot, and learn the survivor's term from their disk
+/// checks.
+class AbandonedGroupTest : public RecoveredCatalogTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    start_cluster(3, 3);
+    add_tservers(1);
+    set_server_mode(get_tserver(3), pb::SERVER_MODE_MAINTENANCE);
+    const TableHandle table = create_table("events", 1);
+    run_for(1s);
+    get_master(1).get_machine().kill_process();
+    for (const size_t index : {1, 2}) {
+      restart_with_disk(get_tserver(index), nullptr);
+      run_for(30s);
+    }
+    for (const size_t index : {1, 2})
+      set_disconnected(get_tserver(index), cluster_->get_masters(), true);
+    for (const size_t index : {0, 3}) {
+      set_disconnected(get_tserver(index), cluster_->get_tservers(), true);
+    }
+    for (const size_t index : {0, 3}) {
+      cluster_->get_simulation().set_link_blocked(get_tserver(index).get_host_name(),
+                                                  get_tserver(3 - index).get_host_name(), false);
+    }
+    // The survivor then reports an earlier membership, and is not told to reject servers 1 and 2.
+    get_tserver(0).get_machine().kill_process();
+    for (int64_t key = -20; key < 0; ++key) check_ok(insert_rows(table, key, 1));
+    check_ok(get_tserver(0).start_server());
+    start_recovery();
+    recover_tablets();
+  }
+
+  void reconnect_group() {
+    for (const size_t index : {1, 2}) {
+      if (!GetParam()) break;
+      get_tserver(index).get_machine().cut_power();
+      check_ok(get_tserver(index).start_server());
+    }
+    cluster_->get_simulation().unblock_links();
+    run_for(30s);
+  }
+
+  void restart_stopped_nodes() {
+    check_ok(get_master(1).start_server());
+    run_for(30s);
+    for (SimulatedNode& node : cluster_->get_tservers()) {
+      if (!node.get_server()) check_ok(node.start_server());
+    }
+  }
+};
 
 INSTANTIATE_TEST_SUITE_P(Reboots, AbandonedGroupTest, testing::Bool());
 
 TEST_P(AbandonedGroupTest, does_not_depose_the_survivor) {
-  start_cluster(3, 3);
-  const TableHandle table = create_table("events", 1);
-  run_for(1s);
-  get_master(1).get_machine().kill_process();
-  for (const size_t index : {1, 2}) {
-    restart_with_disk(get_tserver(index), nullptr);
-    run_for(30s);
-  }
-  for (const size_t index : {1, 2})
-    set_disconnected(get_tserver(index), cluster_->get_masters(), true);
-  set_disconnected(get_tserver(0), cluster_->get_tservers(), true);
-  // The survivor then reports an earlier membership, and is not told to reject servers 1 and 2.
-  get_tserver(0).get_machine().kill_process();
-  for (int64_t key = -20; key < 0; ++key) check_ok(insert_rows(table, key, 1));
-  check_ok(get_tserver(0).start_server());
-  start_recovery();
-  recover_tablets();
-  run_for(1s);
+  ASSERT_TRUE(
+      wait_for_status([](const auto& status) { return status.health().unavailable_count() == 0; }));
   replace_client("writer");
   check_ok(insert_rows(open_table("events"), 0, 100));
 
   get_master(1).get_machine().kill_process();
-  for (const size_t index : {1, 2}) {
-    if (!GetParam()) break;
-    get_tserver(index).get_machine().cut_power();
-    check_ok(get_tserver(index).start_server());
-  }
-  cluster_->get_simulation().unblock_links();
-  run_for(30s);
+  // Without the new timestamp tablet, the group cannot fetch the fence record.
+  get_tserver(3).get_machine().kill_process();
+  reconnect_group();
   EXPECT_EQ(get_tserver(0).get_metric("nyala_tablet_leaders"), 1);
-  check_ok(get_master(1).start_server());
-  run_for(30s);
-  for (SimulatedNode& node : cluster_->get_tservers()) {
-    if (!node.get_server()) check_ok(node.start_server());
-  }
+  restart_stopped_nodes();
   ASSERT_TRUE(wait_until_healthy());
   replace_client("reader");
   EXPECT_EQ(count_rows(open_table("events")), 100);
+}
+
+TEST_P(AbandonedGroupTest, does_not_continue_after_an_interrupted_recovery) {
+  get_master(1).get_machine().kill_process();
+  reconnect_group();
+  restart_stopped_nodes();
+  run_for(30s);
+  run_tablet_recovery();
+  ASSERT_TRUE(wait_until_healthy());
+  replace_client("writer");
+  const TableHandle table = open_table("events");
+  check_ok(insert_rows(table, 0, 100));
+
+  // Each start applies the fence record again.
+  get_tserver(0).get_machine().kill_process();
+  for (const size_t index : {1, 2}) {
+    get_tserver(index).get_machine().kill_process();
+    check_ok(get_tserver(index).start_server());
+  }
+  EXPECT_GE(count_rows(table).value_or(0), 100);
+}
+
+TEST_F(RecoveredCatalogTest, an_unknown_majority_is_fenced_without_reaching_a_master) {
+  options_.master.balance_delay = 1h;
+  start_cluster(3, 3);
+  add_timestamp_servers();
+  create_table("events", 1);
+  add_tservers(2);
+  run_for(1s);
+  get_master(1).get_machine().kill_process();
+  for (const size_t index : {0, 1, 2}) {
+    get_tserver(index).get_machine().kill_process();
+    run_for(60s);
+  }
+  for (const size_t index : {6, 7}) {
+    ASSERT_EQ(get_tserver(index).get_metric("nyala_tablet_replicas"), 1);
+    set_disconnected(get_tserver(index), cluster_->get_masters(), true);
+  }
+  check_ok(get_tserver(0).start_server());
+  start_recovery();
+  recover_tablets();
+  run_for(5s);
+  EXPECT_EQ(get_tserver(0).get_metric("nyala_tablet_leaders"), 1);
+  for (const size_t index : {6, 7}) {
+    EXPECT_EQ(get_tserver(index).get_metric("nyala_tablet_replicas"), 0);
+  }
 }
 
 TEST_F(RecoveredCatalogTest, a_surviving_learner_keeps_its_replica_without_its_witness_file) {

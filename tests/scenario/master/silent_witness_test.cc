@@ -99,7 +99,6 @@ TEST_F(UnresponsiveWitnessTest, a_restored_master_detects_changes_that_only_newe
   for (const size_t index : {0, 1, 2}) {
     set_server_mode(get_tserver(index), pb::SERVER_MODE_DECOMMISSIONING);
   }
-  // They stop before they have saved the positions from a heartbeat response.
   while (std::ranges::any_of(std::array{0, 1, 2}, [&](size_t index) {
     return get_server_status(get_tserver(index)).has_timestamp_replica();
   })) {
@@ -109,7 +108,11 @@ TEST_F(UnresponsiveWitnessTest, a_restored_master_detects_changes_that_only_newe
   ASSERT_TRUE(reserve_first_block());
   for (const size_t index : {3, 4, 5}) get_tserver(index).get_machine().cut_power();
   reboot_masters_with(images);
-  for (const size_t index : {0, 1, 2}) check_ok(get_tserver(index).start_server());
+  for (const size_t index : {0, 1, 2}) {
+    // Whether this file has the positions from the last heartbeat responses depends on timing.
+    ASSERT_TRUE(get_tserver(index).get_machine().corrupt_file("witness"));
+    check_ok(get_tserver(index).start_server());
+  }
   EXPECT_FALSE(run_call(kReadSequencesMethod));
 }
 
