@@ -49,7 +49,7 @@ bool can_create_replica(const ServerLoad* server) {
   return server->is_live && !server->rejects_replicas;
 }
 
-/// Returns the voter outside `expected_voters` whose removal costs the least, or null.
+/// Returns the voter whose removal costs the least, or null. Requires a surplus.
 const ServerLoad* choose_removed_voter(const ClusterView& view, const TabletView& tablet_view,
                                        const ServerList& voters,
                                        const ServerList& expected_voters) {
@@ -60,8 +60,13 @@ const ServerLoad* choose_removed_voter(const ClusterView& view, const TabletView
     return std::tuple(!std::ranges::contains(expected_voters, server), !is_current(server),
                       count_domain_conflicts(*server, exclude_server(voters, *server)));
   });
-  const bool is_needed = is_current(removed) && !std::ranges::all_of(voters, is_current);
-  return is_needed ? nullptr : removed;
+  if (!is_current(removed)) return removed;
+  const auto missing_voters =
+      voters | std::views::filter(std::not_fn(is_current)) | std::ranges::to<std::vector>();
+  // A voter that is only restarting or catching up is awaited.
+  if (!std::ranges::all_of(missing_voters, &ServerLoad::is_leaving)) return nullptr;
+  const bool keeps_majority = 2 * missing_voters.size() < voters.size() - 1;
+  return keeps_majority ? removed : missing_voters.front();
 }
 
 std::optional<pb::ChangeMembership> plan_voter_change(ClusterLoad& load, const ClusterView& view,

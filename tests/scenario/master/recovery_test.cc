@@ -182,7 +182,9 @@ TEST_F(RecoveryTest, a_truncation_drops_tablets_that_only_one_server_has_created
 
 TEST_F(RecoveryTest, a_drop_does_not_wait_for_a_replica_whose_creation_has_failed) {
   start_cluster(1, 3);
+  add_timestamp_servers();
   get_tserver(2).get_machine().kill_process();
+  get_tserver(1).get_machine().set_copy_on_write(true);
   get_tserver(1).get_machine().set_disk_full(true);
   ASSERT_TRUE(change_table(make_create_table("events", 2)));
   ASSERT_EQ(get_server_status(get_tserver(1)).replica_count(), 2);

@@ -1,5 +1,7 @@
 // Servers that were given up or taken over, and that keep running without reaching any master.
+#include "raft/recovery_epoch.h"
 #include "scenario/master/disk_fixture.h"
+#include "server/fence/fence_store.h"
 
 namespace nyala {
 namespace {
@@ -121,6 +123,16 @@ TEST_F(ServerFenceTest, a_lost_majority_of_the_voters_stops_once_it_reaches_a_su
   cluster_->get_simulation().unblock_links();
   run_for(10s);
   expect_no_service();
+}
+
+TEST_F(ServerFenceTest, a_log_from_before_a_recovery_does_not_lead_in_the_recovered_term) {
+  start_cluster(1, 0);
+  const FenceStore store(cluster_->create_client_environment("store"), nullptr);
+  const Term recovered_term{kRecoveryTermGap + 2};
+  EXPECT_FALSE(store.may_lead({TabletId{5}, 3, recovered_term, Term{7}}));
+  EXPECT_TRUE(store.may_lead({TabletId{5}, 3, recovered_term, recovered_term}));
+  // Elections alone can pass the boundary of an epoch.
+  EXPECT_TRUE(store.may_lead({TabletId{5}, 3, recovered_term, recovered_term - 5}));
 }
 
 TEST_F(ServerFenceTest, a_fenced_server_leaves_its_leaderships_to_the_other_replicas) {

@@ -64,6 +64,22 @@ TEST_F(TimestampTabletTest, grows_and_shrinks_with_the_cluster) {
   EXPECT_EQ(count_rows(table_), row_count_);
 }
 
+TEST_F(TimestampTabletTest, decommissioned_voters_leave_although_another_has_failed) {
+  start_cluster(1, 5);
+  get_tserver(0).get_machine().cut_power();
+  run_for(5s);
+  for (const size_t index : {1, 2, 3}) {
+    set_server_mode(get_tserver(index), pb::SERVER_MODE_DECOMMISSIONING);
+  }
+  for (const size_t index : {1, 2, 3}) {
+    ASSERT_TRUE(wait_for_status([&](const auto&) {
+      return !get_server_status(get_tserver(index)).has_timestamp_replica();
+    }));
+    get_tserver(index).get_machine().cut_power();
+  }
+  EXPECT_TRUE(insert_rows(create_replicated_table("events", 1), 0, 1));
+}
+
 TEST_F(TimestampTabletTest, survives_the_loss_of_all_of_its_first_voters) {
   start_cluster(1, 8);
   table_ = create_table("events", 8);
