@@ -13,6 +13,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [One pass over all tablets](design/catalog-reconciliation.md)
 - [The client's requests: failure detection, ordering and the single-round read](design/client-requests.md)
 - [Cluster time](design/cluster-time.md)
+- [A cluster version and rolling upgrades](design/cluster-version.md)
 - [Fixed against adaptive limits on copies](design/copy-throttling.md)
 - [Copyset placement](design/copyset-placement.md)
 - [Deferring the follower that no majority waits for](design/deferred-follower.md)
@@ -20,21 +21,28 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Hedging early, and followers that are ready](design/early-hedging.md)
 - [Several writes at one timestamp](design/equal-timestamps.md)
 - [Where a failover spends its time](design/failover-stalls.md)
+- [One fence record, and the life of the timestamp tablet](design/fence-record.md)
 - [When tablets flush](design/flush-scheduling.md)
 - [What a server does without disk space](design/full-disks.md)
 - [One catalog on every gateway](design/gateway-fence.md)
+- [The gateway's dispatchers and contexts](design/gateway-hooks-and-contexts.md)
 - [The gateway's process and catalog](design/gateway-process.md)
 - [The gateway's cost per read](design/gateway-read-costs.md)
+- [A rejected prepare holds its work](design/held-rejections.md)
 - [The history checker for real processes](design/history-checker.md)
 - [History: leases, and merges that retire their inputs](design/history-retention.md)
 - [What an idle transaction or cursor may cost](design/idle-snapshots.md)
 - [Import and restore](design/import-and-restore.md)
+- [Duplicate keys in an import](design/import-duplicate-keys.md)
 - [The I/O layer](design/io-layer.md)
 - [Updates overwrite pages, and history is undo](design/latest-value-pages.md)
 - [Enforcing the memory limit](design/memory-limit.md)
 - [The cost of a one-row log entry](design/one-row-entries.md)
+- [Which outages one ordinary fault causes](design/outage-triage.md)
 - [Page faults set the tail latency](design/page-faults.md)
+- [Misplaced tablets, and the capacity of a copy's target](design/placement-repair.md)
 - [Pushdown that may fail](design/pushdown-fallback.md)
+- [Private libraries for the Python module](design/python-library-isolation.md)
 - [The latest snapshot in one round, and closure in advance](design/quorum-snapshots.md)
 - [Raft without per-group heartbeats](design/raft-without-heartbeats.md)
 - [Queries under CPU overload](design/read-overload.md)
@@ -59,6 +67,8 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [CHECK constraints and defaults in native writes](design/sql-rules.md)
 - [Writes through SQL](design/sql-writes.md)
 - [Storage hot paths](design/storage-hot-paths.md)
+- [Tables without a primary key, table rewrites and dumps](design/tables-without-primary-key.md)
+- [Timestamps from the majority of one tablet](design/timestamp-tablet.md)
 - [A top N of many groups](design/top-groups.md)
 - [DDL in transactions](design/transactional-ddl.md)
 - [Aggregation in two levels](design/two-level-aggregation.md)
@@ -82,35 +92,24 @@ of its time; [the manual](../docs/README.md) describes the present product.
 
 ## Open bugs
 
-- [An abandoned group replaced the recovered one](bugs/open/abandoned-group-replaces-recovered-one.md)
-- [The copy of a silent server took its identity](bugs/open/copy-of-silent-server-takes-identity.md)
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
-- [DDL fails while a gateway and the majority of a tablet are missing (partly open)](bugs/open/ddl-needs-tablets-without-gateway.md)
-- [Decommissioning beside a silent server can stop all writes (open)](bugs/fixed/timestamps/decommission-beside-silent-witness-stops-writes.md)
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
-- [`DROP TABLE` trusted a loss that nobody had declared](bugs/open/drop-table-trusts-declared-loss.md)
 - [A master election during a truncation makes a resend unknown (open)](bugs/open/election-in-truncate-makes-resend-unknown.md)
 - [`EXISTS` read ahead in an endless recursion](bugs/open/exists-reads-ahead-in-recursion.md)
 - [An exported row was refused as a repeated header](bugs/open/export-row-equal-to-header.md)
 - [A former identity kept the masters from starting after a power loss](bugs/open/former-identity-blocks-masters-after-power-loss.md)
 - [A full copy-on-write disk stops a server's reads (open)](bugs/open/full-copy-on-write-disk-stops-reads.md)
-- [A running tablet refuses writes without the masters (open)](bugs/fixed/timestamps/healthy-tablet-refuses-writes-without-masters.md)
 - [Updates of hot rows timed out with hundreds of sessions (narrowed)](bugs/open/hot-rows-time-out-with-many-sessions.md)
 - [Concurrent writes of the largest rows exceed the least memory limit](bugs/open/largest-rows-exceed-memory-limit.md)
 - [Limits of disk checks that remain](bugs/open/limits-of-disk-checks.md)
 - [Full disks can still block reads](bugs/open/limits-of-full-disks.md)
+- [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
 - [A moved tablet is unreachable while the masters are down (open)](bugs/open/moved-tablet-is-unreachable-without-masters.md)
 - [Heavy packet loss restarts a large commit without end (open)](bugs/open/packet-loss-restarts-large-commit.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
-- [Rebuilt masters forgot the clock of a stopped server](bugs/fixed/timestamps/rebuilt-masters-forget-witnessed-time.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
-- [Separated leaders committed out of order](bugs/fixed/timestamps/separated-leaders-commit-out-of-order.md)
-- [A server behind two relays stopped the writes of another](bugs/fixed/timestamps/server-behind-two-relays-stops-writes.md)
-- [Disjoint sets of processes commit out of order (open)](bugs/fixed/timestamps/server-majority-misses-witnessed-time.md)
-- [A server refuses a snapshot as too far in the future (open)](bugs/fixed/timestamps/server-timestamp-is-refused-as-future.md)
 - [An autocommit `setval` gives 40001 beside `ALTER TABLE` (open)](bugs/open/setval-conflicts-with-alter-table.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
-- [Old disks served if every witness against them was down](bugs/open/unreachable-witnesses.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)
 - [A write with a short timeout fails across a broken link and a truncation (open)](bugs/open/write-times-out-across-broken-link-and-truncate.md)
 - [A native write failed after its range was replaced (narrowed)](bugs/open/write-to-replaced-range-fails.md)

@@ -76,3 +76,7 @@ now fetches the entry's own tables, and lists all at most twice a second. `add_r
 
 Version 0.2.0 took 9, 22 and 39 s for the ranges. These figures include the change of the masters' passes, and the two gains were not
 measured apart. What still grows is outside the gateway: every tablet of the table logs the new schema version.
+
+## Since 0.5.0
+
+The fence is part of the [fence record](fence-record.md), which replaces its copies on every tablet and the probe servers.

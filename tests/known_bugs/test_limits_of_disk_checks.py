@@ -3,7 +3,7 @@
 journal/bugs/open/limits-of-disk-checks.md,
 journal/bugs/fixed/replication/restored-sole-voter-loses-writes.md,
 journal/bugs/open/former-identity-blocks-masters-after-power-loss.md and
-journal/bugs/open/unreachable-witnesses.md say why.
+journal/bugs/open/lost-majority-keeps-running.md say why.
 """
 
 import shutil

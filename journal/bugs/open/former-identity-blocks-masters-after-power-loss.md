@@ -1,6 +1,6 @@
 # A former identity kept the masters from starting after a power loss
 
-**Found by.** A tester of the fix for [restored masters](unreachable-witnesses.md), which caused it.
+**Found by.** A tester of the fix for [restored masters](../fixed/replication/unreachable-witnesses.md), which caused it.
 
 **Symptom.** A tablet server had once started on an empty mount point. After a later power loss the masters waited for it, although it ran.
 
@@ -20,3 +20,5 @@ whenever only one tablet server runs.
 **Test.** `a_rebooted_master_does_not_wait_for_the_identity_of_a_mount_point` in `tests/scenario/master/silent_witness_test.cc`.
 For a lost disk, `tests/process/cluster/test_trust_disk.py` shows that the command ends the wait without a loss, and
 `test_the_cluster_resumes_after_a_disk_was_replaced_in_a_power_loss` is an expected failure.
+
+**Since 0.5.0** only the disks of the timestamp voters matter. That tablet waits for a missing voter after a power loss [like any other](limits-of-disk-checks.md#a-rebooted-voter-waits-while-another-is-down).

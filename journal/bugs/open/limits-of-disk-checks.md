@@ -9,7 +9,7 @@ promises demand different actions. Clients are no witnesses, since the one that 
 - **Minority.** A tablet serves while a minority is down, whatever pauses occurred.
 
 Two more limits were listed here. [Recovered masters](../fixed/sequences/master-recovery-repeats-sequence-values.md) no longer repeat sequence values, and
-recent [images of the masters](unreachable-witnesses.md) are detected.
+recent [images of the masters](../fixed/replication/unreachable-witnesses.md) are detected.
 
 ## A recent image of a tablet's sole voter or majority, across a reboot
 
@@ -22,6 +22,9 @@ All disks are then equal, and no memory has survived. The first must serve, and 
 before each acknowledgement would separate them, but then M could not write while the others are down. Using a witness only while
 one is reachable does not help either: in a partition it cannot tell whether M went on without it. The masters' group has no such
 promise, and so does use a witness.
+
+A clone of M with the same paths and addresses, whose original runs on out of reach, is the second history with the original's power left on.
+The [fence record](../../design/fence-record.md) stops that original when the clone registers, unless M holds most timestamp voters.
 
 What is detected: any image without a reboot, and any image older than the last position that a master or peer outside M has stored.
 

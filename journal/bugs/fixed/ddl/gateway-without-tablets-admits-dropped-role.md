@@ -15,7 +15,7 @@ heartbeats. That case cuts the connections that the server opens, and not those 
 also calls each server whose heartbeats do not arrive, and the answer has the fence that the server has saved.
 
 If the gateway and its servers are cut off in both directions, DDL still fails with 40003. That looks to them like an outage of all
-masters, [during which logins must work](../../open/ddl-needs-tablets-without-gateway.md).
+masters, [during which logins must work](ddl-needs-tablets-without-gateway.md).
 
 **Cost:** If a gateway without tablets and all its servers are down, DDL fails with 40003 until one returns, or all are
 replaced or [declared lost](../operations/truncate-skips-decommissioning-servers.md).

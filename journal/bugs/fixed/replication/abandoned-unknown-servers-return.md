@@ -15,7 +15,7 @@ By reading, that misses a server which the masters know and which never restarte
 
 The reverse order was harmful too. Masters that missed a `nyala recover` keep the old group's higher membership index, and deleted the
 new group's replicas. They now delete none while the leader reports a lower index. Their record still stayed outdated, so the tablet counted as
-unavailable and was not repaired. [Recovery epochs](../../open/abandoned-group-replaces-recovered-one.md) have fixed both.
+unavailable and was not repaired. [Recovery epochs](abandoned-group-replaces-recovered-one.md) have fixed both.
 
 **Cost.** Such a server is rebuilt, like an abandoned one. One that has other replicas too deletes only those of recovered tablets:
 see [leftover-replica-discards-sole-copy.md](leftover-replica-discards-sole-copy.md).

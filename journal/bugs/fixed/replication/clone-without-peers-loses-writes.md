@@ -13,7 +13,7 @@ they name that address, and the server presents its claim there. A copied cluste
 name it. Refusing the claim at the original's next heartbeat would have been simpler, but a delayed heartbeat would then end the
 identity of a directory that had only moved.
 
-That left the [copy of a silent server](../../open/copy-of-silent-server-takes-identity.md).
+That left the [copy of a silent server](copy-of-silent-server-takes-identity.md).
 
 **Cost.** A server whose address has changed starts up to 3 s later.
 

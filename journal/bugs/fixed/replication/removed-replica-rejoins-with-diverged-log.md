@@ -1,6 +1,6 @@
 # A removed replica rejoined a recovered tablet with a diverged log
 
-**Found by.** The independent review of [recovery epochs](../../open/abandoned-group-replaces-recovered-one.md), on real processes.
+**Found by.** The independent review of [recovery epochs](abandoned-group-replaces-recovered-one.md), on real processes.
 
 **How it showed.** Repair removed a server that was down, so a later `nyala recover` from a lagging survivor did not abandon it.
 It rebooted while the masters were down. They then added and promoted it with the rows that it had flushed in the abandoned group.

@@ -9,7 +9,7 @@ master was down, it served the removed row, and acknowledged an insert that was 
 
 **Fix.** For a truncation or range drop, only `nyala recover --accept-data-loss` makes a server lost. It now covers replaced servers.
 Abandoning them already for a tablet without survivors would save the operator one step, but would ban intact disks before anything
-needs that. `DROP TABLE` still skips a replaced server, which is now fenced like one that was [declared lost](../../open/drop-table-trusts-declared-loss.md).
+needs that. `DROP TABLE` still skips a replaced server, which is now fenced like one that was [declared lost](../operations/drop-table-trusts-declared-loss.md).
 
 **Cost.** Truncating a table whose majority was wiped reports 40003, and finishes with `nyala recover`. A replaced disk needs the masters to return.
 

@@ -11,6 +11,6 @@ the new counter, which the restarting transaction had taken before its commit.
 **Fix:** Each gateway waits before its own first block of a restarted sequence.
 
 **Cost:** One master call per gateway and restarted sequence, also after the gateway's start. That `nextval` fails while
-applied DDL [cannot come into force](../../open/ddl-needs-tablets-without-gateway.md).
+applied DDL [cannot come into force](../ddl/ddl-needs-tablets-without-gateway.md).
 
 **Test:** `test_restarted_sequence_waits_for_the_previous_counter` in `tests/sql/gateway/test_lagging_gateway.py`.

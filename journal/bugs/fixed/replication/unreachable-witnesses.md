@@ -1,7 +1,7 @@
 # Old disks served if every witness against them was down
 
-**Found by.** The author of the fixes for [abandoned servers](../fixed/replication/abandoned-servers-serve-after-recovery.md) and
-[restored masters](../fixed/replication/restored-masters-are-not-detected.md), as their limits. Each was then reproduced on real processes.
+**Found by.** The author of the fixes for [abandoned servers](abandoned-servers-serve-after-recovery.md) and
+[restored masters](restored-masters-are-not-detected.md), as their limits. Each was then reproduced on real processes.
 
 ## Restored masters (fixed)
 
@@ -61,3 +61,10 @@ all voters, would let the recovery wait for L, but would stop the first history 
 The only remaining source of knowledge is the operator, who states with the flag that the disks will never return.
 
 **Test.** `test_recover_refuses_to_abandon_running_servers`, and an expected failure in `tests/known_bugs/test_limits_of_disk_checks.py`.
+
+## Closed in 0.5.0
+
+The timestamp tablet logs the masters' positions and the [fence record](../../../design/fence-record.md). Rebooted masters wait only for its voters. Each change of those voters logs the positions too,
+so the voters that an image names have seen a later one. Abandoned servers serve nothing, unless they hold [the timestamp majority](../../open/lost-majority-keeps-running.md).
+
+Tests: `tests/scenario/master/silent_witness_test.cc`, `tests/scenario/master/server_fence_test.cc` and `tests/process/cluster/test_unresponsive_servers.py`.

@@ -1,6 +1,6 @@
 # The copy of a silent server took its identity
 
-**Found by.** The author of the fix for [copies of running servers](../fixed/replication/clone-without-peers-loses-writes.md), as its limit.
+**Found by.** The author of the fix for [copies of running servers](clone-without-peers-loses-writes.md), as its limit.
 
 **Symptom.** A server was paused for 3 s while a copy of its directory started. It resumed and acknowledged a write to its sole
 replica, which was lost when the masters refused it as outdated.
@@ -63,7 +63,7 @@ For the original it equals an outage of the masters, in which it must serve.
 - The original reaches no server that has heard the copy, and needs none: it is the only tablet server, or the only one with replicas while the others are stopped.
   The witnesses keep incarnations only in memory, so one that restarts knows the copy only from its next call.
 - The original acknowledged writes after it was copied, no heartbeat reported them, and it then fell silent for everyone. That is the
-  [restore of a recent image](limits-of-disk-checks.md).
+  [restore of a recent image](../../open/limits-of-disk-checks.md).
 
 Two more remedies were examined and not built:
 
@@ -77,3 +77,11 @@ after its server's lease has ended waits for the next lease, and can time out wi
 **Test.** `test_a_paused_original_admits_no_write_after_its_copy_has_registered` and `test_a_copy_waits_while_its_original_has_a_lease_without_the_masters` in
 `tests/process/cluster/test_copied_servers.py`, and `a_write_that_commits_after_the_lease_has_ended_is_not_acknowledged` in `tests/scenario/client/write_lease_test.cc`.
 The expected failure `test_a_copy_with_the_address_of_its_paused_original_loses_no_write` shows the first open case.
+
+## Closed in 0.5.0
+
+Every registration without the boot record's proof adds the earlier process to the [fence record](../../../design/fence-record.md), and the new one's sole-voter replicas wait for its commit.
+That is durable, and needs no lease. The only timestamp voter cannot be fenced, so its copy waits for `nyala trust-disk --accept-data-loss` if anything tells it from a reboot.
+A clone with the same path and address remains [a restored image](../../open/limits-of-disk-checks.md).
+
+Tests: `tests/process/cluster/test_copied_servers.py` and `tests/scenario/master/server_fence_test.cc`.

@@ -1,6 +1,6 @@
 # An abandoned group replaced the recovered one
 
-**Found by.** Readers of the fix for [unknown abandoned servers](../fixed/replication/abandoned-unknown-servers-return.md), as leads. Each was then
+**Found by.** Readers of the fix for [unknown abandoned servers](abandoned-unknown-servers-return.md), as leads. Each was then
 reproduced in the simulated cluster.
 
 **How it showed.** Recovered masters had missed that two servers became a tablet's majority, so `nyala recover` did not abandon them.
@@ -32,11 +32,11 @@ Raising the vote floor of a discarded replica to the new epoch was rejected: if 
 servers that reboots and starts without the masters still learns the term from the check of its disk, and two recoveries of one tablet
 from different survivors can have the same epoch. Both fall back to the order by index. A repeated `recovery_count` can still make a
 master stop with "the masters' disks are older", until it is recovered again. A replica that has only learned the term
-[is now deleted too](../fixed/replication/removed-replica-rejoins-with-diverged-log.md).
+[is now deleted too](removed-replica-rejoins-with-diverged-log.md).
 
 With 5 of 101 values of `--gtest_random_seed`, such as 69, `do_not_replace_the_recovered_group_after_a_partition` times out in its first
 write to the recovered tablet. Seed 42 did so before the fix too. Two of the three servers with replicas are cut off at that time, which
-[stops writes](../fixed/timestamps/healthy-tablet-refuses-writes-without-masters.md). A trace of seed 42 confirmed it: the survivor's lease ends when the two
+[stops writes](../timestamps/healthy-tablet-refuses-writes-without-masters.md). A trace of seed 42 confirmed it: the survivor's lease ends when the two
 abandoned servers leave its list of witnesses.
 
 **Cost.** A second surviving replica is always copied again.
@@ -44,3 +44,9 @@ abandoned servers leave its list of witnesses.
 **Test.** `MissedMembersTest`, `an_abandoned_group_does_not_depose_the_survivor`,
 `a_surviving_learner_keeps_its_replica_without_its_witness_file` and `a_recovered_tablet_is_copied_to_a_tombstone_of_its_abandoned_group`
 in `tests/scenario/master/recovered_catalog_test.cc`; `test_recovered_masters_adopt_a_missed_recovery_of_a_tablet` in `tests/process/cluster/test_recovered_catalog.py`.
+
+## Closed in 0.5.0
+
+The [fence record](../../../design/fence-record.md) names each recovered tablet with its recovery epoch, before the survivor restarts. Any server that learns it deletes a replica of the
+earlier epoch, which replaces the check at registration. A replica whose term is a whole recovery ahead of its log does not campaign, since a disk check can
+adopt the term before the record arrives. Test: `AbandonedGroupTest` in `tests/scenario/master/recovered_catalog_test.cc`.

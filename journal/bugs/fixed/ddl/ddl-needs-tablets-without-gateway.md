@@ -1,4 +1,4 @@
-# DDL fails while a gateway and the majority of a tablet are missing (partly open)
+# DDL fails while a gateway and the majority of a tablet are missing
 
 **Found by:** a review of the limits in the manual.
 
@@ -38,3 +38,8 @@ or the gateway returns, or the tablet is recovered.
 
 **Test:** `tests/sql/gateway/test_returned_gateway.py` and `tests/scenario/master/gateway_fence_test.cc`. For the remainder,
 `tests/known_bugs/test_ddl_needs_tablets_without_gateway.py` is expected to fail.
+
+## Closed in 0.5.0
+
+The last option above was taken: every statement now asks a majority of the timestamp voters, and the gateway fence is part of their [fence record](../../../design/fence-record.md). The lists of
+returned gateways and of probe servers are deleted. Tests: `tests/sql/gateway/test_missing_gateway.py` and `tests/scenario/master/gateway_fence_test.cc`.

@@ -1,6 +1,6 @@
 # `DROP TABLE` trusted a loss that nobody had declared
 
-**Found by.** The work on [truncations that skipped servers](../fixed/operations/truncate-skips-decommissioning-servers.md).
+**Found by.** The work on [truncations that skipped servers](truncate-skips-decommissioning-servers.md).
 
 **Symptom.** The only server of a tablet was paused, the operator decommissioned it, and `DROP TABLE` succeeded. The server
 resumed while the master was down, and acknowledged a native client's insert into the dropped table.
@@ -15,7 +15,7 @@ connection still does, which keeps the documented procedure for a dead process. 
 - Its peers learn that it is lost, and then do not let it start without the masters. Without peers it never can.
 
 What is left needs a false declaration, or a start while the masters are down and no reachable peer has heard them since the
-declaration. That is the case of [abandoned servers](unreachable-witnesses.md).
+declaration. That is the case of [abandoned servers](../replication/unreachable-witnesses.md).
 
 **Cost.** Dropping the table of a machine that is switched off needs the flag.
 
@@ -42,3 +42,10 @@ whose table must be dropped. The sole voter and its client get the same resets f
 
 **Test.** `test_a_server_that_another_one_reaches_is_not_declared_lost` in `tests/process/cluster/test_copied_servers.py`, and the expected
 failure `test_a_server_that_rejects_all_new_connections_is_not_declared_lost`.
+
+## Closed in 0.5.0
+
+A drop skips a lost server only once the [fence record](../../../design/fence-record.md) has it, so a false declaration stops that server instead of losing its writes. If the timestamp voters would be
+left without a majority, only `--accept-data-loss` declares the loss. The plain command thus still works for a dead minority.
+
+Tests: `test_a_server_that_rejects_all_new_connections_serves_no_dropped_table` in `tests/process/cluster/test_copied_servers.py`, and `tests/scenario/master/server_fence_test.cc`.
