@@ -40,7 +40,7 @@ FaultInjector::FaultInjector(Workload& workload, SimulatedCluster& cluster,
   for (const ClientHost& client : clients) host_names_.push_back(client.get_host_name());
 
   const Address address = draw_element(random_, workload.initial_table->tablets[0].replicas);
-  fault_targets_.push_back({*std::ranges::find(nodes_, address, &SimulatedNode::get_address)});
+  fault_targets_.push_back({&find_node(address)});
   if (cluster.get_masters().size() == 3) fault_targets_.push_back({nodes_[random_.draw_below(3)]});
   supervise_processes();
 }
@@ -104,6 +104,7 @@ void FaultInjector::save_disk_images() {
 void FaultInjector::start_faults() {
   is_injecting_ = true;
   save_disk_images();
+  poll_timestamp_voters();
   simulation_.set_fault_injection(workload_.scenario.simulation.injects_faults);
   if (!workload_.scenario.faults.empty()) schedule_fault();
 }
@@ -113,7 +114,7 @@ void FaultInjector::stop_faults() {
   is_injecting_ = false;
   simulation_.set_fault_injection(false);
   for (auto& [id, undo] : std::exchange(undo_tasks_, {})) undo();
-  if (!workload_.scenario.has_fault(FaultKind::kServerMode)) return;
+  if (!has_server_modes_ && !workload_.scenario.has_fault(FaultKind::kServerMode)) return;
   simulation_.run_until([&] { return pending_mode_change_count_ == 0; }, 1min);
   simulation_.run_for(1s);  // Delivers the requests that a blocked link held back.
   has_server_modes_ = true;
@@ -202,6 +203,10 @@ void FaultInjector::inject_fault(FaultKind kind) {
       return depose_leader();
     case FaultKind::kServerMode:
       return change_server_mode();
+    case FaultKind::kTimestampVoterCrash:
+    case FaultKind::kTimestampVoterMove:
+    case FaultKind::kTimestampPartition:
+      return inject_timestamp_fault(kind);
     case FaultKind::kIsolation:
     case FaultKind::kOneWayPartition:
     case FaultKind::kOutage:
@@ -276,8 +281,7 @@ void FaultInjector::isolate_from_peers() {
 void FaultInjector::depose_leader() {
   if (is_deposing_leader_) return;
   const Address address = draw_element(random_, workload_.initial_table->tablets).replicas[0];
-  const std::string& leader =
-      (*std::ranges::find(nodes_, address, &SimulatedNode::get_address))->get_host_name();
+  const std::string& leader = find_node(address).get_host_name();
   spdlog::info("target: {}", leader);
   const Duration pause = 1300ms + draw_duration(random_, 300ms);
   pause_machine(leader, pause);
@@ -386,11 +390,19 @@ void FaultInjector::change_server_mode() {
   const pb::ServerMode mode =
       draw_element(random_, {pb::SERVER_MODE_ACTIVE, pb::SERVER_MODE_ACTIVE,
                              pb::SERVER_MODE_MAINTENANCE, pb::SERVER_MODE_DECOMMISSIONING});
-  const SimulatedNode& node = servers[random_.draw_below(servers.size())];
+  set_server_mode(servers[random_.draw_below(servers.size())], mode);
+}
+
+void FaultInjector::set_server_mode(const SimulatedNode& node, pb::ServerMode mode) {
+  has_server_modes_ = true;
   spdlog::info("{}: {}", node.get_host_name(), pb::ServerMode_Name(mode));
   ++pending_mode_change_count_;
   master_client_.send_call(kSetServerModeMethod, make_mode_request(node, mode), 1s,
                            [this](const auto&) { --pending_mode_change_count_; });
+}
+
+SimulatedNode& FaultInjector::find_node(const Address& address) const {
+  return **std::ranges::find(nodes_, address, &SimulatedNode::get_address);
 }
 
 SimulatedNode& FaultInjector::draw_node() {

@@ -42,6 +42,8 @@ class FaultInjector {
   bool has_destroyed_data() const { return has_destroyed_data_; }
 
  private:
+  using NodeList = std::vector<SimulatedNode*>;
+
   struct Target {
     SimulatedNode* node = nullptr;
     std::vector<std::shared_ptr<const DiskImage>> images;
@@ -63,7 +65,19 @@ class FaultInjector {
   void destroy_data(FaultKind kind);
   void shut_down_node(SimulatedNode& node);
   void change_server_mode();
+  void set_server_mode(const SimulatedNode& node, pb::ServerMode mode);
 
+  // timestamp_faults.cc
+  void poll_timestamp_voters();
+  NodeList draw_subset(NodeList nodes, size_t node_count);
+  void inject_timestamp_fault(FaultKind kind);
+  void crash_timestamp_voters();
+  void move_timestamp_voter();
+  void partition_timestamp_voters();
+  /// Cuts these servers off from the others. Each client reaches one side or both.
+  void separate_hosts(std::set<std::string> host_names, Duration duration);
+
+  SimulatedNode& find_node(const Address& address) const;
   SimulatedNode& draw_node();
   std::string draw_host_name();
   Duration draw_fault_duration();
@@ -79,7 +93,9 @@ class FaultInjector {
   SimulatedCluster& cluster_;
   std::list<ClientHost>& clients_;
   MasterClient& master_client_;
-  std::vector<SimulatedNode*> nodes_;
+  NodeList nodes_;
+  /// The voters that the masters have reported, the latest last.
+  std::vector<NodeList> timestamp_voter_history_;
   std::vector<std::string> host_names_;
   std::vector<Target> fault_targets_;
   std::map<std::string, MonotonicTime> restart_times_;

@@ -48,25 +48,30 @@ Result<void> check_real_time_order(const History& history, const LedgerHistory& 
   for (const WriteRecord& write : history.writes) {
     writes.push_back({"write", write.start_time, write.end_time, write.commit_timestamp});
   }
-  Operations reads;
-  for (const SnapshotRecord& snapshot : history.snapshots) {
-    reads.push_back({"snapshot", snapshot.start_time, snapshot.end_time, snapshot.timestamp});
-  }
-  RETURN_IF_ERROR(check_pairs(writes, reads, std::less_equal(),
-                              "P2: a snapshot misses a write that was acknowledged earlier"));
-  RETURN_IF_ERROR(check_pairs(reads, writes, std::less(),
-                              "P3: a snapshot includes a write that began after it was taken"));
-
   for (const LedgerTransaction& transaction : ledger.transactions) {
     writes.push_back({"transaction", transaction.start_time,
                       transaction.acknowledgement_time.value_or(MonotonicTime::max()),
                       transaction.commit_timestamp});
   }
+  Operations snapshots;
+  for (const SnapshotRecord& snapshot : history.snapshots) {
+    snapshots.push_back({"snapshot", snapshot.start_time, snapshot.end_time, snapshot.timestamp});
+  }
+  Operations reads = snapshots;
+  for (const ReadRecord& read : history.reads) {
+    reads.push_back({"read", read.start_time, read.end_time, read.timestamp});
+  }
+  for (const LedgerRead& read : ledger.reads) {
+    reads.push_back({"ledger read", read.start_time, read.end_time, read.timestamp});
+  }
   RETURN_IF_ERROR(
       check_pairs(writes, writes, std::less(),
                   "P3: a write committed at or below one that was acknowledged before it began"));
-
-  return {};
+  RETURN_IF_ERROR(check_pairs(reads, writes, std::less(),
+                              "P3: a snapshot includes a write that began after it was taken"));
+  RETURN_IF_ERROR(check_pairs(writes, snapshots, std::less_equal(),
+                              "P2: a snapshot misses a write that was acknowledged earlier"));
+  return check_pairs(reads, snapshots, std::less_equal(), "P2: a snapshot precedes an earlier one");
 }
 
 }  // namespace nyala::simulation

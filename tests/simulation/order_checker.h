@@ -8,8 +8,8 @@
 namespace nyala::simulation {
 
 /// Returns the first violation of these rules:
-/// 1. A write commits above every write and snapshot that ended before it began.
-/// 2. A snapshot covers every write to its table that was acknowledged before it was requested.
+/// 1. A write commits above every write, snapshot and read that ended before it began.
+/// 2. A latest snapshot is at or above each of those that ended before it was requested.
 Result<void> check_real_time_order(const History& history, const LedgerHistory& ledger);
 
 }  // namespace nyala::simulation

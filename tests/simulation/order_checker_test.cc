@@ -67,6 +67,12 @@ TEST_F(OrderCheckerTest, rejects_a_snapshot_below_an_acknowledged_write) {
   EXPECT_THAT(find_violation(), StartsWith("P2"));
 }
 
+TEST_F(OrderCheckerTest, rejects_a_snapshot_below_an_earlier_read) {
+  history_.reads.push_back({.timestamp = {20}, .end_time = advance_time()});
+  add_snapshot(19);
+  EXPECT_THAT(find_violation(), StartsWith("P2: a snapshot precedes"));
+}
+
 TEST_F(OrderCheckerTest, rejects_a_write_at_an_earlier_snapshot) {
   add_snapshot(20);
   add_write(20);

@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 constexpr size_t kProbeCount = 4;
 constexpr int kChainLength = 4;
 constexpr Duration kChainInterval = 400ms;
+/// The leads add up, until they exceed ReplicaHostOptions::max_client_clock_lead.
+constexpr Duration kMeanFutureLead = 200ms;
 
 }  // namespace
 
@@ -50,6 +52,10 @@ void OrderProber::continue_chain(int remaining_count) {
       });
     };
   };
+  if (workload_.scenario.has_future_reads && remaining_count == kChainLength &&
+      random_.draw_bool(0.7)) {
+    return read_future_timestamp(probe, make_callback("read"));
+  }
   const double choice = random_.draw_fraction();
   if (choice < 0.7) return write_key(probe, make_callback("write"));
   if (choice < 0.9) return read_key(probe, make_callback("read"));
@@ -71,6 +77,22 @@ void OrderProber::write_key(Probe& probe, Callback<void> on_done) {
 void OrderProber::read_key(Probe& probe, Callback<void> on_done) {
   probe.scan.emplace(*probe.process, make_point_read(*probe.process, probe.key),
                      std::move(on_done));
+}
+
+void OrderProber::read_future_timestamp(Probe& probe, Callback<void> on_done) {
+  if (!workload_.max_read_timestamp || !covers_key(*probe.process->table, probe.key))
+    return on_done({});
+  RecordedScan::Request request = make_point_read(*probe.process, probe.key);
+  request.record.is_latest = false;
+  request.options.snapshot = {
+      add_duration(workload_.max_read_timestamp, draw_duration(random_, kMeanFutureLead))};
+  probe.scan.emplace(*probe.process, std::move(request),
+                     [this, on_done = std::move(on_done)](const Result<void>& result) mutable {
+                       const bool is_too_far =
+                           !result && result.error().code == ErrorCode::kInvalidArgument;
+                       ++workload_.statistics[is_too_far ? "read.future_rejected" : "read.future"];
+                       on_done(is_too_far ? Result<void>() : result);
+                     });
 }
 
 }  // namespace nyala::simulation

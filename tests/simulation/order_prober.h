@@ -28,6 +28,7 @@ class OrderProber {
   void continue_chain(int remaining_count);
   void write_key(Probe& probe, Callback<void> on_done);
   static void read_key(Probe& probe, Callback<void> on_done);
+  void read_future_timestamp(Probe& probe, Callback<void> on_done);
 
   ClientProcess& process_;
   Workload& workload_;

@@ -101,6 +101,7 @@ void RecordedScan::finish_scan(Result<void> result) {
   record.is_complete = result && record.rows.size() != request_.limit;
   record.end_time = workload.simulation.get_time();
   if (result) ++workload.statistics[record.aggregate ? "read.aggregate" : "read.rows"];
+  if (result) workload.max_read_timestamp = std::max(workload.max_read_timestamp, record.timestamp);
   if (result || !record.rows.empty()) workload.history.reads.push_back(std::move(record));
   std::exchange(on_done_, nullptr)(std::move(result));
 }
@@ -128,6 +129,8 @@ void take_snapshot(ClientProcess& process, Callback<Snapshot> on_done) {
   auto on_result = [&workload, start_time = workload.simulation.get_time(),
                     on_done = std::move(on_done)](Result<Snapshot> snapshot) mutable {
     if (snapshot) {
+      // Without a tablet it needs no fetch, and no scan can use it.
+      if (snapshot->confirmed_tablets->empty()) start_time = MonotonicTime::min();
       workload.history.snapshots.push_back(
           {snapshot->timestamp, start_time, workload.simulation.get_time()});
     }

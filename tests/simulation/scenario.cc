@@ -19,7 +19,7 @@ void draw_servers(Random& random, Scenario& scenario) {
   scenario.simulation.max_executor_delay = draw_element<Duration>(random, {50us, 200us, 2ms});
   scenario.simulation.executor_thread_count = 1 + random.draw_below(3);
   scenario.master_count = draw_element<size_t>(random, {1, 3});
-  scenario.tablet_server_count = draw_element<size_t>(random, {3, 3, 4, 4, 5, 6});
+  scenario.tablet_server_count = draw_element<size_t>(random, {3, 3, 4, 4, 5, 6, 7, 9});
   if (scenario.tablet_server_count >= 5 && random.draw_bool(0.25)) scenario.replication_factor = 5;
 
   scenario.replication.max_segment_bytes = draw_element<uint64_t>(random, {64 << 10, 256 << 10});
@@ -66,6 +66,7 @@ void draw_workload(Random& random, Scenario& scenario) {
   if (scenario.key_count > 400) scenario.max_batch_row_count = 40;
   scenario.delete_probability = draw_element(random, {0.1, 0.1, 0.45});
   scenario.max_text_bytes = draw_element<uint32_t>(random, {4, 40, 600});
+  scenario.has_future_reads = random.draw_bool(0.5);
 }
 
 void draw_faults(Random& random, Scenario& scenario) {
@@ -73,9 +74,6 @@ void draw_faults(Random& random, Scenario& scenario) {
   for (size_t index = 0; index < kFaultKindCount; ++index) {
     if (random.draw_bool(probability)) scenario.faults.push_back(static_cast<FaultKind>(index));
   }
-  // The write leases fail under these.
-  std::erase(scenario.faults, FaultKind::kClockDrift);
-  std::erase(scenario.faults, FaultKind::kSuspension);
   // With many kinds the cluster is mostly down, so some seeds concentrate on one or two.
   if (scenario.faults.size() > 2 && random.draw_bool(0.3)) {
     scenario.faults = {draw_element(random, scenario.faults),
@@ -165,6 +163,9 @@ std::string_view format_as(FaultKind kind) {
       "full_disk",
       "hung_disk",
       "file_errors",
+      "timestamp_voter_crash",
+      "timestamp_voter_move",
+      "timestamp_partition",
       "server_mode"};
   return kNames[std::to_underlying(kind)];
 }
@@ -173,7 +174,8 @@ bool Scenario::has_fault(FaultKind kind) const { return std::ranges::contains(fa
 
 bool Scenario::has_wrong_clocks() const {
   using enum FaultKind;
-  return has_fault(kClockJump) || has_fault(kClockDrift) || has_fault(kSuspension);
+  return has_fault(kClockJump) || has_fault(kClockDrift) || has_fault(kSuspension) ||
+         has_fault(kTimestampVoterCrash);
 }
 
 Scenario draw_scenario(uint64_t seed, const std::vector<FaultKind>& faults) {
@@ -207,7 +209,7 @@ std::string describe_scenario(const Scenario& scenario) {
       "schema_changes={} truncation={} drops_range={} clock_skew={} network_delay={} disk_delay={} "
       "segment_bytes={} "
       "flush_threshold_bytes={} "
-      "injects_faults={} fault_phase={} faults=[{}] lasting_link={}",
+      "future_reads={} injects_faults={} fault_phase={} faults=[{}] lasting_link={}",
       scenario.master_count, scenario.tablet_server_count, scenario.replication_factor,
       scenario.bucket_count, scenario.range_count, scenario.key_count,
       duration_cast<milliseconds>(scenario.history_window), scenario.has_schema_changes,
@@ -216,7 +218,8 @@ std::string describe_scenario(const Scenario& scenario) {
       duration_cast<microseconds>(scenario.simulation.max_network_delay),
       duration_cast<microseconds>(scenario.simulation.max_disk_delay),
       scenario.replication.max_segment_bytes,
-      scenario.tablet_server.maintenance.flush_threshold_bytes, scenario.simulation.injects_faults,
+      scenario.tablet_server.maintenance.flush_threshold_bytes, scenario.has_future_reads,
+      scenario.simulation.injects_faults,
       duration_cast<milliseconds>(scenario.fault_phase_duration), fmt::join(scenario.faults, " "),
       scenario.lasting_link.transform(describe_link).value_or("none"));
 }

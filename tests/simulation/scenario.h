@@ -41,6 +41,9 @@ enum class FaultKind : uint8_t {
   kFullDisk,
   kHungDisk,
   kFileErrors,
+  kTimestampVoterCrash,
+  kTimestampVoterMove,
+  kTimestampPartition,
   kServerMode,
 };
 
@@ -92,6 +95,9 @@ struct Scenario {
   uint32_t max_batch_row_count = 1;
   uint32_t max_text_bytes = 0;
   double delete_probability = 0;
+  /// Reads at future timestamps keep the issued ones ahead of every clock, so that physical time
+  /// cannot hide an error in their order.
+  bool has_future_reads = false;
 
   /// Each seed enables a subset, so that rare combinations are not drowned by the other faults.
   std::vector<FaultKind> faults;

@@ -49,6 +49,7 @@ struct Workload {
   Ledger ledger;
   /// Per key, the writes that are in flight or have an unknown outcome.
   std::vector<uint32_t> unresolved_write_counts;
+  Timestamp max_read_timestamp;
   /// While set, no new operation starts.
   bool is_stopped = false;
   /// A fault that may fail requests has been injected.
