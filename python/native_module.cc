@@ -16,6 +16,7 @@
 
 #include <map>
 
+#include "client/enum_labels.h"
 #include "common/data/hidden_key.h"
 #include "common/process/machine_resources.h"
 #include "interchange/key_description.h"
@@ -112,7 +113,8 @@ struct ExportedRows {
         }};
   }
 
-  Result<void> append_batch(ColumnBatch batch) {
+  Result<void> append_batch(ColumnBatch batch, const EnumLabelDecoder& labels) {
+    labels.decode_batch(batch);
     ASSIGN_OR_RETURN(batches.emplace_back(), convert_to_arrow(std::move(batch), schema));
     return {};
   }
@@ -122,13 +124,14 @@ struct NativeScanner {
   std::shared_ptr<SharedClient> client;
   std::shared_ptr<Scanner> scanner;
   std::shared_ptr<arrow::Schema> schema;
+  EnumLabelDecoder labels;
 
   /// Returns no batch at the end.
   ExportedRows read_rows() const {
     return call_client(*client, [&](BlockingClient& blocking) -> Result<ExportedRows> {
       ExportedRows rows{schema};
       ASSIGN_OR_RETURN(auto batch, blocking.read_batch(*scanner));
-      if (batch) RETURN_IF_ERROR(rows.append_batch(*std::move(batch)));
+      if (batch) RETURN_IF_ERROR(rows.append_batch(*std::move(batch), labels));
       return rows;
     });
   }
@@ -146,7 +149,8 @@ NativeScanner open_scanner(SharedClient& client, ScanPart part) {
     return NativeScanner{
         client.shared_from_this(),
         client.adopt_object(blocking.open_scanner(part.table, std::move(part.plan), part.options)),
-        make_arrow_schema(part.table->schema, columns)};
+        make_arrow_schema(part.table->schema, columns),
+        EnumLabelDecoder(part.table->sql_rules, part.table->schema, columns)};
   });
 }
 
@@ -173,19 +177,38 @@ struct NativeTable {
   std::shared_ptr<SharedClient> client;
   TableHandle table;
 
-  ScanPlan make_plan(const Names& columns, const FilterArguments& filter_arguments) const {
+  /// Returns `table` with the present values of its enum types, if it has any.
+  TableHandle refresh_enum_values() const {
+    const auto is_enum = [](const SqlRules::ColumnType& type) {
+      return type.type_name.starts_with("enum");
+    };
+    if (std::ranges::none_of(table->sql_rules.column_types, is_enum)) return table;
+    const TableHandle latest = call_client(
+        *client, [&](BlockingClient& blocking) { return blocking.open_table(table->id); });
+    auto refreshed = std::make_shared<Table>(*table);
+    for (SqlRules::ColumnType& type : refreshed->sql_rules.column_types) {
+      const auto& latest_types = latest->sql_rules.column_types;
+      const auto latest_type =
+          std::ranges::find(latest_types, type.column, &SqlRules::ColumnType::column);
+      if (latest_type != latest_types.end()) type = *latest_type;
+    }
+    return refreshed;
+  }
+
+  ScanPart make_scan_part(const Names& columns, const FilterArguments& filter_arguments) const {
     std::vector<ScanFilter> filters;
     for (const auto& [column, operator_name, operands] : filter_arguments) {
       const auto batch =
           get_or_raise(convert_result(import_table(operands)->CombineChunksToBatch()));
       filters.push_back({column, operator_name, batch->column(0)});
     }
-    return get_or_raise(make_scan_plan(*table, columns, filters));
+    const TableHandle current = refresh_enum_values();
+    return {current, get_or_raise(make_scan_plan(*current, columns, filters))};
   }
 
   NativeScanner scan_rows(const Names& columns, const FilterArguments& filters,
                           std::optional<uint64_t> timestamp) const {
-    ScanPart part{table, make_plan(columns, filters)};
+    ScanPart part = make_scan_part(columns, filters);
     if (timestamp) part.options.snapshot = Snapshot{{*timestamp}};
     return open_scanner(*client, std::move(part));
   }
@@ -193,8 +216,9 @@ struct NativeTable {
   nb::list split_rows(const Names& columns, const FilterArguments& filters, uint64_t timestamp,
                       size_t part_count) const {
     nb::list parts;
+    const ScanPart scan = make_scan_part(columns, filters);
     for (const std::string& part :
-         get_or_raise(split_scan(*table, make_plan(columns, filters), {{timestamp}}, part_count))) {
+         get_or_raise(split_scan(*scan.table, scan.plan, {{timestamp}}, part_count))) {
       parts.append(nb::bytes(part.data(), part.size()));
     }
     return parts;
@@ -212,17 +236,20 @@ struct NativeTable {
 
   ExportedRows get_rows(const nb::object& key_table, const Names& column_names) const {
     const auto keys = import_table(key_table);
+    const TableHandle current = refresh_enum_values();
     return call_client(*client, [&](BlockingClient& blocking) -> Result<ExportedRows> {
       ASSIGN_OR_RETURN(const auto columns, find_columns(table->schema, column_names));
       ASSIGN_OR_RETURN(const auto key_rows, convert_result(keys->CombineChunksToBatch()));
       ASSIGN_OR_RETURN(const auto converter,
                        ArrowWriteConverter::create_converter(table->schema, *keys->schema(),
                                                              {OperationKind::kDelete}));
-      ASSIGN_OR_RETURN(const WriteBatch key_batch, converter.convert_batch(*key_rows, 0, {}));
+      ASSIGN_OR_RETURN(const WriteBatch key_batch,
+                       converter.convert_batch(*key_rows, 0, current->sql_rules));
       ASSIGN_OR_RETURN(ScanResult result, blocking.get_rows(table, key_batch.rows, columns));
       ExportedRows rows{make_arrow_schema(table->schema, columns)};
+      const EnumLabelDecoder labels(current->sql_rules, table->schema, columns);
       for (ColumnBatch& batch : result.batches)
-        RETURN_IF_ERROR(rows.append_batch(std::move(batch)));
+        RETURN_IF_ERROR(rows.append_batch(std::move(batch), labels));
       return rows;
     });
   }
@@ -233,8 +260,9 @@ struct NativeTable {
                        std::optional<uint64_t> sequence) const {
     const auto rows = import_table(row_table);
     const ArrowWriteOptions options{OperationKind{kind}, std::move(guard), std::move(increments)};
+    const TableHandle current = refresh_enum_values();
     const WriteResult result = run_without_gil(
-        [&] { return client->write_rows(*session.session, table, *rows, options, sequence); });
+        [&] { return client->write_rows(*session.session, current, *rows, options, sequence); });
     std::optional<std::pair<std::string, std::string>> error;
     if (result.error) error.emplace(get_error_name(result.error->code), result.error->message);
     return nb::make_tuple(nb::bytes(result.outcomes.data(), result.outcomes.size()),
@@ -251,8 +279,9 @@ struct NativeTransaction {
                   std::optional<std::string> guard, Names increments, bool requires_applied) {
     const auto rows = import_table(row_table);
     const ArrowWriteOptions options{OperationKind{kind}, std::move(guard), std::move(increments)};
+    const TableHandle current = target.refresh_enum_values();
     const std::vector<WriteBatch> batches =
-        run_without_gil([&] { return convert_rows(*target.table, *rows, options); });
+        run_without_gil([&] { return convert_rows(*current, *rows, options); });
     tables[target.table->id] = target.table;
     const OutcomeSet allowed_outcomes = requires_applied ? kAppliedOutcomes : kSuccessfulOutcomes;
     call_client(*client, [&](BlockingClient& blocking) -> Result<void> {

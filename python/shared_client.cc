@@ -9,6 +9,7 @@
 
 #include "client/write/write_rerouter.h"
 #include "common/data/hidden_key.h"
+#include "exec/expression/typed_text_function.h"
 #include "exec/expression_builder.h"
 #include "interchange/import/file_converter.h"
 #include "interchange/ordered_tasks.h"
@@ -35,20 +36,47 @@ bool has_json_number(std::string_view document) {
   return false;
 }
 
-bool is_padded_type(const SqlType& type) {
-  return type.name == "character" || type.name == "bpchar";
+bool needs_order(std::string_view operator_name) {
+  return operator_name.starts_with('<') || operator_name.starts_with('>');
 }
 
-/// Returns the text whose bytes compare with a stored value, without padding, as `text` does in
+bool is_padded_type(const SqlType& type) {
+  return !type.is_array && (type.name == "character" || type.name == "bpchar");
+}
+
+/// Returns an expression whose bytes compare as the values of `text` do, if the type has one.
+Expression make_comparable_operand(const SqlType& type, Expression text,
+                                   std::string_view operator_name) {
+  const Type text_type = text.type;
+  if (is_padded_type(type))
+    return make_operation(ExpressionKind::kTrimSpaces, text_type, {std::move(text)});
+  const std::optional<ExpressionKind> kind = type.find_sort_key_kind();
+  if (!kind || (kind == ExpressionKind::kEnumSortKey && !needs_order(operator_name))) return text;
+  Expression key = make_operation(*kind, text_type, {std::move(text)}, {int64_t{0}});
+  for (const SqlRules::EnumValue& value : type.enum_values)
+    key.values.emplace_back(value.stored_text);
+  return key;
+}
+
+/// Returns the text whose bytes compare with a result of make_comparable_operand as `text` does in
 /// SQL.
 Result<std::string> make_comparable_text(const SqlType& type, std::string_view text,
                                          std::string_view operator_name) {
   if (is_padded_type(type)) return std::string(text.substr(0, text.find_last_not_of(' ') + 1));
-  const bool needs_order = operator_name.starts_with('<') || operator_name.starts_with('>');
+  if (type.find_sort_key_kind()) {
+    const SqlType exact_type{.name = type.is_interval() ? "interval" : type.name,
+                             .enum_values = type.enum_values};
+    ASSIGN_OR_RETURN(std::string stored_text, make_canonical_text(exact_type, text));
+    const Expression key =
+        make_comparable_operand(type, {.type = {TypeKind::kText}}, operator_name);
+    if (key.arguments.empty()) return stored_text;
+    exec::ScratchArena arena;
+    return std::string(exec::TypedTextFunction(key).compute_text(stored_text, {}, arena).value());
+  }
   const bool has_text_order = type.name == "time without time zone" || type.name == "macaddr";
-  if (type.name == "json" || (needs_order && !has_text_order)) {
-    return make_error(ErrorCode::kUnsupported, "a scan cannot apply \"{}\" to type {}; use SQL",
-                      operator_name, type.name);
+  if (type.name == "json" || type.is_array || (needs_order(operator_name) && !has_text_order)) {
+    return make_error(ErrorCode::kUnsupported, "a scan cannot apply \"{}\" to type {}{}; use SQL",
+                      operator_name, type.name, type.is_array ? "[]" : "");
   }
   // Without the modifier, the operand is not rounded to the column's precision.
   ASSIGN_OR_RETURN(std::string canonical_text, make_canonical_text({type.name}, text));
@@ -62,7 +90,10 @@ Result<std::string> make_comparable_text(const SqlType& type, std::string_view t
 
 Result<std::vector<Value>> convert_operands(const ScanFilter& filter, Type type,
                                             const std::optional<SqlType>& sql_type) {
-  const auto operands = convert_without_rounding(filter.operands, type);
+  const auto operands =
+      format_for_sql_type(filter.operands, sql_type).and_then([&](const auto& array) {
+        return convert_without_rounding(array, type);
+      });
   if (!operands) return std::unexpected(operands.error().error);
   std::vector<Value> values;
   for (size_t row = 0; row < operands->get_row_count(); ++row) {
@@ -86,8 +117,8 @@ Result<Expression> make_condition(const Table& table, const ScanFilter& filter) 
   const ColumnSchema& column_schema = *table.schema.find_column(columns[0]);
   const std::optional<SqlType> sql_type = find_text_stored_type(table.sql_rules, column_schema);
   Expression column = make_column_reference(column_schema);
-  if (sql_type && is_padded_type(*sql_type))
-    column = make_operation(ExpressionKind::kTrimSpaces, column_schema.type, {std::move(column)});
+  if (sql_type)
+    column = make_comparable_operand(*sql_type, std::move(column), filter.operator_name);
   auto operands = convert_operands(filter, column_schema.type, sql_type);
   if (!operands)
     return add_context(operands.error(), fmt::format("filter on \"{}\"", filter.column));

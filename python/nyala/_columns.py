@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import itertools
 import numbers
 import sys
 import uuid
@@ -92,12 +93,30 @@ def _format_separately(values: list[Any]) -> pa.Array:
     return pa.array(map(texts.get, range(len(values))), pa.string())
 
 
+def _is_list(value: Any) -> bool:
+    return type(value) in (list, tuple) or is_instance_of(value, "numpy", "ndarray")
+
+
+def _convert_lists(values: list[Any]) -> pa.Array:
+    """Converts the elements separately, so that each decimal keeps its scale."""
+    lists = [() if value is None else value for value in values]
+    offsets = pa.array(itertools.accumulate(map(len, lists), initial=0), pa.int32())
+    elements = _convert_objects(list(itertools.chain.from_iterable(lists)), pa.string())
+    is_null = pa.array([value is None for value in values])
+    return pa.ListArray.from_arrays(offsets, elements, mask=is_null)
+
+
 def _convert_objects(values: list[Any], column_type: pa.DataType | None) -> pa.Array:
     if (pandas := sys.modules.get("pandas")) is not None:
         values = [None if value is pandas.NaT or value is pandas.NA else value for value in values]
     types = set(map(type, values)) - {type(None)}
     if column_type != pa.string() or types <= {str}:
         return _infer_array(values, column_type)
+    # Array and interval columns appear as text. Any other text column rejects these values.
+    if all(value is None or _is_list(value) for value in values):
+        return _convert_lists(values)
+    if all(issubclass(value_type, datetime.timedelta | pa.MonthDayNano) for value_type in types):
+        return pa.array(values)
     for row, value in enumerate(values):
         if isinstance(value, numbers.Real) and value != value:
             raise ValueError(f"row {row} has the float NaN; pass None for missing text")

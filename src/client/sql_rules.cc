@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/list_reader.h"
+
 namespace nyala {
 namespace {
 
@@ -69,6 +71,11 @@ void write_sql_rules(ByteWriter& writer, const SqlRules& rules) {
   for (const SqlRules::ColumnType& type : rules.column_types) {
     writer.write_fixed(type.column);
     writer.write_string(type.type_name);
+    writer.write_varint(type.enum_values.size());
+    for (const SqlRules::EnumValue& value : type.enum_values) {
+      writer.write_string(value.label);
+      writer.write_string(value.stored_text);
+    }
   }
 }
 
@@ -81,6 +88,10 @@ SqlRules read_sql_rules(ByteReader& reader) {
   for (size_t count = reader.read_count(); count > 0 && !reader.has_failed(); --count) {
     rules.column_types.push_back(
         {reader.read_fixed<ColumnId>(), std::string(reader.read_string())});
+    rules.column_types.back().enum_values = read_list(reader, [&] {
+      return SqlRules::EnumValue{std::string(reader.read_string()),
+                                 std::string(reader.read_string())};
+    });
   }
   return rules;
 }

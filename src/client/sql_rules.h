@@ -15,10 +15,18 @@ struct SqlRules {
     std::vector<ColumnId> columns;
   };
 
+  struct EnumValue {
+    std::string label;
+    /// What rows contain. It differs from the label after a RENAME VALUE.
+    std::string stored_text;
+  };
+
   struct ColumnType {
     ColumnId column;
-    /// As PostgreSQL's format_type prints it.
+    /// As PostgreSQL's format_type prints it, but with "enum" for any enum type.
     std::string type_name;
+    /// In the order of the enum type.
+    std::vector<EnumValue> enum_values;
   };
 
   /// The enforced CHECK constraints.

@@ -13,7 +13,7 @@ namespace nyala {
 namespace {
 
 /// Version 4 added catalog_commit_time, and version 5 cluster_id.
-constexpr uint64_t kTableFormatVersion = 5;
+constexpr uint64_t kTableFormatVersion = 6;
 
 Result<void> validate_partitioning(const Table& table) {
   const PartitionSchema& partitioning = table.partition_schema;
@@ -103,6 +103,8 @@ SqlRules convert_sql_rules(const pb::SqlRules& message) {
         rules.checks.back().columns.push_back({id});
       } else {
         rules.column_types.push_back({{id}, check.column_type()});
+        for (const pb::SqlRules::EnumValue& value : check.enum_values())
+          rules.column_types.back().enum_values.push_back({value.label(), value.stored_text()});
       }
     }
   }

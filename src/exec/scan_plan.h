@@ -21,6 +21,10 @@ enum class AggregateKind : uint8_t {
   kCountDistinct,  ///< Exact. Returns kInt64.
   /// The sum of the squared differences of floating-point values from their mean. Returns kFloat64.
   kSquaredDeviation,
+  /// These add PostgreSQL's texts of values, and return such a text. A sum that exceeds
+  /// kMaxDecimalPrecision digits or an interval's range is a kNumericOverflow error.
+  kNumericSum,
+  kIntervalSum,
 };
 
 struct Aggregate {

@@ -20,9 +20,29 @@ pb::SqlRules remove_shared_defaults(pb::SqlRules rules, const Schema& schema) {
 
 bool differ_only_in_details(pb::SqlRules left, pb::SqlRules right) {
   if (left.details().SerializeAsString() == right.details().SerializeAsString()) return false;
-  left.clear_details();
-  right.clear_details();
+  for (pb::SqlRules* rules : {&left, &right}) {
+    rules->clear_details();
+    // A stored text never becomes invalid.
+    for (pb::SqlRules::Check& check : *rules->mutable_checks()) check.clear_enum_values();
+  }
   return left.SerializeAsString() == right.SerializeAsString();
+}
+
+const pb::SqlRules::Details::UserType* find_user_type(const ColumnSchema& column,
+                                                      const pb::SqlRules& rules) {
+  for (const pb::SqlRules::Details::UserType& type : rules.details().user_types()) {
+    if (type.column_id() == column.id.value) return &type;
+  }
+  return nullptr;
+}
+
+std::string get_type_sql(const ColumnSchema& column, const pb::SqlRules& rules) {
+  if (const auto* type = find_user_type(column, rules)) return type->name();
+  for (const pb::SqlRules::Check& check : rules.checks()) {
+    if (!check.column_type().empty() && std::ranges::contains(check.column_ids(), column.id.value))
+      return check.column_type();
+  }
+  return format_as(column.type);
 }
 
 }  // namespace nyala

@@ -17,4 +17,10 @@ inline bool has_rules(const pb::SqlRules& rules) {
          rules.has_details();
 }
 
+/// Returns nullptr if `column` has a built-in type.
+const pb::SqlRules::Details::UserType* find_user_type(const ColumnSchema& column,
+                                                      const pb::SqlRules& rules);
+/// Returns the type with which SQL declares `column`.
+std::string get_type_sql(const ColumnSchema& column, const pb::SqlRules& rules);
+
 }  // namespace nyala

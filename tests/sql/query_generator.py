@@ -529,7 +529,8 @@ FAILING_QUERIES = [
 
 
 class QueryGenerator:
-    def __init__(self, seed):
+    def __init__(self, seed, grammar=GRAMMAR):
+        self.grammar = grammar
         self.random = random.Random(seed)
 
     def expand_template(self, template, depth):
@@ -540,7 +541,7 @@ class QueryGenerator:
     def generate_expression(self, kind, depth):
         if kind in KEYWORDS:
             return self.random.choice(KEYWORDS[kind])
-        leaves, templates = GRAMMAR[kind]
+        leaves, templates = self.grammar[kind]
         if depth == 0 or self.random.random() < 0.25:
             return f"({self.random.choice(leaves)})"
         if self.random.random() < 0.2:

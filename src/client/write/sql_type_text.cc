@@ -12,7 +12,10 @@
 #include <cmath>
 #include <ranges>
 
+#include "client/write/sql_array_text.h"
+#include "common/data/interval_text.h"
 #include "common/data/json_text.h"
+#include "common/data/numeric_text.h"
 #include "common/data/types.h"
 
 namespace nyala {
@@ -21,6 +24,11 @@ namespace {
 constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
 constexpr int64_t kMicrosecondsPerDay = 86'400 * kMicrosecondsPerSecond;
 constexpr int kMaxTimePrecision = 6;
+
+int get_time_precision(const SqlType& type) {
+  return static_cast<int>(
+      std::min<uint32_t>(type.modifier.value_or(kMaxTimePrecision), kMaxTimePrecision));
+}
 
 std::string_view consume_digits(std::string_view& text) {
   const std::string_view digits(text.begin(), std::ranges::find_if_not(text, absl::ascii_isdigit));
@@ -160,22 +168,76 @@ Result<std::string> make_canonical_mac_address(std::string_view text) {
                     "expected a MAC address such as 08:00:2b:01:02:03");
 }
 
+Result<std::string> find_stored_enum_text(const SqlType& type, std::string_view label) {
+  constexpr size_t kMaxListedCount = 20;
+  const auto value = std::ranges::find(type.enum_values, label, &SqlRules::EnumValue::label);
+  if (value != type.enum_values.end()) return value->stored_text;
+  return make_error(ErrorCode::kInvalidArgument, "expected a label of the enum type, such as {}",
+                    type.enum_values | std::views::take(kMaxListedCount) |
+                        std::views::transform(&SqlRules::EnumValue::label));
+}
+
+/// Truncates the value to the type's last field, and rounds it to the type's precision.
+Result<std::string> make_canonical_interval(const SqlType& type, std::string_view text) {
+  std::optional<SqlInterval> value = parse_interval(text);
+  if (value && value->is_finite()) {
+    const std::string& name = type.name;
+    if (name.ends_with("year")) *value = {.months = value->months / 12 * 12};
+    if (name.ends_with("month")) *value = {.months = value->months};
+    if (name.ends_with("day")) value->microseconds = 0;
+    if (name.ends_with("hour"))
+      value->microseconds -= value->microseconds % (3600 * kMicrosecondsPerSecond);
+    if (name.ends_with("minute"))
+      value->microseconds -= value->microseconds % (60 * kMicrosecondsPerSecond);
+    const Int128 unit = get_power_of_ten(kMaxTimePrecision - get_time_precision(type));
+    const Int128 time = value->microseconds;
+    value = make_finite_interval(value->months, value->days,
+                                 (time + (time < 0 ? -unit : unit) / 2) / unit * unit);
+  }
+  if (value) return format_interval(*value);
+  return make_error(ErrorCode::kInvalidArgument,
+                    "expected an interval such as 1 year 2 days 03:04:05.5 or P1DT2H");
+}
+
 }  // namespace
 
 SqlType parse_sql_type(std::string_view text) {
+  const bool is_array = absl::ConsumeSuffix(&text, "[]");
   const size_t open_offset = text.find('(');
   const size_t close_offset = text.find(')');
-  uint32_t modifier = 0;
-  if (close_offset == std::string_view::npos || open_offset > close_offset ||
-      !absl::SimpleAtoi(text.substr(open_offset + 1, close_offset - open_offset - 1), &modifier)) {
-    return {std::string(text)};
-  }
-  return {fmt::format("{}{}", text.substr(0, open_offset), text.substr(close_offset + 1)),
-          modifier};
+  if (close_offset == std::string_view::npos || open_offset > close_offset)
+    return {.name = std::string(text), .is_array = is_array};
+  SqlType type{
+      .name = fmt::format("{}{}", text.substr(0, open_offset), text.substr(close_offset + 1)),
+      .is_array = is_array};
+  const std::pair<std::string_view, std::string_view> numbers =
+      absl::StrSplit(text.substr(open_offset + 1, close_offset - open_offset - 1), ',');
+  const bool is_valid = absl::SimpleAtoi(numbers.first, &type.modifier.emplace()) &&
+                        (numbers.second.empty() || absl::SimpleAtoi(numbers.second, &type.scale));
+  return is_valid ? type : SqlType{std::string(text)};
+}
+
+std::optional<ExpressionKind> SqlType::find_sort_key_kind() const {
+  if (is_array) return std::nullopt;
+  if (name == "numeric") return ExpressionKind::kNumericSortKey;
+  if (name == "enum") return ExpressionKind::kEnumSortKey;
+  return is_interval() ? std::optional(ExpressionKind::kIntervalSortKey) : std::nullopt;
+}
+
+std::optional<SqlType> find_text_stored_type(const SqlRules& rules, const ColumnSchema& column) {
+  const auto rule = std::ranges::find(rules.column_types, column.id, &SqlRules::ColumnType::column);
+  if (column.type.kind != TypeKind::kText || rule == rules.column_types.end()) return std::nullopt;
+  SqlType type = parse_sql_type(rule->type_name);
+  type.enum_values = rule->enum_values;
+  return type;
 }
 
 Result<std::string> make_canonical_text(const SqlType& type, std::string_view text) {
   const std::string& name = type.name;
+  if (type.is_array) return make_canonical_array(type, text);
+  if (name == "numeric") return make_canonical_numeric(text, type.modifier, type.scale);
+  if (name == "enum") return find_stored_enum_text(type, text);
+  if (type.is_interval()) return make_canonical_interval(type, text);
   if (name == "jsonb") return make_canonical_jsonb(text);
   if (name == "json") return validate_json(text).transform([&] { return std::string(text); });
   if (name == "character") return pad_characters(text, type.modifier.value_or(1));
@@ -184,9 +246,7 @@ Result<std::string> make_canonical_text(const SqlType& type, std::string_view te
   if (name == "macaddr") return make_canonical_mac_address(text);
   if (const bool has_offset = name == "time with time zone";
       has_offset || name == "time without time zone") {
-    return make_canonical_time(
-        text, std::min<int>(type.modifier.value_or(kMaxTimePrecision), kMaxTimePrecision),
-        has_offset);
+    return make_canonical_time(text, get_time_precision(type), has_offset);
   }
   return make_error(ErrorCode::kUnsupported, "only a SQL gateway can validate type {}", name);
 }

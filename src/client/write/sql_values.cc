@@ -73,12 +73,14 @@ NormalizedColumn normalize_text(const Column& values, const SqlType& type) {
   return normalized;
 }
 
-/// Returns the column in which `spec` stores its batch column `index`, or nullptr.
+/// Returns the column in which `spec` stores its batch column `index`, or nullptr. A text key
+/// counts even in a lookup, because only the stored form of a char(n) or an enum value finds a row.
 const ColumnSchema* find_stored_column(const Schema& schema, const WriteSpec& spec, size_t index) {
   if (index < schema.key_columns.size()) {
     const bool may_insert =
         spec.kind == OperationKind::kInsert || spec.kind == OperationKind::kUpsert;
-    return may_insert ? schema.find_column(schema.key_columns[index]) : nullptr;
+    const ColumnSchema* column = schema.find_column(schema.key_columns[index]);
+    return may_insert || column->type.kind == TypeKind::kText ? column : nullptr;
   }
   index -= schema.key_columns.size();
   if (index >= spec.assignments.size()) return nullptr;
@@ -105,12 +107,26 @@ NormalizedColumn normalize_sql_column(const SqlRules& rules, const Schema& schem
     if (row < values.get_row_count())
       return reject_row(row, fmt::format("out of range for {}", column.type));
   }
+  if (const auto type = find_text_stored_type(rules, column)) return normalize_text(values, *type);
   const auto rule = std::ranges::find(rules.column_types, column.id, &SqlRules::ColumnType::column);
   if (rule == rules.column_types.end()) return std::nullopt;
   const SqlType type = parse_sql_type(rule->type_name);
-  if (column.type.kind == TypeKind::kText) return normalize_text(values, type);
   if (!is_datetime || !type.modifier) return std::nullopt;
   return round_timestamps(values, *type.modifier, schema.is_key_column(column.id));
+}
+
+Result<void> check_guard_types(const SqlRules& rules, const Schema& schema, const WriteSpec& spec) {
+  for (const Assignment& assignment : spec.assignments) {
+    const ColumnSchema* column =
+        assignment.guard == VersionGuard::kNone ? nullptr : schema.find_column(assignment.column);
+    const auto type = column == nullptr ? std::nullopt : find_text_stored_type(rules, *column);
+    if (!type || !(type->is_array || type->find_sort_key_kind())) continue;
+    return make_error(
+        ErrorCode::kUnsupported,
+        "column \"{}\" cannot be a guard, because its stored text does not have its order; use SQL",
+        column->name);
+  }
+  return {};
 }
 
 Result<std::vector<WriteBatch>> normalize_sql_values(const SqlRules& rules, const Schema& schema,
@@ -118,6 +134,7 @@ Result<std::vector<WriteBatch>> normalize_sql_values(const SqlRules& rules, cons
   std::vector<WriteBatch> normalized;
   for (size_t batch_index = 0; batch_index < batches.size(); ++batch_index) {
     const WriteBatch& batch = batches[batch_index];
+    RETURN_IF_ERROR(check_guard_types(rules, schema, batch.spec));
     if (!batch.spec.program.empty() && !rules.column_types.empty()) {
       return make_error(ErrorCode::kUnsupported,
                         "only a SQL gateway can validate a row program for a table with type {}",

@@ -24,6 +24,9 @@ std::expected<std::optional<Column>, SqlValueError> normalize_sql_column(const S
                                                                          const ColumnSchema& column,
                                                                          const Column& values);
 
+/// Rejects a guard on a numeric, an interval, an enum value or an array that is stored as text.
+Result<void> check_guard_types(const SqlRules& rules, const Schema& schema, const WriteSpec& spec);
+
 /// Applies normalize_sql_column to every value that `batches` can store. Returns no batch if none
 /// needs a change. Skips the columns that validate_write_batch rejects for their ID or type.
 Result<std::vector<WriteBatch>> normalize_sql_values(const SqlRules& rules, const Schema& schema,

@@ -76,6 +76,19 @@ enum class ExpressionKind : uint8_t {
   kJsonMember,
   kUnquoteJson,  ///< The characters of a JSON string, or any other value as jsonb prints it.
   kHashBytes,    ///< A hash of a value of any type below 2^31, for sampling. It may change.
+  // These work on PostgreSQL's text of the types that are stored as text.
+  /// A text without spaces that compares as the value does. If values[0] is 1, a space and the
+  /// argument follow, so that a minimum or maximum includes the value.
+  kNumericSortKey,
+  kIntervalSortKey,
+  kEnumSortKey,  ///< values[1, N) are the labels in order. Any other argument is kUnsupported.
+  /// Applies values[0], one of kAdd to kModulo, to two texts. An operand or a result that is not
+  /// finite or exceeds kMaxDecimalPrecision digits is a kNumericOverflow error.
+  kNumericArithmetic,
+  kParseNumeric,  ///< Rounds a text to a decimal or kFloat64, with the same error.
+  kFormatNumber,  ///< The text of a decimal, an integer or an interval.
+  /// True if an element of an array is one of `values`, which are quoted as in the array's text.
+  kHasArrayElement,
 };
 
 struct Expression {

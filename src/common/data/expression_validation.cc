@@ -125,6 +125,17 @@ bool is_valid_text_function(const Expression& expression) {
                                                count_characters(std::get<std::string>(values[1])));
 }
 
+bool is_valid_sort_key(const Expression& expression) {
+  const std::vector<Value>& values = expression.values;
+  const auto is_label = [&](const Value& value) {
+    return has_physical_type(value, expression.type);
+  };
+  return is_unlimited_text(expression.type) && is_text(expression.arguments[0].type) &&
+         !values.empty() && is_int64_between(values[0], 0, 1) &&
+         (expression.kind == kEnumSortKey ? std::all_of(values.begin() + 1, values.end(), is_label)
+                                          : values.size() == 1);
+}
+
 bool is_valid_unary_operation(const Expression& expression) {
   const Type type = expression.type;
   const Type operand = expression.arguments[0].type;
@@ -171,6 +182,20 @@ bool is_valid_unary_operation(const Expression& expression) {
     case kUnquoteJson:
     case kHashBytes:
       return is_valid_text_function(expression);
+    case kNumericSortKey:
+    case kIntervalSortKey:
+    case kEnumSortKey:
+      return is_valid_sort_key(expression);
+    case kHasArrayElement:
+      return is_boolean(type) && is_text(operand) &&
+             std::ranges::all_of(
+                 values, [&](const Value& value) { return has_physical_type(value, operand); });
+    case kParseNumeric:
+      return values.empty() && is_text(operand) &&
+             (is_decimal(type) || type.kind == TypeKind::kFloat64);
+    case kFormatNumber:
+      return values.empty() && is_unlimited_text(type) &&
+             (is_exact(operand) || is_interval(operand));
     case kLookup:
     case kRangeLookup:
       return is_valid_lookup(expression);
@@ -224,6 +249,12 @@ bool is_valid_node(const Expression& expression) {
              std::ranges::all_of(arguments, is_exact, &Expression::type);
     case kConcatenate:
       return arguments.size() == 2 && !has_values && is_unlimited_text(expression.type) &&
+             std::ranges::all_of(arguments, is_text, &Expression::type);
+    case kNumericArithmetic:
+      return arguments.size() == 2 && expression.values.size() == 1 &&
+             is_int64_between(expression.values[0], std::to_underlying(kAdd),
+                              std::to_underlying(kModulo)) &&
+             is_unlimited_text(expression.type) &&
              std::ranges::all_of(arguments, is_text, &Expression::type);
     case kCopyIndex:
       return arguments.empty() && !has_values && can_hold_int32(expression.type);

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <map>
 
+#include "common/data/numeric_text.h"
 #include "common/limits.h"
 
 namespace nyala {
@@ -14,9 +15,6 @@ namespace {
 
 /// PostgreSQL's limit depends on its stack size, and is above this one.
 constexpr int kMaxDepth = 2000;
-/// The digits of PostgreSQL's numeric before and after the decimal point.
-constexpr int64_t kMaxIntegerDigitCount = 131072;
-constexpr int64_t kMaxFractionDigitCount = 16383;
 constexpr std::string_view kEscapeLetters = "\"\\bfnrt/";
 constexpr std::string_view kEscapedCharacters = "\"\\\b\f\n\r\t/";
 
@@ -200,18 +198,12 @@ class JsonParser {
 
   /// Appends digits * 10^-scale without an exponent.
   bool append_numeric(bool is_negative, std::string digits, int64_t scale, std::string& output) {
-    digits.erase(0, digits.find_first_not_of('0'));
-    if (scale > kMaxFractionDigitCount || std::ssize(digits) - scale > kMaxIntegerDigitCount)
-      return record_failure("a number is out of range for numeric");
+    const std::optional<std::string> text = format_numeric(is_negative, std::move(digits), scale);
+    if (!text) return record_failure("a number is out of range for numeric");
     number_bytes_ += std::abs(scale);
     if (number_bytes_ > kMaxCellBytes)
       return record_failure(fmt::format("its numbers exceed {} bytes", kMaxCellBytes));
-    if (is_negative && !digits.empty()) output += '-';
-    if (scale < 0 && !digits.empty()) digits.append(-scale, '0');
-    scale = std::max<int64_t>(scale, 0);
-    digits.insert(0, std::max<int64_t>(scale + 1 - std::ssize(digits), 0), '0');
-    if (scale > 0) digits.insert(digits.size() - scale, 1, '.');
-    output += digits;
+    output += *text;
     return true;
   }
 

@@ -20,6 +20,10 @@ std::unique_ptr<Accumulator> make_accumulator(AggregateKind kind, Type argument_
       return make_sum_accumulator(argument_type);
     case AggregateKind::kSquaredDeviation:
       return make_variance_accumulator();
+    case AggregateKind::kNumericSum:
+      return make_numeric_sum_accumulator();
+    case AggregateKind::kIntervalSum:
+      return make_interval_sum_accumulator();
     case AggregateKind::kCountDistinct:
       return make_distinct_accumulator(argument_type, memory_limit_bytes);
     default:

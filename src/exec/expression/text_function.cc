@@ -16,6 +16,9 @@ using enum ExpressionKind;
 
 constexpr size_t kAsciiCount = 128;
 constexpr size_t kMaxCharacterBytes = 4;
+/// An empty text, which its address distinguishes from any other.
+constexpr char kFailureMarker = 0;
+constexpr std::string_view kFailedResult(&kFailureMarker, 0);
 
 uint32_t pack_character(std::string_view character) {
   uint32_t packed = 0;
@@ -80,6 +83,9 @@ Operand format_integers(const Operand& integers, const RowSet& rows, ScratchAren
 
 TextFunction::TextFunction(const Expression& expression, uint64_t first_dictionary_id)
     : expression_(expression), first_dictionary_id_(first_dictionary_id) {
+  if (expression.kind >= kNumericSortKey && expression.kind <= kNumericArithmetic)
+    typed_function_.emplace(expression);
+  if (expression.kind == kHasArrayElement) array_search_.emplace(expression.values);
   if (expression.kind != kReplaceCharacters) return;
   std::iota(byte_replacements_.begin(), byte_replacements_.begin() + kAsciiCount, 0);
   std::string_view sources = std::get<std::string>(expression.values[0]);
@@ -116,6 +122,8 @@ std::string_view TextFunction::replace_characters(std::string_view text,
 
 std::string_view TextFunction::compute_text(std::string_view left, std::string_view right,
                                             ScratchArena& arena) const {
+  if (typed_function_)
+    return typed_function_->compute_text(left, right, arena).value_or(kFailedResult);
   if (expression_.kind == kReplaceCharacters) return replace_characters(left, arena);
   if (expression_.kind == kTrimSpaces) return left.substr(0, left.find_last_not_of(' ') + 1);
   if (expression_.kind == kUnquoteJson) return unquote_json(left, arena);
@@ -154,11 +162,13 @@ Result<Operand> TextFunction::compute_texts(const Operand& left, const Operand& 
   const bool validates_json =
       expression_.kind == kJsonMember && expression_.arguments[0].kind != kJsonMember;
   bool has_invalid_json = false;
+  bool has_failed_result = false;
   (maps_entries ? RowSet::make_full(count) : batch.rows).for_each_row([&](size_t index) {
     if (batch.arena.get_size_bytes() > batch.memory_limit_bytes) return;
     const std::string_view text = get_argument(left, index);
     has_invalid_json |= validates_json && !text.empty() && !validate_jsonb(text);
     results[index] = compute_text(text, is_unary ? "" : get_argument(right, index), batch.arena);
+    has_failed_result |= results[index].data() == &kFailureMarker;
   });
   if (batch.arena.get_size_bytes() > batch.memory_limit_bytes) {
     return make_error(ErrorCode::kLimitExceeded,
@@ -168,6 +178,14 @@ Result<Operand> TextFunction::compute_texts(const Operand& left, const Operand& 
   if (has_invalid_json) {
     return make_error(ErrorCode::kUnsupported, "a scan cannot read a member of invalid JSON");
   }
+  if (has_failed_result && maps_entries) {
+    // The failure of a dictionary entry counts only if a row has that entry.
+    has_failed_result = false;
+    batch.rows.for_each_row([&](size_t row) {
+      has_failed_result |= results[varying.get_integer(row)].data() == &kFailureMarker;
+    });
+  }
+  if (has_failed_result) return std::unexpected(typed_function_->get_error());
   if (!maps_entries) return make_array_operand(results, Layout::kStrings);
   Operand mapped = varying;
   const uint64_t id = batch.dictionary_id.derive_id(first_dictionary_id_, left.dictionary.id,
@@ -181,6 +199,11 @@ Result<Operand> TextFunction::compute_rows(const Operand& left, const Operand& r
   if (expression_.kind == kLength) return compute_lengths(left, batch.rows, batch.arena);
   if (expression_.kind == kHashBytes) return compute_hashes(left, batch.rows, batch.arena);
   if (expression_.kind == kFormatInteger) return format_integers(left, batch.rows, batch.arena);
+  if (expression_.kind == kParseNumeric)
+    return parse_numerics(expression_.type, left, batch.rows, batch.arena);
+  if (expression_.kind == kFormatNumber)
+    return format_numbers(expression_.arguments[0].type, left, batch.rows, batch.arena);
+  if (array_search_) return array_search_->search_rows(left, batch.rows, batch.arena);
   return compute_texts(left, right, batch);
 }
 

@@ -7,7 +7,9 @@
 #include <vector>
 
 #include "common/result.h"
+#include "exec/expression/array_search.h"
 #include "exec/expression/operand.h"
+#include "exec/expression/typed_text_function.h"
 #include "exec/kernels/scratch_arena.h"
 #include "exec/scan_plan.h"
 
@@ -15,7 +17,7 @@ namespace nyala::exec {
 
 constexpr bool is_text_function(ExpressionKind kind) {
   using enum ExpressionKind;
-  return kind >= kLength && kind <= kHashBytes && kind != kCopyIndex;
+  return kind >= kLength && kind <= kHasArrayElement && kind != kCopyIndex;
 }
 
 /// Names the dictionaries that one node derives from those of its argument.
@@ -60,6 +62,8 @@ class TextFunction {
 
   const Expression& expression_;
   uint64_t first_dictionary_id_;
+  std::optional<TypedTextFunction> typed_function_;
+  std::optional<ArraySearch> array_search_;
   /// Sorted, and without those that replace one ASCII character by another.
   std::vector<Replacement> replacements_;
   /// The replacement of each byte that is a character, or 0 to search replacements_.

@@ -14,7 +14,8 @@ using enum ExpressionKind;
 
 bool can_operation_fail(ExpressionKind kind) {
   return (kind >= kAdd && kind <= kCast) || kind == kDateBin || kind == kRangeLookup ||
-         kind == kMonthBin || kind == kMonthNumber || kind == kAddMonths;
+         kind == kMonthBin || kind == kMonthNumber || kind == kAddMonths ||
+         (kind >= kNumericSortKey && kind <= kParseNumeric);
 }
 
 class NodeBuilder {

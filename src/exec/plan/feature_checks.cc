@@ -18,6 +18,13 @@ Feature get_feature(ExpressionKind kind) {
     case kTrimSpaces:
     case kJsonMember:
     case kUnquoteJson:
+    case kNumericSortKey:
+    case kIntervalSortKey:
+    case kEnumSortKey:
+    case kNumericArithmetic:
+    case kParseNumeric:
+    case kFormatNumber:
+    case kHasArrayElement:
       return Feature::kTextExpressions;
     case kColumn:
     case kConstant:
@@ -65,6 +72,8 @@ Feature get_feature(AggregateKind kind) {
     case kMax:
     case kCountDistinct:
     case kSquaredDeviation:
+    case kNumericSum:
+    case kIntervalSum:
       break;
   }
   return Feature::kBasicAggregates;

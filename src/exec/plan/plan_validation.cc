@@ -33,6 +33,10 @@ bool is_valid_aggregate(const Aggregate& aggregate) {
     return is_exact(aggregate.argument->type) || is_float(aggregate.argument->type);
   }
   if (aggregate.kind == AggregateKind::kSquaredDeviation) return is_float(aggregate.argument->type);
+  if (aggregate.kind == AggregateKind::kNumericSum ||
+      aggregate.kind == AggregateKind::kIntervalSum) {
+    return is_text(aggregate.argument->type);
+  }
   return aggregate.kind >= AggregateKind::kCount && aggregate.kind <= AggregateKind::kCountDistinct;
 }
 
@@ -124,6 +128,9 @@ Type get_aggregate_type(const Aggregate& aggregate) {
       return aggregate.argument->type;
     case AggregateKind::kSquaredDeviation:
       return {TypeKind::kFloat64};
+    case AggregateKind::kNumericSum:
+    case AggregateKind::kIntervalSum:
+      return {TypeKind::kText};
     default:
       return {TypeKind::kInt64};
   }

@@ -2,6 +2,7 @@
 // common/data/expression_validation.h has the rules of expressions. Those of aggregates are:
 //
 //   kSum               an exact or floating point argument
+//   kNumericSum        a text argument, as for kIntervalSum
 //   kSquaredDeviation  a floating point argument; the other aggregates take any type
 #pragma once
 

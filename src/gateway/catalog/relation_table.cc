@@ -8,7 +8,7 @@
 #include "gateway/catalog/table_access_method.h"
 #include "gateway/catalog/table_cache.h"
 #include "gateway/context/backend_context.h"
-#include "gateway/postgres/datum_conversion.h"
+#include "gateway/postgres/column_types.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/shared_state.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -34,18 +34,17 @@ constexpr auto kFetchTimeout = std::chrono::seconds(30);
 CachedRelationTables& get_cache() { return get_process_context().relation_tables.get_state(); }
 
 ColumnSchema read_column(Relation relation, Form_pg_attribute attribute) {
-  const std::optional<Type> type = find_column_type(*attribute);
+  const std::optional<Type> type =
+      pg_call([&] { return resolve_column_type(*attribute).stored_type; });
   if (!type) {
     const char* type_name = pg_call(
         [&] { return format_type_with_typemod(attribute->atttypid, attribute->atttypmod); });
     throw_unsupported(
         fmt::format("column \"{}\" has type {}, which Nyala tables do not support",
                     NameStr(attribute->attname), type_name),
-        attribute->atttypid == NUMERICOID
-            ? "Declare it as numeric(p, s) with 0 <= s <= p <= 38, such as numeric(18, 4)."
-            : "Use boolean, smallint, integer, bigint, real, double precision, numeric(p, s), "
-              "text, varchar, char, bytea, uuid, date, timestamp, timestamptz, time, timetz, json, "
-              "jsonb, inet, cidr or macaddr.");
+        "Use boolean, smallint, integer, bigint, real, double precision, numeric, "
+        "text, varchar, char, bytea, uuid, date, timestamp, timestamptz, time, timetz, json, "
+        "jsonb, interval, inet, cidr, macaddr, an enum, an array of one of those, or a domain.");
   }
   ColumnSchema column{.id = get_column_id(attribute->attnum),
                       .name = NameStr(attribute->attname),
@@ -137,6 +136,12 @@ std::shared_ptr<const RelationTable> get_relation_table(Relation relation) {
     cache.values[relation_id] = table;
   }
   return table;
+}
+
+std::optional<int> find_padded_length(Relation relation, ColumnId id) {
+  if (is_hidden_column(id)) return std::nullopt;
+  const auto* attribute = TupleDescAttr(RelationGetDescr(relation), get_attribute_number(id) - 1);
+  return pg_call([&] { return resolve_column_type(*attribute).find_padded_length(); });
 }
 
 void invalidate_relation_table(Oid relation_id) { get_cache().invalidate_relation(relation_id); }

@@ -38,6 +38,8 @@ struct RelationTable {
 /// A hash lookup, except after the relation has changed. Uses no network. Throws if a column has an
 /// unsupported type.
 std::shared_ptr<const RelationTable> get_relation_table(Relation relation);
+/// Returns the n of a column of type char(n), and otherwise nothing.
+std::optional<int> find_padded_length(Relation relation, ColumnId id);
 /// The hook step for an invalidation. InvalidOid stands for all relations. Raises no error.
 void invalidate_relation_table(Oid relation_id);
 

@@ -15,6 +15,7 @@ class GatewayTransaction;
 class Transaction;
 class WriteSession;
 struct BorrowedSnapshots;
+struct CachedEnumTypes;
 struct CachedRelationTables;
 struct CachedRowEvaluator;
 struct CachedSequenceLabels;
@@ -106,6 +107,7 @@ struct ProcessContext {
 
   ModuleState<CachedTables> tables;                   // catalog/table_cache.cc
   ModuleState<CachedRelationTables> relation_tables;  // catalog/relation_table.cc
+  ModuleState<CachedEnumTypes> enum_types;            // catalog/enum_values.cc
   ModuleState<CachedSequenceLabels> sequence_labels;  // sequence/sequence_values.cc
   ModuleState<CachedTimeZones> time_zones;            // read/translation/time_zone.cc
   ModuleState<CachedRowEvaluator> row_evaluator;      // transaction/buffer/pending_rows.cc

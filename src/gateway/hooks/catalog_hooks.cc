@@ -1,6 +1,7 @@
 // The hooks that report uses, changes and invalidations of catalog objects.
 #include "gateway/catalog/catalog_check.h"
 #include "gateway/catalog/catalog_use.h"
+#include "gateway/catalog/enum_values.h"
 #include "gateway/catalog/function_privileges.h"
 #include "gateway/catalog/internal_objects.h"
 #include "gateway/catalog/relation_table.h"
@@ -63,6 +64,7 @@ void dispatch_function_event(FmgrHookEventType event, FmgrInfo* function, Datum*
 void dispatch_catalog_invalidation(Datum, int cache_id, uint32 hash_value) {
   record_invalidation(cache_id, hash_value);
   invalidate_function_privileges(cache_id);
+  invalidate_enum_values(cache_id);
 }
 
 void dispatch_relation_invalidation(Datum, Oid relation_id) {
@@ -76,7 +78,7 @@ void install_catalog_hooks() {
   install_hook<object_access_hook>(dispatch_object_access);
   install_hook<needs_fmgr_hook>(dispatch_function_filter);
   install_hook<fmgr_hook>(dispatch_function_event);
-  for (const int cache_id : {AUTHMEMMEMROLE, AUTHOID, NAMESPACEOID, PROCOID, TYPEOID}) {
+  for (const int cache_id : {AUTHMEMMEMROLE, AUTHOID, ENUMOID, NAMESPACEOID, PROCOID, TYPEOID}) {
     CacheRegisterSyscacheCallback(cache_id, dispatch_catalog_invalidation, 0);
   }
   CacheRegisterRelcacheCallback(dispatch_relation_invalidation, 0);

@@ -34,9 +34,6 @@ constexpr std::array<std::pair<Oid, TypeKind>, 15> kTypeKinds = {{
     {INTERVALOID, TypeKind::kInterval},
 }};
 
-constexpr std::array<Oid, 8> kTextStoredTypes = {BPCHAROID, JSONOID, JSONBOID, TIMEOID,
-                                                 TIMETZOID, INETOID, CIDROID,  MACADDROID};
-
 // The on-disk format of numeric, which pg_upgrade keeps stable: a 16-bit header, in the long form a
 // 16-bit weight, then base-10000 digits. The first digit has the value 10000^weight.
 constexpr int kNumericBase = 10000;
@@ -94,11 +91,6 @@ std::optional<ValueView> convert_timestamp(int64_t value) {
   if (TIMESTAMP_NOT_FINITE(value)) return value;
   if (value >= std::numeric_limits<int64_t>::max() - kEpochOffsetMicroseconds) return std::nullopt;
   return value + kEpochOffsetMicroseconds;
-}
-
-[[noreturn]] void raise_datetime_overflow(const char* type_name) {
-  ereport(ERROR, errcode(ERRCODE_DATETIME_VALUE_OUT_OF_RANGE),
-          errmsg("%s out of range", type_name));
 }
 
 Datum make_timestamp_datum(int64_t value) {
@@ -167,6 +159,11 @@ void make_varlena_datums(const Column& column, size_t first_row, std::span<Datum
 
 }  // namespace
 
+void raise_datetime_overflow(const char* type_name) {
+  ereport(ERROR, errcode(ERRCODE_DATETIME_VALUE_OUT_OF_RANGE),
+          errmsg("%s out of range", type_name));
+}
+
 std::optional<Type> find_type(Oid type_oid, int32 type_modifier) {
   const auto* entry = std::ranges::find(kTypeKinds, type_oid, &std::pair<Oid, TypeKind>::first);
   if (entry == kTypeKinds.end() || type_oid == INTERVALOID) return std::nullopt;
@@ -192,13 +189,6 @@ PostgresType get_postgres_type(Type type) {
     result.modifier = static_cast<int32>(type.max_length) + VARHDRSZ;
   }
   return result;
-}
-
-bool is_stored_as_text(Oid type_oid) { return std::ranges::contains(kTextStoredTypes, type_oid); }
-
-std::optional<Type> find_column_type(const FormData_pg_attribute& attribute) {
-  if (is_stored_as_text(attribute.atttypid)) return Type{TypeKind::kText};
-  return find_type(attribute.atttypid, attribute.atttypmod);
 }
 
 std::optional<ValueView> convert_datum(Type type, Datum datum) {
@@ -237,16 +227,6 @@ std::optional<ValueView> convert_datum(Type type, Datum datum) {
     }
   }
   return std::nullopt;
-}
-
-ValueView convert_column_datum(const ColumnSchema& column, Oid type_oid, Datum datum) {
-  if (column.type.kind == TypeKind::kText && type_oid != TEXTOID) {
-    return std::string_view(format_datum(type_oid, datum));
-  }
-  if (const std::optional<ValueView> value = convert_datum(column.type, datum)) return *value;
-  if (column.type.kind != TypeKind::kDecimal) raise_datetime_overflow("timestamp");
-  ereport(ERROR, errcode(ERRCODE_NUMERIC_VALUE_OUT_OF_RANGE),
-          errmsg("numeric column \"%s\" cannot hold NaN", column.name.c_str()));
 }
 
 Datum make_datum(Type type, const ValueView& value) {
@@ -300,19 +280,6 @@ void make_datums(const Column& column, size_t first_row, std::span<Datum> datums
   }
 }
 
-Datum parse_stored_text(const FormData_pg_attribute& attribute, std::string_view text,
-                        Node* error_context) {
-  Oid input_function = InvalidOid;
-  Oid io_parameter = InvalidOid;
-  getTypeInputInfo(attribute.atttypid, &input_function, &io_parameter);
-  FmgrInfo function;
-  fmgr_info(input_function, &function);
-  Datum value = 0;
-  InputFunctionCallSafe(&function, pnstrdup(text.data(), text.size()), io_parameter,
-                        attribute.atttypmod, error_context, &value);
-  return value;
-}
-
 Datum make_numeric_datum(Int128 unscaled_value, int scale) {
   auto magnitude = static_cast<unsigned __int128>(unscaled_value);
   if (unscaled_value < 0) magnitude = -magnitude;
@@ -348,13 +315,6 @@ Datum make_numeric_datum(Int128 unscaled_value, int scale) {
 }
 
 char* format_datum(Oid type_oid, Datum datum) {
-  // AT TIME ZONE can produce an offset that the input function rejects.
-  if (type_oid == TIMETZOID && std::abs(int64_t{DatumGetTimeTzADTP(datum)->zone}) >= TZDISP_LIMIT) {
-    ereport(ERROR, errcode(ERRCODE_INVALID_TIME_ZONE_DISPLACEMENT_VALUE),
-            errmsg("time zone displacement out of range"),
-            errdetail("A Nyala table stores displacements of less than %d hours.",
-                      MAX_TZDISP_HOUR + 1));
-  }
   Oid output_function = InvalidOid;
   bool is_varlena = false;
   getTypeOutputInfo(type_oid, &output_function, &is_varlena);

@@ -20,20 +20,11 @@ struct PostgresType {
 std::optional<Type> find_type(Oid type_oid, int32 type_modifier);
 PostgresType get_postgres_type(Type type);
 
-/// True for a type that only PostgreSQL understands, such as jsonb. A column stores its text form,
-/// which no setting affects. find_type does not know it.
-bool is_stored_as_text(Oid type_oid);
-/// Returns the type of the column that stores an attribute, if there is one. Raises no error.
-std::optional<Type> find_column_type(const FormData_pg_attribute& attribute);
-
 /// Converts a non-NULL Datum of get_postgres_type(type).oid. Returns nothing if `type` cannot hold
 /// it exactly: a numeric that is not finite or has too many digits, a timestamp after the year
 /// 294246, or an interval with days or months. The length of a varchar is not checked. Bytes refer
 /// to `datum` or to the current memory context. Requires PostgreSQL mode.
 std::optional<ValueView> convert_datum(Type type, Datum datum);
-/// The same for a Datum of the attribute that `column` stores. Raises an error if it cannot be
-/// stored.
-ValueView convert_column_datum(const ColumnSchema& column, Oid type_oid, Datum datum);
 
 /// Converts a non-NULL value, allocating in the current memory context. Requires PostgreSQL mode.
 Datum make_datum(Type type, const ValueView& value);
@@ -41,12 +32,11 @@ Datum make_datum(Type type, const ValueView& value);
 Datum make_datum(const Column& column, size_t row);
 /// The same for the cells from `first_row` on, and faster. A NULL gives an arbitrary Datum.
 void make_datums(const Column& column, size_t first_row, std::span<Datum> datums);
-/// Converts a non-NULL value of an attribute whose type is_stored_as_text.
-/// With an ErrorSaveContext as `error_context`, an invalid text raises no error.
-Datum parse_stored_text(const FormData_pg_attribute& attribute, std::string_view text,
-                        Node* error_context = nullptr);
 /// Returns the numeric unscaled_value / 10^scale, displayed with `scale` digits after the point.
 Datum make_numeric_datum(Int128 unscaled_value, int scale);
+
+/// Requires PostgreSQL mode.
+[[noreturn]] void raise_datetime_overflow(const char* type_name);
 
 /// Return the text form of a non-NULL value. Require PostgreSQL mode.
 char* format_datum(Oid type_oid, Datum datum);

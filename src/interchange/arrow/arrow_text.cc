@@ -8,6 +8,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "common/data/interval_text.h"
 #include "interchange/arrow/arrow_conversion.h"
 #include "interchange/text/datetime_text.h"
 #include "interchange/text/number_text.h"
@@ -131,6 +132,27 @@ ArrayResult format_array_as_sql(const arrow::Array& array) {
   return format_values<arrow::StringArray>(*texts, [&](std::string_view text) {
     return remove_exponent(text, std::max(decimal->scale(), 0));
   });
+}
+
+ArrayResult format_intervals(const std::shared_ptr<arrow::Array>& array) {
+  const auto round_nanoseconds = [](int64_t value) {
+    return std::chrono::round<std::chrono::microseconds>(
+               std::chrono::duration<Int128, std::nano>(value))
+        .count();
+  };
+  if (array->type_id() == arrow::Type::INTERVAL_MONTH_DAY_NANO) {
+    return format_values<arrow::MonthDayNanoIntervalArray>(*array, [&](const auto& value) {
+      return format_interval({value.months, value.days, round_nanoseconds(value.nanoseconds)});
+    });
+  }
+  if (array->type_id() != arrow::Type::DURATION) return array;
+  if (array->type()->Equals(arrow::duration(arrow::TimeUnit::NANO))) {
+    return format_values<arrow::DurationArray>(
+        *array, [&](int64_t value) { return format_elapsed_time(round_nanoseconds(value)); });
+  }
+  ARROW_ASSIGN_OR_RAISE(const auto durations,
+                        arrow::compute::Cast(*array, arrow::duration(arrow::TimeUnit::MICRO)));
+  return format_values<arrow::DurationArray>(*durations, format_elapsed_time);
 }
 
 }  // namespace nyala

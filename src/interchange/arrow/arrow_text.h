@@ -15,4 +15,9 @@ arrow::Result<std::shared_ptr<arrow::Array>> format_array(const arrow::Array& ar
 /// As format_array, with PostgreSQL's notation of floats and decimals.
 arrow::Result<std::shared_ptr<arrow::Array>> format_array_as_sql(const arrow::Array& array);
 
+/// Returns PostgreSQL's text of durations or month-day-nanosecond intervals, and any other `array`
+/// unchanged.
+arrow::Result<std::shared_ptr<arrow::Array>> format_intervals(
+    const std::shared_ptr<arrow::Array>& array);
+
 }  // namespace nyala

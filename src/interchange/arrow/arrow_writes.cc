@@ -6,14 +6,18 @@
 
 #include "client/write/sql_values.h"
 #include "common/data/hidden_key.h"
+#include "interchange/arrow/arrow_text.h"
+#include "interchange/import/parquet_columns.h"
 #include "interchange/text/text_conversion.h"
 
 namespace nyala {
 
-std::optional<SqlType> find_text_stored_type(const SqlRules& rules, const ColumnSchema& column) {
-  const auto rule = std::ranges::find(rules.column_types, column.id, &SqlRules::ColumnType::column);
-  if (column.type.kind != TypeKind::kText || rule == rules.column_types.end()) return std::nullopt;
-  return parse_sql_type(rule->type_name);
+std::expected<std::shared_ptr<arrow::Array>, ConversionError> format_for_sql_type(
+    const std::shared_ptr<arrow::Array>& array, const std::optional<SqlType>& type) {
+  if (!type || !(type->is_array || type->is_interval())) return array;
+  const auto texts = type->is_array ? flatten_array(array) : format_intervals(array);
+  if (texts.ok()) return *texts;
+  return std::unexpected(ConversionError{0, convert_status(texts.status())});
 }
 
 std::expected<Column, ConversionError> make_storable(Column values, const Schema& schema,
@@ -83,14 +87,18 @@ Result<ArrowWriteConverter> ArrowWriteConverter::create_converter(
 Result<WriteBatch> ArrowWriteConverter::convert_batch(const arrow::RecordBatch& batch,
                                                       int64_t first_row_number,
                                                       const SqlRules& rules) const {
+  RETURN_IF_ERROR(check_guard_types(rules, schema_, spec_));
   WriteBatch write{.spec = spec_, .rows = {.row_count = static_cast<size_t>(batch.num_rows())}};
   for (const auto& [field_index, column] : sources_) {
-    const auto& array = batch.column(field_index);
-    auto values = schema_.is_key_column(column.id) ? convert_without_rounding(array, column.type)
-                                                   : convert_assigned_values(array, column.type);
+    const std::optional<SqlType> sql_type = find_text_stored_type(rules, column);
+    auto values =
+        format_for_sql_type(batch.column(field_index), sql_type).and_then([&](const auto& array) {
+          return schema_.is_key_column(column.id) ? convert_without_rounding(array, column.type)
+                                                  : convert_assigned_values(array, column.type);
+        });
     // The key of an existing row may be one that an earlier version accepted.
     const bool is_lookup =
-        schema_.is_key_column(column.id) &&
+        schema_.is_key_column(column.id) && !sql_type &&
         (spec_.kind == OperationKind::kUpdate || spec_.kind == OperationKind::kDelete);
     if (values && (!is_lookup || values->has_nulls()))
       values = make_storable(*std::move(values), schema_, column, rules);

@@ -20,8 +20,10 @@ struct ArrowWriteOptions {
   std::vector<std::string> increment_columns;
 };
 
-/// Returns the SQL type of `column` if it is stored as text, as jsonb and time are.
-std::optional<SqlType> find_text_stored_type(const SqlRules& rules, const ColumnSchema& column);
+/// Returns the text of lists for an array column, and of durations for an interval column. Returns
+/// any other `array` unchanged.
+std::expected<std::shared_ptr<arrow::Array>, ConversionError> format_for_sql_type(
+    const std::shared_ptr<arrow::Array>& array, const std::optional<SqlType>& type);
 
 /// Checks NOT NULL, and applies normalize_sql_column.
 std::expected<Column, ConversionError> make_storable(Column values, const Schema& schema,

@@ -243,7 +243,8 @@ Result<BackupSummary> back_up_tables(BlockingClient& client, FileSystem& file_sy
     table.set_file_name(fmt::format("table-{}.parquet", index + 1));
     const ExportOptions export_options{.path = options.directory + '/' + table.file_name(),
                                        .snapshot = source.snapshot,
-                                       .estimated_row_count = entry.statistics().row_count()};
+                                       .estimated_row_count = entry.statistics().row_count(),
+                                       .is_backup = true};
     paths.push_back(export_options.path);
     const Result<uint64_t> row_count =
         export_table(client, file_system, source.tables[index], export_options, observer);

@@ -12,6 +12,7 @@
 #include "interchange/backup/rule_dependencies.h"
 #include "interchange/table_names.h"
 #include "protocol/ddl_payload.h"
+#include "protocol/sql_rules_message.h"
 
 namespace nyala {
 namespace {
@@ -30,6 +31,8 @@ void add_unrecorded_sequences(const Schema& schema, pb::SqlRules& rules) {
     const bool is_serial = absl::ConsumePrefix(&name, "nextval('") &&
                            absl::ConsumeSuffix(&name, "'::regclass)") && name.contains('.');
     if (column == nullptr || !is_integer(column->type) || !(is_identity || is_serial)) continue;
+    // The default of a domain has no expression either.
+    if (find_user_type(*column, rules) != nullptr) continue;
     pb::SqlRules::Sequence& sequence = *rules.add_sequences();
     sequence.set_column_id(rule.column_id());
     if (is_serial) sequence.set_name(absl::StrReplaceAll(name, {{"''", "'"}}));

@@ -103,6 +103,15 @@ Result<void> check_rule_dependencies(const pb::TableDefinition& table,
     }
     return {};
   };
+  for (const auto& type : table.sql_rules().details().user_types()) {
+    for (const std::string& signature : type.signatures()) {
+      if (std::ranges::binary_search(objects.type_signatures(), signature)) continue;
+      return make_error(ErrorCode::kNotFound,
+                        "a column of table \"{}\" needs the {}, which the cluster lacks; create it "
+                        "first, or restore a whole backup into a new cluster",
+                        table.name(), signature);
+    }
+  }
   for (const auto& rule : table.sql_rules().checks())
     RETURN_IF_ERROR(check_expression(rule.expression()));
   for (const auto& rule : table.sql_rules().defaults())

@@ -9,6 +9,7 @@
 
 #include <filesystem>
 
+#include "client/enum_labels.h"
 #include "common/data/hidden_key.h"
 #include "interchange/export/csv_output.h"
 #include "interchange/ordered_tasks.h"
@@ -130,11 +131,15 @@ Result<uint64_t> write_rows(BlockingClient& client, const TableHandle& table,
   ASSIGN_OR_RETURN(ScanPlan plan, make_projection_plan(table->schema, {}));
   const auto scanner = client.open_scanner(table, std::move(plan), {.snapshot = options.snapshot});
   const std::string stage = "Saving " + table->name;
+  const EnumLabelDecoder labels = options.is_backup
+                                      ? EnumLabelDecoder()
+                                      : EnumLabelDecoder(table->sql_rules, table->schema, {});
   uint64_t row_count = 0;
   while (true) {
     ASSIGN_OR_RETURN(std::optional<ColumnBatch> batch, client.read_batch(*scanner));
     if (!batch) break;
     row_count += batch->row_count;
+    labels.decode_batch(*batch);
     RETURN_IF_ERROR(writer.write_batch(*std::move(batch)));
     RETURN_IF_ERROR(observer.report_progress(
         stage, static_cast<double>(row_count) / std::max(row_count, options.estimated_row_count)));

@@ -18,6 +18,8 @@ struct ExportOptions {
   std::optional<Snapshot> snapshot;
   /// For progress reports only.
   uint64_t estimated_row_count = 0;
+  /// Writes the stored texts of enum values, which a restore needs, instead of their labels.
+  bool is_backup = false;
 };
 
 /// Returns the row count once the file is durable under its name. After an error, an earlier file

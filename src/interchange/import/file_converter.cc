@@ -12,6 +12,7 @@
 
 #include "common/data/hidden_key.h"
 #include "interchange/arrow/write_splitting.h"
+#include "interchange/text/number_text.h"
 #include "interchange/text/text_conversion.h"
 
 namespace nyala {
@@ -52,6 +53,23 @@ Column quote_json_strings(const Column& values, const std::vector<bool>& is_stri
                    : documents.append_value(values.get_value(row));
   }
   return documents;
+}
+
+bool is_numeric_text(const std::optional<SqlType>& type) {
+  return type && type->name == "numeric" && !type->is_array;
+}
+
+/// Replaces the file's spelling of each number by that of SQL.
+std::expected<Column, ConversionError> parse_numerics(const Column& values, NumberStyle style) {
+  Column numbers(values.get_type());
+  for (size_t row = 0; row < values.get_row_count(); ++row) {
+    const std::string_view text =
+        values.is_null(row) ? "" : absl::StripAsciiWhitespace(values.get_bytes(row));
+    const Result<std::string> number = parse_numeric_text(text, style);
+    if (!number) return std::unexpected(ConversionError{static_cast<int64_t>(row), number.error()});
+    text.empty() ? numbers.append_null() : numbers.append_bytes(*number);
+  }
+  return numbers;
 }
 
 }  // namespace
@@ -140,9 +158,11 @@ Result<void> FileConverter::detect_formats(const InputFile& file) {
   }
   for (auto& [id, source] : sources_) {
     FormatDetector detector;
+    const ColumnSchema& column = *schema_.find_column(id);
+    const bool is_numeric = is_numeric_text(find_text_stored_type(sql_rules_, column));
     if (batch.rows != nullptr)
       detector.observe_values(*batch.rows->column(source.field_index),
-                              schema_.find_column(id)->type);
+                              is_numeric ? Type{TypeKind::kFloat64} : column.type);
     source.format = {.date_order = options_.date_order.value_or(
                          detector.find_date_order().value_or(DateOrder::kUnknown)),
                      .time_zone = options_.time_zone,
@@ -157,20 +177,28 @@ Result<void> FileConverter::detect_formats(const InputFile& file) {
 std::expected<Column, ConversionError> FileConverter::convert_column(
     const InputBatch& batch, const ColumnSchema& column) const {
   const Source& source = sources_.at(column.id);
-  auto values =
-      convert_input_column(batch.rows->column(source.field_index), column.type, source.format);
+  const std::optional<SqlType> type = find_text_stored_type(sql_rules_, column);
+  auto values = format_for_sql_type(batch.rows->column(source.field_index), type)
+                    .and_then([&](const auto& array) {
+                      return convert_input_column(array, column.type, source.format);
+                    });
   if (!values || options_.is_restore) return values;
-  if (const auto type = find_text_stored_type(sql_rules_, column);
-      type && type->name.starts_with("json") && !batch.is_json_string.empty()) {
+  if (is_numeric_text(type)) values = parse_numerics(*values, source.format.number_style);
+  if (!values) return values;
+  if (type && !type->is_array && type->name.starts_with("json") && !batch.is_json_string.empty()) {
     values = quote_json_strings(*values, batch.is_json_string[source.field_index]);
   }
   if (!batch.presence.empty() && !column.is_nullable && !schema_.is_key_column(column.id)) {
     // A row without the field is valid only if the column has a default. The value is never sent.
     Column completed(column.type);
+    Value default_value = column.default_value;
+    for (const SqlRules::EnumValue& value :
+         type ? type->enum_values : std::span<const SqlRules::EnumValue>()) {
+      if (column.default_value == Value(value.stored_text)) default_value = value.label;
+    }
     for (size_t row = 0; row < values->get_row_count(); ++row) {
-      completed.append_value(batch.presence[source.field_index][row]
-                                 ? values->get_value(row)
-                                 : view_value(column.default_value));
+      completed.append_value(batch.presence[source.field_index][row] ? values->get_value(row)
+                                                                     : view_value(default_value));
     }
     values = std::move(completed);
   }

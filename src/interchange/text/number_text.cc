@@ -134,6 +134,7 @@ std::optional<DecimalNumber> scan_number(std::string_view text, char decimal_sep
   }
   if (digits.empty() || !text.empty()) return std::nullopt;
 
+  number.scale = -number.exponent;
   digits.erase(0, digits.find_first_not_of('0'));
   for (; digits.ends_with('0'); digits.pop_back()) ++number.exponent;
   if (digits.empty()) number.exponent = 0;
@@ -173,6 +174,15 @@ Result<Int128> parse_rounded_decimal(std::string_view text, Type type) {
   number.exponent = -type.scale;
   ASSIGN_OR_RETURN(const Int128 truncated, scale_number(number, type));
   return rounds_up ? truncated + (number.is_negative ? -1 : 1) : truncated;
+}
+
+Result<std::string> parse_numeric_text(std::string_view text, NumberStyle style) {
+  // NaN and the infinities.
+  if (std::ranges::none_of(text, absl::ascii_isdigit)) return std::string(text);
+  ASSIGN_OR_RETURN(const DecimalNumber number, read_number(text, style));
+  const std::string zeros(number.digits.empty() ? 0 : number.exponent + number.scale, '0');
+  return fmt::format("{}0{}{}e{}", number.is_negative ? "-" : "", number.digits, zeros,
+                     -number.scale);
 }
 
 Result<double> parse_floating_point(std::string_view text, Type type, NumberStyle style) {

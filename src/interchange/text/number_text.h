@@ -16,6 +16,8 @@ struct DecimalNumber {
   /// Without leading or trailing zeros, so empty for zero.
   std::string digits;
   int64_t exponent = 0;
+  /// The fractional digits that the text has, with its trailing zeros.
+  int64_t scale = 0;
 
   friend bool operator==(const DecimalNumber&, const DecimalNumber&) = default;
 };
@@ -31,6 +33,8 @@ bool is_ambiguous_number(std::string_view text);
 Result<Int128> parse_exact_number(std::string_view text, Type type, NumberStyle style);
 /// Requires a decimal type. Returns the unscaled value, with ties rounded away from zero.
 Result<Int128> parse_rounded_decimal(std::string_view text, Type type);
+/// Returns the number in a form that PostgreSQL's numeric reads with the same scale.
+Result<std::string> parse_numeric_text(std::string_view text, NumberStyle style);
 /// Requires a floating-point type. Returns its nearest value, or an error outside its range.
 Result<double> parse_floating_point(std::string_view text, Type type, NumberStyle style);
 

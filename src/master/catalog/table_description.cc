@@ -9,6 +9,7 @@
 #include "common/data/key_encoding.h"
 #include "common/data/schema.h"
 #include "master/console/cluster_report.h"
+#include "protocol/sql_rules_message.h"
 
 namespace nyala {
 namespace {
@@ -45,13 +46,7 @@ void describe_columns(const Schema& schema, const pb::SqlRules& rules,
     if (is_hidden_column(column.id)) continue;
     pb::DescribeTableResponse::Column& description = *response.add_columns();
     description.set_name(column.name);
-    description.set_type(format_as(column.type));
-    for (const pb::SqlRules::Check& rule : rules.checks()) {
-      if (!rule.column_type().empty() &&
-          std::ranges::contains(rule.column_ids(), column.id.value)) {
-        description.set_type(rule.column_type());
-      }
-    }
+    description.set_type(get_type_sql(column, rules));
     description.set_is_nullable(column.is_nullable);
     const auto key = std::ranges::find(schema.key_columns, column.id);
     if (key != schema.key_columns.end() && !has_hidden_key(schema)) {

@@ -12,6 +12,14 @@ ORDERED_VALUES = {
     "inet": ("9.0.0.1", "10.0.0.0/8"),
     "cidr": ("9/8", "10.1/16"),
     "macaddr": ("08002b010203", "08-00-2B-01-02-0F"),
+    "numeric": ("9.500", "1e40"),
+    "numeric(50, 2)": ("9.505", "NaN"),
+    "numeric(5, -1)": ("94", "105"),
+    "interval": ("25 hours", "1 mon -1 day 0.5 sec"),
+    "interval day to minute": ("-infinity", "-1 day 00:01:30"),
+    "integer[]": ("{9,NULL}", "[0:1][1:1]={{10},{2}}"),
+    "varchar(4)[]": ("{}", '{"a,b","NULL",NULL,"\\\\\\""}'),
+    "timestamptz[]": ("{1844-03-15 12:00+01}", "{2024-01-02 03:04:05.6+07,NULL}"),
 }
 
 

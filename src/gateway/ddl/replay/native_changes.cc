@@ -16,9 +16,10 @@
 #include "gateway/ddl/statement/sql_objects.h"
 #include "gateway/ddl/statement/sql_rules.h"
 #include "gateway/ddl/statement/table_options.h"
-#include "gateway/postgres/datum_conversion.h"
+#include "gateway/ddl/statement/type_rules.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/postgres/sql_execution.h"
+#include "protocol/sql_rules_message.h"
 #include "protocol/table_defaults.h"
 
 extern "C" {
@@ -103,23 +104,15 @@ Oid find_table_relation(TableId table_id) {
   return InvalidOid;
 }
 
-std::string get_type_sql(const ColumnSchema& column, const pb::SqlRules& rules) {
-  for (const pb::SqlRules::Check& check : rules.checks()) {
-    if (!check.column_type().empty() && std::ranges::contains(check.column_ids(), column.id.value))
-      return check.column_type();
-  }
-  return format_as(column.type);
-}
-
 std::string make_column_definition(const ColumnSchema& column, const pb::SqlRules& rules = {}) {
   std::string sql = fmt::format("{} {}{}", quote_name(column.name), get_type_sql(column, rules),
                                 column.is_nullable ? "" : " NOT NULL");
   if (std::ranges::contains(rules.details().c_collation_column_ids(), column.id.value))
     sql += " COLLATE \"C\"";
-  if (is_null(column.default_value)) return sql;
-  const ValueView value = view_value(column.default_value);
-  return sql + " DEFAULT " +
-         quote_sql_literal(pg_call([&] { return format_value(column.type, value); }));
+  const auto* user_type = find_user_type(column, rules);
+  if (is_null(column.default_value) || (user_type != nullptr && user_type->inherits_default()))
+    return sql;
+  return sql + " DEFAULT " + get_default_sql(column, rules);
 }
 
 /// Returns the clause that gives a restored primary key its name, unless that is taken.

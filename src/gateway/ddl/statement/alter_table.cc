@@ -7,6 +7,7 @@
 #include "gateway/catalog/range_column.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/table_access_method.h"
+#include "gateway/catalog/user_types.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
@@ -15,6 +16,7 @@
 #include "gateway/ddl/statement/table_options.h"
 #include "gateway/ddl/statement/table_rewrite.h"
 #include "gateway/ddl/statement/table_statements.h"
+#include "gateway/ddl/statement/type_statements.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/gateway_transaction.h"
 
@@ -118,15 +120,20 @@ bool has_mutable_function(Node* node, void*) {
       IsBinaryCoercible(exprType(node), OIDOID)) {
     return true;
   }
-  return check_functions_in_node(node, is_mutable_function, nullptr) ||
+  return walk_domain_checks(node, has_mutable_function) ||
+         check_functions_in_node(node, is_mutable_function, nullptr) ||
          expression_tree_walker(node, has_mutable_function, nullptr);
 }
 
 /// Every gateway evaluates the default when it replays the statement, and that must not fail. A
 /// volatile one is instead evaluated for each row, which only a rewrite does.
-bool is_replayable_default(Node* raw_expression, bool is_rewrite) {
-  Node* expression =
-      transformExpr(make_parsestate(nullptr), copyObject(raw_expression), EXPR_KIND_COLUMN_DEFAULT);
+bool has_replayable_default(const ColumnDef* column, bool is_rewrite) {
+  Node* expression = find_domain_default(column);
+  foreach_node(Constraint, constraint, column->constraints) {
+    if (constraint->contype != CONSTR_DEFAULT) continue;
+    expression = transformExpr(make_parsestate(nullptr), copyObject(constraint->raw_expr),
+                               EXPR_KIND_COLUMN_DEFAULT);
+  }
   return is_builtin_expression(expression) &&
          (!has_mutable_function(expression, nullptr) ||
           (is_rewrite &&
@@ -134,15 +141,13 @@ bool is_replayable_default(Node* raw_expression, bool is_rewrite) {
 }
 
 void check_added_column(const ColumnDef* column, bool is_rewrite) {
+  if (!pg_call([&] { return has_replayable_default(column, is_rewrite); })) {
+    throw_unsupported("the default of a new column must be a constant or the current time",
+                      "Add the column, then use ALTER COLUMN ... SET DEFAULT for new rows.");
+  }
   foreach_node(Constraint, constraint, column->constraints) {
-    if (constraint->contype == CONSTR_DEFAULT) {
-      if (pg_call([&] { return is_replayable_default(constraint->raw_expr, is_rewrite); }))
-        continue;
-      throw_unsupported("the default of a new column must be a constant or the current time",
-                        "Add the column, then use ALTER COLUMN ... SET DEFAULT for new rows.");
-    }
     constexpr std::array kSupportedTypes = {CONSTR_NULL, CONSTR_NOTNULL, CONSTR_IDENTITY,
-                                            CONSTR_PRIMARY};
+                                            CONSTR_PRIMARY, CONSTR_DEFAULT};
     if (!std::ranges::contains(kSupportedTypes, constraint->contype)) {
       throw_unsupported(
           "a new column may have only NOT NULL, DEFAULT, an identity and PRIMARY KEY");

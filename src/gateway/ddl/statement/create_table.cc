@@ -8,13 +8,14 @@
 #include "gateway/catalog/range_column.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/table_access_method.h"
+#include "gateway/catalog/user_types.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/statement/range_partitions.h"
 #include "gateway/ddl/statement/sql_rules.h"
 #include "gateway/ddl/statement/table_options.h"
 #include "gateway/ddl/statement/table_statements.h"
-#include "gateway/postgres/datum_conversion.h"
+#include "gateway/postgres/column_types.h"
 #include "gateway/postgres/error_bridge.h"
 #include "protocol/sql_rules_message.h"
 
@@ -117,7 +118,8 @@ bool has_unenforceable_index(Relation relation) {
 bool has_user_function(Node* node, void*) {
   if (node == nullptr) return false;
   const auto is_user_function = [](Oid id, void*) { return id >= FirstNormalObjectId; };
-  return check_functions_in_node(node, is_user_function, nullptr) ||
+  return walk_domain_checks(node, has_user_function) ||
+         check_functions_in_node(node, is_user_function, nullptr) ||
          expression_tree_walker(node, has_user_function, nullptr);
 }
 
@@ -153,12 +155,16 @@ void check_table_definition(Relation relation) {
     if (is_hidden_column(id)) continue;
     const Form_pg_attribute attribute =
         TupleDescAttr(RelationGetDescr(relation), get_attribute_number(id) - 1);
-    if (!is_stored_as_text(attribute->atttypid)) continue;
-    throw_unsupported(fmt::format("{} column \"{}\" cannot have type {}",
-                                  has_hidden_key(table->schema) ? "range" : "primary key",
-                                  NameStr(attribute->attname),
-                                  pg_call([&] { return format_type_be(attribute->atttypid); })),
-                      "Use text or varchar.");
+    const ColumnType type = pg_call([&] { return resolve_column_type(*attribute); });
+    if (!type.is_stored_as_text()) continue;
+    const bool is_range_column =
+        attribute->attnum == get_range_attribute(RelationGetRelid(relation));
+    if (type.can_be_key() && !is_range_column) continue;
+    throw_unsupported(
+        fmt::format("{} column \"{}\" cannot have type {}",
+                    is_range_column ? "range" : "primary key", NameStr(attribute->attname),
+                    pg_call([&] { return format_type_be(attribute->atttypid); })),
+        "Use text or varchar.");
   }
   if (pg_call([&] { return has_unenforceable_index(relation); })) reject_unique_constraint();
   if (relation->rd_rel->relhastriggers) reject_foreign_key();

@@ -23,6 +23,7 @@
 #include "gateway/ddl/statement/stored_expressions.h"
 #include "gateway/ddl/statement/table_statements.h"
 #include "gateway/ddl/statement/temporary_objects.h"
+#include "gateway/ddl/statement/type_statements.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/postgres/sql_execution.h"
 #include "gateway/sequence/sequence_functions.h"
@@ -86,6 +87,10 @@ void run_cluster_statement(Node* statement, const RunStatement& run_statement) {
       return create_sequence(castNode(CreateSeqStmt, statement), run_statement);
     case T_AlterSeqStmt:
       return alter_sequence(castNode(AlterSeqStmt, statement), run_statement);
+    case T_AlterEnumStmt:
+      return alter_enum(castNode(AlterEnumStmt, statement), run_statement);
+    case T_AlterDomainStmt:
+      return alter_domain(castNode(AlterDomainStmt, statement), run_statement);
     case T_AlterRoleStmt:
       run_statement();
       return record_password_change(castNode(AlterRoleStmt, statement));
@@ -131,7 +136,8 @@ bool can_change_other_tables(Node* statement) {
   }
   return IsA(statement, AlterSeqStmt) || IsA(statement, RenameStmt) ||
          IsA(statement, AlterObjectSchemaStmt) || IsA(statement, DropStmt) ||
-         IsA(statement, DropOwnedStmt) || IsA(statement, CreateSeqStmt);
+         IsA(statement, DropOwnedStmt) || IsA(statement, CreateSeqStmt) ||
+         IsA(statement, AlterEnumStmt) || IsA(statement, AlterDomainStmt);
 }
 
 /// Runs a statement in PostgreSQL, which may change its tree. Requires C++ mode.
@@ -236,7 +242,7 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
                                   [&] { run_cluster_statement(statement, run_statement); });
   };
   if (can_change_other_tables(statement)) {
-    record_dependent_rules(run_checked_statement);
+    record_dependent_rules([&] { record_cascaded_column_drops(statement, run_checked_statement); });
   } else {
     run_checked_statement();
   }

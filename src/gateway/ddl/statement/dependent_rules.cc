@@ -3,6 +3,7 @@
 #include "gateway/ddl/statement/dependent_rules.h"
 
 #include "gateway/catalog/relation_table.h"
+#include "gateway/catalog/user_types.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/statement/sql_rules.h"
@@ -10,8 +11,6 @@
 #include "gateway/postgres/error_bridge.h"
 
 extern "C" {
-#include <access/genam.h>
-#include <access/table.h>
 #include <catalog/dependency.h>
 #include <catalog/index.h>
 #include <catalog/pg_attrdef.h>
@@ -19,7 +18,6 @@ extern "C" {
 #include <catalog/pg_depend.h>
 #include <catalog/pg_namespace_d.h>
 #include <catalog/pg_proc_d.h>
-#include <utils/fmgroids.h>
 #include <utils/memutils.h>
 }
 
@@ -46,9 +44,11 @@ void add_rule_owner(Oid class_id, Oid object_id) {
   if (tuple == nullptr) return;
   const auto* constraint = static_cast<Form_pg_constraint>(GETSTRUCT(tuple));
   if (constraint->contype == CONSTRAINT_CHECK) add_relation(constraint->conrelid);
+  if (!OidIsValid(constraint->contypid)) return;
+  foreach_oid(relation_id, list_type_users(constraint->contypid)) add_relation(relation_id);
 }
 
-/// Does nothing unless the object is an index, sequence, function or schema.
+/// Does nothing unless the object is an index, sequence, function, type or schema.
 void add_users(Oid class_id, Oid object_id) {
   if (class_id == RelationRelationId) {
     if (get_rel_relkind(object_id) == RELKIND_INDEX)
@@ -58,22 +58,17 @@ void add_users(Oid class_id, Oid object_id) {
     if (int32 column = 0; sequenceIsOwned(object_id, DEPENDENCY_INTERNAL, &table_id, &column))
       add_relation(table_id);
     report_sequence_owner(object_id);
-  } else if (class_id != ProcedureRelationId && class_id != NamespaceRelationId) {
+  } else if (class_id != ProcedureRelationId && class_id != NamespaceRelationId &&
+             class_id != TypeRelationId) {
     return;
   }
-  std::array<ScanKeyData, 2> keys{};
-  ScanKeyInit(&keys[0], Anum_pg_depend_refclassid, BTEqualStrategyNumber, F_OIDEQ, class_id);
-  ScanKeyInit(&keys[1], Anum_pg_depend_refobjid, BTEqualStrategyNumber, F_OIDEQ, object_id);
-  const Relation catalog = table_open(DependRelationId, AccessShareLock);
-  const SysScanDesc scan =
-      systable_beginscan(catalog, DependReferenceIndexId, true, nullptr, keys.size(), keys.data());
-  while (const HeapTuple tuple = systable_getnext(scan)) {
-    const auto* dependency = static_cast<Form_pg_depend>(GETSTRUCT(tuple));
+  foreach_ptr(FormData_pg_depend, dependency, list_dependents(class_id, object_id)) {
     add_rule_owner(dependency->classid, dependency->objid);
-    if (class_id == NamespaceRelationId) add_users(dependency->classid, dependency->objid);
+    if (class_id == TypeRelationId && dependency->classid == RelationRelationId)
+      add_relation(dependency->objid);
+    if (class_id == NamespaceRelationId || dependency->classid == TypeRelationId)
+      add_users(dependency->classid, dependency->objid);
   }
-  systable_endscan(scan);
-  table_close(catalog, AccessShareLock);
 }
 
 }  // namespace
@@ -91,6 +86,10 @@ void record_dependent_rules(const std::function<void()>& run_statement) {
         read_relation_rules(OpenRelation(relation_id, AccessShareLock).get_relation());
     record_table_change(relation_id, get_table_name(relation_id), std::move(change));
   }
+}
+
+void report_changed_rules(Oid relation_id) {
+  if (is_recording()) add_relation(relation_id);
 }
 
 void report_sequence_owner(Oid sequence_id) {

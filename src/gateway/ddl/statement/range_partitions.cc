@@ -14,7 +14,7 @@
 #include "gateway/ddl/statement/range_partitions.h"
 #include "gateway/ddl/statement/sql_rules.h"
 #include "gateway/ddl/statement/table_statements.h"
-#include "gateway/postgres/datum_conversion.h"
+#include "gateway/postgres/column_types.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/gateway_transaction.h"
 
@@ -128,7 +128,8 @@ List* list_range_options(Oid relation_id) {
   if (tuple == nullptr) return NIL;
   auto& attribute = *static_cast<Form_pg_attribute>(GETSTRUCT(tuple));
   const char* ranges =
-      format_ranges(fetch_ranges(relation_id), find_column_type(attribute).value());
+      format_ranges(fetch_ranges(relation_id),
+                    pg_call([&] { return resolve_column_type(attribute); }).stored_type.value());
   const auto make_option = [](const char* name, const char* value) {
     return makeDefElem(pstrdup(name), reinterpret_cast<Node*>(makeString(pstrdup(value))), -1);
   };

@@ -3,10 +3,13 @@
 #include "gateway/ddl/statement/sql_objects.h"
 
 #include <algorithm>
+#include <set>
 
 #include "gateway/backend_client.h"
+#include "gateway/catalog/user_types.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/ddl_replay.h"
+#include "gateway/ddl/statement/sql_rules.h"
 #include "gateway/ddl/statement/table_dependencies.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/shared_state.h"
@@ -53,8 +56,24 @@ void visit_user_objects(Oid catalog_id, Oid index_id, const auto& visit) {
   table_close(catalog, AccessShareLock);
 }
 
+/// Calls `visit` for the enum types and domains.
+void visit_user_types(const auto& visit) {
+  visit_user_objects<FormData_pg_type>(TypeRelationId, TypeOidIndexId, [&](const auto& row) {
+    if (row.typtype == TYPTYPE_ENUM || row.typtype == TYPTYPE_DOMAIN) visit(row);
+  });
+}
+
+List* list_user_types() {
+  List* type_ids = NIL;
+  visit_user_types([&](const auto& row) { type_ids = lappend_oid(type_ids, row.oid); });
+  return type_ids;
+}
+
 List* list_relation_names() {
   List* names = NIL;
+  // A table has a row type of its own name.
+  visit_user_types(
+      [&](const auto& row) { names = append_name(names, row.typnamespace, row.typname); });
   visit_user_objects<FormData_pg_class>(RelationRelationId, ClassOidIndexId, [&](const auto& row) {
     if (row.relkind == RELKIND_VIEW || row.relkind == RELKIND_SEQUENCE ||
         (row.relkind == RELKIND_INDEX && !is_generated_key_name(NameStr(row.relname))))
@@ -108,6 +127,13 @@ pb::SqlObjectNames read_sql_object_names() {
   copy_sorted(pg_call(list_function_names), *objects.mutable_function_names());
   add_table_dependencies(objects);
   copy_sorted(pg_call(list_function_signatures), *objects.mutable_function_signatures());
+  if (const List* type_ids = pg_call(list_user_types)) {
+    std::set<std::string> signatures;
+    run_with_rule_settings([&] {
+      foreach_oid(type_id, type_ids) signatures.insert_range(list_type_signatures(type_id));
+    });
+    objects.mutable_type_signatures()->Assign(signatures.begin(), signatures.end());
+  }
   return objects;
 }
 

@@ -13,7 +13,8 @@
 #include "gateway/ddl/statement/default_sequences.h"
 #include "gateway/ddl/statement/sql_objects.h"
 #include "gateway/ddl/statement/table_statements.h"
-#include "gateway/postgres/datum_conversion.h"
+#include "gateway/ddl/statement/type_rules.h"
+#include "gateway/postgres/column_types.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/postgres/sql_execution.h"
 #include "gateway/shared_state.h"
@@ -47,6 +48,7 @@ constexpr std::pair<const char*, const char*> kDeparseSettings[] = {
     {"lc_monetary", "C"}};
 
 std::string format_expression(Relation relation, const char* node_text) {
+  check_rule_constants(node_text);
   const char* text = nullptr;
   run_with_rule_settings([&] {
     text = pg_call([&] {
@@ -76,15 +78,6 @@ void add_check(Relation relation, const Schema& schema, const ConstrCheck& check
     if (is_used(InvalidAttrNumber) || is_used(get_attribute_number(column.id)))
       rule.add_column_ids(column.id.value);
   }
-}
-
-/// Records a type that the schema does not express, by which native clients normalize values.
-void add_type_check(const FormData_pg_attribute& attribute, pb::SqlRules& rules) {
-  pb::SqlRules::Check& rule = *rules.add_checks();
-  rule.set_column_type(
-      pg_call([&] { return format_type_with_typemod(attribute.atttypid, attribute.atttypmod); }));
-  rule.set_name(fmt::format("{} is {}", NameStr(attribute.attname), rule.column_type()));
-  rule.add_column_ids(get_column_id(attribute.attnum).value);
 }
 
 bool collect_user_functions(Node* node, void* function_ids) {
@@ -153,9 +146,7 @@ pb::SqlRules read_rule_expressions(Relation relation) {
     const int index = get_attribute_number(column.id) - 1;
     const FormData_pg_attribute attribute = *TupleDescAttr(RelationGetDescr(relation), index);
     if (attribute.attidentity != '\0') rules.add_defaults()->set_column_id(column.id.value);
-    const bool has_precision = attribute.atttypmod >= 0 && (attribute.atttypid == TIMESTAMPOID ||
-                                                            attribute.atttypid == TIMESTAMPTZOID);
-    if (is_stored_as_text(attribute.atttypid) || has_precision) add_type_check(attribute, rules);
+    add_type_rules(attribute, rules);
     if (attribute.attcollation == C_COLLATION_OID)
       rules.mutable_details()->add_c_collation_column_ids(column.id.value);
   }

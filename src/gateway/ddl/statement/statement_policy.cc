@@ -18,18 +18,16 @@ extern "C" {
 namespace nyala {
 namespace {
 
-constexpr std::array kSharedObjectTypes = {OBJECT_COLUMN,    OBJECT_FUNCTION, OBJECT_POLICY,
-                                           OBJECT_PROCEDURE, OBJECT_ROLE,     OBJECT_ROUTINE,
-                                           OBJECT_SCHEMA,    OBJECT_TABLE,    OBJECT_TABCONSTRAINT,
-                                           OBJECT_VIEW,      OBJECT_INDEX,    OBJECT_SEQUENCE};
+constexpr std::array kSharedObjectTypes = {
+    OBJECT_COLUMN,  OBJECT_FUNCTION, OBJECT_POLICY, OBJECT_PROCEDURE,     OBJECT_ROLE,
+    OBJECT_ROUTINE, OBJECT_SCHEMA,   OBJECT_TABLE,  OBJECT_TABCONSTRAINT, OBJECT_VIEW,
+    OBJECT_INDEX,   OBJECT_SEQUENCE, OBJECT_TYPE,   OBJECT_DOMAIN,        OBJECT_DOMCONSTRAINT};
 
 const char* get_rejection_hint(Node* statement) {
   switch (nodeTag(statement)) {
     case T_IndexStmt:
       return "Only the PRIMARY KEY is unique. CREATE INDEX is accepted without UNIQUE and "
              "CONCURRENTLY.";
-    case T_CreateEnumStmt:
-      return "Use a text column, with a CHECK constraint that lists the values.";
     case T_CreateTableAsStmt:
       return "Use CREATE TABLE and INSERT ... SELECT, a view, or a temporary table.";
     case T_CreatedbStmt:
@@ -328,12 +326,16 @@ bool is_cluster_statement(Node* statement) {
   switch (nodeTag(statement)) {
     case T_AlterDatabaseSetStmt:
     case T_AlterDefaultPrivilegesStmt:
+    case T_AlterDomainStmt:
+    case T_AlterEnumStmt:
     case T_AlterFunctionStmt:
     case T_AlterPolicyStmt:
     case T_AlterRoleSetStmt:
     case T_AlterRoleStmt:
     case T_AlterSeqStmt:
     case T_AlterTableStmt:
+    case T_CreateDomainStmt:
+    case T_CreateEnumStmt:
     case T_CreatePolicyStmt:
     case T_CreateRoleStmt:
     case T_CreateSchemaStmt:

@@ -26,7 +26,8 @@ constexpr std::pair<Oid, int> kExpressionColumns[] = {
     {PolicyRelationId, Anum_pg_policy_polwithcheck},
     {ProcedureRelationId, Anum_pg_proc_proargdefaults},
     {ProcedureRelationId, Anum_pg_proc_prosqlbody},
-    {RewriteRelationId, Anum_pg_rewrite_ev_action}};
+    {RewriteRelationId, Anum_pg_rewrite_ev_action},
+    {TypeRelationId, Anum_pg_type_typdefaultbin}};
 
 /// Returns nullptr for NULL. Requires PostgreSQL mode, and a lock on the catalog.
 char* read_text_column(Oid catalog_id, HeapTuple tuple, int column_number) {

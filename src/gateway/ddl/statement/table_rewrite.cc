@@ -10,12 +10,14 @@
 #include "gateway/backend_client.h"
 #include "gateway/catalog/range_column.h"
 #include "gateway/catalog/relation_table.h"
+#include "gateway/catalog/user_types.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/statement/range_partitions.h"
 #include "gateway/ddl/statement/table_options.h"
 #include "gateway/ddl/statement/table_query.h"
 #include "gateway/ddl/statement/table_statements.h"
+#include "gateway/ddl/statement/type_statements.h"
 #include "gateway/postgres/sql_execution.h"
 #include "gateway/sequence/sequence_functions.h"
 #include "gateway/transaction/commit_settings.h"
@@ -65,6 +67,7 @@ bool is_rewriting_command(Relation relation, const Schema& schema, const AlterTa
       const ColumnDef* column = castNode(ColumnDef, command->def);
       return get_attnum(relation_id, column->colname) == InvalidAttrNumber &&
              (is_serial_type(column->typeName) || has_constraint(column, CONSTR_IDENTITY) ||
+              has_rewriting_domain(column) ||
               (can_add_key && has_constraint(column, CONSTR_PRIMARY)));
     }
     default:
@@ -173,6 +176,8 @@ class RowLoader {
     for (int index = rows_.descriptor->natts; index < RelationGetNumberOfAttributes(relation_);
          ++index) {
       Node* expression = replace_identity_defaults(build_column_default(relation_, index + 1));
+      if (expression == nullptr)
+        expression = make_domain_null(*TupleDescAttr(RelationGetDescr(relation_), index));
       added_defaults_ =
           lappend(added_defaults_, ExecPrepareExpr(reinterpret_cast<Expr*>(expression), executor_));
     }

@@ -205,6 +205,9 @@ void AggregateScan::add_outputs(ExpressionTranslator& translator, ScanPlan& plan
       return;
     }
   }
+  foreach_int(output, description_.sort_outputs) {
+    if (outputs[output].is_stored_text) return;
+  }
   plan.limit = find_row_limit(description_, translator);
   if (!plan.limit) return;
   foreach_int(options, description_.sort_options) {

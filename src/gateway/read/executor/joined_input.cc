@@ -7,7 +7,7 @@
 #include <array>
 
 #include "common/data/key_encoding.h"
-#include "gateway/postgres/datum_conversion.h"
+#include "gateway/postgres/column_types.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/executor/group_numbering.h"
 #include "gateway/read/planner/join_analysis.h"
@@ -145,7 +145,9 @@ bool JoinedRows::read_key(const TupleTableSlot& slot) {
   for (size_t index = 0; index < keys_.size(); ++index) {
     std::optional<Value> value = int64_t{true};
     if (const std::optional<int> slot_index = key_slot_indexes_[index]) {
-      const Oid type = TupleDescAttr(slot.tts_tupleDescriptor, *slot_index)->atttypid;
+      const Oid type = pg_call([&] {
+        return get_base_type(TupleDescAttr(slot.tts_tupleDescriptor, *slot_index)->atttypid);
+      });
       value = find_equal_value(
           keys_[index].expression.type,
           TypedDatum{type, {slot.tts_values[*slot_index], slot.tts_isnull[*slot_index]}});

@@ -8,7 +8,7 @@
 #include "common/data/key_encoding.h"
 #include "exec/plan/plan_validation.h"
 #include "gateway/catalog/relation_table.h"
-#include "gateway/postgres/datum_conversion.h"
+#include "gateway/postgres/column_types.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/executor/buffered_row_source.h"
 #include "gateway/read/executor/scan_node.h"
@@ -117,8 +117,9 @@ bool LookupCache::add_key_part(const Node* filter) {
   const int value_index = get_placeholder_index(value);
   if (value_index < 0 || !IsA(remove_relabeling(key), Var)) return false;
   const Var* column = castNode(Var, remove_relabeling(key));
-  const Oid value_type = castNode(Param, value)->paramtype;
-  const std::optional<Type> type = find_type(column->vartype, column->vartypmod);
+  const Oid value_type = pg_call([&] { return get_base_type(exprType(value)); });
+  const PostgresType base = pg_call([&] { return resolve_expression_type(column).base; });
+  const std::optional<Type> type = find_type(base.oid, base.modifier);
   if (!type || column->varno != description_.relation_index || !pg_call([&] {
         return has_comparable_keys(column->vartype, value_type) &&
                has_native_equality(equality->opno, equality->inputcollid);

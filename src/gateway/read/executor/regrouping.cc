@@ -9,6 +9,7 @@ extern "C" {
 #include <optimizer/pathnode.h>
 #include <optimizer/tlist.h>
 #include <utils/fmgroids.h>
+#include <utils/selfuncs.h>
 }
 
 namespace nyala {
@@ -36,9 +37,19 @@ bool is_suitable_argument(const Node* node) {
   return !IsA(node, Var) || (type != TIMESTAMPOID && type != TIMESTAMPTZOID);
 }
 
+/// Most array columns have too many values for a first level to reduce the rows.
+bool is_diverse_array(Node* node, PlannerInfo* root) {
+  constexpr double kMaxValueCount = 50'000;
+  return IsA(node, Var) && type_is_array_domain(exprType(node)) &&
+         estimate_num_groups(root, lappend(NIL, node), 2 * kMaxValueCount, nullptr, nullptr) >
+             kMaxValueCount;
+}
+
 bool add_pushable_key(Node* node, KeySearch* search) {
+  if (is_diverse_array(node, search->root)) return false;
   // A condition that only the second level evaluates may keep a subquery from running.
-  if (contains_subquery_result(node, search->root) || !search->scope->can_push_group_key(node)) {
+  if (contains_subquery_result(node, search->root) ||
+      !search->scope->can_push_group_key(node, /*is_regrouped=*/true)) {
     return false;
   }
   search->keys = list_append_unique(search->keys, node);

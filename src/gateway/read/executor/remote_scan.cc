@@ -89,6 +89,10 @@ ExpressionTranslator RemoteScan::make_translator(const ScanDescription& descript
   ExpressionTranslator translator(description.relation_index,
                                   [this](int index) { return runtime_values_.read_value(index); });
   translator.set_max_list_length(max_list_length_);
+  for (const ColumnId id : get_schema().key_columns) {
+    if (const std::optional<int> length = find_padded_length(relation_, id))
+      translator.add_padded_key(id, *length);
+  }
   if (runtime_values_.has_pending_subquery()) {
     translator.set_subquery_probe(
         {.is_pending = [this](int index) { return runtime_values_.has_pending_subquery(index); },

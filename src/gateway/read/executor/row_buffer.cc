@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "gateway/postgres/datum_conversion.h"
+#include "gateway/postgres/column_types.h"
 
 namespace nyala {
 namespace {
@@ -31,13 +31,14 @@ void RowBuffer::convert_window(std::span<const int> slot_indexes, TupleDesc desc
   for (size_t index = 0; index < column_count; ++index) {
     const Column& column = rows_.batch->columns[index];
     const std::span datums(datums_ + index * row_count, row_count);
-    const FormData_pg_attribute& attribute = *TupleDescAttr(descriptor, slot_indexes[index]);
-    if (!is_stored_as_text(attribute.atttypid)) {
+    const ColumnType type = resolve_column_type(*TupleDescAttr(descriptor, slot_indexes[index]));
+    if (!type.is_stored_as_text()) {
       make_datums(column, next_row_, datums);
       continue;
     }
+    StoredTextParser parser(type);
     for (size_t row = next_row_; Datum& datum : datums) {
-      if (!column.is_null(row)) datum = parse_stored_text(attribute, column.get_bytes(row));
+      if (!column.is_null(row)) datum = parser.parse_text(column.get_bytes(row));
       ++row;
     }
   }

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "gateway/catalog/relation_table.h"
-#include "gateway/postgres/datum_conversion.h"
+#include "gateway/postgres/column_types.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/executor/buffered_row_source.h"
 #include "gateway/read/executor/joined_input.h"
@@ -189,7 +189,9 @@ void RowScan::announce_buffered_rows() {
     const size_t index = std::ranges::find(slot_indexes_, attribute - 1) - slot_indexes_.begin();
     const TupleDesc descriptor = node_.ss.ss_ScanTupleSlot->tts_tupleDescriptor;
     if (index == slot_indexes_.size() || rows.batch->columns[index].is_null(rows.begin + offset) ||
-        is_stored_as_text(TupleDescAttr(descriptor, attribute - 1)->atttypid)) {
+        pg_call([&] {
+          return resolve_column_type(*TupleDescAttr(descriptor, attribute - 1));
+        }).is_stored_as_text()) {
       return {.value = 0, .isnull = true};
     }
     return {pg_call([&] { return make_datum(rows.batch->columns[index], rows.begin + offset); })};
@@ -275,7 +277,7 @@ void RowScan::add_limit(ExpressionTranslator& translator, std::vector<Expression
       translator.add_guard(ExpressionTranslator::GuardKind::kTrue, filter);
     }
     foreach_ptr(Node, key, description_.sort_keys) {
-      sort_keys.push_back(translator.translate_expression(key).value);
+      sort_keys.push_back(translator.translate_sort_key(key));
     }
   } catch (const UnsupportedExpression&) {
     return;
@@ -318,9 +320,10 @@ void RowScan::select_columns(List* local_conditions, ScanPlan& plan) {
     const FormData_pg_attribute* attribute = TupleDescAttr(slot->tts_tupleDescriptor, index);
     if (attribute->attisdropped) continue;
     slot_indexes_.push_back(index);
-    plan.projections.push_back({.kind = ExpressionKind::kColumn,
-                                .type = find_column_type(*attribute).value(),
-                                .column = get_column_id(attribute->attnum)});
+    plan.projections.push_back(
+        {.kind = ExpressionKind::kColumn,
+         .type = pg_call([&] { return resolve_column_type(*attribute); }).stored_type.value(),
+         .column = get_column_id(attribute->attnum)});
   }
   if (!outputs_hidden_key_) return;
   for (const ColumnId id : kHiddenKeyColumns) {

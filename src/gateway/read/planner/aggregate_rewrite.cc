@@ -204,6 +204,7 @@ Node* make_aggregate_call(Oid function, Node* argument, Expr* filter) {
   call->aggcollid = type_is_collatable(call->aggtype) ? call->inputcollid : InvalidOid;
   call->aggtranstype =
       GetSysCacheOid1(AGGFNOID, Anum_pg_aggregate_aggtranstype, ObjectIdGetDatum(function));
+  if (call->aggtype == ANYENUMOID) call->aggtype = call->aggtranstype = exprType(argument);
   call->aggstar = argument == nullptr;
   if (argument != nullptr) {
     call->aggargtypes = lappend_oid(NIL, exprType(argument));

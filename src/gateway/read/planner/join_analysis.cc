@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "gateway/postgres/column_types.h"
 #include "gateway/read/planner/table_paths.h"
 #include "gateway/read/translation/expression_translator.h"
 
@@ -91,6 +92,8 @@ bool is_better_source(const ScanSource& candidate, const ScanSource* current) {
 }  // namespace
 
 bool has_comparable_keys(Oid left, Oid right) {
+  left = get_base_type(left);
+  right = get_base_type(right);
   const auto get_family = [](Oid type) -> Oid {
     if (type == INT2OID || type == INT4OID || type == INT8OID) return NUMERICOID;
     return type == VARCHAROID ? TEXTOID : type;

@@ -77,7 +77,7 @@ bool add_sort_keys(PlannerInfo* root, const PushdownScope& scope, ScanPath& scan
       const int output_index = find_sortable_output(scan, key);
       if (output_index < 0) return false;
       description.sort_outputs = lappend_int(description.sort_outputs, output_index);
-    } else if (!scope.can_push_expression(key)) {
+    } else if (!scope.can_push_sort_key(key)) {
       return false;
     }
     description.sort_keys = lappend(description.sort_keys, key);

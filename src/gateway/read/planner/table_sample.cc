@@ -6,7 +6,7 @@
 #include "gateway/backend_client.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/context/statement_context.h"
-#include "gateway/postgres/datum_conversion.h"
+#include "gateway/postgres/column_types.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/executor/remote_scan.h"
 #include "gateway/read/executor/row_hash.h"
@@ -46,9 +46,9 @@ const TableSample* find_sample(Relation relation) {
 }
 
 /// Returns NULL for an invalid text, which 0.2.0 could store.
-NullableDatum parse_sampled_text(const FormData_pg_attribute& attribute, std::string_view text) {
+NullableDatum parse_sampled_text(const ColumnType& type, std::string_view text) {
   ErrorSaveContext errors{.type = T_ErrorSaveContext};
-  const Datum value = parse_stored_text(attribute, text, reinterpret_cast<Node*>(&errors));
+  const Datum value = StoredTextParser(type).parse_text(text, reinterpret_cast<Node*>(&errors));
   return {value, errors.error_occurred};
 }
 
@@ -105,9 +105,11 @@ bool fetch_sample_row(TableScanDesc base, ::TransactionId /*oldest_id*/, double*
     const int slot_index = get_attribute_number(column_schema++->id) - 1;
     if (slot_index >= attribute_count || column.is_null(row)) continue;
     const FormData_pg_attribute& attribute = *TupleDescAttr(slot->tts_tupleDescriptor, slot_index);
-    if (attribute.attisdropped || find_column_type(attribute) != column.get_type()) continue;
-    const NullableDatum value = is_stored_as_text(attribute.atttypid)
-                                    ? parse_sampled_text(attribute, column.get_bytes(row))
+    if (attribute.attisdropped) continue;
+    const ColumnType type = resolve_column_type(attribute);
+    if (type.stored_type != column.get_type()) continue;
+    const NullableDatum value = type.is_stored_as_text()
+                                    ? parse_sampled_text(type, column.get_bytes(row))
                                     : NullableDatum{make_datum(column, row)};
     slot->tts_values[slot_index] = value.value;
     slot->tts_isnull[slot_index] = value.isnull;

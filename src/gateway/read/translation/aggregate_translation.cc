@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "exec/plan/plan_validation.h"
-#include "gateway/postgres/datum_conversion.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/executor/percentiles.h"
 #include "gateway/read/translation/numeric_functions.h"
@@ -16,6 +15,10 @@ extern "C" {
 
 namespace nyala {
 namespace {
+
+bool is_extremum(const OutputColumn& output) {
+  return output.function == AggregateFunction::kMin || output.function == AggregateFunction::kMax;
+}
 
 void add_sum(ScanPlan& plan, Operand argument, const std::optional<Expression>& filter,
              OutputColumn& output) {
@@ -59,6 +62,42 @@ void add_variance(ScanPlan& plan, Operand argument, const std::optional<Expressi
   output.value_index = add_plan_aggregate(plan, {AggregateKind::kSum, value, filter});
 }
 
+/// Adds an aggregate of an argument that has_stored_text.
+void add_text_aggregate(ScanPlan& plan, ExpressionTranslator& translator, const Aggref& call,
+                        const std::optional<Expression>& filter, OutputColumn& output) {
+  const Expr* argument = linitial_node(TargetEntry, call.args)->expr;
+  const auto add_output = [&](AggregateKind kind, Expression value) {
+    return add_plan_aggregate(plan, {kind, std::move(value), filter});
+  };
+  const bool is_distinct = call.aggdistinct != NIL;
+  if (output.function == AggregateFunction::kCount) {
+    if (is_distinct) require_bytewise_equality(call.inputcollid);
+    output.value_index = is_distinct ? add_output(AggregateKind::kCountDistinct,
+                                                  translator.translate_group_key(argument).value)
+                                     : add_output(AggregateKind::kCount,
+                                                  translator.translate_typed_text(argument).value);
+    return;
+  }
+  require_support(translator.find_typed_text_form(argument) != TextForm::kNone);
+  output.is_stored_text = true;
+  if (is_extremum(output)) {
+    output.value_index = add_output(
+        output.function == AggregateFunction::kMin ? AggregateKind::kMin : AggregateKind::kMax,
+        translator.translate_sort_key(argument, /*appends_text=*/true));
+    return;
+  }
+  require_support(!is_distinct);
+  const Expression text = translator.translate_typed_text(argument).value;
+  output.value_index = add_output(
+      output.type == NUMERICOID ? AggregateKind::kNumericSum : AggregateKind::kIntervalSum, text);
+  if (output.function != AggregateFunction::kSum)
+    output.count_index = add_output(AggregateKind::kCount, text);
+  if (output.function != AggregateFunction::kVariance) return;
+  output.variance_kind = *find_variance_kind(get_builtin_function_name(call.aggfnoid));
+  output.sum_of_squares_index = add_output(
+      AggregateKind::kNumericSum, make_numeric_arithmetic(ExpressionKind::kMultiply, text, text));
+}
+
 /// Returns the SQL value of `output` as an expression over the outputs of a plan, if it has one.
 std::optional<Operand> translate_output(const OutputColumn& output, std::span<const Type> types) {
   const auto refer_to_output = [&](uint32_t index) {
@@ -67,7 +106,8 @@ std::optional<Operand> translate_output(const OutputColumn& output, std::span<co
   };
   Operand value{refer_to_output(output.value_index)};
   if (output.function == AggregateFunction::kVariance ||
-      output.function == AggregateFunction::kPercentile || output.day_count_index) {
+      output.function == AggregateFunction::kPercentile || output.day_count_index ||
+      output.is_stored_text) {
     return {};
   }
   if (output.display_scale_index)
@@ -162,6 +202,19 @@ NullableDatum make_variance_datum(const OutputColumn& output, const ColumnBatch&
                                   make_datum(batch.columns[*output.sum_of_squares_index], row));
 }
 
+NullableDatum parse_text_output(const OutputColumn& output, const ColumnBatch& batch, size_t row) {
+  StoredTextParser parser(resolve_column_type(output.type, -1));
+  std::string_view text = batch.columns[output.value_index].get_bytes(row);
+  if (is_extremum(output)) text.remove_prefix(text.find(' ') + 1);
+  const Datum value = parser.parse_text(text);
+  if (!output.count_index) return {value};
+  const int64_t count = batch.columns[*output.count_index].get_int64(row);
+  if (!output.sum_of_squares_index) return {make_average_datum(output.type, value, count)};
+  return compute_numeric_variance(
+      output.variance_kind, count, value,
+      parser.parse_text(batch.columns[*output.sum_of_squares_index].get_bytes(row)));
+}
+
 }  // namespace
 
 uint32_t add_plan_aggregate(ScanPlan& plan, Aggregate aggregate) {
@@ -180,7 +233,16 @@ AggregateFunction classify_aggregate(const Aggref& call) {
   return find_variance_kind(name) ? AggregateFunction::kVariance : AggregateFunction::kOther;
 }
 
-OutputColumn add_group_key(ScanPlan& plan, ExpressionTranslator& translator, const Node* key) {
+OutputColumn add_group_key(ScanPlan& plan, ExpressionTranslator& translator, const Node* key,
+                           bool is_regrouped) {
+  const ColumnType type = pg_call([&] { return resolve_expression_type(key); });
+  if (translator.has_stored_text(key) && type.text_form != TextForm::kOther) {
+    Operand text =
+        is_regrouped ? translator.translate_typed_text(key) : translator.translate_group_key(key);
+    return {.type = type.base.oid,
+            .is_stored_text = true,
+            .value_index = add_distinct_element(plan.projections, std::move(text.value))};
+  }
   Operand operand = translator.translate_group_key(key);
   require_support(!operand.display_scale);
   require_bytewise_equality(pg_call([&] { return exprCollation(key); }));
@@ -205,7 +267,12 @@ OutputColumn add_aggregate(ScanPlan& plan, ExpressionTranslator& translator, con
     add_percentile(plan, translator, call, filter, output);
     return output;
   }
-  Operand argument = translator.translate_expression(linitial_node(TargetEntry, call.args)->expr);
+  const Expr* argument_node = linitial_node(TargetEntry, call.args)->expr;
+  if (translator.has_stored_text(argument_node)) {
+    add_text_aggregate(plan, translator, call, filter, output);
+    return output;
+  }
+  Operand argument = translator.translate_expression(argument_node);
   const bool is_distinct = call.aggdistinct != NIL;
   AggregateKind kind = AggregateKind::kCount;
   if (output.function == AggregateFunction::kCount) {
@@ -235,7 +302,7 @@ std::vector<OutputColumn> add_groups(ScanPlan& plan, ExpressionTranslator& trans
                                      const ScanDescription& description) {
   std::vector<OutputColumn> outputs;
   foreach_ptr(Node, key, description.group_keys) {
-    outputs.push_back(add_group_key(plan, translator, key));
+    outputs.push_back(add_group_key(plan, translator, key, description.is_regrouped));
   }
   if (description.is_grouped && plan.projections.empty()) {
     plan.projections.push_back(make_boolean(true));
@@ -245,6 +312,8 @@ std::vector<OutputColumn> add_groups(ScanPlan& plan, ExpressionTranslator& trans
     const Expression& key = plan.projections[output.value_index];
     if (is_float(key.type))
       output.value_index = add_plan_aggregate(plan, {AggregateKind::kMin, key});
+    if (key.kind == ExpressionKind::kNumericSortKey || key.kind == ExpressionKind::kIntervalSortKey)
+      output.value_index = add_plan_aggregate(plan, {AggregateKind::kMin, key.arguments[0]});
   }
   foreach_node(Aggref, call, description.aggregates) {
     outputs.push_back(add_aggregate(plan, translator, *call));
@@ -273,6 +342,7 @@ Expression translate_group_filter(const ScanPlan& plan, ExpressionTranslator tra
 NullableDatum make_output_datum(const OutputColumn& output, const ColumnBatch& batch, size_t row) {
   const Column& values = batch.columns[output.value_index];
   if (values.is_null(row)) return {.value = 0, .isnull = true};
+  if (output.is_stored_text) return parse_text_output(output, batch, row);
   if (output.function == AggregateFunction::kVariance) {
     return make_variance_datum(output, batch, row);
   }

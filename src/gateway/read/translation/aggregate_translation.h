@@ -38,6 +38,8 @@ struct OutputColumn {
   /// kOther for a group key.
   AggregateFunction function = AggregateFunction::kOther;
   Oid type = InvalidOid;
+  /// The scan returns the stored text of `type`. In a minimum or maximum, it follows a sort key.
+  bool is_stored_text = false;
   /// The value itself, or the sum or the squared deviation from which it is computed.
   uint32_t value_index = 0;
   /// The divisor of an average or a variance.
@@ -56,8 +58,10 @@ struct OutputColumn {
 uint32_t add_plan_aggregate(ScanPlan& plan, Aggregate aggregate);
 
 /// These add the needed outputs to `plan`, unless it has them. They require C++ mode, and that all
-/// keys are added before the first aggregate.
-OutputColumn add_group_key(ScanPlan& plan, ExpressionTranslator& translator, const Node* key);
+/// keys are added before the first aggregate. With `is_regrouped`, equal values with different
+/// texts, such as 1.0 and 1.00, form different groups.
+OutputColumn add_group_key(ScanPlan& plan, ExpressionTranslator& translator, const Node* key,
+                           bool is_regrouped);
 OutputColumn add_aggregate(ScanPlan& plan, ExpressionTranslator& translator, const Aggref& call);
 
 /// Adds the group keys and the aggregates of `description`, and returns their outputs.

@@ -67,7 +67,7 @@ NullableDatum make_sample_datum(Oid type) {
   }
   const Oid element_type = get_element_type(type);
   if (element_type == InvalidOid || type == NAMEOID) {
-    return {.value = Int32GetDatum(1), .isnull = !get_typbyval(type)};
+    return {.value = Int32GetDatum(1), .isnull = !get_typbyval(type) || type_is_enum(type)};
   }
   const NullableDatum element = make_sample_datum(element_type);
   ArrayBuildState* array =

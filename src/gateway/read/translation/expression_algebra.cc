@@ -40,8 +40,11 @@ ErrorRisk get_operation_risk(const Expression& expression) {
     }
     case ExpressionKind::kAddMonths:
     case ExpressionKind::kDateBin:
+    case ExpressionKind::kEnumSortKey:  // The snapshot can be newer than the translation.
     case ExpressionKind::kMonthBin:
     case ExpressionKind::kMonthNumber:
+    case ExpressionKind::kNumericArithmetic:
+    case ExpressionKind::kParseNumeric:
     case ExpressionKind::kRangeLookup:
       return ErrorRisk::kSpeculative;
     default:

@@ -7,7 +7,6 @@
 #include "common/limits.h"
 #include "exec/plan/plan_validation.h"
 #include "gateway/catalog/relation_table.h"
-#include "gateway/postgres/datum_conversion.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/scan_description.h"
 #include "gateway/read/translation/comparisons.h"
@@ -25,9 +24,6 @@ constexpr size_t kMaxNodeCount = 100'000;
 constexpr size_t kUncheckedNodeCount = 2000;
 constexpr size_t kMaxNodesPerSourceNode = 100;
 constexpr size_t kMaxCaseValueNodeCount = 100;
-
-/// Leaves room for the operations that combine filters and prepare aggregate arguments.
-constexpr size_t kMaxDepth = kMaxExpressionDepth - 4;
 
 size_t measure_depth(const Expression& expression) {
   size_t depth = 0;
@@ -54,6 +50,10 @@ bool has_bounded_size(const Expression& translation, const void* source) {
 template <class T>
 const T& get_node(const Node* node) {
   return *reinterpret_cast<const T*>(node);
+}
+
+ColumnType resolve_type(const void* expression) {
+  return pg_call([&] { return resolve_expression_type(expression); });
 }
 
 pg_locale_t get_locale(Oid collation) {
@@ -137,22 +137,24 @@ Operand ExpressionTranslator::translate_expression(const void* expression) {
 
 Operand ExpressionTranslator::translate_group_key(const void* expression) {
   // The values of such a column have one length, so equal values have equal texts.
-  const auto* column = static_cast<const Var*>(expression);
-  if (IsA(expression, Var) && column->vartype == BPCHAROID && column->vartypmod > 0) {
-    return {translate_padded_text(column)};
+  const ColumnType type = resolve_type(expression);
+  if (IsA(expression, Var) && type.find_padded_length()) return {translate_padded_text(expression)};
+  if (const TextForm form = find_typed_text_form(expression); form != TextForm::kNone) {
+    return {translate_compared_value(expression, form)};
   }
   return translate_expression(expression);
 }
 
 std::optional<TypedDatum> ExpressionTranslator::find_constant(const void* expression) const {
   const auto* node = static_cast<const Node*>(expression);
+  const auto get_type = [&] { return pg_call([&] { return get_base_type(exprType(node)); }); };
   if (IsA(node, Const)) {
     const auto& constant = get_node<Const>(node);
-    return TypedDatum{constant.consttype, {constant.constvalue, constant.constisnull}};
+    return TypedDatum{get_type(), {constant.constvalue, constant.constisnull}};
   }
   const int index = get_placeholder_index(node);
   if (index < 0) return std::nullopt;
-  const Oid type = get_node<Param>(node).paramtype;
+  const Oid type = get_type();
   if (!is_reached(index)) return TypedDatum{type, {.value = 0, .isnull = true}};
   return read_runtime_value_ ? TypedDatum{type, read_runtime_value_(index)}
                              : make_sample_constant(type);
@@ -183,6 +185,7 @@ Operand ExpressionTranslator::translate_operand(const void* expression) {
   const absl::Cleanup restore_depth = [this] { --depth_; };
   require_support(depth_ <= kMaxDepth);
   Operand operand = dispatch_node(static_cast<const Node*>(expression));
+  compare_padded_key(operand.value);
   require_support(has_bounded_size(operand.value, expression) &&
                   (!operand.display_scale || has_bounded_size(*operand.display_scale, expression)));
   return operand;
@@ -197,11 +200,11 @@ std::vector<Operand> ExpressionTranslator::translate_operands(const List* expres
 Operand ExpressionTranslator::dispatch_node(const Node* node) {
   switch (nodeTag(node)) {
     case T_Var:
-      require_support(!is_stored_as_text(get_node<Var>(node).vartype));
+      require_support(!resolve_type(node).is_stored_as_text());
       return {translate_column(get_node<Var>(node))};
     case T_RelabelType: {
       Operand operand = translate_operand(get_node<RelabelType>(node).arg);
-      const Type type = get_pushed_type(get_node<RelabelType>(node).resulttype);
+      const Type type = get_pushed_type(resolve_type(node).base.oid);
       require_support(type.kind == operand.value.type.kind ||
                       (is_text(type) && is_text(operand.value.type)));
       return operand;
@@ -225,18 +228,18 @@ Operand ExpressionTranslator::dispatch_node(const Node* node) {
     case T_NullTest: {
       const auto& test = get_node<NullTest>(node);
       Expression is_null =
-          make_null_test(IsA(test.arg, Var) && is_stored_as_text(castNode(Var, test.arg)->vartype)
-                             ? translate_stored_text(test.arg)
-                             : translate_value(test.arg));
+          make_null_test(has_stored_text(test.arg) ? translate_typed_text(test.arg).value
+                                                   : translate_value(test.arg));
       return {test.nulltesttype == IS_NULL ? is_null : negate_predicate(std::move(is_null))};
     }
     case T_CaseExpr:
-      return translate_case(get_node<CaseExpr>(node));
+      return translate_case(get_node<CaseExpr>(node), &ExpressionTranslator::translate_operand);
     case T_CaseTestExpr:
       require_support(case_value_ != nullptr);
       return *case_value_;
     case T_CoalesceExpr:
-      return translate_coalesce(get_node<CoalesceExpr>(node));
+      return translate_coalesce(get_node<CoalesceExpr>(node),
+                                &ExpressionTranslator::translate_operand);
     case T_NullIfExpr:
       return translate_null_if(get_node<NullIfExpr>(node));
     case T_MinMaxExpr: {
@@ -254,8 +257,7 @@ Operand ExpressionTranslator::dispatch_node(const Node* node) {
 Expression ExpressionTranslator::translate_column(const Var& column) const {
   require_support(group_outputs_.empty());
   if (column.varno == relation_index_) {
-    const std::optional<Type> type =
-        is_stored_as_text(column.vartype) ? kTextType : find_type(column.vartype, column.vartypmod);
+    const std::optional<Type> type = resolve_type(&column).stored_type;
     require_support(column.varattno > 0 && type.has_value());
     return {
         .kind = ExpressionKind::kColumn, .type = *type, .column = get_column_id(column.varattno)};
@@ -267,7 +269,8 @@ Expression ExpressionTranslator::translate_column(const Var& column) const {
   return joined->lookup;
 }
 
-Operand ExpressionTranslator::translate_case(const CaseExpr& selection) {
+Operand ExpressionTranslator::translate_case(const CaseExpr& selection,
+                                             Translation translate_result) {
   std::optional<Operand> case_value;
   if (selection.arg != nullptr) {
     case_value = translate_operand(selection.arg);
@@ -288,7 +291,7 @@ Operand ExpressionTranslator::translate_case(const CaseExpr& selection) {
       {
         const GuardScope branch_guards(*this);
         add_guard(GuardKind::kTrue, condition);
-        results.push_back(translate_operand(branch->result));
+        results.push_back((this->*translate_result)(branch->result));
       }
       add_guard(GuardKind::kNotTrue, condition);
       conditions.push_back(std::move(condition));
@@ -297,15 +300,16 @@ Operand ExpressionTranslator::translate_case(const CaseExpr& selection) {
       break;
     }
   }
-  results.push_back(translate_operand(default_result));
+  results.push_back((this->*translate_result)(default_result));
   return make_case(std::move(conditions), std::move(results));
 }
 
-Operand ExpressionTranslator::translate_coalesce(const CoalesceExpr& selection) {
+Operand ExpressionTranslator::translate_coalesce(const CoalesceExpr& selection,
+                                                 Translation translate_result) {
   std::vector<Operand> arguments;
   const GuardScope guards(*this);
   foreach_ptr(Node, argument, selection.args) {
-    const Expression& value = arguments.emplace_back(translate_operand(argument)).value;
+    const Expression& value = arguments.emplace_back((this->*translate_result)(argument)).value;
     if (is_known(value) && !is_null_constant(value)) break;
     add_guard(GuardKind::kNull, value);
   }

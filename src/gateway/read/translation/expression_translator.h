@@ -9,7 +9,8 @@
 #include <string_view>
 #include <vector>
 
-#include "gateway/postgres.h"
+#include "common/limits.h"
+#include "gateway/postgres/column_types.h"
 #include "gateway/read/translation/constants.h"
 #include "gateway/read/translation/operand.h"
 #include "gateway/read/translation/time_zone.h"
@@ -24,8 +25,8 @@ void require_bytewise_order(Oid collation);
 std::string_view get_builtin_function_name(Oid function);
 
 /// Allocates temporary data in the current memory context. The methods are defined in
-/// expression_translator.cc, predicate_translation.cc, function_translation.cc, text_functions.cc
-/// and stored_text_functions.cc.
+/// expression_translator.cc, predicate_translation.cc, function_translation.cc, text_functions.cc,
+/// stored_text_functions.cc, array_functions.cc and typed_text_translation.cc.
 class ExpressionTranslator {
  public:
   /// Returns the runtime value with the given index.
@@ -76,13 +77,32 @@ class ExpressionTranslator {
   /// Returns a valid expression, or throws UnsupportedExpression.
   Operand translate_expression(const void* expression);
 
-  /// The same for a group key, which may also be a column of type char(n).
+  /// The same, but the result only has the equality of the values. So `expression` may also be a
+  /// column of type char(n), or typed text.
   Operand translate_group_key(const void* expression);
+  /// The same, but the result only has the order of the values. With `appends_text`, which requires
+  /// typed text, a space and that text follow.
+  Expression translate_sort_key(const void* expression, bool appends_text = false);
+
+  /// Typed text is a numeric, an interval or an enum value that derives from a column which stores
+  /// it as text. Returns kNone for any other expression.
+  TextForm find_typed_text_form(const void* expression) const;
+  /// True for typed text, and for any column that is stored as text.
+  bool has_stored_text(const void* expression) const;
+  /// Returns the text that a column would store. Requires an expression of one of those types, or a
+  /// column that is stored as text.
+  Operand translate_typed_text(const void* expression);
+
+  /// Declares a key column of type char(length), whose equalities then select keys.
+  void add_padded_key(ColumnId column, int length) { padded_keys_.emplace_back(column, length); }
 
   /// Returns the value of a Const or a placeholder.
   std::optional<TypedDatum> find_constant(const void* expression) const;
 
  private:
+  /// Leaves room for the operations that combine filters and prepare aggregate arguments.
+  static constexpr size_t kMaxDepth = kMaxExpressionDepth - 4;
+
   struct JoinedColumn {
     int relation_index = 0;
     AttrNumber attribute = 0;
@@ -95,8 +115,9 @@ class ExpressionTranslator {
   std::vector<Operand> translate_operands(const List* expressions);
   Operand dispatch_node(const Node* node);
   Expression translate_column(const Var& column) const;
-  Operand translate_case(const CaseExpr& selection);
-  Operand translate_coalesce(const CoalesceExpr& selection);
+  using Translation = Operand (ExpressionTranslator::*)(const void*);
+  Operand translate_case(const CaseExpr& selection, Translation translate_result);
+  Operand translate_coalesce(const CoalesceExpr& selection, Translation translate_result);
   Operand translate_null_if(const NullIfExpr& selection);
 
   Expression translate_boolean_operation(const BoolExpr& operation);
@@ -107,8 +128,10 @@ class ExpressionTranslator {
   /// Translates a comparison or a LIKE operator.
   Expression translate_predicate(std::string_view name, Oid collation, const void* left,
                                  const void* right);
-  /// `name` is the operator, which decides whether trailing spaces of a char(n) count.
-  Expression translate_compared_value(const void* expression, std::string_view name = "=");
+  /// `name` is the operator, which decides whether trailing spaces of a char(n) count. `form` is
+  /// that of the comparison's typed text, if it has any.
+  Expression translate_compared_value(const void* expression, TextForm form,
+                                      std::string_view name = "=");
 
   Operand translate_operator(const OpExpr& operation);
   Expression translate_datetime_arithmetic(ExpressionKind kind, const OpExpr& operation);
@@ -121,7 +144,7 @@ class ExpressionTranslator {
   Expression translate_text_cast(const CoerceViaIO& cast);
   Expression translate_concatenation(const List* arguments, bool skips_nulls);
 
-  /// Returns the text that a column of a type that is_stored_as_text holds.
+  /// Returns the text that a column of a type that is stored as text holds.
   Expression translate_stored_text(const void* expression);
   /// Returns a char(n) with all of its trailing spaces, which 0.2.0 did not always store.
   Expression translate_padded_text(const void* expression);
@@ -132,6 +155,20 @@ class ExpressionTranslator {
   Expression translate_json_member(const OpExpr& operation);
   /// Returns nothing for an operator that is not ->>, #>> or @> of jsonb.
   std::optional<Expression> translate_json_operator(const OpExpr& operation);
+
+  /// Returns nothing for an operator that is not @>, <@ or && of arrays.
+  std::optional<Expression> translate_array_operator(const OpExpr& operation);
+  /// Translates `constant = ANY (column)` or `constant <> ALL (column)`.
+  Expression translate_array_search(const ScalarArrayOpExpr& predicate);
+
+  /// Replaces the comparison of a trimmed key column by one with padded constants.
+  void compare_padded_key(Expression& predicate) const;
+
+  /// Returns the form of the first of `expressions` that is typed text, or kNone.
+  TextForm find_common_text_form(const List* expressions) const;
+  Expression translate_numeric_operator(const OpExpr& operation);
+  /// Rounds typed text to `type`, a decimal or a double, and translates any other number as it is.
+  Expression translate_number(const void* expression, Type type);
 
   /// True for a constant that does not depend on sample values.
   bool is_known(const Expression& expression) const {
@@ -148,6 +185,7 @@ class ExpressionTranslator {
   /// Kept only with a probe. A condition on groups cannot be probed, and has no value.
   std::vector<std::optional<Expression>> guards_;
   std::vector<JoinedColumn> joined_columns_;
+  std::vector<std::pair<ColumnId, int>> padded_keys_;
   /// An output without a value is not supported.
   std::vector<std::pair<const Node*, std::optional<Operand>>> group_outputs_;
   /// The operand of the innermost CASE that has one.
@@ -158,6 +196,15 @@ class ExpressionTranslator {
 
 /// Returns the type of the pushed values of a column of a joined input, if it has one.
 std::optional<Type> find_joined_column_type(const Var& column);
+
+/// Returns the stored text of a constant.
+Expression translate_typed_constant(const TypedDatum& constant);
+/// Returns the operand with which the operator `name` compares typed text of the given base type.
+Expression make_comparable_text(Expression text, Oid type_id, std::string_view name);
+/// `kind` is one of kAdd to kModulo, and the operands are typed text.
+Expression make_numeric_arithmetic(ExpressionKind kind, Expression left, Expression right);
+/// Throws for an operator other than +, -, *, / and %.
+ExpressionKind get_arithmetic_kind(std::string_view name);
 
 /// Returns the name of an operator that is part of PostgreSQL. Throws for any other.
 std::string_view get_builtin_operator_name(Oid operator_id);

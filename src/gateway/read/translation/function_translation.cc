@@ -22,15 +22,6 @@ constexpr std::array<std::string_view, 10> kCastNames = {
     "bool",   "int2",    "int4", "int8",      "float4",
     "float8", "numeric", "date", "timestamp", "timestamptz"};
 
-ExpressionKind get_arithmetic_kind(std::string_view name) {
-  if (name == "+") return kAdd;
-  if (name == "-") return kSubtract;
-  if (name == "*") return kMultiply;
-  if (name == "/") return kDivide;
-  require_support(name == "%");
-  return kModulo;
-}
-
 std::optional<Rounding> find_rounding(std::string_view name) {
   if (name == "floor") return Rounding::kDown;
   if (name == "ceil" || name == "ceiling") return Rounding::kUp;
@@ -49,10 +40,21 @@ Interval get_interval(const TypedDatum& constant) {
 
 }  // namespace
 
+ExpressionKind get_arithmetic_kind(std::string_view name) {
+  if (name == "+") return kAdd;
+  if (name == "-") return kSubtract;
+  if (name == "*") return kMultiply;
+  if (name == "/") return kDivide;
+  require_support(name == "%");
+  return kModulo;
+}
+
 Operand ExpressionTranslator::translate_operator(const OpExpr& operation) {
   if (std::optional<Expression> value = translate_json_operator(operation)) {
     return {*std::move(value)};
   }
+  if (std::optional<Expression> value = translate_array_operator(operation))
+    return {*std::move(value)};
   const std::string_view name = get_builtin_operator_name(operation.opno);
   const Type type = get_pushed_type(operation.opresulttype);
   if (list_length(operation.args) == 1) {
@@ -113,15 +115,16 @@ Operand ExpressionTranslator::translate_function(const FuncExpr& call) {
 }
 
 Operand ExpressionTranslator::translate_cast(const FuncExpr& call) {
-  Expression operand = translate_value(linitial(call.args));
-  const Type source = operand.type;
-  Type type = get_pushed_type(call.funcresulttype);
   if (call.funcid == F_NUMERIC_NUMERIC_INT4) {
     const int32 modifier = DatumGetInt32(require_constant(lsecond(call.args)).datum.value);
     const std::optional<Type> decimal_type = find_type(NUMERICOID, modifier);
     require_support(decimal_type.has_value());
-    return {cast_expression(std::move(operand), *decimal_type)};
+    return {cast_expression(translate_number(linitial(call.args), *decimal_type), *decimal_type)};
   }
+  Type type = get_pushed_type(call.funcresulttype);
+  Expression operand = translate_number(
+      linitial(call.args), is_integer(type) ? make_decimal_type(kMaxDecimalPrecision, 0) : type);
+  const Type source = operand.type;
   require_support(list_length(call.args) == 1);
   if (is_datetime(type)) {
     return {cast_datetime(std::move(operand), type.kind, get_zone_for_types(source, type))};
@@ -138,7 +141,9 @@ Expression ExpressionTranslator::translate_rounding(std::string_view name, const
   const auto* argument = static_cast<const Node*>(linitial(call.args));
   const bool has_scale = list_length(call.args) == 2;
   const int scale = has_scale ? DatumGetInt32(require_constant(lsecond(call.args)).datum.value) : 0;
-  if (name == "round") return round_decimal(translate_value(argument), scale);
+  if (name == "round")
+    return round_decimal(translate_number(argument, make_decimal_type(kMaxDecimalPrecision, scale)),
+                         scale);
   require_support(scale == 0);
   const Rounding rounding = *find_rounding(name);
   const auto* division = reinterpret_cast<const OpExpr*>(argument);

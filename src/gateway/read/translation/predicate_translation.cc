@@ -72,8 +72,12 @@ Expression apply_predicate(std::string_view name, Oid collation, Expression left
 
 }  // namespace
 
-Expression ExpressionTranslator::translate_compared_value(const void* expression,
+Expression ExpressionTranslator::translate_compared_value(const void* expression, TextForm form,
                                                           std::string_view name) {
+  if (form != TextForm::kNone) {
+    const Oid type_id = pg_call([&] { return resolve_expression_type(expression).base.oid; });
+    return make_comparable_text(translate_typed_text(expression).value, type_id, name);
+  }
   const std::optional<TypedDatum> constant = find_constant(expression);
   if (pg_call([&] { return exprType(static_cast<const Node*>(expression)); }) == BPCHAROID) {
     // Comparisons ignore trailing spaces, and patterns do not.
@@ -95,8 +99,10 @@ Expression ExpressionTranslator::translate_predicate(std::string_view name, Oid 
   const auto [conversion, operand] = is_matching_operator(name) && find_constant(right)
                                          ? find_case_conversion(left, collation)
                                          : ConvertedText{.text = left};
-  return apply_predicate(name, collation, translate_compared_value(operand, name),
-                         translate_compared_value(right), conversion);
+  const TextForm form = std::max(find_typed_text_form(left), find_typed_text_form(right));
+  return apply_predicate(
+      name, collation, translate_compared_value(operand, form, name),
+      translate_compared_value(right, form, form == TextForm::kNone ? "=" : name), conversion);
 }
 
 Expression ExpressionTranslator::translate_boolean_operation(const BoolExpr& operation) {
@@ -133,8 +139,9 @@ Expression ExpressionTranslator::translate_boolean_test(const BooleanTest& test)
 }
 
 Expression ExpressionTranslator::translate_distinct_test(const DistinctExpr& test) {
-  const Expression left = translate_compared_value(linitial(test.args));
-  const Expression right = translate_compared_value(lsecond(test.args));
+  const TextForm form = find_common_text_form(test.args);
+  const Expression left = translate_compared_value(linitial(test.args), form);
+  const Expression right = translate_compared_value(lsecond(test.args), form);
   Expression is_equal =
       apply_predicate(get_builtin_operator_name(test.opno), test.inputcollid, left, right);
   return make_node(kCoalesce, kBooleanType, negate_predicate(std::move(is_equal)),
@@ -142,15 +149,21 @@ Expression ExpressionTranslator::translate_distinct_test(const DistinctExpr& tes
 }
 
 Expression ExpressionTranslator::translate_array_predicate(const ScalarArrayOpExpr& predicate) {
+  if (IsA(lsecond(predicate.args), Var) || IsA(lsecond(predicate.args), RelabelType))
+    return translate_array_search(predicate);
   const std::string_view name = get_builtin_operator_name(predicate.opno);
-  Expression operand = translate_compared_value(linitial(predicate.args), name);
+  const TextForm form = find_typed_text_form(linitial(predicate.args));
+  Expression operand = translate_compared_value(linitial(predicate.args), form, name);
   const auto* array_node = static_cast<const Node*>(lsecond(predicate.args));
   std::vector<Expression> elements;
   if (const std::optional<TypedDatum> array = find_constant(array_node)) {
     if (array->datum.isnull) return make_constant(kBooleanType, {});
     require_support(count_array_elements(*array) <= max_list_length_);
     for (const TypedDatum& element : get_array_elements(*array)) {
-      elements.push_back(translate_compared_constant(element));
+      elements.push_back(
+          form == TextForm::kNone
+              ? translate_compared_constant(element)
+              : make_comparable_text(translate_typed_constant(element), element.type, name));
     }
     const bool is_membership_test = name == (predicate.useOr ? "=" : "<>");
     if (is_membership_test && !elements.empty() &&
@@ -162,7 +175,8 @@ Expression ExpressionTranslator::translate_array_predicate(const ScalarArrayOpEx
   } else {
     require_support(IsA(array_node, ArrayExpr));
     foreach_ptr(Node, element, reinterpret_cast<const ArrayExpr*>(array_node)->elements) {
-      elements.push_back(translate_compared_value(element));
+      elements.push_back(
+          translate_compared_value(element, form, form == TextForm::kNone ? "=" : name));
     }
   }
   require_support(elements.size() <= kMaxExpandedElementCount);

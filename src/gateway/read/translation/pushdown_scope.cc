@@ -49,10 +49,16 @@ bool PushdownScope::can_push_expression(void* expression) const {
   });
 }
 
-bool PushdownScope::can_push_group_key(void* expression) const {
+bool PushdownScope::can_push_sort_key(void* expression) const {
   return can_translate(*this, expression, [](ExpressionTranslator& translator, const Node* node) {
+    translator.translate_sort_key(node);
+  });
+}
+
+bool PushdownScope::can_push_group_key(void* expression, bool is_regrouped) const {
+  return can_translate(*this, expression, [&](ExpressionTranslator& translator, const Node* node) {
     ScanPlan plan;
-    add_group_key(plan, translator, node);
+    add_group_key(plan, translator, node, is_regrouped);
   });
 }
 
@@ -81,7 +87,8 @@ bool has_native_order(const SortGroupClause& clause, const Node* expression, boo
       lookup_type_cache(exprType(expression), TYPECACHE_LT_OPR | TYPECACHE_GT_OPR);
   is_descending = clause.sortop == type->gt_opr;
   const Oid collation = exprCollation(expression);
-  return (is_descending || clause.sortop == type->lt_opr) && exprType(expression) != BPCHAROID &&
+  return (is_descending || clause.sortop == type->lt_opr) &&
+         get_base_type(exprType(expression)) != BPCHAROID &&
          is_supported([&] { require_bytewise_order(collation); });
 }
 

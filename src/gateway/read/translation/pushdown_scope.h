@@ -16,7 +16,8 @@ struct PushdownScope {
   List* joined_columns = NIL;
 
   bool can_push_expression(void* expression) const;
-  bool can_push_group_key(void* expression) const;
+  bool can_push_sort_key(void* expression) const;
+  bool can_push_group_key(void* expression, bool is_regrouped = false) const;
   bool can_push_aggregate(Aggref* call) const;
   /// Requires keys and Aggrefs that can be pushed.
   bool can_push_group_filter(List* keys, List* aggregates, List* conditions) const;

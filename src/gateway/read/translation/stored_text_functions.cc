@@ -2,7 +2,6 @@
 // form. No other translation accepts these types, because they do not compare as that text does.
 #include <cctype>
 
-#include "gateway/postgres/datum_conversion.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/translation/comparisons.h"
 #include "gateway/read/translation/expression_translator.h"
@@ -76,8 +75,9 @@ Expression ExpressionTranslator::translate_stored_text(const void* expression) {
   if (IsA(expression, RelabelType)) {
     const auto* argument =
         reinterpret_cast<const Node*>(static_cast<const RelabelType*>(expression)->arg);
-    const bool is_padded = pg_call([&] { return exprType(argument); }) == BPCHAROID;
-    return is_padded ? translate_stored_text(argument) : translate_value(argument);
+    const bool is_stored_text =
+        pg_call([&] { return resolve_expression_type(argument).is_stored_as_text(); });
+    return is_stored_text ? translate_stored_text(argument) : translate_value(argument);
   }
   require_support(IsA(expression, Var));
   return translate_column(*static_cast<const Var*>(expression));
@@ -88,9 +88,9 @@ Expression ExpressionTranslator::translate_padded_text(const void* expression) {
   while (IsA(expression, RelabelType)) {
     expression = static_cast<const RelabelType*>(expression)->arg;
   }
-  const auto* column = static_cast<const Var*>(expression);
-  if (!IsA(expression, Var) || column->vartype != BPCHAROID || column->vartypmod < 0) return text;
-  const int64_t length = column->vartypmod - VARHDRSZ;
+  const int64_t length =
+      pg_call([&] { return resolve_expression_type(expression).find_padded_length(); }).value_or(0);
+  if (!IsA(expression, Var) || length == 0) return text;
   Expression padded = make_node(kConcatenate, kTextType, std::move(text),
                                 make_constant(kTextType, std::string(length, ' ')));
   return make_operation(kSubstring, kTextType, make_arguments(std::move(padded)),
@@ -99,6 +99,21 @@ Expression ExpressionTranslator::translate_padded_text(const void* expression) {
 
 Expression ExpressionTranslator::translate_trimmed_text(const void* expression) {
   return make_node(kTrimSpaces, kTextType, translate_stored_text(expression));
+}
+
+void ExpressionTranslator::compare_padded_key(Expression& predicate) const {
+  if (predicate.kind != kIn && (predicate.kind != kEqual || !is_constant(predicate.arguments[1])))
+    return;
+  Expression& operand = predicate.arguments[0];
+  if (operand.kind != kTrimSpaces || operand.arguments[0].kind != kColumn) return;
+  const auto key = std::ranges::find(padded_keys_, operand.arguments[0].column,
+                                     &std::pair<ColumnId, int>::first);
+  if (key == padded_keys_.end()) return;
+  operand = Expression(operand.arguments[0]);
+  for (Value& value : predicate.kind == kIn ? predicate.values : predicate.arguments[1].values) {
+    if (auto* text = std::get_if<std::string>(&value))
+      *text = pg_call([&] { return pad_text(*text, key->second); });
+  }
 }
 
 Expression ExpressionTranslator::translate_json_member(const OpExpr& operation) {
@@ -121,7 +136,8 @@ Expression ExpressionTranslator::translate_json_member(const OpExpr& operation) 
 }
 
 Expression ExpressionTranslator::translate_json(const void* expression) {
-  if (IsA(expression, Var)) return translate_stored_text(expression);
+  if (IsA(expression, Var) || IsA(expression, RelabelType))
+    return translate_stored_text(expression);
   const auto* operation = static_cast<const OpExpr*>(expression);
   require_support(IsA(expression, OpExpr) && (operation->opfuncid == F_JSONB_OBJECT_FIELD ||
                                               operation->opfuncid == F_JSONB_EXTRACT_PATH));

@@ -6,7 +6,7 @@
 #include "common/data/row_program.h"
 #include "common/data/type_categories.h"
 #include "common/data/value_validator.h"
-#include "gateway/postgres/datum_conversion.h"
+#include "gateway/postgres/column_types.h"
 #include "gateway/write/executor/speculative_evaluation.h"
 #include "gateway/write/planner/blind_write.h"
 #include "gateway/write/planner/expression_forms.h"
@@ -218,8 +218,8 @@ bool BlindWriter::evaluate_values(const SourceRow& source) {
     const ColumnId id = writes_.get_schema().key_columns[position];
     if (is_hidden_column(id)) continue;
     const int index = get_attribute_number(id) - 1;
-    updated_row_->tts_values[index] =
-        make_datum(writes_.get_schema().find_column(id)->type, key_values[position]);
+    updated_row_->tts_values[index] = make_column_datum(
+        *TupleDescAttr(updated_row_->tts_tupleDescriptor, index), key_values[position]);
     updated_row_->tts_isnull[index] = false;
   }
   return update_constraints_->is_satisfied(updated_row_);

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <ranges>
 
-#include "gateway/postgres/datum_conversion.h"
+#include "gateway/postgres/column_types.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/snapshot.h"
 #include "gateway/transaction/write_errors.h"
@@ -113,10 +113,7 @@ void EvaluatedWriter::load_old_row(const Row& row) {
     old_row_->tts_isnull[index] = is_null(row[position]);
     if (is_null(row[position])) continue;
     const FormData_pg_attribute& attribute = *TupleDescAttr(old_row_->tts_tupleDescriptor, index);
-    old_row_->tts_values[index] =
-        is_stored_as_text(attribute.atttypid)
-            ? parse_stored_text(attribute, std::get<std::string>(row[position]))
-            : make_datum(column.type, view_value(row[position]));
+    old_row_->tts_values[index] = make_column_datum(attribute, view_value(row[position]));
   }
 }
 

@@ -6,13 +6,15 @@
 #include "common/data/value_validator.h"
 #include "common/limits.h"
 #include "gateway/catalog/relation_table.h"
-#include "gateway/postgres/datum_conversion.h"
+#include "gateway/postgres/column_types.h"
 #include "gateway/postgres/error_bridge.h"
 
 namespace nyala {
 
 std::optional<ValueView> convert_operand(Type column_type, Oid operand_type, Datum datum) {
-  if (is_stored_as_text(operand_type)) return std::string_view(format_datum(operand_type, datum));
+  if (column_type.kind == TypeKind::kText && operand_type != TEXTOID && operand_type != VARCHAROID)
+    return format_stored_text(operand_type, datum);
+  operand_type = get_base_type(operand_type);
   Type type = column_type;
   if (operand_type == INT2OID) type.kind = TypeKind::kInt16;
   if (operand_type == INT4OID) type.kind = TypeKind::kInt32;
@@ -47,6 +49,8 @@ SourceRow::SourceRow(const WritePlan& plan, Relation relation, const Schema& sch
       context_(pg_call([&] { return GetPerTupleExprContext(executor); })),
       key_values_(schema.key_columns.size()) {
   for (const ColumnId id : schema.key_columns) key_columns_.push_back(schema.find_column(id));
+  for (const ColumnId id : schema.key_columns)
+    padded_key_lengths_.push_back(find_padded_length(relation, id));
   if (!is_insertion(plan.command)) return;
   if (has_hidden_key(schema)) key_generator_ = create_key_generator();
   pg_call([&] {
@@ -74,10 +78,12 @@ bool SourceRow::load_row(TupleTableSlot* slot) {
   size_t key_bytes = 0;
   for (size_t index = 0; index < key_columns_.size(); ++index) {
     if (slot->tts_isnull[index]) return false;
-    const std::optional<ValueView> value = convert_operand(
+    std::optional<ValueView> value = convert_operand(
         key_columns_[index]->type, TupleDescAttr(slot->tts_tupleDescriptor, index)->atttypid,
         slot->tts_values[index]);
     if (!value) return false;
+    if (const std::optional<int> length = padded_key_lengths_[index])
+      value = pad_text(std::get<std::string_view>(*value), *length);
     if (const auto* bytes = std::get_if<std::string_view>(&*value)) key_bytes += bytes->size();
     key_values_[index] = *value;
   }

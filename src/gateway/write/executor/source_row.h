@@ -64,6 +64,7 @@ class SourceRow {
   const WritePlan& plan_;
   ExprContext* context_;
   std::vector<const ColumnSchema*> key_columns_;
+  std::vector<std::optional<int>> padded_key_lengths_;
   TupleTableSlot* proposed_row_ = nullptr;
   std::optional<RowConstraints> constraints_;
   /// Set for an insertion into a table without a primary key.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "gateway/catalog/user_types.h"
 #include "gateway/write/planner/function_calls.h"
 
 namespace nyala {
@@ -25,7 +26,8 @@ bool has_unsafe_node(Node* node, void*) {
       (IsA(node, Param) && castNode(Param, node)->paramkind == PARAM_EXEC)) {
     return true;
   }
-  return check_functions_in_node(node, is_unsafe_function, nullptr) ||
+  return walk_domain_checks(node, has_unsafe_node) ||
+         check_functions_in_node(node, is_unsafe_function, nullptr) ||
          expression_tree_walker(node, has_unsafe_node, nullptr);
 }
 

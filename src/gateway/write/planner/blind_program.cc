@@ -4,7 +4,7 @@
 
 #include "common/data/row_program.h"
 #include "gateway/catalog/relation_table.h"
-#include "gateway/postgres/datum_conversion.h"
+#include "gateway/postgres/column_types.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/translation/expression_translator.h"
 #include "gateway/write/executor/row_constraints.h"
@@ -150,7 +150,8 @@ bool plan_row_program(WritePlan& plan, Relation relation, List* conditions, List
   }
   foreach_node(TargetEntry, entry, assignments) {
     std::optional<Type> type =
-        find_column_type(*TupleDescAttr(RelationGetDescr(relation), entry->resno - 1));
+        resolve_column_type(*TupleDescAttr(RelationGetDescr(relation), entry->resno - 1))
+            .stored_type;
     if (type && !is_text(*type)) type.reset();
     auto* value = reinterpret_cast<Expr*>(
         extractor.extract_inputs(reinterpret_cast<Node*>(entry->expr), type));

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "gateway/postgres/datum_conversion.h"
+#include "gateway/postgres/column_types.h"
 #include "gateway/write/executor/row_constraints.h"
 #include "gateway/write/executor/speculative_evaluation.h"
 #include "gateway/write/planner/blind_program.h"
@@ -32,7 +32,13 @@ bool uses_target(void* node, Relation relation) {
   return find_used_attributes(static_cast<Node*>(node), kTargetVarno, relation) != nullptr;
 }
 
+bool is_stored_as_text(Relation relation, AttrNumber attribute) {
+  return resolve_column_type(*TupleDescAttr(RelationGetDescr(relation), attribute - 1))
+      .is_stored_as_text();
+}
+
 std::optional<BlindValue> match_increment(const TargetEntry* entry, Relation relation) {
+  if (is_stored_as_text(relation, entry->resno)) return std::nullopt;
   auto* node = reinterpret_cast<Node*>(entry->expr);
   if (IsA(node, FuncExpr) &&
       std::ranges::contains(kRangeChecks, castNode(FuncExpr, node)->funcid)) {
@@ -67,8 +73,7 @@ std::optional<BlindValue> match_guard(Node* condition, Relation relation) {
   // The order of text would depend on the collation.
   if (!comparison || comparison->strategy > BTLessEqualStrategyNumber ||
       OidIsValid(castNode(OpExpr, condition)->inputcollid) ||
-      is_stored_as_text(
-          TupleDescAttr(RelationGetDescr(relation), comparison->attribute - 1)->atttypid)) {
+      is_stored_as_text(relation, comparison->attribute)) {
     return std::nullopt;
   }
   return BlindValue{.attribute = comparison->attribute,

@@ -1,5 +1,6 @@
 #include "gateway/write/planner/expression_forms.h"
 
+#include "gateway/postgres/column_types.h"
 #include "gateway/write/planner/write_plan.h"
 
 extern "C" {
@@ -15,8 +16,10 @@ bool is_integer_type(Oid type_oid) {
 }
 
 AttrNumber get_column_attribute(Node* node, int varno) {
-  if (IsA(node, RelabelType) && castNode(RelabelType, node)->resulttype == TEXTOID) {
-    node = reinterpret_cast<Node*>(castNode(RelabelType, node)->arg);
+  if (IsA(node, RelabelType)) {
+    auto* argument = reinterpret_cast<Node*>(castNode(RelabelType, node)->arg);
+    if (exprType(node) == TEXTOID || exprType(node) == get_base_type(exprType(argument)))
+      node = argument;
   }
   if (!IsA(node, Var)) return InvalidAttrNumber;
   const Var* variable = castNode(Var, node);

@@ -1,6 +1,6 @@
 #include "gateway/write/planner/program_inputs.h"
 
-#include "gateway/postgres/datum_conversion.h"
+#include "gateway/postgres/column_types.h"
 
 extern "C" {
 #include <optimizer/optimizer.h>
@@ -20,6 +20,14 @@ bool is_text_type(Oid type) { return type == TEXTOID || type == VARCHAROID; }
 template <class T>
 Node* get_node(T* node) {
   return reinterpret_cast<Node*>(node);
+}
+
+/// A computed numeric or interval is a number in a row program, although a column stores it as
+/// text.
+bool has_text_form(const Node* node) {
+  const TextForm form = resolve_expression_type(node).text_form;
+  return form == TextForm::kNumeric || form == TextForm::kInterval ? IsA(node, Var)
+                                                                   : form != TextForm::kNone;
 }
 
 /// True if `node` uses the operand of a CASE that encloses it.
@@ -61,7 +69,7 @@ Node* InputExtractor::expand_row_test(const DistinctExpr* test) const {
   for (int index = 0; index < descriptor->natts; ++index) {
     const Form_pg_attribute attribute = TupleDescAttr(descriptor, index);
     if (attribute->attisdropped) continue;
-    if (is_stored_as_text(attribute->atttypid)) return nullptr;
+    if (resolve_column_type(*attribute).is_stored_as_text()) return nullptr;
     DistinctExpr* column_test = copyObject(const_cast<DistinctExpr*>(test));
     column_test->opno = lookup_type_cache(attribute->atttypid, TYPECACHE_EQ_OPR)->eq_opr;
     column_test->opfuncid = get_opcode(column_test->opno);
@@ -81,7 +89,7 @@ Node* InputExtractor::extract_from_choice(Node* node, Type text_type) {
   const auto extract_result = [&](void* result) {
     return extract_inputs(static_cast<Node*>(result), text_type);
   };
-  if (IsA(node, Var) && is_stored_as_text(exprType(node))) {
+  if (IsA(node, Var) && resolve_expression_type(node).is_stored_as_text()) {
     return get_node(
         makeVar(kTargetVarno, castNode(Var, node)->varattno, TEXTOID, -1, InvalidOid, 0));
   }
@@ -123,15 +131,15 @@ Node* InputExtractor::extract_inputs(Node* node, std::optional<Type> text_type) 
                         !uses_outer_case_value(node, nullptr);
   if (is_input && text_type) return add_input(node, *text_type);
   if (is_input && !IsA(node, Const)) {
-    if (const auto type = find_type(exprType(node), exprTypmod(node)))
-      return add_input(node, *type);
+    const PostgresType base = resolve_expression_type(node).base;
+    if (const auto type = find_type(base.oid, base.modifier)) return add_input(node, *type);
     if (exprType(node) == NUMERICOID) {
       has_rescaled_input_ = true;
       return add_input(node, kNumericInputType);
     }
   }
   if (Node* choice = text_type ? extract_from_choice(node, *text_type) : nullptr) return choice;
-  if (IsA(node, NullTest) && is_stored_as_text(exprType(get_node(castNode(NullTest, node)->arg)))) {
+  if (IsA(node, NullTest) && has_text_form(get_node(castNode(NullTest, node)->arg))) {
     NullTest* test = copyObject(castNode(NullTest, node));
     test->arg = reinterpret_cast<Expr*>(extract_inputs(get_node(test->arg), kTextType));
     return get_node(test);

@@ -1,6 +1,7 @@
 #include "gateway/write/planner/source_query.h"
 
 #include "gateway/catalog/relation_table.h"
+#include "gateway/catalog/user_types.h"
 #include "gateway/read/hidden_key_slot.h"
 #include "gateway/write/planner/expression_forms.h"
 #include "gateway/write/planner/function_calls.h"
@@ -345,6 +346,12 @@ class StatementSplitter {
     foreach_node(TargetEntry, entry, query_->targetList) {
       add_source_column(entry->expr);
       plan_.source_attributes = lappend_int(plan_.source_attributes, entry->resno);
+    }
+    for (int index = 0; index < RelationGetNumberOfAttributes(relation_); ++index) {
+      Node* value = make_domain_null(*TupleDescAttr(RelationGetDescr(relation_), index));
+      if (value == nullptr || list_member_int(plan_.source_attributes, index + 1)) continue;
+      add_source_column(value);
+      plan_.source_attributes = lappend_int(plan_.source_attributes, index + 1);
     }
     OnConflictExpr* clause = query_->onConflict;
     if (clause == nullptr) return;

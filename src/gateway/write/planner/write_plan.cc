@@ -2,7 +2,7 @@
 
 #include <initializer_list>
 
-#include "gateway/postgres/datum_conversion.h"
+#include "gateway/postgres/column_types.h"
 
 namespace nyala {
 namespace {
@@ -51,7 +51,8 @@ bool collect_attributes(Node* node, void* argument) {
 }  // namespace
 
 bool has_signed_zeros(Relation relation, int attribute) {
-  const Oid type = TupleDescAttr(RelationGetDescr(relation), attribute - 1)->atttypid;
+  const Oid type =
+      get_base_type(TupleDescAttr(RelationGetDescr(relation), attribute - 1)->atttypid);
   return type == FLOAT4OID || type == FLOAT8OID;
 }
 
