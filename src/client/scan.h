@@ -31,7 +31,7 @@ struct Snapshot {
   /// A table had no range when the client last saw it, and the masters did not confirm that. So
   /// `timestamp` alone must not be passed on as the latest.
   bool has_unconfirmed_table = false;
-  /// The targets whose omission_timeout expired. They also set has_unconfirmed_table.
+  /// The targets whose omission_timeout expired. Those with a range column are unconfirmed.
   std::vector<TableId> omitted_tables;
   /// Spares the servers a fetch of their own. Null for a timestamp that the caller chose.
   std::shared_ptr<const IssuedTimestamp> issued;
@@ -41,8 +41,8 @@ struct SnapshotTarget {
   TableHandle table;
   /// Limits the target to the tablets that the plan can read. Null is the whole table.
   const ScanPlan* plan = nullptr;
-  /// If set, the snapshot omits the table once it has been unavailable for up to twice this long,
-  /// unless no other target remains.
+  /// If set, the choice stops waiting for the table once it has been unavailable for up to twice
+  /// this long, unless no other target remains.
   std::optional<Duration> omission_timeout;
 };
 

@@ -49,10 +49,11 @@ SnapshotChoice::SnapshotChoice(Context& context, TabletSet tablets, Duration ret
     return;
   }
   if (checks == SnapshotChecks::kRoutes) sampled_tablets_ = sample_tablets();
+  if (checks == SnapshotChecks::kAllRoutes) sampled_tablets_ = tablets_.tablets;
   confirmation_.emplace(
       context_,
       TabletSet{tablets_.owners,
-                checks == SnapshotChecks::kRoutes ? sampled_tablets_ : tablets_.tablets},
+                checks == SnapshotChecks::kAdmission ? tablets_.tablets : sampled_tablets_},
       retry_timeout_);
   confirmation_->start_calls([this](const Result<void>& confirmed) {
     confirmed && !tablets_.tablets.empty() ? fetch_timestamp() : finish_choice(confirmed);
@@ -152,7 +153,7 @@ void LatestSnapshotOperation::start_probes() {
     Result<TabletSet> tablets = select_all_tablets({&target, 1});
     if (!tablets) continue;
     probes_.emplace_back(
-        context_, *std::move(tablets), *target.omission_timeout, SnapshotChecks::kRoutes,
+        context_, *std::move(tablets), *target.omission_timeout, SnapshotChecks::kAllRoutes,
         [this, table_id = target.table->id](const Result<void>& result) {
           // The choice itself handles replaced and dropped tables.
           if (result || !on_result_ || result.error().code == ErrorCode::kSchemaMismatch ||
@@ -166,17 +167,27 @@ void LatestSnapshotOperation::start_probes() {
 
 bool LatestSnapshotOperation::omit_table(TableId table_id) {
   const auto is_omitted = [&](const Target& target) { return target.table->id == table_id; };
-  if (std::ranges::all_of(targets_, is_omitted) || std::erase_if(targets_, is_omitted) == 0) {
-    return false;
-  }
-  omitted_tables_.push_back(table_id);
-  return true;
+  if (std::ranges::all_of(targets_, is_omitted)) return false;
+  omitted_targets_.append_range(targets_ | std::views::filter(is_omitted));
+  return std::erase_if(targets_, is_omitted) > 0;
 }
 
 Snapshot LatestSnapshotOperation::make_snapshot() const {
   Snapshot snapshot = choice_->make_snapshot();
-  snapshot.omitted_tables = omitted_tables_;
-  snapshot.has_unconfirmed_table = !omitted_tables_.empty();
+  if (omitted_targets_.empty()) return snapshot;
+  auto tablet_ids = std::make_shared<std::vector<TabletId>>(*snapshot.confirmed_tablets);
+  for (const Target& target : omitted_targets_) {
+    const Table& table = *context_.router.resolve_table(target.table)->table;
+    snapshot.omitted_tables.push_back(table.id);
+    if (table.partition_schema.range_key_index || table.earliest_snapshot > snapshot.timestamp) {
+      snapshot.has_unconfirmed_table = true;
+    } else {
+      // Such a table cannot gain tablets, and a scan fails if they have been replaced.
+      tablet_ids->append_range(table.tablets | std::views::transform(&TabletRoute::id));
+    }
+  }
+  std::ranges::sort(*tablet_ids);
+  snapshot.confirmed_tablets = std::move(tablet_ids);
   return snapshot;
 }
 

@@ -32,6 +32,8 @@ enum class SnapshotChecks : uint8_t {
   /// One tablet of each table shows before the fetch that the table was not truncated or dropped,
   /// and after it that the table has no newer range.
   kRoutes,
+  /// The same with every tablet, so it fails if any sample of kRoutes would.
+  kAllRoutes,
 };
 
 /// Fetches a timestamp for `tablets`, unless there are none.
@@ -58,7 +60,7 @@ class SnapshotChoice {
   Context& context_;
   const TabletSet tablets_;
   const Duration retry_timeout_;
-  /// Empty except with SnapshotChecks::kRoutes.
+  /// Empty unless the routes are checked.
   std::vector<RemoteTablet*> sampled_tablets_;
   Callback<void> on_done_;
   std::optional<LeaderConfirmation> confirmation_;
@@ -96,7 +98,7 @@ class LatestSnapshotOperation {
   std::unique_ptr<SnapshotChoice> choice_;
   Timer probe_timer_;
   std::list<SnapshotChoice> probes_;
-  std::vector<TableId> omitted_tables_;
+  std::vector<Target> omitted_targets_;
   Lifetime lifetime_;
 };
 

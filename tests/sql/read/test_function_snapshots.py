@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster_control import wait_until
+from faults.placement import get_server_names
 from sql.statements import execute_statements, try_statement
 
 BALANCE_FUNCTIONS = {
@@ -94,26 +95,38 @@ def test_snapshot_covers_the_queries_of_constraints_and_builtin_functions(sessio
     assert [try_statement(session, text) for text in statements] == [[(2,)]] * len(statements)
 
 
-def test_unavailable_table_fails_only_the_statements_that_read_it(create_cluster):
+@pytest.mark.parametrize("has_ranges", [False, True])
+def test_unavailable_table_fails_only_the_statements_that_read_it(create_cluster, has_ranges):
+    """Only a table with ranges needs a tablet to confirm that the session's routes are complete."""
     cluster = create_cluster(masters=1)
     session = cluster.open_connection()
+    partitioning = "PARTITION BY RANGE (id)" if has_ranges else ""
+    session.execute(
+        f"CREATE TABLE scratch (id int PRIMARY KEY) {partitioning}"
+        f" WITH (replication_factor = 1, tablets = {1 if has_ranges else 6})"
+    )
+    if has_ranges:
+        session.execute("SELECT nyala.add_range_partition('scratch', 0, 10)")
+    [node_name] = get_server_names(cluster, "scratch")
     execute_statements(
         session,
         "CREATE TABLE orders (id int PRIMARY KEY)",
-        "CREATE TABLE scratch (id int PRIMARY KEY) WITH (replication_factor = 1, tablets = 6)",
         "INSERT INTO orders VALUES (1)",
+        "INSERT INTO scratch VALUES (1)",
         "CREATE FUNCTION add_tax(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1 + 1; END'",
     )
-    cluster.kill_nodes("tserver-0")
+    cluster.kill_nodes(node_name)
     assert try_statement(session, "SELECT add_tax(id) FROM orders") == [(2,)]
     session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
     assert try_statement(session, "TABLE orders") == [(1,)]
-    assert try_statement(session, "SELECT pg_export_snapshot()") == "40001"
+    exported = try_statement(session, "SELECT pg_export_snapshot() IS NOT NULL")
+    assert exported == ("40001" if has_ranges else [(True,)])
     session.execute("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE orders")
-    cluster.start_nodes("tserver-0")
-    assert try_statement(session, "TABLE scratch") == "40001"
+    cluster.start_nodes(node_name)
+    cluster.open_connection().execute("INSERT INTO scratch VALUES (2)")
+    assert try_statement(session, "TABLE scratch") == ("40001" if has_ranges else [(1,)])
     session.execute("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ")
-    assert try_statement(session, "TABLE scratch") == []
+    assert try_statement(session, "TABLE scratch ORDER BY id") == [(1,), (2,)]
 
 
 LOCK_WAIT = "pg_advisory_xact_lock(pg_backend_pid())::text"
