@@ -1,6 +1,7 @@
 #include "master/membership/fence_logger.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "master/placement/timestamp_placement.h"
 #include "protocol/fence_record.h"
@@ -22,10 +23,11 @@ FenceLogger::FenceLogger(ServerCore& core, CatalogReplica& replica, Coordinator&
   handle_tick();
 }
 
-void FenceLogger::log_positions(CompletionCallback on_done) {
+void FenceLogger::log_positions(RpcMethod method, CompletionCallback on_done) {
   if (replica_.is_leader() && replica_.get_catalog().get_servers().empty()) return on_done({});
   waiters_[++last_waiter_id_] = {
-      loop_.get_monotonic_time() + coordinator_.get_options().liveness_timeout, std::move(on_done)};
+      method, loop_.get_monotonic_time() + coordinator_.get_options().liveness_timeout,
+      std::move(on_done)};
   send_requests();
 }
 
@@ -57,6 +59,8 @@ pb::LogFenceRequest FenceLogger::make_request() {
   pb::LogFenceRequest request;
   request.set_cluster_id(catalog.get_cluster_id().value);
   request.set_tablet_id(catalog.get_timestamp_tablet().tablet_id());
+  request.set_has_schema_change(std::ranges::contains(waiters_ | std::views::values,
+                                                      kChangeCatalogMethod.id, &Waiter::method));
   pb::TimestampTabletState& update = *request.mutable_update();
   if (needs_fence()) *update.mutable_fence() = catalog.get_fence();
   update.set_catalog_version(catalog.get_version());

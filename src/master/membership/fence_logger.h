@@ -19,13 +19,14 @@ class FenceLogger {
 
   /// Succeeds, possibly inside this call, once the tablet has committed the positions, or if no
   /// tablet server has ever registered. Errors: kOutcomeUnknown, after which the client repeats its
-  /// request.
-  void log_positions(CompletionCallback on_done);
+  /// request. `method` is that of the request.
+  void log_positions(RpcMethod method, CompletionCallback on_done);
   /// Sends the fence record, unless the catalog shows it as enforced.
   void log_fence();
 
  private:
   struct Waiter {
+    RpcMethod method;
     MonotonicTime deadline;
     CompletionCallback on_done;
   };

@@ -53,7 +53,7 @@ class LeaderGate {
                          : responder.send_error(recorded.error());
               };
               if (!needs_logged_positions(method.id)) return send_response({});
-              fence_logger_.log_positions(std::move(send_response));
+              fence_logger_.log_positions(method.id, std::move(send_response));
             });
           });
         });

@@ -29,9 +29,10 @@ Result<void> propose_update(ServerCore& core, const pb::LogFenceRequest& request
     return make_error(ErrorCode::kNotFound, "no replica of timestamp tablet {} is running",
                       request.tablet_id());
   }
-  // Reads can wait for a fence. The positions leave WAL space for the drops that free a full disk.
-  const ProposalClass proposal_class =
-      request.update().has_fence() ? ProposalClass::kSchemaChange : ProposalClass::kIgnoresBacklog;
+  // Sequence reservations leave WAL space for fences and for the drops that free a full disk.
+  const ProposalClass proposal_class = request.update().has_fence() || request.has_schema_change()
+                                           ? ProposalClass::kSchemaChange
+                                           : ProposalClass::kIgnoresBacklog;
   return replica
       ->propose_entry(SharedBytes(encode_timestamp_state(request.update())), std::move(on_done),
                       proposal_class)
