@@ -149,8 +149,14 @@ void HostContext::retry_sends() {
 }
 
 std::string HostContext::get_replica_directory(TabletId tablet_id, DirectoryId directory_id) const {
-  return fmt::format("{}/{}", get_replicas_directory(),
+  return fmt::format("{}/{}", get_replicas_directory(is_system_directory(directory_id)),
                      make_directory_name(tablet_id, directory_id));
+}
+
+DirectoryId HostContext::draw_directory_id(std::string_view metadata) {
+  const uint64_t odd_value = environment.get_random().draw_uint64() | 1;
+  return {factory.is_system_state(metadata) ? odd_value << kSystemDirectoryZeroBitCount
+                                            : odd_value};
 }
 
 void HostContext::remove_directory(std::string path) {

@@ -77,9 +77,12 @@ class HostContext {
         });
   }
 
-  std::string get_replicas_directory() const { return options.directory + "/replicas"; }
+  std::string get_replicas_directory(bool is_system) const {
+    return options.directory + (is_system ? "/system-replicas" : "/replicas");
+  }
   std::string get_replica_directory(TabletId tablet_id, DirectoryId directory_id) const;
-  DirectoryId draw_directory_id() { return {environment.get_random().draw_uint64() | 1}; }
+  /// `metadata` is that of the creation or the checkpoint. The result selects the parent directory.
+  DirectoryId draw_directory_id(std::string_view metadata);
   /// Removes a directory that no record names, on the executor.
   void remove_directory(std::string path);
   void raise_entry_timestamp_floor(Timestamp timestamp) {

@@ -56,23 +56,29 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   /// Finds the directories that no replica uses. Returns kCorruption if the WAL is missing.
   Result<void> find_unused_directories() {
     FileSystem& file_system = context_->environment.get_file_system();
-    const std::string parent = context_->get_replicas_directory();
-    RETURN_IF_ERROR(file_system.create_directories(parent));
-    ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(parent));
-    if (!names.empty() && !get_wal_position()) {
-      return make_error(ErrorCode::kCorruption, "{} has {} replicas, but the WAL is empty", parent,
-                        names.size());
+    RETURN_IF_ERROR(
+        file_system.create_directories(context_->get_replicas_directory(/*is_system=*/false)));
+    for (const bool is_system : {false, true}) {
+      const std::string parent = context_->get_replicas_directory(is_system);
+      const Result<std::vector<std::string>> names = file_system.list_directory(parent);
+      if (!names && names.error().code == ErrorCode::kNotFound) continue;
+      RETURN_IF_ERROR(names);
+      if (!names->empty() && !get_wal_position()) {
+        return make_error(ErrorCode::kCorruption, "{} has {} replicas, but the WAL is empty",
+                          parent, names->size());
+      }
+      for (const std::string& name : *names) unused_directories_.insert(parent + "/" + name);
     }
-    unused_directory_names_.insert_range(names);
     for (const auto& [tablet_id, replica] : replicas_) {
-      unused_directory_names_.erase(make_directory_name(tablet_id, replica->get_directory_id()));
+      unused_directories_.erase(
+          context_->get_replica_directory(tablet_id, replica->get_directory_id()));
     }
     return {};
   }
 
   void start_replication(Task on_joined) override {
-    for (const std::string& name : std::exchange(unused_directory_names_, {})) {
-      dispose_of_directory(name);
+    for (const std::string& path : std::exchange(unused_directories_, {})) {
+      dispose_of_directory(path);
     }
     // The WAL is written before any directory is, so that a missing WAL is recognized.
     first_record_position_ = context_->clock->rewrite_clock_upper_bound();
@@ -313,15 +319,15 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     on_done(make_error(ErrorCode::kNotFound, "this server has no tablet_id={}", tablet_id));
   }
 
-  void dispose_of_directory(const std::string& name) {
-    if (const auto ids = parse_directory_name(name)) {
+  void dispose_of_directory(const std::string& path) {
+    if (const auto ids = parse_directory_name(path.substr(path.rfind('/') + 1))) {
       const HostedReplica* replica = find_hosted_replica(ids->first);
       const bool is_dropped = replica != nullptr
                                   ? replica->get_state() == ReplicaState::kDropped
                                   : context_->retired_tablets.contains_id(ids->first);
       if (!is_dropped && copy_target_.adopt_directory(ids->first, ids->second)) return;
     }
-    context_->remove_directory(fmt::format("{}/{}", context_->get_replicas_directory(), name));
+    context_->remove_directory(path);
   }
 
   void join_groups() {
@@ -505,7 +511,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   std::vector<std::pair<HostedReplica*, uint64_t>> dropped_replicas_;
   LogTrimmer log_trimmer_;
   ReadCoordinator read_coordinator_;
-  std::set<std::string> unused_directory_names_;
+  std::set<std::string> unused_directories_;
   WalPosition first_record_position_;
   TabletId verification_horizon_;
   TabletId lost_write_horizon_;

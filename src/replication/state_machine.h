@@ -86,6 +86,9 @@ class StateMachineFactory {
   /// An error counts as in Replica::report_failure.
   virtual Result<std::unique_ptr<StateMachine>> open_state(TabletId tablet_id,
                                                            const std::string& directory) = 0;
+  /// True if the `metadata` of a creation or a checkpoint is that of a system tablet, whose
+  /// directory is kept apart from those of the tables. Its checkpoints must have no files.
+  virtual bool is_system_state(std::string_view /*metadata*/) const { return false; }
 };
 
 }  // namespace nyala

@@ -132,7 +132,7 @@ Result<void> CopyTarget::start_download(Copy& copy, ServerId source_id, const Ad
   }
   context_.clock->observe_timestamp({manifest.timestamp()});
   const TabletId tablet_id = copy.request.tablet_id;
-  copy.replica = {choose_directory(tablet_id, source_id),
+  copy.replica = {choose_directory(tablet_id, source_id, manifest.metadata()),
                   {{manifest.term()}, {manifest.index()}},
                   std::move(configuration)};
   copy.start_time = context_.loop.get_monotonic_time();
@@ -143,14 +143,16 @@ Result<void> CopyTarget::start_download(Copy& copy, ServerId source_id, const Ad
   return {};
 }
 
-DirectoryId CopyTarget::choose_directory(TabletId tablet_id, ServerId source_id) {
+DirectoryId CopyTarget::choose_directory(TabletId tablet_id, ServerId source_id,
+                                         std::string_view metadata) {
   if (const auto interrupted = interrupted_copies_.extract(tablet_id)) {
     const DirectoryId directory_id = interrupted.mapped().directory_id;
     if (is_copied_from(directory_id, source_id)) return directory_id;
     context_.remove_directory(context_.get_replica_directory(tablet_id, directory_id));
   }
-  return {context_.draw_directory_id().value << std::popcount(kSourceBitMask) |
-          (source_id.value & kSourceBitMask)};
+  const DirectoryId drawn_id = context_.draw_directory_id(metadata);
+  if (is_system_directory(drawn_id)) return drawn_id;
+  return {drawn_id.value << std::popcount(kSourceBitMask) | (source_id.value & kSourceBitMask)};
 }
 
 void CopyTarget::finish_download(Copy& copy, const Result<void>& result) {

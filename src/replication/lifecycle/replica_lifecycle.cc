@@ -222,7 +222,7 @@ void HostedReplica::create_replica(Configuration configuration, std::string meta
        metadata = std::move(metadata)](CompletionCallback on_done) mutable {
         if (phase_.is_in<phase::Vacant>()) phase_.enter_phase(phase::Creating{});
         if (!phase_.is_in<phase::Creating>()) return on_done({});
-        CopiedReplica data{context_.draw_directory_id(), {}, std::move(configuration)};
+        CopiedReplica data{context_.draw_directory_id(metadata), {}, std::move(configuration)};
         const std::string directory = context_.get_replica_directory(tablet_id_, data.directory_id);
         context_.run_blocking(
             kReplicaFilePriority,

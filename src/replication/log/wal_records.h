@@ -2,6 +2,7 @@
 // docs/internals/formats/wal.md.
 #pragma once
 
+#include <bit>
 #include <map>
 #include <optional>
 #include <string>
@@ -14,6 +15,14 @@ namespace nyala {
 
 /// Names a replica's directory, together with its tablet ID. Random; zero if there is none.
 using DirectoryId = TaggedInteger<struct DirectoryIdTag>;
+
+/// The number of trailing zero bits that marks the DirectoryId of a system tablet. Other IDs have
+/// at most 16; see CopyTarget::choose_directory.
+inline constexpr int kSystemDirectoryZeroBitCount = 20;
+
+constexpr bool is_system_directory(DirectoryId directory_id) {
+  return std::countr_zero(directory_id.value) == kSystemDirectoryZeroBitCount;
+}
 
 std::string make_directory_name(TabletId tablet_id, DirectoryId directory_id);
 /// Returns nothing unless `name` is a result of make_directory_name.

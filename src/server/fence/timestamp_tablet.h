@@ -45,6 +45,9 @@ class TimestampTabletFactory final : public StateMachineFactory {
                                   std::string_view metadata) override;
   Result<std::unique_ptr<StateMachine>> open_state(TabletId tablet_id,
                                                    const std::string& directory) override;
+  bool is_system_state(std::string_view metadata) const override {
+    return decode_timestamp_state(metadata).has_value();
+  }
 
  private:
   Environment& environment_;
