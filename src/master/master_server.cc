@@ -217,7 +217,7 @@ class MasterServer final : public Server {
     ReplicaHost& host = core_->get_host();
     host.force_single_voter(
         kCatalogTabletId, host.get_replica_status(kCatalogTabletId)->configuration.index,
-        [this](const Result<void>& forced) {
+        /*min_recovery_epoch=*/0, [this](const Result<void>& forced) {
           if (forced) return;
           if (forced.error().code != ErrorCode::kNotFound) {
             // The other masters have a leader, or a sole master has elected itself already.

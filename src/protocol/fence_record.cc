@@ -46,8 +46,8 @@ uint64_t get_min_registration_epoch(const pb::FenceRecord& record, ServerId serv
   return find_entry(record.servers(), server_id.value).epoch();
 }
 
-uint64_t get_min_recovery_epoch(const pb::FenceRecord& record, TabletId tablet_id) {
-  return find_entry(record.tablets(), tablet_id.value).recovery_epoch();
+const pb::FenceRecord::Tablet& get_tablet_fence(const pb::FenceRecord& record, TabletId tablet_id) {
+  return find_entry(record.tablets(), tablet_id.value);
 }
 
 bool includes_fence_record(const pb::FenceRecord& record, const pb::FenceRecord& other) {

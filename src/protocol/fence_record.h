@@ -11,8 +11,8 @@ inline constexpr uint64_t kAbandonedEpoch = UINT64_MAX;
 /// Returns the lowest registration epoch with which `server_id` may serve.
 uint64_t get_min_registration_epoch(const pb::FenceRecord& record, ServerId server_id);
 
-/// Returns the lowest recovery epoch in which the log of a leader of `tablet_id` may end.
-uint64_t get_min_recovery_epoch(const pb::FenceRecord& record, TabletId tablet_id);
+/// Returns an empty entry if `record` has none for `tablet_id`.
+const pb::FenceRecord::Tablet& get_tablet_fence(const pb::FenceRecord& record, TabletId tablet_id);
 
 /// True if merging `other` into `record` would change nothing.
 bool includes_fence_record(const pb::FenceRecord& record, const pb::FenceRecord& other);

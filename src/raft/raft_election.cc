@@ -93,11 +93,12 @@ void RaftGroup::start_election() {
   if (has_majority({server_id_})) send_in_term(server_id_, {.kind = kVoteGrant});
 }
 
-LogIndex RaftGroup::force_single_voter(std::string address) {
+LogIndex RaftGroup::force_single_voter(std::string address, uint64_t min_recovery_epoch) {
   // No election has granted this term, so it must be one that the lost members never reached.
   if (is_unverified()) finish_verification();
   hard_state_.min_candidate_entry_id = {};
-  advance_term(get_term() + kRecoveryTermGap);
+  advance_term(
+      std::max(get_term() + kRecoveryTermGap, Term{min_recovery_epoch * kRecoveryTermGap}));
   const LogIndex index = log_.get_last_index() + 1;
   const Configuration configuration{index, {{server_id_, std::move(address)}}, server_id_};
   LogEntry entry{get_term(), index, driver_.issue_timestamp(), EntryKind::kConfiguration,

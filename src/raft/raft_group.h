@@ -180,7 +180,7 @@ class RaftGroup {
   /// Appends a configuration whose only member is this replica, at `address`, and elects it.
   /// Entries that only other members have are lost. Requires has_data(). Returns the
   /// configuration's index.
-  LogIndex force_single_voter(std::string address);
+  LogIndex force_single_voter(std::string address, uint64_t min_recovery_epoch);
 
   /// Requires `index` <= commit_index.
   void discard_through(LogIndex index);

@@ -228,7 +228,8 @@ void HostedReplica::change_configuration(const ConfigurationChange& change,
   context_.defer_error(index.error(), std::move(on_done));
 }
 
-void HostedReplica::force_single_voter(LogIndex expected_index, CompletionCallback on_done) {
+void HostedReplica::force_single_voter(LogIndex expected_index, uint64_t min_recovery_epoch,
+                                       CompletionCallback on_done) {
   const LogIndex actual_index = get_status().configuration.index;
   if (actual_index != expected_index || group_.get_leader_id()) {
     return context_.defer_error(
@@ -239,8 +240,9 @@ void HostedReplica::force_single_voter(LogIndex expected_index, CompletionCallba
             .error(),
         std::move(on_done));
   }
-  get_applier()->add_proposal(group_.force_single_voter(context_.options.address), 0,
-                              std::move(on_done));
+  get_applier()->add_proposal(
+      group_.force_single_voter(context_.options.address, min_recovery_epoch), 0,
+      std::move(on_done));
   context_.schedule_worker(*this);
 }
 

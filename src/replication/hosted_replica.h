@@ -37,7 +37,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   Result<void> transfer_leadership(ServerId target) override;
 
   /// Requires is_running().
-  void force_single_voter(LogIndex expected_index, CompletionCallback on_done);
+  void force_single_voter(LogIndex expected_index, uint64_t min_recovery_epoch,
+                          CompletionCallback on_done);
 
   ReplicaState get_state() const { return phase_.get_reported_state(is_copying_); }
   bool is_running() const { return phase_.is_in<phase::Running>(); }

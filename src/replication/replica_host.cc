@@ -165,10 +165,10 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     return context_->retired_tablets.has_received_id(tablet_id);
   }
 
-  void force_single_voter(TabletId tablet_id, LogIndex expected_index,
+  void force_single_voter(TabletId tablet_id, LogIndex expected_index, uint64_t min_recovery_epoch,
                           CompletionCallback on_done) override {
     if (HostedReplica* replica = find_running_replica(tablet_id)) {
-      return replica->force_single_voter(expected_index, std::move(on_done));
+      return replica->force_single_voter(expected_index, min_recovery_epoch, std::move(on_done));
     }
     context_->defer_error(
         make_error(ErrorCode::kNotFound, "no replica of tablet_id={} is running", tablet_id)

@@ -312,10 +312,11 @@ class ReplicaHost {
   virtual bool is_tablet_retired(TabletId tablet_id) const = 0;
   /// For the permanent loss of a majority: makes this replica the only member and the leader.
   /// Writes that it lacks are lost, and the other members must never run with their old data again.
+  /// Its term enters the next recovery epoch, or `min_recovery_epoch` if that is later.
   /// Errors: kNotFound unless it is running; kConflict unless `expected_index` is that of
   /// ReplicaStatus::configuration and it knows no leader; kOutcomeUnknown.
   virtual void force_single_voter(TabletId tablet_id, LogIndex expected_index,
-                                  CompletionCallback on_done) = 0;
+                                  uint64_t min_recovery_epoch, CompletionCallback on_done) = 0;
 
   /// Returns null unless the replica is kRunning.
   virtual Replica* find_replica(TabletId tablet_id) = 0;

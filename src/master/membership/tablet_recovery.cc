@@ -11,6 +11,9 @@
 namespace nyala {
 namespace {
 
+/// Recovered masters skip the recovery epochs that missed recoveries of a tablet may have used.
+constexpr uint64_t kEpochsPerMasterRecovery = 1000;
+
 /// Returns the healthy member with the most advanced log, or null.
 const ReplicaView* find_survivor(const ClusterView& view, const TabletView& tablet_view,
                                  const pb::Membership& membership) {
@@ -30,15 +33,6 @@ const ReplicaView* find_survivor(const ClusterView& view, const TabletView& tabl
 bool blocks_deletion(const ServerLoad* voter) {
   return voter->has_failed && !is_server_abandoned(*voter->record) &&
          (voter->record->is_replaced() || voter->record->mode() == pb::SERVER_MODE_DECOMMISSIONING);
-}
-
-/// True if `fence` has `entry` already, apart from its epoch.
-bool has_tablet_fence(const pb::FenceRecord& fence, const pb::FenceRecord::Tablet& entry) {
-  const auto known = std::ranges::lower_bound(fence.tablets(), entry.tablet_id(), {},
-                                              &pb::FenceRecord::Tablet::tablet_id);
-  return known != fence.tablets().end() && known->tablet_id() == entry.tablet_id() &&
-         known->recovery_epoch() == entry.recovery_epoch() &&
-         std::ranges::equal(known->survivor_ids(), entry.survivor_ids());
 }
 
 class RecoveryPlanner {
@@ -79,8 +73,9 @@ class RecoveryPlanner {
     const size_t failed_count = std::ranges::count_if(voters, &ServerLoad::has_failed);
     const TabletView& tablet_view = view_.get_tablet({tablet.tablet_id()});
     // Its missed members may have returned since, and discarded their replicas.
-    const bool is_interrupted = std::max(tablet.recovery_epoch(), tablet_view.recovery_epoch) <
-                                get_min_recovery_epoch(catalog_.get_fence(), {tablet.tablet_id()});
+    const bool is_interrupted =
+        std::max(tablet.recovery_epoch(), tablet_view.recovery_epoch) <
+        get_tablet_fence(catalog_.get_fence(), {tablet.tablet_id()}).recovery_epoch();
     if (voters.empty() || (2 * failed_count < voters.size() && !is_interrupted) ||
         view_.find_leader(tablet_view) != nullptr) {
       return;
@@ -126,14 +121,20 @@ class RecoveryPlanner {
     // Only recovered masters can have missed so many changes that the group has a majority without
     // the abandoned servers.
     if (catalog_.get_recovery_count() == 0) return;
+    const auto& known = get_tablet_fence(catalog_.get_fence(), {tablet.tablet_id()});
     pb::FenceRecord::Tablet fence;
     fence.set_tablet_id(tablet.tablet_id());
-    fence.set_recovery_epoch(reset.recovery_epoch() + 1);
+    fence.set_recovery_epoch(std::max({reset.recovery_epoch() + 1, known.recovery_epoch(),
+                                       catalog_.get_recovery_count() * kEpochsPerMasterRecovery}));
+    planned.command.mutable_force_single_voter()->set_min_recovery_epoch(fence.recovery_epoch());
     for (const pb::Member& member : tablet.membership().members()) {
       if (!load_.get_server({member.server_id()}).has_failed)
         fence.add_survivor_ids(member.server_id());
     }
-    if (has_tablet_fence(catalog_.get_fence(), fence)) return;
+    if (known.recovery_epoch() == fence.recovery_epoch() &&
+        std::ranges::equal(known.survivor_ids(), fence.survivor_ids())) {
+      return;
+    }
     *plan_.abandonment.add_fenced_tablets() = std::move(fence);
   }
 

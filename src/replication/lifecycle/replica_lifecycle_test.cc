@@ -385,7 +385,7 @@ TEST(Membership, the_only_survivor_can_be_forced_to_lead_and_the_group_grows_aga
   SmallLogHosts cluster;
   SimulatedHost& survivor = cluster.get_host(1);
   const auto force_survivor = [&](CompletionCallback on_done) {
-    survivor.host->force_single_voter(kTabletId, {}, std::move(on_done));
+    survivor.host->force_single_voter(kTabletId, {}, 0, std::move(on_done));
   };
   EXPECT_EQ(cluster.wait_for_result(force_survivor).error().code, ErrorCode::kConflict);
   cluster.wipe_host(cluster.get_host(0));

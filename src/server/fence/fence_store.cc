@@ -164,7 +164,7 @@ bool FenceStore::may_lead(const LeadershipClaim& claim) const {
   if (claim.tablet_id.value == get_timestamp_route().tablet_id()) return true;
   // Not even a survivor may continue that group, whose new replicas would all be discarded.
   if (get_recovery_epoch(claim.last_term) <
-      get_min_recovery_epoch(get_state().fence(), claim.tablet_id)) {
+      get_tablet_fence(get_state().fence(), claim.tablet_id).recovery_epoch()) {
     return false;
   }
   // The term is that of a recovered group, of which this log is no part. The check of the disk can

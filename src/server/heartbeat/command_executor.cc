@@ -67,7 +67,8 @@ Result<void> CommandExecutor::execute_command(std::span<const SharedTable> table
     }
     case pb::TabletCommand::kForceSingleVoter:
       core_.get_host().force_single_voter(
-          tablet_id, {command.force_single_voter().expected_index()}, make_completion(tablet_id));
+          tablet_id, {command.force_single_voter().expected_index()},
+          command.force_single_voter().min_recovery_epoch(), make_completion(tablet_id));
       return {};
     default:
       return make_error(ErrorCode::kUnsupported, "unknown command");

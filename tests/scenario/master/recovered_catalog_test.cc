@@ -304,6 +304,38 @@ TEST_F(RecoveredCatalogTest, an_unknown_majority_is_fenced_without_reaching_a_ma
   }
 }
 
+TEST_F(RecoveredCatalogTest, a_recovery_from_a_second_survivor_fences_the_missed_first_one) {
+  options_.master.balance_delay = 1h;
+  options_.master.replication_factor = 5;
+  start_cluster(3, 5);
+  add_timestamp_servers();
+  const TableHandle table = create_table("events", 1);
+  add_tservers(2);
+  run_for(1s);
+  get_master(1).get_machine().kill_process();
+  for (const size_t index : {2, 3, 4}) get_tserver(index).get_machine().kill_process();
+  run_for(40s);
+  const size_t first_index =
+      run_tablet_recovery().tablets(0).survivor_address() == get_tserver(1).get_address();
+  SimulatedNode& second_survivor = get_tserver(1 - first_index);
+  second_survivor.get_machine().kill_process();
+  run_for(30s);
+  check_ok(insert_rows(table, -100, 100));
+  for (const size_t index : {first_index, 8UZ, 9UZ})
+    get_tserver(index).get_machine().kill_process();
+
+  start_recovery();
+  check_ok(second_survivor.start_server());
+  recover_tablets();
+  run_for(1s);
+  replace_client("writer");
+  check_ok(insert_rows(open_table("events"), 0, 30));
+  for (const size_t index : {8, 9}) check_ok(get_tserver(index).start_server());
+  run_for(30s);
+  second_survivor.get_machine().kill_process();
+  EXPECT_EQ(count_rows(open_table("events")), 30);
+}
+
 TEST_F(RecoveredCatalogTest, a_surviving_learner_keeps_its_replica_without_its_witness_file) {
   start_cluster(3, 3);
   check_ok(insert_rows(create_table("events", 1), 0, 100));

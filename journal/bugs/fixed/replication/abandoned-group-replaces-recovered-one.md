@@ -50,3 +50,7 @@ in `tests/scenario/master/recovered_catalog_test.cc`; `test_recovered_masters_ad
 The [fence record](../../../design/fence-record.md) names each recovered tablet with its recovery epoch, before the survivor restarts. Any server that learns it deletes a replica of the
 earlier epoch, which replaces the check at registration. A replica whose term is a whole recovery ahead of its log does not campaign, since a disk check can
 adopt the term before the record arrives. Test: `AbandonedGroupTest` in `tests/scenario/master/recovered_catalog_test.cc`.
+
+Equal epochs were then reproduced: recovered masters had missed one recovery, used another survivor, and the first group's new members replaced the second group.
+Recovered masters now start at 1,000 times `recovery_count`. Counting on from the fence record failed, because masters that were never recovered add no tablets to it.
+Test: `a_recovery_from_a_second_survivor_fences_the_missed_first_one`.
