@@ -7,7 +7,7 @@
 #include "common/data/hidden_key.h"
 #include "gateway/backend_client.h"
 #include "gateway/catalog/relation_table.h"
-#include "gateway/postgres/datum_conversion.h"
+#include "gateway/postgres/column_types.h"
 #include "gateway/transaction/buffer/column_rows.h"
 
 extern "C" {
@@ -41,7 +41,11 @@ std::string describe_key(Relation relation, std::string_view key) {
     const ColumnSchema& column =
         *local->schema.find_column(local->schema.key_columns[names.size()]);
     names.push_back(column.name);
-    values.emplace_back(pg_call([&] { return format_value(column.type, view_value(value)); }));
+    const FormData_pg_attribute attribute =
+        *TupleDescAttr(RelationGetDescr(relation), get_attribute_number(column.id) - 1);
+    values.emplace_back(pg_call([&] {
+      return format_datum(attribute.atttypid, make_column_datum(attribute, view_value(value)));
+    }));
   }
   return fmt::format("Key ({})=({})", fmt::join(names, ", "), fmt::join(values, ", "));
 }

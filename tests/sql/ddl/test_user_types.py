@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 from sql.statements import execute_statements, try_statement
 
@@ -85,6 +86,8 @@ def test_savepoint_undoes_type_changes(gateway_pair):
     )
     for reader in (session, gateway_pair.open_session(1)):
         assert try_statement(reader, "TABLE orders ORDER BY 1") == [("lost",), ("booked",)]
+    with pytest.raises(psycopg.errors.UniqueViolation, match=r"Key \(stage\)=\(lost\)"):
+        session.execute("INSERT INTO orders VALUES ('lost')")
 
 
 def test_domain_changes_apply_to_prepared_writes_of_another_gateway(gateway_pair):
