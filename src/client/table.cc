@@ -132,6 +132,7 @@ std::string encode_table(const Table& table) {
   write_sql_rules(writer, table.sql_rules);
   writer.write_fixed(table.catalog_commit_time.value);
   writer.write_fixed(table.cluster_id.value);
+  writer.write_fixed(table.name_reuse_time.value);
   return encoded;
 }
 
@@ -158,6 +159,7 @@ Result<TableHandle> decode_table(std::string_view encoded) {
   table.sql_rules = read_sql_rules(reader);
   table.catalog_commit_time = {reader.read_fixed<uint64_t>()};
   table.cluster_id = {reader.read_fixed<uint64_t>()};
+  table.name_reuse_time = {reader.read_fixed<uint64_t>()};
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kCorruption, "decode_table: malformed input: size={}",
                       encoded.size());
@@ -183,7 +185,8 @@ Result<TableHandle> convert_cluster_table(const pb::GetTableResponse& response,
               .earliest_snapshot = {definition.earliest_snapshot()},
               .sql_rules = convert_sql_rules(definition.sql_rules()),
               .catalog_commit_time = {definition.catalog_commit_timestamp()},
-              .cluster_id = cluster_id};
+              .cluster_id = cluster_id,
+              .name_reuse_time = {response.name_reuse_timestamp()}};
   ASSIGN_OR_RETURN(table.schema, decode_schema(definition.schema()));
   table.tablets.reserve(response.tablets_size());
   for (const pb::TabletLocation& location : response.tablets()) {

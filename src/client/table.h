@@ -42,6 +42,9 @@ struct Table {
   Timestamp catalog_commit_time;
   /// Zero if unknown. A client of another cluster rejects the handle.
   ClusterId cluster_id;
+  /// Before this timestamp, the name of the table or of a column may have denoted another one. A
+  /// scan through this handle rejects such a snapshot with kSnapshotTooOld.
+  Timestamp name_reuse_time;
 };
 
 /// Immutable, so any number of clients and threads may share it. A client needs no master to read

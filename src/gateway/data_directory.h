@@ -15,6 +15,9 @@ inline constexpr char kReadyMarker[] = "nyala_ready";
 inline constexpr char kMasterAddresses[] = "nyala_masters";
 /// The schemas and routes of tables, shared by all backends.
 inline constexpr char kTableCacheDirectory[] = "nyala_tables";
+/// See catalog/history/change_log.h.
+inline constexpr char kCatalogChanges[] = "nyala_catalog_changes";
+inline constexpr char kDdlTimestamps[] = "nyala_ddl_timestamps";
 
 }  // namespace nyala::gateway_files
 

@@ -20,11 +20,13 @@ namespace nyala {
 /// The gateway's standing with the masters, which outlasts the crash of a backend. See
 /// master/gateway/gateway_registry.h.
 struct Registration {
-  void record_definitions(uint64_t entry_position) {
-    uint64_t known = definition_position;
-    while (known < entry_position &&
-           !definition_position.compare_exchange_weak(known, entry_position)) {
+  static void raise_value(std::atomic<uint64_t>& value, uint64_t minimum) {
+    uint64_t known = value;
+    while (known < minimum && !value.compare_exchange_weak(known, minimum)) {
     }
+  }
+  void record_definitions(uint64_t entry_position) {
+    raise_value(definition_position, entry_position);
   }
 
   /// See ClientOptions::cluster_pin.
@@ -43,6 +45,8 @@ struct Registration {
   /// The replay has skipped a statement, or could not define an object as it was logged.
   std::atomic<bool> has_failed_definition;
   AppliedCommits applied_commits;
+  /// See get_catalog_timestamp.
+  std::atomic<uint64_t> catalog_timestamp;
   /// The masters have made this gateway the primary.
   std::atomic<bool> is_primary;
   /// Some tables with tablets, or 0, through which a statement can confirm the generation.

@@ -126,6 +126,13 @@ Result<void> TableScanner::check_snapshot(const Snapshot& snapshot) const {
                       "snapshot={} earliest_snapshot={}",
                       snapshot.timestamp, table.earliest_snapshot);
   }
+  // A gateway resolves names in its own catalog.
+  if (snapshot.timestamp < table_->name_reuse_time && !context_.options.get_gateway_generation) {
+    return make_error(ErrorCode::kSnapshotTooOld,
+                      "table \"{}\" or one of its columns took another's name after the snapshot: "
+                      "snapshot={} name_reuse_time={}",
+                      table_->name, snapshot.timestamp, table_->name_reuse_time);
+  }
   if (!snapshot.confirmed_tablets) return {};
   for (const RemoteTablet* tablet : tablets_) {
     if (!std::ranges::binary_search(*snapshot.confirmed_tablets, tablet->id)) {

@@ -12,7 +12,8 @@ namespace {
 Timestamp get_earliest_snapshot(const TabletSet& tablets) {
   Timestamp earliest;
   for (const RoutesHandle& routes : tablets.owners) {
-    earliest = std::max(earliest, routes->table->earliest_snapshot);
+    earliest =
+        std::max({earliest, routes->table->earliest_snapshot, routes->table->name_reuse_time});
   }
   return earliest;
 }

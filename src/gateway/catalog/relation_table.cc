@@ -83,6 +83,13 @@ void define_hidden_key(Oid relation_id, Schema& schema) {
 
 ObjectAddress get_relation_address(Oid relation_id) { return {RelationRelationId, relation_id, 0}; }
 
+TableHandle try_open_table(TableId id) {
+  if (!id) return nullptr;
+  Result<TableHandle> table = open_cached_table(id, kFetchTimeout);
+  if (!table && table.error().code == ErrorCode::kNotFound) return nullptr;
+  return get_or_throw(std::move(table));
+}
+
 }  // namespace
 
 bool is_nyala_relation(Relation relation) {
@@ -202,13 +209,7 @@ double get_row_count_estimate(Relation relation) {
   return id ? static_cast<double>(get_shared_state().get_table_slot(id).row_count) : 0;
 }
 
-TableHandle open_stored_table(Oid relation_id) {
-  const TableId id = get_table_id(relation_id);
-  if (!id) return nullptr;
-  Result<TableHandle> table = open_cached_table(id, kFetchTimeout);
-  if (!table && table.error().code == ErrorCode::kNotFound) return nullptr;
-  return get_or_throw(std::move(table));
-}
+TableHandle open_stored_table(Oid relation_id) { return try_open_table(get_table_id(relation_id)); }
 
 std::vector<TableHandle> open_all_tables() {
   std::vector<TableHandle> tables;
@@ -216,6 +217,9 @@ std::vector<TableHandle> open_all_tables() {
   for (int index = 0; index < list_length(relation_ids); ++index) {
     TableHandle table = open_stored_table(list_nth_oid(relation_ids, index));
     if (table) tables.push_back(std::move(table));
+  }
+  for (const TableId id : get_transaction().get_ddl().list_dropped_tables()) {
+    if (TableHandle table = try_open_table(id)) tables.push_back(std::move(table));
   }
   return tables;
 }

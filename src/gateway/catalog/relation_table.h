@@ -59,7 +59,8 @@ TableHandle open_table_for_write(Relation relation);
 /// Returns the masters' estimate, some seconds old, or 0 if it is unknown. Uses no network.
 double get_row_count_estimate(Relation relation);
 
-/// Returns every table of the local catalog that exists in the cluster.
+/// Returns every table of the cluster that is in the local catalog, or would be after the rollback
+/// of a savepoint.
 std::vector<TableHandle> open_all_tables();
 /// Returns null if the Nyala relation has no table in the cluster yet, or no longer.
 TableHandle open_stored_table(Oid relation_id);

@@ -14,6 +14,7 @@
 #include "gateway/context/backend_context.h"
 #include "gateway/context/query_context.h"
 #include "gateway/context/statement_context.h"
+#include "gateway/postgres/after_commit.h"
 #include "gateway/shared_state.h"
 #include "protocol/ddl_entry.h"
 
@@ -100,6 +101,10 @@ void record_write(CatalogUse use) {
     return;
   use.copy_permissions(TopTransactionContext);
   get_uses().write_uses.push_back(std::move(use));
+}
+
+void add_applied_commit(uint64_t commit_time) {
+  get_registration().applied_commits.add_commit({commit_time});
 }
 
 bool is_write(const PlannedStmt* planned) {
@@ -210,14 +215,7 @@ void record_own_catalog_commit(Timestamp commit_time) { get_uses().own_commit_ti
 
 void publish_own_catalog_commit() {
   const Timestamp commit_time = get_uses().own_commit_time;
-  if (!commit_time) return;
-  // PostgreSQL sends the invalidation messages after this event, and then resets the context. An
-  // allocation could fail.
-  static MemoryContextCallback callback{.func = [](void* argument) {
-    get_registration().applied_commits.add_commit({DatumGetUInt64(PointerGetDatum(argument))});
-  }};
-  callback.arg = DatumGetPointer(UInt64GetDatum(commit_time.value));
-  MemoryContextRegisterResetCallback(TopTransactionContext, &callback);
+  if (commit_time) call_after_commit<add_applied_commit>(commit_time.value);
 }
 
 }  // namespace nyala

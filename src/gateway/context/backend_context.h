@@ -21,12 +21,14 @@ struct CachedRowEvaluator;
 struct CachedSequenceLabels;
 struct CachedTables;
 struct CachedTimeZones;
+struct CatalogChangeLog;
 struct CatalogCheckHistory;
 struct CatalogInvalidations;
 struct ClientReplies;
 struct CurrentSequenceValues;
 struct EntryReplay;
 struct InstalledErrorFilter;
+struct InvalidatedRelations;
 struct PendingCatalogCheck;
 struct QueryIndex;
 struct Registration;
@@ -47,14 +49,15 @@ struct TransactionContext {
   /// A function has relied on an atomic commit. Its caller cannot undo that by changing the
   /// setting.
   bool requires_atomic_commit = false;
-  ModuleState<CatalogInvalidations> invalidations;    // catalog/catalog_use.cc
-  ModuleState<TransactionCatalogUses> catalog_uses;   // catalog/visible_ddl.cc
-  ModuleState<PendingCatalogCheck> catalog_check;     // catalog/catalog_check.cc
-  ModuleState<BorrowedSnapshots> borrowed_snapshots;  // transaction/borrowed_snapshots.cc
-  ModuleState<TransactionReads> reads;                // transaction/table_reads.cc
-  ModuleState<TransactionDdl> ddl;                    // ddl/ddl_transaction.cc
-  ModuleState<SequenceChanges> sequence_changes;      // sequence/sequence_changes.cc
-  ModuleState<UncommittedSequences> sequences;        // sequence/sequence_values.cc
+  ModuleState<CatalogInvalidations> invalidations;          // catalog/catalog_use.cc
+  ModuleState<TransactionCatalogUses> catalog_uses;         // catalog/visible_ddl.cc
+  ModuleState<PendingCatalogCheck> catalog_check;           // catalog/catalog_check.cc
+  ModuleState<InvalidatedRelations> invalidated_relations;  // catalog/history/catalog_facts.cc
+  ModuleState<BorrowedSnapshots> borrowed_snapshots;        // transaction/borrowed_snapshots.cc
+  ModuleState<TransactionReads> reads;                      // transaction/table_reads.cc
+  ModuleState<TransactionDdl> ddl;                          // ddl/ddl_transaction.cc
+  ModuleState<SequenceChanges> sequence_changes;            // sequence/sequence_changes.cc
+  ModuleState<UncommittedSequences> sequences;              // sequence/sequence_values.cc
 };
 
 /// Signal handlers use these.
@@ -108,6 +111,7 @@ struct ProcessContext {
   ModuleState<CachedTables> tables;                   // catalog/table_cache.cc
   ModuleState<CachedRelationTables> relation_tables;  // catalog/relation_table.cc
   ModuleState<CachedEnumTypes> enum_types;            // catalog/enum_values.cc
+  ModuleState<CatalogChangeLog> catalog_changes;      // catalog/history/change_log.cc
   ModuleState<CachedSequenceLabels> sequence_labels;  // sequence/sequence_values.cc
   ModuleState<CachedTimeZones> time_zones;            // read/translation/time_zone.cc
   ModuleState<CachedRowEvaluator> row_evaluator;      // transaction/buffer/pending_rows.cc

@@ -13,6 +13,10 @@ extern "C" {
 #include <utils/plancache.h>
 }
 
+extern "C" {
+#include <utils/plancache.h>
+}
+
 namespace nyala {
 namespace {
 
@@ -39,7 +43,10 @@ bool check_snapshot_timestamp(char** text, void** /*extra*/, GucSource /*source*
 }
 
 void assign_snapshot_timestamp(const char* text, void* /*extra*/) {
-  settings.snapshot_timestamp = parse_timestamp(text).value_or(Timestamp{});
+  const Timestamp timestamp = parse_timestamp(text).value_or(Timestamp{});
+  // See check_snapshot_function.
+  if (timestamp && timestamp != settings.snapshot_timestamp) ResetPlanCache();
+  settings.snapshot_timestamp = timestamp;
 }
 
 void define_cluster_settings() {

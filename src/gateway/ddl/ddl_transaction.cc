@@ -7,11 +7,13 @@
 #include <vector>
 
 #include "gateway/backend_client.h"
+#include "gateway/catalog/history/change_log.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/table_access_method.h"
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/ddl/catalog_commit.h"
+#include "gateway/postgres/after_commit.h"
 #include "gateway/sequence/sequence_changes.h"
 #include "gateway/shared_state.h"
 #include "gateway/transaction/table_reads.h"
@@ -31,6 +33,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kMasterTimeout = 30s;
+constexpr auto kTimestampTimeout = 5s;
 
 /// The elements are in execution order, so a subtransaction's are a suffix.
 template <class T>
@@ -57,6 +60,8 @@ struct TransactionDdl {
   TransactionalList<PendingChange> changes;
   /// From PendingDdl::prepare_commit until the transaction ends.
   std::optional<CatalogCommit> running_commit;
+  /// Of the transaction's committed entry if that changes definitions, or 0.
+  uint64_t definition_position = 0;
 };
 
 namespace {
@@ -95,11 +100,30 @@ void wait_for_replay(uint64_t position, bool fails_if_blocking = false) {
   }
 }
 
+/// After a failure, the masters assign a later timestamp, which rejects more historical reads.
+void wait_for_timestamp(uint64_t position) {
+  pb::WaitForDdlRequest request;
+  request.set_position(position);
+  request.set_reader_id(get_shared_state().reader_id);
+  request.set_needs_timestamp(true);
+  const auto response =
+      call_master(get_backend_client(), kWaitForDdlMethod, request, kTimestampTimeout);
+  if (response) advance_catalog_timestamp({response->effective_timestamp()});
+}
+
 class RecordedDdl final : public PendingDdl {
  public:
   bool has_changes() const override { return has_pending_ddl(); }
   PendingDefinition get_definition(Oid relation_id) const override {
     return get_pending_definition(relation_id);
+  }
+  std::vector<TableId> list_dropped_tables() const override {
+    std::vector<TableId> ids;
+    for (const PendingChange& pending : get_ddl().changes.elements) {
+      if (pending.change.has_drop_table() && pending.change.table_id() != 0)
+        ids.push_back({pending.change.table_id()});
+    }
+    return ids;
   }
   std::vector<KeyRange> list_ranges(Oid relation_id, const Table* table) const override {
     std::vector<KeyRange> ranges;
@@ -149,6 +173,8 @@ class RecordedDdl final : public PendingDdl {
     if (changes_definitions(entry)) {
       get_registration().record_definitions(entry.position());
       mark_entry_applied(entry, entry.position());
+      record_entry_changes(entry.position());
+      get_ddl().definition_position = entry.position();
     }
     record_own_catalog_commit({entry.commit_timestamp()});
     discard_ddl(TopSubTransactionId);
@@ -167,6 +193,11 @@ class RecordedDdl final : public PendingDdl {
 PendingDdl& get_pending_ddl() {
   static RecordedDdl ddl;
   return ddl;
+}
+
+void stamp_own_ddl() {
+  if (get_ddl().definition_position != 0)
+    call_after_commit<wait_for_timestamp>(get_ddl().definition_position);
 }
 
 uint64_t generate_request_id() {

@@ -58,4 +58,8 @@ void wait_for_committed_ddl();
 /// that have or had one of `table_names`. The DDL may be unacknowledged, or its client gone.
 Result<void> wait_for_applied_ddl(std::span<const std::string> table_names = {});
 
+/// The step after the local commit that waits for the effective_timestamp of the transaction's
+/// entry, so that it is below the timestamps of the client's next statements. Raises no error.
+void stamp_own_ddl();
+
 }  // namespace nyala

@@ -3,6 +3,7 @@
 #include "gateway/catalog/catalog_use.h"
 #include "gateway/catalog/enum_values.h"
 #include "gateway/catalog/function_privileges.h"
+#include "gateway/catalog/history/catalog_facts.h"
 #include "gateway/catalog/internal_objects.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/context/statement_context.h"
@@ -31,6 +32,7 @@ void dispatch_function_execution(Oid function_id) {
   confirm_function_call_message(function_id);
   check_local_function(function_id);
   check_replaced_function(function_id);
+  check_snapshot_function(function_id);
   // Only for a function that will run.
   save_session_locks(function_id);
 }
@@ -50,6 +52,7 @@ void dispatch_object_access(ObjectAccessType access, Oid class_id, Oid object_id
 bool dispatch_function_filter(Oid function_id) {
   // The only hook that sees inlining. It misses functions with SECURITY DEFINER or SET.
   record_function_use(function_id);
+  check_snapshot_function(function_id);
   return previous_hook<needs_fmgr_hook>(function_id) || needs_function_scope(function_id);
 }
 
@@ -70,6 +73,7 @@ void dispatch_catalog_invalidation(Datum, int cache_id, uint32 hash_value) {
 void dispatch_relation_invalidation(Datum, Oid relation_id) {
   invalidate_relation_table(relation_id);
   invalidate_sequence_label(relation_id);
+  record_invalidated_relation(relation_id);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "gateway/catalog/catalog_use.h"
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/context/backend_context.h"
+#include "gateway/ddl/ddl_transaction.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/borrowed_snapshots.h"
@@ -22,6 +23,8 @@ void dispatch_pre_commit() {
 
 /// No step may raise an error.
 void dispatch_transaction_end(bool is_committed) {
+  // Its wait for the masters runs last, because call_after_commit reverses the order.
+  if (is_committed) stamp_own_ddl();
   // These three pass on what outlives the transaction.
   if (is_committed) publish_own_catalog_commit();
   remove_revoked_functions();

@@ -18,11 +18,14 @@ inline bool is_written_since(HeapTuple tuple, CommandId first_command_id) {
          HeapTupleHeaderGetCmin(tuple->t_data) >= first_command_id;
 }
 
-/// Calls `visit` with each HeapTuple, in PostgreSQL mode.
-void scan_catalog(Oid catalog_id, const auto& visit) {
+/// Calls `visit` with each HeapTuple, in PostgreSQL mode. The default is the catalog snapshot.
+/// With an `index_id`, it visits only the rows that match `key`.
+void scan_catalog(Oid catalog_id, const auto& visit, SnapshotData* snapshot = nullptr,
+                  Oid index_id = InvalidOid, ScanKey key = nullptr) {
   pg_call([&] {
     const Relation catalog = table_open(catalog_id, AccessShareLock);
-    const SysScanDesc scan = systable_beginscan(catalog, InvalidOid, false, nullptr, 0, nullptr);
+    const SysScanDesc scan = systable_beginscan(catalog, index_id, OidIsValid(index_id), snapshot,
+                                                key != nullptr ? 1 : 0, key);
     while (const HeapTuple tuple = systable_getnext(scan)) visit(tuple);
     systable_endscan(scan);
     table_close(catalog, AccessShareLock);

@@ -51,6 +51,8 @@ class PendingDdl {
   virtual bool has_changes() const = 0;
   /// Raises no error.
   virtual PendingDefinition get_definition(Oid relation_id) const = 0;
+  /// Returns the tables of the cluster that the transaction has dropped or rewritten.
+  virtual std::vector<TableId> list_dropped_tables() const = 0;
   /// Returns the range partitions of `table` after this transaction's changes, in ascending order.
   /// `table` is null if the transaction has created it.
   virtual std::vector<KeyRange> list_ranges(Oid relation_id, const Table* table) const = 0;

@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "gateway/backend_client.h"
+#include "gateway/catalog/history/change_log.h"
+#include "gateway/catalog/history/historical_reads.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/context/query_context.h"
@@ -23,6 +25,7 @@ extern "C" {
 #include <catalog/pg_proc.h>
 #include <storage/lmgr.h>
 #include <tcop/pquery.h>
+#include <utils/plancache.h>
 #include <utils/snapmgr.h>
 }
 
@@ -31,6 +34,8 @@ namespace nyala {
 /// The snapshot of a transaction, or of a statement and the statements nested in it.
 struct SharedSnapshot {
   std::optional<Snapshot> snapshot;
+  /// The client has chosen or imported the timestamp.
+  bool is_historical = false;
   /// The snapshot was chosen by a scan, which confirmed only the tablets that it read.
   bool is_adopted = false;
   absl::flat_hash_set<TableId> leased_tables;
@@ -40,6 +45,8 @@ struct SharedSnapshot {
 struct QuerySnapshot {
   std::shared_ptr<SharedSnapshot> shared;
   std::vector<TableHandle> tables;
+  /// Those that it scans at a historical timestamp.
+  std::vector<TableId> historical_table_ids;
   /// One scan, which reads the same tablets whenever it is repeated.
   bool has_single_scan = false;
   /// The statement that calls this one chose `shared`.
@@ -49,6 +56,8 @@ struct QuerySnapshot {
   bool covers_updated_rows = false;
   /// Every one of `tables` is leased.
   bool is_leased = false;
+  /// A timestamp from before the first scan.
+  Timestamp catalog_timestamp = get_catalog_timestamp();
 };
 
 struct SnapshotHistory {
@@ -137,8 +146,8 @@ QuerySnapshot& get_statement(EState* executor_state) {
   if (has_requested_timestamp()) {
     pg_call(
         [&] { check_snapshot_setting(kSnapshotTimestampSetting, executor_state->es_plannedstmt); });
-    statement.shared =
-        std::make_shared<SharedSnapshot>(Snapshot{get_settings().snapshot_timestamp});
+    statement.shared = std::make_shared<SharedSnapshot>(Snapshot{get_settings().snapshot_timestamp},
+                                                        /*is_historical=*/true);
   } else if (IsolationUsesXactSnapshot()) {
     statement.shared = get_shared_transaction_snapshot();
     statement.needs_all_tables = true;
@@ -155,12 +164,21 @@ QuerySnapshot& get_statement(EState* executor_state) {
   return statement;
 }
 
+Snapshot take_latest_snapshot(std::span<const SnapshotTarget> targets) {
+  const Timestamp catalog_timestamp = get_catalog_timestamp();
+  Snapshot snapshot = get_or_throw(get_backend_client().get_latest_snapshot(targets));
+  // Tables without ranges give no timestamp, but a historical read must find them defined.
+  if (!snapshot.confirmed_tablets || snapshot.confirmed_tablets->empty())
+    snapshot.timestamp = std::max(snapshot.timestamp, catalog_timestamp);
+  return snapshot;
+}
+
 void confirm_snapshot(SharedSnapshot& shared, const std::vector<TableHandle>& tables,
                       bool covers_updated_rows = false) {
   std::vector<SnapshotTarget> targets;
   if (covers_updated_rows) targets = get_transaction().get_writes().list_updated_targets();
   for (const TableHandle& table : tables) targets.push_back({table});
-  shared.snapshot = get_or_throw(get_backend_client().get_latest_snapshot(targets));
+  shared.snapshot = take_latest_snapshot(targets);
 }
 
 /// Covers all tables, but omits those outside `named_tables` that are unavailable.
@@ -175,7 +193,7 @@ void confirm_available_tables(SharedSnapshot& shared,
                                   ? kOmittedTableTimeout
                                   : kUnnamedTableTimeout;
   }
-  shared.snapshot = get_or_throw(get_backend_client().get_latest_snapshot(targets));
+  shared.snapshot = take_latest_snapshot(targets);
   get_history().omitted_tables = shared.snapshot->omitted_tables;
 }
 
@@ -217,6 +235,56 @@ void lease_relations(const List* relation_ids) {
   lease_tables(*get_snapshots().current, std::move(tables));
 }
 
+void register_table(EState* statement, const TableHandle& table, bool is_parameterized) {
+  if (IsParallelWorker()) {
+    throw_unsupported("a parallel worker cannot read a Nyala table",
+                      "Declare the function that reads the table PARALLEL RESTRICTED.");
+  }
+  QuerySnapshot& state = get_statement(statement);
+  state.has_single_scan = state.tables.empty() && !is_parameterized;
+  if (std::ranges::contains(state.tables, table)) return;
+  state.tables.push_back(table);
+  state.is_leased = false;
+}
+
+/// These two return 0 unless the read is historical. Their arguments may be null.
+Timestamp get_historical_timestamp(const std::shared_ptr<SharedSnapshot>& shared) {
+  return shared != nullptr && shared->is_historical ? shared->snapshot->timestamp : Timestamp();
+}
+
+Timestamp find_historical_timestamp(const EState* query) {
+  if (!AmRegularBackendProcess()) return {};
+  if (const QuerySnapshot* statement = find_statement(query))
+    return get_historical_timestamp(statement->shared);
+  return has_requested_timestamp() ? get_settings().snapshot_timestamp
+                                   : get_historical_timestamp(get_snapshots().current);
+}
+
+/// True for a table that the statement writes without scanning it.
+bool is_written_by_key(Oid relation_id, const QueryDesc* query) {
+  AclMode privileges = 0;
+  foreach_node(RTEPermissionInfo, permission, query->plannedstmt->permInfos) {
+    if (permission->relid == relation_id) privileges |= permission->requiredPerms;
+  }
+  const QuerySnapshot* statement = find_statement(query->estate);
+  return (privileges & ~ACL_SELECT) != 0 &&
+         pg_call([&] { return is_nyala_relation(relation_id); }) &&
+         (statement == nullptr ||
+          !std::ranges::contains(statement->historical_table_ids, get_table_id(relation_id)));
+}
+
+void check_historical_query(const QueryDesc* query) {
+  const Timestamp scan_timestamp = find_historical_timestamp(query->estate);
+  if (!scan_timestamp) return;
+  foreach_node(RTEPermissionInfo, permission, query->plannedstmt->permInfos) {
+    // An imported snapshot applies to writes by key, but nyala.snapshot_timestamp does not.
+    const Timestamp timestamp = is_written_by_key(permission->relid, query)
+                                    ? get_historical_timestamp(get_snapshots().current)
+                                    : scan_timestamp;
+    if (timestamp) check_historical_relation(timestamp, *permission);
+  }
+}
+
 /// True while a cursor's portal starts. Time may pass before its first fetch.
 bool is_opening_cursor() {
   return ActivePortal != nullptr && ActivePortal->status == PORTAL_DEFINED &&
@@ -235,6 +303,7 @@ void prepare_query_snapshot(const ExecutorStartCall& call, NextStep<ExecutorStar
     cpp_call([&] { borrow_snapshot(query->snapshot); });
   }
   run_next(call);
+  if ((call.flags & EXEC_FLAG_EXPLAIN_ONLY) == 0) cpp_call([&] { check_historical_query(query); });
   if (IsolationUsesXactSnapshot() && IsTransactionBlock() && !has_requested_timestamp()) {
     cpp_call([&] {
       if (QuerySnapshot* statement = find_statement(query->estate)) {
@@ -271,6 +340,14 @@ void set_function_scope() {
   get_mutable_statement_context().snapshot_scope = {.postgres_snapshot = snapshot};
 }
 
+void check_snapshot_function(Oid function_id) {
+  if (!IsNormalProcessingMode() || !IsTransactionState()) return;
+  // A cursor keeps its timestamp after the setting has changed.
+  const Timestamp timestamp = find_historical_timestamp(
+      has_requested_timestamp() ? nullptr : get_statement_context().running_query);
+  if (timestamp) cpp_call([&] { check_historical_function(timestamp, function_id); });
+}
+
 bool has_requested_timestamp() { return static_cast<bool>(get_settings().snapshot_timestamp); }
 
 // A PlannedStmt has no field for extensions. No invalidation matches this dependency.
@@ -291,15 +368,13 @@ void set_utility_scope() {
 }
 
 void register_scan(EState* statement, const TableHandle& table, bool is_parameterized) {
-  if (IsParallelWorker()) {
-    throw_unsupported("a parallel worker cannot read a Nyala table",
-                      "Declare the function that reads the table PARALLEL RESTRICTED.");
-  }
+  register_table(statement, table, is_parameterized);
   QuerySnapshot& state = get_statement(statement);
-  state.has_single_scan = state.tables.empty() && !is_parameterized;
-  if (std::ranges::contains(state.tables, table)) return;
-  state.tables.push_back(table);
-  state.is_leased = false;
+  if (state.shared->is_historical) state.historical_table_ids.push_back(table->id);
+}
+
+void register_written_table(EState* statement, const TableHandle& table) {
+  register_table(statement, table, /*is_parameterized=*/true);
 }
 
 void register_updated_rows(EState* statement) {
@@ -329,8 +404,8 @@ void adopt_scan_timestamp(EState* statement, Timestamp timestamp) {
     for (const TableHandle& table : state.tables) {
       const TableHandle newest = get_backend_client().get_async_client().get_newest_table(table);
       if (!newest->tablets.empty()) return take_statement_snapshot(state);
-      set_last_timestamp(
-          std::max(get_session_context().last_snapshot_timestamp, newest->earliest_snapshot));
+      set_last_timestamp(std::max({get_session_context().last_snapshot_timestamp,
+                                   newest->earliest_snapshot, state.catalog_timestamp}));
     }
     return;
   }
@@ -386,7 +461,9 @@ Timestamp export_snapshot() {
 }
 
 void import_snapshot(Timestamp timestamp) {
-  get_snapshots().current = std::make_shared<SharedSnapshot>(Snapshot{timestamp});
+  get_snapshots().current =
+      std::make_shared<SharedSnapshot>(Snapshot{timestamp}, /*is_historical=*/true);
+  pg_call([] { ResetPlanCache(); });
   lease_locked_tables();
 }
 

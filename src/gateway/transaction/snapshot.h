@@ -26,6 +26,10 @@ void set_query_scope(EState* query, bool is_incremental);
 /// STABLE function must share a snapshot there too.
 bool needs_function_scope(Oid function_id);
 void set_function_scope();
+/// Applies check_historical_function if the running statement is a historical read. A plan has no
+/// trace of the functions that the planner has evaluated, so choosing a timestamp discards all
+/// plans.
+void check_snapshot_function(Oid function_id);
 
 /// True if nyala.snapshot_timestamp is set.
 bool has_requested_timestamp();
@@ -45,6 +49,8 @@ void set_utility_scope();
 /// Declares a scan while the plan is initialized. `is_parameterized` means that it may be repeated
 /// with other parameter values, and so read other tablets.
 void register_scan(EState* statement, const TableHandle& table, bool is_parameterized);
+/// Makes the statement's snapshot cover `table`, which it need not scan.
+void register_written_table(EState* statement, const TableHandle& table);
 /// Makes the statement's snapshot cover the rows that the transaction has updated, too.
 void register_updated_rows(EState* statement);
 

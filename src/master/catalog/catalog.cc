@@ -387,6 +387,9 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
     case pb::CatalogEntry::kMarkRedundantDdl:
       mark_redundant_entries(entry.mark_redundant_ddl(), ddl_log_);
       return {};
+    case pb::CatalogEntry::kStampDdl:
+      stamp_ddl_entries(entry.stamp_ddl());
+      return {};
     case pb::CatalogEntry::kRecordRecovery:
       record_recovery(entry.skipped_id_count());
       return {};
@@ -612,10 +615,33 @@ void Catalog::index_ddl_entry(const pb::DdlEntry& entry) {
   if (entry.request_id() != 0) ddl_indexes_by_request_[entry.request_id()] = entry.position() - 1;
   if (!entry.is_staging()) last_change_position_ = entry.position();
   if (changes_definitions(entry)) definition_position_ = entry.position();
+  if (entry.effective_timestamp() != 0) stamped_position_ = entry.position();
+  reused_names_.add_entry(entry);
   if (entry.has_transaction_id()) {
     commit_timestamps_[convert_from_message(entry.transaction_id())] = {entry.commit_timestamp()};
     last_commit_timestamp_ = {entry.commit_timestamp()};
   }
+}
+
+void Catalog::stamp_ddl_entries(const pb::DdlTimestamps& stamp) {
+  const uint64_t timestamp =
+      std::max(stamp.effective_timestamp(),
+               stamped_position_ == 0 ? 0 : ddl_log_[stamped_position_ - 1].effective_timestamp());
+  for (pb::DdlEntry& entry :
+       ddl_log_ | std::views::take(stamp.position()) | std::views::drop(stamped_position_)) {
+    if (!changes_definitions(entry)) continue;
+    entry.set_effective_timestamp(timestamp);
+    stamped_position_ = entry.position();
+  }
+}
+
+Timestamp Catalog::get_name_reuse_timestamp(const pb::TableDefinition& table) const {
+  const uint64_t position = reused_names_.find_reuse_position({table.table_id()});
+  if (position == 0) return {};
+  const pb::DdlEntry& entry = ddl_log_[position - 1];
+  if (entry.commit_timestamp() != 0) return {entry.commit_timestamp()};
+  // An entry without a timestamp is still in progress.
+  return {position <= stamped_position_ ? entry.effective_timestamp() : table.change_timestamp()};
 }
 
 Timestamp Catalog::find_commit_timestamp(const TransactionId& id) const {

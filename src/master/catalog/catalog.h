@@ -13,6 +13,7 @@
 #include "common/result.h"
 #include "common/transaction_id.h"
 #include "master/catalog/catalog.pb.h"
+#include "master/catalog/reused_names.h"
 
 namespace nyala {
 
@@ -52,6 +53,10 @@ class Catalog {
   uint64_t get_version() const { return ddl_log_.size(); }
   /// Returns the position of the last entry for which changes_definitions is true, or 0.
   uint64_t get_definition_position() const { return definition_position_; }
+  /// Returns the position of the last entry with an effective_timestamp, or 0.
+  uint64_t get_stamped_position() const { return stamped_position_; }
+  /// See pb::GetTableResponse.
+  Timestamp get_name_reuse_timestamp(const pb::TableDefinition& table) const;
 
   const std::map<TableId, pb::TableRecord>& get_tables() const { return tables_; }
   const std::map<std::string, TableId>& get_table_ids() const { return table_ids_; }
@@ -103,6 +108,7 @@ class Catalog {
   /// Assigns the position.
   void append_ddl_entry(pb::DdlEntry entry);
   void index_ddl_entry(const pb::DdlEntry& entry);
+  void stamp_ddl_entries(const pb::DdlTimestamps& stamp);
   void abort_transaction(const TransactionId& id);
   /// Replaces, creates or (if `table` is null) removes a table, and updates its tablet records.
   void store_table(TableId table_id, pb::TableRecord* table,
@@ -168,6 +174,8 @@ class Catalog {
   /// The position of the last entry without is_staging.
   uint64_t last_change_position_ = 0;
   uint64_t definition_position_ = 0;
+  uint64_t stamped_position_ = 0;
+  ReusedNames reused_names_;
   std::map<TableId, size_t> unfenced_counts_;
   /// compact_ddl_log has nothing to do in this many leading entries.
   size_t compacted_count_ = 0;

@@ -16,7 +16,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMaxWait = 60s;
 constexpr Duration kHeartbeatWait = 1s;
+constexpr Duration kTimestampWait = 2s;
 constexpr size_t kMaxDdlResponseBytes = 4 << 20;
+constexpr int kMaxDdlTimestampCount = 100'000;
 constexpr size_t kMaxChangeRequestBytes = 8 << 20;
 /// A restore carries the schemas of all tables, with their defaults, and the DDL log of its backup.
 constexpr size_t kMaxRestoreRequestBytes = 128 << 20;
@@ -123,6 +125,17 @@ pb::DdlEntry make_next_entry(const std::deque<pb::DdlEntry>& ddl_log, uint64_t p
   return placeholder;
 }
 
+/// Returns the entries for ReadDdlLogResponse::timestamps.
+auto view_stamped_entries(const Catalog& catalog, const pb::ReadDdlLogRequest& request) {
+  const uint64_t last_position =
+      request.has_stamped_position()
+          ? std::min(request.after_position(), catalog.get_stamped_position())
+          : 0;
+  return catalog.get_ddl_log() | std::views::take(last_position) |
+         std::views::drop(std::min(request.stamped_position(), last_position)) |
+         std::views::filter(changes_definitions);
+}
+
 /// Returns a condition that holds once every live server has sent a heartbeat after this call.
 std::function<bool()> make_heartbeat_condition(Coordinator& coordinator) {
   std::map<ServerId, uint64_t> sequences;
@@ -146,7 +159,8 @@ TableService::TableService(Environment& environment, LeaderGate& gate, CatalogRe
     : loop_(environment.get_loop()),
       replica_(replica),
       coordinator_(coordinator),
-      gateways_(environment, replica, coordinator) {
+      gateways_(environment, replica, coordinator),
+      stamper_(environment, replica, coordinator) {
   using enum Admission;
   gate.register_handler(kChangeCatalogMethod, kLeader, *this, &TableService::change_catalog);
   gate.register_handler(kWaitForDdlMethod, kConfirmedLeader, *this, &TableService::wait_for_ddl);
@@ -312,7 +326,23 @@ void TableService::reply_when_visible(const pb::DdlEntry& entry, uint64_t own_re
       },
       kChangeCatalogMethod.max_server_wait,
       [=, this](const Result<void>&) {
-        reply(check_in_force(requirements, own_reader_id).transform([&] { return *response; }));
+        const Result<void> checked = check_in_force(requirements, own_reader_id);
+        // A gateway asks for the timestamp after its local commit.
+        if (!checked || own_reader_id != 0 || !changes_definitions(response->entry())) {
+          return reply(checked.transform([&] { return *response; }));
+        }
+        wait_for_timestamp(response->entry().position(), [=](uint64_t) { reply(*response); });
+      });
+}
+
+void TableService::wait_for_timestamp(uint64_t position, std::function<void(uint64_t)> on_done) {
+  stamper_.stamp_entries(position);
+  coordinator_.wait_until(
+      [=, this] { return replica_.get_catalog().get_stamped_position() >= position; },
+      kTimestampWait,
+      [this, position, on_done = std::move(on_done)](const Result<void>& waited) {
+        on_done(waited ? replica_.get_catalog().get_ddl_log()[position - 1].effective_timestamp()
+                       : 0);
       });
 }
 
@@ -325,9 +355,18 @@ void TableService::wait_for_ddl(const pb::WaitForDdlRequest& request,
       return pb::WaitForDdlResponse();
     });
   };
+  const auto send_response = [=, this](const Result<void>&) {
+    const Result<pb::WaitForDdlResponse> checked = check_request();
+    const uint64_t position = requirements.get_gateway_position();
+    if (!checked || !request.needs_timestamp() || position == 0) return reply(checked);
+    wait_for_timestamp(position, [reply](uint64_t timestamp) {
+      pb::WaitForDdlResponse response;
+      response.set_effective_timestamp(timestamp);
+      reply(response);
+    });
+  };
   coordinator_.wait_until([=] { return check_request().has_value(); },
-                          kWaitForDdlMethod.max_server_wait,
-                          [=](const Result<void>&) { reply(check_request()); });
+                          kWaitForDdlMethod.max_server_wait, send_response);
 }
 
 Result<void> TableService::check_in_force(const DdlRequirements& requirements,
@@ -413,10 +452,16 @@ void TableService::read_ddl_log(const pb::ReadDdlLogRequest& request,
   gateways_.handle_poll(request, [this, request, reply](const Result<void>& recorded) {
     if (!recorded) return reply(std::unexpected(recorded.error()));
     if (request.reader_id() != 0) coordinator_.check_waiters();
+    // This covers an entry whose requester has failed, and those of versions before 0.5.0.
+    if (const uint64_t position = replica_.get_catalog().get_definition_position();
+        gateways_.is_position_in_force(position, 0)) {
+      stamper_.stamp_entries(position);
+    }
     coordinator_.wait_until(
         [this, request] {
           return replica_.get_catalog().get_version() != request.after_position() ||
-                 gateways_.is_generation_stale(request);
+                 gateways_.is_generation_stale(request) ||
+                 !view_stamped_entries(replica_.get_catalog(), request).empty();
         },
         get_wait_duration(request.wait_ms()),
         [this, request, reply](const Result<void>& waited) {
@@ -441,6 +486,13 @@ void TableService::reply_with_entries(const pb::ReadDdlLogRequest& request,
         make_next_entry(ddl_log, index, request.max_skipped_position());
     size_bytes += entry.ByteSizeLong();
     index = entry.position();
+  }
+  for (const pb::DdlEntry& entry : view_stamped_entries(replica_.get_catalog(), request) |
+                                       std::views::take(kMaxDdlTimestampCount)) {
+    pb::DdlTimestamps& timestamps = *response.add_timestamps();
+    timestamps.set_position(entry.position());
+    timestamps.set_effective_timestamp(entry.effective_timestamp());
+    timestamps.set_commit_timestamp(entry.commit_timestamp());
   }
   reply(response);
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "master/catalog/ddl_requirements.h"
+#include "master/catalog/ddl_stamper.h"
 #include "master/coordinator.h"
 #include "master/gateway/gateway_registry.h"
 #include "master/gateway/session_counter.h"
@@ -45,6 +46,9 @@ class TableService {
   /// Errors: kOutcomeUnknown.
   Result<void> check_in_force(const DdlRequirements& requirements, uint64_t own_reader_id);
   bool are_tables_ready(const pb::DdlEntry& entry);
+  /// Requires that the entry at `position` changes definitions and is in force. `on_done` gets its
+  /// effective_timestamp, or 0 after a timeout or the end of this master's term.
+  void wait_for_timestamp(uint64_t position, std::function<void(uint64_t)> on_done);
   void reply_with_entries(const pb::ReadDdlLogRequest& request,
                           const Reply<pb::ReadDdlLogResponse>& reply);
 
@@ -52,6 +56,7 @@ class TableService {
   CatalogReplica& replica_;
   Coordinator& coordinator_;
   GatewayRegistry gateways_;
+  DdlStamper stamper_;
   SessionCounter sessions_;
 };
 

@@ -159,10 +159,12 @@ pb::GetTableResponse describe_table(const Catalog& catalog, const ClusterView& v
   response.set_is_ready(is_table_ready(catalog, view, table));
   response.set_has_unfenced_tablets(catalog.has_unfenced_tablets({table.definition().table_id()}));
   *response.mutable_statistics() = sum_statistics(view, table);
+  response.set_name_reuse_timestamp(catalog.get_name_reuse_timestamp(table.definition()).value);
   describe_routes(catalog, view, table, table.removed_producers(), response);
   if (response.has_unfenced_tablets() && table.has_before_range_drop()) {
     describe_routes(catalog, view, table.before_range_drop(), table.removed_producers(),
                     *response.mutable_before_range_drop());
+    response.mutable_before_range_drop()->set_name_reuse_timestamp(response.name_reuse_timestamp());
   }
   return response;
 }

@@ -7,6 +7,7 @@
 #include <optional>
 #include <ranges>
 
+#include "gateway/catalog/history/change_log.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
@@ -95,12 +96,7 @@ void apply_definitions(const pb::DdlEntry& entry, uint64_t applied_position) {
   mark_entry_applied(entry, applied_position);
 }
 
-void apply_entry(const pb::DdlEntry& entry) {
-  // The entry is present if it came from this gateway, once its transaction releases the lock.
-  if (read_applied_position() >= entry.position()) return;
-  acquire_ddl_lock();
-  if (read_applied_position() >= entry.position()) return;
-  if (entry.restored_entries().empty()) return apply_definitions(entry, entry.position());
+void apply_restored_entries(const pb::DdlEntry& entry) {
   // The restored entries have the positions of another log.
   const uint64_t preceding_position = entry.position() - 1;
   // The first one drops the staging tables, which sessions can see.
@@ -112,6 +108,16 @@ void apply_entry(const pb::DdlEntry& entry) {
     releaser.release_locks();
   }
   mark_entry_applied(entry, entry.position());
+}
+
+void apply_entry(const pb::DdlEntry& entry) {
+  // The entry is present if it came from this gateway, once its transaction releases the lock.
+  if (read_applied_position() >= entry.position()) return;
+  acquire_ddl_lock();
+  if (read_applied_position() >= entry.position()) return;
+  entry.restored_entries().empty() ? apply_definitions(entry, entry.position())
+                                   : apply_restored_entries(entry);
+  record_entry_changes(entry.position());
 }
 
 /// Returns the error, or nullptr on success. Requires PostgreSQL mode.

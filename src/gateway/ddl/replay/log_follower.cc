@@ -3,6 +3,7 @@
 #include "gateway/ddl/replay/log_follower.h"
 
 #include "gateway/backend_client.h"
+#include "gateway/catalog/history/change_log.h"
 #include "gateway/connection_limit.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
@@ -24,6 +25,14 @@ constexpr auto kMasterTimeout = 3s;
 /// Of the requests whose responses are not needed.
 constexpr auto kReportTimeout = 300ms;
 constexpr auto kProgressInterval = 1s;
+
+void record_timestamps(const pb::ReadDdlLogResponse& response) {
+  std::vector<EntryTimestamps> entries;
+  for (const pb::DdlTimestamps& entry : response.timestamps())
+    entries.push_back(
+        {entry.position(), {entry.effective_timestamp()}, {entry.commit_timestamp()}});
+  record_entry_timestamps(entries);
+}
 
 /// After a failure, the next DDL waits until the masters have evicted the reader.
 void remove_reader(uint64_t reader_id) {
@@ -61,6 +70,7 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
   // A gateway that cannot apply the log does not register, so that only one DDL waits for it.
   if (last_outcome_ != ReplayOutcome::kFailed) request.set_reader_id(shared_state.reader_id);
   request.set_after_position(shared_state.applied_position);
+  request.set_stamped_position(get_stamped_position());
   request.set_gateway_generation(received_generation_);
   request.set_wait_ms(wait_time.count());
   // Sessions need every entry: it may fail their transactions or discard their blocks.
@@ -74,6 +84,7 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
     stop_gateway(result.error().message.c_str());
   ASSIGN_OR_RETURN(const pb::ReadDdlLogResponse response, std::move(result));
   handle_primary_response(response);
+  record_timestamps(response);
   received_generation_ = response.gateway_generation();
   if (last_outcome_ == ReplayOutcome::kApplied) {
     report_time_ = std::chrono::steady_clock::now() + kProgressInterval;

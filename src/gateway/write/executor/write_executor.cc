@@ -38,7 +38,7 @@ WriteExecutor::WriteExecutor(const WritePlan& plan, Relation relation, EState* e
   }
   // The snapshot must cover the written rows too, which may be on other tablets than the read ones.
   if (plan.has_self_reference && plan.assigns_read_values && writes_.get_table() != nullptr) {
-    register_scan(executor, writes_.get_table(), /*is_parameterized=*/true);
+    register_written_table(executor, writes_.get_table());
   }
   get_transaction().add_running_write(*this);
 }

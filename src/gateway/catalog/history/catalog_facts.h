@@ -1,0 +1,64 @@
+// Splits the system catalogs into *facts*: the smallest parts on which the result of a query, or
+// the permission to run it, can depend. See journal/design/historical-reads.md.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "gateway/postgres.h"
+
+extern "C" {
+#include <catalog/objectaddress.h>
+#include <utils/acl.h>
+}
+
+namespace nyala {
+
+enum class FactKind : uint8_t {
+  /// What the object is: its name, and the type of a column or the body of a view or function. That
+  /// of a relation also changes when a column loses its name, which alters `*` and name resolution.
+  /// That of an enum type changes when a value loses its label.
+  kDefinition,
+  /// Changes when an object in the schema `object` loses `name`.
+  kName,
+  /// `role_id` has `privilege`.
+  kGrant,
+  kRowSecurity,
+  /// The owner of a table, and whether its row security applies to the owner.
+  kOwner,
+  /// The policies of a table for `role_id`.
+  kPolicies,
+  /// SUPERUSER and BYPASSRLS.
+  kRoleAttributes,
+  /// The role `object` is a member of `role_id`. Without one, all of its memberships.
+  kMembership,
+};
+
+using FactId = uint64_t;
+
+struct Fact {
+  /// Raises no error. A collision can only make a fact count as changed.
+  FactId get_id() const;
+
+  FactKind kind;
+  ObjectAddress object;
+  /// ACL_ID_PUBLIC is 0.
+  Oid role_id = InvalidOid;
+  AclMode privilege = 0;
+  std::string_view name;
+};
+
+/// The hook step that tells list_changed_facts whose columns to compare. Requires PostgreSQL mode.
+void record_invalidated_relation(Oid relation_id);
+
+// The following require C++ mode.
+
+/// Returns the entries of an ACL column, or of the default ACL if `is_null`.
+std::vector<AclItem> read_acl_items(Datum acl, bool is_null, ObjectType type, Oid owner_id);
+
+/// Returns the facts that the current transaction has changed. No statement is interpreted: the
+/// rows that it added are compared with those that it removed.
+std::vector<FactId> list_changed_facts();
+
+}  // namespace nyala

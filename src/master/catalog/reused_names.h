@@ -1,0 +1,31 @@
+// Finds the entries of the DDL log after which a name denotes another table or column than before.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "common/ids.h"
+#include "protocol/master.pb.h"
+
+namespace nyala {
+
+class ReusedNames {
+ public:
+  /// Call it for each entry of the log, in order.
+  void add_entry(const pb::DdlEntry& entry);
+  /// Returns the position of the last entry that renamed the table to another table's former name,
+  /// or gave a column another column's former name, or 0.
+  uint64_t find_reuse_position(TableId table_id) const;
+
+ private:
+  struct TableNames {
+    std::set<std::string> former_column_names;
+    uint64_t reuse_position = 0;
+  };
+
+  std::set<std::string> former_table_names_;
+  std::map<TableId, TableNames> tables_;
+};
+
+}  // namespace nyala

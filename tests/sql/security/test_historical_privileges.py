@@ -1,0 +1,166 @@
+"""A role reads no state from before it had access."""
+
+import pytest
+from sql.historical_reads import (
+    READERS,
+    create_objects,
+    read_with_import,
+    read_with_setting,
+    take_timestamp,
+)
+from sql.statements import try_statement
+
+READ_PRICE = "SELECT price FROM t"
+READ_VIEW = "SELECT price FROM v"
+GRANT_ROLE = "GRANT {other} TO {name}"
+HIDE_ROWS = "GRANT SELECT ON t TO PUBLIC; ALTER TABLE t ENABLE ROW LEVEL SECURITY;"
+RESTRICT_OTHER = (
+    f"{HIDE_ROWS} {GRANT_ROLE}; CREATE POLICY p ON t USING (true);"
+    "CREATE POLICY r ON t AS RESTRICTIVE TO {other} USING (false)"
+)
+CREATE_VIEW = "CREATE VIEW v AS TABLE t; GRANT SELECT ON v TO {name};"
+CREATE_FUNCTION = f"CREATE FUNCTION f() RETURNS int LANGUAGE sql AS '{READ_PRICE}';"
+CREATE_DEFINER = (
+    f"{CREATE_FUNCTION} ALTER FUNCTION f SECURITY DEFINER; REVOKE ALL ON FUNCTION f FROM PUBLIC;"
+    "ALTER FUNCTION f OWNER TO {other}; GRANT SELECT ON t TO {other}"
+)
+
+# (setup, query, DDL that lets the query see the row)
+GRANTS = {
+    "table": ("", READ_PRICE, "GRANT SELECT ON t TO {name}"),
+    "PUBLIC": ("", READ_PRICE, "GRANT SELECT ON t TO PUBLIC"),
+    "column": (
+        "GRANT SELECT (id) ON t TO {name}",
+        READ_PRICE,
+        "GRANT SELECT (price) ON t TO {name}",
+    ),
+    "schema": (
+        "GRANT SELECT ON t TO {name}; REVOKE USAGE ON SCHEMA {name} FROM PUBLIC, {name}",
+        READ_PRICE,
+        "GRANT USAGE ON SCHEMA {name} TO {name}",
+    ),
+    "membership": ("GRANT SELECT ON t TO {other}", READ_PRICE, GRANT_ROLE),
+    "inheritance": (
+        f"GRANT SELECT ON t TO {{other}}; {GRANT_ROLE} WITH INHERIT false",
+        READ_PRICE,
+        f"{GRANT_ROLE} WITH INHERIT true",
+    ),
+    "predefined role": (GRANT_ROLE, READ_PRICE, "GRANT pg_read_all_data TO {other}"),
+    "superuser": ("", READ_PRICE, "ALTER ROLE {name} SUPERUSER"),
+    "ownership": ("", READ_PRICE, "ALTER TABLE t OWNER TO {name}"),
+    "ownership under row security": (HIDE_ROWS, READ_PRICE, "ALTER TABLE t OWNER TO {name}"),
+    "BYPASSRLS": (HIDE_ROWS, READ_PRICE, "ALTER ROLE {name} BYPASSRLS"),
+    "disabled row security": (HIDE_ROWS, READ_PRICE, "ALTER TABLE t DISABLE ROW LEVEL SECURITY"),
+    "unforced row security": (
+        HIDE_ROWS + "ALTER TABLE t FORCE ROW LEVEL SECURITY, OWNER TO {name}",
+        READ_PRICE,
+        "ALTER TABLE t NO FORCE ROW LEVEL SECURITY",
+    ),
+    "new policy": (HIDE_ROWS, READ_PRICE, "CREATE POLICY p ON t TO {name} USING (true)"),
+    "altered policy": (
+        HIDE_ROWS + "CREATE POLICY p ON t USING (false)",
+        READ_PRICE,
+        "ALTER POLICY p ON t USING (true)",
+    ),
+    "function of a policy": (
+        HIDE_ROWS + "CREATE FUNCTION f() RETURNS bool RETURN false;"
+        "CREATE POLICY p ON t USING (f())",
+        READ_PRICE,
+        "CREATE OR REPLACE FUNCTION f() RETURNS bool RETURN true",
+    ),
+    "dropped restrictive policy": (RESTRICT_OTHER, READ_PRICE, "DROP POLICY r ON t"),
+    "revoked restricted role": (RESTRICT_OTHER, READ_PRICE, "REVOKE {other} FROM {name}"),
+    "view": ("CREATE VIEW v AS TABLE t", READ_VIEW, "GRANT SELECT ON v TO {name}"),
+    "owner of a view": (
+        CREATE_VIEW + "ALTER VIEW v OWNER TO {other}",
+        READ_VIEW,
+        "ALTER VIEW v OWNER TO postgres",
+    ),
+    "privilege of a view's owner": (
+        CREATE_VIEW + "ALTER VIEW v OWNER TO {other}",
+        READ_VIEW,
+        "GRANT SELECT ON t TO {other}",
+    ),
+    "security_invoker": (
+        CREATE_VIEW + "ALTER VIEW v SET (security_invoker)",
+        READ_VIEW,
+        "ALTER VIEW v RESET (security_invoker)",
+    ),
+    "pg_has_role": (
+        CREATE_VIEW
+        + "CREATE OR REPLACE VIEW v AS SELECT * FROM t WHERE pg_has_role('{other}', 'MEMBER')",
+        READ_VIEW,
+        GRANT_ROLE,
+    ),
+    "EXECUTE": (CREATE_DEFINER, "SELECT f()", "GRANT EXECUTE ON FUNCTION f TO {name}"),
+    "membership in a definer": (CREATE_DEFINER, "SELECT f()", GRANT_ROLE),
+    "SECURITY DEFINER": (CREATE_FUNCTION, "SELECT f()", "ALTER FUNCTION f SECURITY DEFINER"),
+}
+
+
+def erase_price(gateway_pair):
+    """Returns a timestamp at which the row had its price."""
+    timestamp = take_timestamp(gateway_pair.owner)
+    gateway_pair.owner.execute("UPDATE t SET price = 0")
+    return timestamp
+
+
+@pytest.mark.parametrize("grant", GRANTS)
+def test_access_begins_with_its_grant(gateway_pair, grant):
+    setup, query, ddl = GRANTS[grant]
+    with create_objects(gateway_pair) as run_ddl:
+        run_ddl(setup)
+        sessions = [gateway_pair.open_role_session(index) for index in (0, 1)]
+        assert try_statement(sessions[0], query) in ("42501", "42P01", [])
+        old_timestamp = erase_price(gateway_pair)
+        run_ddl(ddl)
+        new_timestamp = take_timestamp(gateway_pair.owner)
+        for session in sessions:
+            for read_rows in READERS:
+                assert read_rows(session, old_timestamp, query) == "72000"
+            assert read_with_import(session, new_timestamp, query) == [(0,)]
+
+
+def test_a_new_role_had_no_privilege_of_public(gateway_pair):
+    with create_objects(gateway_pair) as run_ddl:
+        run_ddl("GRANT SELECT ON t TO PUBLIC")
+        timestamp = erase_price(gateway_pair)
+        run_ddl("CREATE ROLE {name}_new LOGIN PASSWORD 'secret'")
+        session = gateway_pair.open_session(1, user=f"{gateway_pair.name}_new", password="secret")
+        assert read_with_setting(session, timestamp, READ_PRICE) == "72000"
+        session = gateway_pair.open_role_session(1)
+        assert read_with_setting(session, timestamp, READ_PRICE) == [(111,)]
+
+
+@pytest.mark.parametrize(
+    "statements",
+    ["", "CREATE TEMPORARY VIEW t AS TABLE t; GRANT SELECT ON pg_temp.t TO PUBLIC; RESET ROLE"],
+)
+def test_set_role_needs_a_membership_from_before_the_timestamp(gateway_pair, statements):
+    with create_objects(gateway_pair) as run_ddl:
+        run_ddl("GRANT SELECT ON t TO {other}")
+        timestamp = erase_price(gateway_pair)
+        run_ddl(GRANT_ROLE)
+        session = gateway_pair.open_role_session(1)
+        session.execute(f"SET ROLE {gateway_pair.name}_other; {statements}")
+        assert read_with_setting(session, timestamp, READ_PRICE) == "72000"
+        assert read_with_setting(session, take_timestamp(session), READ_PRICE) == [(0,)]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "COPY t TO STDOUT",
+        "CREATE TEMPORARY TABLE saved AS TABLE t",
+        "EXPLAIN ANALYZE SELECT FROM t WHERE price = 111",
+        "DELETE FROM t WHERE price = 111",
+        "DECLARE c CURSOR FOR SELECT table_to_xml('t', true, true, '');"
+        "SET LOCAL nyala.snapshot_timestamp = 0; FETCH c",
+    ],
+)
+def test_every_kind_of_read_is_checked(gateway_pair, statement):
+    with create_objects(gateway_pair) as run_ddl:
+        timestamp = erase_price(gateway_pair)
+        run_ddl("GRANT ALL ON t TO {name}")
+        for read_rows in READERS:
+            assert read_rows(gateway_pair.open_role_session(1), timestamp, statement) == "72000"
