@@ -42,10 +42,13 @@ TEST_F(TimestampVoterTest, a_restarted_voter_continues_above_its_votes) {
   ASSERT_TRUE(write_row(0));
   get_shared_voter().get_machine().kill_process();
   connect_to_voters(get_shared_voter(), {0});
-  connect_to_voters(get_data_server(1), {});  // Or it would relay the voters' frames.
+  get_data_server(0).get_machine().kill_process();
+  // Its fetch must get the first vote of the new process.
+  get_data_server(1).get_machine().set_suspension(Suspension::kBothClocksStop);
   check_ok(get_shared_voter().start_server());
-  run_for(10s);
-  connect_to_voters(get_data_server(1), {2, 3, 4});
+  ASSERT_TRUE(cluster_->wait_until_ready());
+  run_for(10ms);
+  get_data_server(1).get_machine().set_suspension(Suspension::kNone);
   EXPECT_TRUE(write_row(1));
 }
 
