@@ -168,10 +168,14 @@ belongs to `src/raft`, which the server's identity depends on. So each question 
 | Class | Question | Driver |
 |---|---|---|
 | `DiskCheck` | Does the boot record prove this disk? | `DiskVerifier` |
+| `PeerDiskCheck` | Is another server's disk older than its earlier reports? | `StaleDiskDetector` |
+| `choose_start_action` | Have enough peers or the masters accepted a starting tablet server? | `ClusterMember` |
 | `ReplicaCheck` | Have the other voters bounded what this replica may have lost? | `RaftGroup` |
 
 `DiskCheck` runs against a model that crashes after any step, reboots and restores images. Five of six removed conditions broke an invariant there.
 The sixth, the stored `has_lost_writes`, got a direct test.
 
 120 seeds with power losses, restored disks and corruption gave identical statistics before and after, once `kVerified` was sent in the former order of
-server IDs. It now goes in the order of the configuration.
+server IDs. It now goes in the order of the configuration. 80 more showed no change from `PeerDiskCheck` and `choose_start_action`.
+
+`MasterDiskCheck` still owns its timers, and `map_boot_record` chooses among the records of a machine while it reads them.

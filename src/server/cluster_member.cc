@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "server/heartbeat/command_executor.h"
+#include "server/identity/start_check.h"
 #include "server/identity/trust_disk.h"
 
 namespace nyala {
@@ -114,8 +115,6 @@ class ClusterMemberImpl final : public ClusterMember {
   }
 
  private:
-  enum class Registration : uint8_t { kNotSent, kPending, kTimedOut, kAccepted };
-
   pb::TrustDiskResponse handle_trust_request(bool accepts_data_loss) {
     pb::TrustDiskResponse response;
     if (!awaits_operator_) return response;
@@ -215,27 +214,32 @@ class ClusterMemberImpl final : public ClusterMember {
     if (poll_) evaluate_claim();
   }
 
+  StartEvidence collect_start_evidence() const {
+    const TabletId timestamp_tablet_id{fence_store_.get_timestamp_route().tablet_id()};
+    return {.registration = registration_,
+            .is_rejected_by_peer = poll_->is_disk_stale(),
+            .has_waited_for_peers = poll_->has_waited_for_all(),
+            .peer_count = core_->list_peer_addresses().size(),
+            .acceptance_count = poll_->get_acceptance_count(),
+            .needs_masters =
+                !fence_store_.has_loaded_file() || fence_store_.is_fenced() ||
+                poll_->is_claimant_fenced() || awaits_operator_ ||
+                (may_be_copy_ && may_have_single_voter_elsewhere(*core_, timestamp_tablet_id)),
+            .is_disk_suspect = may_be_copy_ || core_->get_verifier().is_disk_contradicted()};
+  }
+
   void evaluate_claim() {
-    if (poll_->is_disk_stale()) return handle_stale_disk("refused by a Raft peer");
-    if (!poll_->has_waited_for_all() || registration_ == Registration::kPending) return;
-    // The peers come first, because a claim that the masters accept outdates the current disk.
-    if (registration_ == Registration::kNotSent) {
-      registration_ = Registration::kPending;
-      return send_registration();
+    switch (choose_start_action(collect_start_evidence())) {
+      case StartAction::kWait:
+        return;
+      case StartAction::kRegister:
+        registration_ = Registration::kPending;
+        return send_registration();
+      case StartAction::kStart:
+        return start_service();
+      case StartAction::kReplaceIdentity:
+        return handle_stale_disk("refused by a Raft peer");
     }
-    if (registration_ == Registration::kAccepted) return start_service();
-    if (!fence_store_.has_loaded_file() || fence_store_.is_fenced() ||
-        poll_->is_claimant_fenced() || awaits_operator_ ||
-        (may_be_copy_ && may_have_single_voter_elsewhere(
-                             *core_, {fence_store_.get_timestamp_route().tablet_id()}))) {
-      return;
-    }
-    // A rejection after the start ends the process, so a disk that is probably old awaits every
-    // peer. So does a possible copy: an unresponsive peer may have a copy too, and a majority with
-    // the original.
-    const bool needs_all_peers = may_be_copy_ || core_->get_verifier().is_disk_contradicted();
-    const size_t required_count = needs_all_peers ? core_->list_peer_addresses().size() : 0;
-    if (poll_->get_acceptance_count() >= std::max<size_t>(required_count, 1)) start_service();
   }
 
   void handle_stale_disk(std::string_view check_result) {

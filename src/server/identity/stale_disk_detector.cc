@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "common/disk_generation.h"
 #include "io/file/reserved_metadata_file.h"
 #include "io/resource_errors.h"
 #include "protocol/fence_record.h"
@@ -27,12 +26,6 @@ constexpr Duration kRetryDelay = 20ms;
 
 }  // namespace
 
-bool is_claim_stale(const pb::DiskStateReport& known, const pb::DiskStateReport& claim) {
-  return claim.wal_position() < known.wal_position() || claim.incarnation() < known.incarnation() ||
-         (claim.incarnation() == known.incarnation() && claim.token() != known.token()) ||
-         is_disk_generation_stale(known.disk_generation(), claim.disk_generation());
-}
-
 StaleDiskDetector::StaleDiskDetector(Environment& environment, RpcServer& rpc_server,
                                      std::string path, Callbacks callbacks)
     : environment_(environment),
@@ -43,11 +36,8 @@ StaleDiskDetector::StaleDiskDetector(Environment& environment, RpcServer& rpc_se
       read_reserved_metadata_file(environment.get_file_system(), path_, kDetectorFileFormatVersion)
           .and_then(parse_message<pb::WitnessState>);
   if (state) {
-    for (const pb::DiskStateReport& claim : state->claims()) {
-      claims_[ServerId{claim.server_id()}] = claim;
-    }
+    check_ = PeerDiskCheck(state->claims());
     has_loaded_state_ = true;
-    record_durable_disk_generations(*state);
     catalog_version_ = state->catalog_version();
     recovery_count_ = state->recovery_count();
     master_positions_ = state->master_positions();
@@ -80,25 +70,18 @@ StaleDiskDetector::StaleDiskDetector(Environment& environment, RpcServer& rpc_se
 DiskGenerationCheckResult StaleDiskDetector::admit_disk_generation(ServerId server_id,
                                                                    uint64_t disk_generation,
                                                                    std::string_view address) {
-  pb::DiskStateReport& known = claims_[server_id];
-  known.set_server_id(server_id.value);
-  if (is_disk_generation_stale(known.disk_generation(), disk_generation)) {
-    if (!address.empty()) {
-      pb::DiskStateReport rejected = known;
-      rejected.set_disk_generation(disk_generation);
-      rpc_client_.send_message(Address(address), kRejectDiskGenerationMethod,
-                               rejected.SerializeAsString());
-    }
-    return DiskGenerationCheckResult::kStale;
-  }
-  if (durable_disk_generations_[server_id] == disk_generation)
-    return DiskGenerationCheckResult::kDurable;
-  if (known.disk_generation() != disk_generation) {
-    known.set_disk_generation(disk_generation);
+  const uint64_t previous_generation = get_disk_generation(server_id);
+  const DiskGenerationCheckResult result = check_.admit_disk_generation(server_id, disk_generation);
+  if (get_disk_generation(server_id) != previous_generation) {
     is_dirty_ = true;
     start_save();
+  } else if (result == DiskGenerationCheckResult::kStale && !address.empty()) {
+    pb::DiskStateReport rejected = check_.get_report(server_id);
+    rejected.set_disk_generation(disk_generation);
+    rpc_client_.send_message(Address(address), kRejectDiskGenerationMethod,
+                             rejected.SerializeAsString());
   }
-  return DiskGenerationCheckResult::kNotDurable;
+  return result;
 }
 
 void StaleDiskDetector::handle_disk_generation_rejection(const SharedBytes& claim_bytes,
@@ -116,14 +99,11 @@ void StaleDiskDetector::share_disk_generations() {
   const std::vector<PeerStatus> peers = callbacks_.get_peers();
   pb::WitnessState shared;
   for (const PeerStatus& peer : peers) {
-    const auto known = durable_disk_generations_.find(peer.server_id);
-    if (peer.is_alive || !peer.shares_group || known == durable_disk_generations_.end() ||
-        known->second == 0) {
-      continue;
-    }
+    const uint64_t disk_generation = check_.get_durable_disk_generation(peer.server_id);
+    if (peer.is_alive || !peer.shares_group || disk_generation == 0) continue;
     pb::DiskStateReport& claim = *shared.add_claims();
     claim.set_server_id(peer.server_id.value);
-    claim.set_disk_generation(known->second);
+    claim.set_disk_generation(disk_generation);
   }
   if (shared.claims().empty()) return;
   for (const PeerStatus& peer : peers) {
@@ -140,12 +120,6 @@ void StaleDiskDetector::handle_shared_disk_generations(const SharedBytes& state_
   if (!shared) return;
   for (const pb::DiskStateReport& claim : shared->claims()) {
     admit_disk_generation({claim.server_id()}, claim.disk_generation(), {});
-  }
-}
-
-void StaleDiskDetector::record_durable_disk_generations(const pb::WitnessState& state) {
-  for (const pb::DiskStateReport& claim : state.claims()) {
-    durable_disk_generations_[ServerId{claim.server_id()}] = claim.disk_generation();
   }
 }
 
@@ -193,7 +167,6 @@ void StaleDiskDetector::handle_claim(const SharedBytes& request_bytes, RpcRespon
   const auto request = parse_message<pb::CheckClaimRequest>(request_bytes.get_view());
   if (!request) return responder.send_error(request.error());
   collect_peer_positions();
-  pb::DiskStateReport& known = claims_[ServerId{request->claim().server_id()}];
   pb::CheckClaimResponse response;
   const pb::ServerIdentity& identity = callbacks_.get_identity();
   response.set_cluster_id(identity.cluster_id());
@@ -201,12 +174,10 @@ void StaleDiskDetector::handle_claim(const SharedBytes& request_bytes, RpcRespon
   response.set_has_data(identity.cluster_id() != 0 || callbacks_.has_data());
   const bool is_own_copy =
       response.has_started() && request->claim().server_id() == identity.server_id();
-  // Two copies of a directory claim the same incarnation. The catalog chooses between those of a
-  // tablet server: peers that each kept the first token could reject both.
-  if (identity.role() == pb::ServerIdentity::ROLE_TABLET_SERVER) {
-    known.set_token(request->claim().token());
-  }
-  response.set_is_disk_stale(is_own_copy || is_claim_stale(known, request->claim()));
+  // The catalog chooses between two copies of a tablet server: peers that each kept the first token
+  // could reject both.
+  const bool compares_tokens = identity.role() != pb::ServerIdentity::ROLE_TABLET_SERVER;
+  response.set_is_disk_stale(is_own_copy || check_.is_stale(request->claim(), compares_tokens));
   if (response.is_disk_stale()) return responder.send_response(response.SerializeAsString());
   // Storing the claim of a copy would outdate the next start of its running original.
   if (std::ranges::any_of(callbacks_.get_peers(), [&](const PeerStatus& peer) {
@@ -219,29 +190,15 @@ void StaleDiskDetector::handle_claim(const SharedBytes& request_bytes, RpcRespon
   response.set_is_claimant_fenced(
       request->registration_epoch() <
       get_min_registration_epoch(*fence_record_, {request->claim().server_id()}));
-  known = request->claim();
+  check_.record_claim(request->claim());
   is_dirty_ = true;
   pending_responses_.emplace_back(std::move(responder), response.SerializeAsString());
   start_save();
 }
 
-uint64_t StaleDiskDetector::get_wal_position(ServerId server_id) const {
-  const auto known = claims_.find(server_id);
-  return known == claims_.end() ? 0 : known->second.wal_position();
-}
-
-uint64_t StaleDiskDetector::get_disk_generation(ServerId server_id) const {
-  const auto known = claims_.find(server_id);
-  return known == claims_.end() ? 0 : known->second.disk_generation();
-}
-
 void StaleDiskDetector::collect_peer_positions() {
   for (const PeerStatus& peer : callbacks_.get_peers()) {
-    pb::DiskStateReport& known = claims_[peer.server_id];
-    known.set_server_id(peer.server_id.value);
-    if (peer.wal_position.value <= known.wal_position()) continue;
-    known.set_wal_position(peer.wal_position.value);
-    is_dirty_ = true;
+    is_dirty_ |= check_.record_wal_position(peer.server_id, peer.wal_position.value);
   }
 }
 
@@ -259,7 +216,7 @@ void StaleDiskDetector::start_save() {
   const TaskPriority priority =
       pending_responses_.empty() ? TaskPriority::kLongScan : TaskPriority::kWrite;
   pb::WitnessState state;
-  for (const auto& [server_id, claim] : claims_) *state.add_claims() = claim;
+  *state.mutable_claims() = check_.get_state();
   state.set_catalog_version(catalog_version_);
   state.set_recovery_count(recovery_count_);
   *state.mutable_master_positions() = master_positions_;
@@ -272,17 +229,14 @@ void StaleDiskDetector::start_save() {
   state.set_has_timestamp_voters(has_timestamp_voters_);
   auto finish_save =
       [this, state, responses = std::exchange(pending_responses_, {})](const Result<void>& saved) {
-        if (saved) record_durable_disk_generations(state);
+        if (saved) check_.handle_saved_state(state.claims());
         is_saving_ = false;
         is_dirty_ |= !saved;
         for (const auto& [responder, response] : responses) {
           saved ? responder.send_response(response) : responder.send_error(saved.error());
         }
-        const auto has_unsaved_disk_generation = [&](const auto& entry) {
-          return entry.second.disk_generation() != durable_disk_generations_[entry.first];
-        };
         if (!pending_responses_.empty() || is_save_urgent_ ||
-            (saved && std::ranges::any_of(claims_, has_unsaved_disk_generation))) {
+            (saved && check_.has_unsaved_disk_generation())) {
           start_save();
         }
       };

@@ -1,7 +1,7 @@
 // Detection of old disks. A server that was restored from an image has the right identity and has
 // forgotten acknowledgements and votes, so before it joins its Raft groups it presents a claim (its
 // incarnation and WAL position) to servers that remember what it reported earlier. A witness can
-// reject a claim, but its acceptance is no proof: see disk_verifier.h.
+// reject a claim, but its acceptance is no proof: see disk_check.h.
 //
 // Thread ownership: everything here belongs to the event loop.
 #pragma once
@@ -13,15 +13,9 @@
 #include <vector>
 
 #include "io/rpc.h"
-#include "replication/replica_host.h"
-#include "server/server.pb.h"
+#include "server/identity/peer_disk_check.h"
 
 namespace nyala {
-
-using ClaimList = google::protobuf::RepeatedPtrField<pb::DiskStateReport>;
-
-/// Returns true if `claim` comes from an older disk than the one that reported `known`.
-bool is_claim_stale(const pb::DiskStateReport& known, const pb::DiskStateReport& claim);
 
 /// Answers the claims of this server's Raft peers, and persists what it has seen of them.
 class StaleDiskDetector {
@@ -45,9 +39,13 @@ class StaleDiskDetector {
   /// False if the file was absent or damaged.
   bool has_loaded_state() const { return has_loaded_state_; }
   /// Returns the highest position of a peer as of the last save, or 0.
-  uint64_t get_wal_position(ServerId server_id) const;
+  uint64_t get_wal_position(ServerId server_id) const {
+    return check_.get_report(server_id).wal_position();
+  }
   /// Returns the latest known disk generation of a peer, or 0.
-  uint64_t get_disk_generation(ServerId server_id) const;
+  uint64_t get_disk_generation(ServerId server_id) const {
+    return check_.get_report(server_id).disk_generation();
+  }
   /// Makes the responses to claims tell whether `record` fences the claimant. `record` must stay
   /// valid while the event loop runs.
   void set_fence_record(const pb::FenceRecord& record) { fence_record_ = &record; }
@@ -82,7 +80,6 @@ class StaleDiskDetector {
   void handle_claim(const SharedBytes& request_bytes, RpcResponder responder);
   void handle_disk_generation_rejection(const SharedBytes& claim_bytes, const RpcResponder&) const;
   void handle_shared_disk_generations(const SharedBytes& state_bytes, const RpcResponder&);
-  void record_durable_disk_generations(const pb::WitnessState& state);
   void collect_peer_positions();
   void run_periodic_save();
   void start_save();
@@ -91,8 +88,7 @@ class StaleDiskDetector {
   const std::string path_;
   const Callbacks callbacks_;
   RpcClient rpc_client_;
-  std::map<ServerId, pb::DiskStateReport> claims_;
-  std::map<ServerId, uint64_t> durable_disk_generations_;
+  PeerDiskCheck check_;
   uint64_t catalog_version_ = 0;
   uint64_t recovery_count_ = 0;
   std::vector<Address> master_addresses_;
