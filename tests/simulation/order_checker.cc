@@ -33,7 +33,7 @@ Result<void> check_pairs(Operations predecessors, Operations successors, auto is
     for (; next != predecessors.end() && next->end_time < successor.start_time; ++next) {
       if (next->timestamp > greatest.timestamp) greatest = *next;
     }
-    // A write that failed has no timestamp, nor has the snapshot of a table without tablets.
+    // A write that failed has no timestamp.
     if (!successor.timestamp || is_ordered(greatest.timestamp, successor.timestamp)) continue;
     return make_error(ErrorCode::kInternal, "{}:\n  {}\n  {}", summary,
                       describe_operation(greatest), describe_operation(successor));
@@ -63,6 +63,12 @@ Result<void> check_real_time_order(const History& history, const LedgerHistory& 
   }
   for (const LedgerRead& read : ledger.reads) {
     reads.push_back({"ledger read", read.start_time, read.end_time, read.timestamp});
+  }
+  // A request without a tablet fetches nothing, and reports the time of the last removal of rows.
+  for (Operations* operations : {&snapshots, &reads}) {
+    std::erase_if(*operations, [&](const Operation& operation) {
+      return operation.timestamp == history.truncation_timestamp;
+    });
   }
   RETURN_IF_ERROR(
       check_pairs(writes, writes, std::less(),

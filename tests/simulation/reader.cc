@@ -129,8 +129,6 @@ void take_snapshot(ClientProcess& process, Callback<Snapshot> on_done) {
   auto on_result = [&workload, start_time = workload.simulation.get_time(),
                     on_done = std::move(on_done)](Result<Snapshot> snapshot) mutable {
     if (snapshot) {
-      // Without a tablet it needs no fetch, and no scan can use it.
-      if (snapshot->confirmed_tablets->empty()) start_time = MonotonicTime::min();
       workload.history.snapshots.push_back(
           {snapshot->timestamp, start_time, workload.simulation.get_time()});
     }

@@ -45,7 +45,7 @@ void SeparateVotersTest::disconnect_servers() {
 }
 
 void SeparateVotersTest::advance_clocks(const SimulatedNode& node) {
-  constexpr int64_t kDriftPpm = 24h / 1ms * 1'000'000;
+  constexpr int64_t kDriftPpm = 30s / 1ms * 1'000'000;
   SimulatedMachine& machine = node.get_machine();
   machine.set_paused(true);
   machine.set_clock_drift({kDriftPpm, kDriftPpm});

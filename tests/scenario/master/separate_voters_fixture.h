@@ -25,7 +25,7 @@ class SeparateVotersTest : public DiskTest {
   void connect_to_voters(const SimulatedNode& node, const std::set<size_t>& voter_indexes);
   /// Kills the masters, which would relay, and breaks every link among the tablet servers.
   void disconnect_servers();
-  /// Moves its monotonic and wall clock a day ahead.
+  /// Moves its monotonic and wall clock 30 s ahead, which is within the history window.
   void advance_clocks(const SimulatedNode& node);
   /// Also for the machine of the last client, so that neither of them notices a delay.
   void set_suspended(const SimulatedNode& node, bool is_suspended);

@@ -36,6 +36,35 @@ TEST_F(TimestampVoterTest, a_majority_reaches_a_result_that_only_one_voter_had) 
   EXPECT_TRUE(write_row(1));
 }
 
+TEST_F(TimestampVoterTest, a_write_does_not_share_a_fetch_that_has_its_votes) {
+  separate_majorities();
+  ASSERT_TRUE(write_row(1));
+  cluster_->get_simulation().set_link_blocked(get_shared_voter().get_host_name(),
+                                              get_data_server(1).get_host_name(), true);
+  client_->collect_rows(tables_[1], {.aggregates = {{}}, .is_aggregation = true}, {},
+                        [](const auto&) {});
+  run_for(5ms);
+  advance_clocks(get_data_server(0));
+  ASSERT_TRUE(write_row(0));
+  cluster_->get_simulation().schedule_task(
+      5ms, [this] { connect_to_voters(get_data_server(1), {2, 3, 4}); });
+  EXPECT_TRUE(write_row(1));
+}
+
+TEST_F(TimestampVoterTest, a_write_above_the_fetch_of_its_client_is_issued_before_its_response) {
+  const TableHandle table = create_table("replicated", kDataServerCount);
+  ASSERT_TRUE(insert_rows(table, 0, 100));
+  kill_masters();
+  for (size_t index = 0; index < kDataServerCount; ++index) {
+    connect_to_voters(get_data_server(index), {});
+    advance_clocks(get_data_server(index));
+  }
+  cluster_->get_simulation().schedule_task(200ms,
+                                           [this] { cluster_->get_simulation().unblock_links(); });
+  ASSERT_TRUE(insert_rows(table, 100, 100));
+  EXPECT_EQ(count_rows(table), 200);
+}
+
 TEST_F(TimestampVoterTest, a_restarted_voter_continues_above_its_votes) {
   separate_majorities();
   advance_clocks(get_data_server(0));
@@ -108,7 +137,7 @@ TEST_F(TimestampVoterTest, a_voter_that_has_missed_its_removal_completes_no_majo
   }
   const SimulatedNode& successor = cluster_->add_tserver();
   // It learns of the new voters only from their votes.
-  isolate_server(get_data_server(1));
+  get_data_server(1).get_machine().set_suspension(Suspension::kBothClocksStop);
   isolate_server(get_shared_voter());
   run_for(5s);
   set_server_mode(get_shared_voter(), pb::SERVER_MODE_DECOMMISSIONING);
@@ -120,7 +149,10 @@ TEST_F(TimestampVoterTest, a_voter_that_has_missed_its_removal_completes_no_majo
   set_connected(get_data_server(0), successor, true);
   advance_clocks(get_data_server(0));
   ASSERT_TRUE(write_row(0));
-  EXPECT_FALSE(write_row(1));
+  get_data_server(1).get_machine().set_suspension(Suspension::kNone);
+  EXPECT_FALSE(take_snapshot(1));
+  set_connected(get_data_server(1), successor, true);
+  EXPECT_TRUE(write_row(1));
 }
 
 }  // namespace
