@@ -252,7 +252,8 @@ Result<void> FanOut::handle_failure(uint32_t position, const Call& call,
     backoff +=
         limit / 2 + Duration(context_.environment.get_random().draw_below(limit.count() + 1));
   }
-  schedule_retry(position, needs_leader ? std::max(backoff, failure.retry_delay) : backoff);
+  const bool is_same_server = needs_leader && tablet.leader == call.server;
+  schedule_retry(position, is_same_server ? std::max(backoff, failure.retry_delay) : backoff);
   return {};
 }
 

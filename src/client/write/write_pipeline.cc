@@ -706,7 +706,7 @@ void WritePipeline::handle_failure(PendingWrite& write, RemoteServer& server,
   context_.router.handle_failure(tablet, server, failure,
                                  queue.failure_count > 0 ? now - queue.first_failure_time : 0s);
   write.submission->last_transient_error = failure.error;
-  retry_write(write, failure.retry_delay);
+  retry_write(write, tablet.leader == &server ? failure.retry_delay : 0s);
 }
 
 // An unresponsive leader's writes move as soon as another replica has taken over.

@@ -106,7 +106,7 @@ TEST_F(MembershipTest, a_server_that_cannot_flush_blocks_no_write_and_is_emptied
   ASSERT_TRUE(wait_until([&] { return get_tserver(0).get_metric("nyala_disk_full") == 1; }));
   const MonotonicTime start_time = get_time();
   ASSERT_TRUE(insert_rows(table_, kRowCount, kRowCount));
-  EXPECT_LT(get_time() - start_time, 2s);
+  EXPECT_LT(get_time() - start_time, 1500ms);
   EXPECT_TRUE(wait_for_empty_server(get_tserver(0)));
 
   get_tserver(0).get_machine().set_disk_full(false);
