@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/data/hidden_key.h"
 #include "common/limits.h"
 
 namespace nyala {
@@ -48,11 +49,12 @@ std::vector<Type> Schema::get_key_types() const {
 }
 
 Result<void> validate_schema(const Schema& schema) {
-  if (schema.columns.size() > kMaxColumnCount || schema.key_columns.size() > kMaxKeyColumnCount) {
+  const size_t column_count = std::ranges::count_if(
+      schema.columns, [](const ColumnSchema& column) { return !is_hidden_column(column.id); });
+  if (column_count > kMaxColumnCount || schema.key_columns.size() > kMaxKeyColumnCount) {
     return make_error(ErrorCode::kLimitExceeded,
                       "table has {} columns and {} key columns; the limits are {} and {}",
-                      schema.columns.size(), schema.key_columns.size(), kMaxColumnCount,
-                      kMaxKeyColumnCount);
+                      column_count, schema.key_columns.size(), kMaxColumnCount, kMaxKeyColumnCount);
   }
   absl::flat_hash_set<ColumnId> ids;
   absl::flat_hash_set<std::string_view> names;

@@ -24,7 +24,8 @@ CREATE TABLE scans (unused int, "Site's name" text, note text) PARTITION BY RANG
 SELECT nyala.add_range_partition('scans', '', 'NULL');
 SELECT nyala.add_range_partition('scans', 'a''"\,{} =', NULL);
 CREATE TABLE archives (day date) PARTITION BY RANGE (day);
-ALTER TABLE scans DROP unused;
+ALTER TABLE scans DROP unused, ALTER note SET STORAGE MAIN, ALTER note SET COMPRESSION pglz,
+    ALTER note SET STATISTICS 500, ALTER note SET (n_distinct = 7);
 CREATE INDEX scans_by_note ON scans (lower(note)) WHERE note <> '';
 CREATE VIEW depot_sizes AS SELECT depots.id, name, count(*) FROM depots, trucks GROUP BY depots.id;
 INSERT INTO depots (name) VALUES ('north'), ('south');
@@ -99,6 +100,16 @@ def test_one_table_is_restored(cluster, session, schema_name, tmp_path):
     run_program("pg_dump", "-Fc", "-t", f"{schema_name}.events", "-f", path, dsn)
     session.execute("SELECT nyala.drop_range_partition('events', '2027-02-01', 'infinity')")
     run_program("pg_restore", "--clean", "--if-exists", "-d", dsn, path)
+    assert describe_schema(cluster, session, schema_name) == expected
+
+
+def test_rows_are_restored_with_disabled_triggers(cluster, session, schema_name, tmp_path):
+    session.execute(DEFINITIONS)
+    expected = describe_schema(cluster, session, schema_name)
+    dsn, path = cluster.get_dsn(), tmp_path / "dump"
+    run_program("pg_dump", "-Fc", "-t", f"{schema_name}.events", "-f", path, dsn)
+    session.execute("TRUNCATE events")
+    run_program("pg_restore", "--data-only", "--disable-triggers", "-d", dsn, path)
     assert describe_schema(cluster, session, schema_name) == expected
 
 

@@ -113,6 +113,7 @@ def test_key_is_added_under_continuous_writes(gateway_pair):
     session.execute("CREATE TABLE orders (id int)")
     session.execute("INSERT INTO orders SELECT generate_series(-20000, -1)")
     acknowledged_ids = list(range(-20000, 0))
+    unknown_ids = []
     next_ids = itertools.count()
     is_finished = threading.Event()
     other_session = gateway_pair.open_session(1)
@@ -125,6 +126,10 @@ def test_key_is_added_under_continuous_writes(gateway_pair):
     def insert_natively(row_id):
         try:
             gateway_pair.open_table("orders").insert({"id": [row_id]})
+        except nyala.WriteError as error:
+            if nyala.RowOutcome.UNKNOWN in error.result.counts:
+                unknown_ids.append(row_id)
+            return False
         except nyala.Error:
             return False
         return True
@@ -146,8 +151,30 @@ def test_key_is_added_under_continuous_writes(gateway_pair):
         is_finished.set()
     for writer in writers:
         writer.result()
-    assert gateway_pair.read_column("orders", 0) == sorted(acknowledged_ids)
+    stored_ids = gateway_pair.read_column("orders", 0)
+    known_ids = [row_id for row_id in stored_ids if row_id not in unknown_ids]
+    assert known_ids == sorted(acknowledged_ids)
     assert try_statement(other_session, "INSERT INTO orders VALUES (-1)") == "23505"
+
+
+def test_hidden_key_does_not_count_as_columns(session):
+    columns = ", ".join(f"c{index} int DEFAULT {index}" for index in range(1000))
+    session.execute(f"CREATE TABLE orders ({columns}); INSERT INTO orders DEFAULT VALUES")
+    assert try_statement(session, "ALTER TABLE orders ADD extra int") == "54000"
+    session.execute("UPDATE orders SET c0 = -1 RETURNING *")
+    session.execute("ALTER TABLE orders ADD PRIMARY KEY (c0)")
+    assert fetch_rows(session, "TABLE orders") == [(-1, *range(1, 1000))]
+
+
+def test_copy_ends_at_the_transaction_limit(session):
+    session.execute("CREATE TABLE orders (id int)")
+    session.execute("INSERT INTO orders SELECT generate_series(1, 100000)")
+    session.execute("""
+        SET nyala.max_transaction_rows = 1000;
+        SET maintenance_work_mem = '64kB'; SET temp_file_limit = '256kB'
+    """)
+    assert try_statement(session, "ALTER TABLE orders ADD PRIMARY KEY (id)") == "54000"
+    assert fetch_value(session, "SELECT count(*) FROM orders") == 100000
 
 
 def test_key_must_include_the_range_column(session):

@@ -169,13 +169,22 @@ void check_table_command(Oid relation_id, const AlterTableCmd* command, bool is_
     case AT_ChangeOwner:
     case AT_ColumnDefault:
     case AT_DisableRowSecurity:
+    case AT_DisableTrigAll:
+    case AT_DisableTrigUser:
     case AT_DropConstraint:
     case AT_DropIdentity:
     case AT_DropNotNull:
     case AT_EnableRowSecurity:
+    case AT_EnableTrigAll:
+    case AT_EnableTrigUser:
     case AT_ForceRowSecurity:
     case AT_NoForceRowSecurity:
+    case AT_ResetOptions:
+    case AT_SetCompression:
     case AT_SetIdentity:
+    case AT_SetOptions:
+    case AT_SetStatistics:
+    case AT_SetStorage:
       return;
     case AT_DropColumn:
       return check_dropped_column(relation_id, command->name);

@@ -10,26 +10,18 @@
 #include "gateway/backend_client.h"
 #include "gateway/catalog/range_column.h"
 #include "gateway/catalog/relation_table.h"
-#include "gateway/catalog/user_types.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/statement/range_partitions.h"
+#include "gateway/ddl/statement/saved_rows.h"
 #include "gateway/ddl/statement/table_options.h"
 #include "gateway/ddl/statement/table_query.h"
 #include "gateway/ddl/statement/table_statements.h"
 #include "gateway/ddl/statement/type_statements.h"
 #include "gateway/postgres/sql_execution.h"
-#include "gateway/sequence/sequence_functions.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/table_reads.h"
-#include "gateway/write/executor/source_row.h"
-#include "gateway/write/executor/statement_writes.h"
-
-extern "C" {
-#include <executor/tstoreReceiver.h>
-#include <rewrite/rewriteHandler.h>
-}
 
 namespace nyala {
 namespace {
@@ -75,27 +67,12 @@ bool is_rewriting_command(Relation relation, const Schema& schema, const AlterTa
   }
 }
 
-/// Rows that PostgreSQL keeps in a temporary file beyond maintenance_work_mem.
-struct SavedRows {
-  Tuplestorestate* store = nullptr;
-  /// Column N of a row belongs to attribute N of the table.
-  TupleDesc descriptor = nullptr;
-};
-
 SavedRows save_table_rows(Oid relation_id) {
-  SavedRows rows;
-  DestReceiver* destination = nullptr;
   const OpenRelation table(relation_id, NoLock);
-  pg_call([&] {
-    rows = {tuplestore_begin_heap(false, false, maintenance_work_mem),
-            CreateTupleDescCopy(RelationGetDescr(table.get_relation()))};
-    destination = CreateDestReceiver(DestTuplestore);
-    SetTuplestoreDestReceiverParams(destination, rows.store, CurrentMemoryContext, false, nullptr,
-                                    nullptr);
-  });
+  const TupleDesc descriptor = RelationGetDescr(table.get_relation());
   std::vector<std::string> outputs;
-  for (int index = 0; index < rows.descriptor->natts; ++index) {
-    const FormData_pg_attribute& attribute = *TupleDescAttr(rows.descriptor, index);
+  for (int index = 0; index < descriptor->natts; ++index) {
+    const FormData_pg_attribute& attribute = *TupleDescAttr(descriptor, index);
     outputs.push_back(attribute.attisdropped ? "NULL"
                                              : quote_sql_identifier(NameStr(attribute.attname)));
   }
@@ -103,130 +80,11 @@ SavedRows save_table_rows(Oid relation_id) {
                                       get_relation_sql(relation_id));
   if (const TableHandle stored = open_table_for_scan(table.get_relation()))
     get_transaction().reserve_table(stored);
-  run_ddl_scan(relation_id, &TableReadTimes::locked_time,
-               [&] { run_table_query(relation_id, sql, destination); });
-  return rows;
+  return save_rows([&](DestReceiver* destination) {
+    run_ddl_scan(relation_id, &TableReadTimes::locked_time,
+                 [&] { run_table_query(relation_id, sql, destination); });
+  });
 }
-
-/// Writes saved rows to a table that the transaction has created. Unlike INSERT, it evaluates no
-/// CHECK constraint: one that is NOT VALID need not hold for them.
-class RowLoader {
- public:
-  RowLoader(Relation relation, const SavedRows& rows)
-      : relation_(relation),
-        rows_(rows),
-        writes_(relation, /*is_immediate=*/false),
-        builder_(writes_.get_schema(), make_insert_spec(writes_.get_schema()),
-                 {.is_plain_insert = true}) {
-    const Schema& schema = writes_.get_schema();
-    for (const ColumnId id : schema.key_columns) columns_.push_back(schema.find_column(id));
-    for (const Assignment& assignment : builder_.batch.spec.assignments) {
-      columns_.push_back(schema.find_column(assignment.column));
-    }
-    if (has_hidden_key(schema)) key_generator_ = create_key_generator();
-    pg_call([&] { initialize_executor(); });
-  }
-
-  void load_rows() {
-    try {
-      while (load_next_row()) continue;
-      writes_.buffer_blind_rows(builder_);
-    } catch (SqlError& error) {
-      if (error.sqlstate == ERRCODE_UNIQUE_VIOLATION) describe_duplicate_key(error);
-      throw;
-    }
-    pg_call([&] {
-      // PostgreSQL too reports a duplicate key before any NULL.
-      if (null_column_ != nullptr) raise_null_violation();
-      ExecResetTupleTable(executor_->es_tupleTable, false);
-      FreeExecutorState(executor_);
-      tuplestore_end(rows_.store);
-    });
-  }
-
- private:
-  /// Turns the error of an INSERT into that of an index build.
-  static void describe_duplicate_key(SqlError& error) {
-    error.message = fmt::format("could not create unique index \"{}\"", error.constraint_name);
-    const size_t key_size = error.detail.rfind(" already exists.");
-    error.detail = key_size == std::string::npos
-                       ? "Duplicate keys exist."
-                       : error.detail.substr(0, key_size) + " is duplicated.";
-  }
-
-  /// Returns false at the end of the rows.
-  bool load_next_row() {
-    if (!pg_call([&] { return tuplestore_gettupleslot(rows_.store, true, false, saved_row_); }))
-      return false;
-    const RowMemoryScope memory(context_);
-    values_.clear();
-    if (key_generator_) values_.append_range(key_generator_->generate_key());
-    if (pg_call([&] { return compute_values(); })) builder_.append_row(values_);
-    if (builder_.is_full()) writes_.buffer_blind_rows(builder_);
-    return true;
-  }
-
-  // The next three require PostgreSQL mode.
-
-  void initialize_executor() {
-    executor_ = CreateExecutorState();
-    context_ = GetPerTupleExprContext(executor_);
-    saved_row_ = ExecInitExtraTupleSlot(executor_, rows_.descriptor, &TTSOpsMinimalTuple);
-    new_row_ = create_row_slot(relation_, executor_);
-    for (int index = rows_.descriptor->natts; index < RelationGetNumberOfAttributes(relation_);
-         ++index) {
-      Node* expression = replace_identity_defaults(build_column_default(relation_, index + 1));
-      if (expression == nullptr)
-        expression = make_domain_null(*TupleDescAttr(RelationGetDescr(relation_), index));
-      added_defaults_ =
-          lappend(added_defaults_, ExecPrepareExpr(reinterpret_cast<Expr*>(expression), executor_));
-    }
-  }
-
-  /// Completes values_ from saved_row_. Returns false if a NOT NULL column would be NULL.
-  bool compute_values() {
-    CHECK_FOR_INTERRUPTS();
-    slot_getallattrs(saved_row_);
-    const int saved_count = rows_.descriptor->natts;
-    std::copy_n(saved_row_->tts_values, saved_count, new_row_->tts_values);
-    std::copy_n(saved_row_->tts_isnull, saved_count, new_row_->tts_isnull);
-    foreach_ptr(ExprState, state, added_defaults_) {
-      const int index = saved_count + foreach_current_index(state);
-      if (state == nullptr) continue;
-      new_row_->tts_values[index] = ExecEvalExpr(state, context_, &new_row_->tts_isnull[index]);
-    }
-    for (const ColumnSchema* column : std::span(columns_).subspan(values_.size())) {
-      values_.push_back(get_slot_value(new_row_, *column));
-      if (column->is_nullable || !is_null(values_.back())) continue;
-      if (null_column_ == nullptr) null_column_ = column;
-      return false;
-    }
-    return true;
-  }
-
-  [[noreturn]] void raise_null_violation() const {
-    ereport(ERROR, errcode(ERRCODE_NOT_NULL_VIOLATION),
-            errmsg("column \"%s\" of relation \"%s\" contains null values",
-                   null_column_->name.c_str(), RelationGetRelationName(relation_)),
-            errtablecol(relation_, get_attribute_number(null_column_->id)));
-  }
-
-  Relation relation_;
-  const SavedRows rows_;
-  StatementWrites writes_;
-  BatchBuilder builder_;
-  /// In the order of a batch.
-  std::vector<const ColumnSchema*> columns_;
-  std::vector<ValueView> values_;
-  std::optional<HiddenKeyGenerator> key_generator_;
-  const ColumnSchema* null_column_ = nullptr;
-  EState* executor_ = nullptr;
-  ExprContext* context_ = nullptr;
-  TupleTableSlot* saved_row_ = nullptr;
-  TupleTableSlot* new_row_ = nullptr;
-  /// For each attribute that the saved rows lack: the ExprState of its default, or null.
-  List* added_defaults_ = NIL;
-};
 
 /// Returns the options of the relation, with the values that the masters chose for the defaults.
 TableOptions fetch_table_options(Oid relation_id) {
@@ -283,7 +141,7 @@ void rewrite_table(Oid relation_id, const std::function<void()>& change_definiti
   const OpenRelation table(relation_id, NoLock);
   check_table_definition(table.get_relation());
   replace_cluster_table(table.get_relation(), std::move(options), ranges);
-  if (rows) RowLoader(table.get_relation(), *rows).load_rows();
+  if (rows) load_rows(table.get_relation(), *rows);
 }
 
 }  // namespace nyala

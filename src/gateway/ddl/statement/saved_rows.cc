@@ -1,0 +1,189 @@
+#include "gateway/ddl/statement/saved_rows.h"
+
+#include <algorithm>
+
+#include "common/data/hidden_key.h"
+#include "gateway/catalog/relation_table.h"
+#include "gateway/catalog/user_types.h"
+#include "gateway/sequence/sequence_functions.h"
+#include "gateway/transaction/commit_settings.h"
+#include "gateway/write/executor/source_row.h"
+#include "gateway/write/executor/statement_writes.h"
+
+extern "C" {
+#include <executor/tstoreReceiver.h>
+#include <rewrite/rewriteHandler.h>
+}
+
+namespace nyala {
+namespace {
+
+/// Its callbacks require PostgreSQL mode.
+struct RowReceiver : DestReceiver {
+  MemoryContext memory = CurrentMemoryContext;
+  DestReceiver* store_receiver = nullptr;
+  SavedRows rows;
+};
+
+void start_receiver(DestReceiver* destination, int operation, TupleDesc descriptor) {
+  auto& receiver = *static_cast<RowReceiver*>(destination);
+  const MemoryContext query_memory = MemoryContextSwitchTo(receiver.memory);
+  receiver.rows.descriptor = CreateTupleDescCopy(descriptor);
+  receiver.store_receiver = CreateDestReceiver(DestTuplestore);
+  SetTuplestoreDestReceiverParams(receiver.store_receiver, receiver.rows.store, receiver.memory,
+                                  /*detoast=*/true, nullptr, nullptr);
+  receiver.store_receiver->rStartup(receiver.store_receiver, operation, descriptor);
+  MemoryContextSwitchTo(query_memory);
+}
+
+bool receive_row(TupleTableSlot* row, DestReceiver* destination) {
+  const auto& receiver = *static_cast<RowReceiver*>(destination);
+  if (std::cmp_greater_equal(tuplestore_tuple_count(receiver.rows.store),
+                             get_max_transaction_rows())) {
+    ereport(ERROR, errcode(ERRCODE_PROGRAM_LIMIT_EXCEEDED),
+            errmsg("the statement copies more rows than nyala.max_transaction_rows (%" PRIu64 ")",
+                   get_max_transaction_rows()),
+            errhint("Create a new table, and insert the rows in several transactions."));
+  }
+  return receiver.store_receiver->receiveSlot(row, receiver.store_receiver);
+}
+
+class RowLoader {
+ public:
+  RowLoader(Relation relation, const SavedRows& rows)
+      : relation_(relation),
+        rows_(rows),
+        writes_(relation, /*is_immediate=*/false),
+        builder_(writes_.get_schema(), make_insert_spec(writes_.get_schema()),
+                 {.is_plain_insert = true}) {
+    const Schema& schema = writes_.get_schema();
+    for (const ColumnId id : schema.key_columns) columns_.push_back(schema.find_column(id));
+    for (const Assignment& assignment : builder_.batch.spec.assignments) {
+      columns_.push_back(schema.find_column(assignment.column));
+    }
+    if (has_hidden_key(schema)) key_generator_ = create_key_generator();
+    pg_call([&] { initialize_executor(); });
+  }
+
+  void load_rows() {
+    try {
+      while (load_next_row()) continue;
+      writes_.buffer_blind_rows(builder_);
+    } catch (SqlError& error) {
+      if (error.sqlstate == ERRCODE_UNIQUE_VIOLATION) describe_duplicate_key(error);
+      throw;
+    }
+    pg_call([&] {
+      // PostgreSQL too reports a duplicate key before any NULL.
+      if (null_column_ != nullptr) raise_null_violation();
+      ExecResetTupleTable(executor_->es_tupleTable, false);
+      FreeExecutorState(executor_);
+      tuplestore_end(rows_.store);
+    });
+  }
+
+ private:
+  /// Turns the error of an INSERT into that of an index build.
+  static void describe_duplicate_key(SqlError& error) {
+    error.message = fmt::format("could not create unique index \"{}\"", error.constraint_name);
+    const size_t key_size = error.detail.rfind(" already exists.");
+    error.detail = key_size == std::string::npos
+                       ? "Duplicate keys exist."
+                       : error.detail.substr(0, key_size) + " is duplicated.";
+  }
+
+  /// Returns false at the end of the rows.
+  bool load_next_row() {
+    if (!pg_call([&] { return tuplestore_gettupleslot(rows_.store, true, false, saved_row_); }))
+      return false;
+    const RowMemoryScope memory(context_);
+    values_.clear();
+    if (key_generator_) values_.append_range(key_generator_->generate_key());
+    if (pg_call([&] { return compute_values(); })) builder_.append_row(values_);
+    if (builder_.is_full()) writes_.buffer_blind_rows(builder_);
+    return true;
+  }
+
+  // The next three require PostgreSQL mode.
+
+  void initialize_executor() {
+    executor_ = CreateExecutorState();
+    context_ = GetPerTupleExprContext(executor_);
+    saved_row_ = ExecInitExtraTupleSlot(executor_, rows_.descriptor, &TTSOpsMinimalTuple);
+    new_row_ = create_row_slot(relation_, executor_);
+    for (int index = rows_.descriptor->natts; index < RelationGetNumberOfAttributes(relation_);
+         ++index) {
+      Node* expression = replace_identity_defaults(build_column_default(relation_, index + 1));
+      if (expression == nullptr)
+        expression = make_domain_null(*TupleDescAttr(RelationGetDescr(relation_), index));
+      added_defaults_ =
+          lappend(added_defaults_, ExecPrepareExpr(reinterpret_cast<Expr*>(expression), executor_));
+    }
+  }
+
+  /// Completes values_ from saved_row_. Returns false if a NOT NULL column would be NULL.
+  bool compute_values() {
+    CHECK_FOR_INTERRUPTS();
+    slot_getallattrs(saved_row_);
+    const int saved_count = rows_.descriptor->natts;
+    std::copy_n(saved_row_->tts_values, saved_count, new_row_->tts_values);
+    std::copy_n(saved_row_->tts_isnull, saved_count, new_row_->tts_isnull);
+    foreach_ptr(ExprState, state, added_defaults_) {
+      const int index = saved_count + foreach_current_index(state);
+      if (state == nullptr) continue;
+      new_row_->tts_values[index] = ExecEvalExpr(state, context_, &new_row_->tts_isnull[index]);
+    }
+    for (const ColumnSchema* column : std::span(columns_).subspan(values_.size())) {
+      values_.push_back(get_slot_value(new_row_, *column));
+      if (column->is_nullable || !is_null(values_.back())) continue;
+      if (null_column_ == nullptr) null_column_ = column;
+      return false;
+    }
+    return true;
+  }
+
+  [[noreturn]] void raise_null_violation() const {
+    ereport(ERROR, errcode(ERRCODE_NOT_NULL_VIOLATION),
+            errmsg("column \"%s\" of relation \"%s\" contains null values",
+                   null_column_->name.c_str(), RelationGetRelationName(relation_)),
+            errtablecol(relation_, get_attribute_number(null_column_->id)));
+  }
+
+  Relation relation_;
+  const SavedRows rows_;
+  StatementWrites writes_;
+  BatchBuilder builder_;
+  /// In the order of a batch.
+  std::vector<const ColumnSchema*> columns_;
+  std::vector<ValueView> values_;
+  std::optional<HiddenKeyGenerator> key_generator_;
+  const ColumnSchema* null_column_ = nullptr;
+  EState* executor_ = nullptr;
+  ExprContext* context_ = nullptr;
+  TupleTableSlot* saved_row_ = nullptr;
+  TupleTableSlot* new_row_ = nullptr;
+  /// For each attribute that the saved rows lack: the ExprState of its default, or null.
+  List* added_defaults_ = NIL;
+};
+
+}  // namespace
+
+SavedRows save_rows(const std::function<void(DestReceiver*)>& run_query) {
+  RowReceiver receiver{{.receiveSlot = receive_row,
+                        .rStartup = start_receiver,
+                        .rShutdown = [](DestReceiver*) {},
+                        .rDestroy = [](DestReceiver*) {},
+                        .mydest = DestTransientRel}};
+  receiver.rows.store =
+      pg_call([] { return tuplestore_begin_heap(false, false, maintenance_work_mem); });
+  run_query(&receiver);
+  return receiver.rows;
+}
+
+uint64_t load_rows(Relation relation, const SavedRows& rows) {
+  const uint64_t row_count = tuplestore_tuple_count(rows.store);
+  RowLoader(relation, rows).load_rows();
+  return row_count;
+}
+
+}  // namespace nyala
