@@ -23,6 +23,10 @@ Result<void> reject_affected_write(const SqlRules& rules, const Schema& schema,
            });
   };
   for (const SqlRules::Check& check : rules.checks) {
+    if (check.name.empty()) {
+      return make_error(ErrorCode::kUnsupported,
+                        "the table is a materialized view, which only REFRESH can write");
+    }
     if (!may_insert && spec.program.empty() && std::ranges::none_of(check.columns, is_changed))
       continue;
     return make_error(

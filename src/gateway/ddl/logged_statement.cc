@@ -171,9 +171,8 @@ std::vector<const VariableSetStmt*> list_stored_settings(Node* statement) {
 
 LoggedStatement capture_statement(PlannedStmt* statement, const char* query_string) {
   const int offset = std::max(statement->stmt_location, 0);
-  const size_t length = statement->stmt_len > 0 ? statement->stmt_len : std::string_view::npos;
   LoggedStatement logged{
-      .text = std::string(std::string_view(query_string).substr(offset, length)),
+      .text = get_statement_text(statement, query_string),
       .current_role = pg_call([] { return GetUserNameFromId(GetUserId(), false); }),
       .session_role = pg_call([] { return GetUserNameFromId(GetSessionUserId(), false); }),
       .transaction_start_time = GetCurrentTransactionStartTimestamp(),

@@ -4,6 +4,7 @@
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/replay/replay_conflict.h"
 #include "gateway/ddl/statement/ddl_statement.h"
+#include "gateway/ddl/statement/materialized_views.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/hooks/steps.h"
 #include "gateway/postgres/error_bridge.h"
@@ -26,7 +27,7 @@ void dispatch_executor_start(QueryDesc* query, int flags) {
             // more.
             record_catalog_use,
             // A tablet's response confirms the catalog only if the check began before the request.
-            begin_query_check,
+            begin_query_check, check_populated_views,
             // Can send the statement's first request.
             prepare_query_snapshot, start_in_postgres>(ExecutorStartCall{query, flags});
 }

@@ -2,7 +2,9 @@
 #include "gateway/catalog/catalog_check.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/replay/replay_conflict.h"
+#include "gateway/ddl/statement/create_table_as.h"
 #include "gateway/ddl/statement/ddl_statement.h"
+#include "gateway/ddl/statement/materialized_views.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/hooks/steps.h"
 #include "gateway/local_features.h"
@@ -43,6 +45,8 @@ void dispatch_utility(PlannedStmt* planned, const char* query_string, bool is_re
       run_in_nested_context,
       // No step may act on a stale catalog.
       confirm_utility_statement,
+      // These run a query outside the DDL that is logged.
+      run_create_table_as, fill_materialized_view,
       // Each of these handles other statements, so their order does not matter.
       run_copy_statement, discard_sequence_state, run_ddl_statement, run_snapshot_statement,
       check_notification_statement, run_in_postgres>(call);

@@ -115,14 +115,15 @@ std::string quote_sql_literal(const std::string& text) {
   return pg_call([&] { return quote_literal_cstr(text.c_str()); });
 }
 
-void execute_sql_as(Oid role_id, const std::string& sql) {
+uint64_t execute_sql_as(Oid role_id, const std::string& sql) {
   Oid user_id = InvalidOid;
   int security_context = 0;
   GetUserIdAndSecContext(&user_id, &security_context);
   // After an error, the abort restores the user.
   SetUserIdAndSecContext(role_id, security_context | SECURITY_LOCAL_USERID_CHANGE);
-  execute_sql(sql);
+  const uint64_t row_count = execute_sql(sql);
   SetUserIdAndSecContext(user_id, security_context);
+  return row_count;
 }
 
 }  // namespace nyala

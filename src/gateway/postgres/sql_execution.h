@@ -35,6 +35,6 @@ std::string get_relation_sql(Oid relation_id);
 std::string quote_sql_literal(const std::string& text);
 
 /// Runs execute_sql with the privileges of another role.
-void execute_sql_as(Oid role_id, const std::string& sql);
+uint64_t execute_sql_as(Oid role_id, const std::string& sql);
 
 }  // namespace nyala

@@ -43,6 +43,11 @@ std::map<Oid, TableRead>& get_table_reads() {
   return get_transaction_context().reads.get_state().by_relation;
 }
 
+Timestamp fetch_latest_snapshot(const TableHandle& table) {
+  const SnapshotTarget target{table};
+  return get_or_throw(get_backend_client().get_latest_snapshot({&target, 1})).timestamp;
+}
+
 /// True if the client knows that tablets of `table` were removed or created after `snapshot`.
 bool is_table_replaced(const TableHandle& table, Timestamp snapshot) {
   return snapshot <
@@ -72,6 +77,16 @@ void run_ddl_scan(Oid relation_id, Timestamp TableReadTimes::* read_time,
   get_table_reads() = std::move(reads);
 }
 
+void mark_reads_as_copies() {
+  for (TableRead& read : get_table_reads() | std::views::values)
+    read.times.copy_time = read.times.any_time;
+}
+
+void require_unchanged_table(Oid relation_id, const TableHandle& table) {
+  TableReadTimes& times = get_table_reads().try_emplace(relation_id, table).first->second.times;
+  times.locked_time = std::min(times.locked_time, fetch_latest_snapshot(table));
+}
+
 void record_table_lock(Oid relation_id, bool removes_rows) {
   const auto entry = get_table_reads().find(relation_id);
   if (entry == get_table_reads().end() || entry->second.times.any_time == kMaxTimestamp) return;
@@ -79,8 +94,7 @@ void record_table_lock(Oid relation_id, bool removes_rows) {
   // A query before ADD COLUMN must not make a migration fail under a stream of writes.
   if (read.lock_time != kMaxTimestamp || (!removes_rows && read.times.copy_time == kMaxTimestamp))
     return;
-  const SnapshotTarget target{read.table};
-  read.lock_time = get_or_throw(get_backend_client().get_latest_snapshot({&target, 1})).timestamp;
+  read.lock_time = fetch_latest_snapshot(read.table);
 }
 
 void clear_table_reads() { get_table_reads().clear(); }

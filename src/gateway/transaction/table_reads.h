@@ -27,6 +27,10 @@ void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snap
 /// Runs `function`, and records its scan of the relation only in the field `read_time`.
 void run_ddl_scan(Oid relation_id, Timestamp TableReadTimes::* read_time,
                   const std::function<void()>& function);
+/// Declares that a statement which writes has used the results of all reads so far.
+void mark_reads_as_copies();
+/// Sets the locked_time of a relation without scanning it.
+void require_unchanged_table(Oid relation_id, const TableHandle& table);
 /// Declares that DDL has locked the relation. `removes_rows` means that its name loses the rows.
 void record_table_lock(Oid relation_id, bool removes_rows);
 /// Call it before the transaction's only statement is repeated. Raises no error.

@@ -222,6 +222,12 @@ void alter_relation(Oid relation_id, const pb::DdlEntry::AppliedChange& applied)
   execute_sql(fmt::format("ALTER TABLE {} {}", get_relation_sql(relation_id), action));
 }
 
+void drop_relation(Oid relation_id) {
+  const bool is_view = pg_call([&] { return get_rel_relkind(relation_id); }) == RELKIND_MATVIEW;
+  execute_sql((is_view ? "DROP MATERIALIZED VIEW " : "DROP TABLE ") +
+              get_relation_sql(relation_id));
+}
+
 std::string describe_omission(const pb::TableDefinition& table) {
   return fmt::format("table \"{}\" is not available through SQL", table.name());
 }
@@ -253,7 +259,7 @@ void apply_table_changes(const pb::DdlEntry& entry) {
     if (!OidIsValid(relation_id)) continue;
     if (applied.change().has_drop_table() ||
         !try_replay_step(describe_omission(table), [&] { alter_relation(relation_id, applied); })) {
-      execute_sql("DROP TABLE " + get_relation_sql(relation_id));
+      drop_relation(relation_id);
     }
   }
   restored_rules.create_rules();
@@ -268,7 +274,7 @@ void drop_mismatched_relations(const pb::DdlEntry& entry) {
     const Oid relation_id = find_table_relation(table_id);
     if (!checked_tables.insert(table_id).second || !OidIsValid(relation_id)) continue;
     if (applied.change().has_drop_table() || !has_same_columns(relation_id, applied.table())) {
-      execute_sql("DROP TABLE " + get_relation_sql(relation_id));
+      drop_relation(relation_id);
     }
   }
 }

@@ -284,12 +284,15 @@ void truncate_tables(TruncateStmt* statement, const RunStatement& run_statement)
   run_statement();
   if (statement->behavior == DROP_CASCADE) pg_call([&] { add_referencing_tables(statement); });
   foreach_node(RangeVar, name, statement->relations) {
-    const Oid relation_id = pg_call([&] { return RangeVarGetRelid(name, NoLock, false); });
-    pb::TableChange change;
-    change.mutable_truncate_table();
-    record_table_change(relation_id, get_table_name(relation_id), std::move(change));
-    get_transaction().get_writes().discard_relation(relation_id);
+    record_truncated_table(pg_call([&] { return RangeVarGetRelid(name, NoLock, false); }));
   }
+}
+
+void record_truncated_table(Oid relation_id) {
+  pb::TableChange change;
+  change.mutable_truncate_table();
+  record_table_change(relation_id, get_table_name(relation_id), std::move(change));
+  get_transaction().get_writes().discard_relation(relation_id);
 }
 
 void rename_objects(Node* statement, const RunStatement& run_statement) {

@@ -11,6 +11,7 @@
 #include "gateway/catalog/user_types.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
+#include "gateway/ddl/statement/materialized_views.h"
 #include "gateway/ddl/statement/range_partitions.h"
 #include "gateway/ddl/statement/sql_rules.h"
 #include "gateway/ddl/statement/table_options.h"
@@ -104,6 +105,7 @@ std::vector<KeyRange> define_ranges(Relation relation, const TableOptions& optio
 
 /// True for an index that restricts rows, other than the primary key. Requires PostgreSQL mode.
 bool has_unenforceable_index(Relation relation) {
+  if (relation->rd_rel->relkind == RELKIND_MATVIEW) return false;
   foreach_oid(index_id, RelationGetIndexList(relation)) {
     const auto* index = static_cast<Form_pg_index>(
         GETSTRUCT(SearchSysCacheCopy1(INDEXRELID, ObjectIdGetDatum(index_id))));
@@ -132,6 +134,15 @@ Oid find_created_relation(const RangeVar* name) {
     CommandCounterIncrement();
     return get_relname_relid(name->relname, RangeVarGetCreationNamespace(name));
   });
+}
+
+Oid create_missing_relation(const RangeVar* name, const RunStatement& run_statement) {
+  const Oid former_id = find_created_relation(name);
+  run_statement();
+  // While the statement waited for the DDL lock, others may have dropped or created the relation.
+  const Oid relation_id = find_created_relation(name);
+  return relation_id != former_id && get_pending_definition(relation_id).is_created ? relation_id
+                                                                                    : InvalidOid;
 }
 
 void reject_unique_constraint() {
@@ -235,8 +246,13 @@ void create_table(CreateStmt* statement, const RunStatement& run_statement) {
   record_created_table(table.get_relation(), options, ranges);
 }
 
-void create_index(const RunStatement& run_statement) {
+void create_index(const IndexStmt* statement, const RunStatement& run_statement) {
   run_statement();
+  if (statement->unique) {
+    if (is_catalog_worker()) return;
+    return check_unique_indexes(
+        pg_call([&] { return RangeVarGetRelid(statement->relation, NoLock, false); }));
+  }
   pg_call([] {
     ereport(NOTICE, errmsg("Nyala keeps the definition of the index, but queries do not use it"));
   });

@@ -18,6 +18,7 @@
 #include "gateway/ddl/replay/redundant_entries.h"
 #include "gateway/ddl/replay/replay_checks.h"
 #include "gateway/ddl/statement/dependent_rules.h"
+#include "gateway/ddl/statement/materialized_views.h"
 #include "gateway/ddl/statement/sequence_statements.h"
 #include "gateway/ddl/statement/statement_policy.h"
 #include "gateway/ddl/statement/stored_expressions.h"
@@ -95,7 +96,11 @@ void run_cluster_statement(Node* statement, const RunStatement& run_statement) {
       run_statement();
       return record_password_change(castNode(AlterRoleStmt, statement));
     case T_IndexStmt:
-      return create_index(run_statement);
+      return create_index(castNode(IndexStmt, statement), run_statement);
+    case T_CreateTableAsStmt:
+      return create_materialized_view(castNode(CreateTableAsStmt, statement), run_statement);
+    case T_RefreshMatViewStmt:
+      return clear_materialized_view(castNode(RefreshMatViewStmt, statement));
     case T_TruncateStmt:
       return truncate_tables(castNode(TruncateStmt, statement), run_statement);
     case T_AlterObjectSchemaStmt:
@@ -212,6 +217,11 @@ void run_worker_statement(PlannedStmt* planned, const RunPlannedStatement& run_p
   run_cluster_statement(statement, [&] { run_planned(planned); });
 }
 
+/// True if `statement` changes no definition, so that other gateways must not replay it.
+bool removes_only_rows(Node* statement) {
+  return IsA(statement, TruncateStmt) || is_concurrent_refresh(statement);
+}
+
 void run_logged_statement(PlannedStmt* planned, const char* query_string,
                           const RunPlannedStatement& run_planned) {
   if (const LoggedStatement* replayed = get_replayed_statement();
@@ -251,9 +261,8 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
     throw_temporary_object_error();
   }
   check_money_constants(first_command_id);
-  // The log need not grow by statements that wrote no catalog row, as with IF NOT EXISTS. TRUNCATE
-  // changes no definition either, so other gateways need no lock for it.
-  if (advance_command_id() != first_command_id && !IsA(statement, TruncateStmt)) {
+  // The log need not grow by statements that wrote no catalog row, as with IF NOT EXISTS.
+  if (advance_command_id() != first_command_id && !removes_only_rows(statement)) {
     if (has_quota) charge_log_quota(logged);
     record_statement(std::move(logged));
   }

@@ -5,6 +5,7 @@
 
 #include "gateway/catalog/relation_table.h"
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/statement/materialized_views.h"
 #include "gateway/ddl/statement/table_statements.h"
 #include "gateway/postgres/error_bridge.h"
 
@@ -19,17 +20,17 @@ namespace nyala {
 namespace {
 
 constexpr std::array kSharedObjectTypes = {
-    OBJECT_COLUMN,  OBJECT_FUNCTION, OBJECT_POLICY, OBJECT_PROCEDURE,     OBJECT_ROLE,
-    OBJECT_ROUTINE, OBJECT_SCHEMA,   OBJECT_TABLE,  OBJECT_TABCONSTRAINT, OBJECT_VIEW,
-    OBJECT_INDEX,   OBJECT_SEQUENCE, OBJECT_TYPE,   OBJECT_DOMAIN,        OBJECT_DOMCONSTRAINT};
+    OBJECT_COLUMN,        OBJECT_FUNCTION, OBJECT_POLICY,        OBJECT_PROCEDURE,
+    OBJECT_ROLE,          OBJECT_ROUTINE,  OBJECT_SCHEMA,        OBJECT_TABLE,
+    OBJECT_TABCONSTRAINT, OBJECT_VIEW,     OBJECT_INDEX,         OBJECT_SEQUENCE,
+    OBJECT_TYPE,          OBJECT_DOMAIN,   OBJECT_DOMCONSTRAINT, OBJECT_MATVIEW};
 
 const char* get_rejection_hint(Node* statement) {
   switch (nodeTag(statement)) {
     case T_IndexStmt:
       return "Only the PRIMARY KEY is unique. CREATE INDEX is accepted without UNIQUE and "
-             "CONCURRENTLY.";
-    case T_CreateTableAsStmt:
-      return "Use CREATE TABLE and INSERT ... SELECT, a view, or a temporary table.";
+             "CONCURRENTLY. A materialized view can have a unique index of plain columns, without "
+             "WHERE.";
     case T_CreatedbStmt:
       return "A cluster has one database. Use schemas to separate tables.";
     case T_AlterSystemStmt:
@@ -79,6 +80,7 @@ RangeVar* get_named_relation(ObjectType type, Node* object) {
       suffix_length = 1;
       [[fallthrough]];
     case OBJECT_INDEX:
+    case OBJECT_MATVIEW:
     case OBJECT_SEQUENCE:
     case OBJECT_TABLE:
     case OBJECT_VIEW:
@@ -120,6 +122,8 @@ std::vector<const RangeVar*> list_target_relations(Node* statement) {
       return {castNode(CreateTrigStmt, statement)->relation};
     case T_IndexStmt:
       return {castNode(IndexStmt, statement)->relation};
+    case T_RefreshMatViewStmt:
+      return {castNode(RefreshMatViewStmt, statement)->relation};
     case T_RenameStmt:
       return {castNode(RenameStmt, statement)->relation};
     case T_CommentStmt: {
@@ -295,7 +299,11 @@ bool is_session_statement(Node* statement) {
       // EXPLAIN ANALYZE runs its statement without calling the utility hook.
       Node* query = castNode(ExplainStmt, statement)->query;
       Node* inner = IsA(query, Query) ? castNode(Query, query)->utilityStmt : query;
-      if (inner != nullptr && IsA(inner, CreateTableAsStmt)) classify_statement(inner);
+      if (inner != nullptr && IsA(inner, CreateTableAsStmt) && !is_temporary_statement(inner)) {
+        throw_unsupported(
+            "EXPLAIN of a statement that creates a permanent relation is not supported by Nyala",
+            "Explain its query.");
+      }
       return true;
     }
     case T_LockStmt: {
@@ -317,6 +325,16 @@ bool has_supported_language(const CreateFunctionStmt* function) {
     return language == "sql" || language == "plpgsql";
   }
   return true;
+}
+
+/// True if check_unique_indexes can verify the index whenever its rows change.
+bool is_verifiable_index(const IndexStmt* index) {
+  foreach_node(IndexElem, element, index->indexParams) {
+    if (element->name == nullptr) return false;
+  }
+  const Oid id = find_relation(index->relation);
+  return index->whereClause == nullptr &&
+         pg_call([&] { return get_rel_relkind(id); }) == RELKIND_MATVIEW;
 }
 
 bool is_cluster_statement(Node* statement) {
@@ -341,16 +359,20 @@ bool is_cluster_statement(Node* statement) {
     case T_CreateSchemaStmt:
     case T_CreateSeqStmt:
     case T_CreateStmt:
+    case T_CreateTableAsStmt:
     case T_DropOwnedStmt:
     case T_DropRoleStmt:
     case T_GrantRoleStmt:
     case T_GrantStmt:
     case T_ReassignOwnedStmt:
+    case T_RefreshMatViewStmt:
     case T_TruncateStmt:
     case T_ViewStmt:
       return true;
-    case T_IndexStmt:
-      return !castNode(IndexStmt, statement)->unique && !castNode(IndexStmt, statement)->concurrent;
+    case T_IndexStmt: {
+      const IndexStmt* index = castNode(IndexStmt, statement);
+      return !index->concurrent && (!index->unique || is_verifiable_index(index));
+    }
     case T_CreateFunctionStmt:
       return has_supported_language(castNode(CreateFunctionStmt, statement));
     case T_AlterObjectSchemaStmt:
@@ -372,7 +394,8 @@ bool is_cluster_statement(Node* statement) {
 }  // namespace
 
 void wait_for_table_users(Node* statement) {
-  if (IsA(statement, CommentStmt) || IsA(statement, GrantStmt)) return;
+  if (IsA(statement, CommentStmt) || IsA(statement, GrantStmt) || is_concurrent_refresh(statement))
+    return;
   for (const RangeVar* name : list_target_relations(statement)) {
     const Oid relation_id = find_relation(name);
     if (!OidIsValid(relation_id)) continue;

@@ -46,4 +46,10 @@ std::optional<LexerSettings> find_lexer_settings(const std::string& text, const 
   return std::nullopt;
 }
 
+std::string get_statement_text(const PlannedStmt* statement, const char* query_string) {
+  const size_t length = statement->stmt_len > 0 ? statement->stmt_len : std::string_view::npos;
+  return std::string(
+      std::string_view(query_string).substr(std::max(statement->stmt_location, 0), length));
+}
+
 }  // namespace nyala

@@ -28,4 +28,7 @@ Node* parse_single_statement(const std::string& text, const LexerSettings& setti
 /// Prefers the current ones.
 std::optional<LexerSettings> find_lexer_settings(const std::string& text, const Node* expected);
 
+/// Returns the part of `query_string` that is `statement`.
+std::string get_statement_text(const PlannedStmt* statement, const char* query_string);
+
 }  // namespace nyala

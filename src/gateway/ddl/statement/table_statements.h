@@ -16,14 +16,15 @@ using RunStatement = std::function<void()>;
 
 void create_table(CreateStmt* statement, const RunStatement& run_statement);
 void alter_table(AlterTableStmt* statement, const RunStatement& run_statement);
-/// Requires an index that restricts no row. It exists only in the catalog.
-void create_index(const RunStatement& run_statement);
+/// The index exists only in the catalog. Only that of a materialized view can be unique.
+void create_index(const IndexStmt* statement, const RunStatement& run_statement);
 void truncate_tables(TruncateStmt* statement, const RunStatement& run_statement);
 /// For ALTER ... RENAME and ALTER ... SET SCHEMA of any object.
 void rename_objects(Node* statement, const RunStatement& run_statement);
 /// Records the creation of the relation's table in the cluster. `ranges` are in ascending order.
 void record_created_table(Relation relation, const TableOptions& options,
                           std::span<const KeyRange> ranges);
+void record_truncated_table(Oid relation_id);
 /// Call before PostgreSQL drops a Nyala relation, for whichever reason.
 void record_dropped_table(Oid relation_id);
 
@@ -33,6 +34,9 @@ std::string get_table_name(Oid relation_id);
 
 /// Returns the relation that CREATE would give `name` to, or InvalidOid if it does not exist yet.
 Oid find_created_relation(const RangeVar* name);
+/// Runs a statement that creates the Nyala relation `name`, and returns that relation. Returns
+/// InvalidOid if IF NOT EXISTS has found one.
+Oid create_missing_relation(const RangeVar* name, const RunStatement& run_statement);
 
 /// These two throw SQLSTATE 0A000, and name the form that Nyala accepts.
 [[noreturn]] void reject_unique_constraint();

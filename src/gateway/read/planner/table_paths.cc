@@ -16,6 +16,7 @@
 
 extern "C" {
 #include <access/sysattr.h>
+#include <catalog/dependency.h>
 #include <optimizer/cost.h>
 #include <optimizer/optimizer.h>
 #include <optimizer/pathnode.h>
@@ -39,7 +40,8 @@ constexpr double kMinFilteredRowEstimate = 100;
 
 const IndexOptInfo* find_primary_key(const RelOptInfo* table) {
   foreach_node(IndexOptInfo, index, table->indexlist) {
-    if (index->unique) return index;
+    // The unique index of a materialized view has no constraint.
+    if (index->unique && OidIsValid(get_index_constraint(index->indexoid))) return index;
   }
   return nullptr;
 }

@@ -1,6 +1,7 @@
 #include "gateway/write/executor/copy_statement.h"
 
 #include "gateway/context/statement_context.h"
+#include "gateway/ddl/statement/materialized_views.h"
 #include "gateway/sequence/sequence_functions.h"
 #include "gateway/transaction/snapshot.h"
 #include "gateway/write/executor/text_input.h"
@@ -186,6 +187,7 @@ void run_copy_statement(const UtilityCall& call, NextStep<UtilityCall> run_next)
       table_openrv(statement->relation, statement->is_from ? RowExclusiveLock : AccessShareLock);
   const bool is_nyala_table = is_nyala_relation(relation);
   if (is_nyala_table && statement->is_from) {
+    check_writable_relation(relation);
     const uint64_t row_count = copy_into_table(statement, relation, call.query_string);
     if (call.completion != nullptr) SetQueryCompletion(call.completion, CMDTAG_COPY, row_count);
     CommandCounterIncrement();

@@ -153,8 +153,8 @@ bool collect_nyala_tables(Node* node, void* relation_ids) {
   if (node == nullptr) return false;
   if (IsA(node, RangeTblEntry)) {
     const RangeTblEntry* entry = castNode(RangeTblEntry, node);
-    // The entry of EXCLUDED has another relkind.
-    if (entry->rtekind == RTE_RELATION && entry->relkind == RELKIND_RELATION &&
+    // The entry of EXCLUDED has RELKIND_COMPOSITE_TYPE.
+    if (entry->rtekind == RTE_RELATION && entry->relkind != RELKIND_COMPOSITE_TYPE &&
         is_nyala_relation(entry->relid)) {
       List*& list = *static_cast<List**>(relation_ids);
       list = lappend_oid(list, entry->relid);

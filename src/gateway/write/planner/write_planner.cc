@@ -2,6 +2,7 @@
 
 #include "gateway/catalog/function_privileges.h"
 #include "gateway/catalog/relation_table.h"
+#include "gateway/ddl/statement/materialized_views.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/sequence/sequence_functions.h"
 #include "gateway/transaction/snapshot.h"
@@ -131,6 +132,7 @@ PlannedStmt* plan_write(const PlannerCall& call, NextPlanner plan_next) {
   const CmdType command_type = query->commandType;
   const Relation relation =
       table_open(rt_fetch(query->resultRelation, query->rtable)->relid, NoLock);
+  check_writable_relation(relation);
   List* const evaluated_parts = lappend(list_checks(relation), query);
   const bool has_side_effects = calls_function_with_side_effects(evaluated_parts);
   const bool has_nested_statements = may_run_queries(evaluated_parts);
