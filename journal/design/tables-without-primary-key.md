@@ -26,6 +26,21 @@ The columns exist only in the cluster's schema, under reserved IDs. As attribute
 `SELECT *`, `pg_attribute` and dumps. `UPDATE` and `DELETE` receive them from the scan as system attributes. Exports and backups
 omit them, and a restore generates new ones.
 
+Medians of seven alternating runs with 2 million rows of 5 columns and 3 tablet servers, on 32 cores at a load of about 90.
+The other table has an ascending `bigint` key. Single runs differed by a factor of up to three.
+
+| Work | Seconds with a key | Without | CPU seconds with a key | Without |
+|---|---|---|---|---|
+| `COPY` | 2.00 | 2.18 | 3.75 | 3.42 |
+| Python `insert` | 0.68 | 1.02 | 2.19 | 2.65 |
+| 1,000 one-row `INSERT`s | 2.64 | 2.74 | 1.13 | 1.10 |
+| Scan | 0.171 | 0.176 | 0.63 | 0.43 |
+| 10 aggregations | 0.136 | 0.159 | 0.55 | 0.44 |
+| `UPDATE` of every tenth row | 0.217 | 0.284 | 0.56 | 0.57 |
+| Drop the key, or add it | 1.99 | 2.77 | 3.35 | 5.97 |
+
+A profile of four more Python inserts had the same wall time for both tables, 15% more samples without a key, and no hot spot.
+
 ## The rewrite
 
 `rewrite_table` copies the rows to a tuplestore, lets PostgreSQL alter the relation, drops the cluster's table, creates a staged
