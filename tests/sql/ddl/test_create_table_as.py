@@ -58,7 +58,7 @@ def test_replay_does_not_run_the_query(gateway_pair):
     execute_statements(
         gateway_pair.owner,
         "CREATE SEQUENCE ids",
-        "CREATE TABLE copies WITH (tablets = 2) AS SELECT nextval('ids') FROM generate_series(1, 2)",
+        "CREATE TABLE copies AS SELECT nextval('ids') FROM generate_series(1, 2)",
     )
     assert fetch_rows(gateway_pair.open_session(1), "TABLE copies ORDER BY 1") == [(1,), (2,)]
     assert fetch_value(gateway_pair.owner, "SELECT nextval('ids')") == 3
