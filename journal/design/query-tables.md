@@ -23,3 +23,12 @@ a `GROUP BY` query verifies each unique index when it is created, and on the sav
 
 PostgreSQL analyzes the query of `CREATE MATERIALIZED VIEW` before the utility hook, and so before the DDL lock. The gateway parses the text
 again under that lock, because otherwise a name could mean another object in the replay.
+
+Seconds for a copy of 3 columns, in one run on a busy machine with 3 tablet servers. The heap is a temporary relation of the same gateway,
+so it has neither replicas nor a log.
+
+| Statement | 10 rows | 200,000 | 2 million | 2 million, heap |
+|---|---|---|---|---|
+| `CREATE TABLE AS` | 0.16 | 0.41 | 2.4 | 0.59 |
+| `REFRESH` with a unique index | 0.18 | 0.53 | 3.1 | 1.2 |
+| `REFRESH CONCURRENTLY` | 0.02 | 1.9 | 24 | 20 |
