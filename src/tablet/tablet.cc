@@ -74,8 +74,13 @@ Result<Checkpoint> open_checkpoint(FileSystem& file_system, const TabletStore& s
   }
   ASSIGN_OR_RETURN(const auto staging_files, TabletState::list_staging_files(stored.mark));
   for (const StagingFile& staged : staging_files) {
-    ASSIGN_OR_RETURN(std::shared_ptr<File> file,
-                     StagingDirectory(file_system, directory).open_file(staged, OpenMode::kRead));
+    auto opened = StagingDirectory(file_system, directory).open_file(staged, OpenMode::kRead);
+    if (!opened && opened.error().code == ErrorCode::kNotFound) {
+      // Unless a later flush has removed it, the copy discards those chunks as a restart would.
+      ASSIGN_OR_RETURN(const StoreCheckpoint latest, store.get_checkpoint());
+      if (latest.manifest == checkpoint.metadata) continue;
+    }
+    ASSIGN_OR_RETURN(std::shared_ptr<File> file, std::move(opened));
     checkpoint.files.push_back({staged.get_name(), std::move(file), staged.size_bytes});
   }
   ASSIGN_OR_RETURN(const auto producer_files, TabletState::list_producer_files(stored.mark));
@@ -99,7 +104,8 @@ Tablet::Tablet(Environment& environment, TabletOwner& owner, TabletId tablet_id,
       store_(state_.get_store()),
       descriptor_(state_.get_descriptor()),
       summary_(state_.get_summary()),
-      flushed_index_(summary_.applied_index) {}
+      flushed_index_(summary_.applied_index),
+      initial_descriptor_(flushed_index_ ? nullptr : descriptor_) {}
 
 template <class Work, class Callback>
 void Tablet::submit_work(TaskPriority priority, Work work, Callback on_done) {
@@ -451,6 +457,7 @@ void Tablet::submit_flush() {
         [this, summary, staging, on_done = std::move(flush.on_done)](Result<void> flushed) mutable {
           if (flushed) {
             flushed_index_ = summary.applied_index;
+            if (flushed_index_) initial_descriptor_.reset();
             flushed_bytes_ = summary.applied_bytes;
             is_flush_requested_ = false;
           } else if (staging.may_have_lost_writes()) {
@@ -490,7 +497,10 @@ void Tablet::finish_maintenance(Result<void> result, CompletionCallback on_done)
 void Tablet::create_checkpoint(std::move_only_function<void(Result<Checkpoint>)> on_done) {
   submit_work(
       TaskPriority::kMaintenance,
-      [this] { return open_checkpoint(environment_.get_file_system(), *store_, directory_); },
+      [this, descriptor = initial_descriptor_]() -> Result<Checkpoint> {
+        if (descriptor != nullptr) return Checkpoint{.metadata = encode_descriptor(*descriptor)};
+        return open_checkpoint(environment_.get_file_system(), *store_, directory_);
+      },
       std::move(on_done));
 }
 

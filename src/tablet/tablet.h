@@ -220,6 +220,8 @@ class Tablet final : public StateMachine {
   bool is_in_maintenance_ = false;
   bool is_flush_requested_ = false;
   LogIndex flushed_index_;
+  /// Set while flushed_index_ is zero. It is the whole checkpoint, since there may be no files.
+  std::shared_ptr<const TabletDescriptor> initial_descriptor_;
   uint64_t flushed_bytes_ = 0;
 
   bool has_failed_ = false;

@@ -50,6 +50,7 @@ void TabletRegistry::poll_unsaved_tablets(const ReplicaHost& host) {
 
 Result<void> TabletRegistry::install_checkpoint(TabletId tablet_id, const std::string& directory,
                                                 LogIndex index, std::string_view metadata) {
+  if (!index) return create_state(tablet_id, directory, metadata);
   ASSIGN_OR_RETURN(const auto store,
                    TabletStore::install_checkpoint(storage_, directory, metadata));
   ASSIGN_OR_RETURN(const StoreCheckpoint checkpoint, store->get_checkpoint());

@@ -15,7 +15,7 @@ namespace nyala {
 namespace {
 
 constexpr size_t kMaxQueuedOperationCount = 64;
-/// The delay before files are opened again starts at one tick and doubles this often.
+/// The delay before files are opened again.
 constexpr Backoff<uint64_t> kReopenBackoffTicks{1, 64};
 /// After this many failures, which take 8 s at least, an I/O error counts as damage.
 constexpr size_t kMaxIoFailureCount = 7;

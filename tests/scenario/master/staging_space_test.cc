@@ -47,5 +47,48 @@ TEST_F(StagingSpaceTest, a_replica_is_reopened_and_not_copied_after_a_failed_syn
   EXPECT_EQ(sum_metric("nyala_copy_sent_bytes_total"), 0);
 }
 
+class FullCopySourceTest : public StagingSpaceTest {
+ protected:
+  FullCopySourceTest() {
+    options_.tserver.maintenance.max_unflushed_age = 1s;
+    options_.replication.wal_reserve_bytes = 8 << 20;
+    start_cluster(1, 1);
+    table_ = create_replicated_table("events", 1);
+    add_rows();
+    transaction_ = client_->create_transaction();
+    check_ok(stage_rows(*transaction_, 1000));
+    run_for(10s);
+    get_tserver(0).get_machine().set_disk_full(true);
+  }
+
+  void expect_moved_rows(int64_t expected_count) {
+    run_for(10s);
+    add_tservers(1);
+    set_server_mode(get_tserver(0), pb::SERVER_MODE_DECOMMISSIONING);
+    for (int round = 0; get_server_status(get_tserver(0)).replica_count() != 0; ++round) {
+      ASSERT_LT(round, 120);
+      run_for(1s);
+    }
+    EXPECT_EQ(count_rows(open_table("events")), expected_count);
+  }
+
+  std::unique_ptr<Transaction> transaction_;
+};
+
+TEST_F(FullCopySourceTest, moves_a_tablet_with_staged_chunks) { expect_moved_rows(100); }
+
+TEST_F(FullCopySourceTest, moves_a_tablet_whose_last_flush_lists_removed_chunks) {
+  transaction_->clear_writes();
+  expect_moved_rows(100);
+}
+
+TEST_F(FullCopySourceTest, moves_a_tablet_without_files) {
+  pb::TableChange change;
+  change.set_table_name("events");
+  change.mutable_truncate_table();
+  ASSERT_TRUE(change_table(change));
+  expect_moved_rows(0);
+}
+
 }  // namespace
 }  // namespace nyala
