@@ -92,6 +92,8 @@ SharedBytes encode_command(const TabletCommand& command) {
 }
 
 SharedBytes compress_payload(std::string_view payload) {
+  // The reserved keys of an abort are hashes, and decode_control_step must find it.
+  if (decode_control_step(payload)) return SharedBytes(std::string(payload));
   std::string compressed(1, kCompressedKind);
   ByteWriter writer(compressed);
   writer.write_varint(payload.size());

@@ -10,8 +10,9 @@ namespace nyala {
 namespace {
 
 /// Version 2 added the transactions and the pending descriptor, version 3 the last write time,
-/// version 4 the position within partly applied operations, and version 5 the producers' files.
-constexpr uint8_t kFormatVersion = 5;
+/// version 4 the position within partly applied operations, version 5 the producers' files, and
+/// version 6 the aborted bodies.
+constexpr uint8_t kFormatVersion = 6;
 /// Smaller records of producers stay in memory, and are part of each flush.
 constexpr size_t kMinSpilledBytes = 16 << 10;
 /// The cost of executing held work, apart from its operations.

@@ -187,6 +187,12 @@ class TabletTransactionTest : public TabletStateTest {
     return results;
   }
 
+  void reopen_without_staging_file() {
+    check_ok(environment_.get_file_system().remove_path(
+        "/tablet/" + state_->get_transactions().list_staging_files().at(0).get_name()));
+    reopen_state();
+  }
+
   static constexpr TransactionId kFirstId{ClientId{11}, 1};
   static constexpr TransactionId kSecondId{ClientId{12}, 1};
 };
@@ -331,6 +337,15 @@ TEST_F(TabletTransactionTest, reports_only_decisions_after_it_has_discarded_writ
   EXPECT_EQ(state_->get_store()->get_status().row_count_bound, 0);
   EXPECT_EQ(state_->get_summary().first_unexecuted_time, commit_time);
 
+  // A prepare is held without its dry run, so neither it nor its repetition may report a vote.
+  const TransactionCommand prepare{
+      {.step = kPrepare, .id = {ClientId{13}, 1}, .attempt_time = now_},
+      {.schema_version = 1, .operations = encode_checked_group(2)}};
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_EQ(apply_command(prepare).error_or(Error{}).code, ErrorCode::kOutcomeUnknown);
+  }
+  EXPECT_EQ(apply_step(kFence, prepare.header.id, {}).transaction->state, kPrepared);
+
   const StateSummary summary = state_->get_summary();
   LogEntry entry;
   entry.index = summary.applied_index + 1;
@@ -402,9 +417,7 @@ TEST_F(TabletTransactionTest, replays_an_aborted_transaction_without_its_staging
 TEST_F(TabletTransactionTest, fails_if_a_commit_needs_a_missing_staging_file) {
   apply_step(kStage, kFirstId, now_, {.operations = encode_checked_group(1)});
   flush_and_reopen_state();
-  check_ok(environment_.get_file_system().remove_path(
-      "/tablet/" + state_->get_transactions().list_staging_files().at(0).get_name()));
-  reopen_state();
+  reopen_without_staging_file();
   apply_step(kPrepare, kFirstId, now_, {.staged_chunk_count = 1});
   apply_step(kCommit, kFirstId, now_);
   std::vector<DeferredResult> results;
@@ -413,6 +426,40 @@ TEST_F(TabletTransactionTest, fails_if_a_commit_needs_a_missing_staging_file) {
                 .error_or(Error{})
                 .code,
             ErrorCode::kCorruption);
+}
+
+// An earlier leader has voted yes, and another participant may have the commit.
+TEST_F(TabletTransactionTest, reports_no_abort_to_a_fenced_commit_without_its_staging_file) {
+  apply_step(kStage, kFirstId, now_, {.operations = encode_checked_group(1)});
+  flush_and_reopen_state();
+  reopen_without_staging_file();
+  apply_step(kPrepare, kFirstId, now_, {.staged_chunk_count = 1});
+  apply_step(kFence, kFirstId, {});
+  EXPECT_EQ(apply_step(kCommit, kFirstId, now_).transaction->state, kPrepared);
+}
+
+TEST_F(TabletTransactionTest, lists_aborted_chunks_after_a_flush_and_a_restart) {
+  apply_step(kStage, kFirstId, now_, {.operations = encode_checked_group(1)});
+  apply_step(kAbort, kFirstId, now_);
+  flush_and_reopen_state();
+  const StateSummary summary = state_->get_summary();
+  ASSERT_NE(summary.aborted_bodies, nullptr);
+  ASSERT_EQ(summary.aborted_bodies->size(), 1);
+  EXPECT_EQ(summary.aborted_bodies->front().coordinator_id, kFirstId.coordinator_id);
+  EXPECT_EQ(summary.aborted_bodies->front().first_sequence, 1);
+  EXPECT_EQ(summary.aborted_bodies->front().abort_index, summary.applied_index);
+}
+
+// A lagging follower would discard chunks from which it still has to compute the vote.
+TEST_F(TabletTransactionTest, lists_no_aborted_chunks_that_an_earlier_version_has_prepared) {
+  apply_step(kStage, kFirstId, now_, {.operations = encode_checked_group(1)});
+  check_ok(apply_command(TransactionCommand{
+      {.step = kPrepare, .id = kFirstId, .attempt_time = now_, .first_sequence = 1},
+      {.schema_version = 1, .staged_chunk_count = 1},
+      /*holds_rejected_work=*/false}));
+  flush_and_reopen_state();
+  apply_step(kAbort, kFirstId, now_);
+  EXPECT_EQ(state_->get_summary().aborted_bodies, nullptr);
 }
 
 TEST_F(TabletTransactionTest, keeps_a_staging_file_that_is_created_during_a_flush) {

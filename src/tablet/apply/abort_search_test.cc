@@ -211,6 +211,23 @@ TEST_F(AbortSearchTest, finishes_the_dry_run_in_the_log_of_an_earlier_version) {
   EXPECT_FALSE(compare_replicas());
 }
 
+TEST_F(AbortSearchTest, parks_a_write_alike_after_a_yes_and_after_a_skipped_dry_run) {
+  append_staging(false);
+  append_prepare(false);
+  append_write(2);
+  append_step(kAbort, kAbortedId);
+  EXPECT_TRUE(compare_replicas());
+}
+
+// A leader passes each large payload to compress_payload.
+TEST_F(AbortSearchTest, finds_an_abort_that_reserves_many_keys) {
+  append_staging(false);
+  append_prepare(false);
+  append_step(kAbort, kAbortedId, make_reservation());
+  log_.back().payload = compress_payload(log_.back().payload.get_view());
+  EXPECT_TRUE(compare_replicas());
+}
+
 TEST_F(AbortSearchTest, skips_the_dry_run_among_older_work_and_schema_changes) {
   append_staging(false);
   append_prepare(true);

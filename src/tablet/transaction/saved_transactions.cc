@@ -15,6 +15,15 @@ void visit_fields(auto& codec, MessageOf<TransactionBody> auto& value) {
                     value.file.size_bytes, value.has_checked_rows, value.removes_tablet,
                     value.reports_row_outcomes, value.next_chunk_index, value.next_group_offset);
   if (codec.has_version(4)) codec.code_fields(value.next_row_index);
+  if (codec.has_version(6)) {
+    codec.code_fields(value.is_needed_by_replay);
+  } else if constexpr (requires { value.is_needed_by_replay = true; }) {
+    // In the logs of those versions, entries depend on every vote.
+    value.is_needed_by_replay = true;
+  }
+}
+void visit_fields(auto& codec, MessageOf<AbortedBody> auto& value) {
+  codec.code_fields(value.coordinator_id, value.first_sequence, value.abort_index);
 }
 void visit_fields(auto& codec, MessageOf<Work> auto& value) {
   codec.code_fields(value.id, value.age, value.write_index, value.write_command,
@@ -39,6 +48,7 @@ std::string SavedTransactions::encode_table(const TransactionTable& table) {
   std::string encoded;
   FieldEncoder encoder(encoded);
   code_table(encoder, table);
+  encoder.code_fields(table.aborted_bodies_ ? *table.aborted_bodies_ : std::vector<AbortedBody>());
   return encoded;
 }
 
@@ -48,6 +58,9 @@ Result<TransactionTable> SavedTransactions::decode_table(std::string_view encode
   FieldDecoder decoder(input, format_version);
   TransactionTable table;
   code_table(decoder, table);
+  auto aborted_bodies = std::make_shared<std::vector<AbortedBody>>();
+  if (decoder.has_version(6)) decoder.code_fields(*aborted_bodies);
+  if (!aborted_bodies->empty()) table.aborted_bodies_ = std::move(aborted_bodies);
   if (decoder.get_reader().has_failed() || !decoder.get_reader().is_at_end()) {
     return make_error(ErrorCode::kCorruption, "decode_table: malformed transactions: size={}",
                       encoded.size());

@@ -97,7 +97,7 @@ struct TransactionBody {
   uint64_t next_row_index = 0;
   /// That SortedChunk between two slices, or null. Not saved.
   std::shared_ptr<SortedChunk> sorted_chunk;
-  /// An entry has depended on its vote, so its file must outlast an abort until a flush. Not saved.
+  /// An entry has depended on its vote, so its file must outlast an abort until a flush.
   bool is_needed_by_replay = false;
 };
 

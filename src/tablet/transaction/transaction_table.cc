@@ -144,8 +144,9 @@ Result<bool> TransactionTable::apply_step(const ExecutionContext& context,
     result->is_deferred = true;
   } else {
     TransactionReply reply = record.reply;
-    // The recovery must abort held work, so only the coordinator learns the vote.
-    if (reply.state == kPrepared && has_voted_no(reply) && kind <= TransactionStep::kCommit) {
+    // Only a prepare learns the vote: the recovery must abort held work, and a commit follows the
+    // yes of another replica, whose staging file this one may have lost.
+    if (reply.state == kPrepared && has_voted_no(reply) && has_operations(kind)) {
       reply.state = kAborted;
     }
     if (command.header.locks_all_keys) {
