@@ -25,8 +25,8 @@ constexpr std::string_view format_as(PeerRole role) {
 
 struct ConnectionCallbacks {
   std::function<void(SharedBytes frame)> on_frame;
-  /// The last callback. The code is kUnavailable or kPermissionDenied if no frame was delivered to
-  /// the peer, and kConnectionLost otherwise.
+  /// The last callback. The code is kUnavailable, kPermissionDenied or kUnsupported (no common
+  /// version) if no frame was delivered to the peer, and kConnectionLost otherwise.
   std::function<void(const Error& error)> on_close;
   /// Replaces on_frame for a frame above NetworkMemoryLimits::max_request_bytes, of which only the
   /// first 64 bytes are kept.

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <optional>
@@ -126,6 +127,7 @@ class RpcClient::Impl {
 
   std::function<void(const Address&, bool is_rejected)> on_disconnect;
   std::shared_ptr<ClusterPin> cluster_pin;
+  absl::flat_hash_set<Address> mismatched_addresses;
 
  private:
   /// A channel that awaits a frame is pinged after the first count of unresponsive ticks, and
@@ -160,6 +162,7 @@ class RpcClient::Impl {
       channel->has_unanswered_frame = true;
       return *channel;
     }
+    mismatched_addresses.erase(address);
     channel = std::make_unique<Channel>(address);
     Channel* const target = channel.get();
     channel->connection = open_routed_connection(
@@ -226,7 +229,11 @@ class RpcClient::Impl {
     return std::unexpected(make_cluster_error(ErrorCode::kConnectionLost, pinned_id, cluster_id));
   }
 
-  void handle_close(Channel& channel, const Error& error) {
+  void handle_close(Channel& channel, Error error) {
+    if (error.code == ErrorCode::kUnsupported) {
+      error.code = ErrorCode::kUnavailable;
+      mismatched_addresses.insert(channel.address);
+    }
     const Address address = std::move(channel.address);
     const bool is_rejected = channel.connection->is_rejected() && !is_relayed(address);
     close_channel(address, error);
@@ -302,6 +309,10 @@ void RpcClient::enable_relays(RelayFinder find_relays) {
 }
 
 bool RpcClient::is_relayed(const Address& address) const { return impl_->is_relayed(address); }
+
+bool RpcClient::has_version_mismatch(const Address& address) const {
+  return impl_->mismatched_addresses.contains(address);
+}
 
 void RpcClient::set_cluster_pin(std::shared_ptr<ClusterPin> pin) {
   impl_->cluster_pin = std::move(pin);

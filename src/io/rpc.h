@@ -69,6 +69,8 @@ class RpcClient {
   bool is_relayed(const Address& address) const;
   /// From now on, the servers of another cluster than that of `pin` reject calls with kUnavailable.
   void set_cluster_pin(std::shared_ptr<ClusterPin> pin);
+  /// True if the last connection to `address` has failed because there is no common version.
+  bool has_version_mismatch(const Address& address) const;
 
  private:
   class Impl;

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 
 #include "common/check.h"
 #include "io/backoff.h"
@@ -43,6 +44,8 @@ struct MasterClient::Call {
   bool may_have_effect = false;
   /// The last error from each master. The leader's is the informative one.
   std::map<Address, std::string> errors;
+  /// The masters without a common version, by their index in addresses_.
+  std::set<size_t> incompatible_indexes;
   TimerId retry_timer;
 };
 
@@ -105,6 +108,14 @@ void MasterClient::finish_attempt(uint64_t call_id, size_t address_index,
   if (!response && response.error().code == ErrorCode::kPermissionDenied &&
       address_index >= configured_address_count_) {
     response.error().code = ErrorCode::kUnavailable;
+  }
+  // A minority of the masters may run another release.
+  if (!response && response.error().code == ErrorCode::kUnavailable &&
+      rpc_client_.has_version_mismatch(addresses_[address_index])) {
+    call.incompatible_indexes.insert(address_index);
+    if (!call.may_have_effect && 2 * call.incompatible_indexes.size() > addresses_.size()) {
+      response.error().code = ErrorCode::kUnsupported;
+    }
   }
   // A master that cannot log this attempt, or now rejects the caller, may commit an earlier one.
   if (!response &&

@@ -33,6 +33,11 @@ TEST(MasterClient, reports_an_unknown_outcome_if_a_full_disk_follows_an_ambiguou
             ErrorCode::kTimedOut);
 }
 
+TEST(MasterClient, reports_an_unknown_outcome_if_a_rejection_follows_an_ambiguous_attempt) {
+  EXPECT_EQ(get_final_error_code({ErrorCode::kOutcomeUnknown, ErrorCode::kPermissionDenied}),
+            ErrorCode::kTimedOut);
+}
+
 TEST(MasterClient, returns_an_error_that_proves_no_effect) {
   EXPECT_EQ(get_final_error_code({ErrorCode::kDiskFull}), ErrorCode::kDiskFull);
   EXPECT_EQ(get_final_error_code({ErrorCode::kOutcomeUnknown, ErrorCode::kConflict}),

@@ -192,7 +192,8 @@ void SocketStream::fail_stream(Error error) {
   const State previous_state = state_;
   close_stream();
   if (previous_state == State::kClosed) return;
-  if (previous_state == State::kConnecting && error.code != ErrorCode::kPermissionDenied) {
+  if (previous_state == State::kConnecting && error.code != ErrorCode::kPermissionDenied &&
+      error.code != ErrorCode::kUnsupported) {
     error.code = ErrorCode::kUnavailable;
   }
   callbacks_.on_close(add_context(error, "connection to " + peer_address_).error());

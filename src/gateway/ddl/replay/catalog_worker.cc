@@ -187,6 +187,11 @@ void leave_cluster(int, Datum) {
   cpp_call(LogFollower::leave_cluster);
 }
 
+/// True if the masters reject the gateway's credentials or its release.
+bool is_rejection(const Error& error) {
+  return error.code == ErrorCode::kPermissionDenied || error.code == ErrorCode::kUnsupported;
+}
+
 [[noreturn]] void run_worker() {
   accept_missing_locales();
   run_transaction(bootstrap_database);
@@ -202,6 +207,9 @@ void leave_cluster(int, Datum) {
     const uint64_t acknowledged_position = get_shared_state().applied_position;
     const Result<LogProgress> progress =
         follower.follow_log(is_ready && !detector.is_check_due() ? kPollInterval : 0s);
+    if (!is_ready && !progress && is_rejection(progress.error())) {
+      stop_gateway(("the masters reject this gateway: " + progress.error().message).c_str());
+    }
     if (progress && progress->has_changed_definitions) detector.record_change();
     if (progress && progress->has_restored_entries) are_sql_rules_reconciled = false;
     if (progress && (progress->has_restored_entries || progress->has_native_drop))
