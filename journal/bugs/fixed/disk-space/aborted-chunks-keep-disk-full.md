@@ -18,8 +18,17 @@ After a restart, a missing staging file counts as discarded. If a commit needs i
 That passed with compressible rows, and failed with random ones. The WAL had grown its segments to 64 MiB, and with 37 MiB free it reported a full disk
 for good. This probably also defeated the failed fix. A segment now takes at most 1/16 of the free space.
 
-**Limits.** The list of aborts is in memory. If the leader flushes and restarts before the follower has asked, the follower waits for space as before.
-The query uses no relay. The chunks of a client that died are aborted after 5 minutes.
+**Review.** Reading the fix found five gaps, each of which a test then showed:
 
-**Tests.** `test_a_follower_frees_the_chunks_of_an_aborted_transaction_that_did_not_fit` in `tests/process/python/test_full_disks.py`, and two tests of missing
+| Gap | Fix |
+|---|---|
+| The list of aborts was in memory, so a leader that flushed and restarted forgot it | State version 6 stores it |
+| So was the flag of chunks that a log of 0.4.0 needs for a vote. A lagging follower could discard them and fail | It is stored too, and set for every earlier state |
+| A fenced replica without its staging file answered a commit with `kAborted`, although an earlier leader had voted yes | Only a prepare learns the vote |
+| The last flush listed the removed file, so a full server was no copy source | A checkpoint omits it, unless a later flush has removed it |
+| An abort with 8 KiB of reserved keys was compressed, and the search behind a dry run skipped it | Steps without operations are not compressed |
+
+**Limits.** The query uses no relay. The chunks of a client that died are aborted after 5 minutes.
+
+**Tests.** `test_a_follower_frees_the_chunks_of_an_aborted_transaction_that_did_not_fit` in `tests/process/python/test_full_disks.py`, `FullCopySourceTest`, and the tests of missing
 staging files in `src/tablet/tablet_state_test.cc`. The simulator's fault `tserver.collect_chunks` removes such files without a full disk.

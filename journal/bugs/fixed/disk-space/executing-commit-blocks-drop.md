@@ -22,7 +22,9 @@ A placeholder file would not reserve the space. It must shrink before each flush
 the other participant has the commit, and that question was a log entry behind the stalled rows. A tablet now answers it from its applied state, which is final
 once it says committed. A vote on checked rows no longer reopens the tablet either, since [both votes have one effect](../../../design/held-rejections.md).
 
-**Limits.** By reading, the drop still waits for space behind a producer's write, or if the other participant stalled before it reached the commit.
+**Limits.** The drop [still waits for space](../../open/drop-waits-for-disk-space.md) if the other participant stalled before it reached the commit. It was
+also expected to wait behind a producer's write, but does not: the replica fails with `DISK_FULL`, and the masters then delete it undrained.
+`tests/process/python/test_drop_on_full_disk.py` shows that.
 
 **Tests.** `test_a_drop_frees_a_disk_that_filled_while_a_commit_was_executing` and `test_a_drop_frees_space_while_a_commit_on_two_tables_is_stalled` in
 `tests/process/python/test_full_disks.py`; `reports_only_decisions_after_it_has_discarded_writes` in `src/tablet/tablet_state_test.cc`.

@@ -20,6 +20,8 @@ write a new replica's files now stores its descriptor in the preallocated file `
 | Delete a placeholder file to make room | The program that filled the disk takes that space |
 | Put the descriptor into the replica's WAL record | It changes the WAL's format, and repeats a wide schema for each tablet in a reserve that elections need |
 
+Such a replica had no checkpoint at first, so a full server could not be decommissioned after a truncation. The checkpoint at index 0 is now the descriptor.
+
 **Cost.** 256 KiB of disk space on each server.
 
 **Tests.** `a_table_or_range_whose_tablets_cannot_be_created_is_rejected` and `tablets_that_are_created_without_space_serve_reads_and_survive_restarts` in
