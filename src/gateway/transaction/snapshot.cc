@@ -281,7 +281,7 @@ void check_historical_query(const QueryDesc* query) {
     const Timestamp timestamp = is_written_by_key(permission->relid, query)
                                     ? get_historical_timestamp(get_snapshots().current)
                                     : scan_timestamp;
-    if (timestamp) check_historical_relation(timestamp, *permission);
+    if (timestamp) check_historical_relation(timestamp, *permission, query->sourceText);
   }
 }
 

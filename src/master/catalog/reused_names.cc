@@ -6,24 +6,27 @@ void ReusedNames::add_entry(const pb::DdlEntry& entry) {
   for (const pb::DdlEntry::AppliedChange& applied : entry.changes()) {
     const pb::TableChange& change = applied.change();
     const TableId table_id{change.table_id()};
-    const auto check_name = [&](const std::set<std::string>& former_names,
-                                const std::string& name) {
-      if (former_names.contains(name)) tables_[table_id].reuse_position = entry.position();
+    const auto check_column_name = [&](const std::string& name) {
+      if (tables_[table_id].former_column_names.contains(name))
+        tables_[table_id].reuse_position = entry.position();
     };
     switch (change.change_case()) {
       case pb::TableChange::kRenameTable:
-        check_name(former_table_names_, change.rename_table());
-        former_table_names_.insert(change.table_name());
+        for (const auto& [other_id, position] : former_table_names_[change.rename_table()]) {
+          uint64_t& reuse_position = tables_[table_id].reuse_position;
+          if (other_id != table_id) reuse_position = std::max(reuse_position, position);
+        }
+        former_table_names_[change.table_name()][table_id] = entry.position();
         break;
       case pb::TableChange::kDropTable:
-        former_table_names_.insert(change.table_name());
+        former_table_names_[change.table_name()] = {{table_id, entry.position()}};
         tables_.erase(table_id);
         break;
       case pb::TableChange::kAddColumn:
-        check_name(tables_[table_id].former_column_names, change.add_column().name());
+        check_column_name(change.add_column().name());
         break;
       case pb::TableChange::kRenameColumn:
-        check_name(tables_[table_id].former_column_names, change.rename_column().new_name());
+        check_column_name(change.rename_column().new_name());
         tables_[table_id].former_column_names.insert(change.rename_column().name());
         break;
       case pb::TableChange::kDropColumn:

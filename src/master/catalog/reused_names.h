@@ -14,8 +14,8 @@ class ReusedNames {
  public:
   /// Call it for each entry of the log, in order.
   void add_entry(const pb::DdlEntry& entry);
-  /// Returns the position of the last entry that renamed the table to another table's former name,
-  /// or gave a column another column's former name, or 0.
+  /// Returns the position of the last entry in which another table gave up a name that this one was
+  /// renamed to, or in which a column got another column's former name, or 0.
   uint64_t find_reuse_position(TableId table_id) const;
 
  private:
@@ -24,7 +24,8 @@ class ReusedNames {
     uint64_t reuse_position = 0;
   };
 
-  std::set<std::string> former_table_names_;
+  /// By name, the position at which each table last gave it up.
+  std::map<std::string, std::map<TableId, uint64_t>> former_table_names_;
   std::map<TableId, TableNames> tables_;
 };
 

@@ -33,6 +33,21 @@ RELATED_CHANGES = {
     "replaced column": ("", READ_PRICE, "ALTER TABLE t DROP price, ADD price int DEFAULT 0"),
     "added column": ("", "SELECT t::text FROM t", "ALTER TABLE t ADD tax int"),
     "dropped column": ("", "TABLE t", "ALTER TABLE t DROP cost"),
+    "dropped column that hid another": (
+        "",
+        "SELECT (SELECT cost FROM t) FROM u",
+        "ALTER TABLE t DROP cost",
+    ),
+    "dropped column of a natural join": (
+        "",
+        "SELECT id FROM t NATURAL JOIN u",
+        "ALTER TABLE t DROP price, DROP cost, ADD tax int",
+    ),
+    "renamed table that hides another": (
+        "CREATE TABLE {other}.x (price int PRIMARY KEY)",
+        "SELECT price FROM x",
+        "ALTER TABLE u RENAME TO x",
+    ),
     "renamed enum label": (
         "CREATE TYPE e AS ENUM ('a'); CREATE DOMAIN d AS e; ALTER TABLE t ADD x d DEFAULT 'a'",
         "SELECT x::text FROM t",
@@ -114,6 +129,8 @@ def test_unrelated_ddl_rejects_no_read(gateway_pair):
             "CREATE TABLE {other}.t (id int PRIMARY KEY); DROP TABLE u",
             "DROP TABLE {other}.t",
             "ALTER TABLE t ADD tax int NOT NULL DEFAULT 0",
+            "ALTER TABLE t RENAME cost TO expense",
+            "ALTER TABLE t DROP expense",
             "ALTER TABLE t ALTER price SET DEFAULT 5; COMMENT ON TABLE t IS 'prices'",
             "ALTER TABLE t ADD CHECK (price = 0) NOT VALID, SET (history_window = '1h')",
             "GRANT ALL ON t, v TO {other}; GRANT INSERT, SELECT (price) ON t TO {name}",
@@ -129,6 +146,15 @@ def test_unrelated_ddl_rejects_no_read(gateway_pair):
                 for read_rows in READERS:
                     rows = read_rows(session, timestamp, "SELECT t.price, v.price FROM t, v")
                     assert rows == [(111, 111)], ddl
+
+
+def test_a_renamed_table_keeps_its_history(gateway_pair):
+    with create_objects(gateway_pair) as run_ddl:
+        timestamp = take_timestamp(gateway_pair.owner)
+        run_ddl("ALTER TABLE t RENAME TO x")
+        run_ddl("DELETE FROM x")
+        assert read_with_setting(gateway_pair.owner, timestamp, "SELECT price FROM x") == [(111,)]
+        assert gateway_pair.open_table("x").scan(timestamp=timestamp).read_all().num_rows == 1
 
 
 def test_uncommitted_ddl_counts(gateway_pair):

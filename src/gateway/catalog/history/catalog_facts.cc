@@ -76,9 +76,9 @@ struct ChangedRow {
     add_value(fact, value_hash, trigger);
   }
 
-  void add_name(Oid schema_id, const NameData& name, AttrNumber id_column) const {
+  void add_name(Oid parent_id, const NameData& name, AttrNumber id_column) const {
     add_fact({.kind = FactKind::kName,
-              .object = {tuple->t_tableOid, schema_id, 0},
+              .object = {tuple->t_tableOid, parent_id, 0},
               .name = NameStr(name)},
              {id_column}, Trigger::kRemovedValue);
   }
@@ -102,7 +102,8 @@ struct ChangedRow {
 void add_relation_facts(const ChangedRow& row) {
   const auto& fields = row.get_fields<FormData_pg_class>();
   const ObjectAddress relation{RelationRelationId, fields.oid, 0};
-  row.add_fact({FactKind::kDefinition, relation},
+  row.add_fact({FactKind::kDefinition, relation}, {});
+  row.add_fact({FactKind::kRelationName, relation},
                {Anum_pg_class_relname, Anum_pg_class_relnamespace});
   if (fields.relkind == RELKIND_VIEW)
     row.add_fact({FactKind::kDefinition, relation},
@@ -125,7 +126,8 @@ void add_column_facts(const ChangedRow& row) {
                 Anum_pg_attribute_attcollation});
   // The planner assumes that all rows satisfy NOT NULL.
   if (fields.attnotnull) row.add_fact({FactKind::kDefinition, column}, {}, Trigger::kAddedValue);
-  row.add_fact({FactKind::kDefinition, {RelationRelationId, fields.attrelid, 0}},
+  row.add_name(fields.attrelid, fields.attname, Anum_pg_attribute_attnum);
+  row.add_fact({FactKind::kColumnNames, {RelationRelationId, fields.attrelid, 0}},
                {Anum_pg_attribute_attname, Anum_pg_attribute_attnum}, Trigger::kRemovedValue);
 }
 

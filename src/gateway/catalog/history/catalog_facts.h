@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -16,12 +17,16 @@ extern "C" {
 namespace nyala {
 
 enum class FactKind : uint8_t {
-  /// What the object is: its name, and the type of a column or the body of a view or function. That
-  /// of a relation also changes when a column loses its name, which alters `*` and name resolution.
-  /// That of an enum type changes when a value loses its label.
+  /// What the object is, such as the type of a column or the body of a view or function. It
+  /// includes
+  /// the name, except for a relation. That of an enum type changes when a value loses its label.
   kDefinition,
-  /// Changes when an object in the schema `object` loses `name`.
+  /// Changes when an object in the schema `object`, or a column of that relation, loses `name`.
   kName,
+  /// The name and schema of a relation.
+  kRelationName,
+  /// Changes when any column of a relation loses its name.
+  kColumnNames,
   /// `role_id` has `privilege`.
   kGrant,
   kRowSecurity,

@@ -1,5 +1,8 @@
 #include "gateway/catalog/history/historical_reads.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <chrono>
 #include <string>
@@ -67,7 +70,7 @@ class DependencyCheck {
  public:
   explicit DependencyCheck(const CatalogChanges& changes) : changes_(changes) {}
 
-  void check_relation(const RTEPermissionInfo& permission) const {
+  void check_relation(const RTEPermissionInfo& permission, const char* source_text) const {
     const OpenRelation open_relation(permission.relid, AccessShareLock);
     const Relation relation = open_relation.get_relation();
     const FormData_pg_class& fields = *relation->rd_rel;
@@ -82,6 +85,10 @@ class DependencyCheck {
     if (!bms_is_empty(permission.selectedCols)) {
       for (const ObjectAddress& column : list_columns(relation, permission.selectedCols))
         require_unchanged({FactKind::kDefinition, column}, "definition");
+    }
+    if (changes_.has_changed({FactKind::kColumnNames, address}) &&
+        may_have_used_lost_column(relation, permission.selectedCols, source_text)) {
+      throw ChangedDependency{"columns", address};
     }
     // The permission does not list the columns that a policy uses.
     for (const ObjectAddress& column : list_columns(relation, nullptr))
@@ -157,18 +164,19 @@ class DependencyCheck {
     const auto own_entry = std::ranges::find(schema_names, own_schema_name);
     // A relation is the first of its name, but all functions of a name are candidates.
     const bool is_function = object.classId == ProcedureRelationId;
+    const bool is_renamed = changes_.has_changed({FactKind::kRelationName, object});
     if (own_entry == schema_names.end() && own_schema_id != PG_CATALOG_NAMESPACE) {
       schema_names.clear();
-    } else if (!is_function) {
+    } else if (!is_function && !is_renamed) {
       schema_names.erase(own_entry, schema_names.end());
     }
-    const auto has_lost_name = [&](Oid class_id, Oid schema_id, std::string_view lost_name) {
-      return changes_.has_changed(
-          {.kind = FactKind::kName, .object = {class_id, schema_id, 0}, .name = lost_name});
-    };
     const auto may_have_had_object = [&](const std::string& schema_name) {
       if (has_lost_name(NamespaceRelationId, InvalidOid, schema_name)) return true;
       const Oid schema_id = pg_call([&] { return get_namespace_oid(schema_name.c_str(), true); });
+      if (is_renamed && schema_id != own_schema_id &&
+          OidIsValid(pg_call([&] { return get_relname_relid(name, schema_id); }))) {
+        return true;
+      }
       const ObjectAddress schema{NamespaceRelationId, schema_id, 0};
       return OidIsValid(schema_id) &&
              (has_lost_name(object.classId, schema_id, name) ||
@@ -180,6 +188,34 @@ class DependencyCheck {
         std::ranges::any_of(schema_names, may_have_had_object)) {
       throw ChangedDependency{"resolution of the name", object};
     }
+  }
+
+  /// A plan does not show how the statement chose its columns, but its words bound the
+  /// possibilities.
+  bool may_have_used_lost_column(Relation relation, const Bitmapset* columns,
+                                 const char* source_text) const {
+    if (source_text == nullptr || bms_is_member(-FirstLowInvalidHeapAttributeNumber, columns))
+      return true;
+    const std::string text = fmt::format("{} {}", source_text, absl::AsciiStrToLower(source_text));
+    const absl::flat_hash_set<std::string_view> words =
+        absl::StrSplit(text, absl::ByAnyChar(" \t\n\r\f\v\"'()[],;:.+-*/<>=~!@#%^&|`?"));
+    const auto is_lost_name = [&](std::string_view word) {
+      return has_lost_name(AttributeRelationId, RelationGetRelid(relation), word);
+    };
+    if (words.contains("natural") || std::ranges::any_of(words, is_lost_name)) return true;
+    const std::vector<ObjectAddress> all_columns = list_columns(relation, nullptr);
+    const auto is_named = [&](const ObjectAddress& column) {
+      return words.contains(
+          NameStr(TupleDescAttr(RelationGetDescr(relation), column.objectSubId - 1)->attname));
+    };
+    return !bms_is_empty(columns) && list_columns(relation, columns).size() >= all_columns.size() &&
+           (text.contains('*') || words.contains("table") || words.contains("copy") ||
+            !std::ranges::all_of(all_columns, is_named));
+  }
+
+  bool has_lost_name(Oid class_id, Oid parent_id, std::string_view name) const {
+    return changes_.has_changed(
+        {.kind = FactKind::kName, .object = {class_id, parent_id, 0}, .name = name});
   }
 
   void check_type(Oid type_id) const {
@@ -271,10 +307,12 @@ void run_check(Timestamp timestamp, const auto& check_dependencies) {
 
 }  // namespace
 
-void check_historical_relation(Timestamp timestamp, const RTEPermissionInfo& permission) {
+void check_historical_relation(Timestamp timestamp, const RTEPermissionInfo& permission,
+                               const char* source_text) {
   // The system catalogs have no history.
   if (permission.relid < FirstNormalObjectId) return;
-  run_check(timestamp, [&](const DependencyCheck& check) { check.check_relation(permission); });
+  run_check(timestamp,
+            [&](const DependencyCheck& check) { check.check_relation(permission, source_text); });
 }
 
 void check_historical_function(Timestamp timestamp, Oid function_id) {

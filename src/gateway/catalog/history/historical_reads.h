@@ -9,7 +9,9 @@
 namespace nyala {
 
 /// `permission` is that of a relation which the statement reads at `timestamp`.
-void check_historical_relation(Timestamp timestamp, const RTEPermissionInfo& permission);
+/// `source_text` is the statement's, or null.
+void check_historical_relation(Timestamp timestamp, const RTEPermissionInfo& permission,
+                               const char* source_text);
 /// Call it before the function is executed or inlined.
 void check_historical_function(Timestamp timestamp, Oid function_id);
 
