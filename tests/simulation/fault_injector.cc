@@ -393,11 +393,15 @@ void FaultInjector::change_server_mode() {
   set_server_mode(servers[random_.draw_below(servers.size())], mode);
 }
 
-void FaultInjector::set_server_mode(const SimulatedNode& node, pb::ServerMode mode) {
+void FaultInjector::set_server_mode(const SimulatedNode& node, pb::ServerMode mode,
+                                    bool is_unreachable) {
   has_server_modes_ = true;
-  spdlog::info("{}: {}", node.get_host_name(), pb::ServerMode_Name(mode));
+  spdlog::info("{}: {} is_unreachable={}", node.get_host_name(), pb::ServerMode_Name(mode),
+               is_unreachable);
   ++pending_mode_change_count_;
-  master_client_.send_call(kSetServerModeMethod, make_mode_request(node, mode), 1s,
+  pb::SetServerModeRequest request = make_mode_request(node, mode);
+  request.set_is_unreachable(is_unreachable);
+  master_client_.send_call(kSetServerModeMethod, request, 1s,
                            [this](const auto&) { --pending_mode_change_count_; });
 }
 

@@ -36,6 +36,8 @@ class FaultInjector {
     std::erase(nodes_, &node);
   }
   void add_node(SimulatedNode& node) { nodes_.push_back(&node); }
+  /// Requires that the node is not removed.
+  SimulatedNode& find_node(const Address& address) const;
   /// Makes every server active after stop_faults. Does nothing once it has succeeded.
   Result<void> reset_server_modes();
   /// True if some server may have lost its identity, so that it never answers for its replicas.
@@ -65,7 +67,7 @@ class FaultInjector {
   void destroy_data(FaultKind kind);
   void shut_down_node(SimulatedNode& node);
   void change_server_mode();
-  void set_server_mode(const SimulatedNode& node, pb::ServerMode mode);
+  void set_server_mode(const SimulatedNode& node, pb::ServerMode mode, bool is_unreachable = false);
 
   // timestamp_faults.cc
   void poll_timestamp_voters();
@@ -77,7 +79,6 @@ class FaultInjector {
   /// Cuts these servers off from the others. Each client reaches one side or both.
   void separate_hosts(std::set<std::string> host_names, Duration duration);
 
-  SimulatedNode& find_node(const Address& address) const;
   SimulatedNode& draw_node();
   std::string draw_host_name();
   Duration draw_fault_duration();

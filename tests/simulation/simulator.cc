@@ -132,10 +132,10 @@ class Simulator {
     if (scenario_.drops_range) {
       workload_.history.truncated_key_count = scenario_.key_count / scenario_.range_count;
     }
-    RETURN_IF_ERROR(check_history(workload_.history));
-    RETURN_IF_ERROR(check_real_time_order(workload_.history, workload_.ledger.history));
+    RETURN_IF_ERROR(check_operations());
     RETURN_IF_ERROR(convergence.and_then([&] { return verify_ledger(); }));
     RETURN_IF_ERROR(verify_repair());
+    RETURN_IF_ERROR(verify_timestamp_recovery());
     return check_ddl_enforcement(cluster_, *process_);
   }
 
@@ -156,7 +156,49 @@ class Simulator {
     ++running_server_count_;
     RETURN_IF_ERROR(wait_for_convergence());
     RETURN_IF_ERROR(verify_service());
-    return check_history(workload_.history);
+    return check_operations();
+  }
+
+  /// `nyala recover` gives up no single voter, so it must lose nothing when the lost servers
+  /// return. Only they may know the last timestamps, so the order depends on the clocks.
+  Result<void> verify_timestamp_recovery() {
+    if (scenario_.replication_factor != 1 || scenario_.has_wrong_clocks()) return {};
+    MasterClient& masters = process_->client.get_master_client();
+    ASSIGN_OR_RETURN(const auto status,
+                     masters.run_call(kGetClusterStatusMethod, {}, kOperationTimeout));
+    const auto& voters = status.timestamp_tablet().members();
+    std::vector<SimulatedNode*> lost_nodes;
+    for (const pb::Member& voter : voters | std::views::take(voters.size() / 2 + 1)) {
+      injector_->remove_node(*lost_nodes.emplace_back(&injector_->find_node(voter.address())));
+    }
+    simulation_.run_for(scenario_.master.repair_grace_period + 5s);
+    ASSIGN_OR_RETURN(const auto plan,
+                     masters.run_call(kRecoverTabletsMethod, {}, kOperationTimeout));
+    // The learner of a move would replace its voter, which gives up that whole server.
+    const bool has_survivor = std::ranges::any_of(
+        plan.tablets(), [](const auto& tablet) { return !tablet.survivor_address().empty(); });
+    pb::RecoverTabletsRequest request;
+    request.set_accepts_data_loss(!has_survivor);
+    workload_.is_timestamp_tablet_replaced = !has_survivor;
+    ASSIGN_OR_RETURN(const auto recovery,
+                     masters.run_call(kRecoverTabletsMethod, request, kOperationTimeout));
+    if (!recovery.has_timestamp_tablet()) {
+      return make_error(ErrorCode::kInternal, "the timestamp tablet was not replaced: {}",
+                        recovery.ShortDebugString());
+    }
+    workload_.statistics["timestamp_recoveries"] += !has_survivor;
+    for (SimulatedNode* node : lost_nodes) {
+      simulation_.run_for(draw_duration(simulation_.get_random(), 300ms));
+      injector_->add_node(*node);
+    }
+    RETURN_IF_ERROR(wait_for_convergence());
+    RETURN_IF_ERROR(verify_service());
+    return check_operations();
+  }
+
+  Result<void> check_operations() const {
+    RETURN_IF_ERROR(check_history(workload_.history));
+    return check_real_time_order(workload_.history, workload_.ledger.history);
   }
 
   void skew_clocks() {
@@ -251,13 +293,30 @@ class Simulator {
     return {};
   }
 
+  /// Such a server may also have a removed replica of a dropped tablet. That waits for no server,
+  /// but for its deletion, which needs a timestamp.
+  bool awaits_destroyed_timestamp_voter(const SimulatedNode& node) {
+    const auto status =
+        process_->client.get_master_client().run_call(kGetClusterStatusMethod, {}, 100ms);
+    const auto is_destroyed_voter = [](const pb::ServerStatus& server) {
+      return server.is_replaced() && server.has_timestamp_replica();
+    };
+    const auto is_own_timestamp_replica = [&](const pb::WaitingReplica& replica) {
+      return replica.address() == node.get_address() &&
+             replica.tablet_id() == status->timestamp_tablet().tablet_id();
+    };
+    return status && std::ranges::any_of(status->servers(), is_destroyed_voter) &&
+           std::ranges::any_of(status->waiting_replicas(), is_own_timestamp_replica);
+  }
+
   /// A replica that rebooted waits forever for a voter whose disk was destroyed. All servers run by
   /// now and no other disk has lost data, so trusting it must lose nothing. Any other wait is a
   /// bug.
   void trust_waiting_replicas() {
     for (const auto* nodes : {&cluster_.get_masters(), &cluster_.get_tservers()}) {
       for (const SimulatedNode& node : *nodes) {
-        if (!cluster_.awaits_only_down_servers(environment_, node)) {
+        if (!cluster_.awaits_only_down_servers(environment_, node) &&
+            !awaits_destroyed_timestamp_voter(node)) {
           continue;
         }
         workload_.statistics["trusted_replicas"] += cluster_.trust_disk(environment_, node);

@@ -63,7 +63,8 @@ void FaultInjector::move_timestamp_voter() {
     }
   }
   const SimulatedNode& node = *draw_element(random_, voters);
-  set_server_mode(node, pb::SERVER_MODE_DECOMMISSIONING);
+  // A server that is wrongly declared lost is fenced until it registers again.
+  set_server_mode(node, pb::SERVER_MODE_DECOMMISSIONING, /*is_unreachable=*/random_.draw_bool(0.4));
   // It then keeps a configuration in which it votes, and only clients reach it.
   if (random_.draw_bool(0.4)) separate_hosts({node.get_host_name()}, 3 * draw_fault_duration());
 }

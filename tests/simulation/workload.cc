@@ -24,8 +24,9 @@ void Workload::check_error(std::string_view operation, const Error& error) {
       case ErrorCode::kSnapshotTooOld:
         return has_faults || scenario.has_truncation;
       case ErrorCode::kSchemaMismatch:
-      case ErrorCode::kSnapshotNotConfirmed:
         return scenario.has_schema_changes;
+      case ErrorCode::kSnapshotNotConfirmed:
+        return scenario.has_schema_changes || is_timestamp_tablet_replaced;
       case ErrorCode::kOutcomeUnknown:
         // A fault has outlasted the retry window.
         return has_faults && scenario.time_scale > 1;

@@ -54,6 +54,7 @@ struct Workload {
   bool is_stopped = false;
   /// A fault that may fail requests has been injected.
   bool has_had_failure = false;
+  bool is_timestamp_tablet_replaced = false;
   /// The greatest rate that a monotonic clock has had. It shortens leases by this factor.
   double max_clock_rate = 1;
   Statistics statistics;
