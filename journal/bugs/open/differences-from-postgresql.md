@@ -21,6 +21,21 @@ holder gets 40001. That gave the known test's case a right result, but failed in
 
 Letting the first writer win needs a lock that lasts while its client is idle, which the design excludes.
 
+**A reservation from each statement.** A later writer waits for it, and breaks it after 0.7 s of idleness, which gives its holder 40001.
+This one was not built: `bench/experiments/statement_reservations.py` emulates it in a client of a real cluster, with one replicated write
+per reservation. Commits in 5 s on one row, in three alternating runs:
+
+| Sessions | Idle before `COMMIT` | Without reservations | With them |
+|---|---|---|---|
+| 1 | 0 | 1,463, 1,249, 1,736 | 876, 744, 1,254 |
+| 8 | 20 ms | 214, 194, 189 | 199, 168, 169 |
+| 2 | 1 s | 4, 4, 4 | 0, 0, 0 |
+
+Waiting cures the previous attempt's collapse, but only below the timeout. Above it, each retry breaks the other's reservation and nothing
+ever commits. The existing reservations also delay native writes and upserts, so this needs a second kind that only transaction blocks
+observe. A holder whose reservation was broken can still show values until it notices, unless every statement checks. Untried: that second
+kind, with a timeout that doubles at each break of a key.
+
 **Errors after the limit of predictions.** Every fifth update of one transaction violated a `CHECK` in its savepoint, without any other writer.
 
 | After 50,000 rows | 5,000 updates | 10,000 updates | Result |
