@@ -120,7 +120,7 @@ class Transaction {
   /// an error, the transaction can only be cleared.
   virtual OperationId stage_writes(Callback<void> on_result) = 0;
 
-  /// Takes 2 round trips for one tablet and otherwise 6. Conflicts with other transactions are
+  /// Takes 3 round trips for one tablet and otherwise 5. Conflicts with other transactions are
   /// retried until the timeout. Every error but kOutcomeUnknown means that the transaction had no
   /// effect, kCancelled and kTimedOut included. Afterwards the object is empty and can be reused.
   virtual OperationId commit_writes(CommitOptions options, Callback<CommitResult> on_result) = 0;

@@ -170,8 +170,7 @@ Result<void> HostedReplica::check_proposal_capacity(ProposalClass proposal_class
 }
 
 Result<LogPosition> HostedReplica::propose_entry(SharedBytes payload, CompletionCallback on_done,
-                                                 ProposalClass proposal_class,
-                                                 Timestamp max_timestamp) {
+                                                 ProposalClass proposal_class) {
   RETURN_IF_ERROR(check_leadership());
   const size_t size_bytes = payload.get_size();
   if (size_bytes > kMaxEntryBytes) {
@@ -191,11 +190,6 @@ Result<LogPosition> HostedReplica::propose_entry(SharedBytes payload, Completion
   if (const uint64_t step_count = context_.clock->get_step_count();
       std::exchange(clock_step_count_, step_count) != step_count) [[unlikely]] {
     group_.append_no_op();
-    context_.schedule_worker(*this);
-  }
-  if (get_next_entry_timestamp() > max_timestamp) {
-    return make_error(ErrorCode::kConflict, "the entry would have timestamp={}: max_timestamp={}",
-                      get_next_entry_timestamp(), max_timestamp);
   }
   const LogPosition position = group_.append_command(std::move(payload));
   get_applier()->add_proposal(position.index, sizeof(LogEntry) + size_bytes, std::move(on_done));

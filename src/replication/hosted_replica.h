@@ -27,7 +27,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   ReplicaStatus get_status() const override;
   bool has_free_disk_space(uint64_t size_bytes) const override;
   Result<LogPosition> propose_entry(SharedBytes payload, CompletionCallback on_done,
-                                    ProposalClass proposal_class, Timestamp max_timestamp) override;
+                                    ProposalClass proposal_class) override;
   void report_applied(LogIndex index) override;
   void suspend_delivery(LogIndex last_kept_index, Timestamp last_kept_timestamp) override;
   void resume_delivery() override;

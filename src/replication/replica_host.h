@@ -102,14 +102,13 @@ class Replica {
   /// delivers is this one if and only if term and index equal the returned position.
   ///
   /// An error means "not applied", and `on_done` is dropped: kNotLeader, kResourceExhausted (too
-  /// many unapplied bytes, or the WAL is full), kDiskFull, kLimitExceeded, and kConflict if the
-  /// timestamp would be above `max_timestamp`.
+  /// many unapplied bytes, or the WAL is full), kDiskFull, kLimitExceeded.
   /// Otherwise `on_done`, which may be null, gets success after report_applied covers the entry,
   /// which is then durable on a majority, or kOutcomeUnknown if this replica stops leading before
   /// the entry commits, or is stopped. That takes about a second at most without a majority.
-  virtual Result<LogPosition> propose_entry(SharedBytes payload, CompletionCallback on_done,
-                                            ProposalClass proposal_class = ProposalClass::kNormal,
-                                            Timestamp max_timestamp = kMaxTimestamp) = 0;
+  virtual Result<LogPosition> propose_entry(
+      SharedBytes payload, CompletionCallback on_done,
+      ProposalClass proposal_class = ProposalClass::kNormal) = 0;
 
   /// Reports that the entries through `index` are applied and visible to reads.
   virtual void report_applied(LogIndex index) = 0;

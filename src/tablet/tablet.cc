@@ -149,7 +149,7 @@ void Tablet::report_failure(const Error& reason) {
 }
 
 Result<void> Tablet::propose_command(SharedBytes payload, CommandCallback on_done,
-                                     ProposalClass proposal_class, Timestamp max_timestamp) {
+                                     ProposalClass proposal_class) {
   // The tablet may be gone by the time this runs, so it is looked up again.
   auto handle_replication_result = [&owner = owner_, tablet_id = tablet_id_,
                                     term = replica_->get_term()](const Result<void>& replicated) {
@@ -161,9 +161,9 @@ Result<void> Tablet::propose_command(SharedBytes payload, CommandCallback on_don
       must_wait && proposal_class == ProposalClass::kReserved
           ? decode_control_step(payload.get_view())
           : std::nullopt;
-  ASSIGN_OR_RETURN(const LogPosition position,
-                   replica_->propose_entry(std::move(payload), handle_replication_result,
-                                           proposal_class, max_timestamp));
+  ASSIGN_OR_RETURN(
+      const LogPosition position,
+      replica_->propose_entry(std::move(payload), handle_replication_result, proposal_class));
   proposals_.push_back({position, std::move(on_done)});
   if (header &&
       (header->step == TransactionStep::kFence || header->step == TransactionStep::kForceCommit)) {

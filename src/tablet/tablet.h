@@ -68,8 +68,7 @@ class Tablet final : public StateMachine {
   /// Appends an encoded TabletCommand. After an error, which is one of Replica::propose_entry,
   /// `on_done` is dropped. Otherwise it later gets the command's result or kOutcomeUnknown.
   Result<void> propose_command(SharedBytes payload, CommandCallback on_done,
-                               ProposalClass proposal_class = ProposalClass::kNormal,
-                               Timestamp max_timestamp = kMaxTimestamp);
+                               ProposalClass proposal_class = ProposalClass::kNormal);
   /// Continues after TabletOwner::admit_apply returned false.
   void resume_apply() { run_next_writer_task(); }
 

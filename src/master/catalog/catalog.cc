@@ -807,6 +807,8 @@ bool Catalog::fence_tablet(TabletId tablet_id, uint64_t timestamp) {
   pb::TabletRecord& tablet = entry->second;
   if (tablet.is_fenced()) return true;
   tablet.set_is_fenced(true);
+  timestamp_record_.set_max_drop_timestamp(
+      std::max(timestamp_record_.max_drop_timestamp(), timestamp));
   const TableId table_id{tablet.table_id()};
   if (--unfenced_counts_[table_id] == 0) unfenced_counts_.erase(table_id);
   const auto table = tables_.find(table_id);

@@ -18,6 +18,7 @@ class DdlRequirements {
 
   /// Returns the position of the DDL log that every gateway needs, or 0.
   uint64_t get_gateway_position() const { return gateway_position_; }
+  bool needs_tablets() const { return !tables_.empty(); }
   /// Errors: kOutcomeUnknown.
   Result<void> check_tablets(const Catalog& catalog, const ClusterView& view) const;
 

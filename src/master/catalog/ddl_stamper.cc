@@ -28,7 +28,7 @@ TimestampFetcherOptions DdlStamper::make_fetcher_options() {
     if (replica_.is_leader()) route_ = make_timestamp_route(replica_.get_catalog());
     return route_;
   };
-  return {.vote_method = kClientVoteMethod,
+  return {.vote_method = kServerVoteMethod,
           .send_call = send_call,
           .get_route = get_route,
           .list_proxies =
@@ -50,6 +50,26 @@ void DdlStamper::stamp_entries(uint64_t position) {
                                return propose_timestamp(position, {fetched->timestamp()});
                              pending_position_ = 0;
                            }});
+}
+
+void DdlStamper::issue_reported_timestamps(Duration timeout, CompletionCallback on_done) {
+  const Catalog& catalog = replica_.get_catalog();
+  if (catalog.get_servers().empty()) return on_done({});
+  // A dropped tablet may have reported only to an earlier leader.
+  const Timestamp timestamp = std::max(coordinator_.get_view().get_timestamp(),
+                                       {catalog.get_timestamp_record().max_drop_timestamp()});
+  const EventLoop& loop = coordinator_.get_environment().get_loop();
+  const MonotonicTime deadline = loop.get_monotonic_time() + timeout;
+  auto on_fetched = [on_done = std::move(on_done)](const auto& fetched) mutable {
+    if (fetched) return on_done({});
+    on_done(make_error(ErrorCode::kOutcomeUnknown,
+                       "the change is committed, and takes effect once its timestamp is issued: {}",
+                       fetched.error().message));
+  };
+  fetcher_.add_waiter(
+      {.min_timestamp = timestamp,
+       .is_expired = [&loop, deadline] { return loop.get_monotonic_time() >= deadline; },
+       .on_done = std::move(on_fetched)});
 }
 
 void DdlStamper::propose_timestamp(uint64_t position, Timestamp timestamp) {

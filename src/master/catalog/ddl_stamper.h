@@ -1,4 +1,4 @@
-// Assigns pb::DdlEntry::effective_timestamp.
+// Fetches timestamps for DDL, and assigns pb::DdlEntry::effective_timestamp.
 #pragma once
 
 #include "master/coordinator.h"
@@ -14,6 +14,9 @@ class DdlStamper {
   /// Starts to stamp the entries through `position`, which must change definitions and be in force.
   /// After a failure, the next call tries again. Requires that this master leads.
   void stamp_entries(uint64_t position);
+  /// Issues the timestamps of all schema changes and drops that tablets have reported. Requires
+  /// that this master leads. Errors: kOutcomeUnknown.
+  void issue_reported_timestamps(Duration timeout, CompletionCallback on_done);
 
  private:
   TimestampFetcherOptions make_fetcher_options();

@@ -320,22 +320,25 @@ void TableService::reply_when_visible(const pb::DdlEntry& entry, uint64_t own_re
   auto response = std::make_shared<pb::ChangeCatalogResponse>();
   *response->mutable_entry() = entry;
   const DdlRequirements requirements(entry);
+  const auto send_response = [=, this](const Result<void>& confirmed) {
+    // A gateway asks for the timestamp after its local commit.
+    if (!confirmed || own_reader_id != 0 || !changes_definitions(response->entry())) {
+      return reply(confirmed.transform([&] { return *response; }));
+    }
+    wait_for_timestamp(response->entry().position(), [=](uint64_t) { reply(*response); });
+  };
   coordinator_.wait_until(
       [=, this] {
         return check_in_force(requirements, own_reader_id) && are_tables_ready(response->entry());
       },
       kChangeCatalogMethod.max_server_wait,
       [=, this](const Result<void>&) {
-        const Result<void> checked = check_in_force(requirements, own_reader_id);
-        // A gateway asks for the timestamp after its local commit.
-        if (!checked || own_reader_id != 0 || !changes_definitions(response->entry())) {
-          return reply(checked.transform([&] { return *response; }));
-        }
-        wait_for_timestamp(response->entry().position(), [=](uint64_t) { reply(*response); });
+        confirm_in_force(requirements, own_reader_id, send_response);
       });
 }
 
 void TableService::wait_for_timestamp(uint64_t position, std::function<void(uint64_t)> on_done) {
+  if (!replica_.is_leader()) return on_done(0);
   stamper_.stamp_entries(position);
   coordinator_.wait_until(
       [=, this] { return replica_.get_catalog().get_stamped_position() >= position; },
@@ -350,23 +353,29 @@ void TableService::wait_for_ddl(const pb::WaitForDdlRequest& request,
                                 Reply<pb::WaitForDdlResponse> reply) {
   const DdlRequirements requirements(replica_.get_catalog(), request);
   gateways_.require_position(requirements.get_gateway_position());
-  const auto check_request = [this, requirements, reader_id = request.reader_id()] {
-    return check_in_force(requirements, reader_id).transform([] {
-      return pb::WaitForDdlResponse();
-    });
-  };
-  const auto send_response = [=, this](const Result<void>&) {
-    const Result<pb::WaitForDdlResponse> checked = check_request();
+  const auto send_response = [=, this](const Result<void>& confirmed) {
     const uint64_t position = requirements.get_gateway_position();
-    if (!checked || !request.needs_timestamp() || position == 0) return reply(checked);
+    if (!confirmed || !request.needs_timestamp() || position == 0) {
+      return reply(confirmed.transform([] { return pb::WaitForDdlResponse(); }));
+    }
     wait_for_timestamp(position, [reply](uint64_t timestamp) {
       pb::WaitForDdlResponse response;
       response.set_effective_timestamp(timestamp);
       reply(response);
     });
   };
-  coordinator_.wait_until([=] { return check_request().has_value(); },
-                          kWaitForDdlMethod.max_server_wait, send_response);
+  const uint64_t reader_id = request.reader_id();
+  coordinator_.wait_until(
+      [=, this] { return check_in_force(requirements, reader_id).has_value(); },
+      kWaitForDdlMethod.max_server_wait,
+      [=, this](const Result<void>&) { confirm_in_force(requirements, reader_id, send_response); });
+}
+
+void TableService::confirm_in_force(const DdlRequirements& requirements, uint64_t own_reader_id,
+                                    CompletionCallback on_done) {
+  const Result<void> checked = check_in_force(requirements, own_reader_id);
+  if (!checked || !requirements.needs_tablets()) return on_done(checked);
+  stamper_.issue_reported_timestamps(kTimestampWait, std::move(on_done));
 }
 
 Result<void> TableService::check_in_force(const DdlRequirements& requirements,

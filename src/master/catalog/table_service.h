@@ -45,6 +45,9 @@ class TableService {
                           Reply<pb::ChangeCatalogResponse> reply);
   /// Errors: kOutcomeUnknown.
   Result<void> check_in_force(const DdlRequirements& requirements, uint64_t own_reader_id);
+  /// Like check_in_force, and then orders all later requests after the changes of the tablets.
+  void confirm_in_force(const DdlRequirements& requirements, uint64_t own_reader_id,
+                        CompletionCallback on_done);
   bool are_tables_ready(const pb::DdlEntry& entry);
   /// Requires that the entry at `position` changes definitions and is in force. `on_done` gets its
   /// effective_timestamp, or 0 after a timeout or the end of this master's term.

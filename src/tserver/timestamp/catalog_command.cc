@@ -8,7 +8,7 @@ void propose_catalog_command(TimestampSource& timestamps, TabletRegistry& regist
                              const std::function<void(const Result<void>&)>& on_done) {
   auto propose_command = [&registry, tablet_id = tablet.get_tablet_id(),
                           descriptor = tablet.get_descriptor(), payload = std::move(payload),
-                          proposal_class, on_done](Timestamp max_timestamp) -> Result<void> {
+                          proposal_class, on_done]() -> Result<void> {
     Tablet* current = registry.find_tablet(tablet_id);
     if (current == nullptr ||
         current->get_descriptor()->schema->version != descriptor->schema->version) {
@@ -17,12 +17,15 @@ void propose_catalog_command(TimestampSource& timestamps, TabletRegistry& regist
     return current->propose_command(
         payload,
         [on_done](const CommandResult& result) { on_done(result.transform([](const auto&) {})); },
-        proposal_class, max_timestamp);
+        proposal_class);
   };
-  timestamps.propose_at_issued_timestamp(std::move(propose_command),
-                                         [on_done](const Result<void>& proposed) {
-                                           if (!proposed) on_done(proposed);
-                                         });
+  timestamps.admit_write(
+      {}, [] { return false; },
+      [propose_command = std::move(propose_command), on_done](const Result<void>& admitted) {
+        if (const Result<void> proposed = admitted.and_then(propose_command); !proposed) {
+          on_done(proposed);
+        }
+      });
 }
 
 }  // namespace nyala

@@ -6,9 +6,10 @@
 
 namespace nyala {
 
-/// Proposes `payload` with TimestampSource::propose_at_issued_timestamp, because the masters
-/// acknowledge DDL as soon as any heartbeat reports its effect. `on_done` runs once the command has
-/// been applied or has failed. It fails if the tablet's schema changes during the fetch.
+/// Proposes `payload` after a fetch, like a write. Heartbeats can report its effect before its
+/// timestamp is issued, so the masters issue that before they acknowledge the DDL. `on_done` runs
+/// once the command has been applied or has failed. It fails if the tablet's schema changes during
+/// the fetch.
 void propose_catalog_command(TimestampSource& timestamps, TabletRegistry& registry,
                              const Tablet& tablet, SharedBytes payload,
                              ProposalClass proposal_class,

@@ -9,8 +9,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kFetchTimeout = 2s;
-/// Below ReplicaHostOptions::max_client_clock_lead.
-constexpr Duration kMaxProposalLead = 400ms;
 
 }  // namespace
 
@@ -219,25 +217,6 @@ void TimestampSource::wait_until_issued(Timestamp timestamp, FetchNumber fetch_n
     return on_done(membership_.check_fence());
   }
   wait_for_fetch({fetch_number, round_down_to_tick(timestamp)}, std::move(on_done));
-}
-
-// A read during the fetch can move this server's stamps beyond its result. It cannot if the result
-// is still ahead of the clock when it arrives, so each attempt asks for a greater lead.
-void TimestampSource::attempt_proposal(Duration lead, Proposer propose,
-                                       CompletionCallback on_done) {
-  TimestampWaiter waiter{fetcher_.get_next_fetch_number(), add_duration(host_.read_clock(), lead)};
-  wait_for_fetch(std::move(waiter), [this, lead, start_time = loop_.get_monotonic_time(),
-                                     propose = std::move(propose), on_done = std::move(on_done)](
-                                        const Result<void>& fetched) mutable {
-    const Result<void> proposed =
-        fetched.and_then([&] { return propose(get_max_issued_timestamp()); });
-    if (proposed || proposed.error().code != ErrorCode::kConflict || lead == kMaxProposalLead) {
-      return on_done(proposed);
-    }
-    const Duration fetch_duration = loop_.get_monotonic_time() - start_time;
-    const Duration next_lead = 2 * std::max<Duration>({lead, fetch_duration, 1ms});
-    attempt_proposal(std::min(next_lead, kMaxProposalLead), std::move(propose), std::move(on_done));
-  });
 }
 
 }  // namespace nyala

@@ -12,16 +12,13 @@ namespace nyala {
 /// invariants, by which every request is ordered after all responses that preceded it:
 ///
 /// 1. A write is stamped above the result of a fetch that began after the write did (admit_write).
-/// 2. No response shows a commit or a snapshot whose timestamp is not issued (admit_read,
-///    wait_until_issued and propose_at_issued_timestamp).
+/// 2. No response shows a commit or a snapshot whose timestamp is not issued (admit_read and
+///    wait_until_issued).
 ///
 /// A CompletionCallback may run inside the call. It gets kUnavailable if this server is fenced, or
 /// if no fetch has succeeded for two seconds. Thread ownership: the event loop.
 class TimestampSource {
  public:
-  /// Proposes one entry, with `max_timestamp` as the argument of Replica::propose_entry.
-  using Proposer = std::function<Result<void>(Timestamp max_timestamp)>;
-
   /// Registers the handlers of a voter and a proxy. The references must outlive this object.
   TimestampSource(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
                   TimestampMembership& membership, ServerId server_id, Address local_address,
@@ -42,11 +39,6 @@ class TimestampSource {
   void start_issuing(Timestamp timestamp);
   /// Also waits for a result of start_fetch, unless `fetch_number` is zero.
   void wait_until_issued(Timestamp timestamp, FetchNumber fetch_number, CompletionCallback on_done);
-  /// Keeps both invariants for an entry whose effect is reported without a response that could
-  /// wait. `on_done` gets the last result of `propose`, which may run several times.
-  void propose_at_issued_timestamp(Proposer propose, CompletionCallback on_done) {
-    attempt_proposal({}, std::move(propose), std::move(on_done));
-  }
 
  private:
   TimestampFetcherOptions make_fetcher_options();
@@ -68,8 +60,6 @@ class TimestampSource {
   Timestamp get_max_issued_timestamp() const { return issued_tick_ + (kTimestampsPerTick - 1); }
   /// Adds the timeout to `waiter`, and the check of the fence. `on_done` may be null.
   void wait_for_fetch(TimestampWaiter waiter, CompletionCallback on_done);
-  /// Fetches a timestamp that is `lead` ahead of this server's clock, and then proposes.
-  void attempt_proposal(Duration lead, Proposer propose, CompletionCallback on_done);
 
   EventLoop& loop_;
   RpcServer& rpc_server_;

@@ -42,7 +42,9 @@ void TimestampVoter::handle_request(RpcMethod method, std::string_view encoded,
 
 Result<pb::TimestampVote> TimestampVoter::cast_vote(RpcMethod method,
                                                     const pb::TimestampRequest& request) {
-  if (method == kServerVoteMethod) membership_.observe_fetcher({request.caller_id()});
+  if (method == kServerVoteMethod && request.caller_id() != 0) {
+    membership_.observe_fetcher({request.caller_id()});
+  }
   const TabletId tablet_id{request.tablet_id()};
   if (tablet_id.value < membership_.get_timestamp_route().tablet_id()) {
     return make_error(ErrorCode::kConflict, "timestamp tablet {} has been replaced", tablet_id);
