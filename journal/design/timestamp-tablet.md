@@ -28,8 +28,23 @@ The model checked the proposal, not these changes. They rest on the arguments be
 | The masters give clients the route | Any tablet server does | No master is on the path, and the table handle is unchanged |
 | Voters have a thread, connections, a clock and a file of their own; 50,000 fetches a second, and proxies above 100 servers | The server's event loop and durable clock; 25,000, and proxies above 64 | The clock and the log need no publication between threads, which the proposal itself listed as a trap. A majority hides one busy loop. The cost is that fetches queue behind other work when most voters are saturated |
 
-A schema change or drop is reported by heartbeats, which cannot wait for a fetch. So those entries alone must be stamped within an issued tick.
-A plain retry would starve under point reads, each of which closes the leader's clock. Each retry therefore asks for a timestamp further ahead.
+A schema change or drop is reported by heartbeats, which cannot wait for a fetch. So the leading master issues the reported timestamps before it acknowledges the DDL.
+
+| Option | Result |
+|---|---|
+| Stamp those entries within an issued tick, and retry further ahead after a read has closed a later one | Built first. The voters jump to the lead, every other fetch adds a tick, and the next read closes that. With 100 simulated readers of another table (70,000 reads/s), a column rename had not finished after 3 s, against 8 ms with the leases, and cluster time was 1.8 s ahead |
+| Delay the server's reads during that fetch | Not built. Heartbeats, leases and followers' requests would still win against a slow fetch |
+| The master issues them | Chosen. It costs one fetch per DDL. The catalog keeps the greatest timestamp of a drop, because a deleted replica does not report to the next leading master |
+
+Votes wait for the durable clock upper bound, whose margin is 500 ms. With slower syncs on all of three simulated servers, an isolated write takes:
+
+| Sync | With the leases | Built | With a fetch timeout of 5 s instead of 2 s |
+|---|---|---|---|
+| 0.4 s | 0.8 s | 1.6 to 1.7 s | 1.6 to 1.7 s |
+| 1.2 s | 2.9 to 3.6 s | 12 to 24 s | 8.1 to 9.3 s |
+| 2.5 s | Times out | Times out, from 2 s | Times out at 2 s |
+
+The longer timeout was rejected, because it also delays every rejection by a server without a majority. A margin that follows the sync time was not tried.
 
 The snapshot quorum had three side jobs, which needed new homes: naming the leaders (now in scan responses), reporting overload (now a rejected scan),
 and revealing a truncation to `get_latest_snapshot` (now one confirmation per table).
