@@ -105,9 +105,10 @@ void WriteService::reject_write(const ReceivedWrite& write, const Error& error) 
       continue;
     }
     // With the hint, a client leaves this server as soon as it no longer leads the tablet. An
-    // isolated server has no hint.
+    // isolated server has no hint, and the retry delay of a full disk does not apply to the leader.
     const bool is_misdirected =
-        error.code == ErrorCode::kReplicaLagging && !tablet->get_replica().is_leader();
+        (error.code == ErrorCode::kReplicaLagging || error.code == ErrorCode::kDiskFull) &&
+        !tablet->get_replica().is_leader();
     failures.push_back(make_tablet_error(
         tablet_id,
         is_misdirected

@@ -114,6 +114,17 @@ TEST_F(MembershipTest, a_server_that_cannot_flush_blocks_no_write_and_is_emptied
   EXPECT_EQ(count_rows(table_), 2 * kRowCount);
 }
 
+TEST_F(MembershipTest, a_full_server_that_no_longer_leads_redirects_writes_without_a_delay) {
+  options_.tserver.maintenance.max_unflushed_age = 1s;
+  start_with_rows(1, 4, 20);
+  get_tserver(0).get_machine().set_disk_full(true);
+  run_for(10s);
+  ASSERT_EQ(get_tserver(0).get_metric("nyala_tablet_leaders"), 0);
+  const MonotonicTime start_time = get_time();
+  ASSERT_TRUE(insert_rows(table_, kRowCount, kRowCount));
+  EXPECT_LT(get_time() - start_time, 500ms);
+}
+
 TEST_F(MembershipTest, reads_and_drops_continue_while_every_disk_is_full) {
   options_.tserver.maintenance.max_unflushed_age = 1s;
   start_with_rows(1, 3, 3);
