@@ -193,6 +193,10 @@ def test_decommissioning_needs_the_flag_to_give_up_the_timestamp_majority(create
     cluster = create_single_replica_cluster(create_cluster, tserver_count=2)
     decommission = ("server", "decommission", cluster.get_node("tserver-1")["address"])
     cluster.kill_nodes("tserver-1")
+    # Until the other voter of two has stopped leading, it can remove this one by itself.
+    wait_until(
+        lambda: "the timestamp tablet has no majority" in cluster.run_command("status").stdout
+    )
     assert (
         "repeat with --accept-data-loss" in cluster.run_command(*decommission, check=False).stderr
     )
