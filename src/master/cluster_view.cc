@@ -179,6 +179,13 @@ void ClusterView::remove_replica(ServerId server_id, TabletId tablet_id) {
   }
 }
 
+std::shared_ptr<void> ClusterView::begin_registration(ServerId server_id) {
+  std::weak_ptr<void>& pending = servers_[server_id].pending_registration;
+  std::shared_ptr<void> token = pending.expired() ? std::make_shared<bool>() : pending.lock();
+  pending = token;
+  return token;
+}
+
 void ClusterView::mark_server_unresponsive(ServerId server_id) {
   servers_[server_id].has_full_report = false;
 }

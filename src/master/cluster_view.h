@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
@@ -97,6 +98,8 @@ struct ServerView {
   TabletId timestamp_tablet_id;
   /// When another server last reported that this one had fetched a timestamp from it.
   std::optional<MonotonicTime> fetch_time;
+  /// Expired unless a registration of this server is proposed and not yet applied.
+  std::weak_ptr<void> pending_registration;
   google::protobuf::RepeatedPtrField<pb::Metric> metrics;
 };
 
@@ -126,6 +129,8 @@ class ClusterView {
   void add_unresponsive_gateway(const std::string& address) {
     gateways_[address] = {.report_time = now_, .has_reported = false};
   }
+  /// ServerView::pending_registration expires with the last copy of the result.
+  std::shared_ptr<void> begin_registration(ServerId server_id);
   /// Makes the server not live until its next heartbeat, because another process has replaced it.
   void mark_server_unresponsive(ServerId server_id);
   /// `resource` must be a literal.

@@ -66,7 +66,8 @@ class ClusterMemberImpl final : public ClusterMember {
         master_client_(environment, options.master_addresses),
         fence_store_(environment, [this] { heartbeater_->request_heartbeat(); }),
         factory_(environment, data_factory,
-                 std::bind_front(&FenceStore::merge_state, &fence_store_)) {}
+                 std::bind_front(&FenceStore::merge_state, &fence_store_),
+                 std::bind_front(&FenceStore::get_saved_epoch, &fence_store_)) {}
 
   Result<void> open_member(ServerOptions options) {
     options.replication.may_lead = std::bind_front(&FenceStore::may_lead, &fence_store_);
@@ -181,7 +182,9 @@ class ClusterMemberImpl final : public ClusterMember {
     next_tablet_id_ = {response->next_tablet_id()};
     retired_ids_ = response->retired_ids();
     if (!poll_) drop_retired_replicas();
-    fence_store_.apply_registration(*response);
+    // A server that stays fenced registers again.
+    fence_store_.apply_registration(
+        *response, /*lifts_fence=*/pending_drop_count_ == 0 && list_retired_replicas().empty());
     if (poll_) return evaluate_claim();
     if (command_executor_) start_heartbeats();
   }
@@ -279,15 +282,25 @@ class ClusterMemberImpl final : public ClusterMember {
     heartbeater_->start_heartbeats();
   }
 
-  /// The drop of a table does not wait for a server that was declared lost, and clients may still
-  /// have its routes.
-  void drop_retired_replicas() {
+  std::vector<TabletId> list_retired_replicas() const {
+    std::vector<TabletId> tablet_ids;
     for (const ReplicaStatus& status : core_->get_host().get_replica_statuses()) {
       const uint64_t tablet_id = status.tablet_id.value;
       const auto range = std::ranges::upper_bound(retired_ids_, tablet_id, {}, &pb::IdRange::end);
       if (range != retired_ids_.end() && range->first() <= tablet_id) {
-        core_->get_host().drop_replica(status.tablet_id, [](const Result<void>&) {});
+        tablet_ids.push_back(status.tablet_id);
       }
+    }
+    return tablet_ids;
+  }
+
+  /// The drop of a table does not wait for a server that was declared lost, and clients may still
+  /// have its routes.
+  void drop_retired_replicas() {
+    for (const TabletId tablet_id : list_retired_replicas()) {
+      ++pending_drop_count_;
+      core_->get_host().drop_replica(tablet_id,
+                                     [this](const Result<void>&) { --pending_drop_count_; });
     }
   }
 
@@ -315,6 +328,8 @@ class ClusterMemberImpl final : public ClusterMember {
   ClusterId cluster_id_;
   TabletId next_tablet_id_;
   google::protobuf::RepeatedPtrField<pb::IdRange> retired_ids_;
+  /// The calls of drop_replica whose deletion is not durable yet.
+  size_t pending_drop_count_ = 0;
   /// See pb::RegisterServerRequest and pb::RegisterServerResponse.
   bool may_be_copy_ = false;
   bool awaits_operator_ = false;

@@ -201,7 +201,7 @@ class TabletServer final : public Server, public TabletService {
     return capacity;
   }
 
-  void fetch_timestamp() override { timestamps_->start_fetch(); }
+  void fetch_timestamp() override { timestamps_->announce_process(); }
   const std::vector<pb::OpenScans>& get_open_scans() const override { return open_scans_; }
 
  private:

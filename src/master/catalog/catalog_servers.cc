@@ -219,7 +219,8 @@ void Catalog::create_fence() {
 }
 
 void Catalog::allocate_timestamp_tablet(TabletId reported_id) {
-  if (get_fence().epoch() == 0) create_fence();
+  // The new epoch has the tablet log the record and the masters' positions.
+  get_fence().epoch() == 0 ? create_fence() : extend_fence({});
   timestamp_record_.set_has_predecessor(reported_id || get_timestamp_tablet().tablet_id() != 0);
   next_id_ = std::max(next_id_, reported_id.value + 1);
   timestamp_record_.clear_tablet();

@@ -16,6 +16,12 @@
 namespace nyala {
 namespace {
 
+bool is_process_registered(const Catalog& catalog, ServerId server_id, uint64_t incarnation) {
+  const auto record = catalog.get_servers().find(server_id);
+  return record != catalog.get_servers().end() && !is_server_lost(record->second) &&
+         record->second.claim().incarnation() == incarnation;
+}
+
 pb::WaitingReplica make_waiting_replica(const Catalog& catalog, const pb::TabletRecord& tablet,
                                         const Address& address) {
   pb::WaitingReplica replica;
@@ -189,7 +195,9 @@ void ServerService::register_server(const pb::RegisterServerRequest& request,
   pb::CatalogEntry entry;
   *entry.mutable_register_server() = request;
   entry.mutable_register_server()->clear_master_evidence();
+  std::shared_ptr<void> registration = coordinator_.get_view().begin_registration(server_id);
   replica_.propose_entry(entry, [=, this](const Result<void>& applied) mutable {
+    registration.reset();
     if (!applied && applied.error().code != ErrorCode::kConflict) {
       return reply(std::unexpected(applied.error()));
     }
@@ -198,6 +206,12 @@ void ServerService::register_server(const pb::RegisterServerRequest& request,
                  format_hex_id(server_id.value), request.claim().incarnation());
     if (applied && !replica_.is_leader()) {
       return reply(make_error(ErrorCode::kNotLeader, "this master has stopped leading"));
+    }
+    // The catalog includes the later entries of the batch, whose fence the response would lift.
+    if (applied &&
+        !is_process_registered(replica_.get_catalog(), server_id, request.claim().incarnation())) {
+      return reply(make_error(ErrorCode::kUnavailable,
+                              "the server was fenced while its registration committed"));
     }
     if (applied) {
       *response.mutable_fence() = replica_.get_catalog().get_fence();
@@ -233,9 +247,7 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   const Catalog& catalog = replica_.get_catalog();
   const ServerId server_id{request.server_id()};
   pb::HeartbeatResponse response;
-  const auto record = catalog.get_servers().find(server_id);
-  if (record == catalog.get_servers().end() || is_server_lost(record->second) ||
-      record->second.claim().incarnation() != request.incarnation()) {
+  if (!is_process_registered(catalog, server_id, request.incarnation())) {
     response.set_needs_registration(true);
     return reply(response);
   }

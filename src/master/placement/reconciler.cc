@@ -4,6 +4,7 @@
 
 #include "master/catalog/table_change.h"
 #include "master/placement/membership_planner.h"
+#include "master/placement/membership_steps.h"
 #include "master/placement/placement.h"
 #include "master/placement/timestamp_placement.h"
 #include "raft/recovery_epoch.h"
@@ -439,12 +440,26 @@ class ReconciliationPass {
       if (server->is_live) add_drop_command(server->server_id, tablet_id, must_drain);
       if (!is_lost(*server, tablet)) ++remaining_count;
     }
-    if (remaining_count == 0 || 2 * dropped_count > voters.size()) {
+    if (2 * dropped_count > voters.size() ||
+        (remaining_count == 0 && drop_learner(tablet, tablet_view, must_drain))) {
       plan_.update.add_fenced_tablet_ids(tablet_id.value);
     } else if (!tablet.is_fenced() &&
                std::ranges::any_of(tablet_view.replicas, &ReplicaView::is_closed)) {
       plan_.update.add_closed_tablet_ids(tablet_id.value);
     }
+  }
+
+  /// The masters may have missed the learner's promotion, and it would then lead with the votes of
+  /// fenced servers. Those of abandoned ones are rejected. Returns true if it cannot lead.
+  bool drop_learner(const pb::TabletRecord& tablet, const TabletView& tablet_view,
+                    bool must_drain) {
+    const pb::Member* learner = find_learner(tablet.membership());
+    if (learner == nullptr || catalog_.get_tables().contains({tablet.table_id()})) return true;
+    const ServerLoad& server = load_.get_server({learner->server_id()});
+    const ReplicaView* replica = tablet_view.find_replica(server.server_id);
+    if (replica != nullptr && replica->state == pb::REPLICA_STATE_DROPPED) return true;
+    if (server.is_live) add_drop_command(server.server_id, {tablet.tablet_id()}, must_drain);
+    return is_lost(server, tablet);
   }
 
   /// An unresponsive server may still serve clients. A declared loss can be wrong too, and a
@@ -455,8 +470,10 @@ class ReconciliationPass {
         catalog_.get_enforced_fence_epoch() < server.record->fence_epoch()) {
       return false;
     }
+    // A pending registration lifts the fence before this plan retires the tablet's ID.
     return is_server_abandoned(*server.record) ||
-           !catalog_.get_tables().contains({tablet.table_id()});
+           (!catalog_.get_tables().contains({tablet.table_id()}) &&
+            view_.get_server(server.server_id).pending_registration.expired());
   }
 
   /// True if the group has yet to resolve its transactions and can still get a majority to do so.

@@ -67,7 +67,8 @@ Result<void> FenceStore::load_file(ServerCore& core) {
 void FenceStore::start_saving() {
   file_.set_cluster_id(core_->get_cluster_id().value);
   is_dirty_ = false;
-  finish_save({file_.route().tablet_id()}, write_file(file_.SerializeAsString()));
+  finish_save({file_.route().tablet_id()}, encoded_record_.epoch(),
+              write_file(file_.SerializeAsString()));
 }
 
 void FenceStore::start_enforcement() {
@@ -139,9 +140,9 @@ void FenceStore::discard_abandoned_replica(const pb::FenceRecord::Tablet& tablet
   });
 }
 
-void FenceStore::apply_registration(const pb::RegisterServerResponse& response) {
+void FenceStore::apply_registration(const pb::RegisterServerResponse& response, bool lifts_fence) {
   const uint64_t epoch = response.fence().epoch();
-  file_.set_registration_epoch(epoch);
+  if (lifts_fence) file_.set_registration_epoch(epoch);
   if (awaits_takeover_fence()) file_.set_unenforced_takeover_epoch(epoch);
   file_.clear_is_takeover_pending();
   merge_fence_record(*file_.mutable_state()->mutable_fence(), response.fence());
@@ -192,6 +193,9 @@ pb::MasterEvidence FenceStore::make_master_evidence() const {
 void FenceStore::observe_timestamp_voters(const pb::TimestampRoute& route) {
   if (get_route_order(route) <= get_route_order(get_timestamp_route())) return;
   pb::TimestampRoute& known = *file_.mutable_route();
+  if (route.tablet_id() != known.tablet_id()) {
+    file_.set_adoption_timestamp(core_->get_host().get_last_timestamp().value);
+  }
   known.set_tablet_id(route.tablet_id());
   known.set_configuration_index(route.configuration_index());
   *known.mutable_voter_addresses() = route.voter_addresses();
@@ -203,6 +207,7 @@ void FenceStore::adopt_master_route(const pb::TimestampRoute& route) {
       route.SerializeAsString() == get_timestamp_route().SerializeAsString()) {
     return;
   }
+  observe_timestamp_voters(route);
   *file_.mutable_route() = route;
   schedule_save();
 }
@@ -235,14 +240,15 @@ void FenceStore::schedule_save() {
   is_dirty_ = std::exchange(is_saving_, true);
   if (is_dirty_) return;
   environment_.get_executor().submit_task(
-      TaskPriority::kLongScan, [this, tablet_id = TabletId{file_.route().tablet_id()},
-                                contents = file_.SerializeAsString()] {
-        environment_.get_loop().post_task(
-            std::bind_front(&FenceStore::finish_save, this, tablet_id, write_file(contents)));
+      TaskPriority::kLongScan,
+      [this, tablet_id = TabletId{file_.route().tablet_id()}, epoch = encoded_record_.epoch(),
+       contents = file_.SerializeAsString()] {
+        environment_.get_loop().post_task(std::bind_front(&FenceStore::finish_save, this, tablet_id,
+                                                          epoch, write_file(contents)));
       });
 }
 
-void FenceStore::finish_save(TabletId tablet_id, const Result<void>& saved) {
+void FenceStore::finish_save(TabletId tablet_id, uint64_t epoch, const Result<void>& saved) {
   if (!saved) {
     spdlog::warn("cannot save the fence record: {}", saved.error());
     environment_.get_loop().start_timer(kSaveRetryDelay, [this] {
@@ -252,6 +258,7 @@ void FenceStore::finish_save(TabletId tablet_id, const Result<void>& saved) {
     return;
   }
   is_saving_ = false;
+  saved_epoch_ = epoch;
   if (is_dirty_) schedule_save();
   if (std::exchange(saved_tablet_id_, tablet_id) != tablet_id) on_tablet_id_saved_();
 }

@@ -3,6 +3,7 @@
 // with the server's registration, for restarts without the masters.
 #pragma once
 
+#include <atomic>
 #include <set>
 
 #include "server/fence/timestamp_tablet.h"
@@ -37,6 +38,8 @@ class FenceStore final : public TimestampMembership {
   void adopt_master_route(const pb::TimestampRoute& route);
   /// No restart makes this server accept the timestamps of a tablet with a lower ID.
   TabletId get_saved_tablet_id() const { return saved_tablet_id_; }
+  /// No restart makes this server vote with a record of a lower epoch. Thread-safe.
+  uint64_t get_saved_epoch() const { return saved_epoch_; }
 
   uint64_t get_registration_epoch() const { return file_.registration_epoch(); }
   /// See pb::RegisterServerRequest::is_takeover.
@@ -47,7 +50,8 @@ class FenceStore final : public TimestampMembership {
   }
   /// True if this process must register again before it serves.
   bool is_fenced() const { return is_fenced_; }
-  void apply_registration(const pb::RegisterServerResponse& response);
+  /// `lifts_fence` requires that the replicas of the response's retired IDs are durably deleted.
+  void apply_registration(const pb::RegisterServerResponse& response, bool lifts_fence);
   void apply_heartbeat(const pb::HeartbeatResponse& response);
   /// Implements ReplicaHostOptions::may_lead.
   bool may_lead(const LeadershipClaim& claim) const;
@@ -58,6 +62,7 @@ class FenceStore final : public TimestampMembership {
 
   const pb::TimestampRoute& get_timestamp_route() const override { return file_.route(); }
   void observe_timestamp_voters(const pb::TimestampRoute& route) override;
+  Timestamp get_adoption_timestamp() const override { return {file_.adoption_timestamp()}; }
   void observe_fetcher(ServerId server_id) override { fetcher_ids_.insert(server_id); }
   uint64_t get_disk_generation(ServerId server_id) const override;
   const pb::LoggedFence* find_logged_fence(TabletId tablet_id) const override;
@@ -71,7 +76,7 @@ class FenceStore final : public TimestampMembership {
   void apply_record();
   void discard_abandoned_replica(const pb::FenceRecord::Tablet& tablet);
   void schedule_save();
-  void finish_save(TabletId tablet_id, const Result<void>& saved);
+  void finish_save(TabletId tablet_id, uint64_t epoch, const Result<void>& saved);
   Result<void> write_file(const std::string& contents) const;
 
   Environment& environment_;
@@ -82,6 +87,7 @@ class FenceStore final : public TimestampMembership {
   pb::FenceFile file_;
   pb::LoggedFence encoded_record_;
   TabletId saved_tablet_id_;
+  std::atomic<uint64_t> saved_epoch_ = 0;
   /// The fenced replicas whose deletion has not finished.
   std::set<TabletId> discarded_ids_;
   std::set<ServerId> fetcher_ids_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/fence_record.h"
+#include "replication/log/wal_records.h"
 
 namespace nyala {
 namespace {
@@ -22,6 +23,7 @@ Result<void> write_tablet_file(FileSystem& file_system, const std::string& direc
   pb::TimestampTabletFile file;
   *file.mutable_state() = state;
   file.set_applied_index(applied_index.value);
+  RETURN_IF_ERROR(file_system.create_directories(directory));
   return write_metadata_file(file_system, get_file_path(directory), kTabletFileFormatVersion,
                              file.SerializeAsString());
 }
@@ -141,8 +143,14 @@ bool is_timestamp_replica(Replica& replica) {
 Result<void> TimestampTabletFactory::create_state(TabletId tablet_id, const std::string& directory,
                                                   std::string_view metadata) {
   const auto state = decode_timestamp_state(metadata);
-  return state ? write_tablet_file(environment_.get_file_system(), directory, *state, {})
-               : data_factory_.create_state(tablet_id, directory, metadata);
+  if (!state) return data_factory_.create_state(tablet_id, directory, metadata);
+  Result<void> written = write_tablet_file(environment_.get_file_system(), directory, *state, {});
+  // The state has only the fence record, so it needs no file once the server has saved that.
+  if (!written && written.error().code == ErrorCode::kDiskFull &&
+      state->fence().epoch() <= get_saved_epoch_()) {
+    return {};
+  }
+  return written;
 }
 
 Result<void> TimestampTabletFactory::install_checkpoint(TabletId tablet_id,
@@ -155,10 +163,14 @@ Result<void> TimestampTabletFactory::install_checkpoint(TabletId tablet_id,
 
 Result<std::unique_ptr<StateMachine>> TimestampTabletFactory::open_state(
     TabletId tablet_id, const std::string& directory) {
-  const Result<std::string> contents = read_metadata_file(
+  Result<std::string> contents = read_metadata_file(
       environment_.get_file_system(), get_file_path(directory), kTabletFileFormatVersion);
   if (!contents && contents.error().code == ErrorCode::kNotFound) {
-    return data_factory_.open_state(tablet_id, directory);
+    const auto ids = parse_directory_name(directory.substr(directory.rfind('/') + 1));
+    if (!ids || !is_system_directory(ids->second))
+      return data_factory_.open_state(tablet_id, directory);
+    // It was created on a full disk. The host rejects this state unless the log starts at index 0.
+    contents.emplace();
   }
   ASSIGN_OR_RETURN(const auto file, contents.and_then(parse_message<pb::TimestampTabletFile>));
   return std::make_unique<TimestampStateMachine>(environment_, directory, file, on_open_);

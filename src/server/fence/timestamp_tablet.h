@@ -33,11 +33,14 @@ class TimestampTabletFactory final : public StateMachineFactory {
  public:
   using StateCallback = std::function<void(const pb::TimestampTabletState&)>;
 
-  /// `on_open` gets the stored state of each replica that starts, on the event loop. The references
-  /// must outlive this object.
+  /// `on_open` gets the stored state of each replica that starts, on the event loop.
+  /// `get_saved_epoch` is that of FenceStore. The references must outlive this object.
   TimestampTabletFactory(Environment& environment, StateMachineFactory& data_factory,
-                         StateCallback on_open)
-      : environment_(environment), data_factory_(data_factory), on_open_(std::move(on_open)) {}
+                         StateCallback on_open, std::function<uint64_t()> get_saved_epoch)
+      : environment_(environment),
+        data_factory_(data_factory),
+        on_open_(std::move(on_open)),
+        get_saved_epoch_(std::move(get_saved_epoch)) {}
 
   Result<void> create_state(TabletId tablet_id, const std::string& directory,
                             std::string_view metadata) override;
@@ -53,6 +56,7 @@ class TimestampTabletFactory final : public StateMachineFactory {
   Environment& environment_;
   StateMachineFactory& data_factory_;
   const StateCallback on_open_;
+  const std::function<uint64_t()> get_saved_epoch_;
 };
 
 }  // namespace nyala

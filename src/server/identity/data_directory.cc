@@ -19,13 +19,19 @@ constexpr uint32_t kBaseIdentityFormatVersion = 2;
 constexpr std::string_view kReplicasPrefix = "replicas-";
 
 /// Removes the files of release 0.4.0 that the timestamp tablet replaces, with their reserve files.
+/// Those of "gateway-fence" become the file "fence", which a full disk could not allocate.
 Result<void> remove_obsolete_files(FileSystem& file_system, const std::string& directory) {
   constexpr std::string_view kObsoleteNames[] = {"gateway-fence", "tablet-servers",
                                                  "witnessed-time"};
   ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(directory));
   for (const std::string& name : names) {
     if (!std::ranges::contains(kObsoleteNames, name.substr(0, name.find('.')))) continue;
-    RETURN_IF_ERROR(file_system.remove_path(fmt::format("{}/{}", directory, name)));
+    const std::string path = fmt::format("{}/{}", directory, name);
+    const std::string new_name = name.substr(name.find('-') + 1);
+    const bool is_reused = new_name.starts_with("fence") && !std::ranges::contains(names, new_name);
+    RETURN_IF_ERROR(is_reused
+                        ? file_system.rename_file(path, fmt::format("{}/{}", directory, new_name))
+                        : file_system.remove_path(path));
   }
   return {};
 }

@@ -177,6 +177,20 @@ void TimestampSource::admit_write(const IssuedTimestamp& issued, std::function<b
 
 void TimestampSource::admit_read(Timestamp timestamp, const IssuedTimestamp& issued,
                                  CompletionCallback on_done) {
+  // Such a snapshot would lack commits that the replaced timestamp tablet has issued. The fetch
+  // raises the client's next one above them.
+  if (const Timestamp adoption_timestamp = membership_.get_adoption_timestamp();
+      issued.tablet_id && issued.timestamp <= adoption_timestamp) {
+    auto reject_snapshot = [=, on_done = std::move(on_done)](const Result<void>& fetched) mutable {
+      if (!fetched) return on_done(fetched);
+      on_done(make_error(
+          ErrorCode::kSnapshotNotConfirmed,
+          "the snapshot precedes the return of a lost server: snapshot={} adoption_timestamp={}",
+          timestamp, adoption_timestamp));
+    };
+    return wait_for_fetch({fetcher_.get_next_fetch_number(), adoption_timestamp + 1},
+                          std::move(reject_snapshot));
+  }
   const bool is_known_issued = issued.tablet_id
                                    ? is_up_to_date(issued) && timestamp <= issued.timestamp
                                    : is_issued(timestamp);
@@ -204,6 +218,18 @@ FetchNumber TimestampSource::start_fetch() {
   const FetchNumber fetch_number = fetcher_.get_next_fetch_number();
   wait_for_fetch({.min_fetch_number = fetch_number}, nullptr);
   return fetch_number;
+}
+
+void TimestampSource::announce_process() {
+  start_fetch();
+  // The fetch may use proxies, which do not name their callers.
+  pb::TimestampRequest request;
+  request.set_tablet_id(membership_.get_timestamp_route().tablet_id());
+  request.set_caller_id(server_id_.value);
+  for (const Address& address : membership_.get_timestamp_route().voter_addresses()) {
+    send_call(address, kServerVoteMethod, request.SerializeAsString(),
+              [](const Result<SharedBytes>&) {});
+  }
 }
 
 void TimestampSource::start_issuing(Timestamp timestamp) {

@@ -35,6 +35,8 @@ class TimestampSource {
 
   /// Begins a fetch that issues this server's clock, and has the latest fence record.
   FetchNumber start_fetch();
+  /// Fetches the fence record, and shows the voters that this server runs.
+  void announce_process();
   /// Begins to issue `timestamp` if necessary, so that wait_until_issued ends sooner.
   void start_issuing(Timestamp timestamp);
   /// Also waits for a result of start_fetch, unless `fetch_number` is zero.
@@ -56,7 +58,11 @@ class TimestampSource {
   void handle_proxy_request(const SharedBytes& encoded, RpcResponder responder);
   /// True if this server has the timestamp tablet and the fence record of that fetch.
   bool is_up_to_date(const IssuedTimestamp& issued) const;
-  bool is_issued(Timestamp timestamp) const { return timestamp <= get_max_issued_timestamp(); }
+  /// The ticks of a replaced timestamp tablet do not count.
+  bool is_issued(Timestamp timestamp) const {
+    return timestamp <= get_max_issued_timestamp() &&
+           issued_tick_ > membership_.get_adoption_timestamp();
+  }
   Timestamp get_max_issued_timestamp() const { return issued_tick_ + (kTimestampsPerTick - 1); }
   /// Adds the timeout to `waiter`, and the check of the fence. `on_done` may be null.
   void wait_for_fetch(TimestampWaiter waiter, CompletionCallback on_done);

@@ -46,6 +46,18 @@ class ServerFenceTest : public DiskTest {
     return change_table(drop);
   }
 
+  /// Responses to earlier calls still arrive.
+  void block_calls_to_master(const SimulatedNode& node) {
+    cluster_->get_simulation().set_link_blocked(node.get_host_name(), get_master(0).get_host_name(),
+                                                true);
+  }
+
+  /// Must precede the start of another cluster.
+  void reset_fixture() {
+    client_.reset();
+    row_count_ = 0;
+  }
+
   void expect_no_service() {
     EXPECT_FALSE(count_rows(table_, {.timeout = 20s}));
     EXPECT_FALSE(insert_rows(table_, row_count_, 1));
@@ -92,6 +104,97 @@ TEST_F(ServerFenceTest, a_server_that_was_wrongly_declared_lost_does_not_serve_i
   check_ok(get_master(0).start_server());
   EXPECT_EQ(count_rows(notes), 10);
   expect_no_service();
+}
+
+TEST_F(ServerFenceTest, a_registration_does_not_lift_a_fence_that_is_applied_in_its_batch) {
+  start_with_data_servers(1);
+  SimulatedNode& server = get_data_server(0);
+  server.get_machine().kill_process();
+  run_for(5s);
+  // The registration and the declaration both wait for the WAL write of an earlier entry.
+  get_master(0).get_machine().set_disk_hung(true);
+  cluster_->add_tserver();
+  run_for(100ms);
+  check_ok(server.start_server());
+  run_for(100ms);
+  block_calls_to_master(server);
+  cluster_->get_simulation().schedule_task(
+      100ms, [this] { get_master(0).get_machine().set_disk_hung(false); });
+  ASSERT_TRUE(declare_server_lost(server, /*accepts_data_loss=*/false));
+  run_for(options_.master.repair_grace_period + 10s);
+  ASSERT_TRUE(drop_table());
+  expect_no_service();
+}
+
+TEST_F(ServerFenceTest, a_drop_does_not_skip_a_lost_server_whose_registration_is_committing) {
+  size_t drop_count = 0;
+  for (Duration delay{}; delay < 1s && !HasFailure(); delay += 50ms) {
+    SCOPED_TRACE(delay);
+    reset_fixture();
+    start_with_data_servers(1);
+    SimulatedNode& server = get_data_server(0);
+    server.get_machine().kill_process();
+    run_for(options_.master.repair_grace_period + 10s);
+    ASSERT_TRUE(declare_server_lost(server, /*accepts_data_loss=*/false));
+    run_for(1s);
+    get_master(0).get_machine().set_disk_delay(100ms);
+    Simulation& simulation = cluster_->get_simulation();
+    simulation.schedule_task(delay, [&] { check_ok(server.start_server()); });
+    simulation.schedule_task(delay + 50ms, [&] { block_calls_to_master(server); });
+    if (!drop_table()) continue;
+    ++drop_count;
+    kill_masters();
+    expect_no_service();
+  }
+  EXPECT_GT(drop_count, 0);
+}
+
+TEST_F(ServerFenceTest, a_returned_server_stays_fenced_until_its_dropped_replica_is_deleted) {
+  for (Duration delay{}; delay < 1s && !HasFailure(); delay += 50ms) {
+    SCOPED_TRACE(delay);
+    reset_fixture();
+    start_with_data_servers(1);
+    // A peer lets the server restart without the masters.
+    add_tservers(1);
+    check_ok(insert_rows(create_replicated_table("notes", 2), 0, 1));
+    SimulatedNode& server = get_data_server(0);
+    server.get_machine().kill_process();
+    run_for(options_.master.repair_grace_period + 10s);
+    ASSERT_TRUE(declare_server_lost(server, /*accepts_data_loss=*/false));
+    ASSERT_TRUE(drop_table());
+    server.get_machine().set_disk_delay(100ms);
+    check_ok(server.start_server());
+    run_for(delay);
+    kill_masters();
+    server.get_machine().kill_process();
+    server.get_machine().set_disk_delay({});
+    check_ok(server.start_server());
+    expect_no_service();
+  }
+}
+
+TEST_F(ServerFenceTest, a_drop_waits_for_a_learner_whose_promotion_the_masters_may_have_missed) {
+  for (Duration delay{}; delay < 1s && !HasFailure(); delay += 30ms) {
+    SCOPED_TRACE(delay);
+    reset_fixture();
+    start_with_data_servers(1);
+    add_tservers(1);
+    get_data_server(1).get_machine().set_disk_delay(50ms);
+    set_server_mode(get_data_server(0), pb::SERVER_MODE_DECOMMISSIONING);
+    while (get_server_status(get_data_server(1)).replica_count() == 0) run_for(5ms);
+    run_for(delay);
+    for (const size_t index : {0, 1}) block_calls_to_master(get_data_server(index));
+    if (get_server_status(get_data_server(0)).replica_count() == 0) break;
+    run_for(options_.master.repair_grace_period + 10s);
+    ASSERT_TRUE(declare_server_lost(get_data_server(0), /*accepts_data_loss=*/false));
+    if (!drop_table()) {
+      ASSERT_TRUE(declare_server_lost(get_data_server(1), /*accepts_data_loss=*/false));
+      --last_request_id_;
+      ASSERT_TRUE(drop_table());
+    }
+    kill_masters();
+    expect_no_service();
+  }
 }
 
 TEST_F(ServerFenceTest, a_majority_of_the_voters_is_declared_lost_only_with_the_flag) {
@@ -162,6 +265,26 @@ TEST_F(ServerFenceTest, the_original_of_a_trusted_copy_serves_nothing_without_th
   copy.get_machine().cut_power();
   get_data_server(0).get_machine().set_paused(false);
   expect_no_service();
+}
+
+TEST_F(ServerFenceTest, a_copy_waits_for_an_original_that_fetches_through_proxies) {
+  start_with_data_servers(1);
+  add_tservers(kMaxDirectFetcherCount);
+  // Such a server is no proxy itself.
+  set_server_mode(get_data_server(0), pb::SERVER_MODE_MAINTENANCE);
+  run_for(3s);
+  const pb::ServerStatus original = get_server_status(get_data_server(0));
+  set_disconnected(get_data_server(0), cluster_->get_masters(), true);
+  add_rows();
+  run_for(20s);
+
+  pb::RegisterServerRequest copy;
+  copy.set_address(original.address());
+  copy.set_is_disk_unproven(true);
+  copy.mutable_claim()->set_server_id(original.server_id());
+  copy.mutable_claim()->set_incarnation(original.incarnation() + 1);
+  copy.mutable_claim()->set_wal_position(UINT64_MAX);
+  EXPECT_EQ(check_ok(run_call(kRegisterServerMethod, copy)).live_address(), original.address());
 }
 
 TEST_F(ServerFenceTest, only_the_single_voters_of_a_rebooted_server_wait_for_the_masters) {

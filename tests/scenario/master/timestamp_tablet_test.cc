@@ -193,6 +193,55 @@ TEST_F(TimestampTabletTest, lost_voters_return_with_the_only_replicas_of_other_t
   EXPECT_EQ(count_rows(table_), row_count_);
 }
 
+TEST_F(TimestampTabletTest, returned_servers_serve_no_latest_snapshot_below_their_commits) {
+  options_.master.balance_delay = 1h;
+  start_cluster(1, 3);
+  pb::TableChange change = make_create_table("events", 3);
+  change.mutable_create_table()->set_history_window_ms(600'000);
+  check_ok(change_table(change));
+  table_ = open_table("events");
+  add_tservers(2);
+  add_rows();
+  run_for(1s);
+  // Only the servers that will be lost see a commit that is ahead of all other clocks.
+  kill_masters();
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().kill_process();
+  for (const size_t index : {0, 1, 2}) {
+    get_tserver(index).get_machine().set_wall_clock_offset(80s);
+    check_ok(get_tserver(index).start_server());
+  }
+  run_for(30s);
+  add_rows();
+  for (const size_t index : {0, 1, 2}) get_tserver(index).get_machine().kill_process();
+  for (const size_t index : {3, 4}) check_ok(get_tserver(index).start_server());
+  check_ok(get_master(0).start_server());
+  client_.emplace(cluster_->create_client_environment("reader"),
+                  ClientOptions{.master_addresses = cluster_->get_master_addresses()});
+  run_for(40s);
+  ASSERT_TRUE(run_tablet_recovery().has_timestamp_tablet());
+  const TableHandle notes = create_replicated_table("notes", 1);
+  check_ok(insert_rows(notes, 0, 1));
+  // The client learns the new voters.
+  client_->confirm_generation(notes, [](const Result<void>& confirmed) { check_ok(confirmed); });
+  run_for(1s);
+
+  // No heartbeat response or fetch passes the returned clocks on to the new voters.
+  for (const size_t index : {3, 4}) {
+    for (const size_t returned_index : {0, 1, 2}) {
+      cluster_->get_simulation().set_link_blocked(get_tserver(returned_index).get_host_name(),
+                                                  get_tserver(index).get_host_name(), true);
+    }
+    set_disconnected(get_tserver(index), cluster_->get_masters(), true);
+  }
+  for (const size_t index : {0, 1, 2}) check_ok(get_tserver(index).start_server());
+  run_for(10s);
+  table_ = open_table("events");
+  EXPECT_EQ(count_rows(table_, {.timeout = 5s}).value_or(row_count_), row_count_);
+  kill_masters();
+  cluster_->get_simulation().unblock_links();
+  EXPECT_EQ(count_rows(table_), row_count_);
+}
+
 TEST_F(TimestampTabletTest, a_damaged_single_replica_is_replaced) {
   start_cluster(1, 1);
   table_ = create_replicated_table("events", 1);
