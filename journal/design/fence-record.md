@@ -40,6 +40,24 @@ Only the bold ones were built. The others failed on paper.
 - A decommissioned voter of three left at once. With one of the other two cut off, everything stopped while the first still held data. It now stays until its data has moved, unless a server replaces it.
   Its removal then waited forever for a failed voter that nothing could replace, which no longer counts.
 
+## Found by the independent check
+
+Each has a test that failed before its fix.
+
+| Schedule | Effect | Fix |
+|---|---|---|
+| A registration and a declared loss are applied in one batch | The response had the later epoch, so the server acknowledged writes to a dropped table | Such a registration fails |
+| A pass skips a lost server whose registration is proposed but not applied | The same: the response lacked the retired ID | That server is not lost |
+| A returned server crashes after saving its registration, and restarts without the masters | The same: it had not deleted the replica | The fence stays until the deletion is durable |
+| The masters miss a promotion, and the old voter is declared lost | The same: the new voter led with the fenced one's vote | The drop waits for the learner |
+| Lost servers return with commits ahead of the new timestamp tablet, within the history window | A latest read returned 100 of 200 rows | `adoption_timestamp` |
+| An upgrade on a full disk | No timestamp tablet, and so no read or drop | Neither new file needs space |
+| Above 64 servers, a server without peers reaches no master | Its fetches used proxies, so a clone did not wait | It also calls the voters once a second |
+
+Two regression scripts of 0.3.0 now stop a timestamp majority: one writes with one of two servers paused, and one drops a table with two of three down.
+Only a sole voter on the right server would pass them. Its failure would stop replicated tables, and its restored image would reverse commits undetected.
+`sole_voter.txt` with the simulator's moves of sole voters, and `LostParticipantTest`, keep their schedules.
+
 ## Costs
 
 - DDL and blocks of sequence values need the timestamp majority, where one tablet server sufficed.
