@@ -80,12 +80,12 @@ void OrderProber::read_key(Probe& probe, Callback<void> on_done) {
 }
 
 void OrderProber::read_future_timestamp(Probe& probe, Callback<void> on_done) {
-  if (!workload_.max_read_timestamp || !covers_key(*probe.process->table, probe.key))
-    return on_done({});
+  if (!covers_key(*probe.process->table, probe.key)) return on_done({});
   RecordedScan::Request request = make_point_read(*probe.process, probe.key);
   request.record.is_latest = false;
-  request.options.snapshot = {
-      add_duration(workload_.max_read_timestamp, draw_duration(random_, kMeanFutureLead))};
+  const Timestamp base = workload_.max_read_timestamp;
+  const Duration age = std::max<Duration>(workload_.get_age(base), 0s);
+  request.options.snapshot = {add_duration(base, age + draw_duration(random_, kMeanFutureLead))};
   probe.scan.emplace(*probe.process, std::move(request),
                      [this, on_done = std::move(on_done)](const Result<void>& result) mutable {
                        const bool is_too_far =
