@@ -98,8 +98,16 @@ void check_concurrent_refresh(Relation view, const RefreshMatViewStmt* statement
 /// Unlike a truncation, this keeps the rows for earlier snapshots.
 void delete_all_rows(Oid view_id) {
   get_transaction_context().requires_atomic_commit = true;
+  uint64_t row_count = 0;
+  // The snapshot of a REPEATABLE READ transaction can lack the rows of an earlier refresh.
+  run_ddl_scan(view_id, &TableReadTimes::locked_time, [&] {
+    run_with_local_settings([&] {
+      set_setting("nyala.snapshot_timestamp", "0");
+      row_count = execute_sql_as(BOOTSTRAP_SUPERUSERID, "DELETE FROM " + get_relation_sql(view_id));
+    });
+  });
   // Of two overlapping refreshes, only one can commit the deletion of a row.
-  if (execute_sql_as(BOOTSTRAP_SUPERUSERID, "DELETE FROM " + get_relation_sql(view_id)) > 0) return;
+  if (row_count > 0) return;
   // Only a commit with DDL checks require_unchanged_table, so add a change that has no effect.
   const uint64_t window_ms = read_table_options(view_id).history_window_ms;
   pb::TableChange change;
