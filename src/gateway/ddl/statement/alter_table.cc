@@ -209,6 +209,13 @@ void check_table_command(Oid relation_id, const AlterTableCmd* command, bool is_
   }
 }
 
+/// Such a command must follow a rewrite, whose rows get the defaults that ADD COLUMN has given.
+/// PostgreSQL too runs it after the others.
+bool affects_only_new_rows(const AlterTableCmd* command) {
+  return (command->subtype == AT_ColumnDefault && command->def != nullptr) ||
+         command->subtype == AT_AddIdentity || command->subtype == AT_SetIdentity;
+}
+
 void set_history_window(Oid relation_id, List* option_list) {
   const TableOptions options = parse_table_options(option_list);
   if (list_length(option_list) != 1 || options.history_window_ms == 0) {
@@ -256,25 +263,31 @@ void alter_table(AlterTableStmt* statement, const RunStatement& run_statement) {
   if (!pg_call([&] { return is_nyala_relation(relation_id); })) return run_statement();
 
   const bool is_rewrite = needs_table_rewrite(relation_id, statement->cmds);
-  List* commands = NIL;
+  List* rewriting_commands = NIL;
+  List* other_commands = NIL;
   foreach_node(AlterTableCmd, command, statement->cmds) {
     if (command->subtype == AT_SetRelOptions) {
       set_history_window(relation_id, castNode(List, command->def));
     } else {
       // The version that logged the statement has accepted it, perhaps under other rules.
       if (!is_catalog_worker()) check_table_command(relation_id, command, is_rewrite);
+      List*& commands =
+          is_rewrite && !affects_only_new_rows(command) ? rewriting_commands : other_commands;
       commands = pg_call([&] { return lappend(commands, command); });
     }
   }
-  if (commands == NIL) return;
-  statement->cmds = commands;
   const auto change_definition = [&] {
     // The default of an added NOT NULL column satisfies the constraint, and a rewrite checks rows.
     const NestedContext context;
     context->ddl.allows_empty_scans = true;
     run_statement();
   };
-  if (is_rewrite) return rewrite_table(relation_id, change_definition);
+  if (is_rewrite) {
+    statement->cmds = rewriting_commands;
+    rewrite_table(relation_id, change_definition);
+  }
+  if (other_commands == NIL) return;
+  statement->cmds = other_commands;
   const TableDescription before = describe_table(relation_id);
   change_definition();
   record_differences(before);
