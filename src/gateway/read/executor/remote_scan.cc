@@ -154,8 +154,9 @@ void RemoteScan::start_scan(ScanPlan plan) {
 
 void RemoteScan::report_read(Timestamp timestamp) {
   timestamp_ = timestamp;
-  if (!timestamp || has_requested_timestamp()) return;
+  if (has_requested_timestamp()) return;
   record_table_read(RelationGetRelid(relation_), table_, timestamp);
+  if (!timestamp) return;
   get_transaction().report_read(
       {RelationGetRelid(relation_), node_.ss.ps.state, timestamp, read_columns_},
       pending_scan_ && pending_scan_->reads_only_written_rows());
