@@ -9,6 +9,10 @@ namespace {
 
 Result<void> reject_affected_write(const SqlRules& rules, const Schema& schema,
                                    const WriteSpec& spec) {
+  if (rules.is_materialized_view) {
+    return make_error(ErrorCode::kUnsupported,
+                      "the table is a materialized view, which only REFRESH can write");
+  }
   const bool may_insert =
       spec.kind == OperationKind::kInsert || spec.kind == OperationKind::kUpsert;
   const auto is_changed = [&](ColumnId id) {
@@ -23,10 +27,6 @@ Result<void> reject_affected_write(const SqlRules& rules, const Schema& schema,
            });
   };
   for (const SqlRules::Check& check : rules.checks) {
-    if (check.name.empty()) {
-      return make_error(ErrorCode::kUnsupported,
-                        "the table is a materialized view, which only REFRESH can write");
-    }
     if (!may_insert && spec.program.empty() && std::ranges::none_of(check.columns, is_changed))
       continue;
     return make_error(
@@ -81,6 +81,7 @@ void write_sql_rules(ByteWriter& writer, const SqlRules& rules) {
       writer.write_string(value.stored_text);
     }
   }
+  writer.write_varint(rules.is_materialized_view);
 }
 
 SqlRules read_sql_rules(ByteReader& reader) {
@@ -97,6 +98,7 @@ SqlRules read_sql_rules(ByteReader& reader) {
                                  std::string(reader.read_string())};
     });
   }
+  rules.is_materialized_view = reader.read_varint() != 0;
   return rules;
 }
 

@@ -36,6 +36,8 @@ struct SqlRules {
   /// The SQL types that ColumnSchema::type does not express, such as jsonb and timestamp(0).
   /// sql_values.h applies them.
   std::vector<ColumnType> column_types;
+  /// Only REFRESH writes the table.
+  bool is_materialized_view = false;
 };
 
 /// Returns kUnsupported if a gateway would evaluate one of `rules` for a write with one of `specs`.

@@ -95,7 +95,7 @@ std::vector<TabletRoute> read_tablets(ByteReader& reader) {
 }
 
 SqlRules convert_sql_rules(const pb::SqlRules& message) {
-  SqlRules rules;
+  SqlRules rules{.is_materialized_view = message.is_materialized_view()};
   for (const pb::SqlRules::Check& check : message.checks()) {
     if (check.column_type().empty()) rules.checks.emplace_back(check.name());
     for (const uint32_t id : check.column_ids()) {

@@ -14,7 +14,11 @@ bool differ_only_in_details(pb::SqlRules left, pb::SqlRules right);
 
 inline bool has_rules(const pb::SqlRules& rules) {
   return !rules.checks().empty() || !rules.defaults().empty() || !rules.sequences().empty() ||
-         rules.has_details();
+         rules.has_details() || rules.is_materialized_view();
+}
+
+inline bool has_row_security_flag(const pb::SqlRules& rules) {
+  return rules.details().has_row_security() || rules.details().forces_row_security();
 }
 
 /// Returns nullptr if `column` has a built-in type.

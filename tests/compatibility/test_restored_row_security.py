@@ -3,6 +3,7 @@
 import tarfile
 
 import pytest
+from cluster_control import run_nyala
 from compatibility.stored_row_security import EXPECTED_FLAGS, FIXTURE_PATH, write_backups
 from compatibility.test_stored_data import start_servers_from_fixture
 
@@ -71,3 +72,17 @@ def test_backups_around_the_first_upgraded_gateway_have_row_security(create_clus
         cluster.open_connection().execute(f"DROP TABLE {', '.join(EXPECTED_FLAGS)}")
         cluster.run_command("restore", tmp_path / backup_name, "--tables-only")
         assert_row_security(cluster, EXPECTED_FLAGS)
+
+
+def test_backup_without_admin_credentials_does_not_lose_row_security(create_cluster, tmp_path):
+    cluster = start_servers_from_fixture(create_cluster, "0.4.0-row-security")
+    authority, reader = cluster.directory / "credentials", tmp_path / "reader"
+    run_nyala("credentials", "issue", authority, "--role", "read-only", "--output", reader)
+    cluster.run_command("backup", tmp_path / "before", "--tables-only", "--credentials", reader)
+    cluster.start_cluster()
+    cluster.run_command("backup", tmp_path / "after", "--tables-only", "--credentials", reader)
+    all_flags = dict.fromkeys(EXPECTED_FLAGS, (True, True))
+    for backup_name, expected_flags in [("before", all_flags), ("after", EXPECTED_FLAGS)]:
+        cluster.open_connection().execute(f"DROP TABLE {', '.join(EXPECTED_FLAGS)}")
+        cluster.run_command("restore", tmp_path / backup_name)
+        assert_row_security(cluster, expected_flags)

@@ -21,6 +21,7 @@ using TableEntry = pb::ListTablesResponse::Entry;
 
 struct TableSelection {
   uint64_t catalog_version = 0;
+  bool may_lack_row_security = false;
   std::vector<TableEntry> entries;
 };
 
@@ -36,9 +37,10 @@ struct BackupSource {
 
 Result<TableSelection> select_tables(BlockingClient& client,
                                      std::span<const std::string> requested_names) {
-  ASSIGN_OR_RETURN(
-      const pb::ListTablesResponse response,
-      call_master(client, kListTablesMethod, pb::ListTablesRequest(), kCatalogTimeout));
+  pb::ListTablesRequest request;
+  request.set_checks_row_security(true);
+  ASSIGN_OR_RETURN(const pb::ListTablesResponse response,
+                   call_master(client, kListTablesMethod, request, kCatalogTimeout));
   const auto get_name = [](const TableEntry& entry) { return entry.table().name(); };
   std::vector<std::string> names;
   for (const std::string& requested_name : requested_names) {
@@ -48,7 +50,8 @@ Result<TableSelection> select_tables(BlockingClient& client,
       return make_error(ErrorCode::kInvalidArgument,
                         "table \"{}\" does not exist: see `nyala tables`", name);
   }
-  TableSelection selection{.catalog_version = response.catalog_version()};
+  TableSelection selection{.catalog_version = response.catalog_version(),
+                           .may_lack_row_security = response.may_lack_row_security()};
   for (const TableEntry& entry : response.tables()) {
     if (names.empty() || std::ranges::contains(names, get_name(entry)))
       selection.entries.push_back(entry);
@@ -168,11 +171,15 @@ Result<void> add_ddl_log(BlockingClient& client, uint64_t catalog_version,
 }
 
 /// After an upgrade, only the DDL log has row security until the first gateway has started.
-/// Requires a manifest without that log, and changes nothing without admin credentials.
-Result<void> add_unrecorded_row_security(BlockingClient& client, uint64_t catalog_version,
+/// Requires a manifest without that log. Without admin credentials, it marks the flags as unknown.
+Result<void> add_unrecorded_row_security(BlockingClient& client, const TableSelection& selection,
                                          pb::BackupManifest& manifest) {
-  const auto entries = read_ddl_log(client, catalog_version, /*skips_redundant_entries=*/true);
-  if (!entries && entries.error().code == ErrorCode::kPermissionDenied) return {};
+  const auto entries =
+      read_ddl_log(client, selection.catalog_version, /*skips_redundant_entries=*/true);
+  if (!entries && entries.error().code == ErrorCode::kPermissionDenied) {
+    manifest.set_includes_row_security(!selection.may_lack_row_security);
+    return {};
+  }
   RETURN_IF_ERROR(entries);
   manifest.mutable_ddl_log()->Assign(entries->begin(), entries->end());
   manifest = add_logged_row_security(std::move(manifest));
@@ -223,8 +230,7 @@ Result<BackupSummary> back_up_tables(BlockingClient& client, FileSystem& file_sy
   if (options.includes_ddl_log()) {
     RETURN_IF_ERROR(add_ddl_log(client, source.ddl_position, manifest));
   } else {
-    RETURN_IF_ERROR(
-        add_unrecorded_row_security(client, source.selection.catalog_version, manifest));
+    RETURN_IF_ERROR(add_unrecorded_row_security(client, source.selection, manifest));
     observer.report_notice(fmt::format("a backup of tables alone omits {}", kSqlDefinitions));
   }
   RETURN_IF_ERROR(add_sequence_values(client, source.selection, manifest));

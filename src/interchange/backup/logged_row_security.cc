@@ -8,6 +8,7 @@
 #include "interchange/backup/sql_tokens.h"
 #include "interchange/table_names.h"
 #include "protocol/ddl_payload.h"
+#include "protocol/sql_rules_message.h"
 
 namespace nyala {
 namespace {
@@ -21,17 +22,16 @@ struct RowSecurityState {
   TableIds forced_ids;
 };
 
-bool has_row_security_flag(const pb::TableDefinition& table) {
-  const pb::SqlRules::Details& details = table.sql_rules().details();
-  return details.has_row_security() || details.forces_row_security();
+bool records_row_security(const pb::TableDefinition& table) {
+  return has_row_security_flag(table.sql_rules());
 }
 
 /// After an upgrade, the definitions lack the flags until the first gateway has started.
 bool has_recorded_flags(const pb::BackupManifest& manifest) {
-  return std::ranges::any_of(manifest.tables(), has_row_security_flag,
+  return std::ranges::any_of(manifest.tables(), records_row_security,
                              &pb::BackupManifest::Table::definition) ||
          std::ranges::any_of(manifest.ddl_log(), [](const pb::DdlEntry& entry) {
-           return std::ranges::any_of(entry.changes(), has_row_security_flag,
+           return std::ranges::any_of(entry.changes(), records_row_security,
                                       &pb::DdlEntry::AppliedChange::table);
          });
 }

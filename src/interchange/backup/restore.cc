@@ -5,6 +5,7 @@
 #include <random>
 #include <ranges>
 
+#include "common/data/hidden_key.h"
 #include "interchange/backup/backup.h"
 #include "interchange/backup/backup_manifest.h"
 #include "interchange/backup/logged_row_security.h"
@@ -90,6 +91,9 @@ class Restoration {
         definition.mutable_sql_rules()->mutable_details()->set_has_row_security(true);
       if (is_row_security_unknown())
         definition.mutable_sql_rules()->mutable_details()->set_forces_row_security(true);
+      // Without its statement, a materialized view becomes a table.
+      if (!restores_ddl_log_ && definition.has_sql_rules())
+        definition.mutable_sql_rules()->clear_is_materialized_view();
       definitions.push_back(&definition);
     }
     ASSIGN_OR_RETURN(logged_clauses_.supplied_options,
@@ -250,6 +254,8 @@ class Restoration {
                      call_master(client_, kGetTableMethod, request, 2 * kCatalogTimeout));
     ASSIGN_OR_RETURN(const TableHandle table, convert_table(response));
     loaded_tables_.push_back({table});
+    if (remove_hidden_key(table->schema).columns.empty())
+      return insert_empty_rows(table, restored.source.row_count());
     ASSIGN_OR_RETURN(const FileConverter converter,
                      FileConverter::create_converter(restored.file, *table, {.is_restore = true}));
     ASSIGN_OR_RETURN(const uint64_t row_count,
@@ -257,6 +263,22 @@ class Restoration {
     if (row_count == restored.source.row_count()) return {};
     return make_error(ErrorCode::kCorruption, "{} has {} rows; expected {}", restored.file.path,
                       row_count, restored.source.row_count());
+  }
+
+  /// A Parquet file without columns has no rows, so only the manifest has their number.
+  Result<void> insert_empty_rows(const TableHandle& table, uint64_t row_count) {
+    constexpr uint64_t kBatchRowCount = 65'536;
+    for (uint64_t offset = 0; offset < row_count; offset += kBatchRowCount) {
+      const std::unique_ptr<Transaction> transaction = client_.create_transaction();
+      const WriteBatch batch{{.kind = OperationKind::kInsert},
+                             {.row_count = std::min(kBatchRowCount, row_count - offset)}};
+      RETURN_IF_ERROR(client_.add_writes(*transaction, table, batch));
+      ASSIGN_OR_RETURN(const CommitResult result, client_.commit_writes(*transaction));
+      if (!result.rejected_row) continue;
+      return make_error(ErrorCode::kConflict, "table \"{}\" rejected a row: outcome={}",
+                        table->name, result.rejected_row->outcome);
+    }
+    return {};
   }
 
   Result<void> share_sequences() {

@@ -6,9 +6,9 @@
 
 #include "common/limits.h"
 #include "master/catalog/definition_trimmer.h"
-#include "master/catalog/removed_producers.h"
 #include "master/catalog/sql_object_checks.h"
 #include "master/catalog/table_change.h"
+#include "master/catalog/table_rewrites.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
 
@@ -105,7 +105,7 @@ class Catalog::Transaction {
     *applied.mutable_table() = table->definition();
     changed_table_ids_[name] = {};
     if (change.has_drop_table()) {
-      table.reset();
+      dropped_table_ = std::exchange(table, std::nullopt);
     } else {
       changed_table_ids_[table->definition().name()] = table_id;
     }
@@ -118,6 +118,7 @@ class Catalog::Transaction {
     const pb::DdlEntry validated = std::exchange(entry, {});
     changed_table_ids_.clear();
     attachments_.clear();
+    rewrites_.clear();
     next_id_ = catalog_.next_id_;
     for (const uint32_t index : request.staged_change_indexes()) {
       const auto source =
@@ -175,6 +176,7 @@ class Catalog::Transaction {
     for (auto& [table_id, table] : changed_tables_) {
       catalog_.store_table(table_id, table ? &*table : nullptr, table && commit_timestamp_ != 0);
     }
+    for (const auto& [old_id, new_id] : rewrites_) move_dropped_tablets(old_id, new_id);
     for (const auto& [name, table_id] : changed_table_ids_) {
       if (table_id) {
         catalog_.table_ids_[name] = table_id;
@@ -185,6 +187,15 @@ class Catalog::Transaction {
   }
 
  private:
+  /// As after a truncation, clients get no routes until these tablets have saved their producers.
+  void move_dropped_tablets(TableId old_id, TableId new_id) {
+    for (pb::TabletRecord& tablet : catalog_.tablets_ | std::views::values) {
+      if (tablet.table_id() == old_id.value) tablet.set_table_id(new_id.value);
+    }
+    if (const auto count = catalog_.unfenced_counts_.extract(old_id))
+      catalog_.unfenced_counts_[new_id] += count.mapped();
+  }
+
   Result<void> alter_table(TableId table_id, pb::TableRecord& table,
                            const pb::TableChange& change) {
     const auto [schema, is_first_change] = schemas_.try_emplace(table_id);
@@ -233,6 +244,14 @@ class Catalog::Transaction {
       table->mutable_definition()->set_table_id(change.staged_table_id());
     }
     const TableId table_id{table->definition().table_id()};
+    if (change.create_table().is_rewrite()) {
+      const std::optional<pb::TableRecord> old_table = std::exchange(dropped_table_, std::nullopt);
+      if (!old_table)
+        return make_error(ErrorCode::kInvalidArgument, "is_rewrite requires an earlier drop_table");
+      RETURN_IF_ERROR(check_rewritten_ranges(*old_table, *table));
+      inherit_removed_producers(*old_table, *table);
+      rewrites_.emplace_back(TableId{old_table->definition().table_id()}, table_id);
+    }
     changed_tables_[table_id] = *std::move(table);
     return table_id;
   }
@@ -260,6 +279,10 @@ class Catalog::Transaction {
   std::map<std::string, TableId> changed_table_ids_;
   /// From each staged table to the table that gets its tablets.
   std::map<TableId, TableId> attachments_;
+  /// The last one, until a rewrite replaces it.
+  std::optional<pb::TableRecord> dropped_table_;
+  /// The old and the new table of each rewrite, in order.
+  std::vector<std::pair<TableId, TableId>> rewrites_;
 };
 
 Catalog::Catalog(const pb::CatalogState& state)
@@ -377,13 +400,15 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
       return {};
     case pb::CatalogEntry::kSetProbeServers:
       return {};
-    case pb::CatalogEntry::kSaveRemovedProducers:
-      if (const auto table = tables_.find({entry.save_removed_producers().table_id()});
-          table != tables_.end()) {
-        add_removed_producers(*table->second.mutable_removed_producers(),
-                              entry.save_removed_producers());
-      }
+    case pb::CatalogEntry::kSaveRemovedProducers: {
+      const pb::SaveRemovedProducersRequest& request = entry.save_removed_producers();
+      // After a rewrite, the tablet's record names the new table.
+      const auto tablet = tablets_.find({request.tablet_id()});
+      const auto table =
+          tables_.find({tablet == tablets_.end() ? request.table_id() : tablet->second.table_id()});
+      if (table != tables_.end()) save_closed_producers(table->second, request);
       return {};
+    }
     case pb::CatalogEntry::kMarkRedundantDdl:
       mark_redundant_entries(entry.mark_redundant_ddl(), ddl_log_);
       return {};

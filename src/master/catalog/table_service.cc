@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "master/catalog/unrecorded_row_security.h"
 #include "master/console/cluster_report.h"
 #include "master/membership/server_memory.h"
 #include "master/placement/placement.h"
@@ -446,6 +447,8 @@ void TableService::list_tables(const pb::ListTablesRequest& request,
   pb::ListTablesResponse response =
       describe_tables(catalog, coordinator_.get_view(), request.omits_definitions());
   if (request.includes_sql_objects()) *response.mutable_sql_objects() = catalog.get_sql_objects();
+  if (request.checks_row_security())
+    response.set_may_lack_row_security(may_lack_row_security(catalog.get_ddl_log()));
   reply(response);
 }
 

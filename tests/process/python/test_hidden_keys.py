@@ -77,6 +77,16 @@ def test_table_is_restored_alone(cluster, connection, table_name, tmp_path):
     assert try_statement(connection, range_query) == expected_ranges
 
 
+def test_rows_without_columns_are_restored(cluster, connection, tmp_path):
+    name = f"table_{uuid.uuid4().hex}"
+    connection.execute(f"CREATE TABLE {name} AS SELECT FROM generate_series(1, 70000)")
+    cluster.run_command("backup", tmp_path / "backup", name)
+    connection.execute(f"DROP TABLE {name}")
+    cluster.run_command("restore", tmp_path / "backup")
+    assert fetch_rows(connection, f"SELECT count(*) FROM {name}") == [(70000,)]
+    connection.execute(f"DROP TABLE {name}")
+
+
 def test_client_and_import_create_tables(cluster, connection, tmp_path):
     first_name, second_name = (f"table_{uuid.uuid4().hex}" for _ in range(2))
     nyala.connect(cluster.directory).create_table(first_name, pa.table(ROWS).schema).insert(ROWS)

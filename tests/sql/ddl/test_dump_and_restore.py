@@ -5,6 +5,7 @@ import re
 import subprocess
 
 import pytest
+from psycopg.conninfo import make_conninfo
 from sql.client_programs import run_program
 from sql.statements import try_statement
 from sql.write_comparison import fetch_rows, fetch_value
@@ -125,6 +126,20 @@ def test_database_is_restored_and_replayed(create_cluster, tmp_path):
     session = cluster.open_connection()
     assert describe_schema(cluster, session, "public") == expected
     assert fetch_value(session, "INSERT INTO depots (name) VALUES ('west') RETURNING id") > 2
+
+
+def test_table_above_the_transaction_limit_is_restored(cluster, session, schema_name, tmp_path):
+    session.execute(f"{DEFINITIONS}; ALTER TABLE depots DROP CONSTRAINT depots_name_check1")
+    expected = describe_schema(cluster, session, schema_name)
+    path = tmp_path / "dump"
+    run_program("pg_dump", "-Fc", "-n", schema_name, "-f", path, cluster.get_dsn())
+    session.execute(f"TRUNCATE {', '.join(TABLE_NAMES)}")
+    options = "-c nyala.max_transaction_rows=1000"
+    dsn = make_conninfo(cluster.get_dsn(), options=options)
+    run_program("pg_restore", "--clean", "--schema-only", "--single-transaction", "-d", dsn, path)
+    dsn = make_conninfo(dsn, options=f"{options} -c nyala.atomic_commit=off")
+    run_program("pg_restore", "--data-only", "-d", dsn, path)
+    assert describe_schema(cluster, session, schema_name) == expected
 
 
 def test_only_unenforceable_constraints_are_rejected(session, schema_dsn):

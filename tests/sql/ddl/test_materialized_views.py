@@ -96,6 +96,30 @@ def test_older_refresh_does_not_replace_a_newer_one(gateway_pair, mode, initial_
     assert gateway_pair.read_column("ids", 0) == [4, 5]
 
 
+def test_refresh_at_an_older_transaction_snapshot_adds_no_duplicates(session, open_session):
+    session.execute(f"{DEFINITIONS}; DELETE FROM orders; REFRESH MATERIALIZED VIEW ids")
+    session.execute("INSERT INTO orders VALUES (1)")
+    execute_statements(session, "BEGIN ISOLATION LEVEL REPEATABLE READ", "TABLE orders")
+    open_session().execute("REFRESH MATERIALIZED VIEW CONCURRENTLY ids")
+    assert try_statement(session, "REFRESH MATERIALIZED VIEW CONCURRENTLY ids; COMMIT") == "40001"
+    assert fetch_rows(open_session(), "TABLE ids") == [(1,)]
+
+
+@pytest.mark.parametrize("mode", ["", "CONCURRENTLY"])
+def test_historical_refresh_replaces_all_rows(session, mode):
+    execute_statements(session, DEFINITIONS, "DELETE FROM orders WHERE id = 1")
+    timestamp = fetch_value(session, "SHOW nyala.last_commit_timestamp")
+    execute_statements(
+        session,
+        "INSERT INTO orders VALUES (4)",
+        "REFRESH MATERIALIZED VIEW CONCURRENTLY ids",
+        f"SET nyala.snapshot_timestamp = {timestamp}",
+        f"REFRESH MATERIALIZED VIEW {mode} ids",
+        "RESET nyala.snapshot_timestamp",
+    )
+    assert fetch_rows(session, "TABLE ids ORDER BY id") == [(2,), (3,)]
+
+
 def test_refreshes_succeed_under_writes_and_other_refreshes(gateway_pair):
     gateway_pair.owner.execute(DEFINITIONS)
 
@@ -216,7 +240,8 @@ def test_replay_and_restore_do_not_run_the_query(create_cluster):
         assert fetch_rows(session, "TABLE ids") == []
     session.execute("DROP TABLE orders CASCADE")
     cluster.run_command("restore", backup_directory, "ids")
-    assert try_statement(session, "DELETE FROM ids") == "DELETE 3"
+    nyala.connect(cluster.directory).open_table("ids").insert({"id": [4]})
+    assert try_statement(session, "DELETE FROM ids") == "DELETE 4"
 
 
 @pytest.mark.parametrize("restore_flag", ["--single-transaction", "--jobs=2"])

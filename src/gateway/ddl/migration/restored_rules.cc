@@ -130,7 +130,7 @@ void RestoredRules::create_constraints_and_defaults(const RestoredTable& table) 
       block_writes(table.relation_id, table.rules, rule_name);
   };
   for (const pb::SqlRules::Check& check : table.rules.checks()) {
-    // These follow from the type of a column, or mark a materialized view.
+    // These follow from the type of a column.
     if (!check.column_type().empty() || check.expression().empty()) continue;
     if (table.rules.is_restored()) release_constraint_name(table.relation_id, check.name());
     create_rule(check.name(), make_check_action(check.name(), check.expression(), "NOT VALID"));

@@ -204,6 +204,7 @@ void record_created_table(Relation relation, const TableOptions& options,
   pb::CreateTable& creation = *change.mutable_create_table();
   creation.set_schema(encode_schema(schema));
   creation.set_max_column_id(RelationGetNumberOfAttributes(relation));
+  creation.set_is_rewrite(options.is_rewrite);
   creation.set_history_window_ms(options.history_window_ms);
   creation.set_replication_factor(options.replication_factor);
   pb::PartitionSchema& partition_schema = *creation.mutable_partition_schema();

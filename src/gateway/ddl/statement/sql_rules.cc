@@ -120,8 +120,7 @@ void add_names(Relation relation, pb::SqlRules& rules) {
 /// Returns the checks, and the defaults that exist, without their constants.
 pb::SqlRules read_rule_expressions(Relation relation) {
   pb::SqlRules rules;
-  // A check without a name rejects all native writes.
-  if (relation->rd_rel->relkind == RELKIND_MATVIEW) rules.add_checks();
+  rules.set_is_materialized_view(relation->rd_rel->relkind == RELKIND_MATVIEW);
   if (relation->rd_rel->relrowsecurity) rules.mutable_details()->set_has_row_security(true);
   if (relation->rd_rel->relforcerowsecurity) rules.mutable_details()->set_forces_row_security(true);
   // An invalidation can replace the relation's descriptor while an expression is formatted.

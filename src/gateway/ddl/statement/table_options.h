@@ -20,6 +20,8 @@ struct TableOptions {
   /// See range_partitions.h.
   std::optional<std::string> range_column;
   std::optional<std::string> ranges;
+  /// pb::CreateTable::is_rewrite, which no WITH clause sets.
+  bool is_rewrite = false;
 };
 
 /// Returns those of `options` that tune PostgreSQL's heap, such as fillfactor. PostgreSQL validates

@@ -112,6 +112,7 @@ void replace_cluster_table(Relation relation, TableOptions options,
   pg_call([&] { RelationSetNewRelfilenumber(relation, RELPERSISTENCE_PERMANENT); });
   options.hash_column_count = std::min<size_t>(
       options.hash_column_count, get_relation_table(relation)->schema.key_columns.size());
+  options.is_rewrite = true;
   record_created_table(relation, options, ranges);
 }
 
