@@ -54,7 +54,13 @@ catalog change, because the log entry names the new table.
 | Copy while writes continue, then apply the difference | Needs a change feed, which tablets do not have |
 | Reserve all keys of the old table during the copy | Chosen for autocommit, where no idle client can hold the reservation. In a transaction block, a concurrent write gives 40001 |
 
-The costs are the size limit of a transaction, and a new table ID, which ends native handles and producers' retry records.
+The costs are the size limit of a transaction, and a new table ID, which ends native handles.
+
+The first version also lost the producers' records, so a resend applied twice. The masters now count the old tablets as removed tablets of the new table,
+as after a truncation, and keep each producer's highest sequence. The outcomes belong to the old keys and buckets, so a resend gets an unknown outcome.
+
+It was also assumed that the DDL log's position detects every concurrent change, but a gateway passes a range change while a transaction holds
+the DDL lock. So the masters compare the ranges of both tables.
 
 ## Dumps
 

@@ -14,6 +14,7 @@ passes `--assume-no-row-security`. An error instead would have stopped every exi
 After an upgrade, the first gateway that starts records the flags. The first version of this fix lost them in a backup of tables alone
 that preceded that gateway. So such a backup now also reads the DDL log, which takes time and memory in proportion to it.
 
-**Limit:** Without admin credentials it cannot, so that one backup lacks the flags.
+Without admin credentials it cannot. The masters then say whether the log has the keywords of such a statement but no recorded flag, and
+if so the backup marks the flags as unknown. That also happens if all row security was disabled again before the upgrade.
 
 **Test:** `tests/compatibility/test_restored_row_security.py`.
