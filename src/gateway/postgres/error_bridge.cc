@@ -3,7 +3,7 @@
 #include <exception>
 #include <new>
 
-#include "gateway/context/backend_context.h"
+#include "gateway/postgres/error_filter.h"
 
 extern "C" {
 #include <storage/pmsignal.h>
@@ -95,12 +95,6 @@ char* copy_error_text(std::string_view text) {
   return copy;
 }
 
-bool is_cluster_failure(int sqlstate) {
-  const int category = ERRCODE_TO_CATEGORY(sqlstate);
-  return category == ERRCODE_TRANSACTION_ROLLBACK || category == ERRCODE_INSUFFICIENT_RESOURCES ||
-         category == ERRCODE_SYSTEM_ERROR || sqlstate == get_sqlstate(ErrorCode::kSnapshotTooOld);
-}
-
 ErrorData* make_error_data(int sqlstate, std::string_view message) {
   static ErrorData error;
   error = {};
@@ -145,8 +139,8 @@ ErrorData* convert_current_exception() noexcept {
 }
 
 void raise_converted_exception(ErrorData* error) {
+  record_error_code(error == nullptr ? geterrcode() : error->sqlerrcode);
   if (error == nullptr) PG_RE_THROW();
-  if (is_cluster_failure(error->sqlerrcode)) record_cluster_failure();
   // Without its postmaster a backend can never serve again, so its client must fail over.
   // PostmasterIsAlive relies on a signal, which can arrive after the catalog worker has exited.
   if (IsUnderPostmaster && !PostmasterIsAliveInternal()) {

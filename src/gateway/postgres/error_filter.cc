@@ -60,9 +60,10 @@ std::optional<std::string> filter_message(std::string_view message) {
       code.size() != kSqlstateLength) {
     return std::nullopt;
   }
-  return get_installed_filter()
-      .filter_error(MAKE_SQLSTATE(code[0], code[1], code[2], code[3], code[4]))
-      .transform(encode_error);
+  const int sqlstate = MAKE_SQLSTATE(code[0], code[1], code[2], code[3], code[4]);
+  // PostgreSQL sends an error before it aborts the transaction.
+  record_error_code(sqlstate);
+  return get_installed_filter().filter_error(sqlstate).transform(encode_error);
 }
 
 int send_message(char type, const char* data, size_t size_bytes) {
@@ -77,6 +78,16 @@ int send_message(char type, const char* data, size_t size_bytes) {
 }
 
 }  // namespace
+
+void record_error_code(int sqlstate) {
+  const int category = ERRCODE_TO_CATEGORY(sqlstate);
+  if (category == ERRCODE_TRANSACTION_ROLLBACK || category == ERRCODE_INSUFFICIENT_RESOURCES ||
+      category == ERRCODE_SYSTEM_ERROR || category == ERRCODE_FEATURE_NOT_SUPPORTED ||
+      category == ERRCODE_PROGRAM_LIMIT_EXCEEDED ||
+      sqlstate == get_sqlstate(ErrorCode::kSnapshotTooOld)) {
+    record_cluster_failure();
+  }
+}
 
 void install_error_filter(ErrorFilter filter) {
   InstalledErrorFilter& installed =

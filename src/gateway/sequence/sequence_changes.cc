@@ -41,6 +41,9 @@ struct SequenceChange {
   /// The masters' state of the locked ID, if it is known.
   std::optional<SequenceState> locked_state;
   std::optional<Setval> setval;
+  /// A later setval that was rolled back. This ALTER SEQUENCE has kept the counter, so storing the
+  /// value there would outlast its own rollback.
+  std::optional<Setval> lost_setval;
 };
 
 }  // namespace
@@ -92,15 +95,21 @@ bool is_followed_by_cluster_failure(const Setval& setval) {
          pgStatSessionEndCause == DISCONNECT_KILLED || !PostmasterIsAliveInternal();
 }
 
-/// `changes` are those of one sequence that are rolled back. `status` is the result for the
+/// `changes` are those of one sequence that are rolled back, and `previous` is the one before them
+/// or nullptr. `status` is the result for the
 /// previous sequence, so that masters that do not answer delay a rollback only once. Returns the
 /// state that it has stored.
-std::optional<SequenceState> keep_setval(std::span<SequenceChange> changes, Result<void>& status) {
+std::optional<SequenceState> keep_setval(std::span<SequenceChange> changes,
+                                         SequenceChange* previous, Result<void>& status) {
   // PostgreSQL undoes an ALTER SEQUENCE together with everything after it.
   const auto undone = std::ranges::find_if_not(changes, &SequenceChange::is_setval);
   if (undone == changes.begin()) return std::nullopt;
   const Setval& setval = *std::prev(undone)->setval;
   if (is_followed_by_cluster_failure(setval)) return std::nullopt;
+  if (previous != nullptr && previous->lock.sequence_id() == changes.front().lock.sequence_id()) {
+    previous->lost_setval = setval;
+    return std::nullopt;
+  }
   if (status || status.error().code == ErrorCode::kConflict) {
     status = store_previous_counter(changes.front(), setval.state);
   }
@@ -112,6 +121,19 @@ std::optional<SequenceState> keep_setval(std::span<SequenceChange> changes, Resu
             errdetail_internal("%s", status.error().message.c_str()));
   }
   return std::nullopt;
+}
+
+/// Throws unless the last setval of `changes` is in effect.
+void reject_lost_setval(std::span<const SequenceChange> changes) {
+  const auto last = std::ranges::find_last_if(changes, [](const SequenceChange& change) {
+    return change.is_setval() || change.lost_setval;
+  });
+  if (last.empty() || !last.front().lost_setval) return;
+  throw_unsupported(
+      fmt::format("cannot keep a rolled-back setval of sequence \"{}\" before its ALTER SEQUENCE "
+                  "has committed",
+                  last.front().lost_setval->sequence_name),
+      "Call setval again after the rollback, or commit ALTER SEQUENCE first.");
 }
 
 }  // namespace
@@ -142,7 +164,9 @@ void record_setval(Relation sequence, SequenceState state) {
 
 void record_next_value(Oid sequence_id, int64_t value) {
   const auto entry = get_changes().by_sequence.find(sequence_id);
-  if (entry == get_changes().by_sequence.end() || !entry->second.back().is_setval()) return;
+  if (entry == get_changes().by_sequence.end()) return;
+  reject_lost_setval(entry->second);
+  if (!entry->second.back().is_setval()) return;
   entry->second.back().setval->state = {value, true};
   advance_locked_counter(sequence_id, entry->second);
 }
@@ -156,6 +180,7 @@ std::vector<std::pair<Oid, SequenceState>> take_scheduled_restarts() {
 }
 
 std::vector<pb::SequenceLock> list_sequence_locks() {
+  std::ranges::for_each(get_changes().by_sequence | std::views::values, reject_lost_setval);
   std::vector<pb::SequenceLock> locks;
   for (const SequenceChange& change :
        get_changes().by_sequence | std::views::values | std::views::join) {
@@ -176,7 +201,8 @@ void roll_back_sequence_changes(SubTransactionId subtransaction_id) {
     });
     const std::span rolled_back(first, changes.end());
     if (rolled_back.empty()) continue;
-    const std::optional<SequenceState> state = keep_setval(rolled_back, status);
+    const std::optional<SequenceState> state =
+        keep_setval(rolled_back, first == changes.begin() ? nullptr : &*std::prev(first), status);
     for (const SequenceChange& change : rolled_back) {
       if (change.lock.position() != 0)
         release_sequence_lock(change.lock.sequence_id(), change.lock.position());

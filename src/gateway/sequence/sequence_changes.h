@@ -31,6 +31,8 @@ void schedule_restart(Oid sequence_id, SequenceState state);
 /// Returns and removes those.
 std::vector<std::pair<Oid, SequenceState>> take_scheduled_restarts();
 
+/// For the commit. This and record_next_value throw SQLSTATE 0A000 if the rollback of a savepoint
+/// could not keep a setval.
 std::vector<pb::SequenceLock> list_sequence_locks();
 /// Call it once the cluster has committed the changes. Raises no error.
 void clear_sequence_changes();

@@ -7,6 +7,7 @@ from sql.statements import execute_statements, try_statement
 NEXTVAL = "SELECT nextval('numbers')"
 STATE = "SELECT * FROM pg_get_sequence_data('numbers')"
 SETVAL = "SELECT setval('numbers', {})"
+ALTERED_SETVAL = f"BEGIN; ALTER SEQUENCE numbers CACHE 1; SAVEPOINT a; {SETVAL}; ROLLBACK TO a"
 CAUGHT_ERROR = (
     "BEGIN PERFORM setval('numbers', {}); RAISE division_by_zero;"
     " EXCEPTION WHEN division_by_zero THEN NULL; END"
@@ -35,6 +36,8 @@ CAUGHT_ERROR = (
         ["BEGIN", "ALTER SEQUENCE numbers RESTART", SETVAL, "ROLLBACK"],
         ["BEGIN", "ALTER SEQUENCE numbers INCREMENT 2", SETVAL, "ROLLBACK"],
         ["BEGIN", SETVAL, NEXTVAL, "ALTER SEQUENCE numbers RESTART", NEXTVAL, "ROLLBACK"],
+        [ALTERED_SETVAL, "ROLLBACK"],
+        [ALTERED_SETVAL.format(70), SETVAL, NEXTVAL, "COMMIT"],
         [f"DO $${CAUGHT_ERROR}$$"],
         ["DO $$BEGIN PERFORM setval('numbers', {}); ROLLBACK; END$$"],
     ],
@@ -64,6 +67,26 @@ def test_other_gateways_discard_their_blocks(sessions, script):
     first, second = sessions
     try_statement(first, script.format(50))
     assert try_statement(second, NEXTVAL) == [(51,)]
+
+
+@pytest.mark.parametrize("statement", [NEXTVAL, "COMMIT"])
+def test_setval_that_a_savepoint_cannot_keep_is_an_error(sessions, statement):
+    first, _ = sessions
+    first.execute(ALTERED_SETVAL.format("1, false"))
+    assert try_statement(first, statement) == "0A000"
+    first.execute("ROLLBACK")
+    assert try_statement(first, NEXTVAL) >= [(1001,)]
+
+
+@pytest.mark.parametrize(
+    "statement", ["CREATE UNIQUE INDEX ON counters (n)", "SELECT ctid FROM counters"]
+)
+def test_an_unsupported_statement_does_not_move_the_sequence_backward(sessions, statement):
+    first, _ = sessions
+    execute_statements(first, "BEGIN", "DELETE FROM counters", SETVAL.format("1, false"))
+    assert try_statement(first, statement) == "0A000"
+    first.execute("ROLLBACK")
+    assert try_statement(first, NEXTVAL) == [(1001,)]
 
 
 def test_setval_survives_a_disconnection(gateway_pair, sessions):
