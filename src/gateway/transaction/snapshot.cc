@@ -260,6 +260,12 @@ Timestamp find_historical_timestamp(const EState* query) {
                                    : get_historical_timestamp(get_snapshots().current);
 }
 
+Timestamp find_running_timestamp() {
+  // A cursor keeps its timestamp after the setting has changed.
+  return find_historical_timestamp(
+      has_requested_timestamp() ? nullptr : get_statement_context().running_query);
+}
+
 /// True for a table that the statement writes without scanning it.
 bool is_written_by_key(Oid relation_id, const QueryDesc* query) {
   AclMode privileges = 0;
@@ -342,10 +348,13 @@ void set_function_scope() {
 
 void check_snapshot_function(Oid function_id) {
   if (!IsNormalProcessingMode() || !IsTransactionState()) return;
-  // A cursor keeps its timestamp after the setting has changed.
-  const Timestamp timestamp = find_historical_timestamp(
-      has_requested_timestamp() ? nullptr : get_statement_context().running_query);
+  const Timestamp timestamp = find_running_timestamp();
   if (timestamp) cpp_call([&] { check_historical_function(timestamp, function_id); });
+}
+
+void check_snapshot_types(Query* query) {
+  if (const Timestamp timestamp = find_running_timestamp())
+    cpp_call([&] { check_historical_types(timestamp, query); });
 }
 
 bool has_requested_timestamp() { return static_cast<bool>(get_settings().snapshot_timestamp); }

@@ -30,6 +30,8 @@ void set_function_scope();
 /// trace of the functions that the planner has evaluated, so choosing a timestamp discards all
 /// plans.
 void check_snapshot_function(Oid function_id);
+/// The same for check_historical_types.
+void check_snapshot_types(Query* query);
 
 /// True if nyala.snapshot_timestamp is set.
 bool has_requested_timestamp();

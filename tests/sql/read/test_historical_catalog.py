@@ -53,6 +53,31 @@ RELATED_CHANGES = {
         "SELECT x::text FROM t",
         "ALTER TYPE e RENAME VALUE 'a' TO 'b'",
     ),
+    "enum label of a cast": (
+        "CREATE TYPE e AS ENUM ('111', 'a', 'b')",
+        "SELECT price::text::e < 'a' FROM t",
+        "ALTER TYPE e RENAME VALUE '111' TO 'c'; ALTER TYPE e RENAME VALUE 'b' TO '111'",
+    ),
+    "added enum value": (
+        "CREATE TYPE e AS ENUM ('a')",
+        "SELECT enum_range(NULL::e)::text FROM t",
+        "ALTER TYPE e ADD VALUE 'b'",
+    ),
+    "replaced domain": (
+        "CREATE DOMAIN d AS numeric(9, 1)",
+        "SELECT price::d::text FROM t",
+        "DROP DOMAIN d; CREATE DOMAIN d AS int",
+    ),
+    "domain of an inlined function": (
+        "CREATE DOMAIN d AS numeric(9, -1);" + define_function("14::d::int"),
+        "SELECT f() FROM t",
+        "DROP DOMAIN d; CREATE DOMAIN d AS int",
+    ),
+    "row type": (
+        "",
+        "SELECT jsonb_populate_record(NULL::u, to_jsonb(t))::text FROM t",
+        "ALTER TABLE u ADD tax int",
+    ),
     "replaced view": (
         "CREATE VIEW v AS TABLE t",
         "TABLE v",

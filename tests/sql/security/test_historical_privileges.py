@@ -68,6 +68,17 @@ GRANTS = {
         READ_PRICE,
         "CREATE OR REPLACE FUNCTION f() RETURNS bool RETURN true",
     ),
+    "privilege that a policy tests": (
+        HIDE_ROWS + "CREATE POLICY p ON t USING (has_table_privilege('u', 'SELECT'))",
+        READ_PRICE,
+        "GRANT SELECT ON u TO {name}",
+    ),
+    "membership that a policy reads": (
+        HIDE_ROWS + "CREATE POLICY p ON t"
+        " USING (current_user IN (SELECT pg_get_userbyid(member) FROM pg_auth_members))",
+        READ_PRICE,
+        GRANT_ROLE,
+    ),
     "dropped restrictive policy": (RESTRICT_OTHER, READ_PRICE, "DROP POLICY r ON t"),
     "revoked restricted role": (RESTRICT_OTHER, READ_PRICE, "REVOKE {other} FROM {name}"),
     "view": ("CREATE VIEW v AS TABLE t", READ_VIEW, "GRANT SELECT ON v TO {name}"),

@@ -66,6 +66,9 @@ struct ChangedRow {
 
   void add_value(const Fact& fact, uint64_t value_hash, Trigger trigger = Trigger::kAny) const {
     counts[{fact.get_id(), value_hash, trigger}] += is_added ? 1 : -1;
+    if (fact.kind == FactKind::kDefinition || fact.kind == FactKind::kName) return;
+    counts[{kAllPrivileges.get_id(), hash_integer(fact.get_id(), value_hash), trigger}] +=
+        is_added ? 1 : -1;
   }
 
   /// The value of the fact consists of `columns`.
@@ -183,7 +186,16 @@ void add_function_facts(const ChangedRow& row) {
 
 void add_enum_facts(const ChangedRow& row) {
   const ObjectAddress type{TypeRelationId, row.get_fields<FormData_pg_enum>().enumtypid, 0};
-  row.add_fact({FactKind::kDefinition, type}, {Anum_pg_enum_oid, Anum_pg_enum_enumlabel},
+  for (const Fact& fact : {Fact{FactKind::kDefinition, type}, kAllTypeNames})
+    row.add_fact(fact, {Anum_pg_enum_oid, Anum_pg_enum_enumlabel}, Trigger::kRemovedValue);
+  row.add_fact(kAllEnumValues, {Anum_pg_enum_oid}, Trigger::kAddedValue);
+}
+
+void add_type_facts(const ChangedRow& row) {
+  const auto& fields = row.get_fields<FormData_pg_type>();
+  if (fields.typtype != TYPTYPE_ENUM && fields.typtype != TYPTYPE_DOMAIN) return;
+  row.add_name(fields.typnamespace, fields.typname, Anum_pg_type_oid);
+  row.add_fact(kAllTypeNames, {Anum_pg_type_oid, Anum_pg_type_typname, Anum_pg_type_typnamespace},
                Trigger::kRemovedValue);
 }
 
@@ -216,7 +228,7 @@ constexpr std::pair<Oid, void (*)(const ChangedRow&)> kCatalogs[] = {
     {RewriteRelationId, add_view_facts},       {PolicyRelationId, add_policy_facts},
     {ProcedureRelationId, add_function_facts}, {EnumRelationId, add_enum_facts},
     {NamespaceRelationId, add_schema_facts},   {AuthIdRelationId, add_role_facts},
-    {AuthMemRelationId, add_membership_facts}};
+    {AuthMemRelationId, add_membership_facts}, {TypeRelationId, add_type_facts}};
 
 // A subtransaction that was rolled back does not count as current.
 bool is_added_row(HeapTuple tuple) {

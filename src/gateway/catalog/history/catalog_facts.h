@@ -11,6 +11,7 @@
 
 extern "C" {
 #include <catalog/objectaddress.h>
+#include <catalog/pg_enum_d.h>
 #include <utils/acl.h>
 }
 
@@ -53,6 +54,13 @@ struct Fact {
   AclMode privilege = 0;
   std::string_view name;
 };
+
+/// Changes when any enum type, enum value or domain loses its name.
+inline constexpr Fact kAllTypeNames{FactKind::kDefinition, {TypeRelationId, InvalidOid, 0}};
+/// Changes with any fact about privileges, roles or row security.
+inline constexpr Fact kAllPrivileges{FactKind::kGrant, {}};
+/// Changes when any enum type gets a value.
+inline constexpr Fact kAllEnumValues{FactKind::kDefinition, {EnumRelationId, InvalidOid, 0}};
 
 /// The hook step that tells list_changed_facts whose columns to compare. Requires PostgreSQL mode.
 void record_invalidated_relation(Oid relation_id);

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <string>
 #include <vector>
@@ -14,9 +15,12 @@
 
 extern "C" {
 #include <catalog/namespace.h>
+#include <catalog/pg_auth_members_d.h>
 #include <catalog/pg_authid_d.h>
+#include <catalog/pg_language_d.h>
 #include <catalog/pg_namespace_d.h>
 #include <catalog/pg_proc_d.h>
+#include <utils/fmgroids.h>
 #include <utils/varlena.h>
 }
 
@@ -66,6 +70,19 @@ std::vector<ObjectAddress> list_columns(Relation relation, const Bitmapset* colu
   return addresses;
 }
 
+/// Adds the user-defined types of literals and casts to a List*. Requires PostgreSQL mode.
+bool collect_named_types(Node* node, void* type_ids) {
+  if (node == nullptr) return false;
+  if (IsA(node, Query))
+    return query_tree_walker(castNode(Query, node), collect_named_types, type_ids, 0);
+  constexpr std::array kTags = {T_Const, T_CoerceViaIO, T_CoerceToDomain, T_RowExpr, T_JsonExpr};
+  if (std::ranges::contains(kTags, nodeTag(node)) && exprType(node) >= FirstNormalObjectId) {
+    List*& ids = *static_cast<List**>(type_ids);
+    ids = list_append_unique_oid(ids, exprType(node));
+  }
+  return expression_tree_walker(node, collect_named_types, type_ids);
+}
+
 class DependencyCheck {
  public:
   explicit DependencyCheck(const CatalogChanges& changes) : changes_(changes) {}
@@ -91,8 +108,7 @@ class DependencyCheck {
       throw ChangedDependency{"columns", address};
     }
     // The permission does not list the columns that a policy uses.
-    for (const ObjectAddress& column : list_columns(relation, nullptr))
-      check_type(TupleDescAttr(RelationGetDescr(relation), column.objectSubId - 1)->atttypid);
+    check_column_types(relation);
     const bool is_in_view = OidIsValid(permission.checkAsUser);
     const RoleHistory role =
         is_in_view ? RoleHistory(changes_, permission.checkAsUser) : current_role_;
@@ -110,10 +126,27 @@ class DependencyCheck {
       // A statement that uses nothing else must work at any timestamp.
       if (changes_.are_unknown) return;
       check_search_path(address, schema_id, name);
-      // Views use it like a policy.
-      if (strcmp(name, "pg_has_role") == 0 && current_role_.has_changed_memberships())
-        throw ChangedDependency{"memberships", {AuthIdRelationId, GetUserId(), 0}};
+      // Policies and views hide rows with these functions.
+      const std::string_view function_name = name;
+      if (function_id == F_PG_HAS_ROLE_NAME_TEXT || function_id == F_PG_HAS_ROLE_OID_TEXT) {
+        check_memberships();
+      } else if ((function_name.ends_with("_privilege") || function_name == "pg_has_role" ||
+                  function_name == "row_security_active") &&
+                 changes_.has_changed(kAllPrivileges)) {
+        throw ChangedDependency{"result", address};
+      }
+      constexpr std::array<Oid, 4> kEnumFunctions = {
+          F_ENUM_FIRST, F_ENUM_LAST, F_ENUM_RANGE_ANYENUM, F_ENUM_RANGE_ANYENUM_ANYENUM};
+      if (std::ranges::contains(kEnumFunctions, function_id) &&
+          changes_.has_changed(kAllEnumValues))
+        throw ChangedDependency{"result", address};
       return;
+    }
+    // No hook sees the types in a body that the planner inlines.
+    if (changes_.has_changed(kAllTypeNames) &&
+        pg_call([&] { return GetSysCacheOid1(PROCOID, Anum_pg_proc_prolang, function_id); }) ==
+            SQLlanguageId) {
+      throw ChangedDependency{"types", address};
     }
     check_current_role();
     check_definition(address, schema_id, name);
@@ -121,6 +154,30 @@ class DependencyCheck {
     if (!current_role_.has_held_privilege(address, ACL_EXECUTE) &&
         has_privilege(address, ACL_EXECUTE))
       throw ChangedDependency{"privileges", address};
+  }
+
+  void check_memberships() const {
+    if (!changes_.are_unknown && current_role_.has_changed_memberships())
+      throw ChangedDependency{"memberships", {AuthIdRelationId, GetUserId(), 0}};
+  }
+
+  void check_named_type(Oid type_id) const {
+    const auto* type = pg_call([&] {
+      const HeapTuple tuple = SearchSysCacheCopy1(TYPEOID, type_id);
+      if (tuple == nullptr) elog(ERROR, "cache lookup failed for type %u", type_id);
+      return static_cast<Form_pg_type>(GETSTRUCT(tuple));
+    });
+    if (IsTrueArrayType(type)) return check_named_type(type->typelem);
+    const ObjectAddress address = OidIsValid(type->typrelid)
+                                      ? ObjectAddress{RelationRelationId, type->typrelid, 0}
+                                      : ObjectAddress{TypeRelationId, type_id, 0};
+    check_definition(address, type->typnamespace, NameStr(type->typname));
+    if (!OidIsValid(type->typrelid)) return check_type(type_id);
+    require_unchanged({FactKind::kColumnNames, address}, "columns");
+    const OpenRelation relation(type->typrelid, AccessShareLock);
+    for (const ObjectAddress& column : list_columns(relation.get_relation(), nullptr))
+      require_unchanged({FactKind::kDefinition, column}, "definition");
+    check_column_types(relation.get_relation());
   }
 
  private:
@@ -226,6 +283,11 @@ class DependencyCheck {
     }
   }
 
+  void check_column_types(Relation relation) const {
+    for (const ObjectAddress& column : list_columns(relation, nullptr))
+      check_type(TupleDescAttr(RelationGetDescr(relation), column.objectSubId - 1)->atttypid);
+  }
+
   void check_schema_usage(Oid schema_id) const {
     const ObjectAddress schema{NamespaceRelationId, schema_id, 0};
     if (!current_role_.has_held_privilege(schema, ACL_USAGE) && has_privilege(schema, ACL_USAGE))
@@ -309,10 +371,20 @@ void run_check(Timestamp timestamp, const auto& check_dependencies) {
 
 void check_historical_relation(Timestamp timestamp, const RTEPermissionInfo& permission,
                                const char* source_text) {
-  // The system catalogs have no history.
+  // The system catalogs have no history, but a policy can test the role with these two.
+  if (permission.relid == AuthIdRelationId || permission.relid == AuthMemRelationId)
+    run_check(timestamp, [](const DependencyCheck& check) { check.check_memberships(); });
   if (permission.relid < FirstNormalObjectId) return;
   run_check(timestamp,
             [&](const DependencyCheck& check) { check.check_relation(permission, source_text); });
+}
+
+void check_historical_types(Timestamp timestamp, Query* query) {
+  List* type_ids = NIL;
+  pg_call([&] { collect_named_types(reinterpret_cast<Node*>(query), &type_ids); });
+  foreach_oid(type_id, type_ids) {
+    run_check(timestamp, [&](const DependencyCheck& check) { check.check_named_type(type_id); });
+  }
 }
 
 void check_historical_function(Timestamp timestamp, Oid function_id) {

@@ -12,6 +12,8 @@ namespace nyala {
 /// `source_text` is the statement's, or null.
 void check_historical_relation(Timestamp timestamp, const RTEPermissionInfo& permission,
                                const char* source_text);
+/// Call it before the planner folds the constants of `query`.
+void check_historical_types(Timestamp timestamp, Query* query);
 /// Call it before the function is executed or inlined.
 void check_historical_function(Timestamp timestamp, Oid function_id);
 

@@ -13,6 +13,7 @@
 #include "gateway/read/planner/limit_pushdown.h"
 #include "gateway/read/planner/query_rewrites.h"
 #include "gateway/read/planner/table_paths.h"
+#include "gateway/transaction/snapshot.h"
 
 namespace nyala {
 namespace {
@@ -40,6 +41,7 @@ PlannedStmt* plan_with_pushdown(const PlannerCall& call, NextPlanner plan_next) 
 }  // namespace
 
 PlannedStmt* plan_reads(const PlannerCall& call, NextPlanner plan_next) {
+  check_snapshot_types(call.query);
   const AggregatePrivileges privileges = get_aggregate_privileges(call.query);
   // Without pushdown, the executor rejects exactly the aggregates that it would compute.
   get_mutable_statement_context().planning.is_pushdown_enabled =
