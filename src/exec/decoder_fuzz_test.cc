@@ -35,14 +35,18 @@ std::string mutate_bytes(std::string bytes, Random& random) {
   return bytes;
 }
 
+ScanPlan draw_any_plan(PlanGenerator generator, bool has_typed_text) {
+  return has_typed_text ? generator.draw_typed_text_plan() : generator.draw_plan();
+}
+
 TEST(DecoderFuzzTest, mutated_plans_are_rejected_or_run) {
   Random random(1);
   const Table table = make_random_table(80, random);
   PlanGenerator generator(table, random);
   size_t accepted_count = 0;
   size_t rejected_count = 0;
-  for (int plan_index = 0; plan_index < 1000; ++plan_index) {
-    const std::string encoded = encode_scan_plan(generator.draw_plan());
+  for (int plan_index = 0; plan_index < 1300; ++plan_index) {
+    const std::string encoded = encode_scan_plan(draw_any_plan(generator, plan_index >= 1000));
     ASSERT_EQ(encode_scan_plan(decode_scan_plan(encoded).value()), encoded);
     for (int mutation = 0; mutation < 50; ++mutation) {
       const Result<ScanPlan> plan = decode_scan_plan(mutate_bytes(encoded, random));
@@ -63,9 +67,9 @@ TEST(DecoderFuzzTest, mutated_partial_results_are_rejected_or_merged) {
   Random random(2);
   size_t accepted_count = 0;
   size_t rejected_count = 0;
-  for (int plan_index = 0; plan_index < 600; ++plan_index) {
+  for (int plan_index = 0; plan_index < 900; ++plan_index) {
     const Table table = make_random_table(random.draw_below(150), random);
-    const ScanPlan plan = PlanGenerator(table, random).draw_plan();
+    const ScanPlan plan = draw_any_plan(PlanGenerator(table, random), plan_index >= 600);
     const auto partial_results = compute_partial_results(plan, table, {random()});
     for (int mutation = 0; partial_results && mutation < 80; ++mutation) {
       const std::string& original = draw_element(*partial_results, random);
@@ -85,8 +89,8 @@ TEST(DecoderFuzzTest, rejects_every_truncation_of_a_partial_result) {
   Random random(3);
   const Table table = make_random_table(20, random);
   PlanGenerator generator(table, random);
-  for (int plan_index = 0; plan_index < 100; ++plan_index) {
-    const ScanPlan plan = generator.draw_plan();
+  for (int plan_index = 0; plan_index < 150; ++plan_index) {
+    const ScanPlan plan = draw_any_plan(generator, plan_index >= 100);
     const auto partial_results = compute_partial_results(plan, table, {random()});
     if (!partial_results) continue;
     const std::string_view bytes = partial_results->back();

@@ -230,4 +230,31 @@ ScanPlan PlanGenerator::draw_plan() {
   return plan;
 }
 
+ScanPlan PlanGenerator::draw_typed_text_plan() {
+  constexpr Type kString{TypeKind::kText};
+  const bool has_intervals = random_.draw_bool(0.3);
+  const auto draw_text = [&] {
+    if (random_.draw_bool(0.2)) return draw_leaf(kString);
+    const Type type = has_intervals ? Type{TypeKind::kInterval} : draw_type_if(is_exact);
+    return make_operation(kFormatNumber, kString, {draw_expression(type, 1)});
+  };
+  const int64_t appends_text = random_.draw_bool(0.5);
+  const int64_t operation = std::to_underlying(
+      draw_element(std::array{kAdd, kSubtract, kMultiply, kDivide, kModulo}, random_));
+  const std::array calls{
+      make_operation(has_intervals ? kIntervalSortKey : kNumericSortKey, kString, {draw_text()},
+                     {appends_text}),
+      make_operation(kEnumSortKey, kString, {draw_text()}, {appends_text, "1", "0", "-1", "a"}),
+      make_operation(kNumericArithmetic, kString, {draw_text(), draw_text()}, {operation}),
+      make_operation(kParseNumeric, draw_type_if(is_decimal), {draw_text()}),
+      make_predicate(kHasArrayElement, {draw_text()}, {"a"})};
+  ScanPlan plan{.projections = {draw_element(calls, random_)}};
+  plan.is_aggregation = random_.draw_bool(0.6);
+  if (plan.is_aggregation) {
+    plan.aggregates.push_back(
+        {has_intervals ? AggregateKind::kIntervalSum : AggregateKind::kNumericSum, draw_text()});
+  }
+  return plan;
+}
+
 }  // namespace nyala::testing

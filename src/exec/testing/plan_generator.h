@@ -12,6 +12,9 @@ class PlanGenerator {
   PlanGenerator(const Table& table, Random& random) : table_(table), random_(random) {}
 
   ScanPlan draw_plan();
+  /// Uses an operation on typed text, which the reference evaluator lacks. Its input may be
+  /// invalid.
+  ScanPlan draw_typed_text_plan();
 
  private:
   Type draw_type();
