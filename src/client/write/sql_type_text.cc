@@ -179,6 +179,9 @@ Result<std::string> find_stored_enum_text(const SqlType& type, std::string_view 
 
 /// Truncates the value to the type's last field, and rounds it to the type's precision.
 Result<std::string> make_canonical_interval(const SqlType& type, std::string_view text) {
+  // Only for this type, PostgreSQL reads 1:02 as minutes and seconds.
+  if (type.name.ends_with("minute to second") && std::ranges::count(text, ':') == 1)
+    return make_error(ErrorCode::kInvalidArgument, "expected a time with hours, such as 00:01:02");
   std::optional<SqlInterval> value = parse_interval(text);
   if (value && value->is_finite()) {
     const std::string& name = type.name;

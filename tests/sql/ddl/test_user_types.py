@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import nyala
 import psycopg
 import pytest
 from sql.statements import execute_statements, try_statement
@@ -171,6 +172,32 @@ def test_unsupported_statement_is_rejected(session, statement):
     assert try_statement(session, statement) == "0A000"
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "CREATE DOMAIN other AS int CHECK (is_valid(1))",
+        "ALTER DOMAIN local ADD CHECK (is_valid(VALUE)) NOT VALID",
+        "CREATE DOMAIN other AS int DEFAULT cardinality('{1}'::local[])",
+        "CREATE VIEW other AS SELECT '{1}'::local[]",
+        "CREATE VIEW other AS SELECT ('(1)'::stock).units",
+        "CREATE POLICY other ON stock USING (units = ANY ('{1}'::local[]))",
+        "CREATE INDEX ON stock (units) WHERE '{1}'::local[] IS NULL",
+        "CREATE FUNCTION other(a local[] = '{1}') RETURNS int RETURN 1",
+    ],
+)
+def test_replay_evaluates_no_domain_constraint(gateway_pair, statement):
+    session = gateway_pair.owner
+    session.execute("""
+        SET application_name = client;
+        CREATE FUNCTION is_valid(int) RETURNS bool IMMUTABLE RETURN true;
+        CREATE DOMAIN local AS int CHECK (current_setting('application_name') = 'client');
+        CREATE TABLE stock (units local)""")
+    assert try_statement(session, statement) == "0A000"
+    session.execute("ALTER TABLE stock ADD reserved local DEFAULT 1")
+    session.execute("CREATE VIEW accepted AS SELECT ARRAY[reserved], NULL::stock FROM stock")
+    assert try_statement(gateway_pair.open_session(1), "TABLE accepted") == []
+
+
 def test_domain_writes_agree_with_postgres(comparison):
     comparison.connection.execute("""
         CREATE DOMAIN positive AS int CHECK (VALUE > 0);
@@ -238,6 +265,17 @@ def test_keys_that_are_stored_as_text_agree_with_postgres(comparison, key_type):
     ]:
         comparison.compare_statement(statement)
         comparison.compare_tables()
+
+
+def test_native_write_does_not_read_minutes_as_hours(gateway_pair):
+    gateway_pair.owner.execute(
+        "CREATE TABLE laps (id int PRIMARY KEY, time interval minute to second)"
+    )
+    table = gateway_pair.open_table("laps")
+    with pytest.raises(nyala.Error, match="00:01:02"):
+        table.insert({"id": [1], "time": ["3:04"]})
+    table.insert({"id": [1], "time": ["0:03:04"]})
+    assert try_statement(gateway_pair.owner, "SELECT time::text FROM laps") == [("00:03:04",)]
 
 
 def test_settings_do_not_change_stored_values(open_session):

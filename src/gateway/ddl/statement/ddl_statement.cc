@@ -24,6 +24,7 @@
 #include "gateway/ddl/statement/stored_expressions.h"
 #include "gateway/ddl/statement/table_statements.h"
 #include "gateway/ddl/statement/temporary_objects.h"
+#include "gateway/ddl/statement/type_rules.h"
 #include "gateway/ddl/statement/type_statements.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/postgres/sql_execution.h"
@@ -261,6 +262,7 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
     throw_temporary_object_error();
   }
   check_money_constants(first_command_id);
+  check_domain_evaluation(first_command_id);
   // The log need not grow by statements that wrote no catalog row, as with IF NOT EXISTS.
   if (advance_command_id() != first_command_id && !removes_only_rows(statement)) {
     if (has_quota) charge_log_quota(logged);

@@ -48,7 +48,6 @@ constexpr std::pair<const char*, const char*> kDeparseSettings[] = {
     {"lc_monetary", "C"}};
 
 std::string format_expression(Relation relation, const char* node_text) {
-  check_rule_constants(node_text);
   const char* text = nullptr;
   run_with_rule_settings([&] {
     text = pg_call([&] {

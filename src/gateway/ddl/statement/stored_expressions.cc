@@ -9,6 +9,7 @@
 extern "C" {
 #include <catalog/pg_attrdef_d.h>
 #include <catalog/pg_constraint_d.h>
+#include <catalog/pg_index_d.h>
 #include <catalog/pg_policy_d.h>
 #include <catalog/pg_proc_d.h>
 #include <catalog/pg_rewrite_d.h>
@@ -22,6 +23,8 @@ namespace {
 constexpr std::pair<Oid, int> kExpressionColumns[] = {
     {AttrDefaultRelationId, Anum_pg_attrdef_adbin},
     {ConstraintRelationId, Anum_pg_constraint_conbin},
+    {IndexRelationId, Anum_pg_index_indexprs},
+    {IndexRelationId, Anum_pg_index_indpred},
     {PolicyRelationId, Anum_pg_policy_polqual},
     {PolicyRelationId, Anum_pg_policy_polwithcheck},
     {ProcedureRelationId, Anum_pg_proc_proargdefaults},

@@ -8,6 +8,9 @@
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/user_types.h"
 #include "gateway/ddl/statement/sql_rules.h"
+#include "gateway/ddl/statement/stored_expressions.h"
+#include "gateway/ddl/statement/table_statements.h"
+#include "gateway/postgres/catalog_scan.h"
 #include "gateway/postgres/column_types.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/postgres/sql_execution.h"
@@ -15,6 +18,7 @@
 
 extern "C" {
 #include <access/transam.h>
+#include <catalog/pg_constraint.h>
 #include <utils/typcache.h>
 }
 
@@ -68,10 +72,13 @@ bool contains_domain(Oid type_id) {
   return get_typtype(type_id) == TYPTYPE_DOMAIN || contains_domain(get_element_type(type_id));
 }
 
-bool has_nested_domain_constant(Node* node, void* /*context*/) {
-  if (node == nullptr) return false;
-  if (IsA(node, Const)) return contains_domain(get_base_type(exprType(node)));
-  return expression_tree_walker(node, has_nested_domain_constant, nullptr);
+/// `tuple` is a row of pg_constraint. Requires PostgreSQL mode.
+bool has_domain_with_user_function(HeapTuple tuple) {
+  const Oid type_id = static_cast<Form_pg_constraint>(GETSTRUCT(tuple))->contypid;
+  foreach_ptr(DomainConstraint, constraint, list_domain_constraints(type_id)) {
+    if (!is_builtin_expression(constraint->condition)) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -94,14 +101,20 @@ void add_type_rules(const FormData_pg_attribute& attribute, pb::SqlRules& rules)
   });
 }
 
-void check_rule_constants(const char* node_text) {
-  if (!pg_call([&] {
-        return has_nested_domain_constant(static_cast<Node*>(stringToNode(node_text)), nullptr);
-      }))
-    return;
-  throw_unsupported(
-      "a constraint or default cannot have an array or row literal that contains a domain",
-      "Write ARRAY[...] or ROW(...).");
+void check_domain_evaluation(CommandId first_command_id) {
+  for (const std::string& constant : list_stored_constants(first_command_id)) {
+    if (constant.contains(":constisnull true")) continue;
+    const Oid type_id = atooid(&constant[constant.find_first_of("0123456789")]);
+    if (!pg_call([&] { return contains_domain(get_base_type(type_id)); })) continue;
+    throw_unsupported("a definition cannot have an array or row literal that contains a domain",
+                      "Write ARRAY[...] or ROW(...).");
+  }
+  const auto is_rejected = [&](HeapTuple tuple) {
+    return is_written_since(tuple, first_command_id) && has_domain_with_user_function(tuple);
+  };
+  if (read_catalog_rows<FormData_pg_constraint>(ConstraintRelationId, is_rejected).empty()) return;
+  throw_unsupported("the constraint of a domain can call only built-in functions",
+                    "Use a CHECK constraint of the table.");
 }
 
 std::string get_default_sql(const ColumnSchema& column, const pb::SqlRules& rules) {

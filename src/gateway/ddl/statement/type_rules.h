@@ -16,9 +16,10 @@ class SqlRules;
 /// constraints of a domain, and the type that a restore needs.
 void add_type_rules(const FormData_pg_attribute& attribute, pb::SqlRules& rules);
 
-/// Rejects a check or a default whose parsing evaluates the constraints of a domain. A restore
-/// parses it as a superuser.
-void check_rule_constants(const char* node_text);
+/// Rejects the definitions written since `first_command_id` whose replay or restore could fail in,
+/// or call a user's function through, the constraint of a domain. PostgreSQL evaluates that when it
+/// parses a literal, and folds its constants in many statements that only name the domain.
+void check_domain_evaluation(CommandId first_command_id);
 
 /// Returns the SQL of the column's default_value, which must not be NULL.
 std::string get_default_sql(const ColumnSchema& column, const pb::SqlRules& rules);
