@@ -5,7 +5,6 @@ from sql.write_comparison import fetch_rows, fetch_value, observe_statement
 
 DIVERGING_STATEMENTS = [
     "EXPLAIN ANALYZE EXECUTE select_into",
-    "EXECUTE select_into",
     "EXPLAIN ANALYZE SELECT 1 AS x INTO local_table",
     "CREATE FUNCTION f(staging.amount%TYPE) RETURNS int LANGUAGE sql AS 'SELECT 1'",
     "CREATE FUNCTION f() RETURNS pg_temp.staging.amount%TYPE LANGUAGE sql AS 'SELECT 1'",
@@ -80,3 +79,11 @@ def test_defaults_that_depend_on_settings_are_the_same_on_every_gateway(create_c
                 ("{A}",),
                 (r'{"\"a\""}',),
             ]
+
+
+def test_a_prepared_select_into_creates_its_table_on_every_gateway(gateway_pair):
+    gateway_pair.owner.execute("PREPARE select_into AS SELECT random() AS x INTO samples")
+    gateway_pair.owner.execute("EXECUTE select_into")
+    expected = gateway_pair.owner.execute("TABLE samples").fetchall()
+    assert len(expected) == 1
+    assert gateway_pair.open_session(1).execute("TABLE samples").fetchall() == expected
