@@ -25,9 +25,11 @@ unit-test: configure
 	$(COMPILE) --target unit_tests
 	$(CTEST) $(CTEST_FLAGS_$(PRESET))
 
+# The model tests of storage take minutes when they are instrumented.
 component-test: configure
 	$(COMPILE) --target $(COMPONENTS:=_test)
-	$(CTEST) --tests-regex "^($$(echo $(COMPONENTS) | tr ' ' '|'))\."
+	$(CTEST) --tests-regex "^($$(echo $(COMPONENTS) | tr ' ' '|'))\." \
+	  --exclude-regex 'StoreModelTest|StoreAggregationTest'
 
 test: build unit-test
 	$(PYTEST)

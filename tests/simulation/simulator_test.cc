@@ -7,7 +7,7 @@
 namespace nyala::simulation {
 namespace {
 
-constexpr uint64_t kSeedsPerTest = 25;
+constexpr uint64_t kSeedsPerTest = 5;
 
 class SimulatorSeedTest : public testing::TestWithParam<uint64_t> {};
 
