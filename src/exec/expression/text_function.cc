@@ -18,7 +18,7 @@ constexpr size_t kAsciiCount = 128;
 constexpr size_t kMaxCharacterBytes = 4;
 /// An empty text, which its address distinguishes from any other.
 constexpr char kFailureMarker = 0;
-constexpr std::string_view kFailedResult(&kFailureMarker, 0);
+constexpr std::string_view kFailedResult(&kFailureMarker, &kFailureMarker);
 
 uint32_t pack_character(std::string_view character) {
   uint32_t packed = 0;
