@@ -4,7 +4,7 @@
 Every server called all others twice a second, so 130 idle servers used 8 cores, and one lossy leader delayed every acknowledgement.
 
 **Choice.** A proposal with a randomized model took every timestamp from a majority of one row-less tablet. Its core is right and was built.
-[timestamps.md](../../docs/internals/timestamps.md) describes the result. These options were rejected on paper:
+[timestamps.md](../../docs/internals/timestamps.md) describes the result, and [cost-of-the-timestamps.md](../results/cost-of-the-timestamps.md) has its cost. These options were rejected on paper:
 
 | Option | Objection |
 |---|---|
