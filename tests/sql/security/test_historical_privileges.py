@@ -73,10 +73,10 @@ GRANTS = {
         READ_PRICE,
         "GRANT SELECT ON u TO {name}",
     ),
-    "membership that a policy reads": (
-        HIDE_ROWS + "CREATE POLICY p ON t"
-        " USING (current_user IN (SELECT pg_get_userbyid(member) FROM pg_auth_members))",
-        READ_PRICE,
+    "membership that a view reads": (
+        CREATE_VIEW + "CREATE OR REPLACE VIEW v AS SELECT * FROM t"
+        " WHERE current_user IN (SELECT pg_get_userbyid(member) FROM pg_auth_members)",
+        READ_VIEW,
         GRANT_ROLE,
     ),
     "dropped restrictive policy": (RESTRICT_OTHER, READ_PRICE, "DROP POLICY r ON t"),
