@@ -142,6 +142,17 @@ def test_table_above_the_transaction_limit_is_restored(cluster, session, schema_
     assert describe_schema(cluster, session, schema_name) == expected
 
 
+@pytest.mark.parametrize("index", ["((id + get_factor()))", "(id) WHERE id > get_factor()"])
+def test_index_whose_replay_could_fail_is_rejected(session, index):
+    session.execute("""
+        CREATE TABLE orders (id int); CREATE TABLE factors AS SELECT 1;
+        CREATE FUNCTION get_factor() RETURNS bigint IMMUTABLE LANGUAGE plpgsql
+            SET search_path FROM CURRENT
+            AS 'BEGIN RETURN 1 / (SELECT count(*) FROM factors); END'
+    """)
+    assert try_statement(session, f"CREATE INDEX ON orders {index}") == "0A000"
+
+
 def test_only_unenforceable_constraints_are_rejected(session, schema_dsn):
     script = """
         CREATE TABLE depots (id int NOT NULL, name text, parent int);

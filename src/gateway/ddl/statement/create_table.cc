@@ -23,6 +23,7 @@
 extern "C" {
 #include <catalog/namespace.h>
 #include <catalog/pg_collation.h>
+#include <parser/parse_utilcmd.h>
 }
 
 namespace nyala {
@@ -123,6 +124,16 @@ bool has_user_function(Node* node, void*) {
   return walk_domain_checks(node, has_user_function) ||
          check_functions_in_node(node, is_user_function, nullptr) ||
          expression_tree_walker(node, has_user_function, nullptr);
+}
+
+/// Requires PostgreSQL mode, and a lock on the index's table.
+bool calls_user_function(const IndexStmt* statement) {
+  const IndexStmt* index = transformIndexStmt(RangeVarGetRelid(statement->relation, NoLock, false),
+                                              castNode(IndexStmt, copyObjectImpl(statement)), "");
+  foreach_node(IndexElem, element, index->indexParams) {
+    if (has_user_function(element->expr, nullptr)) return true;
+  }
+  return has_user_function(index->whereClause, nullptr);
 }
 
 }  // namespace
@@ -253,6 +264,11 @@ void create_index(const IndexStmt* statement, const RunStatement& run_statement)
     if (is_catalog_worker()) return;
     return check_unique_indexes(
         pg_call([&] { return RangeVarGetRelid(statement->relation, NoLock, false); }));
+  }
+  // PostgreSQL evaluates the constant parts of an index, and that must not fail in a replay.
+  if (!is_catalog_worker() && pg_call([&] { return calls_user_function(statement); })) {
+    throw_unsupported("an index of a Nyala table cannot call a user-defined function",
+                      "Omit the index. Queries do not use indexes.");
   }
   pg_call([] {
     ereport(NOTICE, errmsg("Nyala keeps the definition of the index, but queries do not use it"));
