@@ -29,6 +29,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The gateway's process and catalog](design/gateway-process.md)
 - [The gateway's cost per read](design/gateway-read-costs.md)
 - [A rejected prepare holds its work](design/held-rejections.md)
+- [The catalog of a historical read](design/historical-reads.md)
 - [The history checker for real processes](design/history-checker.md)
 - [History: leases, and merges that retire their inputs](design/history-retention.md)
 - [What an idle transaction or cursor may cost](design/idle-snapshots.md)
@@ -37,12 +38,14 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The I/O layer](design/io-layer.md)
 - [Updates overwrite pages, and history is undo](design/latest-value-pages.md)
 - [Enforcing the memory limit](design/memory-limit.md)
+- [MERGE, updates of a key and writes in WITH: built, but not in the product](design/merge-and-writes-in-with.md)
 - [The cost of a one-row log entry](design/one-row-entries.md)
 - [Which outages one ordinary fault causes](design/outage-triage.md)
 - [Page faults set the tail latency](design/page-faults.md)
 - [Misplaced tablets, and the capacity of a copy's target](design/placement-repair.md)
 - [Pushdown that may fail](design/pushdown-fallback.md)
 - [Private libraries for the Python module](design/python-library-isolation.md)
+- [CREATE TABLE AS and materialized views](design/query-tables.md)
 - [The latest snapshot in one round, and closure in advance](design/quorum-snapshots.md)
 - [Raft without per-group heartbeats](design/raft-without-heartbeats.md)
 - [Queries under CPU overload](design/read-overload.md)
@@ -69,9 +72,11 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Storage hot paths](design/storage-hot-paths.md)
 - [Tables without a primary key, table rewrites and dumps](design/tables-without-primary-key.md)
 - [Timestamps from the majority of one tablet](design/timestamp-tablet.md)
+- [Testing the timestamp protocol](design/timestamp-tests.md)
 - [A top N of many groups](design/top-groups.md)
 - [DDL in transactions](design/transactional-ddl.md)
 - [Aggregation in two levels](design/two-level-aggregation.md)
+- [Numerics, intervals, enums, domains and arrays](design/types-stored-as-text.md)
 - [Row values that look like WAL headers](design/wal-framing.md)
 - [The shared WAL](design/wal-group-commit.md)
 - [Division, variance, text functions, HAVING and duplicate join keys](design/wider-pushdown.md)
@@ -80,7 +85,9 @@ of its time; [the manual](../docs/README.md) describes the present product.
 
 - [The baseline](results/baseline.md)
 - [Checks of 0.4.0](results/checks-of-0.4.0.md)
+- [Checks of 0.5.0](results/checks-of-0.5.0.md)
 - [What the fixes after 0.3.0 cost](results/cost-of-the-fixes.md)
+- [What the timestamp tablet costs](results/cost-of-the-timestamps.md)
 - [Interfaces and components, up to 0.3.0](results/interfaces-and-components.md)
 - [Runs that last minutes](results/long-run.md)
 - [The main job and its target](results/main-job.md)
@@ -94,6 +101,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
+- [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)
 - [A master election during a truncation makes a resend unknown (open)](bugs/open/election-in-truncate-makes-resend-unknown.md)
 - [`EXISTS` read ahead in an endless recursion](bugs/open/exists-reads-ahead-in-recursion.md)
 - [An exported row was refused as a repeated header](bugs/open/export-row-equal-to-header.md)
