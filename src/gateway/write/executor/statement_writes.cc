@@ -7,6 +7,7 @@
 #include "common/data/row_program.h"
 #include "gateway/backend_client.h"
 #include "gateway/catalog/table_cache.h"
+#include "gateway/context/query_context.h"
 #include "gateway/transaction/buffer/column_rows.h"
 #include "gateway/transaction/buffer/pending_rows.h"
 #include "gateway/transaction/commit_settings.h"
@@ -107,24 +108,30 @@ bool BatchBuilder::is_full() const {
   return batch.rows.row_count >= kMaxBatchRows || size_bytes >= kMaxBatchBytes;
 }
 
-StatementWrites::StatementWrites(Relation relation, bool is_immediate)
+StatementWrites::StatementWrites(Relation relation, bool is_immediate, EState* shared_executor)
     : relation_(relation),
       local_table_(get_relation_table(relation)),
       table_(open_table_for_write(relation)),
       is_immediate_(is_immediate),
       origin_{.command_id = pg_call([] { return GetCurrentCommandId(true); }),
               .subtransaction_id = GetCurrentSubTransactionId()},
-      user_id_(GetUserId()) {
+      user_id_(GetUserId()),
+      own_operations_(shared_executor != nullptr
+                          ? get_query_context(shared_executor).operations.get_state()
+                          : unshared_operations_) {
   // This makes the statements that call this one buffer their rows.
   get_transaction().report_table_use(relation, origin_.command_id);
-  first_operation_ = get_transaction().get_writes().get_operation_count();
+  const WriteBuffer& buffer = get_transaction().get_writes();
+  first_operation_ = shared_executor != nullptr
+                         ? buffer.count_operations_before(shared_executor->es_snapshot->curcid)
+                         : buffer.get_operation_count();
   if (table_ != nullptr)
     get_transaction().get_writes().set_stored_table(RelationGetRelid(relation), table_);
 }
 
 bool StatementWrites::has_nested_operations() const {
   return get_transaction().get_writes().get_operation_count() !=
-         first_operation_ + own_operation_count_;
+         first_operation_ + own_operations_.operation_count;
 }
 
 bool StatementWrites::is_written_by_function(std::string_view key,
@@ -138,7 +145,7 @@ bool StatementWrites::is_written_by_function(std::string_view key,
        operation = buffer.find_previous_operation(*operation)) {
     const WriteChunk& chunk = buffer.find_chunk(*operation);
     if (!chunk.options.is_lock_only) {
-      is_nested = !std::ranges::binary_search(own_chunks_, chunk.first_operation);
+      is_nested = !std::ranges::binary_search(own_operations_.chunks, chunk.first_operation);
     }
   }
   return is_nested;
@@ -224,8 +231,9 @@ bool StatementWrites::is_duplicate_of_conflict(const std::string& key, Timestamp
 std::vector<bool> StatementWrites::predict_outcomes(BatchBuilder& builder) {
   const WriteBatch& batch = builder.batch;
   const bool is_insert = batch.spec.kind == OperationKind::kInsert;
-  // The keys that a statement inserts are distinct, unless a function deletes one in between.
-  const bool has_distinct_keys = is_insert && !has_nested_operations();
+  // The keys that a statement inserts are distinct, unless it or a function deletes one in between.
+  const bool has_distinct_keys =
+      is_insert && !has_nested_operations() && own_operations_.operation_count == insert_count_;
   RowRequest request{.keys = encode_keys(batch.rows, get_schema().key_columns.size()),
                      .columns = list_input_columns(batch.spec),
                      .operation_limit = has_distinct_keys
@@ -288,7 +296,8 @@ void StatementWrites::remove_skipped_rows(WriteBatch& batch,
 }
 
 void StatementWrites::append_operations(WriteBatch batch, ChunkOptions options) {
-  if (!scan_timestamp_ || table_ == nullptr) return append_chunk(std::move(batch), options);
+  if (!scan_timestamp_ || table_ == nullptr || batch.spec.kind == OperationKind::kInsert)
+    return append_chunk(std::move(batch), options);
   WriteBuffer& buffer = get_transaction().get_writes();
   const Oid relation_id = RelationGetRelid(relation_);
   if (has_nested_operations() || buffer.has_operations(relation_id, first_operation_)) {
@@ -311,11 +320,12 @@ void StatementWrites::append_operations(WriteBatch batch, ChunkOptions options) 
 void StatementWrites::append_chunk(WriteBatch batch, ChunkOptions options) {
   const size_t row_count = batch.rows.row_count;
   if (row_count == 0) return;
+  if (batch.spec.kind == OperationKind::kInsert) insert_count_ += row_count;
   options.has_stored_table = table_ != nullptr;
   WriteBuffer& buffer = get_transaction().get_writes();
-  own_chunks_.push_back(buffer.get_operation_count());
+  own_operations_.chunks.push_back(buffer.get_operation_count());
   buffer.append_chunk(RelationGetRelid(relation_), std::move(batch), options, origin_);
-  own_operation_count_ += row_count;
+  own_operations_.operation_count += row_count;
 }
 
 void StatementWrites::append_checks(WriteBatch batch, OutcomeSet allowed_outcomes) {
@@ -338,7 +348,7 @@ void StatementWrites::buffer_blind_rows(BatchBuilder& builder) {
   if (kind == OperationKind::kInsert && has_hidden_key(get_schema())) {
     // Generated keys are new. With both outcomes allowed, the tablets need not check or lock them.
     full.options.allowed_outcomes = {RowOutcome::kInserted, RowOutcome::kDuplicateKey};
-  } else if (needs_prediction(full.batch)) {
+  } else if (full.options.is_predicted || needs_prediction(full.batch)) {
     remove_skipped_rows(full.batch, predict_outcomes(full));
     full.options.is_predicted = true;
     full.options.has_condition = has_condition(full.batch.spec);

@@ -29,12 +29,21 @@ struct BatchBuilder {
   size_t size_bytes = 0;
 };
 
+/// The operations of a statement, with those of its WITH clause and without those of its functions.
+struct OwnOperations {
+  /// The first index of each chunk, in ascending order.
+  std::vector<OperationIndex> chunks;
+  uint64_t operation_count = 0;
+};
+
 /// A statement is immediate if the transaction commits before the client sees its result. Its blind
 /// writes then need no read. Otherwise their outcomes are predicted from a read, and the commit
 /// requires those outcomes. Requires C++ mode.
 class StatementWrites {
  public:
-  StatementWrites(Relation relation, bool is_immediate);
+  /// If the statement has writes in WITH, each has one of these objects, and they pass its executor
+  /// as `shared_executor`. Their lifetimes must not overlap.
+  StatementWrites(Relation relation, bool is_immediate, EState* shared_executor = nullptr);
 
   Relation get_relation() const { return relation_; }
   const Schema& get_schema() const { return local_table_->schema; }
@@ -107,9 +116,10 @@ class StatementWrites {
   /// A function that causes rows to be buffered may run as another role.
   const Oid user_id_;
   OperationIndex first_operation_ = 0;
-  /// The first index of each chunk of the statement's own operations, in ascending order.
-  std::vector<OperationIndex> own_chunks_;
-  uint64_t own_operation_count_ = 0;
+  OwnOperations unshared_operations_;
+  OwnOperations& own_operations_;
+  /// The number of this object's operations that are inserts.
+  uint64_t insert_count_ = 0;
   bool has_nested_read_ = false;
   bool has_self_read_ = false;
   Timestamp source_timestamp_ = kMaxTimestamp;
