@@ -33,8 +33,38 @@ per reservation. Commits in 5 s on one row, in three alternating runs:
 
 Waiting cures the previous attempt's collapse, but only below the timeout. Above it, each retry breaks the other's reservation and nothing
 ever commits. The existing reservations also delay native writes and upserts, so this needs a second kind that only transaction blocks
-observe. A holder whose reservation was broken can still show values until it notices, unless every statement checks. Untried: that second
-kind, with a timeout that doubles at each break of a key.
+observe. A holder whose reservation was broken can still show values until it notices, unless every statement checks.
+
+**Write intents.** That second kind was built in one gateway's shared memory, as 65,536 hashed slots, so it had no message and no leader to lose.
+A block takes a key's intent before the read that its write makes anyway. A later block waits, and breaks the intent after 0.7 s of idleness,
+doubled at each break of the key. A broken holder gets 40001. The doubling ends the livelock. Commits in 5 s, in three alternating runs:
+
+| Sessions | Idle before `COMMIT` | Without intents | With them | 40001 without | 40001 with |
+|---|---|---|---|---|---|
+| 1 | 0 | 1,711, 1,126, 1,408 | 2,205, 1,662, 1,608 | 0 | 0 |
+| 8 | 20 ms | 184, 195, 184 | 200, 196, 205 | 1,226, 1,286, 1,209 | 0 |
+| 2 | 1 s | 4, 4, 4 | 4, 4, 4 | 4, 4, 4 | 1, 1, 1 |
+
+The machine was busy, and the first row's difference is unexplained. Intents fix only two of six forms, because autocommit statements
+and unconditional upserts are exempt. In each form, an open block has changed a value from 0 to 1:
+
+| The open block | The write that is rolled back | With intents |
+|---|---|---|
+| `UPDATE`, with or without a later query | `UPDATE ... RETURNING` in a block | Right: the holder gets 40001 |
+| An unconditional upsert, with or without a later query | The same | Wrong: it increments 0, and the holder commits |
+| `UPDATE` and a query | Autocommit `SET value = 10 / value` | Wrong: 22012, and the holder commits |
+| `UPDATE` and a query | An autocommit `DO` that raises the returned value | Wrong: it increments 0, and the holder commits |
+
+The rule for broken intents also contradicts tests of `tests/sql/transaction`, of which 18 failed. `test_a_rolled_back_write_conflicts_with_a_lock`
+requires an idle holder without a query to commit after another block has written its key. Two blocks that blindly increment one row both commit today,
+and with intents the idle one gets 40001. The other failures were not diagnosed, and there was no valid control run. Likely causes are slot collisions,
+which a load of 30,000 rows makes common, and intents that outlive the rollback of their savepoint.
+
+Intents in a leader's memory were not built. An open block commits today after every tablet server has restarted in turn, and would get 40001
+if a lost intent failed it. So a leadership transfer would have to carry the intents.
+
+Untried: a break that fails its holder only if the breaker showed something that depends on the row, intents for upserts from their block's
+first query on, and a break by each autocommit statement that is about to report an error.
 
 **Errors after the limit of predictions.** Every fifth update of one transaction violated a `CHECK` in its savepoint, without any other writer.
 
