@@ -79,7 +79,7 @@ struct Context {
         scheduler(environment.get_loop()),
         clock(environment.get_loop()),
         master(environment, options.master_addresses),
-        servers(environment, scheduler, clock, options.circuit_breaker_table),
+        servers(environment, scheduler, clock, options.avoidance_table),
         timestamps(environment, scheduler, clock, servers),
         router(scheduler, servers, master),
         writes(*this),

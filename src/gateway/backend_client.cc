@@ -54,7 +54,7 @@ ConnectOptions make_connect_options() {
 BlockingClient* create_backend_client() {
   retain_freed_memory();
   ConnectOptions options = make_connect_options();
-  options.client.circuit_breaker_table = &get_shared_state().circuit_breaker_table;
+  options.client.avoidance_table = &get_shared_state().avoidance_table;
   options.client.cluster_pin = {std::shared_ptr<void>(), &get_registration().cluster_id};
   options.client.find_master_addresses = read_master_addresses;
   BlockingClient* client =

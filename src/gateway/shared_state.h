@@ -84,7 +84,7 @@ struct SharedState {
   std::atomic<bool> must_replay_yield;
   /// Serializes the writers of the table cache.
   LWLock* table_cache_lock = nullptr;
-  CircuitBreakerTable circuit_breaker_table;
+  CircuitBreakerTable avoidance_table;
   std::array<TableSlot, 16384> table_slots;
   std::array<std::atomic<uint64_t>, 16384> sequence_lock_counts;
   /// By ProcNumber. See pb::SessionCounts.

@@ -16,10 +16,10 @@ constexpr Duration kMaxIdleDuration = 10s;
 }  // namespace
 
 ServerPool::ServerPool(Environment& environment, Scheduler& scheduler, ClusterClock& clock,
-                       CircuitBreakerTable* circuit_breaker_table)
+                       CircuitBreakerTable* avoidance_table)
     : scheduler_(scheduler),
       clock_(clock),
-      circuit_breaker_table_(circuit_breaker_table),
+      circuit_breaker_table_(avoidance_table),
       rpc_client_(environment) {
   rpc_client_.enable_relays([this](const Address& target) {
     std::vector<Address> addresses;

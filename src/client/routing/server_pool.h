@@ -43,7 +43,7 @@ class ServerPool {
   static constexpr Duration kMaxCallDuration = std::chrono::hours(24);
 
   ServerPool(Environment& environment, Scheduler& scheduler, ClusterClock& clock,
-             CircuitBreakerTable* circuit_breaker_table = nullptr);
+             CircuitBreakerTable* avoidance_table = nullptr);
 
   /// The result lives as long as the pool.
   RemoteServer& get_server(const Address& address);

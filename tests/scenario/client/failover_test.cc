@@ -132,15 +132,15 @@ TEST_F(FailoverTest, scans_avoid_a_slow_server_that_answers_pings) {
 }
 
 TEST_F(FailoverTest, a_slow_server_delays_one_scan_of_the_clients_that_share_a_table) {
-  const auto circuit_breaker_table = std::make_unique<CircuitBreakerTable>();
-  client_options_.circuit_breaker_table = circuit_breaker_table.get();
+  const auto avoidance_table = std::make_unique<CircuitBreakerTable>();
+  client_options_.avoidance_table = avoidance_table.get();
   find_leader(0).get_machine().set_executor_delay(3s);
   for (const bool is_first : {true, false}) {
     restart_client();
     EXPECT_LT(measure_scan(count_plan_), is_first ? 30ms : 15ms);
     EXPECT_EQ(client_->get_statistics().hedged_tablet_count != 0, is_first);
   }
-  client_options_.circuit_breaker_table = nullptr;
+  client_options_.avoidance_table = nullptr;
   restart_client();
 }
 
