@@ -62,8 +62,9 @@ bool is_table_replaced(const TableHandle& table, Timestamp snapshot) {
 
 void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snapshot) {
   if (!snapshot) {
-    if (!get_backend_client().get_async_client().get_newest_table(table)->tablets.empty()) return;
-    snapshot = kRangelessReadTime;
+    const TableHandle newest = get_backend_client().get_async_client().get_newest_table(table);
+    if (!newest->tablets.empty()) return;
+    snapshot = std::max(kRangelessReadTime, newest->earliest_snapshot);
   }
   TableReadTimes& times = get_table_reads().try_emplace(relation_id, table).first->second.times;
   times.any_time = std::min(times.any_time, snapshot);
