@@ -6,7 +6,7 @@ import uuid
 from pathlib import Path
 
 import pytest
-from cluster_control import wait_until
+from cluster_control import has_sanitizer, wait_until
 from sql.statements import execute_statements, try_statement
 
 PADDING_BYTES = 1 << 20
@@ -118,6 +118,8 @@ def test_worker_does_not_load_large_values(own_cluster):
     for index in range(20):
         session.execute(f"CREATE ROLE clerk_{index}")
         session.execute("SELECT pg_sleep(0.1)")
+    if has_sanitizer(worker_pid):
+        pytest.skip("the resident size includes the sanitizer's quarantine")
     status = Path(f"/proc/{worker_pid}/status").read_text()
     assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) < 300 << 10
 
