@@ -1,12 +1,18 @@
 # Checks of 0.5.0
 
 Each history has 46 SQL and Python clients, 3 masters and 2 gateways under random faults, on one loaded machine with 32 cores.
-The black-box checker of 0.4.0 needed no change. Loop disks discard unsynced writes at a reboot.
+The black-box checker of 0.4.0 ran unchanged. Loop disks discard unsynced writes at a reboot.
 
 | Seed | Commit | Duration | Tablet servers | Clock skew | Loop disks | Faults | Operations | Violations |
 |---|---|---|---|---|---|---|---|---|
 | 50501 | 447c5354 | 170 s | 5 | 0.4 s | Yes | 20 | 55,632 | 0 |
 | 50502 | 447c5354 | 170 s | 4 | 0.03 s | No | 18 | 68,165 | 0 |
+| 50503 | cf6c6f5e | 150 s | 7 | 2 s | No | 16 | 87,777 | 9 of `retention` |
+| 50504 | cf6c6f5e | 150 s | 6 | 0 s | Yes | 14 | 76,018 | 0 |
+
+In seed 50503, one gateway rejected reads at earlier timestamps with "DDL after the snapshot may have changed the definition",
+first after it was wiped and again after all nodes were killed. That fits the documented limit of a gateway that skips redundant DDL
+at its start, but the cause is not confirmed. No answer was wrong.
 
 They do not cover clock rates, full disks, `nyala recover`, backups, upgrades or the SQL features that 0.5.0 adds.
 
