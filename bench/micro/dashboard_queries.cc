@@ -198,7 +198,8 @@ class DashboardServer {
       const uint64_t next_id =
           generator.get_next_shipment_id(batch_index_ * kFullShape.batch_row_count);
       for (due_query_count += queries_per_batch; due_query_count >= 1; --due_query_count) {
-        const QueryKind kind = workload::draw_query_kind(server_.random);
+        const QueryKind kind =
+            workload::draw_query_kind(workload::QueryMix::kDashboard, server_.random);
         if (kind == QueryKind::kTrack) continue;
         const bool is_compared =
             samples[kind].cached_times.size() % scenario.comparison_interval == 0;

@@ -481,7 +481,7 @@ TEST_F(TabletStoreTest, failed_write_disables_the_store) {
 TEST_F(TabletStoreTest, damaged_metadata_with_a_valid_checksum_is_rejected_or_decoded) {
   write_rows(kInsert, make_keys(0, 600), 3);
   flush_store();
-  OpenFileCache open_files(machine_.get_file_system(), 10);
+  OpenFileCache open_files(*machine_.environment, 10);
   const Manifest manifest = check_ok(read_manifest(open_files, kDirectory, 1));
   MemoryAccount account;
   const ColumnLayout layout(manifest.schema, nullptr, account);

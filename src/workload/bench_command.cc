@@ -26,6 +26,19 @@ void apply_profile(const std::string& name, BenchmarkOptions& options) {
   if (name == "full") {
     options.queries_per_second = 20;
     options.writes.active_row_count = 18'000'000;
+  } else if (name == "cold") {
+    options.row_count = 180'000'000;
+    options.tablet_count = 24;
+    options.local_cluster.tablet_server_count = 1;
+    options.local_cluster.master_count = 1;
+    options.local_cluster.memory_limit_bytes = uint64_t{1} << 30;
+    options.writes = {.rows_per_second = 12'500,
+                      .batch_row_count = 100,
+                      .active_row_count = 18'000'000,
+                      .scatters_active_rows = true};
+    options.queries_per_second = 10;
+    options.connection_count = 8;
+    options.evicts_page_cache = true;
   } else if (name == "smoke") {
     options.row_count = 300'000;
     options.tablet_count = 12;
@@ -66,6 +79,11 @@ Result<void> complete_options(BenchmarkOptions& options) {
         "--fault and --traffic-tserver-flag need the benchmark's own cluster: omit --masters and "
         "--dir");
   }
+  if (options.dashboard_queries_per_second > 0 && options.query_mix != QueryMix::kPortal)
+    return reject("--dashboard-rate needs --query-mix portal");
+  if (options.evicts_page_cache && existing.is_specified() && existing.cluster_directory.empty())
+    return reject(
+        "evicting the page cache needs a local cluster: pass --dir or --no-evict-page-cache");
   if (options.fault.start_seconds >= options.duration_seconds)
     return reject("--fault-start must be less than --duration");
   if (options.long_scans.row_count > options.row_count)
@@ -139,6 +157,13 @@ void add_query_options(CLI::App& command, BenchmarkOptions& options) {
   LongScanOptions& long_scans = options.long_scans;
   command.add_option("--query-rate", options.queries_per_second, "Queries per second")
       ->check(kNonNegative);
+  add_enum_option(command, "--query-mix", options.query_mix,
+                  {{"dashboard", QueryMix::kDashboard}, {"portal", QueryMix::kPortal}},
+                  "Queries to run; portal also creates two indexes");
+  command
+      .add_option("--dashboard-rate", options.dashboard_queries_per_second,
+                  "Dashboard queries per second beside the portal's")
+      ->check(kNonNegative);
   command.add_option("--connections", options.connection_count, "Query connections")
       ->check(kPositive);
   command.add_flag("--follower-reads", options.reads_followers, "Send the queries to followers");
@@ -192,6 +217,8 @@ void add_cluster_options(CLI::App& command, BenchmarkOptions& options) {
   command.add_option("--traffic-tserver-flag", options.traffic_server_flags,
                      "The same, but added by a restart after the load");
   command.add_option("--master-flag", cluster.master_flags, "A flag for each master");
+  command.add_flag("--evict-page-cache,!--no-evict-page-cache", options.evicts_page_cache,
+                   "Keep the data files out of the kernel's page cache after the load");
   command.add_flag("--keep", options.keeps_cluster, "Leave the cluster running");
   add_connection_options(command, options.existing_cluster);
   command.add_option("--dsn", options.dsn, "Gateway of the cluster at --masters");
@@ -218,7 +245,7 @@ void add_bench_command(CLI::App& app) {
           "--profile", [options](const std::string& name) { apply_profile(name, *options); },
           "Cluster and table size")
       ->required()
-      ->check(CLI::IsMember({"smoke", "dense", "wide", "full"}));
+      ->check(CLI::IsMember({"smoke", "dense", "wide", "cold", "full"}));
   const CLI::Option* json_flag =
       command.add_flag("--json", "Print one JSON line instead of a table");
   add_run_options(command, *options);

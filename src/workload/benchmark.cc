@@ -6,6 +6,7 @@
 #include <future>
 #include <ranges>
 
+#include "workload/page_cache_evictor.h"
 #include "workload/verification.h"
 
 namespace nyala::workload {
@@ -23,13 +24,14 @@ TimeRange make_time_range(double seconds) {
 }
 
 Result<void> check_free_space(const BenchmarkOptions& options) {
-  // Three replicas, with room for compaction and the logs; and the checker's record of each write.
-  constexpr uint64_t kDiskBytesPerRow = 600;
+  // A replica, with room for compaction and the logs; and the checker's record of each write.
+  constexpr uint64_t kDiskBytesPerRow = 200;
   constexpr uint64_t kMemoryBytesPerRow = 300;
   constexpr uint64_t kMemoryBytesPerWrite = 2 * sizeof(Event);
   const auto write_count =
       static_cast<uint64_t>(options.writes.rows_per_second * options.duration_seconds);
-  const uint64_t disk_bytes = (options.row_count + write_count / 20) * kDiskBytesPerRow;
+  const uint64_t disk_bytes = (options.row_count + write_count / 20) * kDiskBytesPerRow *
+                              get_replica_count(*options.local_cluster.tablet_server_count);
   const uint64_t memory_bytes =
       (options.local_cluster.memory_limit_bytes ? 0 : options.row_count * kMemoryBytesPerRow) +
       write_count * kMemoryBytesPerWrite;
@@ -61,12 +63,11 @@ class BenchmarkRun {
                {"tablets", options_.tablet_count},
                {"duration_seconds", options_.duration_seconds}};
     if (has_phase(Phase::kCreate))
-      RETURN_IF_ERROR(create_tables(context_.dsn, options_.tablet_count));
+      RETURN_IF_ERROR(create_tables(context_.dsn, options_.tablet_count, options_.query_mix));
     if (has_phase(Phase::kLoad)) RETURN_IF_ERROR(load_table());
     if (has_phase(Phase::kRun)) {
       if (!options_.traffic_server_flags.empty()) RETURN_IF_ERROR(add_traffic_server_flags());
-      RETURN_IF_ERROR(measure_quiet_queries());
-      RETURN_IF_ERROR(measure_traffic());
+      RETURN_IF_ERROR(measure_phases());
       if (!options_.latency_path.empty())
         RETURN_IF_ERROR(write_latencies(measurements_, options_.latency_path));
       RETURN_IF_ERROR(verify_results());
@@ -80,7 +81,8 @@ class BenchmarkRun {
   }
 
   UsageSample sample_usage() {
-    return {Clock::now(), resource_monitor_.measure_usage(), context_.submitted_bytes};
+    return {Clock::now(), resource_monitor_.measure_usage(), context_.submitted_bytes,
+            context_.acknowledged_row_count + query_load_.get_completed_query_count()};
   }
 
   Result<void> load_table() {
@@ -109,6 +111,18 @@ class BenchmarkRun {
     RETURN_IF_ERROR(stop_local_cluster(cluster.directory));
     RETURN_IF_ERROR(start_local_cluster(cluster));
     return {};
+  }
+
+  Result<void> measure_phases() {
+    std::jthread evictor;
+    if (options_.evicts_page_cache) {
+      const ConnectionOptions& existing = options_.existing_cluster;
+      ASSIGN_OR_RETURN(evictor, start_page_cache_eviction(existing.is_specified()
+                                                              ? existing.cluster_directory
+                                                              : options_.local_cluster.directory));
+    }
+    RETURN_IF_ERROR(measure_quiet_queries());
+    return measure_traffic();
   }
 
   Result<void> measure_quiet_queries() {
@@ -247,10 +261,15 @@ class BenchmarkRun {
 
 }  // namespace
 
-Result<void> create_tables(const std::string& dsn, size_t tablet_count) {
+Result<void> create_tables(const std::string& dsn, size_t tablet_count, QueryMix query_mix) {
   ASSIGN_OR_RETURN(SqlConnection connection, SqlConnection::open_connection(dsn));
   for (const std::string& statement : get_setup_statements(tablet_count)) {
     RETURN_IF_ERROR(connection.execute_statement(statement));
+  }
+  if (query_mix == QueryMix::kPortal) {
+    for (const char* column : {"customer_id", "tracking_code"})
+      RETURN_IF_ERROR(
+          connection.execute_statement(fmt::format("CREATE INDEX ON shipments ({})", column)));
   }
   return {};
 }

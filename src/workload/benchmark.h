@@ -10,6 +10,6 @@ namespace nyala::workload {
 Result<Json> run_benchmark(const BenchmarkOptions& options);
 
 /// Creates `shipments` and `depots`, which must not exist.
-Result<void> create_tables(const std::string& dsn, size_t tablet_count);
+Result<void> create_tables(const std::string& dsn, size_t tablet_count, QueryMix query_mix);
 
 }  // namespace nyala::workload

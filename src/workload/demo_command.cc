@@ -53,7 +53,7 @@ Result<void> prepare_tables(RunContext& context, SqlConnection& connection) {
   std::fflush(stdout);
   RETURN_IF_ERROR(connection.execute_statement("SET client_min_messages = warning"));
   RETURN_IF_ERROR(connection.execute_statement("DROP TABLE IF EXISTS shipments, depots"));
-  RETURN_IF_ERROR(create_tables(context.dsn, kTabletCount));
+  RETURN_IF_ERROR(create_tables(context.dsn, kTabletCount, QueryMix::kDashboard));
   RETURN_IF_ERROR(load_rows(context, 0, kRowCount, kTabletCount));
   context.acknowledged_row_count = 0;
   return {};

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "cli/local_cluster.h"
+#include "workload/queries.h"
 
 namespace nyala::workload {
 
@@ -78,9 +79,13 @@ struct BenchmarkOptions {
   double quiet_seconds = 10;
   WriteMixOptions writes;
   double queries_per_second = 100;
+  QueryMix query_mix = QueryMix::kDashboard;
+  /// Dashboard queries in addition to queries_per_second of the portal.
+  double dashboard_queries_per_second = 0;
   size_t connection_count = 100;
   bool reads_followers = false;
   bool uses_scan_cache = true;
+  bool evicts_page_cache = false;
   LongScanOptions long_scans;
   FaultOptions fault;
 

@@ -12,36 +12,53 @@ constexpr uint64_t kMaxLongScanRows = 5'000'000;
 
 struct QueryDefinition {
   std::string_view name;
-  uint64_t share_percent;
+  /// Relative frequencies, by QueryMix.
+  std::array<uint64_t, 2> weights;
   std::string sql;
 };
 
 const QueryDefinition& get_definition(QueryKind kind) {
   static const auto definitions = std::to_array<QueryDefinition>({
-      {"status_board", 30,
+      {"status_board",
+       {30, 0},
        "SELECT status, count(*), sum(weight_kg), max(eta) FROM shipments "
        "WHERE created_at >= $1 AND region IN ($2, $3, $4) GROUP BY status"},
-      {"all_time", 10,
+      {"all_time",
+       {10, 0},
        "SELECT status, count(*), sum(weight_kg), max(eta) FROM shipments "
        "WHERE region IN ($1, $2, $3) GROUP BY status"},
-      {"late_by_hour", 15,
+      {"late_by_hour",
+       {15, 0},
        "SELECT carrier, date_trunc('hour', promised_at), count(*), avg(eta - promised_at) "
        "FROM shipments WHERE created_at >= $1 AND eta > promised_at GROUP BY 1, 2"},
-      {"top_customers", 5,
+      {"top_customers",
+       {5, 0},
        "SELECT customer_id, sum(charge) FROM shipments WHERE created_at >= $1 "
        "AND status <> 'delivered' GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20"},
-      {"customer_open", 15,
+      {"customer_open",
+       {15, 1},
        "SELECT shipment_id, tracking_code, status, destination_city, eta FROM shipments "
        "WHERE created_at >= $1 AND customer_id = $2 AND status <> 'delivered' "
        "ORDER BY eta, shipment_id LIMIT 50"},
-      {"depot_join", 5,
+      {"depot_join",
+       {5, 0},
        "SELECT d.country, count(*), count(DISTINCT s.truck_id) "
        "FROM shipments s JOIN depots d USING (depot_id) WHERE s.created_at >= $1 GROUP BY 1"},
-      {"track", 20, "SELECT * FROM shipments WHERE shipment_id = $1"},
-      {"long_scan", 0,
+      {"track", {20, 0}, "SELECT * FROM shipments WHERE shipment_id = $1"},
+      {"customer_summary",
+       {0, 1},
+       "SELECT status, count(*), sum(charge) FROM shipments "
+       "WHERE created_at >= $1 AND customer_id = $2 GROUP BY status"},
+      {"find_by_code", {0, 1}, "SELECT * FROM shipments WHERE tracking_code = $1"},
+      {"long_scan",
+       {0, 0},
        "SELECT shipment_id, status, event_seq, charge FROM shipments WHERE created_at >= $1"},
   });
   return definitions[std::to_underlying(kind)];
+}
+
+uint64_t get_weight(QueryKind kind, QueryMix mix) {
+  return get_definition(kind).weights[std::to_underlying(mix)];
 }
 
 }  // namespace
@@ -50,12 +67,17 @@ std::string_view format_as(QueryKind kind) { return get_definition(kind).name; }
 
 const std::string& get_query_sql(QueryKind kind) { return get_definition(kind).sql; }
 
-QueryKind draw_query_kind(Random& random) {
-  uint64_t percentile = random.draw_below(100);
+bool is_in_mix(QueryKind kind, QueryMix mix) { return get_weight(kind, mix) > 0; }
+
+QueryKind draw_query_kind(QueryMix mix, Random& random) {
+  uint64_t total_weight = 0;
+  for (uint8_t index = 0; index < kMixedQueryKindCount; ++index)
+    total_weight += get_weight(QueryKind{index}, mix);
+  uint64_t position = random.draw_below(total_weight);
   for (uint8_t index = 0;; ++index) {
     const QueryKind kind{index};
-    if (percentile < get_definition(kind).share_percent) return kind;
-    percentile -= get_definition(kind).share_percent;
+    if (position < get_weight(kind, mix)) return kind;
+    position -= get_weight(kind, mix);
   }
 }
 
@@ -69,16 +91,25 @@ Query draw_query(QueryKind kind, const Dataset& dataset, uint64_t next_shipment_
       .first_recent_id = kind == QueryKind::kAllTime ? 0 : next_shipment_id - recent_row_count,
       .customer_id = get_customer_id(customer_distribution.get_rank(random.draw_fraction())),
       .shipment_id = next_shipment_id - 1 - random.draw_below(recent_row_count)};
+  if (kind == QueryKind::kFindByCode) {
+    query.shipment_id =
+        next_shipment_id - 1 - ZipfDistribution(recent_row_count).get_rank(random.draw_fraction());
+  }
   std::ranges::sample(kRegions, query.regions.begin(), query.regions.size(), random);
   return query;
 }
 
 std::vector<std::string> get_query_parameters(const Query& query, const Dataset& dataset) {
   if (query.kind == QueryKind::kTrack) return {std::to_string(query.shipment_id)};
+  if (query.kind == QueryKind::kFindByCode) {
+    TextBuffer buffer;
+    return {std::string(std::get<std::string_view>(
+        dataset.generate_value(find_column_index("tracking_code"), query.shipment_id, 0, buffer)))};
+  }
   std::vector<std::string> parameters;
   if (query.kind != QueryKind::kAllTime)
     parameters.push_back(format_time(dataset.get_creation_time(query.first_recent_id)));
-  if (query.kind == QueryKind::kCustomerOpen)
+  if (query.kind == QueryKind::kCustomerOpen || query.kind == QueryKind::kCustomerSummary)
     parameters.push_back(std::to_string(query.customer_id));
   if (query.kind == QueryKind::kStatusBoard || query.kind == QueryKind::kAllTime) {
     parameters.insert(parameters.end(), query.regions.begin(), query.regions.end());

@@ -1,4 +1,4 @@
-// The dashboard queries and their parameters.
+// The queries of the dashboards and of the customers' portal, and their parameters.
 #pragma once
 
 #include <array>
@@ -18,6 +18,8 @@ enum class QueryKind : uint8_t {
   kCustomerOpen,
   kDepotJoin,
   kTrack,
+  kCustomerSummary,
+  kFindByCode,
   kLongScan,  ///< Read through a cursor, and not part of the mix.
 };
 inline constexpr size_t kMixedQueryKindCount = std::to_underlying(QueryKind::kLongScan);
@@ -34,7 +36,10 @@ struct Query {
   uint64_t shipment_id = 0;
 };
 
-QueryKind draw_query_kind(Random& random);
+enum class QueryMix : uint8_t { kDashboard, kPortal };
+
+bool is_in_mix(QueryKind kind, QueryMix mix);
+QueryKind draw_query_kind(QueryMix mix, Random& random);
 Query draw_query(QueryKind kind, const Dataset& dataset, uint64_t next_shipment_id, Random& random);
 
 const std::string& get_query_sql(QueryKind kind);

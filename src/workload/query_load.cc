@@ -51,6 +51,7 @@ Result<void> QueryLoad::execute_query(std::optional<SqlConnection>& connection, 
     connection.reset();
     return std::unexpected(response.error());
   }
+  ++completed_query_count_;
   record.snapshot_timestamp = response->timestamp;
   if (keeps_answer) record.answer = response->result.parse_rows();
   return {};
@@ -61,6 +62,7 @@ Result<void> QueryLoad::open_connections() {
     Random random(thread_index);
     for (size_t index = thread_index; index < connections_.size(); index += kWarmUpThreadCount) {
       for (uint8_t kind = 0; kind < kMixedQueryKindCount && !context_.is_stopped(); ++kind) {
+        if (!is_in_mix(QueryKind{kind}, options_.query_mix)) continue;
         QueryRecord record = start_record(QueryKind{kind}, Clock::now(), random);
         RETURN_IF_ERROR(execute_query(connections_[index], false, record));
       }
@@ -78,15 +80,19 @@ std::vector<QueryRecord> QueryLoad::run_queries(TimeRange time_range) {
   };
   Random schedule_random(options_.seed + ++run_count_ * 1'000'003);
   const Duration duration = time_range.end - time_range.start;
-  std::vector<ScheduledQuery> schedule(
-      static_cast<size_t>(get_seconds(duration) * options_.queries_per_second));
+  const double rate = options_.queries_per_second + options_.dashboard_queries_per_second;
+  std::vector<ScheduledQuery> schedule(static_cast<size_t>(get_seconds(duration) * rate));
   const Duration sample_interval = make_duration(
       std::max(kSampleIntervalSeconds, get_seconds(duration) / options_.max_checked_answer_count));
   std::vector<Clock::time_point> next_sample_times(kMixedQueryKindCount, time_range.start);
   for (size_t index = 0; index < schedule.size(); ++index) {
     ScheduledQuery& query = schedule[index];
-    query.kind = draw_query_kind(schedule_random);
-    query.due_time = time_range.start + make_duration(index / options_.queries_per_second);
+    const bool is_additional =
+        options_.dashboard_queries_per_second > 0 &&
+        schedule_random.draw_bool(options_.dashboard_queries_per_second / rate);
+    query.kind =
+        draw_query_kind(is_additional ? QueryMix::kDashboard : options_.query_mix, schedule_random);
+    query.due_time = time_range.start + make_duration(index / rate);
     Clock::time_point& next_sample_time = next_sample_times[std::to_underlying(query.kind)];
     query.keeps_answer = query.due_time >= next_sample_time;
     if (query.keeps_answer) next_sample_time += sample_interval;

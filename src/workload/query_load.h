@@ -34,6 +34,7 @@ class QueryLoad {
   std::vector<QueryRecord> run_queries(TimeRange time_range);
   /// Runs long scans during `time_range`, and finishes the last ones at full speed.
   std::vector<QueryRecord> run_long_scans(TimeRange time_range);
+  uint64_t get_completed_query_count() const { return completed_query_count_; }
 
  private:
   QueryRecord start_record(QueryKind kind, Clock::time_point due_time, Random& random) const;
@@ -47,6 +48,7 @@ class QueryLoad {
   /// A connection is dropped after an error and reopened by its next query.
   std::vector<std::optional<SqlConnection>> connections_;
   uint64_t run_count_ = 0;
+  std::atomic<uint64_t> completed_query_count_ = 0;
 };
 
 }  // namespace nyala::workload

@@ -117,6 +117,10 @@ void accumulate_row(const Query& query, const RowReader& row, Groups& groups) {
         prune_open_shipments(groups);
       }
       break;
+    case QueryKind::kCustomerSummary:
+      if (row.read_integer(kCustomerId) == query.customer_id)
+        groups[{row.read_value(kStatus)}].add_totals({1, row.read_integer(kCharge)});
+      break;
     case QueryKind::kDepotJoin: {
       Totals& totals = groups[{std::string(get_depot_country(*row.read_integer(kDepotId)))}];
       ++totals.count;
@@ -132,6 +136,7 @@ void accumulate_row(const Query& query, const RowReader& row, Groups& groups) {
       break;
     }
     case QueryKind::kTrack:
+    case QueryKind::kFindByCode:
       std::unreachable();
   }
 }
@@ -163,6 +168,8 @@ Row make_output_row(QueryKind kind, Row row, const Totals& totals) {
     row.insert(row.end(), {totals.count, (*totals.sum + totals.count / 2) / totals.count});
   } else if (kind == QueryKind::kTopCustomers) {
     row.push_back(make_value(totals.sum));
+  } else if (kind == QueryKind::kCustomerSummary) {
+    row.insert(row.end(), {totals.count, make_value(totals.sum)});
   } else if (kind == QueryKind::kDepotJoin) {
     row.insert(row.end(), {totals.count, int64_t{std::ranges::count(totals.has_truck, true)}});
   }
@@ -173,9 +180,14 @@ Row make_output_row(QueryKind kind, Row row, const Totals& totals) {
 
 std::vector<Row> compute_answer(const ReferenceTable& table, const Query& query) {
   std::vector<Row> rows;
-  if (query.kind == QueryKind::kTrack) {
+  if (query.kind == QueryKind::kTrack || query.kind == QueryKind::kFindByCode) {
     const RowReader reader{table, query.shipment_id, table.get_versions(query.shipment_id)};
     if (!reader.versions.is_present()) return rows;
+    // A code contains its shipment's ID, so no other row can have it.
+    if (query.kind == QueryKind::kFindByCode &&
+        reader.read_value(kTrackingCode) !=
+            Value(get_query_parameters(query, table.get_dataset())[0]))
+      return rows;
     Row& row = rows.emplace_back();
     while (row.size() < get_shipment_columns().size()) row.push_back(reader.read_value(row.size()));
     return rows;

@@ -8,7 +8,6 @@
 namespace nyala::workload {
 namespace {
 
-constexpr double kReplicaCount = 3;
 /// The time that the cluster has to adapt to a lasting fault.
 constexpr Duration kSettlingTime = std::chrono::seconds(5);
 
@@ -85,18 +84,28 @@ Json summarize_usage(const UsageSample& first, const UsageSample& last) {
   const double scan_cpu_seconds = get_increase("nyala_scan_cpu_seconds_total");
   const double written_bytes = static_cast<double>(last.usage.written_bytes) -
                                static_cast<double>(first.usage.written_bytes);
-  const double replicated_bytes = kReplicaCount * (last.submitted_bytes - first.submitted_bytes);
+  const double replicated_bytes =
+      get_replica_count(last.usage.server_count) * (last.submitted_bytes - first.submitted_bytes);
+  const double read_bytes =
+      static_cast<double>(last.usage.read_bytes) - static_cast<double>(first.usage.read_bytes);
+  const double cpu_seconds = last.usage.cpu_seconds - first.usage.cpu_seconds;
+  const double operation_count =
+      std::max<uint64_t>(1, last.operation_count - first.operation_count);
   const auto get_amplification = [&](double bytes) {
     return replicated_bytes == 0 ? 0 : round_figure(bytes / replicated_bytes);
   };
   return {
       {"count", last.usage.server_count},
-      {"cpu_cores", round_figure((last.usage.cpu_seconds - first.usage.cpu_seconds) / seconds)},
+      {"cpu_cores", round_figure(cpu_seconds / seconds)},
       {"scan_cpu_cores", round_figure(scan_cpu_seconds / seconds)},
       {"scan_ns_per_row", round_figure(1e9 * scan_cpu_seconds / scanned_row_count)},
       {"scan_cache_hit_rate",
        round_figure(cached_row_count / (cached_row_count + scanned_row_count))},
       {"disk_write_bytes_per_second", std::llround(written_bytes / seconds)},
+      {"cpu_us_per_operation", round_figure(1e6 * cpu_seconds / operation_count)},
+      {"file_reads_per_operation",
+       round_figure(get_increase("nyala_storage_file_reads_total") / operation_count)},
+      {"disk_read_bytes_per_operation", std::llround(read_bytes / operation_count)},
       {"resident_bytes", last.usage.resident_bytes},
       {"max_server_resident_bytes", last.usage.max_server_resident_bytes},
       {"peak_server_resident_bytes", last.usage.peak_server_resident_bytes},
@@ -192,7 +201,7 @@ void print_report(const Json& report) {
                  "quiet p50 ms");
     print_latency_row("write batch", report["acknowledgements"], {});
     for (const auto& [name, figures] : report["queries"].items()) {
-      print_latency_row(name, figures, report["quiet_queries"][name]);
+      if (figures["count"] != 0) print_latency_row(name, figures, report["quiet_queries"][name]);
     }
   }
   for (const auto& [key, value] : report.items()) {

@@ -14,11 +14,16 @@ using Json = nlohmann::ordered_json;
 
 inline constexpr Duration kSampleInterval = std::chrono::seconds(10);
 
+/// The default replication factor of a local cluster with `server_count` tablet servers.
+inline size_t get_replica_count(size_t server_count) { return std::min<size_t>(server_count, 3); }
+
 struct UsageSample {
   Clock::time_point time;
   ResourceUsage usage;
   /// RunContext::submitted_bytes.
   uint64_t submitted_bytes = 0;
+  /// Acknowledged rows and completed queries.
+  uint64_t operation_count = 0;
 };
 
 /// What was recorded while the writers ran.

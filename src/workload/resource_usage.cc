@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kRequestTimeout = std::chrono::milliseconds(500);
 constexpr char kCpuSecondsSeries[] = "process_cpu_seconds";
 constexpr char kWrittenBytesSeries[] = "process_written_bytes";
+constexpr char kReadBytesSeries[] = "process_read_bytes";
 constexpr std::string_view kSafeTimeBucketPrefix = "nyala_safe_time_wait_seconds_bucket{le=\"";
 
 double read_cpu_seconds(int pid) {
@@ -33,6 +34,8 @@ void add_series(const std::string& name, double value, ResourceUsage& usage) {
     usage.cpu_seconds += value;
   } else if (name == kWrittenBytesSeries) {
     usage.written_bytes += bytes;
+  } else if (name == kReadBytesSeries) {
+    usage.read_bytes += bytes;
   } else if (name == "nyala_resident_bytes") {
     usage.resident_bytes += bytes;
     usage.max_server_resident_bytes = std::max(usage.max_server_resident_bytes, bytes);
@@ -59,8 +62,9 @@ void ResourceMonitor::sample_local_servers(const std::string& directory) {
     if (node.role != NodeRole::kTabletServer || !node.pid) continue;
     SeriesByName& series = series_by_address_[node.http_address];
     series[kCpuSecondsSeries].update_counter(read_cpu_seconds(*node.pid));
-    series[kWrittenBytesSeries].update_counter(
-        read_labelled_number(fmt::format("/proc/{}/io", *node.pid), "write_bytes:"));
+    const std::string io_path = fmt::format("/proc/{}/io", *node.pid);
+    series[kWrittenBytesSeries].update_counter(read_labelled_number(io_path, "write_bytes:"));
+    series[kReadBytesSeries].update_counter(read_labelled_number(io_path, "read_bytes:"));
     sample_metrics(node.http_address, cluster->http_password);
   }
 }

@@ -11,9 +11,10 @@ namespace nyala::workload {
 /// Sums and maxima over the tablet servers. Counters continue across a server's restart.
 struct ResourceUsage {
   size_t server_count = 0;
-  /// These two are zero unless the cluster is local.
+  /// These three are zero unless the cluster is local.
   double cpu_seconds = 0;
   uint64_t written_bytes = 0;
+  uint64_t read_bytes = 0;
   uint64_t resident_bytes = 0;
   uint64_t max_server_resident_bytes = 0;
   /// The greatest resident size that a server has had since it started.

@@ -33,7 +33,7 @@ SharedContext::SharedContext(Environment& environment, const StorageOptions& opt
     : environment(environment),
       options(options),
       metrics(environment.get_metrics()),
-      open_files(environment.get_file_system(), options.max_open_file_count),
+      open_files(environment, options.max_open_file_count),
       layouts(dictionary_memory),
       cache_limit_bytes_(options.block_cache_bytes),
       dirty_page_limit_bytes_(options.dirty_page_limit_bytes) {

@@ -16,6 +16,12 @@ uint32_t compute_checksum(std::string_view contents) {
 
 }  // namespace
 
+OpenFileCache::OpenFileCache(Environment& environment, size_t max_file_count)
+    : file_system_(environment.get_file_system()),
+      max_file_count_(max_file_count),
+      file_reads_(get_counter(environment.get_metrics(), "nyala_storage_file_reads_total",
+                              "Read requests to data files")) {}
+
 Result<std::shared_ptr<File>> OpenFileCache::open_file(const DataFile& file) {
   std::shared_ptr<File> evicted;  // Closed after the mutex is released.
   StoreLock lock(mutex_);
@@ -70,6 +76,7 @@ Result<std::string> DataFile::read_range(uint64_t offset, size_t size) const {
   ASSIGN_OR_RETURN(const std::shared_ptr<File> handle, cache_.open_file(*this));
   std::string contents;
   contents.resize_and_overwrite(size, [=](char*, size_t) { return size; });
+  cache_.file_reads_.Increment();
   RETURN_IF_ERROR(handle->read_bytes(offset, contents));
   return contents;
 }

@@ -6,7 +6,9 @@
 #include <string>
 #include <string_view>
 
+#include "common/process/metrics.h"
 #include "common/result.h"
+#include "io/environment.h"
 #include "io/file_system.h"
 #include "storage/mutex.h"
 
@@ -17,8 +19,7 @@ class DataFile;
 /// Bounds the descriptors of a server's data files by closing the least recently used. Thread-safe.
 class OpenFileCache {
  public:
-  OpenFileCache(FileSystem& file_system, size_t max_file_count)
-      : file_system_(file_system), max_file_count_(max_file_count) {}
+  OpenFileCache(Environment& environment, size_t max_file_count);
 
   FileSystem& get_file_system() { return file_system_; }
 
@@ -32,6 +33,7 @@ class OpenFileCache {
 
   FileSystem& file_system_;
   const size_t max_file_count_;
+  prometheus::Counter& file_reads_;
   Mutex mutex_;
   /// The most recently used file is first.
   std::list<const DataFile*> open_files_ ABSL_GUARDED_BY(mutex_);

@@ -20,6 +20,7 @@ SMOKE = ["bench", "--profile", "smoke", "--json", "--duration", "6"]
         ["--via", "sql", "--writers", "4", "--atomic-commit", "off"],
         ["--hot-row", "0.5", "--text-updates", "--follower-reads", "--fault", "kill-each"],
         ["--scatter-active", "--churn", "0.2", "--memory-limit", "256MiB", "--rows", "1500000"],
+        ["--query-mix", "portal", "--dashboard-rate", "10", "--text-updates"],
         ["--fault", "kill"],
         ["--fault", "pause"],
         ["--fault", "stutter"],
@@ -38,6 +39,31 @@ def test_smoke_profile_gives_no_wrong_answer(tmp_path, flags):
     assert report["acknowledgements"]["count"] == 300
     assert report.get("aborted_commits") == (0 if "sql" in flags else None)
     assert list(tmp_path.iterdir()) == []
+
+
+def test_cold_profile_reads_from_the_disk(tmp_path):
+    flags = "--rows 2000000 --active-rows 200000 --tablets 4 --memory-limit 256MiB --duration 3"
+    flags += " --quiet-duration 1 --long-scan-duration 1 --write-rate 2000"
+    result = run_nyala(
+        "bench", "--profile", "cold", "--json", "--work-dir", tmp_path, *flags.split()
+    )
+    report = json.loads(result.stdout)
+    assert report["passed"]
+    assert report["tablet_servers"]["count"] == 1
+    assert report["tablet_servers"]["file_reads_per_operation"] > 0
+
+
+def test_portal_checks_detect_a_changed_row(create_cluster):
+    cluster = create_cluster()
+    arguments = [*SMOKE, "--query-mix", "portal", "--no-table-check"]
+    for phase in ("create", "load"):
+        cluster.run_command(*arguments, "--phase", phase)
+    with cluster.open_connection() as connection:
+        connection.execute("UPDATE shipments SET charge = 0 WHERE shipment_id >= 250000")
+    result = cluster.run_command(*arguments, "--phase", "run", check=False)
+    report = json.loads(result.stdout)
+    assert report["queries"]["status_board"]["count"] == 0
+    assert report["checks"]["wrong_answers"] >= 2
 
 
 def test_checks_detect_a_row_changed_behind_the_writers(create_cluster):
