@@ -1,4 +1,4 @@
-"""No command, server flag or client option takes a URI for a path."""
+"""No command, server flag or client option takes a URI or a remote path for a local path."""
 
 import os
 import subprocess
@@ -10,6 +10,7 @@ from process.interchange.table_helpers import create_table, read_rows
 
 # No program implements this scheme, so the URI has no address.
 URI = "store://bucket/rows.csv"
+REMOTE_PATH = "remote:bucket/rows.csv"
 SERVER_FLAGS = "--listen 127.0.0.1:0 --masters 127.0.0.1:0"
 GATEWAY_COMMAND = "nyala gateway start --data-directory data --masters 127.0.0.1:0 --port invalid"
 # An invalid option keeps a command from starting background processes if it accepts the URI.
@@ -60,14 +61,19 @@ def assert_uri_is_rejected(command, working_directory):
     assert os.listdir(working_directory) == []
 
 
+@pytest.mark.parametrize("uri", [URI, REMOTE_PATH])
 @pytest.mark.parametrize("command", COMMANDS)
-def test_command_rejects_uri(cluster, tmp_path, command):
-    assert_uri_is_rejected(command.format(cluster=cluster.directory, uri=URI), tmp_path)
+def test_command_rejects_uri(cluster, tmp_path, command, uri):
+    assert_uri_is_rejected(command.format(cluster=cluster.directory, uri=uri), tmp_path)
 
 
 @pytest.mark.parametrize(
     "uri",
-    ["STORE://bucket", "store:/bucket", "store:", "zip::store://bucket", "file:///dev/null/backup"],
+    [
+        *("STORE://bucket", "store:/bucket", "store:", "zip::store://bucket"),
+        *("file:///dev/null/backup", "remote:bucket", ":store:bucket/x", "user@remote:backup"),
+        *("remote,option=1:bucket", "remote01:2027", "remote:2027-01-08T10:30:00"),
+    ],
 )
 def test_backup_rejects_every_uri_form(cluster, tmp_path, uri):
     assert_uri_is_rejected(f"nyala backup --dir {cluster.directory} {uri}", tmp_path)
@@ -91,7 +97,10 @@ def test_client_rejects_uri(cluster):
         nyala.connect(masters=cluster.get_node("master-0")["address"], credentials=URI)
 
 
-@pytest.mark.parametrize("path", ["2027-01-08T10:30:00.csv", "./store:/rows.csv"])
+@pytest.mark.parametrize(
+    "path",
+    ["2027-01-08T10:30:00.csv", "rows-2027-01-08_10:30.csv", "./store:/rows.csv", "./remote:x.csv"],
+)
 def test_local_path_may_contain_colons(cluster, connection, tmp_path, monkeypatch, path):
     source, target = (create_table(connection, "id int PRIMARY KEY") for _ in range(2))
     connection.execute(f"INSERT INTO {source} VALUES (1)")
@@ -100,3 +109,15 @@ def test_local_path_may_contain_colons(cluster, connection, tmp_path, monkeypatc
     cluster.run_command("export", source, path)
     cluster.run_command("import", target, path)
     assert read_rows(connection, target) == ["(1)"]
+
+
+def test_backup_accepts_an_explicit_local_path(create_cluster, tmp_path, monkeypatch):
+    source, target = (create_cluster(masters=1, tservers=1) for _ in range(2))
+    source.open_connection().execute(
+        "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)"
+    )
+    monkeypatch.chdir(tmp_path)
+    source.run_command("backup", "./remote:bucket")
+    assert (tmp_path / "remote:bucket").is_dir()
+    target.run_command("restore", "./remote:bucket")
+    assert target.open_connection().execute("TABLE t").fetchall() == [(1,)]

@@ -8,4 +8,6 @@
 the `s3:/bucket` that Python's `pathlib` makes of a URI. Rejecting every colon would break names with a time of day.
 CLI11 ignores an environment variable that a validator rejects, so `--runtime-directory` is checked after parsing.
 
+The rule [missed `remote:bucket`](backup-to-remote-path-writes-local-directory.md), and is now wider.
+
 **Test:** `tests/process/cluster/test_uri_paths.py`.
