@@ -1,4 +1,4 @@
-// The callbacks for the end of a transaction or subtransaction.
+// The callbacks for the end of a transaction, and for the start and end of a subtransaction.
 #include "gateway/catalog/catalog_check.h"
 #include "gateway/catalog/catalog_use.h"
 #include "gateway/catalog/visible_ddl.h"
@@ -6,6 +6,7 @@
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/postgres/error_bridge.h"
+#include "gateway/postgres/error_classification.h"
 #include "gateway/transaction/borrowed_snapshots.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/write/retry/client_protocol.h"
@@ -53,6 +54,7 @@ void dispatch_transaction_event(XactEvent event, void*) {
 
 void dispatch_subtransaction_event(SubXactEvent event, SubTransactionId id, SubTransactionId,
                                    void*) {
+  if (event == SUBXACT_EVENT_START_SUB) observe_subtransaction_errors();
   if (event == SUBXACT_EVENT_ABORT_SUB) get_transaction().discard_subtransaction(id);
 }
 

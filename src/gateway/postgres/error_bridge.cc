@@ -3,7 +3,7 @@
 #include <exception>
 #include <new>
 
-#include "gateway/postgres/error_filter.h"
+#include "gateway/postgres/error_classification.h"
 
 extern "C" {
 #include <storage/pmsignal.h>
@@ -139,8 +139,11 @@ ErrorData* convert_current_exception() noexcept {
 }
 
 void raise_converted_exception(ErrorData* error) {
-  record_error_code(error == nullptr ? geterrcode() : error->sqlerrcode);
-  if (error == nullptr) PG_RE_THROW();
+  if (error == nullptr) {
+    record_current_error();
+    PG_RE_THROW();
+  }
+  record_error_code(error->sqlerrcode);
   // Without its postmaster a backend can never serve again, so its client must fail over.
   // PostmasterIsAlive relies on a signal, which can arrive after the catalog worker has exited.
   if (IsUnderPostmaster && !PostmasterIsAliveInternal()) {

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "gateway/context/backend_context.h"
+#include "gateway/postgres/error_classification.h"
 
 extern "C" {
 #include <libpq/libpq.h>
@@ -61,9 +62,11 @@ std::optional<std::string> filter_message(std::string_view message) {
     return std::nullopt;
   }
   const int sqlstate = MAKE_SQLSTATE(code[0], code[1], code[2], code[3], code[4]);
+  const std::optional<SqlError> replacement = get_installed_filter().filter_error(sqlstate);
   // PostgreSQL sends an error before it aborts the transaction.
-  record_error_code(sqlstate);
-  return get_installed_filter().filter_error(sqlstate).transform(encode_error);
+  record_error_code(sqlstate, find_field(message, PG_DIAG_SOURCE_FUNCTION));
+  if (replacement) record_error_code(replacement->sqlstate);
+  return replacement.transform(encode_error);
 }
 
 int send_message(char type, const char* data, size_t size_bytes) {
@@ -78,16 +81,6 @@ int send_message(char type, const char* data, size_t size_bytes) {
 }
 
 }  // namespace
-
-void record_error_code(int sqlstate) {
-  const int category = ERRCODE_TO_CATEGORY(sqlstate);
-  if (category == ERRCODE_TRANSACTION_ROLLBACK || category == ERRCODE_INSUFFICIENT_RESOURCES ||
-      category == ERRCODE_SYSTEM_ERROR || category == ERRCODE_FEATURE_NOT_SUPPORTED ||
-      category == ERRCODE_PROGRAM_LIMIT_EXCEEDED ||
-      sqlstate == get_sqlstate(ErrorCode::kSnapshotTooOld)) {
-    record_cluster_failure();
-  }
-}
 
 void install_error_filter(ErrorFilter filter) {
   InstalledErrorFilter& installed =

@@ -14,8 +14,4 @@ using ErrorFilter = std::optional<SqlError> (*)(int sqlstate);
 /// Call it once in a backend that has a client. Raises no error.
 void install_error_filter(ErrorFilter filter);
 
-/// Calls record_cluster_failure if PostgreSQL itself might have raised no error instead of
-/// `sqlstate`. Raises no error.
-void record_error_code(int sqlstate);
-
 }  // namespace nyala

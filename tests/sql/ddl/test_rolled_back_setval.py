@@ -39,6 +39,9 @@ CAUGHT_ERROR = (
         [ALTERED_SETVAL, "ROLLBACK"],
         [ALTERED_SETVAL.format(70), SETVAL, NEXTVAL, "COMMIT"],
         [f"DO $${CAUGHT_ERROR}$$"],
+        [f"DO $${CAUGHT_ERROR.replace('division_by_zero', 'serialization_failure')}$$"],
+        ["BEGIN", SETVAL, "DO $$BEGIN RAISE feature_not_supported; END$$", "ROLLBACK"],
+        ["DO $$BEGIN PERFORM setval('numbers', {}); RAISE serialization_failure; END$$"],
         ["DO $$BEGIN PERFORM setval('numbers', {}); ROLLBACK; END$$"],
     ],
 )
@@ -86,6 +89,29 @@ def test_an_unsupported_statement_does_not_move_the_sequence_backward(sessions, 
     execute_statements(first, "BEGIN", "DELETE FROM counters", SETVAL.format("1, false"))
     assert try_statement(first, statement) == "0A000"
     first.execute("ROLLBACK")
+    assert try_statement(first, NEXTVAL) == [(1001,)]
+
+
+@pytest.mark.parametrize("script", ["{}", "BEGIN; {}; COMMIT"])
+@pytest.mark.parametrize("handler", ["NULL", "RAISE division_by_zero"], ids=["ignored", "replaced"])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "CREATE UNIQUE INDEX ON counters (n)",
+        "PERFORM ctid FROM counters",
+        "PERFORM FROM counters TABLESAMPLE SYSTEM (50)",
+    ],
+)
+def test_a_caught_unsupported_statement_does_not_move_the_sequence_backward(
+    sessions, statement, handler, script
+):
+    first, _ = sessions
+    block = f"""DO $$BEGIN
+        DELETE FROM counters; PERFORM setval('numbers', 1, false); {statement};
+        EXCEPTION WHEN feature_not_supported THEN {handler}; END$$"""
+    try_statement(first, script.format(block))
+    first.execute("ROLLBACK")
+    assert try_statement(first, "TABLE counters") == [(1, 0)]
     assert try_statement(first, NEXTVAL) == [(1001,)]
 
 
