@@ -104,7 +104,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)
 - [A master election during a truncation makes a resend unknown (open)](bugs/open/election-in-truncate-makes-resend-unknown.md)
 - [`EXISTS` read ahead in an endless recursion](bugs/open/exists-reads-ahead-in-recursion.md)
-- [An exported row was refused as a repeated header](bugs/open/export-row-equal-to-header.md)
 - [A former identity kept the masters from starting after a power loss](bugs/open/former-identity-blocks-masters-after-power-loss.md)
 - [A full copy-on-write disk stops a server's reads (open)](bugs/open/full-copy-on-write-disk-stops-reads.md)
 - [Updates of hot rows timed out with hundreds of sessions (narrowed)](bugs/open/hot-rows-time-out-with-many-sessions.md)

@@ -108,6 +108,9 @@ void add_parsing_options(CLI::App& command, ImportOptions& options) {
       "The CSV delimiter (default: detected among , ; | and tab)");
   add_choice_option(command, "--quoting", options.csv.has_quoting, {{"csv", true}, {"none", false}},
                     "Whether quotes enclose values (default: csv, unless that may merge rows)");
+  add_choice_option(command, "--repeated-header", options.csv.is_repeated_header_data,
+                    {{"error", false}, {"data", true}},
+                    "For a CSV row that has the header's text (default: error)");
   command.add_option("--encoding", options.encoding,
                      "The encoding of text files, such as windows-1252 or utf-16 (default: UTF-8)");
   command.add_option("--null", options.csv.null_values, "An unquoted CSV value that means NULL")

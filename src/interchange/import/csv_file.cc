@@ -170,11 +170,16 @@ class CsvChunkDecoder {
                         fields.size(), builders_.size(),
                         quote_excerpt(absl::StripTrailingAsciiWhitespace(row)), header_.delimiter);
     }
-    if (is_repeated_header(fields) || row.starts_with(kByteOrderMark)) {
+    if (row.starts_with(kByteOrderMark)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the row repeats the header or the byte order mark, as in concatenated "
                         "files; remove it, or pass the files separately. If it is data, quote "
-                        "every value and no name");
+                        "its first value");
+    }
+    if (!options_.is_repeated_header_data.value_or(false) && is_repeated_header(fields)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the row repeats the header, as in concatenated files; remove it, or pass "
+                        "the files separately. If it is data, pass --repeated-header data");
     }
     if (may_merge_rows(row, fields)) {
       return make_error(ErrorCode::kInvalidArgument,

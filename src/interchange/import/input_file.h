@@ -85,6 +85,8 @@ struct CsvOptions {
   /// Whether quotes enclose values. If absent they do, but a row of a file such as TSV is refused
   /// if its lines are also complete rows.
   std::optional<bool> has_quoting;
+  /// If true, a row that repeats the header is data. Otherwise it is an error.
+  std::optional<bool> is_repeated_header_data;
   /// Unquoted values that are NULL, besides the empty one.
   std::vector<std::string> null_values;
 };

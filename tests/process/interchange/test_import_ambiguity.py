@@ -113,6 +113,17 @@ def test_exported_rows_that_resemble_syntax_survive(cluster, connection, tmp_pat
     assert read_rows(connection, target) == read_rows(connection, source)
 
 
+@pytest.mark.parametrize("extension", ["csv", "tsv"])
+def test_an_exported_row_may_equal_a_quoted_header(cluster, connection, tmp_path, extension):
+    source, target = (create_table(connection, '"last, first" text PRIMARY KEY') for _ in range(2))
+    connection.execute(f"INSERT INTO {source} VALUES ('last, first'), ('Doe, Jane')")
+    path = tmp_path / f"rows.{extension}"
+    cluster.run_command("export", source, path)
+    assert_rejected(cluster, ["import", target, path], "pass --repeated-header data")
+    cluster.run_command("import", target, path, "--repeated-header", "data")
+    assert read_rows(connection, target) == read_rows(connection, source)
+
+
 def test_an_exported_value_that_resembles_two_rows_survives(cluster, connection, tmp_path):
     source, target = (create_table(connection, "id real PRIMARY KEY, error text") for _ in range(2))
     connection.execute(f"INSERT INTO {source} VALUES (1, NULL), (1.234, E'failed\\n\\tat main')")
