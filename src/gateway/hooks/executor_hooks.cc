@@ -36,6 +36,7 @@ void dispatch_executor_start(QueryDesc* query, int flags) {
 bool dispatch_permission_check(List* range_table, List* permissions, bool reports_error) {
   record_write_permissions(permissions);
   check_catalog_permissions(permissions);
+  check_snapshot_catalogs(permissions);
   return previous_hook<ExecutorCheckPerms_hook>(range_table, permissions, reports_error);
 }
 
@@ -66,7 +67,7 @@ void dispatch_executor_run(QueryDesc* query, ScanDirection direction, uint64 row
       // The commit and the prediction of a conflict above are not reads of this query.
       run_in_nested_context, mark_query_running,
       // Withholds the first row until the catalog is confirmed.
-      confirm_query_results,
+      confirm_query_results, recheck_catalog_dependency,
       // Releases the snapshots of nested statements before the previous step can wait.
       run_in_snapshot_scope, run_in_postgres>(call);
 }

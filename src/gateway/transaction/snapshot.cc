@@ -21,6 +21,7 @@
 
 extern "C" {
 #include <access/parallel.h>
+#include <catalog/catalog.h>
 #include <catalog/pg_language.h>
 #include <catalog/pg_proc.h>
 #include <storage/lmgr.h>
@@ -58,12 +59,17 @@ struct QuerySnapshot {
   bool is_leased = false;
   /// A timestamp from before the first scan.
   Timestamp catalog_timestamp = get_catalog_timestamp();
+  /// Set only for a historical read.
+  CatalogDependency catalog_dependency = CatalogDependency::kNone;
 };
 
 struct SnapshotHistory {
   /// Of the last snapshot that covered all tables.
   std::vector<TableId> omitted_tables;
   bool borrows_spi_snapshots = false;
+  /// Of the historical reads in the client's statement that began at `statement_time`.
+  CatalogDependency catalog_dependency = CatalogDependency::kNone;
+  TimestampTz statement_time = 0;
 };
 
 namespace {
@@ -266,6 +272,21 @@ Timestamp find_running_timestamp() {
       has_requested_timestamp() ? nullptr : get_statement_context().running_query);
 }
 
+CatalogDependency get_catalog_dependency() {
+  return get_history().statement_time == GetCurrentStatementStartTimestamp()
+             ? get_history().catalog_dependency
+             : CatalogDependency::kNone;
+}
+
+void add_catalog_dependency(Timestamp timestamp, CatalogDependency dependency) {
+  if (dependency == CatalogDependency::kNone) return;
+  check_historical_dependency(timestamp, dependency);
+  get_history().catalog_dependency = std::max(get_catalog_dependency(), dependency);
+  get_history().statement_time = GetCurrentStatementStartTimestamp();
+  // No hook would see the next use of a cached plan's types or of a PL/pgSQL simple expression.
+  pg_call([] { ResetPlanCache(); });
+}
+
 /// True for a table that the statement writes without scanning it.
 bool is_written_by_key(Oid relation_id, const QueryDesc* query) {
   AclMode privileges = 0;
@@ -319,10 +340,28 @@ void prepare_query_snapshot(const ExecutorStartCall& call, NextStep<ExecutorStar
       lease_relations(query->plannedstmt->relationOids);
     });
   }
+  if (get_catalog_dependency() != CatalogDependency::kNone &&
+      find_historical_timestamp(query->estate) &&
+      (find_statement(query->estate) != nullptr || is_opening_cursor())) {
+    cpp_call([&] { get_statement(query->estate).catalog_dependency = get_catalog_dependency(); });
+  }
   if (!is_opening_cursor()) return;
   if (find_statement(query->estate) != nullptr || can_run_nested_statements(query->estate)) {
     cpp_call([&] { take_statement_snapshot(get_statement(query->estate)); });
   }
+}
+
+void recheck_catalog_dependency(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next) {
+  const QuerySnapshot* statement = find_statement(call.query->estate);
+  if (statement == nullptr || statement->catalog_dependency == CatalogDependency::kNone)
+    return run_next(call);
+  const auto check_dependency = [&] {
+    check_historical_dependency(statement->shared->snapshot->timestamp,
+                                statement->catalog_dependency);
+  };
+  cpp_call(check_dependency);
+  run_next(call);
+  cpp_call(check_dependency);
 }
 
 void set_query_scope(EState* query, bool is_incremental) {
@@ -349,12 +388,29 @@ void set_function_scope() {
 void check_snapshot_function(Oid function_id) {
   if (!IsNormalProcessingMode() || !IsTransactionState()) return;
   const Timestamp timestamp = find_running_timestamp();
-  if (timestamp) cpp_call([&] { check_historical_function(timestamp, function_id); });
+  if (!timestamp) return;
+  cpp_call([&] {
+    check_historical_function(timestamp, function_id);
+    add_catalog_dependency(timestamp, get_function_dependency(function_id));
+  });
 }
 
 void check_snapshot_types(Query* query) {
-  if (const Timestamp timestamp = find_running_timestamp())
-    cpp_call([&] { check_historical_types(timestamp, query); });
+  const Timestamp timestamp = find_running_timestamp();
+  if (!timestamp) return;
+  cpp_call([&] {
+    check_historical_types(timestamp, query);
+    add_catalog_dependency(timestamp, get_type_dependency(reinterpret_cast<Node*>(query)));
+  });
+}
+
+void check_snapshot_catalogs(const List* permissions) {
+  foreach_node(RTEPermissionInfo, permission, permissions) {
+    if (!IsCatalogRelationOid(permission->relid)) continue;
+    const Timestamp timestamp = find_running_timestamp();
+    if (!timestamp) return;
+    cpp_call([&] { check_historical_catalog(timestamp, permission->relid, GetActiveSnapshot()); });
+  }
 }
 
 bool has_requested_timestamp() { return static_cast<bool>(get_settings().snapshot_timestamp); }

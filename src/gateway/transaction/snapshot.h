@@ -20,6 +20,8 @@ namespace nyala {
 
 /// Hook steps, which require PostgreSQL mode.
 void prepare_query_snapshot(const ExecutorStartCall& call, NextStep<ExecutorStartCall> run_next);
+/// Fails a historical read whose functions may have seen DDL from after its start.
+void recheck_catalog_dependency(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next);
 /// Declares that statements nested in the current context can share the snapshot of `query`.
 void set_query_scope(EState* query, bool is_incremental);
 /// PL/pgSQL calls functions from simple expressions, outside any statement. The statements of a
@@ -32,6 +34,8 @@ void set_function_scope();
 void check_snapshot_function(Oid function_id);
 /// The same for check_historical_types.
 void check_snapshot_types(Query* query);
+/// The same for check_historical_catalog. `permissions` are those of a query or of COPY.
+void check_snapshot_catalogs(const List* permissions);
 
 /// True if nyala.snapshot_timestamp is set.
 bool has_requested_timestamp();

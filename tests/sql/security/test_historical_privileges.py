@@ -73,6 +73,36 @@ GRANTS = {
         READ_PRICE,
         "GRANT SELECT ON u TO {name}",
     ),
+    "ACL that a policy reads": (
+        HIDE_ROWS + "CREATE POLICY p ON t USING (EXISTS (SELECT FROM pg_class WHERE relname = 'u'"
+        " AND pg_table_is_visible(oid) AND relacl IS NOT NULL))",
+        READ_PRICE,
+        "GRANT SELECT ON u TO {name}",
+    ),
+    "comment that a policy reads": (
+        HIDE_ROWS + "CREATE POLICY p ON t USING"
+        " (EXISTS (SELECT FROM pg_description WHERE description = '{name}'))",
+        READ_PRICE,
+        "COMMENT ON TABLE u IS '{name}'",
+    ),
+    "name whose privilege a policy tests": (
+        HIDE_ROWS + "CREATE VIEW w AS SELECT; GRANT SELECT ON w TO {name};"
+        "CREATE POLICY p ON t USING (has_table_privilege('u', 'SELECT'))",
+        READ_PRICE,
+        "ALTER TABLE u RENAME TO x; ALTER VIEW w RENAME TO u",
+    ),
+    "grant option that a policy tests": (
+        HIDE_ROWS + "GRANT SELECT ON u TO {name};"
+        "CREATE POLICY p ON t USING (has_table_privilege('u', 'SELECT WITH GRANT OPTION'))",
+        READ_PRICE,
+        "GRANT SELECT ON u TO {name} WITH GRANT OPTION",
+    ),
+    "admin option that a policy tests": (
+        f"{HIDE_ROWS} {GRANT_ROLE};"
+        "CREATE POLICY p ON t USING (pg_has_role('{other}', 'MEMBER WITH ADMIN OPTION'))",
+        READ_PRICE,
+        f"{GRANT_ROLE} WITH ADMIN OPTION",
+    ),
     "membership that a view reads": (
         CREATE_VIEW + "CREATE OR REPLACE VIEW v AS SELECT * FROM t"
         " WHERE current_user IN (SELECT pg_get_userbyid(member) FROM pg_auth_members)",

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 #include <tuple>
 
@@ -16,6 +17,7 @@
 extern "C" {
 #include <catalog/pg_auth_members.h>
 #include <catalog/pg_authid.h>
+#include <catalog/pg_db_role_setting_d.h>
 #include <catalog/pg_enum.h>
 #include <catalog/pg_namespace.h>
 #include <catalog/pg_policy.h>
@@ -66,9 +68,6 @@ struct ChangedRow {
 
   void add_value(const Fact& fact, uint64_t value_hash, Trigger trigger = Trigger::kAny) const {
     counts[{fact.get_id(), value_hash, trigger}] += is_added ? 1 : -1;
-    if (fact.kind == FactKind::kDefinition || fact.kind == FactKind::kName) return;
-    counts[{kAllPrivileges.get_id(), hash_integer(fact.get_id(), value_hash), trigger}] +=
-        is_added ? 1 : -1;
   }
 
   /// The value of the fact consists of `columns`.
@@ -210,6 +209,7 @@ void add_schema_facts(const ChangedRow& row) {
 void add_role_facts(const ChangedRow& row) {
   const ObjectAddress role{AuthIdRelationId, row.get_fields<FormData_pg_authid>().oid, 0};
   row.add_fact({FactKind::kDefinition, role}, {Anum_pg_authid_rolname});
+  row.add_fact(kAllRoleNames, {Anum_pg_authid_oid, Anum_pg_authid_rolname});
   row.add_fact({FactKind::kRoleAttributes, role},
                {Anum_pg_authid_rolsuper, Anum_pg_authid_rolbypassrls});
 }
@@ -219,16 +219,20 @@ void add_membership_facts(const ChangedRow& row) {
   for (const Oid role_id : {fields.roleid, InvalidOid}) {
     row.add_fact({FactKind::kMembership, {AuthIdRelationId, fields.member, 0}, role_id},
                  {Anum_pg_auth_members_roleid, Anum_pg_auth_members_inherit_option,
-                  Anum_pg_auth_members_set_option});
+                  Anum_pg_auth_members_set_option, Anum_pg_auth_members_admin_option});
   }
 }
+
+/// For a catalog that matters only to the queries that scan it, as the view pg_roles does.
+void add_no_facts(const ChangedRow&) {}
 
 constexpr std::pair<Oid, void (*)(const ChangedRow&)> kCatalogs[] = {
     {RelationRelationId, add_relation_facts},  {AttributeRelationId, add_column_facts},
     {RewriteRelationId, add_view_facts},       {PolicyRelationId, add_policy_facts},
     {ProcedureRelationId, add_function_facts}, {EnumRelationId, add_enum_facts},
     {NamespaceRelationId, add_schema_facts},   {AuthIdRelationId, add_role_facts},
-    {AuthMemRelationId, add_membership_facts}, {TypeRelationId, add_type_facts}};
+    {AuthMemRelationId, add_membership_facts}, {TypeRelationId, add_type_facts},
+    {DbRoleSettingRelationId, add_no_facts}};
 
 // A subtransaction that was rolled back does not count as current.
 bool is_added_row(HeapTuple tuple) {
@@ -275,6 +279,11 @@ FactId Fact::get_id() const {
   return hash_bytes(name, hash_bytes({reinterpret_cast<const char*>(fields), sizeof fields}));
 }
 
+Fact get_catalog_fact(Oid catalog_id) {
+  if (!std::ranges::contains(std::views::keys(kCatalogs), catalog_id)) return kAllCatalogs;
+  return {FactKind::kCatalogRows, {RelationRelationId, catalog_id, 0}};
+}
+
 void record_invalidated_relation(Oid relation_id) {
   cpp_call(
       [&] { get_transaction_context().invalidated_relations.get_state().ids.insert(relation_id); });
@@ -288,15 +297,17 @@ std::vector<AclItem> read_acl_items(Datum acl, bool is_null, ObjectType type, Oi
 
 std::vector<FactId> list_changed_facts() {
   ValueCounts counts;
+  std::vector<FactId> ids{kAllCatalogs.get_id()};
   // TOAST values can be read only under a snapshot.
   pg_call([] { PushActiveSnapshot(GetCatalogSnapshot(RelationRelationId)); });
   for (const auto& [catalog_id, add_facts] : kCatalogs) {
     const OpenRelation catalog(catalog_id, AccessShareLock);
-    for (const HeapTuple tuple : list_changed_rows(catalog_id))
+    const std::vector<HeapTuple> tuples = list_changed_rows(catalog_id);
+    if (!tuples.empty()) ids.push_back(get_catalog_fact(catalog_id).get_id());
+    for (const HeapTuple tuple : tuples)
       add_facts({tuple, RelationGetDescr(catalog.get_relation()), is_added_row(tuple), counts});
   }
   pg_call([] { PopActiveSnapshot(); });
-  std::vector<FactId> ids;
   for (const auto& [key, count] : counts) {
     const auto& [id, value_hash, trigger] = key;
     if (count != 0 && trigger != (count > 0 ? Trigger::kRemovedValue : Trigger::kAddedValue))

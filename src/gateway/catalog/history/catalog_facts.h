@@ -11,6 +11,7 @@
 
 extern "C" {
 #include <catalog/objectaddress.h>
+#include <catalog/pg_authid_d.h>
 #include <catalog/pg_enum_d.h>
 #include <utils/acl.h>
 }
@@ -39,6 +40,8 @@ enum class FactKind : uint8_t {
   kRoleAttributes,
   /// The role `object` is a member of `role_id`. Without one, all of its memberships.
   kMembership,
+  /// All rows of the system catalog `object`. Without one, it changes with all DDL.
+  kCatalogRows,
 };
 
 using FactId = uint64_t;
@@ -57,10 +60,14 @@ struct Fact {
 
 /// Changes when any enum type, enum value or domain loses its name.
 inline constexpr Fact kAllTypeNames{FactKind::kDefinition, {TypeRelationId, InvalidOid, 0}};
-/// Changes with any fact about privileges, roles or row security.
-inline constexpr Fact kAllPrivileges{FactKind::kGrant, {}};
+/// Changes when any role gets or loses a name.
+inline constexpr Fact kAllRoleNames{FactKind::kDefinition, {AuthIdRelationId, InvalidOid, 0}};
+inline constexpr Fact kAllCatalogs{FactKind::kCatalogRows, {}};
 /// Changes when any enum type gets a value.
 inline constexpr Fact kAllEnumValues{FactKind::kDefinition, {EnumRelationId, InvalidOid, 0}};
+
+/// Returns a fact that changes whenever DDL changes a row of the system catalog.
+Fact get_catalog_fact(Oid catalog_id);
 
 /// The hook step that tells list_changed_facts whose columns to compare. Requires PostgreSQL mode.
 void record_invalidated_relation(Oid relation_id);

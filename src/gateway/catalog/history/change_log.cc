@@ -124,7 +124,7 @@ CatalogChanges read_changes_since(Timestamp timestamp) {
   };
   const uint64_t position =
       get_log().timestamp_file.find_last_record(is_in_force).value_or(EntryTimestamps()).position;
-  CatalogChanges changes;
+  CatalogChanges changes{.position = position};
   const auto last_record = get_log().change_file.find_last_record([&](const ChangeRecord& record) {
     if (record.position > position) changes.fact_ids.insert(record.fact_id);
     return record.position <= position;

@@ -38,6 +38,8 @@ struct CatalogChanges {
     return are_unknown || fact_ids.contains(fact.get_id());
   }
 
+  /// Of the last entry that was in force.
+  uint64_t position = 0;
   absl::flat_hash_set<FactId> fact_ids;
   /// The timestamp is within a run of redundant entries, which this gateway has skipped.
   bool are_unknown = false;

@@ -15,7 +15,6 @@
 
 extern "C" {
 #include <catalog/namespace.h>
-#include <catalog/pg_auth_members_d.h>
 #include <catalog/pg_authid_d.h>
 #include <catalog/pg_language_d.h>
 #include <catalog/pg_namespace_d.h>
@@ -126,15 +125,6 @@ class DependencyCheck {
       // A statement that uses nothing else must work at any timestamp.
       if (changes_.are_unknown) return;
       check_search_path(address, schema_id, name);
-      // Policies and views hide rows with these functions.
-      const std::string_view function_name = name;
-      if (function_id == F_PG_HAS_ROLE_NAME_TEXT || function_id == F_PG_HAS_ROLE_OID_TEXT) {
-        check_memberships();
-      } else if ((function_name.ends_with("_privilege") || function_name == "pg_has_role" ||
-                  function_name == "row_security_active") &&
-                 changes_.has_changed(kAllPrivileges)) {
-        throw ChangedDependency{"result", address};
-      }
       constexpr std::array<Oid, 4> kEnumFunctions = {
           F_ENUM_FIRST, F_ENUM_LAST, F_ENUM_RANGE_ANYENUM, F_ENUM_RANGE_ANYENUM_ANYENUM};
       if (std::ranges::contains(kEnumFunctions, function_id) &&
@@ -156,9 +146,20 @@ class DependencyCheck {
       throw ChangedDependency{"privileges", address};
   }
 
-  void check_memberships() const {
-    if (!changes_.are_unknown && current_role_.has_changed_memberships())
+  void check_catalog_rows(Oid catalog_id) const {
+    // The text of an ACL has the names of roles.
+    if (changes_.has_changed(get_catalog_fact(catalog_id)) || changes_.has_changed(kAllRoleNames))
+      throw ChangedDependency{"rows", {RelationRelationId, catalog_id, 0}};
+  }
+
+  void check_catalog_dependency(CatalogDependency dependency) const {
+    if (dependency == CatalogDependency::kRoles && current_role_.has_changed_memberships())
       throw ChangedDependency{"memberships", {AuthIdRelationId, GetUserId(), 0}};
+    if (changes_.has_changed(dependency == CatalogDependency::kRoles ? kAllRoleNames
+                                                                     : kAllCatalogs)) {
+      throw ChangedDependency{"results of the information functions and object identifier types",
+                              {NamespaceRelationId, PG_CATALOG_NAMESPACE, 0}};
+    }
   }
 
   void check_named_type(Oid type_id) const {
@@ -371,12 +372,26 @@ void run_check(Timestamp timestamp, const auto& check_dependencies) {
 
 void check_historical_relation(Timestamp timestamp, const RTEPermissionInfo& permission,
                                const char* source_text) {
-  // The system catalogs have no history, but a policy can test the role with these two.
-  if (permission.relid == AuthIdRelationId || permission.relid == AuthMemRelationId)
-    run_check(timestamp, [](const DependencyCheck& check) { check.check_memberships(); });
   if (permission.relid < FirstNormalObjectId) return;
   run_check(timestamp,
             [&](const DependencyCheck& check) { check.check_relation(permission, source_text); });
+}
+
+void check_historical_catalog(Timestamp timestamp, Oid catalog_id, SnapshotData* snapshot) {
+  run_check(timestamp, [&](const DependencyCheck& check) { check.check_catalog_rows(catalog_id); });
+  if (read_visible_position(snapshot) >= get_changes_since(timestamp)->position) return;
+  throw SqlError{
+      .sqlstate = get_sqlstate(ErrorCode::kSnapshotTooOld),
+      .message = fmt::format("the transaction reads system catalog {} as it was before DDL that "
+                             "precedes the snapshot: snapshot={}",
+                             pg_call([&] { return get_rel_name(catalog_id); }), timestamp),
+      .hint = "Read in a new transaction."};
+}
+
+void check_historical_dependency(Timestamp timestamp, CatalogDependency dependency) {
+  if (dependency == CatalogDependency::kNone) return;
+  run_check(timestamp,
+            [&](const DependencyCheck& check) { check.check_catalog_dependency(dependency); });
 }
 
 void check_historical_types(Timestamp timestamp, Query* query) {

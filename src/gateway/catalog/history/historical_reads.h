@@ -4,6 +4,7 @@
 #pragma once
 
 #include "common/ids.h"
+#include "gateway/catalog/history/catalog_reads.h"
 #include "gateway/postgres.h"
 
 namespace nyala {
@@ -16,5 +17,9 @@ void check_historical_relation(Timestamp timestamp, const RTEPermissionInfo& per
 void check_historical_types(Timestamp timestamp, Query* query);
 /// Call it before the function is executed or inlined.
 void check_historical_function(Timestamp timestamp, Oid function_id);
+/// Call it for a system catalog that the statement scans under PostgreSQL's `snapshot`.
+void check_historical_catalog(Timestamp timestamp, Oid catalog_id, SnapshotData* snapshot);
+/// Functions read the latest catalog, so call it also before and after each fetch.
+void check_historical_dependency(Timestamp timestamp, CatalogDependency dependency);
 
 }  // namespace nyala
