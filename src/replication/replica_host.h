@@ -192,6 +192,13 @@ struct LeadershipClaim {
   Term last_term;
 };
 
+/// Tells which timestamp tablets may have issued the commits that a server sends to its peers.
+struct TimestampOrigin {
+  TabletId tablet_id;
+  /// Bounds the commits of the tablets that it has replaced, or is zero if there are none.
+  Timestamp max_replaced_timestamp;
+};
+
 struct ReplicaHostOptions {
   ServerId server_id;
   /// The address of the RpcServer, as peers reach it.
@@ -221,6 +228,12 @@ struct ReplicaHostOptions {
                                           std::string_view address)>
       admit_disk_generation =
           [](ServerId, uint64_t, std::string_view) { return DiskGenerationCheckResult::kDurable; };
+  /// Returns the value for this server's frames.
+  std::function<TimestampOrigin()> get_timestamp_origin = [] { return TimestampOrigin{}; };
+  /// Receives the value in a peer's frame. The peer counts as down while this returns false.
+  std::function<bool(TimestampOrigin)> admit_timestamp_origin = [](TimestampOrigin) {
+    return true;
+  };
 
   /// An unresponsive leader is replaced within this time, or twice that if it was overloaded just
   /// before. Pings are sent at a quarter of it.

@@ -70,6 +70,10 @@ class ClusterMemberImpl final : public ClusterMember {
                  std::bind_front(&FenceStore::get_saved_epoch, &fence_store_)) {}
 
   Result<void> open_member(ServerOptions options) {
+    options.replication.get_timestamp_origin =
+        std::bind_front(&FenceStore::get_timestamp_origin, &fence_store_);
+    options.replication.admit_timestamp_origin =
+        std::bind_front(&FenceStore::admit_timestamp_origin, &fence_store_);
     options.replication.may_lead = std::bind_front(&FenceStore::may_lead, &fence_store_);
     options.replication.on_logged_command = [this](std::string_view payload) {
       if (const auto update = decode_timestamp_state(payload)) fence_store_.merge_state(*update);

@@ -21,8 +21,9 @@ class TimestampMembership {
   /// Adopts the first three fields of `route` if that pair is greater, and saves them in the
   /// background.
   virtual void observe_timestamp_voters(const pb::TimestampRoute& route) = 0;
-  /// Returns this server's clock when it adopted the route's tablet_id. That tablet starts above
-  /// it, unless the server counted as lost at the time.
+  /// Bounds this server's commits that the route's tablet has not issued, including those that
+  /// peers have sent since. That tablet starts above it, unless a server counted as lost at the
+  /// time.
   virtual Timestamp get_adoption_timestamp() const = 0;
   /// Records that a process of `server_id` runs, so that the masters let no copy take its place.
   virtual void observe_fetcher(ServerId server_id) = 0;

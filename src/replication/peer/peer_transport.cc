@@ -10,7 +10,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint8_t kFrameFormatVersion = 6;
+constexpr uint8_t kFrameFormatVersion = 7;
 /// A longer body is sent in parts, each of which shows that the sender is alive.
 constexpr size_t kMaxPartBytes = 256 << 10;
 constexpr size_t kTicksPerPing = kTicksPerFailureTimeout / 4;
@@ -71,6 +71,8 @@ struct [[gnu::packed]] PeerTransport::FrameHeader {
   uint64_t target;
   uint64_t wal_position;
   uint64_t timestamp;
+  uint64_t timestamp_tablet_id;
+  uint64_t max_replaced_timestamp;
   ClockSample clock_sample;
   uint32_t part_offset;
   uint32_t body_bytes;
@@ -186,6 +188,7 @@ void PeerTransport::send_frame(Peer& peer) {
   const bool is_ping = peer.frame.size() == sizeof(FrameHeader);
   if (is_ping) peer.frame += options_.address;
   const ClockReading now = clock_.read_clocks();
+  const TimestampOrigin origin = options_.get_timestamp_origin();
   FrameHeader header{
       .format_version = kFrameFormatVersion,
       .flags = static_cast<uint8_t>(
@@ -208,6 +211,8 @@ void PeerTransport::send_frame(Peer& peer) {
       .target = peer.server_id.value,
       .wal_position = wal_.get_durable_position().value,
       .timestamp = clock_.get_shared_timestamp(now).value,
+      .timestamp_tablet_id = origin.tablet_id.value,
+      .max_replaced_timestamp = origin.max_replaced_timestamp.value,
       .clock_sample = peer.clock.make_sample(now, boot_id_),
       .body_bytes = static_cast<uint32_t>(peer.get_frame_bytes() - sizeof(FrameHeader))};
   size_t frame_offset = sizeof header;
@@ -259,6 +264,11 @@ void PeerTransport::handle_frame(const SharedBytes& frame) {
   if (is_ping) {
     peer.address = reader.read_raw(reader.get_remaining().size());
     peer.has_told_address = true;
+  }
+  if (!options_.admit_timestamp_origin(
+          {{header.timestamp_tablet_id}, {header.max_replaced_timestamp}})) {
+    peer.is_inbound_alive = false;
+    return update_peer_state(peer);
   }
   if (!accept_header(peer, header) || !peer.is_up || is_ping) return;
   const std::string_view part = reader.get_remaining();

@@ -67,7 +67,7 @@ Result<void> FenceStore::load_file(ServerCore& core) {
 void FenceStore::start_saving() {
   file_.set_cluster_id(core_->get_cluster_id().value);
   is_dirty_ = false;
-  finish_save({file_.route().tablet_id()}, encoded_record_.epoch(),
+  finish_save(get_timestamp_origin(), encoded_record_.epoch(),
               write_file(file_.SerializeAsString()));
 }
 
@@ -195,11 +195,25 @@ void FenceStore::observe_timestamp_voters(const pb::TimestampRoute& route) {
   pb::TimestampRoute& known = *file_.mutable_route();
   if (route.tablet_id() != known.tablet_id()) {
     file_.set_adoption_timestamp(core_->get_host().get_last_timestamp().value);
+    if (known.tablet_id() != 0) file_.set_max_replaced_timestamp(get_adoption_timestamp().value);
   }
   known.set_tablet_id(route.tablet_id());
   known.set_configuration_index(route.configuration_index());
   *known.mutable_voter_addresses() = route.voter_addresses();
   schedule_save();
+}
+
+// A peer's entries and checkpoints may hold acknowledged commits that are above snapshots of the
+// current timestamp tablet. So their bound must be durable here before any of them is.
+bool FenceStore::admit_timestamp_origin(TimestampOrigin origin) {
+  if (origin.max_replaced_timestamp.value > file_.max_replaced_timestamp()) {
+    file_.set_max_replaced_timestamp(origin.max_replaced_timestamp.value);
+    core_->get_host().observe_server_timestamp(origin.max_replaced_timestamp);
+    schedule_save();
+  }
+  // A peer that still uses a replaced tablet has no bound yet.
+  const bool is_replaced = origin.tablet_id && origin.tablet_id.value < file_.route().tablet_id();
+  return !is_replaced && origin.max_replaced_timestamp <= saved_origin_.max_replaced_timestamp;
 }
 
 void FenceStore::adopt_master_route(const pb::TimestampRoute& route) {
@@ -241,14 +255,14 @@ void FenceStore::schedule_save() {
   if (is_dirty_) return;
   environment_.get_executor().submit_task(
       TaskPriority::kLongScan,
-      [this, tablet_id = TabletId{file_.route().tablet_id()}, epoch = encoded_record_.epoch(),
+      [this, origin = get_timestamp_origin(), epoch = encoded_record_.epoch(),
        contents = file_.SerializeAsString()] {
-        environment_.get_loop().post_task(std::bind_front(&FenceStore::finish_save, this, tablet_id,
-                                                          epoch, write_file(contents)));
+        environment_.get_loop().post_task(
+            std::bind_front(&FenceStore::finish_save, this, origin, epoch, write_file(contents)));
       });
 }
 
-void FenceStore::finish_save(TabletId tablet_id, uint64_t epoch, const Result<void>& saved) {
+void FenceStore::finish_save(TimestampOrigin origin, uint64_t epoch, const Result<void>& saved) {
   if (!saved) {
     spdlog::warn("cannot save the fence record: {}", saved.error());
     environment_.get_loop().start_timer(kSaveRetryDelay, [this] {
@@ -260,7 +274,7 @@ void FenceStore::finish_save(TabletId tablet_id, uint64_t epoch, const Result<vo
   is_saving_ = false;
   saved_epoch_ = epoch;
   if (is_dirty_) schedule_save();
-  if (std::exchange(saved_tablet_id_, tablet_id) != tablet_id) on_tablet_id_saved_();
+  if (std::exchange(saved_origin_, origin).tablet_id != origin.tablet_id) on_tablet_id_saved_();
 }
 
 Result<void> FenceStore::write_file(const std::string& contents) const {

@@ -37,7 +37,7 @@ class FenceStore final : public TimestampMembership {
   /// Like observe_timestamp_voters, but also takes the other fields, and new addresses.
   void adopt_master_route(const pb::TimestampRoute& route);
   /// No restart makes this server accept the timestamps of a tablet with a lower ID.
-  TabletId get_saved_tablet_id() const { return saved_tablet_id_; }
+  TabletId get_saved_tablet_id() const { return saved_origin_.tablet_id; }
   /// No restart makes this server vote with a record of a lower epoch. Thread-safe.
   uint64_t get_saved_epoch() const { return saved_epoch_; }
 
@@ -55,6 +55,11 @@ class FenceStore final : public TimestampMembership {
   void apply_heartbeat(const pb::HeartbeatResponse& response);
   /// Implements ReplicaHostOptions::may_lead.
   bool may_lead(const LeadershipClaim& claim) const;
+  /// These two implement the functions of ReplicaHostOptions with the same names.
+  TimestampOrigin get_timestamp_origin() const {
+    return {{file_.route().tablet_id()}, {file_.max_replaced_timestamp()}};
+  }
+  bool admit_timestamp_origin(TimestampOrigin origin);
   /// Returns the servers that have fetched a timestamp here since the last call.
   std::set<ServerId> take_fetcher_ids() { return std::exchange(fetcher_ids_, {}); }
   /// Returns what a starting master needs of this server.
@@ -62,7 +67,9 @@ class FenceStore final : public TimestampMembership {
 
   const pb::TimestampRoute& get_timestamp_route() const override { return file_.route(); }
   void observe_timestamp_voters(const pb::TimestampRoute& route) override;
-  Timestamp get_adoption_timestamp() const override { return {file_.adoption_timestamp()}; }
+  Timestamp get_adoption_timestamp() const override {
+    return {std::max(file_.adoption_timestamp(), file_.max_replaced_timestamp())};
+  }
   void observe_fetcher(ServerId server_id) override { fetcher_ids_.insert(server_id); }
   uint64_t get_disk_generation(ServerId server_id) const override;
   const pb::LoggedFence* find_logged_fence(TabletId tablet_id) const override;
@@ -76,7 +83,7 @@ class FenceStore final : public TimestampMembership {
   void apply_record();
   void discard_abandoned_replica(const pb::FenceRecord::Tablet& tablet);
   void schedule_save();
-  void finish_save(TabletId tablet_id, uint64_t epoch, const Result<void>& saved);
+  void finish_save(TimestampOrigin origin, uint64_t epoch, const Result<void>& saved);
   Result<void> write_file(const std::string& contents) const;
 
   Environment& environment_;
@@ -86,7 +93,7 @@ class FenceStore final : public TimestampMembership {
   std::string path_;
   pb::FenceFile file_;
   pb::LoggedFence encoded_record_;
-  TabletId saved_tablet_id_;
+  TimestampOrigin saved_origin_;
   std::atomic<uint64_t> saved_epoch_ = 0;
   /// The fenced replicas whose deletion has not finished.
   std::set<TabletId> discarded_ids_;

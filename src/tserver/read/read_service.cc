@@ -278,6 +278,10 @@ void ReadService::raise_snapshot(std::unique_ptr<Read> read, ReadGrant grant, Ti
 void ReadService::handle_grant(std::unique_ptr<Read> read, Result<ReadGrant> grant) {
   read->snapshot_wait = resources_.environment.get_loop().get_monotonic_time() - read->arrival_time;
   resources_.metrics.safe_time_wait.Observe(convert_to_seconds(read->snapshot_wait));
+  if (grant && read->request.snapshot_mode != SnapshotMode::kLatest) {
+    const Result<void> checked = timestamps_.check_snapshot_fetch(read->request.issued);
+    if (!checked) grant = std::unexpected(checked.error());
+  }
   Result<ReadInput> input =
       grant.and_then([&](const ReadGrant& granted) { return make_input(*read, granted); });
   if (!input) return finish_read(*read, std::unexpected(std::move(input).error()));

@@ -175,21 +175,25 @@ void TimestampSource::admit_write(const IssuedTimestamp& issued, std::function<b
   wait_for_fetch(std::move(waiter), std::move(on_done));
 }
 
+// Such a snapshot would lack commits that a replaced timestamp tablet has issued.
+Result<void> TimestampSource::check_snapshot_fetch(const IssuedTimestamp& issued) const {
+  const Timestamp adoption_timestamp = membership_.get_adoption_timestamp();
+  if (!issued.tablet_id || issued.timestamp > adoption_timestamp) return {};
+  return make_error(
+      ErrorCode::kSnapshotNotConfirmed,
+      "the snapshot precedes the return of a lost server: snapshot={} adoption_timestamp={}",
+      issued.timestamp, adoption_timestamp);
+}
+
 void TimestampSource::admit_read(Timestamp timestamp, const IssuedTimestamp& issued,
                                  CompletionCallback on_done) {
-  // Such a snapshot would lack commits that the replaced timestamp tablet has issued. The fetch
-  // raises the client's next one above them.
-  if (const Timestamp adoption_timestamp = membership_.get_adoption_timestamp();
-      issued.tablet_id && issued.timestamp <= adoption_timestamp) {
-    auto reject_snapshot = [=, on_done = std::move(on_done)](const Result<void>& fetched) mutable {
-      if (!fetched) return on_done(fetched);
-      on_done(make_error(
-          ErrorCode::kSnapshotNotConfirmed,
-          "the snapshot precedes the return of a lost server: snapshot={} adoption_timestamp={}",
-          timestamp, adoption_timestamp));
-    };
-    return wait_for_fetch({fetcher_.get_next_fetch_number(), adoption_timestamp + 1},
-                          std::move(reject_snapshot));
+  if (const Result<void> checked = check_snapshot_fetch(issued); !checked) {
+    // The fetch raises the client's next one above the adoption timestamp.
+    return wait_for_fetch(
+        {fetcher_.get_next_fetch_number(), membership_.get_adoption_timestamp() + 1},
+        [checked, on_done = std::move(on_done)](const Result<void>& fetched) mutable {
+          on_done(fetched ? checked : fetched);
+        });
   }
   const bool is_known_issued = issued.tablet_id
                                    ? is_up_to_date(issued) && timestamp <= issued.timestamp

@@ -32,6 +32,9 @@ class TimestampSource {
   /// affects only its own read. Further errors: kInvalidArgument for a timestamp far in the future,
   /// and kSnapshotNotConfirmed for one of a replaced timestamp tablet.
   void admit_read(Timestamp timestamp, const IssuedTimestamp& issued, CompletionCallback on_done);
+  /// The part of admit_read that a peer's frame can invalidate. A read repeats it after each wait
+  /// for log entries.
+  Result<void> check_snapshot_fetch(const IssuedTimestamp& issued) const;
 
   /// Begins a fetch that issues this server's clock, and has the latest fence record.
   FetchNumber start_fetch();

@@ -242,6 +242,61 @@ TEST_F(TimestampTabletTest, returned_servers_serve_no_latest_snapshot_below_thei
   EXPECT_EQ(count_rows(table_), row_count_);
 }
 
+TEST_F(TimestampTabletTest, a_replica_serves_no_snapshot_below_commits_from_a_returned_server) {
+  options_.master.balance_delay = 1h;
+  start_cluster(1, 1);
+  pb::TableChange change = make_create_table("events", 1);
+  change.mutable_create_table()->set_replication_factor(1);
+  change.mutable_create_table()->set_history_window_ms(600'000);
+  check_ok(change_table(change));
+  table_ = open_table("events");
+  add_tservers(4);
+  add_rows();
+  run_for(1s);
+  // Only the servers that will be lost see a commit that is ahead of all other clocks.
+  kill_masters();
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().kill_process();
+  for (const size_t index : {0, 1, 2}) {
+    get_tserver(index).get_machine().set_wall_clock_offset(200s);
+    check_ok(get_tserver(index).start_server());
+  }
+  run_for(30s);
+  add_rows();
+  for (const size_t index : {0, 1, 2}) get_tserver(index).get_machine().kill_process();
+  for (const size_t index : {3, 4}) check_ok(get_tserver(index).start_server());
+  check_ok(get_master(0).start_server());
+  client_.emplace(cluster_->create_client_environment("reader"),
+                  ClientOptions{.master_addresses = cluster_->get_master_addresses()});
+  run_for(40s);
+  ASSERT_TRUE(run_tablet_recovery().has_timestamp_tablet());
+  const SnapshotTarget target{create_replicated_table("notes", 1)};
+  check_ok(insert_rows(target.table, 0, 1));
+  // Equals the fetch of a scan whose requests are delayed.
+  Snapshot snapshot;
+  client_->get_latest_snapshot({&target, 1}, [&](const Result<Snapshot>& fetched) {
+    snapshot = {.timestamp = fetched.value().timestamp, .issued = fetched.value().issued};
+  });
+  ASSERT_TRUE(wait_until([&] { return snapshot.issued != nullptr; }));
+
+  // The replica moves to a server that has adopted the new timestamp tablet below that commit.
+  check_ok(get_tserver(0).start_server());
+  run_for(10s);
+  set_server_mode(get_tserver(0), pb::SERVER_MODE_DECOMMISSIONING);
+  ASSERT_TRUE(wait_until([&] { return get_server_status(get_tserver(0)).replica_count() == 0; }));
+  table_ = open_table("events");
+  ASSERT_EQ(count_rows(table_), row_count_);
+  get_tserver(0).get_machine().kill_process();
+  for (const bool restarts : {false, true}) {
+    if (restarts) {
+      for (const size_t index : {3, 4}) get_tserver(index).get_machine().kill_process();
+      for (const size_t index : {3, 4}) check_ok(get_tserver(index).start_server());
+    }
+    const auto row_count = count_rows(table_, {.snapshot = snapshot});
+    ASSERT_FALSE(row_count) << "restarts=" << restarts << " row_count=" << *row_count;
+    EXPECT_EQ(row_count.error().code, ErrorCode::kSnapshotNotConfirmed);
+  }
+}
+
 TEST_F(TimestampTabletTest, a_damaged_single_replica_is_replaced) {
   start_cluster(1, 1);
   table_ = create_replicated_table("events", 1);
