@@ -96,7 +96,7 @@ class Scanner {
   /// Delivers the next non-empty batch, or nothing at the end. Requires that no call is pending.
   /// An error is final, and means that the earlier batches are incomplete.
   virtual void read_batch(Callback<std::optional<ColumnBatch>> on_batch) = 0;
-  /// Valid once read_batch has succeeded. Zero if a scan of the latest snapshot needed no tablet.
+  /// Valid once read_batch has succeeded.
   virtual Timestamp get_timestamp() const = 0;
   virtual const ScanTiming& get_timing() const = 0;
 };

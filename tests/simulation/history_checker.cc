@@ -70,12 +70,10 @@ std::vector<Timeline> build_timelines(const History& history) {
   }
   for (size_t index = 0; index < history.reads.size(); ++index) {
     const ReadRecord& read = history.reads[index];
-    // A table without tablets has lost its only range, and a read of it has no timestamp.
-    const Timestamp timestamp = read.timestamp ? read.timestamp : history.truncation_timestamp;
     for (const RowKey key : read.keys) {
       if (!read.is_complete && !read.rows.contains(key)) continue;
       timelines[key].events.push_back(
-          {timestamp, read.start_time, read.end_time, index, nullptr, &read});
+          {read.timestamp, read.start_time, read.end_time, index, nullptr, &read});
     }
   }
   // Writes precede the reads of their timestamp, and keep their submission order.

@@ -64,12 +64,6 @@ Result<void> check_real_time_order(const History& history, const LedgerHistory& 
   for (const LedgerRead& read : ledger.reads) {
     reads.push_back({"ledger read", read.start_time, read.end_time, read.timestamp});
   }
-  // A request without a tablet fetches nothing, and reports the time of the last removal of rows.
-  for (Operations* operations : {&snapshots, &reads}) {
-    std::erase_if(*operations, [&](const Operation& operation) {
-      return operation.timestamp == history.truncation_timestamp;
-    });
-  }
   RETURN_IF_ERROR(
       check_pairs(writes, writes, std::less(),
                   "P3: a write committed at or below one that was acknowledged before it began"));

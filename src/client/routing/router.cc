@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 /// Hints add replicas; beyond this count the oldest is forgotten.
 constexpr size_t kMaxReplicaCount = 9;
 constexpr Duration kProbeInterval = 40ms;
+constexpr Duration kDiscoveryInterval = 1s;
 constexpr Duration kRefreshTimeout = 5s;
 /// How long the master holds a repeated request for a table whose new tablets are not placed.
 constexpr Duration kPlacementWait = 200ms;
@@ -229,6 +230,21 @@ void Router::refresh_table(RemoteTable& table, Duration min_interval) {
     table.last_refresh_time = scheduler_.get_time();
     if (!result && result.error().code == ErrorCode::kNotFound) mark_dropped(table);
   });
+}
+
+void Router::discover_servers() {
+  if (scheduler_.get_time() < next_discovery_time_) return;
+  next_discovery_time_ = scheduler_.get_time() + kDiscoveryInterval;
+  pb::GetClusterStatusRequest request;
+  request.set_accepts_missing_reports(true);
+  const auto on_status = [this](const Result<pb::GetClusterStatusResponse>& status) {
+    if (!status) return;
+    for (const pb::ServerStatus& server : status->servers()) {
+      if (server.has_timestamp_replica()) servers_.get_server(server.address());
+    }
+  };
+  master_.send_call(kGetClusterStatusMethod, request, kRefreshTimeout,
+                    lifetime_.guard_callback(on_status));
 }
 
 TableHandle Router::get_current_routes(const TableHandle& table) {

@@ -98,6 +98,8 @@ class Router {
   /// Fetches `tables`, which must not be empty, in parallel. The result is one of their errors.
   /// A dropped table is no error, and is marked is_dropped.
   void fetch_tables(std::span<const TableHandle> tables, Duration timeout, Callback<void> on_done);
+  /// Adds the timestamp voters that the masters name to the server pool, in the background.
+  void discover_servers();
   /// Fetches the table in the background, unless that was done within `min_interval`.
   void refresh_table(RemoteTable& table, Duration min_interval);
   TableHandle get_current_routes(const TableHandle& table);
@@ -135,6 +137,7 @@ class Router {
   std::map<std::pair<ClusterId, TableId>, RemoteTable> foreign_tables_;
   std::map<TableId, RemoteTable> tables_;
   std::vector<std::shared_ptr<RemoteTablet>> tablets_to_probe_;
+  MonotonicTime next_discovery_time_;
   Lifetime lifetime_;
 };
 

@@ -64,6 +64,7 @@ class ServerPool {
   void set_master_source(std::function<std::vector<Address>()> list_addresses) {
     list_master_addresses_ = std::move(list_addresses);
   }
+  bool is_empty() const { return servers_.empty(); }
   void set_cluster_pin(std::shared_ptr<ClusterPin> pin) {
     rpc_client_.set_cluster_pin(std::move(pin));
   }

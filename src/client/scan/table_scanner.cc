@@ -75,17 +75,23 @@ Duration TableScanner::get_retry_timeout() const {
 }
 
 // A scan without tablets asks no server that could reveal that the routes are stale.
-void TableScanner::verify_routes() {
+bool TableScanner::may_miss_tablets() const {
+  return tablets_.empty() && (table_->partition_schema.range_key_index || is_scan_part(options_));
+}
+
+void TableScanner::verify_routes(Task on_verified) {
   is_preparing_ = true;
   pb::GetTableRequest request;
   request.set_table_id(table_->id.value);
-  context_.router.fetch_table(request, get_retry_timeout(),
-                              lifetime_.guard_callback([this](const Result<TableHandle>& table) {
-                                if (error_) return;
-                                if (!table) return fail_scan(table.error());
-                                has_verified_routes_ = true;
-                                start_scan();
-                              }));
+  context_.router.fetch_table(
+      request, get_retry_timeout(),
+      lifetime_.guard_callback(
+          [this, on_verified = std::move(on_verified)](const Result<TableHandle>& table) mutable {
+            if (error_) return;
+            if (!table) return fail_scan(table.error());
+            has_verified_routes_ = true;
+            on_verified();
+          }));
 }
 
 Result<void> TableScanner::bind_plan() {
@@ -147,11 +153,8 @@ Result<void> TableScanner::check_snapshot(const Snapshot& snapshot) const {
 void TableScanner::start_scan() {
   stop_reading();
   Result<void> result = bind_plan();
-  if (result && tablets_.empty() && !has_verified_routes_ &&
-      (table_->partition_schema.range_key_index || is_scan_part(options_))) {
-    return verify_routes();
-  }
   if (result && options_.snapshot) {
+    if (may_miss_tablets() && !has_verified_routes_) return verify_routes([this] { start_scan(); });
     skip_later_tablets(*options_.snapshot);
     result = check_snapshot(*options_.snapshot);
   }
@@ -166,7 +169,7 @@ void TableScanner::start_scan() {
 }
 
 void TableScanner::choose_snapshot() {
-  if (tablets_.empty()) return start_reading(SnapshotMode::kAtTimestamp, {});
+  if (tablets_.empty()) return start_choice(/*needs_admission=*/false);
   const RemoteServer* leader = tablets_[0]->leader;
   if (options_.replica_preference != ReplicaPreference::kLeader ||
       context_.servers.is_avoided(*leader) ||
@@ -192,8 +195,20 @@ void TableScanner::start_choice(bool needs_admission) {
         // A stream may have delivered rows by the time that a server rejects it.
         is_new_query_ = !needs_admission && !uses_stream_;
         stop_reading();
+        if (may_miss_tablets()) return verify_routes([this] { read_verified_routes(); });
         start_reading(SnapshotMode::kAtTimestamp, issued_.timestamp);
       });
+}
+
+// The routes are newer than the snapshot, so a range that existed at it is in them or was dropped.
+void TableScanner::read_verified_routes() {
+  stop_reading();
+  if (const Result<void> bound = bind_plan(); !bound) return fail_scan(bound.error());
+  if (!tablets_.empty() ||
+      bound_plan_->get_routes()->table->earliest_snapshot > issued_.timestamp) {
+    return choose_snapshot();
+  }
+  start_reading(SnapshotMode::kAtTimestamp, issued_.timestamp);
 }
 
 void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp) {

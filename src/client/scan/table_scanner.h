@@ -38,7 +38,9 @@ class TableScanner : public Scanner {
   void skip_later_tablets(const Snapshot& snapshot);
   Result<void> check_snapshot(const Snapshot& snapshot) const;
   void start_scan();
-  void verify_routes();
+  bool may_miss_tablets() const;
+  void verify_routes(Task on_verified);
+  void read_verified_routes();
   void choose_snapshot();
   /// With `needs_admission`, first waits until the leaders' servers admit another query.
   void start_choice(bool needs_admission);

@@ -45,7 +45,7 @@ SnapshotChoice::SnapshotChoice(Context& context, TabletSet tablets, Duration ret
       on_done_(std::move(on_done)),
       refresh_timer_(context.scheduler),
       issued_{.timestamp = get_earliest_snapshot(tablets_)} {
-  if (checks == SnapshotChecks::kNone && !tablets_.tablets.empty()) {
+  if (checks == SnapshotChecks::kNone) {
     fetch_timestamp();
     return;
   }
@@ -57,7 +57,7 @@ SnapshotChoice::SnapshotChoice(Context& context, TabletSet tablets, Duration ret
                 checks == SnapshotChecks::kAdmission ? tablets_.tablets : sampled_tablets_},
       retry_timeout_);
   confirmation_->start_calls([this](const Result<void>& confirmed) {
-    confirmed && !tablets_.tablets.empty() ? fetch_timestamp() : finish_choice(confirmed);
+    confirmed && !tablets_.owners.empty() ? fetch_timestamp() : finish_choice(confirmed);
   });
 }
 
@@ -76,8 +76,13 @@ std::vector<RemoteTablet*> SnapshotChoice::sample_tablets() const {
 
 void SnapshotChoice::schedule_route_refresh() {
   static constexpr Duration kRefreshInterval = std::chrono::seconds(1);
+  if (context_.servers.is_empty()) context_.router.discover_servers();
   refresh_timer_.start_timer(kRefreshInterval, [this] {
-    context_.router.refresh_table(*tablets_.tablets.front()->table, kRefreshInterval);
+    if (tablets_.tablets.empty()) {
+      context_.router.discover_servers();
+    } else {
+      context_.router.refresh_table(*tablets_.tablets.front()->table, kRefreshInterval);
+    }
     schedule_route_refresh();
   });
 }

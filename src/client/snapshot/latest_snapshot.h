@@ -36,7 +36,7 @@ enum class SnapshotChecks : uint8_t {
   kAllRoutes,
 };
 
-/// Fetches a timestamp for `tablets`, unless there are none.
+/// Fetches a timestamp for the tables of `tablets`, even if they have no range.
 class SnapshotChoice {
  public:
   /// `on_done` never runs inside this call, and may destroy the object.

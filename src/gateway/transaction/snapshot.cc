@@ -57,8 +57,6 @@ struct QuerySnapshot {
   bool covers_updated_rows = false;
   /// Every one of `tables` is leased.
   bool is_leased = false;
-  /// A timestamp from before the first scan.
-  Timestamp catalog_timestamp = get_catalog_timestamp();
   /// Set only for a historical read.
   CatalogDependency catalog_dependency = CatalogDependency::kNone;
 };
@@ -85,7 +83,7 @@ SnapshotHistory& get_history() { return get_session_context().snapshots.get_stat
 
 TransactionSnapshots& get_snapshots() { return get_transaction().get_snapshots(); }
 
-/// Tables without ranges give no timestamp, but nyala.snapshot_timestamp takes 0 as the latest.
+/// A snapshot of no table can be 0, but nyala.snapshot_timestamp takes 0 as the latest.
 void set_last_timestamp(Timestamp timestamp) {
   get_session_context().last_snapshot_timestamp = std::max(timestamp, Timestamp{1});
 }
@@ -173,9 +171,8 @@ QuerySnapshot& get_statement(EState* executor_state) {
 Snapshot take_latest_snapshot(std::span<const SnapshotTarget> targets) {
   const Timestamp catalog_timestamp = get_catalog_timestamp();
   Snapshot snapshot = get_or_throw(get_backend_client().get_latest_snapshot(targets));
-  // Tables without ranges give no timestamp, but a historical read must find them defined.
-  if (!snapshot.confirmed_tablets || snapshot.confirmed_tablets->empty())
-    snapshot.timestamp = std::max(snapshot.timestamp, catalog_timestamp);
+  // Nothing is fetched without a target, but a historical read must find the catalog.
+  if (targets.empty()) snapshot.timestamp = catalog_timestamp;
   return snapshot;
 }
 
@@ -464,16 +461,7 @@ std::optional<Snapshot> get_scan_snapshot(EState* statement) {
 
 void adopt_scan_timestamp(EState* statement, Timestamp timestamp) {
   QuerySnapshot& state = get_statement(statement);
-  if (!timestamp) {
-    // The scan needed no tablet. A table without any has been empty since the last drop of a range.
-    for (const TableHandle& table : state.tables) {
-      const TableHandle newest = get_backend_client().get_async_client().get_newest_table(table);
-      if (!newest->tablets.empty()) return take_statement_snapshot(state);
-      set_last_timestamp(std::max({get_session_context().last_snapshot_timestamp,
-                                   newest->earliest_snapshot, state.catalog_timestamp}));
-    }
-    return;
-  }
+  if (!timestamp) return take_statement_snapshot(state);
   state.shared->snapshot = Snapshot{timestamp};
   state.shared->is_adopted = true;
   get_session_context().last_snapshot_timestamp = timestamp;

@@ -43,13 +43,9 @@ std::map<Oid, TableRead>& get_table_reads() {
   return get_transaction_context().reads.get_state().by_relation;
 }
 
-/// The snapshot of a table that never had a range can be 0, but others may still add and write one.
-constexpr Timestamp kRangelessReadTime{1};
-
 Timestamp fetch_latest_snapshot(const TableHandle& table) {
   const SnapshotTarget target{table};
-  return std::max(kRangelessReadTime,
-                  get_or_throw(get_backend_client().get_latest_snapshot({&target, 1})).timestamp);
+  return get_or_throw(get_backend_client().get_latest_snapshot({&target, 1})).timestamp;
 }
 
 /// True if the client knows that tablets of `table` were removed or created after `snapshot`.
@@ -61,11 +57,7 @@ bool is_table_replaced(const TableHandle& table, Timestamp snapshot) {
 }  // namespace
 
 void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snapshot) {
-  if (!snapshot) {
-    const TableHandle newest = get_backend_client().get_async_client().get_newest_table(table);
-    if (!newest->tablets.empty()) return;
-    snapshot = std::max(kRangelessReadTime, newest->earliest_snapshot);
-  }
+  if (!snapshot) return;
   TableReadTimes& times = get_table_reads().try_emplace(relation_id, table).first->second.times;
   times.any_time = std::min(times.any_time, snapshot);
   if (is_write_running()) times.copy_time = std::min(times.copy_time, snapshot);

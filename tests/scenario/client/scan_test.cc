@@ -399,6 +399,26 @@ TEST_F(ClientScanTest, parts_of_a_scan_cover_each_row_once) {
   EXPECT_EQ(counts, make_counts(0, kRowCount, 1));
 }
 
+TEST_F(ClientScanTest, each_read_of_a_table_without_ranges_has_a_new_timestamp) {
+  CreateTable definition = make_count_table(2);
+  definition.partition_schema.range_key_index = 0;
+  start_cluster(definition);
+  restart_client();
+  const Timestamp first_timestamp = get_latest_snapshot().timestamp;
+  restart_client();
+  const Timestamp scan_timestamp = check_ok(collect_rows(make_plan())).timestamp;
+  EXPECT_GT(scan_timestamp, first_timestamp);
+  EXPECT_GT(get_latest_snapshot().timestamp, scan_timestamp);
+}
+
+TEST_F(ClientScanTest, a_scan_that_selects_no_tablet_has_a_new_timestamp) {
+  start_cluster(make_count_table(2));
+  const Timestamp write_timestamp = increment_rows(0, 1);
+  ScanPlan plan = make_plan();
+  plan.keys.emplace();
+  EXPECT_GT(check_ok(collect_rows(plan)).timestamp, write_timestamp);
+}
+
 TEST_F(ClientScanTest, a_part_rejects_a_range_that_its_snapshot_did_not_confirm) {
   CreateTable definition = make_count_table(2);
   definition.partition_schema.range_key_index = 0;
@@ -406,7 +426,12 @@ TEST_F(ClientScanTest, a_part_rejects_a_range_that_its_snapshot_did_not_confirm)
   add_range(0, kRowCount);
   increment_rows(0, kRowCount);
   restart_client();
-  cluster_->get_masters()[0].get_machine().set_paused(true);
+  // The master names the timestamp voters, and is paused before it can confirm the routes.
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_paused(true);
+  get_simulation().schedule_task(100ms, [&] {
+    cluster_->get_masters()[0].get_machine().set_paused(true);
+    for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_paused(false);
+  });
   const Snapshot snapshot = get_latest_snapshot();
   EXPECT_TRUE(snapshot.has_unconfirmed_table);
   cluster_->get_masters()[0].get_machine().set_paused(false);
