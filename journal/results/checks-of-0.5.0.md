@@ -19,4 +19,4 @@ They do not cover clock rates, full disks, `nyala recover`, backups, upgrades or
 ## Simulator
 
 Of 2,000 seeds from 505,000,000 at 447c5354, seed 505001019 did not converge. After moves of timestamp voters and wiped disks,
-the timestamp tablet had two voters, and one of them had lost its disk.
+the timestamp tablet had two voters, and one of them had lost its disk. That is [fixed](../bugs/fixed/timestamps/draining-server-leaves-two-voters.md).

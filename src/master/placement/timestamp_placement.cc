@@ -17,19 +17,32 @@ enum class Suitability : uint8_t {
   kUsable,
   /// It cannot become a voter now, or runs on a disk that may be exchanged.
   kLastResort,
-  /// A voter that stays only while no server can replace it: one that has failed, and may return
-  /// while the masters are down, or one that is being decommissioned and still has data.
-  kLeaving,
+  /// It is being decommissioned, and tables still depend on it. Without it, the timestamp tablet
+  /// could survive fewer failures than they do.
+  kDraining,
+  /// A voter that has failed, and stays while no server can replace it, since it may return.
+  kFailed,
   kExcluded,
 };
 
+bool can_create_replica(const ServerLoad* server) {
+  return server->is_live && !server->rejects_replicas;
+}
+
 Suitability assess_server(const ServerLoad& server, bool is_voter) {
-  const bool serves_data = server.is_live && server.total.replica_count > 0;
+  const bool shares_tablets = !server.peer_ids.empty();
+  const bool serves_data = shares_tablets || (server.is_live && server.total.replica_count > 0);
   if ((server.record->mode() == pb::SERVER_MODE_DECOMMISSIONING && !serves_data) ||
       (server.has_successor() && (server.has_failed || !is_voter))) {
     return Suitability::kExcluded;
   }
-  if (server.is_leaving()) return is_voter ? Suitability::kLeaving : Suitability::kExcluded;
+  if (server.has_failed || server.is_stalled) {
+    return is_voter ? Suitability::kFailed : Suitability::kExcluded;
+  }
+  if (server.is_leaving()) {
+    return is_voter || (shares_tablets && can_create_replica(&server)) ? Suitability::kDraining
+                                                                       : Suitability::kExcluded;
+  }
   return is_voter || (server.is_assignable() && !server.is_provisional) ? Suitability::kUsable
                                                                         : Suitability::kLastResort;
 }
@@ -43,10 +56,6 @@ size_t choose_voter_count(const std::vector<ServerLoad*>& usable_servers) {
   const size_t max_count =
       rack_sizes.size() >= kSmallVoterCount ? minority_count : usable_servers.size();
   return max_count >= kLargeVoterCount ? kLargeVoterCount : kSmallVoterCount;
-}
-
-bool can_create_replica(const ServerLoad* server) {
-  return server->is_live && !server->rejects_replicas;
 }
 
 /// Returns the voter whose removal costs the least, or null. Requires a surplus.

@@ -80,6 +80,37 @@ TEST_F(TimestampTabletTest, decommissioned_voters_leave_although_another_has_fai
   EXPECT_TRUE(insert_rows(create_replicated_table("events", 1), 0, 1));
 }
 
+TEST_F(TimestampTabletTest, a_decommissioned_voter_that_is_down_stays_while_tables_need_it) {
+  options_.master.balance_delay = 1h;
+  start_cluster(1, 3);
+  table_ = create_table("events", 2);
+  add_rows();
+  add_tservers(1);
+  get_tserver(3).get_machine().kill_process();
+  run_for(3 * options_.master.repair_grace_period);
+  set_server_mode(get_tserver(0), pb::SERVER_MODE_DECOMMISSIONING);
+  get_tserver(0).get_machine().kill_process();
+  run_for(3 * options_.master.repair_grace_period);
+  get_tserver(1).get_machine().cut_power();
+  check_ok(get_tserver(0).start_server());
+  run_for(10s);
+  EXPECT_TRUE(insert_rows(table_, 1000, 1));
+}
+
+TEST_F(TimestampTabletTest, a_decommissioned_server_that_tables_need_replaces_a_failed_voter) {
+  start_cluster(1, 4);
+  table_ = create_table("events", 8);
+  const std::vector<SimulatedNode*> voters = list_timestamp_voters();
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    if (std::ranges::contains(voters, &node)) continue;
+    voters[0]->get_machine().kill_process();
+    set_server_mode(node, pb::SERVER_MODE_DECOMMISSIONING);
+    run_for(3 * options_.master.repair_grace_period);
+    EXPECT_TRUE(std::ranges::contains(list_timestamp_voters(), &node));
+  }
+  EXPECT_FALSE(std::ranges::contains(list_timestamp_voters(), voters[0]));
+}
+
 TEST_F(TimestampTabletTest, survives_the_loss_of_all_of_its_first_voters) {
   start_cluster(1, 8);
   table_ = create_table("events", 8);
