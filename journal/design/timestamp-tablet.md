@@ -44,7 +44,7 @@ Votes wait for the durable clock upper bound, whose margin is 500 ms. With slowe
 | 1.2 s | 2.9 to 3.6 s | 12 to 24 s | 8.1 to 9.3 s |
 | 2.5 s | Times out | Times out, from 2 s | Times out at 2 s |
 
-The longer timeout was rejected, because it also delays every rejection by a server without a majority. A margin that follows the sync time was not tried.
+The longer timeout was rejected, because it also delays every rejection by a server without a majority. [A margin that follows the sync time](../bugs/fixed/timestamps/slow-syncs-multiply-write-latency.md) was built later.
 
 The snapshot quorum had three side jobs, which needed new homes: naming the leaders (now in scan responses), reporting overload (now a rejected scan),
 and revealing a truncation to `get_latest_snapshot` (now one confirmation per table).

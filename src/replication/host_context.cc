@@ -118,6 +118,7 @@ void HostContext::handle_wal_write(Duration write_time) {
   if (options.on_wal_write) options.on_wal_write(wal->get_durable_position());
   copy_throttle.record_latency(CopyThrottle::Signal::kWalWrite, write_time);
   transport->record_wal_write(write_time);
+  clock->record_wal_write(write_time);
   for (BatchedWorker* worker : workers_awaiting_sync_) {
     worker->awaits_sync_ = false;
     schedule_worker(*worker);

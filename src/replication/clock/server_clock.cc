@@ -11,6 +11,9 @@ namespace {
 
 /// 2020-01-01. Retry records count their seconds from then, and cannot represent an earlier time.
 constexpr Timestamp kMinTimestamp = make_timestamp(std::chrono::seconds(1'577'836'800));
+/// Half of the margin covers a WAL write and the one that it waits for.
+constexpr int kWalWritesPerMargin = 4;
+constexpr Duration kMaxMargin = std::chrono::seconds(8);
 
 }  // namespace
 
@@ -32,16 +35,30 @@ Timestamp ServerClock::issue_timestamp() {
   return timestamp;
 }
 
+void ServerClock::record_wal_write(Duration write_time) {
+  // A single stall says nothing about the next write.
+  const Duration lasting_time = std::min(write_time, std::exchange(last_write_time_, write_time));
+  margin_ = std::clamp(kWalWritesPerMargin * lasting_time, kClockUpperBoundMargin, kMaxMargin);
+}
+
+// A restart waits only for the least margin. A greater one starts from physical time, so that a
+// series of restarts does not accumulate it.
+Timestamp ServerClock::add_margin(Timestamp timestamp, int divisor) const {
+  const Timestamp min_bound = add_duration(timestamp, kClockUpperBoundMargin / divisor);
+  if (margin_ == kClockUpperBoundMargin) return min_bound;
+  return std::max(min_bound,
+                  add_duration(std::min(timestamp, get_physical_timestamp()), margin_ / divisor));
+}
+
 void ServerClock::extend_clock_upper_bound() {
-  if (add_duration(get_last_timestamp(), kClockUpperBoundMargin / 2) <= latest_clock_upper_bound_)
-    return;
+  if (add_margin(get_last_timestamp(), /*divisor=*/2) <= latest_clock_upper_bound_) return;
   retire_durable_clock_upper_bounds();
-  latest_clock_upper_bound_ = add_duration(get_last_timestamp(), kClockUpperBoundMargin);
+  latest_clock_upper_bound_ = add_margin(get_last_timestamp());
   pending_clock_upper_bounds_.push_back({latest_clock_upper_bound_, rewrite_clock_upper_bound()});
 }
 
 void ServerClock::extend_clock_upper_bound_in_place(std::function<void(Timestamp)> on_write) {
-  const Timestamp clock_upper_bound = add_duration(peek_timestamp(), kClockUpperBoundMargin);
+  const Timestamp clock_upper_bound = add_margin(peek_timestamp());
   if (clock_upper_bound <= latest_clock_upper_bound_ ||
       std::exchange(is_writing_clock_upper_bound_file_, true))
     return;

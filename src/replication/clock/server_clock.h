@@ -16,8 +16,8 @@ namespace nyala {
 /// Thread ownership: the event loop.
 class ServerClock {
  public:
-  /// How far ahead of the clock the clock upper bound is set. It is extended when half of that is
-  /// left.
+  /// How far ahead of the clock the clock upper bound is set, unless WAL writes are slow. It is
+  /// extended when half of the margin is left.
   static constexpr Duration kClockUpperBoundMargin = std::chrono::milliseconds(500);
 
   ServerClock(EventLoop& loop, WriteAheadLog& wal, ClockUpperBoundFile clock_upper_bound_file,
@@ -50,6 +50,8 @@ class ServerClock {
     clock_.set_peer_offsets(std::move(peer_offsets), read_clocks());
   }
 
+  /// Adapts the margin, so that a clock upper bound is durable before the clock reaches it.
+  void record_wal_write(Duration write_time);
   /// Appends a clock upper bound record if the clock is near the latest one. The caller has it
   /// submitted.
   void extend_clock_upper_bound();
@@ -77,6 +79,7 @@ class ServerClock {
   };
 
   bool has_paused() const { return loop_.get_monotonic_time() > pause_deadline_; }
+  Timestamp add_margin(Timestamp timestamp, int divisor = 1) const;
   void retire_durable_clock_upper_bounds();
 
   EventLoop& loop_;
@@ -87,6 +90,8 @@ class ServerClock {
   HybridClock clock_;
   MonotonicTime pause_deadline_ = MonotonicTime::max();
   uint64_t pause_count_ = 0;
+  Duration last_write_time_{};
+  Duration margin_ = kClockUpperBoundMargin;
   Timestamp latest_clock_upper_bound_;
   Timestamp durable_clock_upper_bound_;
   std::deque<PendingClockUpperBound> pending_clock_upper_bounds_;

@@ -346,6 +346,20 @@ TEST_F(CommitOrderTest, one_sick_timestamp_voter_delays_no_other_tablet) {
   }
 }
 
+TEST_F(CommitOrderTest, a_write_waits_for_few_syncs_of_slow_timestamp_voters) {
+  static constexpr Duration kSyncTime = 1200ms;
+  start_servers(3, 3);
+  for (SimulatedNode* server : servers_) server->get_machine().set_disk_delay(kSyncTime);
+  increment_rows(0, 1);
+  for (const Duration idle_duration : {0ms, 300ms, 1000ms, 2000ms, 3000ms, 5000ms, 20'000ms}) {
+    get_simulation().run_for(idle_duration);
+    const MonotonicTime start_time = environment_->get_loop().get_monotonic_time();
+    increment_rows(0, 1);
+    const Duration latency = environment_->get_loop().get_monotonic_time() - start_time;
+    EXPECT_LT(latency / 1ms, (3 * kSyncTime + 100ms) / 1ms) << "idle_ms=" << idle_duration / 1ms;
+  }
+}
+
 TEST_F(CommitOrderTest, an_idle_cluster_fetches_nothing) {
   start_servers(9, 1);
   const double vote_count = sum_metric(kVoteMetric);
