@@ -91,6 +91,7 @@ struct Context {
     master.set_cluster_pin(pin);
     servers.set_cluster_pin(pin);
     router.set_cluster_pin(pin);
+    servers.set_denial_check([this] { router.discover_servers(); });
     servers.set_master_source([this] { return master.get_addresses(); });
     master.set_address_source(options.find_master_addresses);
   }

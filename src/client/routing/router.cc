@@ -238,6 +238,7 @@ void Router::discover_servers() {
   pb::GetClusterStatusRequest request;
   request.set_accepts_missing_reports(true);
   const auto on_status = [this](const Result<pb::GetClusterStatusResponse>& status) {
+    servers_.set_denied_by_masters(!status && status.error().code == ErrorCode::kPermissionDenied);
     if (!status) return;
     for (const pb::ServerStatus& server : status->servers()) {
       if (server.has_timestamp_replica()) servers_.get_server(server.address());

@@ -21,6 +21,8 @@ ServerPool::ServerPool(Environment& environment, Scheduler& scheduler, ClusterCl
       clock_(clock),
       circuit_breaker_table_(avoidance_table),
       rpc_client_(environment) {
+  rpc_client_.set_disconnect_callback(
+      [this](const Address& address, bool) { ++get_server(address).disconnect_count; });
   rpc_client_.enable_relays([this](const Address& target) {
     std::vector<Address> addresses;
     for (const RemoteServer* peer : get_server(target).peers) addresses.push_back(peer->address);
@@ -58,10 +60,17 @@ RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::str
   const RpcFence fence = make_fence(method);
   return rpc_client_.send_call(
       server.address, method, request, kMaxCallDuration,
-      [this, &server, fence,
+      [this, &server, fence, disconnect_count = server.disconnect_count,
        on_response = std::move(on_response)](Result<SharedBytes> response) mutable {
+        // The denial of a single method leaves the connection open.
+        if (!response && response.error().code == ErrorCode::kPermissionDenied &&
+            server.disconnect_count != disconnect_count && check_denial_) {
+          if (!is_denied_by_masters_) response.error().code = ErrorCode::kUnavailable;
+          check_denial_();
+        }
         if (response) {
           server.last_response_time = scheduler_.get_time();
+          is_denied_by_masters_ = false;
         } else if (is_transient(response.error().code)) {
           server.circuit_breaker->record_failure(scheduler_.get_loop().get_monotonic_time());
         } else if (response.error().code == ErrorCode::kStaleCatalog && get_generation_ &&

@@ -28,6 +28,7 @@ struct RemoteServer {
   /// Set while a ping is unanswered.
   std::optional<MonotonicTime> ping_time;
   Timer ping_timer;
+  uint64_t disconnect_count = 0;
   /// In the loop's time, which unlike the scheduler's goes on while the application is idle.
   ServerCircuitBreaker private_circuit_breaker;
   /// Points into the CircuitBreakerTable instead, if there is one.
@@ -64,6 +65,12 @@ class ServerPool {
   void set_master_source(std::function<std::vector<Address>()> list_addresses) {
     list_master_addresses_ = std::move(list_addresses);
   }
+  /// A server that denies a connection may belong to another cluster, which has taken the address.
+  /// So its calls fail with kUnavailable unless the masters deny this client too. `check` runs
+  /// after each such call, and should lead to set_denied_by_masters.
+  void set_denial_check(std::function<void()> check) { check_denial_ = std::move(check); }
+  void set_denied_by_masters(bool is_denied) { is_denied_by_masters_ = is_denied; }
+  bool is_denied_by_masters() const { return is_denied_by_masters_; }
   bool is_empty() const { return servers_.empty(); }
   void set_cluster_pin(std::shared_ptr<ClusterPin> pin) {
     rpc_client_.set_cluster_pin(std::move(pin));
@@ -129,6 +136,8 @@ class ServerPool {
   std::function<std::vector<Address>()> list_master_addresses_;
   RpcCallId last_confirmed_call_;
   int hedge_debt_ = 0;
+  std::function<void()> check_denial_;
+  bool is_denied_by_masters_ = false;
   RpcClient rpc_client_;
 };
 

@@ -23,14 +23,17 @@ class TimestampClient::Impl {
 
   void fetch_timestamp(const std::weak_ptr<void>& token, Timestamp min_timestamp,
                        MonotonicTime deadline, decltype(TimestampWaiter::on_done) on_done) {
-    fetcher_.add_waiter(
-        {.min_fetch_number = fetcher_.get_next_fetch_number(),
-         .min_timestamp = min_timestamp,
-         .is_expired = [=, this] { return token.expired() || scheduler.get_time() >= deadline; },
-         .on_done =
-             [token, on_done = std::move(on_done)](const auto& result) mutable {
-               if (!token.expired()) on_done(result);
-             }});
+    fetcher_.add_waiter({.min_fetch_number = fetcher_.get_next_fetch_number(),
+                         .min_timestamp = min_timestamp,
+                         .is_expired =
+                             [=, this] {
+                               return token.expired() || scheduler.get_time() >= deadline ||
+                                      servers_.is_denied_by_masters();
+                             },
+                         .on_done =
+                             [token, on_done = std::move(on_done)](const auto& result) mutable {
+                               if (!token.expired()) on_done(result);
+                             }});
   }
 
   void fetch_snapshot(const std::weak_ptr<void>& token, Timestamp min_timestamp,
@@ -39,7 +42,11 @@ class TimestampClient::Impl {
                              first_call_id = RpcCallId{servers_.get_call_count() + 1},
                              on_result = std::move(on_result)](
                                 const Result<pb::FetchedTimestamp>& result) mutable {
-      if (!result) return on_result(make_error(ErrorCode::kTimedOut, "{}", result.error().message));
+      if (!result) {
+        const ErrorCode code =
+            servers_.is_denied_by_masters() ? ErrorCode::kPermissionDenied : ErrorCode::kTimedOut;
+        return on_result(make_error(code, "{}", result.error().message));
+      }
       const Result<void> current = check_gateway_generation(generation, result->gateway_fence());
       if (current) {
         servers_.record_confirmed_call(first_call_id);
