@@ -10,6 +10,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Backpressure for backlogs and followers](design/backpressure.md)
 - [No round trip per row](design/batched-lookups.md)
 - [Broken links and slow name lookups](design/broken-links.md)
+- [Catalog checkpoints](design/catalog-checkpoints.md)
 - [One pass over all tablets](design/catalog-reconciliation.md)
 - [The client's requests: failure detection, ordering and the single-round read](design/client-requests.md)
 - [Cluster time](design/cluster-time.md)

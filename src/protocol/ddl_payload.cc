@@ -61,4 +61,8 @@ Result<std::vector<LoggedStatement>> decode_statements(std::string_view payload)
   return statements;
 }
 
+uint64_t count_statements(std::string_view payload) {
+  return payload.empty() ? 0 : ByteReader(payload.substr(1)).read_varint();
+}
+
 }  // namespace nyala

@@ -36,4 +36,7 @@ uint64_t derive_sequence_id(std::string_view relation_name, uint64_t statement_i
 std::string encode_statements(std::span<const LoggedStatement> statements);
 Result<std::vector<LoggedStatement>> decode_statements(std::string_view payload);
 
+/// Reads only the header of `payload`. Returns 0 if it is empty.
+uint64_t count_statements(std::string_view payload);
+
 }  // namespace nyala

@@ -11,23 +11,25 @@ beyond 100 MiB only `--tables-only` backups work.
 cannot fill it.
 
 **Fix:** After DDL, the catalog worker takes a SHA-256 digest of the rows of
-all system catalogs. If it has seen that digest before, the entries in between together change nothing, and the masters mark them. Starting gateways
-and backups skip marked runs. That covers objects that are created and dropped again, repeated grants, and `OR REPLACE` with the same definition.
+all system catalogs. If it has seen that digest before, the entries in between together change nothing, and the masters mark them. Backups
+skip marked runs. That covers objects that are created and dropped again, repeated grants, and `OR REPLACE` with the same definition.
+
+Starting gateways skipped them too. They now load a [checkpoint](../../design/catalog-checkpoints.md) if their release has one, and replay every later entry.
 
 The rows include OIDs and are not interpreted, so an irrelevant difference costs only a missed run. A gateway that has skipped a statement marks nothing.
 A review found one row that differs between gateways, the superuser's initial password. The first logged one therefore also writes a label.
 
 | Option | Result |
 |---|---|
-| A checkpoint of the catalog | It must keep dropped columns' numbers, the IDs of sequences and the values of `'now'`. An omission silently changes definitions |
+| A checkpoint as SQL text | It must keep dropped columns' numbers, the IDs of sequences and the values of `'now'`. An omission silently changes definitions |
 | Remove the statements of a dropped object | They can have lasting effects, as through `LIKE` or `ON ALL TABLES` |
 | Delete the marked entries | A gateway that is cut off in the middle of a run would keep its objects |
 
 **Cost:** The digests take at most 5% of the worker's time, and the next DDL can wait for one. Catalogs above 64 MiB get none.
-A review found that this limit omitted TOAST tables, so that 1 GiB of comments on temporary tables stopped the worker. It now counts them.
+A review found that this limit omitted TOAST tables, so that 1 GiB of comments on temporary tables stopped the worker. It now counts every value, and omits temporary objects.
 
-**Still open:** The masters keep all entries. Statements are still replayed if their run includes any lasting change: a new password, a `setval` or restart of a
-sequence, a table that replaces another, or a temporary table that exists at only one end. So are the runs that begin before a
+**Still open:** The masters keep all entries. A gateway without a checkpoint replays them all. Backups still get the statements whose run includes any lasting change: a new password, a `setval` or restart of a
+sequence, or a table that replaces another. They also get the runs that begin before a
 gateway's start, or at a state that lasted too briefly for a digest.
 
 **Test:** `tests/sql/ddl/test_redundant_ddl.py`. For the remainder, `tests/known_bugs/test_ddl_log_never_shrinks.py` is expected to fail.

@@ -319,6 +319,7 @@ Catalog::Catalog(const pb::CatalogState& state)
     for (auto& applied : *entry.mutable_changes()) trimmer.add_change(applied);
     index_ddl_entry(entry);
   }
+  for (const auto& checkpoint : state.checkpoints()) checkpoints_.add_checkpoint(checkpoint);
   for (const pb::TransactionId& id : state.aborted_transactions()) {
     aborted_transactions_.insert(convert_from_message(id));
   }
@@ -355,6 +356,8 @@ pb::CatalogState Catalog::make_state() const {
   for (const auto& [tablet_id, tablet] : tablets_) *state.add_tablets() = tablet;
   for (const auto& [server_id, server] : servers_) *state.add_servers() = server;
   for (const pb::DdlEntry& entry : ddl_log_) *state.add_ddl_log() = entry;
+  for (const auto& checkpoint : checkpoints_.get_checkpoints())
+    *state.add_checkpoints() = checkpoint;
   for (const auto& [id, value] : sequence_values_) *state.add_sequences() = value;
   for (const auto& [id, position] : sequence_lock_positions_) {
     pb::SequenceLock& lock = *state.add_sequence_locks();
@@ -412,6 +415,8 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
     case pb::CatalogEntry::kMarkRedundantDdl:
       mark_redundant_entries(entry.mark_redundant_ddl(), ddl_log_);
       return {};
+    case pb::CatalogEntry::kSaveCheckpoint:
+      return save_checkpoint(entry.save_checkpoint());
     case pb::CatalogEntry::kStampDdl:
       stamp_ddl_entries(entry.stamp_ddl());
       return {};
@@ -658,6 +663,17 @@ void Catalog::stamp_ddl_entries(const pb::DdlTimestamps& stamp) {
     entry.set_effective_timestamp(timestamp);
     stamped_position_ = entry.position();
   }
+}
+
+Result<void> Catalog::save_checkpoint(const pb::CatalogCheckpoint& checkpoint) {
+  if (checkpoint.position() > get_version() ||
+      find_ddl_entry(checkpoint.applied_request_id()) == nullptr) {
+    return make_error(ErrorCode::kStaleCatalog,
+                      "the checkpoint has DDL that the masters lack: position={}",
+                      checkpoint.position());
+  }
+  checkpoints_.add_checkpoint(checkpoint);
+  return {};
 }
 
 Timestamp Catalog::get_name_reuse_timestamp(const pb::TableDefinition& table) const {

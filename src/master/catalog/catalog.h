@@ -13,6 +13,7 @@
 #include "common/result.h"
 #include "common/transaction_id.h"
 #include "master/catalog/catalog.pb.h"
+#include "master/catalog/checkpoint_store.h"
 #include "master/catalog/reused_names.h"
 
 namespace nyala {
@@ -81,6 +82,7 @@ class Catalog {
   const pb::GatewayRecords& get_gateways() const { return gateways_; }
   /// The entry at position P has index P - 1.
   const std::deque<pb::DdlEntry>& get_ddl_log() const { return ddl_log_; }
+  const CheckpointStore& get_checkpoints() const { return checkpoints_; }
 
   /// Finds the table by `table_id` unless that is 0, and otherwise by `name`. Errors: kNotFound.
   Result<const pb::TableRecord*> find_table(TableId table_id, const std::string& name) const;
@@ -109,6 +111,7 @@ class Catalog {
   void append_ddl_entry(pb::DdlEntry entry);
   void index_ddl_entry(const pb::DdlEntry& entry);
   void stamp_ddl_entries(const pb::DdlTimestamps& stamp);
+  Result<void> save_checkpoint(const pb::CatalogCheckpoint& checkpoint);
   void abort_transaction(const TransactionId& id);
   /// Replaces, creates or (if `table` is null) removes a table, and updates its tablet records.
   void store_table(TableId table_id, pb::TableRecord* table,
@@ -157,6 +160,7 @@ class Catalog {
   pb::TimestampTabletRecord timestamp_record_;
   std::map<ServerId, pb::ServerRecord> servers_;
   std::deque<pb::DdlEntry> ddl_log_;
+  CheckpointStore checkpoints_;
   /// Never removed, because a gateway that is late could otherwise start a sequence again.
   std::map<uint64_t, pb::SequenceValue> sequence_values_;
   std::map<uint64_t, uint64_t> sequence_lock_positions_;

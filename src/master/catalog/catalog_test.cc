@@ -120,6 +120,51 @@ TEST_F(CatalogTest, applies_a_repeated_request_once_even_after_a_checkpoint) {
   EXPECT_TRUE(catalog_.get_tables().empty());
 }
 
+class GatewayCheckpointTest : public CatalogTest {
+ protected:
+  void SetUp() override {
+    ASSERT_FALSE(apply_changes({make_creation("events")}));
+    ASSERT_FALSE(apply_changes({make_drop("events")}));
+  }
+
+  std::optional<ErrorCode> save_checkpoint(uint64_t baseline_id, uint64_t position,
+                                           uint64_t request_id = 1) {
+    pb::CatalogEntry entry;
+    entry.mutable_save_checkpoint()->set_baseline_id(baseline_id);
+    entry.mutable_save_checkpoint()->set_position(position);
+    entry.mutable_save_checkpoint()->set_applied_request_id(request_id);
+    return apply_entry(entry);
+  }
+
+  /// Returns 0 if the baseline has no checkpoint.
+  uint64_t get_position(uint64_t baseline_id) {
+    const auto* checkpoint = catalog_.get_checkpoints().find_checkpoint(baseline_id);
+    return checkpoint == nullptr ? 0 : checkpoint->position();
+  }
+};
+
+TEST_F(GatewayCheckpointTest, rejects_a_checkpoint_of_another_log) {
+  EXPECT_EQ(save_checkpoint(7, 3), ErrorCode::kStaleCatalog);
+  EXPECT_EQ(save_checkpoint(7, 2, /*request_id=*/99), ErrorCode::kStaleCatalog);
+}
+
+TEST_F(GatewayCheckpointTest, ignores_the_checkpoint_of_a_lagging_gateway) {
+  ASSERT_FALSE(save_checkpoint(7, 2));
+  ASSERT_FALSE(save_checkpoint(7, 1));
+  EXPECT_EQ(get_position(7), 2);
+}
+
+TEST_F(GatewayCheckpointTest, evicts_the_least_recently_saved_baseline_also_after_a_restart) {
+  for (const uint64_t baseline_id : {7, 8, 9}) ASSERT_FALSE(save_checkpoint(baseline_id, 1));
+  ASSERT_FALSE(save_checkpoint(7, 2));
+  catalog_ = Catalog(catalog_.make_state());
+  ASSERT_FALSE(save_checkpoint(10, 2));
+  EXPECT_EQ(get_position(7), 2);
+  EXPECT_EQ(get_position(8), 0);
+  EXPECT_EQ(get_position(9), 1);
+  EXPECT_EQ(get_position(10), 2);
+}
+
 class DecisionTest : public CatalogTest {
  protected:
   pb::CatalogEntry make_decision(const TransactionId& id, const pb::TableChange& change) {

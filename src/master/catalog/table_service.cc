@@ -161,7 +161,8 @@ TableService::TableService(Environment& environment, LeaderGate& gate, CatalogRe
       replica_(replica),
       coordinator_(coordinator),
       gateways_(environment, replica, coordinator),
-      stamper_(environment, replica, coordinator) {
+      stamper_(environment, replica, coordinator),
+      checkpoints_(gate, replica) {
   using enum Admission;
   gate.register_handler(kChangeCatalogMethod, kLeader, *this, &TableService::change_catalog);
   gate.register_handler(kWaitForDdlMethod, kConfirmedLeader, *this, &TableService::wait_for_ddl);

@@ -1,6 +1,7 @@
 // The RPCs that change and describe tables, the DDL log and sequences.
 #pragma once
 
+#include "master/catalog/checkpoint_service.h"
 #include "master/catalog/ddl_requirements.h"
 #include "master/catalog/ddl_stamper.h"
 #include "master/coordinator.h"
@@ -60,6 +61,7 @@ class TableService {
   Coordinator& coordinator_;
   GatewayRegistry gateways_;
   DdlStamper stamper_;
+  CheckpointService checkpoints_;
   SessionCounter sessions_;
 };
 

@@ -1,4 +1,4 @@
-"""Starting gateways and backups skip the runs of DDL that together change nothing."""
+"""Backups skip the runs of DDL that together change nothing."""
 
 import os
 import re
@@ -44,6 +44,13 @@ def restart_gateway(cluster):
     return cluster.open_connection()
 
 
+def restore_backup(cluster, create_cluster, **options):
+    """Returns a session of a new cluster."""
+    restored_cluster = create_cluster(masters=1, tservers=1)
+    restored_cluster.run_command("restore", make_backup(cluster))
+    return restored_cluster.open_connection(**options)
+
+
 def wait_until_skipped(cluster):
     wait_until(lambda: (make_backup(cluster) / "MANIFEST").stat().st_size < PADDING_BYTES, 60)
 
@@ -70,16 +77,15 @@ def test_repeated_job_is_not_replayed(own_cluster, create_cluster):
     own_cluster.restart_nodes("master-0")
     session = restart_gateway(own_cluster)
     assert try_statement(session, STATE_QUERY) == expected_state
+    restored_session = restore_backup(own_cluster, create_cluster)
+    assert try_statement(restored_session, STATE_QUERY) == expected_state
     # The replay of the job would have used OIDs.
     query = "SELECT 'auditor'::regrole::bigint - 'get_rate'::regproc::bigint"
-    assert try_statement(session, query) == [(1,)]
-    restored_cluster = create_cluster(masters=1, tservers=1)
-    restored_cluster.run_command("restore", make_backup(own_cluster))
-    assert try_statement(restored_cluster.open_connection(), STATE_QUERY) == expected_state
+    assert try_statement(restored_session, query) == [(1,)]
     assert try_statement(session, "INSERT INTO orders VALUES (7)") == "INSERT 0 1"
 
 
-def test_lasting_changes_between_redundant_ones_are_replayed(own_cluster):
+def test_lasting_changes_between_redundant_ones_are_replayed(own_cluster, create_cluster):
     session = restart_gateway(own_cluster)
     for statement in [
         "REVOKE SELECT ON report FROM analyst",
@@ -89,12 +95,13 @@ def test_lasting_changes_between_redundant_ones_are_replayed(own_cluster):
         "ALTER SEQUENCE orders_id_seq RESTART; SELECT nextval('orders_id_seq')",
     ]:
         execute_statements(session, "CREATE ROLE loader", statement, "DROP ROLE loader")
-        expected_state = session.execute(STATE_QUERY).fetchall()
         # The catalog worker examines the catalog between its polls, of which these need several.
         for _ in range(3):
             session.execute("TRUNCATE orders")
         session = restart_gateway(own_cluster)
-        assert try_statement(session, STATE_QUERY) == expected_state
+    # Each statement has changed another column of the result.
+    expected_state = session.execute(STATE_QUERY).fetchall()
+    assert try_statement(restore_backup(own_cluster, create_cluster), STATE_QUERY) == expected_state
 
 
 def test_backup_of_a_log_beyond_its_limit(own_cluster):
@@ -124,11 +131,12 @@ def test_worker_does_not_load_large_values(own_cluster):
     assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) < 300 << 10
 
 
-def test_initial_password_verifier_is_not_redundant(own_cluster):
+def test_initial_password_verifier_is_not_redundant(own_cluster, create_cluster):
     session = restart_gateway(own_cluster)
     query = "SELECT rolpassword FROM pg_authid WHERE rolname = 'postgres'"
     [(verifier,)] = session.execute(query)
     session.execute(f"ALTER ROLE postgres PASSWORD '{verifier}'")
     # The catalog worker examines the catalog meanwhile.
     session.execute("SELECT pg_sleep(2)")
-    assert try_statement(restart_gateway(own_cluster), query) == [(verifier,)]
+    restored_session = restore_backup(own_cluster, create_cluster, password=session.info.password)
+    assert try_statement(restored_session, query) == [(verifier,)]

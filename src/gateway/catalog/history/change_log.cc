@@ -51,17 +51,21 @@ class RecordFile {
     });
   }
 
+  void read_records(size_t first_index, std::span<Record> records) {
+    pg_call([&] {
+      check_success(std::cmp_equal(
+          FileRead(open_file(), records.data(), records.size_bytes(), get_offset(first_index), 0),
+          records.size_bytes()));
+    });
+  }
+
   /// Returns the last record that satisfies `is_match`, and tests no earlier one.
   std::optional<Record> find_last_record(const auto& is_match) {
     std::array<Record, 256> buffer;
     for (size_t index = count_records(); index > 0;) {
       const std::span records(buffer.data(), std::min(index, buffer.size()));
       index -= records.size();
-      pg_call([&] {
-        check_success(std::cmp_equal(
-            FileRead(open_file(), records.data(), records.size_bytes(), get_offset(index), 0),
-            records.size_bytes()));
-      });
+      read_records(index, records);
       for (const Record& record : std::views::reverse(records)) {
         if (is_match(record)) return record;
       }
@@ -139,6 +143,18 @@ CatalogChanges read_changes_since(Timestamp timestamp) {
 void record_entry_changes(uint64_t position) {
   std::vector<ChangeRecord> records{{position}};
   for (const FactId id : list_changed_facts()) records.push_back({position, id});
+  get_log().change_file.append_records(records);
+}
+
+std::string export_change_log() {
+  std::vector<ChangeRecord> records(get_log().change_file.count_records());
+  get_log().change_file.read_records(0, records);
+  return {reinterpret_cast<const char*>(records.data()), std::span(records).size_bytes()};
+}
+
+void import_change_log(std::string_view bytes) {
+  std::vector<ChangeRecord> records(bytes.size() / sizeof(ChangeRecord));
+  bytes.copy(reinterpret_cast<char*>(records.data()), std::span(records).size_bytes());
   get_log().change_file.append_records(records);
 }
 

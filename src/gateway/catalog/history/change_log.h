@@ -7,6 +7,7 @@
 
 #include <memory>
 #include <span>
+#include <string>
 
 #include "common/ids.h"
 #include "gateway/catalog/history/catalog_facts.h"
@@ -16,6 +17,11 @@ namespace nyala {
 /// Records the current transaction's changes as those of the entry at `position`. Call it under the
 /// DDL lock and before the local commit, so that no statement sees a change that is not recorded.
 void record_entry_changes(uint64_t position);
+
+/// Returns all recorded changes, for a checkpoint. They refer to objects by their OIDs.
+std::string export_change_log();
+/// Appends a result of export_change_log.
+void import_change_log(std::string_view bytes);
 
 /// See pb::DdlEntry.
 struct EntryTimestamps {

@@ -18,6 +18,7 @@
 #include "gateway/context/backend_context.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/data_directory.h"
+#include "gateway/ddl/checkpoint/checkpointer.h"
 #include "gateway/ddl/replay/ddl_replay.h"
 #include "gateway/ddl/replay/log_follower.h"
 #include "gateway/ddl/replay/machine_locales.h"
@@ -90,6 +91,7 @@ void bootstrap_database() {
   execute_sql(make_relation_size_bootstrap_sql(quote_sql_literal(get_library_path())));
   execute_sql(make_snapshot_bootstrap_sql(quote_sql_literal(get_library_path())));
   create_internal_extension();
+  record_catalog_baseline();
 }
 
 /// Keeps the table cache current.
@@ -200,13 +202,16 @@ bool is_rejection(const Error& error) {
   pg_call([] { before_shmem_exit(leave_cluster, 0); });
   TableCacheRefresher refresher(follower);
   RedundancyDetector detector;
+  Checkpointer checkpointer;
+  const auto report_progress = [&] { follower.report_progress(); };
   bool are_sql_rules_reconciled = false;
   bool are_sql_objects_reconciled = false;
   for (bool has_logged_failure = false;;) {
     const bool is_ready = is_gateway_ready();
     const uint64_t acknowledged_position = get_shared_state().applied_position;
-    const Result<LogProgress> progress =
-        follower.follow_log(is_ready && !detector.is_check_due() ? kPollInterval : 0s);
+    const Result<LogProgress> progress = checkpointer.load_checkpoint().and_then([&] {
+      return follower.follow_log(is_ready && !detector.is_check_due() ? kPollInterval : 0s);
+    });
     if (!is_ready && !progress && is_rejection(progress.error())) {
       stop_gateway(("the masters reject this gateway: " + progress.error().message).c_str());
     }
@@ -218,15 +223,16 @@ bool is_rejection(const Error& error) {
     if (progress && progress->is_current) {
       if (detector.is_check_due() &&
           (!is_ready || acknowledged_position == get_shared_state().applied_position)) {
-        detector.check_catalog();
+        detector.check_catalog(report_progress);
       }
       if (!are_sql_objects_reconciled) {
         are_sql_objects_reconciled = reconcile_sql_objects(kMasterTimeout).has_value();
       }
       if (!are_sql_rules_reconciled) {
-        are_sql_rules_reconciled =
-            reconcile_sql_rules(kMasterTimeout, [&] { follower.report_progress(); }).has_value();
+        are_sql_rules_reconciled = reconcile_sql_rules(kMasterTimeout, report_progress).has_value();
       }
+      if (is_ready && are_sql_objects_reconciled && are_sql_rules_reconciled)
+        checkpointer.save_checkpoint_if_due(report_progress);
       if (refresher.refresh_all_tables() && !is_ready && get_shared_state().is_serving &&
           !wait_for_primary_decision()) {
         std::ofstream marker(gateway_files::kReadyMarker);

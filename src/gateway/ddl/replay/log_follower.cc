@@ -73,8 +73,6 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
   request.set_stamped_position(get_stamped_position());
   request.set_gateway_generation(received_generation_);
   request.set_wait_ms(wait_time.count());
-  // Sessions need every entry: it may fail their transactions or discard their blocks.
-  if (!is_gateway_ready()) request.set_max_skipped_position(kEndOfDdlLog);
   add_primary_claim(request);
   *request.mutable_session_counts() = count_sessions();
   request.set_applied_request_id(get_registration().applied_request_id);
@@ -91,7 +89,7 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
   }
   LogProgress progress;
   for (const pb::DdlEntry& entry : response.entries()) {
-    if (changes_definitions(entry) || entry.is_placeholder()) {
+    if (changes_definitions(entry)) {
       last_outcome_ = replay_entry(entry, [this] { report_progress(); });
       if (last_outcome_ != ReplayOutcome::kApplied) break;
       get_registration().record_definitions(entry.position());

@@ -4,30 +4,20 @@
 
 #include <algorithm>
 #include <optional>
-#include <vector>
 
-#include "common/bytes.h"
 #include "gateway/backend_client.h"
-#include "gateway/catalog/relation_table.h"
-#include "gateway/catalog/table_access_method.h"
+#include "gateway/ddl/checkpoint/catalog_image.h"
 #include "gateway/ddl/replay/ddl_replay.h"
-#include "gateway/postgres/catalog_scan.h"
+#include "gateway/postgres/error_bridge.h"
 #include "gateway/postgres/sql_execution.h"
 #include "gateway/shared_state.h"
 
 extern "C" {
-#include <access/heaptoast.h>
-#include <catalog/pg_am_d.h>
 #include <catalog/pg_authid_d.h>
 #include <catalog/pg_namespace_d.h>
-#include <catalog/pg_seclabel.h>
-#include <catalog/pg_statistic_d.h>
 #include <commands/seclabel.h>
-#include <storage/bufmgr.h>
-#include <storage/lmgr.h>
 #include <utils/acl.h>
 #include <utils/fmgrprotos.h>
-#include <utils/snapmgr.h>
 }
 
 namespace nyala {
@@ -43,37 +33,6 @@ constexpr int kTimeDivisor = 20;
 constexpr auto kMaxSavedTime = 3s;
 constexpr auto kMasterTimeout = 1s;
 
-// The next two require PostgreSQL mode.
-
-/// Returns null unless `tuple` is the label with the applied position.
-const char* find_position_label(Relation catalog, HeapTuple tuple) {
-  if (RelationGetRelid(catalog) != SecLabelRelationId) return nullptr;
-  const auto get_value = [&](AttrNumber number) {
-    bool is_null = false;
-    return heap_getattr(tuple, number, RelationGetDescr(catalog), &is_null);
-  };
-  if (DatumGetObjectId(get_value(Anum_pg_seclabel_classoid)) != AccessMethodRelationId ||
-      strcmp(TextDatumGetCString(get_value(Anum_pg_seclabel_provider)), kAccessMethodName) != 0) {
-    return nullptr;
-  }
-  return TextDatumGetCString(get_value(Anum_pg_seclabel_label));
-}
-
-/// Returns the null bitmap and the values, without statistics and the numbers of files.
-std::string_view copy_row_bytes(Relation catalog, HeapTuple tuple) {
-  const HeapTuple copy = HeapTupleHasExternal(tuple)
-                             ? toast_flatten_tuple(tuple, RelationGetDescr(catalog))
-                             : heap_copytuple(tuple);
-  if (RelationGetRelid(catalog) == RelationRelationId) {
-    auto& row = *static_cast<Form_pg_class>(GETSTRUCT(copy));
-    row.relfilenode = row.relfrozenxid = row.relminmxid = 0;
-    row.relpages = row.relallvisible = row.relallfrozen = 0;
-    row.reltuples = 0;
-  }
-  return {reinterpret_cast<const char*>(copy->t_data) + SizeofHeapTupleHeader,
-          copy->t_len - SizeofHeapTupleHeader};
-}
-
 std::string compute_sha256(std::string_view bytes) {
   const bytea* digest = pg_call([&] {
     const text* input = cstring_to_text_with_len(bytes.data(), static_cast<int>(bytes.size()));
@@ -82,54 +41,13 @@ std::string compute_sha256(std::string_view bytes) {
   return {VARDATA(digest), VARSIZE(digest) - VARHDRSZ};
 }
 
-/// Adds the rows of the active snapshot, in an order that does not depend on their storage.
-void add_catalog_rows(Relation catalog, CatalogDigest& digest) {
-  std::vector<std::string_view> rows;
-  pg_call([&] {
-    const SysScanDesc scan =
-        systable_beginscan(catalog, InvalidOid, false, GetActiveSnapshot(), 0, nullptr);
-    while (const HeapTuple tuple = systable_getnext(scan)) {
-      if (const char* label = find_position_label(catalog, tuple)) {
-        digest.position = std::strtoull(label, nullptr, 10);
-      } else {
-        rows.push_back(copy_row_bytes(catalog, tuple));
-      }
-    }
-    systable_endscan(scan);
-  });
-  std::ranges::sort(rows);
-  std::string bytes = digest.sha256;
-  ByteWriter writer(bytes);
-  for (const std::string_view row : rows) writer.write_string(row);
-  digest.sha256 = compute_sha256(bytes);
-}
-
-bool is_definition_catalog(HeapTuple tuple) {
-  const auto& row = *static_cast<Form_pg_class>(GETSTRUCT(tuple));
-  return row.oid < FirstNormalObjectId && row.relnamespace == PG_CATALOG_NAMESPACE &&
-         row.relkind == RELKIND_RELATION && row.oid != StatisticRelationId;
-}
-
-/// Returns nothing if a catalog is locked, or they are too large. Requires an active snapshot.
-std::optional<CatalogDigest> compute_digest() {
-  auto catalogs = read_catalog_rows<FormData_pg_class>(RelationRelationId, is_definition_catalog);
-  std::ranges::sort(catalogs, {}, &FormData_pg_class::oid);
-  CatalogDigest digest;
-  uint64_t total_bytes = 0;
-  for (const FormData_pg_class& row : catalogs) {
-    for (const Oid id : {row.oid, row.reltoastrelid}) {
-      if (!OidIsValid(id)) continue;
-      if (!pg_call([&] { return ConditionalLockRelationOid(id, AccessShareLock); })) {
-        return std::nullopt;
-      }
-      const OpenRelation relation(id, NoLock);
-      total_bytes += uint64_t{BLCKSZ} *
-                     pg_call([&] { return RelationGetNumberOfBlocks(relation.get_relation()); });
-    }
-    if (total_bytes > kMaxCatalogBytes) return std::nullopt;
-    add_catalog_rows(OpenRelation(row.oid, NoLock).get_relation(), digest);
-  }
-  return digest;
+/// Returns nothing if a catalog is locked. Throws if the rows exceed kMaxCatalogBytes.
+std::optional<CatalogDigest> compute_digest(const std::function<void()>& on_progress) {
+  std::optional<pb::CatalogImage> image = read_catalog_image(kMaxCatalogBytes, on_progress);
+  if (!image) return std::nullopt;
+  const uint64_t position = image->position();
+  image->clear_position();
+  return CatalogDigest{position, compute_sha256(image->SerializeAsString())};
 }
 
 }  // namespace
@@ -140,7 +58,7 @@ void record_password_change(const AlterRoleStmt* statement) {
     foreach_node(DefElem, option, statement->options) {
       if (strcmp(option->defname, "password") != 0) continue;
       const ObjectAddress address = {NamespaceRelationId, PG_CATALOG_NAMESPACE, 0};
-      SetSecurityLabel(&address, "nyala password", "logged");
+      SetSecurityLabel(&address, kPasswordLabelProvider, "logged");
     }
   });
 }
@@ -151,14 +69,10 @@ bool RedundancyDetector::is_check_due() const {
          std::chrono::steady_clock::now() >= next_check_time_;
 }
 
-void RedundancyDetector::check_catalog() {
+void RedundancyDetector::check_catalog(const std::function<void()>& on_progress) {
   const auto start_time = std::chrono::steady_clock::now();
   std::optional<CatalogDigest> digest;
-  run_transaction([&] {
-    pg_call([] { PushActiveSnapshot(GetTransactionSnapshot()); });
-    catch_permanent_error([&] { digest = compute_digest(); });
-    pg_call([] { PopActiveSnapshot(); });
-  });
+  run_transaction([&] { catch_permanent_error([&] { digest = compute_digest(on_progress); }); });
   next_check_time_ = std::max(next_check_time_, start_time - kMaxSavedTime) +
                      kTimeDivisor * (std::chrono::steady_clock::now() - start_time);
   has_unchecked_change_ = false;

@@ -1,5 +1,5 @@
 // Finds runs of entries in the DDL log that together change nothing, such as the creation and the
-// drop of a table. Starting gateways and backups skip them. No statement is interpreted: the rows
+// drop of a table. Backups skip them. No statement is interpreted: the rows
 // of all system catalogs must be equal before and after. Requires C++ mode, in the catalog worker,
 // outside a transaction. See journal/bugs/open/ddl-log-never-shrinks.md.
 #pragma once
@@ -7,15 +7,15 @@
 #include <chrono>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <string>
 
 #include "gateway/postgres.h"
 
 namespace nyala {
 
-/// Call it in the statement's transaction, in any process. Each gateway starts with its own
-/// password for the superuser, so the first logged one must change the catalog even where it is the
-/// same.
+/// Writes the label of kPasswordLabelProvider if `statement` sets the superuser's password. Call it
+/// in the statement's transaction, in any process.
 void record_password_change(const AlterRoleStmt* statement);
 
 struct CatalogDigest {
@@ -30,7 +30,7 @@ class RedundancyDetector {
   /// True if definitions have changed since check_catalog, and its time budget is not used up.
   bool is_check_due() const;
   /// Tells the masters if an earlier call has seen the same catalog.
-  void check_catalog();
+  void check_catalog(const std::function<void()>& on_progress);
 
  private:
   void add_digest(CatalogDigest digest);
