@@ -11,8 +11,8 @@ The black-box checker of 0.4.0 ran unchanged. Loop disks discard unsynced writes
 | 50504 | cf6c6f5e | 150 s | 6 | 0 s | Yes | 14 | 76,018 | 0 |
 
 In seed 50503, one gateway rejected reads at earlier timestamps with "DDL after the snapshot may have changed the definition",
-first after it was wiped and again after all nodes were killed. That fits the documented limit of a gateway that skips redundant DDL
-at its start, but the cause is not confirmed. No answer was wrong.
+first after it was wiped and again after all nodes were killed. A test reproduces that with a gateway that
+[skipped redundant DDL](../bugs/fixed/queries/restarted-gateway-rejects-historical-reads.md) at its start, which is fixed. No answer was wrong.
 
 They do not cover clock rates, full disks, `nyala recover`, backups, upgrades or the SQL features that 0.5.0 adds.
 

@@ -1,5 +1,7 @@
 """A historical read returns its result at the timestamp or 72000, whatever DDL has followed."""
 
+import uuid
+
 import nyala
 import pytest
 from cluster_control import wait_until
@@ -225,7 +227,6 @@ def test_a_restarted_gateway_knows_when_each_change_happened(create_cluster):
     session.execute("CREATE VIEW v AS TABLE t")
     first_timestamp = take_timestamp(session)
     session.execute("CREATE OR REPLACE VIEW v AS TABLE u")
-    # The two swaps are redundant entries, which a starting gateway can skip.
     session.execute(SWAP_TABLES)
     swapped_timestamp = take_timestamp(session)
     session.execute(SWAP_TABLES)
@@ -238,6 +239,31 @@ def test_a_restarted_gateway_knows_when_each_change_happened(create_cluster):
         cluster.stop_cluster()
         cluster.start_cluster()
         session = cluster.open_connection()
+
+
+def test_a_restarted_gateway_reads_between_statements_that_cancel_out(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1)
+    session = cluster.open_connection()
+    session.execute("CREATE TABLE t (price int PRIMARY KEY) WITH (history_window = '1h')")
+    session.execute("INSERT INTO t VALUES (111); CREATE VIEW v AS SELECT 1 AS price")
+    # A gateway examines its catalog before it is ready, so it detects the return to this state.
+    cluster.restart_nodes("gateway-0")
+    session = cluster.open_connection()
+    padding_bytes = 1 << 20
+    session.execute(f"CREATE OR REPLACE /* {'x' * padding_bytes} */ VIEW v AS SELECT 2 AS price")
+    timestamp = take_timestamp(session)
+    session.execute("CREATE OR REPLACE VIEW v AS SELECT 1 AS price")
+
+    def is_marked_redundant():
+        directory = cluster.scratch_directory / uuid.uuid4().hex
+        cluster.run_command("backup", directory)
+        return (directory / "MANIFEST").stat().st_size < padding_bytes
+
+    wait_until(is_marked_redundant, 60)
+    cluster.restart_nodes("gateway-0")
+    session = cluster.open_connection()
+    assert read_with_setting(session, timestamp, "TABLE t") == [(111,)]
+    assert read_with_setting(session, timestamp, "TABLE v") == "72000"
 
 
 @pytest.mark.parametrize("change", ["swapped tables", "swapped columns", "replaced column"])

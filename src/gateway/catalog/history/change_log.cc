@@ -129,12 +129,11 @@ CatalogChanges read_changes_since(Timestamp timestamp) {
   const uint64_t position =
       get_log().timestamp_file.find_last_record(is_in_force).value_or(EntryTimestamps()).position;
   CatalogChanges changes{.position = position};
-  const auto last_record = get_log().change_file.find_last_record([&](const ChangeRecord& record) {
+  get_log().change_file.find_last_record([&](const ChangeRecord& record) {
     if (record.position > position) changes.fact_ids.insert(record.fact_id);
     return record.position <= position;
   });
   changes.are_provisional = !has_later_entry && !changes.fact_ids.empty();
-  changes.are_unknown = last_record.value_or(ChangeRecord()).position != position;
   return changes;
 }
 

@@ -39,16 +39,12 @@ Timestamp get_catalog_timestamp();
 void advance_catalog_timestamp(Timestamp timestamp);
 
 struct CatalogChanges {
-  bool is_empty() const { return !are_unknown && fact_ids.empty(); }
-  bool has_changed(const Fact& fact) const {
-    return are_unknown || fact_ids.contains(fact.get_id());
-  }
+  bool is_empty() const { return fact_ids.empty(); }
+  bool has_changed(const Fact& fact) const { return fact_ids.contains(fact.get_id()); }
 
   /// Of the last entry that was in force.
   uint64_t position = 0;
   absl::flat_hash_set<FactId> fact_ids;
-  /// The timestamp is within a run of redundant entries, which this gateway has skipped.
-  bool are_unknown = false;
   /// They include entries whose timestamps have not arrived, and which may have been earlier.
   bool are_provisional = false;
 };

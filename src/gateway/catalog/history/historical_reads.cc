@@ -122,8 +122,6 @@ class DependencyCheck {
     const Oid schema_id = pg_call([&] { return get_func_namespace(function_id); });
     const ObjectAddress address{ProcedureRelationId, function_id, 0};
     if (function_id < FirstNormalObjectId) {
-      // A statement that uses nothing else must work at any timestamp.
-      if (changes_.are_unknown) return;
       check_search_path(address, schema_id, name);
       constexpr std::array<Oid, 4> kEnumFunctions = {
           F_ENUM_FIRST, F_ENUM_LAST, F_ENUM_RANGE_ANYENUM, F_ENUM_RANGE_ANYENUM_ANYENUM};
