@@ -9,8 +9,9 @@ The black-box checker of 0.4.0 ran unchanged. Loop disks discard unsynced writes
 | 50502 | 447c5354 | 170 s | 4 | 0.03 s | No | 18 | 68,165 | 0 |
 | 50503 | cf6c6f5e | 150 s | 7 | 2 s | No | 16 | 87,777 | 9 of `retention` |
 | 50504 | cf6c6f5e | 150 s | 6 | 0 s | Yes | 14 | 76,018 | 0 |
+| 50503 | d832c682 | 150 s | 7 | 2 s | No | 16 | 59,509 | 0 |
 
-In seed 50503, one gateway rejected reads at earlier timestamps with "DDL after the snapshot may have changed the definition",
+In the first run of seed 50503, one gateway rejected reads at earlier timestamps with "DDL after the snapshot may have changed the definition",
 first after it was wiped and again after all nodes were killed. A test reproduces that with a gateway that
 [skipped redundant DDL](../bugs/fixed/queries/restarted-gateway-rejects-historical-reads.md) at its start, which is fixed. No answer was wrong.
 
