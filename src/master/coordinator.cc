@@ -153,6 +153,7 @@ std::vector<Address> Coordinator::list_peer_addresses(const Address& address) co
 pb::TimestampRoute Coordinator::get_timestamp_route() const {
   pb::TimestampRoute route = make_timestamp_route(get_catalog());
   route.MergeFrom(term_->timestamp_proxies);
+  route.set_has_predecessor(get_catalog().get_timestamp_record().has_predecessor());
   return route;
 }
 

@@ -195,7 +195,11 @@ void FenceStore::observe_timestamp_voters(const pb::TimestampRoute& route) {
   pb::TimestampRoute& known = *file_.mutable_route();
   if (route.tablet_id() != known.tablet_id()) {
     file_.set_adoption_timestamp(core_->get_host().get_last_timestamp().value);
-    if (known.tablet_id() != 0) file_.set_max_replaced_timestamp(get_adoption_timestamp().value);
+    // A restarted server that has lost its file may have used the predecessor.
+    const bool is_restarted = core_->get_directory().get_identity().incarnation() > 1;
+    if (known.tablet_id() != 0 || (route.has_predecessor() && is_restarted)) {
+      file_.set_max_replaced_timestamp(get_adoption_timestamp().value);
+    }
   }
   known.set_tablet_id(route.tablet_id());
   known.set_configuration_index(route.configuration_index());

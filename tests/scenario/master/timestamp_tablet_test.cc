@@ -273,7 +273,11 @@ TEST_F(TimestampTabletTest, returned_servers_serve_no_latest_snapshot_below_thei
   EXPECT_EQ(count_rows(table_), row_count_);
 }
 
-TEST_F(TimestampTabletTest, a_replica_serves_no_snapshot_below_commits_from_a_returned_server) {
+/// The parameter is true if the returned server has lost its `fence` file.
+class ReturnedServerTest : public TimestampTabletTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(FenceFile, ReturnedServerTest, testing::Bool());
+
+TEST_P(ReturnedServerTest, a_replica_serves_no_snapshot_below_commits_from_a_returned_server) {
   options_.master.balance_delay = 1h;
   start_cluster(1, 1);
   pb::TableChange change = make_create_table("events", 1);
@@ -310,6 +314,9 @@ TEST_F(TimestampTabletTest, a_replica_serves_no_snapshot_below_commits_from_a_re
   ASSERT_TRUE(wait_until([&] { return snapshot.issued != nullptr; }));
 
   // The replica moves to a server that has adopted the new timestamp tablet below that commit.
+  if (GetParam()) {
+    ASSERT_TRUE(get_tserver(0).get_machine().corrupt_file("fence"));
+  }
   check_ok(get_tserver(0).start_server());
   run_for(10s);
   set_server_mode(get_tserver(0), pb::SERVER_MODE_DECOMMISSIONING);

@@ -9,6 +9,7 @@ latest snapshot. One of the servers returned, and its replica moved to a survivo
 
 **Fix.** Each Raft frame names the sender's timestamp tablet and the greatest such bound that it knows. The receiver treats the sender as down until it has saved
 that bound, and while the sender uses a replaced tablet. A read checks the bound again after it has waited for entries.
+A server that has lost its `fence` file cannot tell which tablet it used, so it sets such a bound if the masters say that the tablet has a predecessor.
 
 **Cost.** 16 bytes per frame. Each return of a lost server takes its peers' links down for one save, and fails the snapshots that were fetched before it.
 
