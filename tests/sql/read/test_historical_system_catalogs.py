@@ -39,11 +39,18 @@ CHANGES = {
     ),
     "inlined text body": ("SELECT get_name({table_id})", RENAME_TABLE),
     "inlined parsed body": ("SELECT get_parsed_name({table_id})", RENAME_TABLE),
+    "domain in a body": ("SELECT get_name_by_domain({table_id})", RENAME_TABLE),
+    "variable": ("SELECT get_name_by_variable({table_id})", RENAME_TABLE),
     "simple expression": ("SELECT is_missing('x')", RENAME_TABLE),
 }
 FUNCTIONS = """
     CREATE FUNCTION get_name(oid) RETURNS text LANGUAGE sql AS 'SELECT $1::REGCLASS::text';
     CREATE FUNCTION get_parsed_name(oid) RETURNS text RETURN $1::regclass::text;
+    CREATE DOMAIN "Table ID" AS regclass;
+    CREATE FUNCTION get_name_by_domain(oid) RETURNS text LANGUAGE sql
+        AS 'SELECT $1::"Table ID"::text';
+    CREATE FUNCTION get_name_by_variable(oid) RETURNS text LANGUAGE plpgsql
+        AS 'DECLARE id regclass := $1; BEGIN RETURN id; END';
     CREATE FUNCTION is_missing(text) RETURNS bool LANGUAGE plpgsql
         AS 'BEGIN RETURN to_regclass($1) IS NULL; END'
 """

@@ -14,7 +14,7 @@ with `has_table_privilege`, or an admin option with `pg_has_role`. Queries of `p
 | A scan or `COPY` | A fact for each of the 11 catalogs whose rows are compared. Any DDL counts for the others, since a scan of `pg_depend` for each entry would make the replay quadratic |
 | The same under an older PostgreSQL snapshot, as in `REPEATABLE READ` | That snapshot must include the last entry in force at the timestamp |
 | A built-in function | Any DDL counts. `pg_proc` does not mark such functions, so they are chosen by name: a new `pg_` function counts unless it is exempted |
-| `regclass` and similar types | The same. No hook sees their input and output functions, so the query and the bodies of SQL functions are searched |
+| `regclass` and similar types | The same. No hook sees their input and output functions, so the query and the identifiers in its functions' bodies are searched. A first version searched only SQL bodies for the built-in names, and missed domains and PL/pgSQL's variables |
 | A cursor | The check is repeated before and after each fetch |
 | A cached plan or PL/pgSQL simple expression | Such a read discards the session's plans |
 

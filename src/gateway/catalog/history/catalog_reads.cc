@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 #include <string_view>
 
 #include "gateway/catalog/table_access_method.h"
@@ -15,6 +16,8 @@ extern "C" {
 #include <catalog/pg_proc.h>
 #include <catalog/pg_seclabel.h>
 #include <commands/defrem.h>
+#include <parser/scanner.h>
+#include <utils/catcache.h>
 #include <utils/fmgroids.h>
 }
 
@@ -60,21 +63,20 @@ constexpr std::string_view kStateFunctionPrefixes[] = {"pg_advisory_",
                                                        "pg_timezone_",
                                                        "pg_client_encoding"};
 
-struct NameType {
-  Oid id;
-  Oid array_id;
-  std::string_view name;
-};
+constexpr Oid kNameTypeIds[] = {REGCLASSOID,     REGTYPEOID, REGPROCOID, REGPROCEDUREOID,
+                                REGNAMESPACEOID, REGROLEOID, ACLITEMOID};
+/// IDENT, whose number parser/scanner.h documents but does not declare.
+constexpr int kIdentifierToken = 258;
 
-constexpr NameType kNameTypes[] = {{REGCLASSOID, REGCLASSARRAYOID, "regclass"},
-                                   {REGTYPEOID, REGTYPEARRAYOID, "regtype"},
-                                   {REGPROCOID, REGPROCARRAYOID, "regproc"},
-                                   {REGPROCEDUREOID, REGPROCEDUREARRAYOID, "regprocedure"},
-                                   {REGNAMESPACEOID, REGNAMESPACEARRAYOID, "regnamespace"},
-                                   {REGROLEOID, REGROLEARRAYOID, "regrole"},
-                                   {ACLITEMOID, ACLITEMARRAYOID, "aclitem"}};
+// The functions of this namespace require PostgreSQL mode.
 
-// The next three require PostgreSQL mode.
+/// Also true for arrays of such a type, and domains over it.
+bool is_name_type(Oid type_id) {
+  type_id = getBaseType(type_id);
+  if (std::ranges::contains(kNameTypeIds, type_id)) return true;
+  const Oid element_id = get_element_type(type_id);
+  return OidIsValid(element_id) && is_name_type(element_id);
+}
 
 /// The default of a serial column has such a constant, and sequences have no history.
 bool is_sequence_constant(const Node* node) {
@@ -91,14 +93,35 @@ bool contains_name_type(Node* node, void*) {
   constexpr std::array kTags = {T_Const,       T_Var,           T_Param,           T_FuncExpr,
                                 T_CoerceViaIO, T_RelabelType,   T_ArrayCoerceExpr, T_FieldSelect,
                                 T_JsonExpr,    T_CoerceToDomain};
-  if (std::ranges::contains(kTags, nodeTag(node))) {
-    const Oid type_id =
-        exprType(node) < FirstNormalObjectId ? exprType(node) : getBaseType(exprType(node));
-    for (const NameType& type : kNameTypes) {
-      if (type_id == type.id || type_id == type.array_id) return true;
-    }
-  }
+  if (std::ranges::contains(kTags, nodeTag(node)) && is_name_type(exprType(node))) return true;
   return expression_tree_walker(node, contains_name_type, nullptr);
+}
+
+/// Searches all schemas, since a function can set its own search path.
+bool can_denote_name_type(const char* identifier) {
+  CatCList* types = SearchSysCacheList1(TYPENAMENSP, CStringGetDatum(identifier));
+  const bool is_found =
+      std::ranges::any_of(std::span(types->members, types->n_members), [](const CatCTup* type) {
+        return is_name_type(static_cast<Form_pg_type>(GETSTRUCT(&type->tuple))->oid);
+      });
+  ReleaseSysCacheList(types);
+  return is_found;
+}
+
+bool has_name_type_in_source(const char* source) {
+  // With an empty list, keywords are identifiers too.
+  const ScanKeywordList keywords{};
+  core_yy_extra_type state;
+  const core_yyscan_t scanner = scanner_init(source, &state, &keywords, nullptr);
+  state.escape_string_warning = false;
+  core_YYSTYPE value;
+  YYLTYPE location = 0;
+  int token = 0;
+  do {
+    token = core_yylex(&value, &location, scanner);
+  } while (token != 0 && !(token == kIdentifierToken && can_denote_name_type(value.str)));
+  scanner_finish(scanner);
+  return token != 0;
 }
 
 bool has_name_type_in_body(HeapTuple function) {
@@ -106,11 +129,8 @@ bool has_name_type_in_body(HeapTuple function) {
   const Datum tree = SysCacheGetAttr(PROCOID, function, Anum_pg_proc_prosqlbody, &is_null);
   if (!is_null)
     return contains_name_type(static_cast<Node*>(stringToNode(TextDatumGetCString(tree))), nullptr);
-  const std::string_view source =
-      TextDatumGetCString(SysCacheGetAttrNotNull(PROCOID, function, Anum_pg_proc_prosrc));
-  return std::ranges::any_of(kNameTypes, [&](const NameType& type) {
-    return absl::StrContainsIgnoreCase(source, type.name);
-  });
+  return has_name_type_in_source(
+      TextDatumGetCString(SysCacheGetAttrNotNull(PROCOID, function, Anum_pg_proc_prosrc)));
 }
 
 }  // namespace
@@ -128,7 +148,7 @@ CatalogDependency get_function_dependency(Oid function_id) {
                                   ? fields.provolatile != PROVOLATILE_IMMUTABLE &&
                                         std::ranges::any_of(kCatalogFunctionPrefixes, is_prefix) &&
                                         std::ranges::none_of(kStateFunctionPrefixes, is_prefix)
-                                  : fields.prolang == SQLlanguageId &&
+                                  : fields.prolang != INTERNALlanguageId &&
                                         pg_call([&] { return has_name_type_in_body(tuple); });
   pg_call([&] { heap_freetuple(tuple); });
   return reads_catalogs ? CatalogDependency::kAllCatalogs : CatalogDependency::kNone;

@@ -16,7 +16,8 @@ enum class CatalogDependency : uint8_t {
   kAllCatalogs,
 };
 
-/// For a user-defined SQL function, it covers the types in the body, which the planner may inline.
+/// For a user-defined function, it covers the types in the body. No hook sees those of an inlined
+/// body, or of PL/pgSQL's variables.
 CatalogDependency get_function_dependency(Oid function_id);
 /// Covers the types in `node`, which is a query or an expression.
 CatalogDependency get_type_dependency(Node* node);
