@@ -12,6 +12,9 @@ namespace {
 
 /// A plan that returns at most this many rows is read with one request per server.
 constexpr uint64_t kMaxMergedRowCount = 4096;
+/// Equals the servers' default of ReplicaHostOptions::max_client_clock_lead.
+constexpr Duration kMaxSnapshotLead = std::chrono::milliseconds(500);
+constexpr Duration kMinFetchDelay = std::chrono::milliseconds(1);
 
 bool needs_stream(const ScanPlan& plan) {
   return is_streaming_plan(plan) && !(plan.limit && *plan.limit <= kMaxMergedRowCount) &&
@@ -55,6 +58,7 @@ TableScanner::TableScanner(Context& context, TableHandle table, Result<ScanPlan>
     : context_(context),
       table_(std::move(table)),
       options_(std::move(options)),
+      fetch_timer_(context.scheduler),
       lease_timer_(context.scheduler),
       timeout_timer_(context.scheduler) {
   if (const Result<void> checked = context_.router.check_cluster(*table_); !checked)
@@ -92,6 +96,30 @@ void TableScanner::verify_routes(Task on_verified) {
             has_verified_routes_ = true;
             on_verified();
           }));
+}
+
+// Until a chosen timestamp is issued, a new range can get rows at or below it. The fetch has no
+// minimum, because one that the voters reject would also stall the client's other fetches.
+void TableScanner::verify_snapshot_routes() {
+  if (options_.snapshot->issued || options_.snapshot->confirmed_tablets)
+    return verify_routes([this] { start_scan(); });
+  is_preparing_ = true;
+  const auto on_fetched = [this](const Result<void>& fetched) {
+    if (!fetched) return handle_read_failure(fetched.error());
+    const Timestamp timestamp = options_.snapshot->timestamp;
+    const Timestamp issued_timestamp = choice_->get_issued_timestamp().timestamp;
+    if (timestamp <= issued_timestamp) return verify_routes([this] { start_scan(); });
+    if (timestamp > add_duration(issued_timestamp, kMaxSnapshotLead)) {
+      return fail_scan({ErrorCode::kInvalidArgument,
+                        fmt::format("the snapshot is too far in the future: snapshot={} latest={}",
+                                    timestamp, issued_timestamp)});
+    }
+    const Duration lead = get_physical_time(timestamp) - get_physical_time(issued_timestamp);
+    fetch_timer_.start_timer(std::max(lead, kMinFetchDelay), [this] { verify_snapshot_routes(); });
+  };
+  choice_ =
+      std::make_unique<SnapshotChoice>(context_, TabletSet{{bound_plan_->get_routes()}},
+                                       get_retry_timeout(), SnapshotChecks::kNone, on_fetched);
 }
 
 Result<void> TableScanner::bind_plan() {
@@ -154,7 +182,7 @@ void TableScanner::start_scan() {
   stop_reading();
   Result<void> result = bind_plan();
   if (result && options_.snapshot) {
-    if (may_miss_tablets() && !has_verified_routes_) return verify_routes([this] { start_scan(); });
+    if (may_miss_tablets() && !has_verified_routes_) return verify_snapshot_routes();
     skip_later_tablets(*options_.snapshot);
     result = check_snapshot(*options_.snapshot);
   }
@@ -306,6 +334,7 @@ void TableScanner::schedule_lease() {
 void TableScanner::stop_reading() {
   is_preparing_ = false;
   choice_.reset();
+  fetch_timer_.cancel_timer();
   merged_read_.reset();
   stream_.reset();
   lease_.reset();

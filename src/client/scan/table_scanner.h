@@ -40,6 +40,7 @@ class TableScanner : public Scanner {
   void start_scan();
   bool may_miss_tablets() const;
   void verify_routes(Task on_verified);
+  void verify_snapshot_routes();
   void read_verified_routes();
   void choose_snapshot();
   /// With `needs_admission`, first waits until the leaders' servers admit another query.
@@ -74,6 +75,7 @@ class TableScanner : public Scanner {
   /// The master has answered a request for the routes that this scan sent.
   bool has_verified_routes_ = false;
   std::unique_ptr<SnapshotChoice> choice_;
+  Timer fetch_timer_;
   std::unique_ptr<MergedRead> merged_read_;
   std::unique_ptr<RowStream> stream_;
   std::unique_ptr<SnapshotLease> lease_;

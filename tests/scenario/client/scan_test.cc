@@ -419,6 +419,19 @@ TEST_F(ClientScanTest, a_scan_that_selects_no_tablet_has_a_new_timestamp) {
   EXPECT_GT(check_ok(collect_rows(plan)).timestamp, write_timestamp);
 }
 
+TEST_F(ClientScanTest, a_scan_of_no_range_issues_its_chosen_timestamp) {
+  CreateTable definition = make_count_table(2);
+  definition.partition_schema.range_key_index = 0;
+  start_cluster(definition);
+  const Timestamp timestamp = add_duration(get_latest_snapshot().timestamp, 400ms);
+  const ScanOptions options{.snapshot = Snapshot{timestamp}};
+  EXPECT_THAT(check_ok(collect_rows(make_plan(), options)).batches, testing::IsEmpty());
+  EXPECT_GT(get_latest_snapshot().timestamp, timestamp);
+  const ScanOptions distant_options{.snapshot = Snapshot{add_duration(timestamp, 1h)}};
+  EXPECT_EQ(get_error_code(collect_rows(make_plan(), distant_options)),
+            ErrorCode::kInvalidArgument);
+}
+
 TEST_F(ClientScanTest, a_part_rejects_a_range_that_its_snapshot_did_not_confirm) {
   CreateTable definition = make_count_table(2);
   definition.partition_schema.range_key_index = 0;

@@ -10,6 +10,10 @@ So did a native scan whose filter excluded every tablet. A read of another table
 **Fix.** Every such read fetches. A scan then gets the routes from the masters, in that order, so that it misses no range that existed at the timestamp.
 A client that knows no server, or gets no result for a second, asks the masters for the voters. The substitutes and the exemption are gone.
 
+**A chosen timestamp.** Without the exemption, the simulator showed that such a scan also returned at a future timestamp without issuing it, so a new range could
+get rows below it. It now fetches until the result reaches that timestamp, and rejects one that is over 500 ms ahead, as a server does.
+The test is `a_scan_of_no_range_issues_its_chosen_timestamp`.
+
 **Cost.** One round trip for a scan that returns nothing. A client that knows no tablet server needs the masters for a snapshot.
 `a_part_rejects_a_range_that_its_snapshot_did_not_confirm` had such a client and a paused master, which stopped a first attempt.
 It now pauses the master after that has named the voters, and has the same assertions.
