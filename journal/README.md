@@ -8,6 +8,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Percentiles, rankings, unions, JSON and large joins](design/analyst-pushdown.md)
 - [Atomic commits](design/atomic-commits.md)
 - [Backpressure for backlogs and followers](design/backpressure.md)
+- [Balancing by bytes, free space and write rate](design/balancing-by-size.md)
 - [No round trip per row](design/batched-lookups.md)
 - [Broken links and slow name lookups](design/broken-links.md)
 - [Catalog checkpoints](design/catalog-checkpoints.md)

@@ -46,6 +46,7 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
   server.is_disk_full = request.is_disk_full();
   server.rejects_replicas = request.rejects_replicas();
   server.is_slow = request.is_slow();
+  server.is_repair_requested = false;
   server.capacity = request.capacity();
   server.is_relayed = request.is_relayed();
   server.relayed_connection_count = request.relayed_connection_count();
@@ -69,6 +70,9 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
       tablet->second.disk_bytes = statistics.disk_bytes();
       tablet->second.pinned_bytes = statistics.pinned_bytes();
       tablet->second.has_statistics = true;
+      tablet->second.average.add_report(now_, server_id, statistics.disk_bytes(),
+                                        statistics.applied_bytes(),
+                                        options_.usage_averaging_period);
     }
   }
 }

@@ -41,6 +41,7 @@ struct TabletView {
   uint64_t pinned_bytes = 0;
   /// A leader has reported the three counts.
   bool has_statistics = false;
+  UsageAverage average;
 
   /// Returns null if the server has reported no replica.
   const ReplicaView* find_replica(ServerId server_id) const;
@@ -90,6 +91,8 @@ struct ServerView {
   bool is_disk_full = false;
   bool rejects_replicas = false;
   bool is_slow = false;
+  /// Since its last heartbeat, the operator has ended the wait for its rack.
+  bool is_repair_requested = false;
   pb::ServerCapacity capacity;
   /// As of the last full reconciliation pass. See pb::ServerStatus.
   std::string_view exhausted_resource;
@@ -133,6 +136,7 @@ class ClusterView {
   std::shared_ptr<void> begin_registration(ServerId server_id);
   /// Makes the server not live until its next heartbeat, because another process has replaced it.
   void mark_server_unresponsive(ServerId server_id);
+  void request_repair(ServerId server_id) { servers_[server_id].is_repair_requested = true; }
   /// `resource` must be a literal.
   void set_exhausted_resource(ServerId server_id, std::string_view resource) {
     servers_[server_id].exhausted_resource = resource;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "common/ids.h"
+#include "master/placement/resource_usage.h"
 
 namespace nyala {
 
@@ -18,6 +19,14 @@ struct MasterOptions {
   /// The replicas of a server that is unresponsive for this long are replaced. It can be short,
   /// because the copies are cancelled if the server returns.
   Duration repair_grace_period = std::chrono::seconds(30);
+  /// The same while every server of a rack is down, which is rarely permanent. Its repair would
+  /// copy the rack's data into racks that have it, and back later.
+  Duration rack_repair_grace_period = std::chrono::minutes(15);
+  /// Balancing uses the sizes and write rates of tablets as averaged over about this long.
+  Duration usage_averaging_period = std::chrono::minutes(5);
+  /// Balancing compares the differences between servers with their mean usage, or with this if it
+  /// is more, so that little data and few writes move no replica. Must be positive.
+  ResourceUsage min_balance_scale = {.disk_bytes = 64 << 20, .write_bytes_per_second = 2 << 20};
   /// Balancing waits this long after a server has become live, in case more are starting.
   Duration balance_delay = std::chrono::seconds(5);
   /// Bounds the replicas that one server receives at a time.

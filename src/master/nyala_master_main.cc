@@ -37,6 +37,8 @@ void add_master_flags(CLI::App& app, MasterOptions& options) {
       "Continue without the other masters, which are lost for good; see docs/guide/operations.md");
   add_seconds_flag(app, "--repair-grace-seconds", options.repair_grace_period,
                    "Silence after which a tablet server's replicas are replaced");
+  add_seconds_flag(app, "--rack-repair-grace-seconds", options.rack_repair_grace_period,
+                   "The same while every tablet server of a rack is down");
   add_seconds_flag(app, "--balance-delay-seconds", options.balance_delay,
                    "Delay between the arrival of a tablet server and balancing");
 }

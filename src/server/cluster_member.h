@@ -20,6 +20,7 @@ struct TabletSummary {
   bool is_closed = false;
   /// See pb::TabletStatistics.
   uint64_t pinned_bytes = 0;
+  uint64_t applied_bytes = 0;
 };
 
 /// What the tablet server supplies to ClusterMember. These methods run on the event loop.

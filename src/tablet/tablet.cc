@@ -313,6 +313,7 @@ void Tablet::update_long_work() {
 
 void Tablet::apply_entries(std::span<const LogEntry> entries) {
   if (!is_active()) return;
+  for (const LogEntry& entry : entries) applied_bytes_ += entry.payload.get_view().size();
   const size_t max_inline_bytes = proposals_.empty() ? kMaxInlineBytes : kMaxLeaderInlineBytes;
   if (!is_writer_busy_ && queued_entries_.empty() && !summary_.has_executable_work &&
       is_small_batch(entries, max_inline_bytes) && admit_slice() &&

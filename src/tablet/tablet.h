@@ -125,6 +125,8 @@ class Tablet final : public StateMachine {
   /// These two describe the last index that was passed to Replica::report_applied.
   const std::shared_ptr<const TabletDescriptor>& get_descriptor() const { return descriptor_; }
   const StateSummary& get_summary() const { return summary_; }
+  /// The size of the entries that apply_entries has received.
+  uint64_t get_applied_bytes() const { return applied_bytes_; }
 
  private:
   struct Proposal {
@@ -188,6 +190,7 @@ class Tablet final : public StateMachine {
   const std::shared_ptr<TabletStore> store_;
   std::shared_ptr<const TabletDescriptor> descriptor_;
   StateSummary summary_;
+  uint64_t applied_bytes_ = 0;
   /// The previous summary had the same running_work.
   bool is_work_repeated_ = false;
   bool has_long_work_ = false;

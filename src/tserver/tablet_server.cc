@@ -187,8 +187,12 @@ class TabletServer final : public Server, public TabletService {
   TabletSummary get_tablet_summary(Replica& replica) override {
     const auto& tablet = static_cast<const Tablet&>(replica.get_state_machine());
     const StoreStatus status = tablet.get_store()->get_status();
-    return {tablet.get_descriptor()->schema->version, status.row_count_bound, status.disk_bytes,
-            closed_ids_.contains(tablet.get_tablet_id()), estimate_pinned_bytes(tablet, status)};
+    return {tablet.get_descriptor()->schema->version,
+            status.row_count_bound,
+            status.disk_bytes,
+            closed_ids_.contains(tablet.get_tablet_id()),
+            estimate_pinned_bytes(tablet, status),
+            tablet.get_applied_bytes()};
   }
 
   pb::ServerCapacity get_capacity() const override {

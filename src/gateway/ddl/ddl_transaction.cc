@@ -271,6 +271,9 @@ PendingDefinition get_pending_definition(Oid relation_id) {
                     .tablet_count = partition_schema.bucket_count,
                     .replication_factor = creation.replication_factor()};
     }
+    if (pending.change.has_set_replication_factor()) {
+      definition.replication_factor = pending.change.set_replication_factor();
+    }
     definition.is_changed = true;
     definition.is_truncated |= pending.change.has_truncate_table();
     definition.has_added_column |= pending.change.has_add_column();

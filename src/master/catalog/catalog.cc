@@ -289,6 +289,7 @@ Catalog::Catalog(const pb::CatalogState& state)
     : cluster_id_{state.cluster_id()},
       next_id_(state.next_id()),
       is_bootstrapped_(state.is_bootstrapped()),
+      is_balancing_paused_(state.is_balancing_paused()),
       recovery_position_(state.recovery_position()),
       recovery_count_(state.recovery_count()),
       timestamp_record_(state.timestamp_record()),
@@ -345,6 +346,7 @@ pb::CatalogState Catalog::make_state() const {
   *state.mutable_cluster_versions() = cluster_versions_;
   state.set_next_id(next_id_);
   state.set_is_bootstrapped(is_bootstrapped_);
+  state.set_is_balancing_paused(is_balancing_paused_);
   state.set_recovery_position(recovery_position_);
   state.set_recovery_count(recovery_count_);
   *state.mutable_timestamp_record() = timestamp_record_;
@@ -422,6 +424,15 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
       return {};
     case pb::CatalogEntry::kRecordRecovery:
       record_recovery(entry.skipped_id_count());
+      return {};
+    case pb::CatalogEntry::kSetBalancingPaused:
+      is_balancing_paused_ = entry.set_balancing_paused();
+      return {};
+    case pb::CatalogEntry::kSetMoveSource:
+      if (const auto tablet = tablets_.find({entry.set_move_source().tablet_id()});
+          tablet != tablets_.end()) {
+        tablet->second.set_move_source_id(entry.set_move_source().move_source_id());
+      }
       return {};
     case pb::CatalogEntry::kFinishBootstrap:
       is_bootstrapped_ = true;
@@ -813,6 +824,7 @@ void Catalog::record_membership(const pb::TabletRecord& update) {
   }
   tablet.set_recovery_epoch(update.recovery_epoch());
   *tablet.mutable_membership() = update.membership();
+  if (!find_member(tablet.membership(), {tablet.move_source_id()})) tablet.clear_move_source_id();
 }
 
 void Catalog::delete_tablet(TabletId tablet_id) {

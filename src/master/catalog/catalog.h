@@ -46,6 +46,7 @@ class Catalog {
   ClusterId get_cluster_id() const { return cluster_id_; }
   const pb::ClusterVersions& get_cluster_versions() const { return cluster_versions_; }
   bool is_bootstrapped() const { return is_bootstrapped_; }
+  bool is_balancing_paused() const { return is_balancing_paused_; }
   TabletId get_next_tablet_id() const { return {next_id_}; }
   /// Retired IDs are the allocated ones that belong to no tablet. The ranges are ascending.
   bool is_id_retired(TabletId tablet_id) const;
@@ -153,6 +154,7 @@ class Catalog {
   pb::ClusterVersions cluster_versions_;
   uint64_t next_id_;
   bool is_bootstrapped_;
+  bool is_balancing_paused_;
   uint64_t recovery_position_;
   uint64_t recovery_count_;
   std::map<TableId, pb::TableRecord> tables_;

@@ -37,6 +37,15 @@ Result<void> set_history_window(pb::TableDefinition& table, uint64_t window_ms) 
   return {};
 }
 
+Result<void> set_replication_factor(pb::TableDefinition& table, uint32_t replication_factor) {
+  if (replication_factor == 0 || replication_factor > kMaxReplicationFactor) {
+    return make_error(ErrorCode::kInvalidArgument, "replication_factor={} must be between 1 and {}",
+                      replication_factor, kMaxReplicationFactor);
+  }
+  table.set_replication_factor(replication_factor);
+  return {};
+}
+
 Result<PartitionSchema> resolve_partition_schema(const pb::PartitionSchema& message,
                                                  const Schema& schema) {
   PartitionSchema partition_schema = convert_from_message(message);
@@ -207,6 +216,8 @@ Result<void> apply_change(pb::TableRecord& table, Schema& schema, const pb::Tabl
       return drop_range(table, change.drop_range());
     case pb::TableChange::kSetHistoryWindowMs:
       return set_history_window(definition, change.set_history_window_ms());
+    case pb::TableChange::kSetReplicationFactor:
+      return set_replication_factor(definition, change.set_replication_factor());
     case pb::TableChange::kSetSqlRules:
       *definition.mutable_sql_rules() = remove_shared_defaults(change.set_sql_rules(), schema);
       return {};
@@ -222,10 +233,6 @@ Result<pb::TableRecord> make_table_record(const std::string& name, const pb::Cre
   ASSIGN_OR_RETURN(Schema schema, decode_schema(request.schema()));
   ASSIGN_OR_RETURN(const PartitionSchema partition_schema,
                    resolve_partition_schema(request.partition_schema(), schema));
-  if (request.replication_factor() == 0 || request.replication_factor() > kMaxReplicationFactor) {
-    return make_error(ErrorCode::kInvalidArgument, "replication_factor={} must be between 1 and {}",
-                      request.replication_factor(), kMaxReplicationFactor);
-  }
   schema.version = 1;
   pb::TableRecord table;
   pb::TableDefinition& definition = *table.mutable_definition();
@@ -234,7 +241,7 @@ Result<pb::TableRecord> make_table_record(const std::string& name, const pb::Cre
   definition.set_table_id(next_id++);
   definition.set_schema(encode_schema(schema));
   *definition.mutable_partition_schema() = convert_to_message(partition_schema);
-  definition.set_replication_factor(request.replication_factor());
+  RETURN_IF_ERROR(set_replication_factor(definition, request.replication_factor()));
   definition.set_max_column_id(request.max_column_id());
   for (const ColumnSchema& column : schema.columns) {
     if (is_hidden_column(column.id)) continue;

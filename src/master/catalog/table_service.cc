@@ -47,6 +47,16 @@ Result<void> check_total_definition_size(const Catalog& catalog,
                     total_bytes, kMaxTotalDefinitionBytes);
 }
 
+Result<void> check_replication_factor(const Catalog& catalog, const pb::TableChange& change) {
+  if (!change.has_set_replication_factor()) return {};
+  const size_t server_count =
+      std::ranges::count_if(catalog.get_servers() | std::views::values, is_server_permanent);
+  if (change.set_replication_factor() <= server_count) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "replication_factor={} exceeds the {} tablet servers",
+                    change.set_replication_factor(), server_count);
+}
+
 Result<void> check_range_space(const Catalog& catalog, Coordinator& coordinator,
                                const pb::TableChange& change) {
   if (!change.has_add_range()) return {};
@@ -226,6 +236,9 @@ void TableService::try_change(const pb::ChangeCatalogRequest& request,
   for (pb::TableChange& change : *change_tables.mutable_request()->mutable_changes()) {
     if (const auto checked = check_range_space(replica_.get_catalog(), coordinator_, change);
         !checked) {
+      return reply(std::unexpected(checked.error()));
+    }
+    if (const auto checked = check_replication_factor(replica_.get_catalog(), change); !checked) {
       return reply(std::unexpected(checked.error()));
     }
     if (!change.has_create_table()) continue;

@@ -65,6 +65,28 @@ void add_server_problems(const ClusterView& view, Status& status) {
   }
 }
 
+void add_rack_problems(const Catalog& catalog, const ClusterView& view, Status& status) {
+  const MasterOptions& options = view.get_options();
+  ClusterLoad load(catalog, view, options, ClusterLoad::Scope::kServers);
+  std::map<std::string_view, Duration> idle_durations;
+  for (const ServerLoad& server : load.get_servers()) {
+    if (!server.awaits_rack) continue;
+    Duration& duration = idle_durations[server.record->rack()];
+    duration = std::max(duration, view.get_idle_duration(server.server_id));
+  }
+  for (const ServerLoad& server : load.get_servers()) {
+    if (server.is_live) idle_durations.erase(server.record->rack());
+  }
+  for (const auto& [rack, idle_duration] : idle_durations) {
+    add_problem(
+        status, false,
+        fmt::format("rack {0} is down: its repair starts in {1} s, or on `nyala rack "
+                    "repair {0}`",
+                    rack,
+                    (options.rack_repair_grace_period - idle_duration) / std::chrono::seconds(1)));
+  }
+}
+
 void add_capacity_problems(Status& status) {
   for (const pb::ServerStatus& server : status.servers()) {
     if (server.is_memory_full()) {
@@ -217,6 +239,7 @@ void describe_problems(const Catalog& catalog, const ClusterView& view, Status& 
                     "misplaced: too many replicas share a rack or a machine");
   add_count_problem(response, false, response.waiting_replicas_size(), "replica",
                     "waiting for a disk check");
+  add_rack_problems(catalog, view, response);
   add_server_problems(view, response);
   add_capacity_problems(response);
   add_gateway_problems(catalog, response);

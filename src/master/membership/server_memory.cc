@@ -63,6 +63,7 @@ Growth estimate_growth(const Catalog& catalog, const pb::ChangeCatalogRequest& r
   struct ChangedTable {
     TableSize size;
     size_t range_replica_count = 0;
+    size_t replication_factor = 1;
   };
   std::map<std::pair<uint64_t, std::string>, ChangedTable> tables;
   Growth growth;
@@ -70,18 +71,27 @@ Growth estimate_growth(const Catalog& catalog, const pb::ChangeCatalogRequest& r
     // The catalog has a staged table already.
     if (change.staged_table_id() != 0) continue;
     const auto [entry, is_new] = tables.try_emplace({change.table_id(), change.table_name()});
-    auto& [size, range_replica_count] = entry->second;
+    auto& [size, range_replica_count, replication_factor] = entry->second;
     if (change.has_create_table()) {
-      entry->second = {{}, count_range_replicas(change.create_table())};
+      entry->second = {{},
+                       count_range_replicas(change.create_table()),
+                       change.create_table().replication_factor()};
     } else if (const auto table = catalog.find_table({change.table_id()}, change.table_name());
                table && is_new) {
-      entry->second = {measure_table(**table), count_range_replicas((*table)->definition())};
+      entry->second = {measure_table(**table), count_range_replicas((*table)->definition()),
+                       (*table)->definition().replication_factor()};
     }
     const size_t previous_bytes = size.estimate_bytes(server_count);
     if (change.has_create_table()) size = measure_table(change.create_table());
     if (change.has_add_range()) size.replica_count += range_replica_count;
     if (change.has_drop_range())
       size.replica_count -= std::min(size.replica_count, range_replica_count);
+    if (const size_t new_factor = change.set_replication_factor(); new_factor != 0) {
+      for (size_t* count : {&size.replica_count, &range_replica_count}) {
+        *count = *count / replication_factor * new_factor;
+      }
+      replication_factor = new_factor;
+    }
     if (change.has_drop_table()) size = {};
     if (change.has_add_column()) {
       ++size.column_count;

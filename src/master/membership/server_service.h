@@ -3,6 +3,7 @@
 
 #include "master/coordinator.h"
 #include "master/membership/leader_gate.h"
+#include "master/membership/placement_service.h"
 #include "master/membership/version_service.h"
 #include "protocol/console_methods.h"
 
@@ -53,6 +54,7 @@ class ServerService {
   CatalogReplica& replica_;
   Coordinator& coordinator_;
   VersionService version_service_{core_, gate_, replica_, coordinator_};
+  PlacementService placement_service_{gate_, replica_, coordinator_};
   RpcClient rpc_client_;
   std::map<ServerId, HeldCopy> held_copies_;
 };

@@ -1,37 +1,54 @@
 #include "master/placement/balancer.h"
 
 #include <algorithm>
+#include <cmath>
 #include <deque>
 #include <set>
 #include <tuple>
+
+#include "master/placement/balance_potential.h"
 
 namespace nyala {
 namespace {
 
 /// Bounds the leadership transfers that clients meet at once.
 constexpr size_t kMaxLeaderMoveCount = 64;
+/// Bounds the duration of a pass over a cluster that no move can balance: for one target, this many
+/// sources besides its peers are searched.
+constexpr size_t kMaxSourceCount = 16;
+/// A table's replicas on one server may differ from their mean by this fraction, rounded outwards.
+constexpr double kTableSpreadTolerance = 0.25;
 
-/// The assignable servers, and the distribution of one of their counts.
+/// One quantity that balancing evens out.
+struct Dimension {
+  std::function<double(const ServerLoad&)> get_value;
+  /// Servers that differ by no more than this need no move.
+  double min_gap = 1;
+  /// The part of a replica's usage that get_value measures. Null if it counts.
+  double ResourceUsage::* resource = nullptr;
+};
+
+/// The assignable servers, and their distribution in one dimension.
 class Distribution {
  public:
-  Distribution(ClusterLoad& load, int ReplicaCounts::* count)
-      : servers_(load.list_assignable_servers()), count_(count) {
+  Distribution(ClusterLoad& load, Dimension dimension)
+      : servers_(load.list_assignable_servers()), dimension_(std::move(dimension)) {
     rack_summaries_.resize(load.get_servers().size() + 1);
     for (const ServerLoad* server : servers_) {
       for (Summary* summary : {&cluster_summary_, &rack_summaries_[server->rack_index]}) {
-        summary->sum += get_count(*server);
+        summary->sum += get_value(*server);
         ++summary->count;
-        summary->max = std::max(summary->max, get_count(*server));
+        summary->max = std::max(summary->max, get_value(*server));
       }
     }
   }
 
-  int get_count(const ServerLoad& server) const { return server.total.*count_; }
+  double get_value(const ServerLoad& server) const { return dimension_.get_value(server); }
 
   std::vector<ServerLoad*> list_most_loaded_first() const {
     std::vector<ServerLoad*> servers = servers_;
     std::ranges::stable_sort(servers, std::greater(),
-                             [&](const ServerLoad* server) { return get_count(*server); });
+                             [&](const ServerLoad* server) { return get_value(*server); });
     return servers;
   }
 
@@ -42,49 +59,72 @@ class Distribution {
             is_improvement(source, target, rack_summaries_[source.rack_index]));
   }
 
-  /// False if neither these servers nor any with counts between theirs need a move.
+  /// False if neither these servers nor any with values between theirs need a move.
   bool has_gap(const ServerLoad& source, const ServerLoad& target) const {
-    return get_count(source) - get_count(target) > 1;
+    return get_value(source) - get_value(target) > dimension_.min_gap;
   }
 
  private:
   struct Summary {
     double sum = 0;
     double count = 0;
-    int max = 0;
+    double max = 0;
   };
 
   /// The tolerance is below the promised 10%, so that the result is safely within it. While no
-  /// server is overloaded, a source may end below the mean, so that a new server gets fewer peers.
+  /// server is overloaded, a source may end below the mean count, so that a new server gets fewer
+  /// peers.
   bool is_improvement(const ServerLoad& source, const ServerLoad& target, Summary summary) const {
     const double mean = summary.sum / summary.count;
-    const bool has_surplus = get_count(source) > mean ||
-                             (summary.max <= 1.04 * mean && get_count(source) - 1 >= 0.96 * mean);
-    return has_gap(source, target) && has_surplus && get_count(target) < mean &&
-           get_count(source) - get_count(target) > 0.08 * mean;
+    const bool has_surplus =
+        get_value(source) > mean || (dimension_.resource == nullptr && summary.max <= 1.04 * mean &&
+                                     get_value(source) - 1 >= 0.96 * mean);
+    return has_gap(source, target) && has_surplus && get_value(target) < mean &&
+           get_value(source) - get_value(target) > 0.08 * mean;
   }
   std::vector<ServerLoad*> servers_;
-  int ReplicaCounts::* count_;
+  Dimension dimension_;
   Summary cluster_summary_;
   /// By rack index.
   std::vector<Summary> rack_summaries_;
 };
 
+/// Counts come first: those moves spread each table, which evens out most of the bytes and writes.
+std::vector<Dimension> list_replica_dimensions(const ResourceUsage& scale) {
+  return {{[](const ServerLoad& server) { return server.total.replica_count; }},
+          {[](const ServerLoad& server) { return compute_disk_pressure(server); }, 0.05,
+           &ResourceUsage::disk_bytes},
+          {[](const ServerLoad& server) { return server.usage.disk_bytes; }, 0.1 * scale.disk_bytes,
+           &ResourceUsage::disk_bytes},
+          {[](const ServerLoad& server) { return server.usage.write_bytes_per_second; },
+           0.2 * scale.write_bytes_per_second, &ResourceUsage::write_bytes_per_second}};
+}
+
+/// Takes its sources and targets from one dimension, and judges the moves in all of them.
 class ReplicaBalancer {
  public:
-  ReplicaBalancer(ClusterLoad& load, const MovableTabletFinder& find_movable_tablet)
+  ReplicaBalancer(ClusterLoad& load, const MovableTabletFinder& find_movable_tablet,
+                  const MasterOptions& options, const BalancePotential& potential,
+                  const Dimension& dimension)
       : load_(load),
         find_movable_tablet_(find_movable_tablet),
-        distribution_(load, &ReplicaCounts::replica_count) {}
+        options_(options),
+        potential_(potential),
+        resource_(dimension.resource),
+        distribution_(load, dimension),
+        assignable_servers_(load.list_assignable_servers()) {}
 
-  bool plan_move(uint32_t max_copies_per_server, PlannedMoves& moves) {
+  bool plan_move(PlannedMoves& moves) {
     const std::vector<ServerLoad*> servers = distribution_.list_most_loaded_first();
-    const auto is_busy = load_.make_copy_limit_test(max_copies_per_server);
+    const auto is_busy = load_.make_copy_limit_test(options_.max_copies_per_server);
     for (ServerLoad* target : servers | std::views::reverse) {
       if (!distribution_.has_gap(*servers.front(), *target)) break;
-      if (is_busy(target) || full_target_ids_.contains(target->server_id)) continue;
+      if (is_busy(target) || exhausted_target_ids_.contains(target->server_id)) continue;
       const std::optional<Candidate> candidate = find_candidate(servers, *target);
-      if (!candidate) continue;
+      if (!candidate) {
+        exhausted_target_ids_.insert(target->server_id);
+        continue;
+      }
       add_replica_move(load_, *candidate->tablet, *candidate->source, *target, moves);
       return true;
     }
@@ -92,9 +132,11 @@ class ReplicaBalancer {
   }
 
  private:
+  /// Lower is better.
+  using Cost = std::tuple<bool, int, bool, int, double>;
+
   struct Candidate {
-    /// Lower is better.
-    std::tuple<bool, int, bool, int> cost;
+    Cost cost;
     const pb::TabletRecord* tablet;
     ServerLoad* source;
   };
@@ -103,26 +145,33 @@ class ReplicaBalancer {
   std::optional<Candidate> find_candidate(const std::vector<ServerLoad*>& servers,
                                           const ServerLoad& target) {
     std::optional<Candidate> best;
-    bool lacks_capacity = false;
+    size_t source_count = 0;
     for (ServerLoad* source : servers) {
       if (!distribution_.has_gap(*source, target)) break;
       if (!distribution_.should_move(*source, target)) continue;
+      // An unfinished copy takes space that disk_capacity_bytes omits.
+      if (source->incoming_copy_count > 0 && compute_disk_pressure(*source) > 0) continue;
       const std::pair racks(source->rack_index, target.rack_index);
-      if (best ? !target.peer_ids.contains(source->server_id) : blocked_racks_.contains(racks)) {
-        continue;
+      if (!best && blocked_racks_.contains(racks)) continue;
+      const bool is_peer = target.peer_ids.contains(source->server_id);
+      if (!is_peer && (best || source_count == kMaxSourceCount)) continue;
+      if (update_best_candidate(*source, target, best)) {
+        source_count += !is_peer;
+      } else if (!best && racks.first != racks.second) {
+        blocked_racks_.insert(racks);
       }
-      lacks_capacity |= update_best_candidate(*source, target, best);
-      if (!best && !lacks_capacity && racks.first != racks.second) blocked_racks_.insert(racks);
     }
-    if (!best && lacks_capacity) full_target_ids_.insert(target.server_id);
     return best;
   }
 
-  /// Returns true if only the capacity of `target` has excluded a tablet.
+  /// Returns false if the racks and links let no replica of `source` move to `target`.
   bool update_best_candidate(ServerLoad& source, const ServerLoad& target,
                              std::optional<Candidate>& best) {
-    bool lacks_capacity = false;
-    for (const TabletId tablet_id : source.tablet_ids) {
+    bool has_allowed_move = false;
+    for (const auto [tablet_id, usage] : std::views::zip(source.tablet_ids, source.tablet_usages)) {
+      const double gain = potential_.compute_gain(source, target, usage);
+      const bool is_useful = gain > 0 && (resource_ == nullptr || usage.*resource_ > 0);
+      if (!is_useful && has_allowed_move) continue;
       const pb::TabletRecord* tablet = find_movable_tablet_(tablet_id);
       if (tablet == nullptr || find_member(tablet->membership(), target.server_id)) continue;
       const ServerList staying = exclude_server(load_.list_voters(tablet->membership()), source);
@@ -130,27 +179,76 @@ class ReplicaBalancer {
           count_broken_links(target, staying) > 0) {
         continue;
       }
-      if (!target.has_capacity(load_.get_tablet_view(*tablet), CopyPurpose::kBalance)) {
-        lacks_capacity = true;
+      has_allowed_move = true;
+      if (!is_useful ||
+          !target.has_capacity(load_.get_tablet_view(*tablet), CopyPurpose::kBalance)) {
         continue;
       }
-      const TableId table_id{tablet->table_id()};
-      const int table_skew = source.get_table_counts(table_id).replica_count -
-                             target.get_table_counts(table_id).replica_count;
-      const std::tuple cost(table_skew <= 1, count_new_peers(target, staying),
-                            !target.peer_ids.contains(source.server_id), -table_skew);
-      if (!best || cost < best->cost) best = {cost, tablet, &source};
+      const std::optional<Cost> cost =
+          compute_cost({tablet->table_id()}, source, target, staying, gain);
+      if (cost && (!best || *cost < best->cost)) best = {*cost, tablet, &source};
     }
-    return lacks_capacity;
+    return has_allowed_move;
+  }
+
+  /// Returns nothing if the move would concentrate the table or give a server too many peers.
+  std::optional<Cost> compute_cost(TableId table_id, const ServerLoad& source,
+                                   const ServerLoad& target, const ServerList& staying,
+                                   double gain) {
+    const int source_count = source.get_table_counts(table_id).replica_count;
+    const int target_count = target.get_table_counts(table_id).replica_count;
+    const int table_skew = source_count - target_count;
+    if (table_skew <= 0) {
+      const double mean_count = get_mean_replica_count(table_id);
+      // A full disk is worse than a slower scan.
+      const bool may_leave = compute_disk_pressure(source) > 0 ||
+                             source_count > std::floor((1 - kTableSpreadTolerance) * mean_count);
+      if (!may_leave || target_count >= std::ceil((1 + kTableSpreadTolerance) * mean_count)) {
+        return std::nullopt;
+      }
+    }
+    // An added server is filled even if every other one has reached the limit.
+    const bool is_filling_target =
+        resource_ == nullptr && target.total.replica_count < 0.8 * source.total.replica_count;
+    if (!is_filling_target && exceeds_peer_limit(target, staying)) return std::nullopt;
+    const int new_peer_count = count_new_peers(target, staying);
+    if (resource_ == nullptr) {
+      return Cost(table_skew <= 1, new_peer_count, !target.peer_ids.contains(source.server_id),
+                  -table_skew, -gain);
+    }
+    return Cost(false, 0, false, 0, -gain / (1 + 4 * new_peer_count));
+  }
+
+  bool exceeds_peer_limit(const ServerLoad& target, const ServerList& staying) const {
+    const size_t max_peer_count = size_t{2} * options_.copyset_width;
+    size_t target_peer_count = target.peer_ids.size();
+    return std::ranges::any_of(staying, [&](const ServerLoad* peer) {
+      return !target.peer_ids.contains(peer->server_id) &&
+             (peer->peer_ids.size() >= max_peer_count || ++target_peer_count > max_peer_count);
+    });
+  }
+
+  double get_mean_replica_count(TableId table_id) {
+    const auto [entry, is_new] = mean_replica_counts_.try_emplace(table_id);
+    if (!is_new) return entry->second;
+    for (const ServerLoad* server : assignable_servers_) {
+      entry->second += server->get_table_counts(table_id).replica_count;
+    }
+    return entry->second /= static_cast<double>(assignable_servers_.size());
   }
 
   ClusterLoad& load_;
   const MovableTabletFinder& find_movable_tablet_;
+  const MasterOptions& options_;
+  const BalancePotential& potential_;
+  double ResourceUsage::* const resource_;
   const Distribution distribution_;
+  const std::vector<ServerLoad*> assignable_servers_;
+  absl::flat_hash_map<TableId, double> mean_replica_counts_;
   /// Pairs of a source and a target rack between which a search found nothing.
   std::set<std::pair<uint32_t, uint32_t>> blocked_racks_;
-  /// The servers for which a search found only tablets that do not fit.
-  std::set<ServerId> full_target_ids_;
+  /// The servers for which a search found no move.
+  std::set<ServerId> exhausted_target_ids_;
 };
 
 /// A leadership can only move to a Raft peer, so this searches breadth-first for a chain of moves
@@ -160,7 +258,7 @@ class LeaderBalancer {
   LeaderBalancer(ClusterLoad& load, const MovableTabletFinder& find_movable_tablet)
       : load_(load),
         find_movable_tablet_(find_movable_tablet),
-        distribution_(load, &ReplicaCounts::leader_count) {}
+        distribution_(load, {[](const ServerLoad& server) { return server.total.leader_count; }}) {}
 
   bool plan_chain(PlannedMoves& moves) {
     const std::vector<ServerLoad*> servers = distribution_.list_most_loaded_first();
@@ -223,15 +321,18 @@ class LeaderBalancer {
 void add_replica_move(ClusterLoad& load, const pb::TabletRecord& tablet, ServerLoad& source,
                       ServerLoad& target, PlannedMoves& moves) {
   moves.replicas[{tablet.tablet_id()}] = {source.server_id, target.server_id};
-  source.add_replicas({tablet.table_id()}, -1);
+  load.remove_replica(tablet, source);
   load.add_copy(tablet, source.server_id, target);
 }
 
 void plan_replica_moves(ClusterLoad& load, const MovableTabletFinder& find_movable_tablet,
-                        uint32_t max_copies_per_server, PlannedMoves& moves) {
-  ReplicaBalancer balancer(load, find_movable_tablet);
-  for (size_t count = 0; count < kMaxMovesPerPass; ++count) {
-    if (!balancer.plan_move(max_copies_per_server, moves)) break;
+                        const MasterOptions& options, PlannedMoves& moves) {
+  const BalancePotential potential(load.list_assignable_servers(), options);
+  size_t move_count = 0;
+  for (const Dimension& dimension : list_replica_dimensions(potential.get_scale())) {
+    ReplicaBalancer balancer(load, find_movable_tablet, options, potential, dimension);
+    while (move_count < kMaxMovesPerPass && balancer.plan_move(moves)) ++move_count;
+    if (move_count > 0) return;
   }
 }
 

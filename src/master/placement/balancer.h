@@ -1,5 +1,5 @@
-// Chooses moves that bring the replicas and leaders of every server to within 10% of the mean, as
-// far as the racks allow. Sans-IO.
+// Chooses moves that even out the servers' replicas, bytes, free space, write rates and leaders, as
+// far as the racks and the sizes of the tablets allow. Sans-IO.
 #pragma once
 
 #include <functional>
@@ -32,10 +32,10 @@ void add_replica_move(ClusterLoad& load, const pb::TabletRecord& tablet, ServerL
 /// Returns the record of a tablet that is healthy and has no move, and otherwise null.
 using MovableTabletFinder = std::function<const pb::TabletRecord*(TabletId)>;
 
-/// Adds to `moves` and updates `load`. Prefers moves that keep the copysets narrow and each table
-/// evenly spread.
+/// Adds to `moves` and updates `load`. Every move lowers the BalancePotential and keeps its table
+/// spread. Prefers moves that keep the copysets narrow.
 void plan_replica_moves(ClusterLoad& load, const MovableTabletFinder& find_movable_tablet,
-                        uint32_t max_copies_per_server, PlannedMoves& moves);
+                        const MasterOptions& options, PlannedMoves& moves);
 
 /// Adds to `moves` and updates `load`.
 void plan_leader_moves(ClusterLoad& load, const MovableTabletFinder& find_movable_tablet,

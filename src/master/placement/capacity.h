@@ -25,6 +25,7 @@ class ProjectedCapacity {
   /// Returns a value for pb::ServerStatus::exhausted_resource, which is empty if a copy of `tablet`
   /// leaves the server room for writes.
   std::string_view find_exhausted_resource(const TabletView& tablet, CopyPurpose purpose) const;
+  uint64_t get_available_disk_bytes() const { return available_disk_bytes_; }
   /// True if the server rejects writes now.
   bool is_memory_full() const { return is_memory_full_; }
 

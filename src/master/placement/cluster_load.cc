@@ -32,7 +32,8 @@ ReplicaCounts ServerLoad::get_table_counts(TableId table_id) const {
   return counts == tables.end() ? ReplicaCounts{} : counts->second;
 }
 
-void ServerLoad::add_replicas(TableId table_id, int count) {
+void ServerLoad::add_replicas(TableId table_id, const TabletView& tablet, int count) {
+  usage.add_usage(tablet.average.get_usage(), count);
   total.replica_count += count;
   tables[table_id].replica_count += count;
 }
@@ -82,6 +83,7 @@ ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
          .capacity = ProjectedCapacity(view.get_server(server_id).capacity)});
   }
   for (ServerLoad& server : servers_) {
+    server.disk_capacity_bytes = static_cast<double>(server.capacity.get_available_disk_bytes());
     for (const ServerId peer_id :
          view.list_unreachable_peers(server.server_id, options.repair_grace_period)) {
       ServerLoad& peer = get_server(peer_id);
@@ -94,9 +96,37 @@ ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
     }
   }
   mark_provisional_servers(catalog);
+  mark_rack_outages(options);
   if (scope == Scope::kServers) return;
   for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
     if (!tablet.is_dropped()) add_tablet(tablet_id, {tablet.table_id()}, tablet.membership());
+  }
+}
+
+void ClusterLoad::mark_rack_outages(const MasterOptions& options) {
+  struct Rack {
+    size_t server_count = 0;
+    /// The servers of a returning rack start one by one, so the others get the grace period again.
+    bool has_stable_server = false;
+  };
+  std::vector<Rack> racks(servers_.size() + 1);
+  const auto is_rack_member = [](const ServerLoad& server) {
+    return !server.record->rack().empty() && !server.has_successor() &&
+           (server.is_live || is_server_permanent(*server.record));
+  };
+  for (const ServerLoad& server : servers_ | std::views::filter(is_rack_member)) {
+    Rack& rack = racks[server.rack_index];
+    ++rack.server_count;
+    const Duration live_duration =
+        view_.get_time() - view_.get_server(server.server_id).arrival_time;
+    rack.has_stable_server |= server.is_live && live_duration > options.repair_grace_period;
+  }
+  for (ServerLoad& server : servers_ | std::views::filter(is_rack_member)) {
+    const Rack& rack = racks[server.rack_index];
+    server.awaits_rack =
+        server.has_failed && rack.server_count > 1 && !rack.has_stable_server &&
+        !view_.get_server(server.server_id).is_repair_requested &&
+        view_.get_idle_duration(server.server_id) <= options.rack_repair_grace_period;
   }
 }
 
@@ -161,14 +191,20 @@ std::function<bool(const ServerLoad*)> ClusterLoad::make_copy_limit_test(
 void ClusterLoad::add_tablet(TabletId tablet_id, TableId table_id,
                              const pb::Membership& membership) {
   const TabletView& tablet = view_.get_tablet(tablet_id);
+  // A removed replica takes its space until it is deleted.
+  for (const ReplicaView& replica : tablet.replicas) {
+    if (!replica.membership_index) continue;
+    get_server(replica.server_id).disk_capacity_bytes += static_cast<double>(tablet.disk_bytes);
+  }
   for (const pb::Member& member : membership.members()) {
     ServerLoad& server = get_server({member.server_id()});
     const ReplicaView* replica = tablet.find_replica(server.server_id);
     server.capacity.add_replica(tablet, replica != nullptr && replica->membership_index);
-    server.add_replicas(table_id, 1);
+    server.add_replicas(table_id, tablet, 1);
     if (member.server_id() == membership.preferred_leader()) server.add_leaders(table_id, 1);
     if (member.is_learner()) ++server.incoming_copy_count;
     server.tablet_ids.push_back(tablet_id);
+    server.tablet_usages.push_back(tablet.average.get_usage());
     for (const pb::Member& peer : membership.members()) {
       if (&peer != &member) server.peer_ids.insert({peer.server_id()});
     }
@@ -176,11 +212,13 @@ void ClusterLoad::add_tablet(TabletId tablet_id, TableId table_id,
 }
 
 void ClusterLoad::add_copy(const pb::TabletRecord& tablet, ServerId source_id, ServerLoad& target) {
-  target.add_replicas({tablet.table_id()}, 1);
+  target.add_replicas({tablet.table_id()}, get_tablet_view(tablet), 1);
   ++target.incoming_copy_count;
   target.capacity.add_replica(get_tablet_view(tablet), /*has_data=*/false);
-  for (const ServerLoad* peer : list_voters(tablet.membership())) {
-    if (peer->server_id != source_id) target.peer_ids.insert(peer->server_id);
+  for (ServerLoad* peer : list_voters(tablet.membership())) {
+    if (peer->server_id == source_id) continue;
+    target.peer_ids.insert(peer->server_id);
+    peer->peer_ids.insert(target.server_id);
   }
 }
 

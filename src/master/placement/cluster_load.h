@@ -37,6 +37,9 @@ struct ServerLoad {
   /// Its replicas must be replaced: it has been unresponsive beyond the grace period, or it has a
   /// successor and nobody reaches it.
   bool has_failed = false;
+  /// It has failed, but its replicas are not replaced yet, because its whole rack is down or has
+  /// just begun to return.
+  bool awaits_rack = false;
   /// Its replicas must be replaced although it is live: see ClusterView::is_server_stalled.
   bool is_stalled = false;
   bool is_disk_full = false;
@@ -49,6 +52,9 @@ struct ServerLoad {
   /// empty mount point, whose replicas disappear when the disk is mounted.
   bool is_provisional = false;
   ReplicaCounts total;
+  ResourceUsage usage;
+  /// The size of its replicas, and the free space that further ones can take.
+  double disk_capacity_bytes = 0;
   absl::btree_map<TableId, ReplicaCounts> tables;
   uint32_t incoming_copy_count = 0;
   /// The servers with which it shares a tablet.
@@ -56,6 +62,8 @@ struct ServerLoad {
   /// The servers to which it has had no direct link for the grace period.
   absl::btree_set<ServerId> unreachable_ids;
   std::vector<TabletId> tablet_ids;
+  /// In the order of tablet_ids.
+  std::vector<ResourceUsage> tablet_usages;
 
   /// No proof that it has stopped: the successor may have a copy of its disk or its configuration.
   bool has_successor() const { return record->is_replaced() || has_lost_address; }
@@ -74,7 +82,7 @@ struct ServerLoad {
     return capacity.find_exhausted_resource(tablet, purpose).empty();
   }
   ReplicaCounts get_table_counts(TableId table_id) const;
-  void add_replicas(TableId table_id, int count);
+  void add_replicas(TableId table_id, const TabletView& tablet, int count);
   void add_leaders(TableId table_id, int count);
   pb::Member make_member() const;
 };
@@ -105,11 +113,16 @@ class ClusterLoad {
   std::function<bool(const ServerLoad*)> make_copy_limit_test(uint32_t max_copies_per_server) const;
   /// Counts a tablet that has no replicas yet.
   void add_tablet(TabletId tablet_id, TableId table_id, const pb::Membership& membership);
+  /// Stops counting the replica of `tablet` that `source` is about to lose.
+  void remove_replica(const pb::TabletRecord& tablet, ServerLoad& source) const {
+    source.add_replicas({tablet.table_id()}, get_tablet_view(tablet), -1);
+  }
   /// Counts a copy of `tablet` to `target`, which is not yet a member. It replaces `source_id`.
   void add_copy(const pb::TabletRecord& tablet, ServerId source_id, ServerLoad& target);
 
  private:
   void mark_provisional_servers(const Catalog& catalog);
+  void mark_rack_outages(const MasterOptions& options);
 
   const ClusterView& view_;
   std::vector<ServerLoad> servers_;

@@ -70,6 +70,13 @@ class ClusterModel {
     servers_.at(server_id).disk_bytes = disk_bytes;
   }
 
+  /// Replaces the disk space of each replica of the tablet, and sets the rate of its writes.
+  void set_usage(TabletId tablet_id, const ResourceUsage& usage) { usages_[tablet_id] = usage; }
+  ResourceUsage get_usage(TabletId tablet_id) const {
+    const auto usage = usages_.find(tablet_id);
+    return usage == usages_.end() ? ResourceUsage{.disk_bytes = kReplicaBytes} : usage->second;
+  }
+
   /// Discards the planned moves, as an election among the masters does.
   void reset_reconciler_state() { state_ = {}; }
 
@@ -93,6 +100,10 @@ class ClusterModel {
   /// commands for the timestamp tablet.
   ReconciliationPlan run_pass(Duration duration = std::chrono::seconds(1)) {
     view_.advance_time(view_.get_time() + duration);
+    for (const auto& [tablet_id, usage] : usages_) {
+      applied_bytes_[tablet_id] += static_cast<uint64_t>(
+          usage.write_bytes_per_second * std::chrono::duration<double>(duration).count());
+    }
     for (auto& [server_id, server] : servers_) send_heartbeat(server_id, server);
     ReconciliationPlan plan = reconcile_cluster(catalog_, view_, options_, state_);
     for (const PlannedCommand& planned : plan.commands) execute_command(planned);
@@ -158,16 +169,23 @@ class ClusterModel {
     request.set_timestamp_tablet_id(catalog_.get_timestamp_tablet().tablet_id());
     request.set_is_full_report(server.sequence == 1);
     request.mutable_capacity()->set_max_pinned_bytes(server.max_pinned_bytes);
-    request.mutable_capacity()->set_available_disk_bytes(
-        server.disk_bytes - std::min(server.disk_bytes, kReplicaBytes * server.tablet_ids.size()));
+    uint64_t available_bytes = server.disk_bytes;
+    for (const TabletId tablet_id : server.tablet_ids) {
+      const auto disk_bytes = static_cast<uint64_t>(get_usage(tablet_id).disk_bytes);
+      available_bytes -= std::min(available_bytes, disk_bytes);
+      if (!server.changed_ids.contains(tablet_id) && !usages_.contains(tablet_id)) continue;
+      if (find_leader(groups_.at(tablet_id)) != server_id) continue;
+      pb::TabletStatistics& statistics = *request.add_statistics();
+      statistics.set_tablet_id(tablet_id.value);
+      statistics.set_pinned_bytes(kReplicaBytes);
+      statistics.set_disk_bytes(disk_bytes);
+      statistics.set_applied_bytes(applied_bytes_[tablet_id]);
+    }
+    request.mutable_capacity()->set_available_disk_bytes(available_bytes);
     for (const TabletId tablet_id : std::exchange(server.changed_ids, {})) {
       pb::TabletReport& report = *request.add_tablets();
       report.set_tablet_id(tablet_id.value);
       if (!server.tablet_ids.contains(tablet_id)) continue;
-      pb::TabletStatistics& statistics = *request.add_statistics();
-      statistics.set_tablet_id(tablet_id.value);
-      statistics.set_pinned_bytes(kReplicaBytes);
-      statistics.set_disk_bytes(kReplicaBytes);
       const Configuration& configuration = groups_.at(tablet_id);
       report.set_state(pb::REPLICA_STATE_RUNNING);
       report.set_schema_version(1);
@@ -225,6 +243,8 @@ class ClusterModel {
   std::map<ServerId, ModelServer> servers_;
   std::map<ServerId, ModelServer> killed_servers_;
   std::map<TabletId, Configuration> groups_;
+  std::map<TabletId, ResourceUsage> usages_;
+  std::map<TabletId, uint64_t> applied_bytes_;
   size_t copy_count_ = 0;
 };
 

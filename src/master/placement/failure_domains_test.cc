@@ -38,7 +38,7 @@ std::vector<ServerId> list_rack_servers(const ClusterModel& model, std::string_v
 
 TEST(FailureDomains, reports_and_repairs_the_placement_after_a_rack_outage) {
   for (const uint32_t replication_factor : {3, 5, 7}) {
-    ClusterModel model;
+    ClusterModel model({.rack_repair_grace_period = 35s});
     model.add_servers(12, 3);
     model.create_table(90, replication_factor);
     ASSERT_TRUE(model.run_until_idle());
@@ -51,6 +51,68 @@ TEST(FailureDomains, reports_and_repairs_the_placement_after_a_rack_outage) {
     EXPECT_EQ(count_max_voters(model), replication_factor / 2);
     EXPECT_EQ(count_misplaced_tablets(model), 0);
   }
+}
+
+class RackOutageTest : public testing::Test {
+ protected:
+  RackOutageTest() {
+    model_.add_servers(12, 3);
+    model_.create_table(40);
+    EXPECT_TRUE(model_.run_until_idle());
+    server_ids_ = list_rack_servers(model_, "rack2");
+    for (const ServerId server_id : server_ids_) model_.kill_server(server_id);
+  }
+
+  void run_for(std::chrono::seconds duration) {
+    for (; duration > 0s; --duration) model_.run_pass();
+  }
+
+  uint32_t count_under_replicated_tablets() const {
+    return assess_cluster_health(model_.get_catalog(), model_.get_view()).under_replicated_count();
+  }
+
+  ClusterModel model_;
+  std::vector<ServerId> server_ids_;
+};
+
+TEST_F(RackOutageTest, repair_starts_after_15_minutes) {
+  run_for(15min);
+  EXPECT_EQ(model_.get_copy_count(), 0);
+  ASSERT_TRUE(model_.run_until_idle());
+  EXPECT_EQ(count_under_replicated_tablets(), 0);
+}
+
+TEST_F(RackOutageTest, a_rack_whose_servers_return_one_by_one_needs_no_copy) {
+  run_for(10min);
+  for (const ServerId server_id : server_ids_) {
+    model_.restart_server(server_id);
+    run_for(8s);
+  }
+  ASSERT_TRUE(model_.run_until_idle());
+  EXPECT_EQ(model_.get_copy_count(), 0);
+}
+
+TEST_F(RackOutageTest, a_server_that_does_not_return_with_its_rack_gets_the_short_grace_period) {
+  run_for(2min);
+  for (const ServerId server_id : server_ids_ | std::views::drop(1)) {
+    model_.restart_server(server_id);
+  }
+  run_for(60s);
+  EXPECT_EQ(count_under_replicated_tablets(), 0);
+}
+
+TEST(FailureDomains, a_rack_outage_delays_no_repair_of_a_server_in_another_rack) {
+  ClusterModel model;
+  model.add_servers(15, 5);
+  model.create_table(30, 5);
+  ASSERT_TRUE(model.run_until_idle());
+  for (const ServerId id : list_rack_servers(model, "rack2")) model.kill_server(id);
+  const ServerId lost_id = list_rack_servers(model, "rack0").front();
+  const int replica_count = model.compute_load().get_server(lost_id).total.replica_count;
+  model.kill_server(lost_id);
+  ASSERT_TRUE(model.run_until_idle(40s));
+  EXPECT_EQ(model.compute_load().get_server(lost_id).total.replica_count, 0);
+  EXPECT_EQ(model.get_copy_count(), replica_count);
 }
 
 TEST(FailureDomains, uses_an_added_rack_with_one_copy_per_tablet) {

@@ -59,7 +59,7 @@ bool MembershipPlanner::adopt_replica_move(TabletId tablet_id, const ReplicaMove
   if (target_member == nullptr && target.capacity.is_memory_full()) return false;
   const bool has_source = find_member(tablet->membership(), move.source_id) != nullptr;
   if (target_member != nullptr && !target_member->is_learner() && !has_source) return false;
-  if (has_source) load_.get_server(move.source_id).add_replicas({tablet->table_id()}, -1);
+  if (has_source) load_.remove_replica(*tablet, load_.get_server(move.source_id));
   if (target_member == nullptr) load_.add_copy(*tablet, move.source_id, target);
   return true;
 }
@@ -137,14 +137,16 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_addition(const pb::T
 std::optional<pb::ChangeMembership> MembershipPlanner::plan_removal(const pb::TabletRecord& tablet,
                                                                     const ServerList& voters) {
   const auto move = moves_.replicas.find({tablet.tablet_id()});
-  const ServerId source_id = move == moves_.replicas.end() ? ServerId{} : move->second.source_id;
+  const bool has_move = move != moves_.replicas.end();
+  const ServerId source_id = has_move ? move->second.source_id : ServerId{tablet.move_source_id()};
   const TabletView& tablet_view = view_.get_tablet({tablet.tablet_id()});
-  const ServerLoad& removed = *std::ranges::max(voters, {}, [&](const ServerLoad* server) {
+  ServerLoad& removed = *std::ranges::max(voters, {}, [&](const ServerLoad* server) {
     return std::tuple(
-        server->has_failed, server->is_leaving(),
+        server->has_failed && !server->awaits_rack, server->has_failed, server->is_leaving(),
         !view_.is_replica_healthy(tablet_view, server->server_id), server->server_id == source_id,
         count_broken_links(*server, voters),
         count_domain_conflicts(*server, exclude_server(voters, *server), voters.size() - 1),
+        server->server_id.value != tablet.membership().preferred_leader(),
         server->total.replica_count);
   });
   const ServerList remaining = exclude_server(voters, removed);
@@ -152,6 +154,8 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_removal(const pb::Ta
     return view_.is_replica_current(tablet_view, server->server_id);
   };
   if (is_current(&removed) && !std::ranges::all_of(remaining, is_current)) return std::nullopt;
+  // A lower replication factor must not take every tablet's replica from the same server.
+  if (!has_move || removed.server_id != source_id) load_.remove_replica(tablet, removed);
   return make_removal(removed.server_id);
 }
 
@@ -174,7 +178,7 @@ ServerList MembershipPlanner::list_staying_voters(const pb::TabletRecord& tablet
     // A failed replica rebuilds itself, unless its disk is full.
     const bool cannot_rebuild =
         voter->is_disk_full && voter->is_live && count_healthy_replicas(tablet, {voter}) == 0;
-    if (!voter->is_leaving() && !cannot_rebuild) staying.push_back(voter);
+    if (voter->awaits_rack || (!voter->is_leaving() && !cannot_rebuild)) staying.push_back(voter);
   }
   return staying;
 }
@@ -192,7 +196,7 @@ bool MembershipPlanner::plan_moves() {
   plan_repairs();
   // Balancing would take the copy slots that the remaining misplaced tablets need.
   if (!plan_domain_moves(load_, movable_tablets_, options_.max_copies_per_server, moves_) &&
-      should_balance()) {
+      find_balance_wait_reason().empty()) {
     const auto find_movable_tablet = [&](TabletId tablet_id) -> const pb::TabletRecord* {
       const auto tablet = stable_tablets_.find(tablet_id);
       const bool is_movable = tablet != stable_tablets_.end() &&
@@ -200,7 +204,7 @@ bool MembershipPlanner::plan_moves() {
                               !moves_.leaders.contains(tablet_id);
       return is_movable ? tablet->second : nullptr;
     };
-    plan_replica_moves(load_, find_movable_tablet, options_.max_copies_per_server, moves_);
+    plan_replica_moves(load_, find_movable_tablet, options_, moves_);
     if (moves_.replicas.empty()) plan_leader_moves(load_, find_movable_tablet, moves_);
   }
   return moves_.replicas.size() + moves_.leaders.size() > move_count;
@@ -234,14 +238,21 @@ const ServerLoad* MembershipPlanner::choose_link_repair_target(const pb::TabletR
   return is_improvement ? target : nullptr;
 }
 
-bool MembershipPlanner::should_balance() {
-  const bool is_repairing = std::ranges::any_of(
-      moves_.replicas, [](const auto& entry) { return !entry.second.source_id; });
+std::string_view MembershipPlanner::find_balance_wait_reason() const {
+  if (catalog_.is_balancing_paused()) return "it is paused until `nyala balance resume`";
+  if (std::ranges::any_of(moves_.replicas,
+                          [](const auto& entry) { return !entry.second.source_id; })) {
+    return "a repair is running";
+  }
   // The load of a server that may still return is not redistributed.
-  const bool awaits_server = std::ranges::any_of(load_.get_servers(), [](const ServerLoad& server) {
-    return (server.is_active() && !server.is_live) || server.is_provisional;
-  });
-  return !is_repairing && !awaits_server && view_.get_stable_duration() >= options_.balance_delay;
+  if (std::ranges::any_of(load_.get_servers(), [](const ServerLoad& server) {
+        return (server.is_active() && !server.is_live) || server.awaits_rack ||
+               server.is_provisional;
+      })) {
+    return "a tablet server is down and may return";
+  }
+  return view_.get_stable_duration() < options_.balance_delay ? "a tablet server has just started"
+                                                              : "";
 }
 
 }  // namespace nyala

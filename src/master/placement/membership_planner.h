@@ -27,6 +27,9 @@ class MembershipPlanner {
   /// moves for the next pass.
   bool plan_moves();
 
+  /// Returns why no balancing move may start, or an empty string.
+  std::string_view find_balance_wait_reason() const;
+
  private:
   struct Repair {
     size_t healthy_count;
@@ -48,7 +51,6 @@ class MembershipPlanner {
   size_t count_healthy_replicas(const pb::TabletRecord& tablet, const ServerList& servers) const;
   void plan_repairs();
   const ServerLoad* choose_link_repair_target(const pb::TabletRecord& tablet);
-  bool should_balance();
 
   const Catalog& catalog_;
   const ClusterView& view_;

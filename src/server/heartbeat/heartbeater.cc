@@ -229,6 +229,7 @@ void Heartbeater::add_tablet_statistics(pb::HeartbeatRequest& request, TabletId 
   statistics.set_row_count(summary.row_count);
   statistics.set_disk_bytes(summary.disk_bytes);
   statistics.set_pinned_bytes(summary.pinned_bytes);
+  statistics.set_applied_bytes(summary.applied_bytes);
 }
 
 void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {

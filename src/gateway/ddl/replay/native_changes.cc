@@ -213,6 +213,9 @@ void alter_relation(Oid relation_id, const pb::DdlEntry::AppliedChange& applied)
     case pb::TableChange::kMakeColumnNullable:
       action = fmt::format("ALTER {} DROP NOT NULL", quote_name(change.make_column_nullable()));
       break;
+    case pb::TableChange::kSetReplicationFactor:
+      action = fmt::format("SET (replication_factor = {})", change.set_replication_factor());
+      break;
     case pb::TableChange::kSetHistoryWindowMs:
       action = fmt::format("SET ({})", make_history_option(applied.table().history_window_ms()));
       break;

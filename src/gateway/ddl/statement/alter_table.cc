@@ -216,15 +216,23 @@ bool affects_only_new_rows(const AlterTableCmd* command) {
          command->subtype == AT_AddIdentity || command->subtype == AT_SetIdentity;
 }
 
-void set_history_window(Oid relation_id, List* option_list) {
+void set_table_options(Oid relation_id, List* option_list) {
   const TableOptions options = parse_table_options(option_list);
-  if (list_length(option_list) != 1 || options.history_window_ms == 0) {
-    throw_unsupported("history_window is the only table option that can be changed");
+  std::vector<pb::TableChange> changes;
+  if (options.history_window_ms != 0) {
+    changes.emplace_back().set_set_history_window_ms(options.history_window_ms);
+  }
+  if (options.replication_factor != 0) {
+    changes.emplace_back().set_set_replication_factor(options.replication_factor);
+  }
+  if (std::ssize(changes) != list_length(option_list)) {
+    throw_unsupported(
+        "history_window and replication_factor are the only table options that can be changed");
   }
   store_table_options(relation_id, option_list);
-  pb::TableChange change;
-  change.set_set_history_window_ms(options.history_window_ms);
-  record_table_change(relation_id, get_table_name(relation_id), std::move(change));
+  for (pb::TableChange& change : changes) {
+    record_table_change(relation_id, get_table_name(relation_id), std::move(change));
+  }
 }
 
 /// Adds the tables that CASCADE reaches through foreign keys. Requires PostgreSQL mode.
@@ -267,7 +275,7 @@ void alter_table(AlterTableStmt* statement, const RunStatement& run_statement) {
   List* other_commands = NIL;
   foreach_node(AlterTableCmd, command, statement->cmds) {
     if (command->subtype == AT_SetRelOptions) {
-      set_history_window(relation_id, castNode(List, command->def));
+      set_table_options(relation_id, castNode(List, command->def));
     } else {
       // The version that logged the statement has accepted it, perhaps under other rules.
       if (!is_catalog_worker()) check_table_command(relation_id, command, is_rewrite);

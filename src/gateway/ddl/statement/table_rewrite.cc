@@ -98,7 +98,9 @@ TableOptions fetch_table_options(Oid relation_id) {
   const pb::GetTableResponse response = get_or_throw(
       call_master(get_backend_client(), kGetTableMethod, request, get_commit_timeout()));
   options.tablet_count = response.table().partition_schema().bucket_count();
-  options.replication_factor = response.table().replication_factor();
+  if (options.replication_factor == 0) {
+    options.replication_factor = response.table().replication_factor();
+  }
   return options;
 }
 
