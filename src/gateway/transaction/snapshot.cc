@@ -338,8 +338,7 @@ void prepare_query_snapshot(const ExecutorStartCall& call, NextStep<ExecutorStar
     });
   }
   if (get_catalog_dependency() != CatalogDependency::kNone &&
-      find_historical_timestamp(query->estate) &&
-      (find_statement(query->estate) != nullptr || is_opening_cursor())) {
+      find_historical_timestamp(query->estate)) {
     cpp_call([&] { get_statement(query->estate).catalog_dependency = get_catalog_dependency(); });
   }
   if (!is_opening_cursor()) return;

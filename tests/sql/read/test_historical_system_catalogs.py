@@ -2,6 +2,7 @@
 
 import pytest
 from sql.historical_reads import READERS, create_objects, read_with_setting, take_timestamp
+from sql.paused_statement import PAUSE, run_with_pause
 from sql.statements import try_statement
 
 RENAME_TABLE = "ALTER TABLE u RENAME TO x"
@@ -103,6 +104,18 @@ def test_a_cursor_sees_no_later_grant(gateway_pair, source):
         run_ddl("GRANT SELECT ON u TO {other}")
         assert try_statement(session, "FETCH c") == "72000"
         session.execute("ROLLBACK")
+
+
+@pytest.mark.parametrize("source", ["t", "generate_series(1, 1) AS price"])
+def test_a_running_query_sees_no_later_ddl(gateway_pair, source):
+    with create_objects(gateway_pair):
+        session, other_session = (gateway_pair.open_session(0) for _ in range(2))
+        session.execute(f"SET nyala.snapshot_timestamp = {take_timestamp(session)}")
+        query = f"SELECT CASE WHEN {PAUSE} THEN to_regclass(left('x', price)) END FROM {source}"
+        outcome = run_with_pause(
+            session, lambda: try_statement(session, query), other_session, RENAME_TABLE
+        )
+        assert outcome == "72000"
 
 
 def test_copy_of_a_catalog_is_checked(gateway_pair):

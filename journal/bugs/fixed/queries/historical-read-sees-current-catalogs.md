@@ -15,7 +15,7 @@ with `has_table_privilege`, or an admin option with `pg_has_role`. Queries of `p
 | The same under an older PostgreSQL snapshot, as in `REPEATABLE READ` | That snapshot must include the last entry in force at the timestamp |
 | A built-in function | Any DDL counts. `pg_proc` does not mark such functions, so they are chosen by name: a new `pg_` function counts unless it is exempted |
 | `regclass` and similar types | The same. No hook sees their input and output functions, so the query and the identifiers in its functions' bodies are searched. A first version searched only SQL bodies for the built-in names, and missed domains and PL/pgSQL's variables |
-| A cursor | The check is repeated before and after each fetch |
+| A cursor, or DDL during a query | The check is repeated before and after each fetch. A first version omitted that for a query of no Nyala table |
 | A cached plan or PL/pgSQL simple expression | Such a read discards the session's plans |
 
 Keeping old catalog rows [was rejected earlier](../../../design/historical-reads.md): PostgreSQL's caches hold one version.
