@@ -4,7 +4,8 @@ Usage: PYTHONPATH=bench python bench/experiments/statement_reservations.py
 
 The transactions run on a local cluster, and this client emulates the reservations: taking one costs
 a replicated write, a later writer waits for it, and one that is idle for IDLE_TIMEOUT is broken,
-which aborts its holder. See journal/bugs/open/differences-from-postgresql.md.
+which aborts its holder. See
+journal/bugs/fixed/transactions/rolled-back-write-shows-earlier-value.md.
 """
 
 import tempfile

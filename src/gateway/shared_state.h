@@ -82,6 +82,8 @@ struct SharedState {
   std::atomic<std::chrono::steady_clock::time_point> replay_start_time;
   /// The catalog worker waits for a session that waits for it, and must release its locks.
   std::atomic<bool> must_replay_yield;
+  /// The greatest commit timestamp of this gateway's marks. See StatementMarks.
+  std::atomic<uint64_t> last_mark_timestamp;
   /// Serializes the writers of the table cache.
   LWLock* table_cache_lock = nullptr;
   CircuitBreakerTable avoidance_table;

@@ -60,7 +60,8 @@ void LedgerClient::schedule_operation() {
 void LedgerClient::run_operation() {
   if (workload_.is_stopped) return;
   const double choice = random_.draw_fraction();
-  if (choice < 0.35) return read_randomly();
+  if (choice < 0.25) return read_randomly();
+  if (choice < 0.35) return mark_and_read();
   if (choice < 0.45) return compare_and_set(draw_key(), 3);
   if (choice < 0.55) return write_natively(*session_, draw_key(), [this] { schedule_operation(); });
   if (choice < 0.58 && ledger_.changes_catalog) return commit_with_catalog_change();
@@ -72,7 +73,36 @@ void LedgerClient::run_operation() {
     batches_.insert(random_.draw_bool(0.5) ? batches_.begin() : batches_.end(),
                     {ledger_.get_scratch_table(), make_batch({Kind::kSetLabel, draw_key(), 1})});
   }
+  if (random_.draw_bool(0.4) && !ledger_.history.reads.empty()) {
+    record.mark_check = {.action = MarkAction::kCheck,
+                         .owner_id = random_.draw_uint64(),
+                         .write_time = ledger_.history.reads.back().timestamp};
+    for (Batch& batch : batches_) batch.rows.spec.mark = record.mark_check;
+    // The transaction is open meanwhile, as a block of a SQL client is.
+    return process_.schedule_task(ledger_.mean_interval,
+                                  [this, &record] { commit_batches(record, {}); });
+  }
   commit_batches(record, {.reports_row_outcomes = random_.draw_bool(0.5)});
+}
+
+void LedgerClient::mark_and_read() {
+  const auto& transactions = ledger_.history.transactions;
+  const LedgerKey key =
+      transactions.empty() ? draw_key() : draw_element(random_, transactions.back().writes).key;
+  const MarkRequest mark{.action = MarkAction::kMarkValues,
+                         .can_wait = random_.draw_bool(0.5),
+                         .owner_id = random_.draw_uint64()};
+  check_ok(transaction_->add_writes(
+      ledger_.tables[key.table_index],
+      make_ledger_batch({.kind = OperationKind::kUpdate, .mark = mark}, key.key)));
+  transaction_->commit_writes({}, [this, key, mark_time = workload_.simulation.get_time()](
+                                      const Result<CommitResult>& result) {
+    if (!result) check_error("commit", result.error());
+    if (!result || result->rejected_row) return schedule_operation();
+    ++workload_.statistics["ledger.marked"];
+    read_rows({.keys = {key}, .mark_time = mark_time},
+              [this](const LedgerRead&) { schedule_operation(); });
+  });
 }
 
 void LedgerClient::check_error(std::string_view operation, const Error& error) {

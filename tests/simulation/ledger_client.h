@@ -27,6 +27,7 @@ class LedgerClient {
   LedgerKey draw_key();
   void read_rows(LedgerRead read, std::move_only_function<void(const LedgerRead&)> on_rows);
   void read_randomly();
+  void mark_and_read();
   void compare_and_set(LedgerKey key, int remaining_retry_count);
 
   LedgerTransaction& begin_transaction();

@@ -115,6 +115,25 @@ Result<void> check_real_time_order(const LedgerTransaction& transaction,
   return {};
 }
 
+/// A write that precedes a mark of its key commits before the marker's read, or never.
+Result<void> check_marks(const LedgerRead& read, const WritesByKey& writes_by_key) {
+  for (const LedgerKey& key : read.keys) {
+    const auto writes = writes_by_key.find(key);
+    if (!read.mark_time || writes == writes_by_key.end()) continue;
+    for (const auto [transaction, write] : writes->second) {
+      if (transaction->mark_check.action == MarkAction::kNone ||
+          transaction->start_time >= *read.mark_time ||
+          transaction->commit_timestamp <= read.timestamp) {
+        continue;
+      }
+      return make_error(ErrorCode::kInternal,
+                        "P7: a write that precedes a mark committed after its read: {} T={} C={}",
+                        describe_key(key), read.timestamp, transaction->commit_timestamp);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 bool LedgerRead::covers_key(const LedgerKey& key) const {
@@ -147,7 +166,10 @@ Result<void> check_ledger(const LedgerHistory& history) {
                         describe_key(*transaction.rejected_claim));
     }
   }
-  for (const LedgerRead& read : history.reads) RETURN_IF_ERROR(check_rows(read, writes_by_key));
+  for (const LedgerRead& read : history.reads) {
+    RETURN_IF_ERROR(check_rows(read, writes_by_key));
+    RETURN_IF_ERROR(check_marks(read, writes_by_key));
+  }
   return {};
 }
 

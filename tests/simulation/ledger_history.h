@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/data/row_operation.h"
 #include "common/ids.h"
 #include "common/result.h"
 
@@ -57,6 +58,8 @@ struct LedgerTransaction {
   std::optional<MonotonicTime> acknowledgement_time;
   std::optional<LedgerKey> rejected_claim;
   MonotonicTime start_time;
+  /// Its writes have this check, which a mark after start_time must reject.
+  MarkRequest mark_check;
 };
 
 struct LedgerRead {
@@ -67,6 +70,8 @@ struct LedgerRead {
   MonotonicTime start_time;
   MonotonicTime end_time;
   std::map<LedgerKey, LedgerRow> rows;
+  /// When the reader sent marks of `keys`, if they were acknowledged before the read.
+  std::optional<MonotonicTime> mark_time;
 
   bool covers_key(const LedgerKey& key) const;
 };

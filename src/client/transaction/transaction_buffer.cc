@@ -99,6 +99,7 @@ Result<void> TransactionBuffer::add_writes(const TableHandle& table, const Write
     // SQL rules do not depend on these, and they may differ in every batch.
     WriteSpec spec = batch.spec;
     spec.unchanged_since = spec.inserted_by = {};
+    spec.mark = {};
     if (!std::ranges::contains(specs, spec)) specs.push_back(std::move(spec));
   }
   row_count_ = row_count;

@@ -27,6 +27,8 @@ constexpr uint8_t kChecksLocksFlag = 4;
 constexpr uint8_t kChecksPurgedKeysFlag = 8;
 /// OperationReader::get_negative_zero_mask follows each key.
 constexpr uint8_t kHasNegativeZerosFlag = 16;
+/// WriteSpec::mark follows WriteSpec::inserted_by.
+constexpr uint8_t kHasMarkFlag = 32;
 
 std::string encode_spec(const WriteSpec& spec, bool has_negative_zeros) {
   std::string encoded;
@@ -36,6 +38,7 @@ std::string encode_spec(const WriteSpec& spec, bool has_negative_zeros) {
                         (spec.locks_skipped_row ? kLocksSkippedRowFlag : 0) |
                         (spec.checks_locks ? kChecksLocksFlag : 0) |
                         (spec.checks_purged_keys ? kChecksPurgedKeysFlag : 0) |
+                        (spec.mark.action != MarkAction::kNone ? kHasMarkFlag : 0) |
                         (has_negative_zeros ? kHasNegativeZerosFlag : 0);
   const bool has_extension = flags != 0 || spec.inserted_by;
   writer.write_fixed<uint8_t>(
@@ -44,6 +47,12 @@ std::string encode_spec(const WriteSpec& spec, bool has_negative_zeros) {
   if (has_extension) {
     writer.write_fixed(flags);
     writer.write_varint(spec.inserted_by.value);
+  }
+  if ((flags & kHasMarkFlag) != 0) {
+    writer.write_fixed(std::to_underlying(spec.mark.action));
+    writer.write_fixed<uint8_t>(spec.mark.can_wait ? 1 : 0);
+    writer.write_fixed(spec.mark.owner_id);
+    writer.write_varint(spec.mark.write_time.value);
   }
   writer.write_varint(spec.unchanged_since.value);
   writer.write_varint(spec.assignments.size());
@@ -73,6 +82,14 @@ void read_spec(ByteReader& reader, WriteSpec& spec, bool& has_negative_zeros) {
   spec.checks_purged_keys = (flags & kChecksPurgedKeysFlag) != 0;
   has_negative_zeros = (flags & kHasNegativeZerosFlag) != 0;
   spec.inserted_by = {has_extension ? reader.read_varint() : 0};
+  spec.mark = {};
+  if ((flags & kHasMarkFlag) != 0) {
+    spec.mark = {.action = static_cast<MarkAction>(reader.read_fixed<uint8_t>()),
+                 .can_wait = reader.read_fixed<uint8_t>() != 0,
+                 .owner_id = reader.read_fixed<uint64_t>(),
+                 .write_time = {reader.read_varint()}};
+    if (spec.mark.action > MarkAction::kRemove) return reader.mark_failed();
+  }
   spec.unchanged_since = {reader.read_varint()};
   const size_t assignment_count = reader.read_count();
   if (assignment_count > kMaxAssignmentCount) return reader.mark_failed();

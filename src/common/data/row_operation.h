@@ -59,6 +59,32 @@ struct Assignment {
 /// One for the insert, one for the update and one for a guard, per column.
 inline constexpr size_t kMaxAssignmentCount = 3 * kMaxColumnCount;
 
+/// What a transaction does with an operation's key. See tablet/transaction/row_marks.h.
+/// The values are part of the formats: append only.
+enum class MarkAction : uint8_t {
+  kNone,
+  kCheck,  ///< A mark of another owner after MarkRequest::write_time gives kConflict.
+  /// These two add a mark. The first conflicts only with a deletion.
+  kMarkExistence,
+  kMarkValues,
+  /// These two apply at the commit, to the owner's marks after MarkRequest::write_time. The first
+  /// only ends their priority.
+  kRelease,
+  kRemove,
+};
+
+struct MarkRequest {
+  MarkAction action = MarkAction::kNone;
+  /// A new mark gives kNotApplied while another owner's mark of the key has priority.
+  bool can_wait = false;
+  /// Identifies a session.
+  uint64_t owner_id = 0;
+  /// For a check: a timestamp that was issued before the operation's statement returned.
+  Timestamp write_time;
+
+  friend bool operator==(const MarkRequest&, const MarkRequest&) = default;
+};
+
 struct WriteSpec {
   OperationKind kind = OperationKind::kUpsert;
   std::vector<Assignment> assignments;
@@ -85,6 +111,8 @@ struct WriteSpec {
   bool checks_purged_keys = false;
   /// If set, an update or delete gives kNotFound for a row that was inserted after this snapshot.
   Timestamp inserted_by;
+  /// Ignored outside transactions.
+  MarkRequest mark;
 
   /// Returns the number of values per row, without the key.
   size_t get_value_count() const { return assignments.size() + parameter_types.size(); }

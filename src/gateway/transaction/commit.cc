@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <set>
 
 #include "gateway/backend_client.h"
 #include "gateway/catalog/relation_table.h"
@@ -34,6 +35,8 @@ constexpr int kMinReservationFactor = 2;
 constexpr Duration kTableReservationDuration = 1h;
 /// So many absence checks are renewed and sent within milliseconds.
 constexpr size_t kMaxUnreservedCheckCount = 1024;
+/// A commit is a conflict once it has been rejected with errors of so many different rows.
+constexpr size_t kMaxMarkedErrorCount = 8;
 
 Transaction& get_cluster_transaction() {
   Transaction*& transaction = get_process_context().cluster.transaction;
@@ -74,7 +77,13 @@ Result<bool> add_chunks(WriteBuffer& buffer, std::span<const WriteChunk* const> 
     const auto add_batch = [&](const WriteBatch& batch) {
       return get_backend_client().add_writes(get_cluster_transaction(), table, batch, outcomes);
     };
-    const std::shared_ptr<const WriteBatch> chunk_batch = absence_checks.load_batch(*chunk);
+    std::shared_ptr<const WriteBatch> chunk_batch = absence_checks.load_batch(*chunk);
+    if (chunk_batch->spec.mark.action == MarkAction::kCheck && !chunk->options.is_predicted &&
+        !get_transaction().get_marks().checks_upserts()) {
+      auto unchecked_batch = std::make_shared<WriteBatch>(*chunk_batch);
+      unchecked_batch->spec.mark = {};
+      chunk_batch = std::move(unchecked_batch);
+    }
     Result<void> result = add_batch(*chunk_batch);
     if (!result && result.error().code == ErrorCode::kNotFound) {
       if (const auto remainder = remove_dropped_rows(table, *chunk_batch)) {
@@ -152,7 +161,8 @@ std::map<Oid, TableHandle> omit_rolled_back_tables(std::span<const WriteChunk* c
 /// Returns nothing if the writes may stem from truncated or dropped rows.
 std::optional<CommitResult> send_commit(WriteBuffer& buffer,
                                         std::span<const WriteChunk* const> chunks, DdlCommit ddl,
-                                        std::optional<Duration> attempt_duration) {
+                                        std::optional<Duration> attempt_duration,
+                                        bool has_only_marks = false) {
   const bool has_ddl = ddl.decide_in_catalog != nullptr;
   if (has_ddl) reserve_loaded_tablets(buffer);
   for (const TableHandle& table : ddl.participants) get_cluster_transaction().remove_tablets(table);
@@ -170,7 +180,8 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
       return std::nullopt;
     }
     // The masters reject DDL that lacks an earlier entry.
-    const auto catalog_time = has_ddl ? std::nullopt : std::optional(check_write_catalog());
+    const auto catalog_time =
+        has_ddl || has_only_marks ? std::nullopt : std::optional(check_write_catalog());
     // If other writers outpace one renewal, they wait during the next.
     const bool reserves_all_keys = absence_checks.has_failed_check();
     const auto renewal_duration =
@@ -201,6 +212,11 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
     }
     if (has_ddl || !is_stale_route(result) || ++attempt_count == kMaxRouteAttemptCount) {
       if (reserves_all_keys && !attempt_duration) release_reserved_keys();
+      // Marks change no row, so the statement has no effect whatever their outcome.
+      if (has_only_marks && !result && result.error().code == ErrorCode::kOutcomeUnknown) {
+        pg_call([] { CHECK_FOR_INTERRUPTS(); });
+        result.error().code = ErrorCode::kTimedOut;
+      }
       return get_commit_result(std::move(result));
     }
     get_cluster_transaction().clear_writes();
@@ -223,6 +239,31 @@ bool is_conflict(const WriteChunk& chunk, RowOutcome outcome, bool can_retry) {
          (options.is_predicted && outcome != RowOutcome::kRowTooLarge);
 }
 
+/// Like send_commit, but a row's error is returned only if it persists after the row is marked.
+std::optional<CommitResult> send_commit_marking_errors(WriteBuffer& buffer,
+                                                       std::span<const WriteChunk* const> chunks,
+                                                       DdlCommit ddl,
+                                                       std::optional<Duration> attempt_duration) {
+  const bool has_ddl = ddl.decide_in_catalog != nullptr;
+  std::set<std::pair<Oid, std::string>> marked_rows;
+  while (marked_rows.size() < kMaxMarkedErrorCount) {
+    auto result = send_commit(buffer, chunks, std::exchange(ddl, {}), attempt_duration);
+    if (!result || !result->rejected_row) return result;
+    const RejectedRow& row = *result->rejected_row;
+    const WriteChunk& chunk = *chunks[row.batch_index];
+    if (is_conflict(chunk, row.outcome, attempt_duration.has_value()) ||
+        !chunk.options.has_stored_table || chunk.discarded_by ||
+        !marked_rows.emplace(chunk.relation_id, row.key).second) {
+      return result;
+    }
+    const bool is_marked = get_transaction().get_marks().mark_rejected_key(
+        chunk.relation_id, buffer.get_stored_table(chunk.relation_id), row.key, row.outcome);
+    // DDL can be sent only once. A duplicate without a stored row may be the transaction's own.
+    if (has_ddl || (is_marked && row.outcome == RowOutcome::kDuplicateKey)) return result;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
@@ -230,7 +271,7 @@ std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
   absl::Cleanup clear_after_error = release_reserved_keys;
   const SpillVector<const WriteChunk*> chunks = order_chunks(buffer);
   const std::optional<CommitResult> result =
-      send_commit(buffer, chunks, std::move(ddl), attempt_duration);
+      send_commit_marking_errors(buffer, chunks, std::move(ddl), attempt_duration);
   if (!result) return std::nullopt;
   const std::optional<RejectedRow>& rejected = result->rejected_row;
   if (rejected && !is_conflict(*chunks[rejected->batch_index], rejected->outcome,
@@ -253,6 +294,7 @@ std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
     return std::nullopt;
   }
   record_commit_timestamp(result->commit_timestamp);
+  get_transaction().get_marks().record_commit(result->commit_timestamp);
   return result->outcome_counts.get_applied_count();
 }
 
@@ -262,6 +304,15 @@ bool evaluate_checks(WriteBuffer& checks, std::optional<Duration> attempt_durati
   if (!result) return false;
   std::move(clear_after_error).Cancel();
   return !result->rejected_row;
+}
+
+std::optional<CommitResult> commit_marks(WriteBuffer& marks,
+                                         std::optional<Duration> attempt_duration) {
+  absl::Cleanup clear_after_error = release_reserved_keys;
+  auto result =
+      send_commit(marks, order_chunks(marks), {}, attempt_duration, /*has_only_marks=*/true);
+  if (result) std::move(clear_after_error).Cancel();
+  return result;
 }
 
 void reserve_table_keys(const TableHandle& table) {

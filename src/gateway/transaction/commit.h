@@ -20,6 +20,10 @@ std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
 /// conflict.
 bool evaluate_checks(WriteBuffer& checks, std::optional<Duration> attempt_duration);
 
+/// Commits a buffer that has only marks. Returns nothing if a row that must exist was dropped.
+std::optional<CommitResult> commit_marks(WriteBuffer& marks,
+                                         std::optional<Duration> attempt_duration);
+
 /// Makes the other writers of `table` wait until this backend's next commit or
 /// release_reserved_keys. That only avoids conflicts, and does nothing for a table without rows.
 void reserve_table_keys(const TableHandle& table);

@@ -31,12 +31,16 @@ void GatewayTransaction::report_read(const StoredRead& read, bool is_checked) {
   const OperationIndex operation_count =
       writes_.count_operations_before(read.statement->es_snapshot->curcid);
   ++value_read_count_;
+  marks_.record_read();
   rolled_back_.record_read(operation_count, read.timestamp, /*reveals_values=*/true);
   if (!is_checked) row_locks_.protect_read(operation_count, read.timestamp);
 }
 
 void GatewayTransaction::report_write_read(Timestamp timestamp, bool reveals_values) {
-  if (reveals_values) ++value_read_count_;
+  if (reveals_values) {
+    ++value_read_count_;
+    marks_.record_read();
+  }
   // PostgreSQL locks a row before it reads it for a write.
   rolled_back_.record_read(writes_.get_operation_count() + 1, timestamp, reveals_values);
 }
@@ -48,6 +52,7 @@ void GatewayTransaction::begin_attempt(const PlannedStmt* single_write) {
   has_conflict_ = must_retry_ = false;
   rolled_back_.clear_writes();
   conflicts_.clear_writes();
+  marks_.clear_marks();
 }
 
 void GatewayTransaction::end_attempts() {
@@ -99,8 +104,8 @@ bool GatewayTransaction::detect_concurrent_writes(OperationIndex operation_count
            (chunk.options.has_condition || chunk.kind == OperationKind::kDelete);
   };
   // Otherwise the transaction was told only whether its rows exist.
-  const bool checks_versions =
-      !writes_.get_checks().empty() || std::ranges::any_of(writes_.get_chunks(), is_conditional);
+  const bool checks_versions = writes_.get_checks().size() > marks_.get_release_count() ||
+                               std::ranges::any_of(writes_.get_chunks(), is_conditional);
   WriteBuffer checks;
   row_locks_.append_checks_since_first_read(operation_count, checks_versions, checks);
   rolled_back_.append_checks(checks);
@@ -119,6 +124,13 @@ bool GatewayTransaction::predict_conflict() {
          has_changed_outcome(writes_);
 }
 
+bool GatewayTransaction::mark_failed_writes() {
+  has_reserved_keys_ = is_retriable_;
+  const bool is_unchanged = marks_.send_deferred_marks(get_attempt_duration());
+  marks_.clear_marks();
+  return is_unchanged;
+}
+
 std::optional<uint64_t> GatewayTransaction::send_changes() {
   pg_call([] {
     CHECK_FOR_INTERRUPTS();
@@ -133,6 +145,12 @@ std::optional<uint64_t> GatewayTransaction::send_changes() {
   rolled_back_.append_checks(writes_);
   rolled_back_.append_locks();
   rolled_back_.clear_writes();
+  if (!marks_.flush_rolled_back_marks(writes_, get_attempt_duration())) {
+    record_conflict();
+    has_conflict_ = has_reserved_keys_ = is_retriable_;
+    return std::nullopt;
+  }
+  marks_.append_releases(writes_);
   if (!has_changes()) return 0;
   const bool has_ddl = ddl_.has_changes();
   if (!is_atomic_commit_enabled() && !has_ddl && can_commit_per_row(writes_)) {
@@ -179,6 +197,7 @@ std::optional<uint64_t> GatewayTransaction::commit_statement() {
   writes_.clear_writes();
   row_locks_.clear_locks();
   rolled_back_.clear_writes();
+  marks_.clear_marks();
   if (!applied_count) {
     clear_table_reads();
     record_cluster_failure();
@@ -210,6 +229,7 @@ void GatewayTransaction::discard_subtransaction(SubTransactionId subtransaction_
   ddl_.discard_subtransaction(subtransaction_id);
   try {
     rolled_back_.add_subtransaction(subtransaction_id);
+    marks_.discard_subtransaction(subtransaction_id);
   } catch (...) {
     // A rollback cannot fail, so the commit does.
     must_retry_ = true;
@@ -223,6 +243,12 @@ void GatewayTransaction::end_transaction(bool is_committed) {
   writes_.clear_writes();
   row_locks_.clear_locks();
   rolled_back_.clear_writes();
+  // After a procedure's ROLLBACK, its next commit sends the marks.
+  if (is_attempt_running_ && !is_committed) {
+    marks_.discard_subtransaction(TopSubTransactionId);
+  } else {
+    marks_.clear_marks();
+  }
   snapshots_ = {};
   is_retriable_ = false;
   must_retry_ &= is_attempt_running_;

@@ -13,6 +13,7 @@
 #include "gateway/transaction/pending_ddl.h"
 #include "gateway/transaction/rolled_back_writes.h"
 #include "gateway/transaction/row_locks.h"
+#include "gateway/transaction/statement_marks.h"
 
 namespace nyala {
 
@@ -54,10 +55,12 @@ class GatewayTransaction {
 
   WriteBuffer& get_writes() { return writes_; }
   RowLocks& get_row_locks() { return row_locks_; }
+  StatementMarks& get_marks() { return marks_; }
   const PendingDdl& get_ddl() const { return ddl_; }
   TransactionSnapshots& get_snapshots() { return snapshots_; }
   bool has_changes() const {
-    return !writes_.is_empty() || ddl_.has_changes() || must_retry_ || !rolled_back_.is_empty();
+    return !writes_.is_empty() || ddl_.has_changes() || must_retry_ || !rolled_back_.is_empty() ||
+           marks_.needs_commit();
   }
 
   void add_running_write(RunningWrite& write) { running_writes_.push_back(&write); }
@@ -99,6 +102,9 @@ class GatewayTransaction {
   bool detect_concurrent_writes(OperationIndex operation_count);
   /// True if concurrent writes would make the commit fail now. Requires C++ mode.
   bool predict_conflict();
+  /// Marks the rows of an attempt that is about to report an error. Returns false if one has
+  /// changed since it was read, and reserves its key. Requires C++ mode.
+  bool mark_failed_writes();
 
   /// Commits the writes of an attempt before its statement ends. Returns the number of operations
   /// that changed no row, or nothing after a conflict. In both cases the buffer is then empty.
@@ -125,6 +131,7 @@ class GatewayTransaction {
   WriteBuffer writes_;
   RowLocks row_locks_{writes_};
   RolledBackWrites rolled_back_{writes_};
+  StatementMarks marks_;
   uint64_t value_read_count_ = 0;
   TransactionSnapshots snapshots_;
   std::vector<RunningWrite*> running_writes_;

@@ -20,8 +20,8 @@ namespace {
 
 constexpr size_t kMaxGroupBytes = 1 << 20;
 
-/// The rollback has released the relation's lock. Returns null if DDL has dropped the relation, or
-/// is changing it.
+}  // namespace
+
 TableHandle reopen_table(Oid relation_id) {
   const bool is_usable = pg_call([&] {
     return ConditionalLockRelationOid(relation_id, AccessShareLock) &&
@@ -30,8 +30,6 @@ TableHandle reopen_table(Oid relation_id) {
   const PendingDefinition definition = get_transaction().get_ddl().get_definition(relation_id);
   return is_usable && !definition.is_changed ? open_stored_table(relation_id) : nullptr;
 }
-
-}  // namespace
 
 void RolledBackWrites::TimeSpan::add_span(TimeSpan other) {
   first = std::min(first, other.first);

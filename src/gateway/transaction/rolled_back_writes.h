@@ -14,6 +14,10 @@
 
 namespace nyala {
 
+/// Opens a table whose lock a rollback may have released. Returns null if DDL has dropped the
+/// relation, or is changing it. Requires C++ mode.
+TableHandle reopen_table(Oid relation_id);
+
 /// Methods require C++ mode, except that is_empty and clear_writes raise no error.
 class RolledBackWrites {
  public:

@@ -16,7 +16,26 @@ bool needs_declaration(const TransactionBody& body) {
 }  // namespace
 
 Result<bool> DryRun::verify_operations(const ExecutionContext& context, const TransactionBody& body,
-                                       TransactionReply& reply) {
+                                       const RowMarks& marks, TransactionReply& reply) {
+  if (!mark_chunk_index_) {
+    ASSIGN_OR_RETURN(const bool is_done, verify_outcomes(context, body, reply));
+    if (!is_done || reply.error || reply.rejection || marks.is_empty()) return is_done;
+    mark_chunk_index_ = 0;
+  }
+  if (body.staged_chunk_count != 0 && !context.may_read_staged_chunks) return false;
+  do {
+    ASSIGN_OR_RETURN(const SharedBytes groups,
+                     body.load_groups(context.staging, *mark_chunk_index_));
+    RowMarks::CheckResult result = marks.check_writes(groups.get_view());
+    reply.rejection = std::move(result.rejection);
+    if (result.is_final || ++*mark_chunk_index_ == body.chunks.size()) return true;
+    context.store.observe_slice_time();
+  } while (!context.store.has_slice_ended());
+  return false;
+}
+
+Result<bool> DryRun::verify_outcomes(const ExecutionContext& context, const TransactionBody& body,
+                                     TransactionReply& reply) {
   if (evaluator_ == nullptr) {
     // The coordinator has checked the staged chunks against the rules of the last one.
     if (body.chunks.back().schema_version < context.min_logged_version) {

@@ -1,6 +1,7 @@
 // The check of a transaction's operations, which can stop and continue.
 #pragma once
 
+#include "tablet/transaction/row_marks.h"
 #include "tablet/transaction/sorted_chunk.h"
 #include "tablet/transaction/transaction_body.h"
 
@@ -15,11 +16,14 @@ class DryRun {
   TransactionId get_transaction_id() const { return id_; }
   /// Returns false at the end of the store's slice. Then call it again with the same `body` and
   /// unchanged rows. With kMustNotBlock, discard the object after false. Otherwise sets the
-  /// rejection or the error of `reply`, unless every row's outcome would be allowed.
+  /// rejection or the error of `reply`, unless every row's outcome would be allowed and no write
+  /// precedes one of `marks`.
   Result<bool> verify_operations(const ExecutionContext& context, const TransactionBody& body,
-                                 TransactionReply& reply);
+                                 const RowMarks& marks, TransactionReply& reply);
 
  private:
+  Result<bool> verify_outcomes(const ExecutionContext& context, const TransactionBody& body,
+                               TransactionReply& reply);
   /// Each of these two handles the chunk at chunk_index_.
   Result<void> declare_chunk(const ExecutionContext& context, const TransactionBody& body,
                              TransactionReply& reply);
@@ -40,6 +44,8 @@ class DryRun {
   size_t chunk_index_ = 0;
   std::optional<SortedChunk> chunk_;
   size_t next_row_ = 0;
+  /// The next chunk to check against the marks. Set once the outcomes are verified.
+  std::optional<size_t> mark_chunk_index_;
   /// The first in the transaction's order, of those that have been evaluated.
   std::optional<RejectedRow> rejected_row_;
 };

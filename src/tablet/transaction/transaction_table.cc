@@ -78,6 +78,7 @@ bool TransactionTable::is_expired(ClientId coordinator_id, const TransactionReco
 }
 
 void TransactionTable::remove_expired_records(Timestamp log_time) {
+  marks_.remove_expired_marks(log_time);
   if (log_time < next_sweep_time_) return;
   next_sweep_time_ = add_duration(log_time, kRetryWindow / 4);
   std::erase_if(records_,
@@ -278,9 +279,18 @@ Result<bool> TransactionTable::verify_work(const ExecutionContext& context, cons
                       "a vote of the dropped tablet needs its discarded rows");
   }
   if (dry_run_ == nullptr) dry_run_ = std::make_unique<DryRun>(work.id, timestamp);
-  ASSIGN_OR_RETURN(const bool is_done, dry_run_->verify_operations(context, work.body, reply));
+  ASSIGN_OR_RETURN(const bool is_done,
+                   dry_run_->verify_operations(context, work.body, marks_, reply));
   if (is_done || context.mode == ApplyMode::kMustNotBlock) end_dry_run();
   return is_done;
+}
+
+// A replica may skip a dry run or discard staged chunks, so the marks must depend on neither.
+void TransactionTable::update_marks(const Work& work, Timestamp timestamp,
+                                    TransactionReply& reply) {
+  if (work.body.staged_chunk_count != 0) return;
+  auto rejection = marks_.record_vote(work.body.chunks.back().groups.get_view(), timestamp);
+  if (!has_voted_no(reply)) reply.rejection = std::move(rejection);
 }
 
 void TransactionTable::end_dry_run() {
@@ -337,6 +347,7 @@ Result<bool> TransactionTable::prepare_work(const Step& step) {
       retain_staged_chunks(*std::move(work));
       return false;
     }
+    update_marks(*work, step.timestamp, reply);
     if (step.command.holds_rejected_work || !has_voted_no(reply)) {
       reply.state = kPrepared;
       reply.timestamp = step.timestamp;
@@ -428,6 +439,7 @@ Result<bool> TransactionTable::execute_chunk(const ExecutionContext& context,
     } else if (verify_catalog_time(context, work, reply)) {
       ASSIGN_OR_RETURN(const bool is_done, verify_work(context, work, timestamp, reply));
       if (!is_done) return false;
+      update_marks(work, timestamp, reply);
     }
     work.needs_verification = false;
     reply.state = has_voted_no(reply) ? kAborted : kCommitted;
@@ -437,6 +449,8 @@ Result<bool> TransactionTable::execute_chunk(const ExecutionContext& context,
     ASSIGN_OR_RETURN(const bool is_done, work.body.execute_chunk(context, timestamp, record.reply));
     if (!is_done || !work.body.is_executed()) return is_done;
   }
+  if (record.reply.state == kCommitted)
+    marks_.record_commit(work.body.chunks.back().groups.get_view());
   queue_.take_executable_work();
   record.is_executing = false;
   for (const LogIndex index : record.waiting_indexes) {
@@ -485,7 +499,7 @@ std::vector<UnresolvedTransaction> TransactionTable::list_unresolved(Timestamp c
 size_t TransactionTable::get_memory_bytes() const {
   // The estimate includes the map's node and a typical reply and participant list.
   constexpr size_t kRecordBytes = sizeof(TransactionRecord) + 200;
-  size_t size_bytes = records_.size() * kRecordBytes;
+  size_t size_bytes = records_.size() * kRecordBytes + marks_.get_size_bytes();
   for (const TransactionBody& body : staged_bodies_ | std::views::values) {
     size_bytes += body.get_memory_bytes();
   }

@@ -145,6 +145,8 @@ class TransactionTable {
   /// Like verify_work, but omits a dry run whose vote cannot matter.
   Result<bool> compute_vote(const Step& step, const Work& work, TransactionReply& reply);
   void end_dry_run();
+  /// Call it once per vote. It may add a rejection to `reply`.
+  void update_marks(const Work& work, Timestamp timestamp, TransactionReply& reply);
   void enqueue_local_work(const Step& step);
   Result<void> commit_work(const Step& step);
   void abort_attempt(const Step& step);
@@ -160,6 +162,7 @@ class TransactionTable {
   std::vector<StagingFile> aborted_files_;
   bool has_unwritten_chunk_ = false;
   WorkQueue queue_;
+  RowMarks marks_;
   /// Set between its slices. It belongs to the next entry, or to the executable work.
   std::unique_ptr<DryRun> dry_run_;
   /// Set while dry_run_ is that of a prepare with holds_rejected_work.

@@ -23,6 +23,22 @@ WriteBatch make_blind_upserts(int64_t first_key, int64_t end_key) {
   return batch;
 }
 
+WriteBatch make_marks(int64_t first_key, int64_t end_key, uint64_t owner_id) {
+  WriteBatch batch = make_increments(first_key, end_key);
+  batch.spec = {
+      .kind = OperationKind::kUpdate,
+      .mark = {.action = MarkAction::kMarkValues, .can_wait = true, .owner_id = owner_id}};
+  batch.rows.columns.pop_back();
+  return batch;
+}
+
+WriteBatch make_checked_upserts(int64_t first_key, int64_t end_key, uint64_t owner_id,
+                                Timestamp write_time) {
+  WriteBatch batch = make_blind_upserts(first_key, end_key);
+  batch.spec.mark = {.action = MarkAction::kCheck, .owner_id = owner_id, .write_time = write_time};
+  return batch;
+}
+
 class TransactionTest : public ClientTest {
  protected:
   /// A client on a machine of its own, with one commit in progress.
@@ -241,6 +257,101 @@ TEST_F(TransactionTest, stages_a_large_transaction_across_flushes_and_power_loss
       check_ok(commit_batches({make_inserts(6000, 9000), make_inserts(6000, 6001)}));
   EXPECT_TRUE(repeated.rejected_row);
   EXPECT_EQ(check_ok(read_counts()), make_counts(0, 5001, 1));
+}
+
+TEST_F(TransactionTest, a_mark_rejects_earlier_writes_across_elections_flushes_and_power_loss) {
+  client_options_.max_tablet_write_bytes = 500;
+  client_options_.max_transaction_buffer_bytes = 4000;
+  cluster_options_.tserver.maintenance.flush_threshold_bytes = 1000;
+  start_cluster();
+  for (int64_t key = 0; key < 12; ++key) {
+    const Timestamp write_time = get_latest_snapshot().timestamp;
+    ASSERT_FALSE(
+        check_ok(commit_batches({make_marks(key, key + 1 + key % 2 * 20, 1)})).rejected_row);
+    if (key % 4 >= 2) increment_rows(10'000, 11'000);
+    get_simulation().run_for(key * 200ms);
+    const SimulatedNode* leader = &find_leader(key % 6);
+    for (SimulatedNode& node : cluster_->get_tservers()) {
+      if (key % 3 != 0 && &node != leader) continue;
+      node.get_machine().cut_power();
+      check_ok(node.start_server());
+    }
+    // One tablet, several tablets, and staged chunks.
+    for (const int64_t row_count : {1, 20, 3000}) {
+      const auto result =
+          commit_batches({make_checked_upserts(key + 1 - row_count, key + 1, 2, write_time)});
+      EXPECT_EQ(check_ok(result).rejected_row.value().outcome, kConflict);
+    }
+    EXPECT_FALSE(check_ok(read_counts()).contains(key));
+    for (const WriteBatch& batch :
+         {make_checked_upserts(key, key + 1, 1, write_time),
+          make_checked_upserts(100, 3000, 2, write_time),
+          make_checked_upserts(key, key + 1, 2, get_latest_snapshot().timestamp)}) {
+      EXPECT_FALSE(check_ok(commit_batches({batch})).rejected_row);
+    }
+  }
+}
+
+TEST_F(TransactionTest, a_commit_that_races_with_a_mark_is_visible_after_it_or_never_applies) {
+  start_cluster();
+  int64_t key = 0;
+  std::map<bool, int> counts_by_visibility;
+  for (Duration delay = 0us; delay < 20ms; delay += 100us, key += 30) {
+    const Committer& committer =
+        start_commit(make_checked_upserts(key, key + 30, 2, get_latest_snapshot().timestamp));
+    get_simulation().run_for(delay);
+    if (key % 7 == 0) {
+      SimulatedNode& leader = find_leader(key / 30 % 6);
+      leader.get_machine().cut_power();
+      check_ok(leader.start_server());
+    }
+    ASSERT_FALSE(check_ok(commit_batches({make_marks(key, key + 1, 1)})).rejected_row);
+    const bool is_visible = check_ok(read_counts()).contains(key);
+    wait_until([&] { return committer.result.has_value(); });
+    EXPECT_EQ(check_ok(read_counts()).contains(key), is_visible);
+    ++counts_by_visibility[is_visible];
+  }
+  EXPECT_EQ(counts_by_visibility.size(), 2);
+}
+
+TEST_F(TransactionTest, a_commit_removes_only_the_marks_of_its_own_transaction) {
+  start_cluster();
+  const Timestamp write_time = get_latest_snapshot().timestamp;
+  const Timestamp rollback_time = check_ok(commit_batches({make_marks(0, 1, 1)})).commit_timestamp;
+  check_ok(commit_batches({make_marks(1, 2, 1)}));
+  check_ok(commit_batches({make_marks(2, 3, 3)}));
+  WriteBatch removal = make_marks(0, 3, 1);
+  removal.spec.mark = {.action = MarkAction::kRemove, .owner_id = 1, .write_time = rollback_time};
+  check_ok(commit_batches({removal}));
+  for (const int64_t key : {0, 1, 2}) {
+    const auto result = commit_batches({make_checked_upserts(key, key + 1, 2, write_time)});
+    EXPECT_EQ(check_ok(result).rejected_row.has_value(), key != 1) << key;
+  }
+}
+
+TEST_F(TransactionTest, an_owner_that_repeats_its_mark_starves_no_other) {
+  start_cluster();
+  bool is_marked = false;
+  for (int round = 0; round < 20 && !is_marked; ++round) {
+    ASSERT_FALSE(check_ok(commit_batches({make_marks(0, 1, 1)})).rejected_row);
+    get_simulation().run_for(20ms);
+    is_marked = !check_ok(commit_batches({make_marks(0, 1, 2)})).rejected_row;
+  }
+  EXPECT_TRUE(is_marked);
+}
+
+TEST_F(TransactionTest, a_mark_that_rejects_a_commit_keeps_its_priority_until_its_own_commit) {
+  start_cluster();
+  const Timestamp first_time = check_ok(commit_batches({make_marks(0, 1, 1)})).commit_timestamp;
+  EXPECT_EQ(check_ok(commit_batches({make_marks(0, 1, 2)})).rejected_row.value().outcome,
+            kNotApplied);
+  get_simulation().run_for(1s);
+  const Timestamp second_time = check_ok(commit_batches({make_marks(0, 1, 2)})).commit_timestamp;
+  EXPECT_TRUE(check_ok(commit_batches({make_checked_upserts(0, 1, 1, first_time)})).rejected_row);
+  get_simulation().run_for(1s);
+  EXPECT_TRUE(check_ok(commit_batches({make_marks(0, 1, 1)})).rejected_row);
+  EXPECT_FALSE(check_ok(commit_batches({make_checked_upserts(0, 1, 2, second_time)})).rejected_row);
+  EXPECT_FALSE(check_ok(commit_batches({make_marks(0, 1, 1)})).rejected_row);
 }
 
 TEST_F(TransactionTest, keeps_a_rejected_key_unchanged_for_the_next_commit) {

@@ -46,9 +46,11 @@ def test_a_rolled_back_write_conflicts_with_a_lock(session, other_session, write
         f"BEGIN; {roll_back(write)}; COMMENT ON TABLE log IS 'DDL'; COMMIT",
         f"DO $$BEGIN {write}; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END$$",
     ]:
+        # A blind increment shows only that its row exists.
+        is_blind = write == INCREMENT and "REPEATABLE READ" not in concurrent
         for first, expected in [
             (f"{write}; {READ_LOG}", "40001"),
-            (write, "COMMIT"),
+            (write, "COMMIT" if is_blind else "40001"),
             (f"UPDATE t SET value = 1 WHERE id = 2; {READ_LOG}", "COMMIT"),
         ]:
             outcome = run_interleaved(session, other_session, first, concurrent, "COMMIT")

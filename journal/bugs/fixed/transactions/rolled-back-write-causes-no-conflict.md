@@ -22,6 +22,6 @@ gives 40001 after several such reads, whether or not they disagreed.
 
 **Cost.** A commit sends its rolled-back keys, 0.65 s for a million, and needs their tablets. Both sides get 40001 more
 often. Locks beyond the transaction's size limit are left out, and so are tables that DDL is changing.
-[One difference remains](../../open/differences-from-postgresql.md).
+The remaining case [was fixed by row marks](rolled-back-write-shows-earlier-value.md).
 
 **Test.** `tests/sql/transaction/test_rolled_back_locks.py`.

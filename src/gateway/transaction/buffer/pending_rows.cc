@@ -12,6 +12,7 @@
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/context/backend_context.h"
+#include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/table_reads.h"
 
@@ -380,7 +381,17 @@ PendingRows read_pending_rows(Relation relation, RowRequest request, Timestamp* 
   const SubTransactionId check_subtransaction_id = request.check_subtransaction_id;
   Timestamp timestamp;
   if (const TableHandle table = open_table_for_scan(relation); table != nullptr && !keys.empty()) {
+    const MarkAction action = request.deferred_mark;
+    const bool reveals_values = request.reveals_values;
+    auto marked_keys = action != MarkAction::kNone ? keys : std::vector<std::string>();
     timestamp = read_stored_rows(table, schema, std::move(request), rows);
+    const auto absent_keys = std::ranges::stable_partition(
+        marked_keys, [&](const std::string& key) { return rows.contains(key); });
+    StatementMarks& marks = get_transaction().get_marks();
+    marks.defer_marks(RelationGetRelid(relation), table, {marked_keys.begin(), absent_keys.begin()},
+                      action, RowOutcome::kSkipped, reveals_values ? timestamp : Timestamp());
+    marks.defer_marks(RelationGetRelid(relation), table, absent_keys, action, RowOutcome::kNotFound,
+                      {});
   }
   timestamp = apply_histories({local, &schema}, histories, accepts_stale_rows,
                               timestamp ? timestamp : kMaxTimestamp, rows);
@@ -393,6 +404,26 @@ PendingRows read_pending_rows(Relation relation, RowRequest request, Timestamp* 
     get_transaction().get_row_locks().record_checked_read(check_subtransaction_id, timestamp);
   }
   if (read_timestamp != nullptr) *read_timestamp = timestamp;
+  return rows;
+}
+
+PendingRows read_rows_for_write(Relation relation, RowRequest request, Timestamp& read_timestamp) {
+  GatewayTransaction& transaction = get_transaction();
+  const bool reveals_values = request.reveals_values;
+  const TableHandle table = open_table_for_scan(relation);
+  if (table != nullptr && is_atomic_commit_enabled()) {
+    // Any write of an absent key changes the outcome of an insert.
+    const MarkAction action = reveals_values || request.expects_absence
+                                  ? MarkAction::kMarkValues
+                                  : MarkAction::kMarkExistence;
+    if (transaction.is_retriable()) {
+      request.deferred_mark = action;
+    } else {
+      transaction.get_marks().mark_keys(RelationGetRelid(relation), table, request.keys, action);
+    }
+  }
+  PendingRows rows = read_pending_rows(relation, std::move(request), &read_timestamp);
+  transaction.report_write_read(read_timestamp, reveals_values);
   return rows;
 }
 

@@ -39,6 +39,8 @@ struct RowRequest {
   SubTransactionId check_subtransaction_id = InvalidSubTransactionId;
   /// False if the client learns only whether the rows exist.
   bool reveals_values = true;
+  /// If set, the stored rows are passed to StatementMarks::defer_marks.
+  MarkAction deferred_mark = MarkAction::kNone;
 };
 
 /// Returns the rows by encoded key. A key with no stored row and no buffered operation is left out.
@@ -46,5 +48,10 @@ struct RowRequest {
 absl::flat_hash_map<std::string, PendingRow> read_pending_rows(Relation relation,
                                                                RowRequest request,
                                                                Timestamp* read_timestamp = nullptr);
+
+/// The same for a statement that writes the rows, which also marks them. See StatementMarks.
+absl::flat_hash_map<std::string, PendingRow> read_rows_for_write(Relation relation,
+                                                                 RowRequest request,
+                                                                 Timestamp& read_timestamp);
 
 }  // namespace nyala

@@ -8,6 +8,7 @@
 #include "exec/value_cursor.h"
 #include "gateway/backend_client.h"
 #include "gateway/transaction/buffer/pending_rows.h"
+#include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/snapshot.h"
 #include "gateway/transaction/write_errors.h"
@@ -104,19 +105,40 @@ bool PendingScan::can_outlive_operations() const {
          get_last_subtransaction_id() > ActivePortal->createSubid;
 }
 
-void PendingScan::check_row(const std::string& key, const PendingRow& pending) {
+bool PendingScan::check_row(const std::string& key, const PendingRow& pending) {
   // The query would not show the transaction's own write.
   if (pending.has_conflict && !has_requested_timestamp()) {
     if (!get_transaction().is_retriable()) throw make_conflict_error();
     get_transaction().require_retry(relation_, key);
   }
   // The outcome of a write already shows that the row exists.
-  if (pending.is_determined || (pending.row && !checks_->has_columns())) return;
+  if (pending.is_determined || (pending.row && !checks_->has_columns())) return false;
   const std::string description =
       fmt::format("{} {}{}", *find_last_operation(key), key, checks_->describe_values(pending.row));
   if (get_transaction().get_writes().register_read_check(RelationGetRelid(relation_),
                                                          description)) {
     checks_->check_values(key, pending.row);
+    return true;
+  }
+  return false;
+}
+
+void PendingScan::mark_rows(const std::vector<std::string>& keys,
+                            const absl::flat_hash_map<std::string, PendingRow>& rows) {
+  if (keys.empty() || get_transaction().is_retriable() || has_requested_timestamp()) return;
+  get_transaction().get_marks().mark_keys(
+      RelationGetRelid(relation_), open_table_for_scan(relation_), keys, MarkAction::kMarkValues);
+  // An earlier writer may have committed between the snapshot and the marks.
+  const auto latest_rows =
+      read_pending_rows(relation_, {.keys = keys,
+                                    .operation_limit = operation_limit_,
+                                    .check_subtransaction_id = get_last_subtransaction_id()});
+  for (const std::string& key : keys) {
+    if (checks_->describe_values(latest_rows.at(key).row) !=
+        checks_->describe_values(rows.at(key).row)) {
+      record_conflict();
+      throw make_conflict_error();
+    }
   }
 }
 
@@ -179,18 +201,23 @@ std::optional<std::vector<std::string>> PendingScan::list_written_keys() {
 Result<bool> PendingScan::consume_written_rows() {
   std::optional<std::vector<std::string>> keys = list_written_keys();
   if (!keys) return false;
-  const auto pending_rows =
-      read_pending_rows(relation_, {.keys = *keys,
-                                    .operation_limit = operation_limit_,
-                                    .snapshot = snapshot_,
-                                    .check_subtransaction_id = get_last_subtransaction_id()});
+  const bool defers_marks = checks_ && checks_->has_columns() && get_transaction().is_retriable() &&
+                            !has_requested_timestamp();
+  const auto pending_rows = read_pending_rows(
+      relation_, {.keys = *keys,
+                  .operation_limit = operation_limit_,
+                  .snapshot = snapshot_,
+                  .check_subtransaction_id = get_last_subtransaction_id(),
+                  .deferred_mark = defers_marks ? MarkAction::kMarkValues : MarkAction::kNone});
   std::vector<const Row*> rows;
+  std::vector<std::string> shown_keys;
   for (const std::string& key : *keys) {
     const PendingRow& pending = pending_rows.at(key);
     if (pending.row) rows.push_back(&*pending.row);
-    if (checks_) check_row(key, pending);
+    if (checks_ && check_row(key, pending)) shown_keys.push_back(key);
   }
   if (checks_) checks_->flush_checks();
+  mark_rows(shown_keys, pending_rows);
   const Schema& schema = local_table_->schema;
   ValueCursor cursor =
       open_value_cursor(schema, rows.size(), [&](const ColumnSchema& column, size_t row) {

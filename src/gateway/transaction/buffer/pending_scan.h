@@ -46,7 +46,11 @@ class PendingScan {
   /// Returns the next keys that have operations and can match the plan, each key once.
   std::optional<std::vector<std::string>> list_written_keys();
   std::optional<OperationIndex> find_last_operation(std::string_view key) const;
-  void check_row(const std::string& key, const PendingRow& pending);
+  /// Returns true if the transaction has not yet shown these stored values of the row.
+  bool check_row(const std::string& key, const PendingRow& pending);
+  /// Marks `keys`, and throws a conflict unless their `rows` are still the latest.
+  void mark_rows(const std::vector<std::string>& keys,
+                 const absl::flat_hash_map<std::string, PendingRow>& rows);
 
   Relation relation_;
   const std::shared_ptr<const RelationTable> local_table_;

@@ -118,6 +118,7 @@ class WriteBuffer {
   std::shared_ptr<const WriteBatch> load_batch(const WriteChunk& chunk);
   /// Counts operations and checks.
   uint64_t get_row_count() const { return row_count_; }
+  uint64_t get_total_bytes() const { return size_bytes_; }
   OperationIndex get_operation_count() const;
   /// Returns the number of operations that precede a command.
   OperationIndex count_operations_before(CommandId command_id) const;

@@ -344,9 +344,8 @@ void EvaluatedWriter::flush_rows() {
                   get_transaction_snapshot());
   if (plan_.command == WriteCommand::kUpsert) checks_->skipped.enable_row_locks();
   checks_->operation_count = get_transaction().get_writes().get_operation_count();
-  auto pending_rows = read_pending_rows(
-      writes_.get_relation(), make_row_request(list_queued_keys()), &checks_->read_timestamp);
-  get_transaction().report_write_read(checks_->read_timestamp, /*reveals_values=*/true);
+  auto pending_rows = read_rows_for_write(
+      writes_.get_relation(), make_row_request(list_queued_keys()), checks_->read_timestamp);
   for (const QueuedRow& queued : queue_) {
     const RowMemoryScope memory(context_);
     write_row(queued, pending_rows[queued.key]);

@@ -42,6 +42,14 @@ bool has_condition(const WriteSpec& spec) {
   return !program->conditions.empty() || !program->checks.empty();
 }
 
+/// Also true if a stored value can be a divisor of zero, which a success then rules out.
+bool depends_on_values(const WriteSpec& spec) {
+  return has_condition(spec) ||
+         (!spec.program.empty() &&
+          std::ranges::contains(get_or_throw(decode_row_program(spec.program))->possible_failures,
+                                RowOutcome::kDivisionByZero));
+}
+
 bool is_always_applied(const Schema& schema, const WriteBatch& batch) {
   std::vector<uint32_t> rows(batch.rows.row_count);
   std::iota(rows.begin(), rows.end(), 0);
@@ -221,7 +229,7 @@ bool StatementWrites::is_duplicate_of_conflict(const std::string& key, Timestamp
   return false;
 }
 
-std::vector<bool> StatementWrites::predict_outcomes(BatchBuilder& builder) {
+std::vector<bool> StatementWrites::predict_outcomes(BatchBuilder& builder, bool reveals_values) {
   const WriteBatch& batch = builder.batch;
   const bool is_insert = batch.spec.kind == OperationKind::kInsert;
   // The keys that a statement inserts are distinct, unless a function deletes one in between.
@@ -232,13 +240,12 @@ std::vector<bool> StatementWrites::predict_outcomes(BatchBuilder& builder) {
                                             ? first_operation_
                                             : get_transaction().get_writes().get_operation_count(),
                      .expects_absence = is_insert,
-                     .accepts_stale_rows = true,
+                     .accepts_stale_rows = reveals_values == depends_on_values(batch.spec),
                      .check_subtransaction_id = origin_.subtransaction_id,
-                     .reveals_values = has_condition(batch.spec)};
+                     .reveals_values = reveals_values};
   if (builder.options.is_plain_insert && has_distinct_keys) check_distinct_keys(request.keys);
   Timestamp& read_timestamp = builder.options.read_timestamp;
-  auto pending_rows = read_pending_rows(relation_, std::move(request), &read_timestamp);
-  get_transaction().report_write_read(read_timestamp, has_condition(batch.spec));
+  auto pending_rows = read_rows_for_write(relation_, std::move(request), read_timestamp);
   std::vector<bool> is_row_applied(batch.rows.row_count, true);
   if (has_distinct_keys && pending_rows.empty()) return is_row_applied;
 
@@ -257,6 +264,8 @@ std::vector<bool> StatementWrites::predict_outcomes(BatchBuilder& builder) {
         get_transaction().require_retry();
         return std::vector(batch.rows.row_count, true);
       }
+      // An overflow shows more than the existence of the row.
+      if (!reveals_values && !is_insert) return predict_outcomes(builder, /*reveals_values=*/true);
       throw make_row_error(relation_, outcome, key, cause, user_id_);
     }
     is_row_applied[row] = is_applied(outcome);
@@ -312,6 +321,12 @@ void StatementWrites::append_chunk(WriteBatch batch, ChunkOptions options) {
   const size_t row_count = batch.rows.row_count;
   if (row_count == 0) return;
   options.has_stored_table = table_ != nullptr;
+  if (table_ != nullptr && !is_immediate_ && !get_transaction().is_retriable() &&
+      is_atomic_commit_enabled() &&
+      (batch.spec.kind != OperationKind::kInsert || !has_hidden_key(get_schema()))) {
+    batch.spec.mark =
+        get_transaction().get_marks().make_check(table_, batch.rows, options.is_predicted);
+  }
   WriteBuffer& buffer = get_transaction().get_writes();
   own_chunks_.push_back(buffer.get_operation_count());
   buffer.append_chunk(RelationGetRelid(relation_), std::move(batch), options, origin_);
@@ -339,7 +354,7 @@ void StatementWrites::buffer_blind_rows(BatchBuilder& builder) {
     // Generated keys are new. With both outcomes allowed, the tablets need not check or lock them.
     full.options.allowed_outcomes = {RowOutcome::kInserted, RowOutcome::kDuplicateKey};
   } else if (needs_prediction(full.batch)) {
-    remove_skipped_rows(full.batch, predict_outcomes(full));
+    remove_skipped_rows(full.batch, predict_outcomes(full, depends_on_values(full.batch.spec)));
     full.options.is_predicted = true;
     full.options.has_condition = has_condition(full.batch.spec);
     if (is_atomic_commit_enabled()) full.options.allowed_outcomes = get_applied_outcomes(kind);

@@ -93,7 +93,8 @@ class StatementWrites {
   /// wait for this one.
   bool is_duplicate_of_conflict(const std::string& key, Timestamp read_timestamp);
   /// Returns for each row whether it would be applied now, and sets the builder's read_timestamp.
-  std::vector<bool> predict_outcomes(BatchBuilder& builder);
+  /// See RowRequest for `reveals_values`.
+  std::vector<bool> predict_outcomes(BatchBuilder& builder, bool reveals_values);
   void remove_skipped_rows(WriteBatch& batch, const std::vector<bool>& is_row_applied);
   void append_operations(WriteBatch batch, ChunkOptions options);
   void append_chunk(WriteBatch batch, ChunkOptions options);

@@ -135,14 +135,36 @@ void replace_stale_plan(QueryDesc* query) {
   }
 }
 
+/// Marks the rows of `run_statement` before it reports an error that may depend on them. Without a
+/// subtransaction it cannot be repeated, so a row that has changed meanwhile gives 40001.
+void run_marking_errors(absl::FunctionRef<void()> run_statement) {
+  const MemoryContext caller_memory = CurrentMemoryContext;
+  PG_TRY();
+  {
+    run_statement();
+  }
+  PG_CATCH();
+  {
+    if (!get_transaction().get_marks().has_deferred_marks()) PG_RE_THROW();
+    ErrorData* error = catch_data_dependent_error(caller_memory);
+    cpp_call([&] {
+      if (!get_transaction().mark_failed_writes()) throw_conflict_for_error(*error);
+    });
+    ReThrowError(error);
+  }
+  PG_END_TRY();
+}
+
 void run_single_write(QueryDesc* query, NextStep<ExecutorRunCall> run_next) {
   bool is_first_attempt = true;
   retry_conflicts(query, [&] {
-    if (std::exchange(is_first_attempt, false)) {
-      run_next({query, ForwardScanDirection, 0});
-    } else {
-      query->estate->es_processed = run_plan_again(query, query->dest, 0);
-    }
+    run_marking_errors([&] {
+      if (std::exchange(is_first_attempt, false)) {
+        run_next({query, ForwardScanDirection, 0});
+      } else {
+        query->estate->es_processed = run_plan_again(query, query->dest, 0);
+      }
+    });
     const std::optional<uint64_t> skipped_count = commit_attempt(ActivePortal->holdStore);
     query->estate->es_processed -= skipped_count.value_or(0);
     if (!skipped_count && has_stale_plan()) replace_stale_plan(query);
@@ -181,14 +203,19 @@ bool run_until_conflict(absl::FunctionRef<void()> run_statement) {
   PG_CATCH();
   {
     GatewayTransaction& transaction = get_transaction();
-    if (!transaction.is_retriable() || !transaction.has_changes() ||
-        (!transaction.must_retry() &&
-         ++get_retry_context().failed_attempt_count == kMaxFailedAttemptCount)) {
-      PG_RE_THROW();
-    }
+    const bool detects_writes =
+        transaction.is_retriable() && transaction.has_changes() &&
+        (transaction.must_retry() ||
+         ++get_retry_context().failed_attempt_count < kMaxFailedAttemptCount);
+    if (!detects_writes && !transaction.get_marks().has_deferred_marks()) PG_RE_THROW();
     ErrorData* error = catch_data_dependent_error(caller_memory);
     has_conflict = cpp_call([&] {
-      return transaction.detect_concurrent_writes(transaction.get_writes().get_operation_count());
+      if (detects_writes &&
+          transaction.detect_concurrent_writes(transaction.get_writes().get_operation_count()))
+        return true;
+      if (transaction.mark_failed_writes()) return false;
+      if (!transaction.is_retriable()) throw make_conflict_error();
+      return true;
     });
     if (!has_conflict) ReThrowError(error);
     record_conflict();

@@ -45,13 +45,7 @@ void run_predicting_conflict(absl::FunctionRef<void()> run_statement) {
     if (!needs_conflict_prediction(read_count)) PG_RE_THROW();
     ErrorData* error = catch_data_dependent_error(caller_memory);
     cpp_call([&] {
-      if (!get_transaction().predict_conflict()) return;
-      record_conflict();
-      SqlError conflict = make_conflict_error();
-      conflict.detail = fmt::format("The conflict may have caused this error: {} (SQLSTATE {})",
-                                    error->message != nullptr ? error->message : "",
-                                    unpack_sql_state(error->sqlerrcode));
-      throw SqlError(std::move(conflict));
+      if (get_transaction().predict_conflict()) throw_conflict_for_error(*error);
     });
     ReThrowError(error);
   }
@@ -59,6 +53,15 @@ void run_predicting_conflict(absl::FunctionRef<void()> run_statement) {
 }
 
 }  // namespace
+
+void throw_conflict_for_error(const ErrorData& error) {
+  record_conflict();
+  SqlError conflict = make_conflict_error();
+  conflict.detail = fmt::format("The conflict may have caused this error: {} (SQLSTATE {})",
+                                error.message != nullptr ? error.message : "",
+                                unpack_sql_state(error.sqlerrcode));
+  throw SqlError(std::move(conflict));
+}
 
 void convert_conflict_error(absl::FunctionRef<void()> run_statement) {
   if (get_statement_context().converts_conflict_errors) return run_statement();

@@ -17,4 +17,7 @@ void convert_conflict_error(absl::FunctionRef<void()> run_statement);
 /// error stack and returns a copy in `memory`. Otherwise it rethrows it.
 ErrorData* catch_data_dependent_error(MemoryContext memory);
 
+/// Throws 40001 with `error` as its detail. Requires C++ mode.
+[[noreturn]] void throw_conflict_for_error(const ErrorData& error);
+
 }  // namespace nyala

@@ -1,0 +1,226 @@
+#include "gateway/transaction/statement_marks.h"
+
+#include <algorithm>
+
+#include "gateway/backend_client.h"
+#include "gateway/postgres/error_bridge.h"
+#include "gateway/shared_state.h"
+#include "gateway/transaction/buffer/column_rows.h"
+#include "gateway/transaction/commit.h"
+#include "gateway/transaction/rolled_back_writes.h"
+#include "gateway/transaction/write_errors.h"
+
+extern "C" {
+#include <common/pg_prng.h>
+}
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Tablets ignore the marks of a staged transaction, so a commit with marks stays well below 1 MiB.
+constexpr size_t kMaxCommitBytes = 384 << 10;
+/// Half of a tablet's capacity, which a load would otherwise evict.
+constexpr size_t kMaxMarkedKeyCount = 16'384;
+/// Above the encoded size of a row without values, apart from its key.
+constexpr size_t kRowOverheadBytes = 4;
+/// A write time that is too early lets earlier marks of other gateways cause a conflict.
+constexpr auto kMaxTimestampAge = 10ms;
+constexpr uint64_t kMinBackoffMicroseconds = 2000;
+/// Above the initial priority of a mark, which each attempt renews on the tablets that accept it.
+constexpr uint64_t kMaxBackoffMicroseconds = 128'000;
+
+void visit_key_groups(std::span<const std::string> keys,
+                      absl::FunctionRef<void(std::span<const std::string>)> visit_group) {
+  while (!keys.empty()) {
+    size_t key_count = 0;
+    for (size_t size_bytes = 0; key_count < keys.size() && size_bytes < kMaxCommitBytes;)
+      size_bytes += keys[key_count++].size() + kRowOverheadBytes;
+    visit_group(keys.first(key_count));
+    keys = keys.subspan(key_count);
+  }
+}
+
+void append_marks(WriteBuffer& buffer, Oid relation_id, const TableHandle& table, WriteBatch batch,
+                  OutcomeSet allowed_outcomes) {
+  buffer.set_stored_table(relation_id, table);
+  buffer.append_check(relation_id, ChunkRole::kLockCheck, std::move(batch), allowed_outcomes, 0)
+      .options.is_rolled_back = true;
+}
+
+}  // namespace
+
+WriteSpec StatementMarks::make_spec(MarkAction action, bool can_wait) {
+  if (owner_id_ == 0) owner_id_ = pg_prng_uint64(&pg_global_prng_state);
+  return {.kind = OperationKind::kUpdate,
+          .mark = {.action = action, .can_wait = can_wait, .owner_id = owner_id_}};
+}
+
+void StatementMarks::record_commit(Timestamp timestamp) {
+  if (!timestamp) return;
+  issued_timestamp_ = std::max(issued_timestamp_, timestamp);
+  if (std::exchange(has_unpublished_marks_, false))
+    Registration::raise_value(get_shared_state().last_mark_timestamp, timestamp.value);
+  receive_time_ = std::chrono::steady_clock::now();
+}
+
+bool StatementMarks::send_marks(WriteBuffer& marks, std::optional<Duration> attempt_duration) {
+  has_unpublished_marks_ = true;
+  const auto deadline = std::chrono::steady_clock::now() + get_commit_timeout();
+  for (uint64_t backoff = kMinBackoffMicroseconds;;
+       backoff = std::min(backoff + backoff / 2, kMaxBackoffMicroseconds)) {
+    const std::optional<CommitResult> result = commit_marks(marks, attempt_duration);
+    if (!result) return false;
+    if (!result->rejected_row) {
+      record_commit(result->commit_timestamp);
+      return true;
+    }
+    if (result->rejected_row->outcome != RowOutcome::kNotApplied ||
+        std::chrono::steady_clock::now() > deadline) {
+      return false;
+    }
+    pg_usleep(static_cast<long>(pg_prng_uint64_range(&pg_global_prng_state, 0, backoff)));
+    pg_call([] { CHECK_FOR_INTERRUPTS(); });
+  }
+}
+
+std::span<const std::string> StatementMarks::limit_keys(std::span<const std::string> keys) {
+  keys = keys.first(std::min(keys.size(), kMaxMarkedKeyCount - marked_key_count_));
+  marked_key_count_ += keys.size();
+  return keys;
+}
+
+void StatementMarks::mark_keys(Oid relation_id, const TableHandle& table,
+                               std::span<const std::string> keys, MarkAction action) {
+  if (sent_.is_empty()) release_time_ = issued_timestamp_;
+  visit_key_groups(limit_keys(keys), [&](std::span<const std::string> group) {
+    WriteBatch batch{make_spec(action, /*can_wait=*/true), decode_keys(table->schema, group)};
+    append_marks(sent_, relation_id, table, batch, kSuccessfulOutcomes);
+    WriteBuffer marks;
+    append_marks(marks, relation_id, table, std::move(batch), kSuccessfulOutcomes);
+    if (send_marks(marks, std::nullopt)) return;
+    record_conflict();
+    throw make_conflict_error();
+  });
+}
+
+void StatementMarks::append_releases(WriteBuffer& writes) {
+  WriteSpec spec =
+      make_spec(has_rollback_ ? MarkAction::kRelease : MarkAction::kRemove, /*can_wait=*/false);
+  spec.mark.write_time = release_time_;
+  for (const WriteChunk& mark : sent_.get_checks()) {
+    if (const TableHandle table = reopen_table(mark.relation_id)) {
+      ++release_count_;
+      append_marks(writes, mark.relation_id, table, {spec, sent_.load_batch(mark)->rows},
+                   kSuccessfulOutcomes);
+    }
+  }
+  sent_.clear_writes();
+}
+
+bool StatementMarks::mark_rejected_key(Oid relation_id, const TableHandle& table,
+                                       const std::string& key, RowOutcome outcome) {
+  const bool is_duplicate = outcome == RowOutcome::kDuplicateKey;
+  const MarkAction action = is_duplicate ? MarkAction::kMarkExistence : MarkAction::kMarkValues;
+  WriteBuffer marks;
+  append_marks(marks, relation_id, table,
+               {make_spec(action, /*can_wait=*/false), decode_keys(table->schema, {&key, 1})},
+               is_duplicate ? OutcomeSet{RowOutcome::kSkipped} : kSuccessfulOutcomes);
+  return send_marks(marks, std::nullopt);
+}
+
+MarkRequest StatementMarks::make_check(const TableHandle& table, const ColumnBatch& rows,
+                                       bool is_marked) {
+  if (!is_marked) {
+    has_unmarked_write_ = true;
+    if (!has_checks_ && std::chrono::steady_clock::now() - receive_time_ > kMaxTimestampAge) {
+      ScanPlan plan{.keys = std::vector<std::string>(1), .limit = 1};
+      append_row_key(plan.keys->front(), rows, table->schema.key_columns.size(), 0);
+      record_commit(
+          get_or_throw(get_backend_client().collect_rows(table, std::move(plan), {})).timestamp);
+    }
+    issued_timestamp_ =
+        std::max(issued_timestamp_, Timestamp{get_shared_state().last_mark_timestamp});
+  }
+  has_checks_ = true;
+  MarkRequest check = make_spec(MarkAction::kCheck, /*can_wait=*/false).mark;
+  check.write_time = issued_timestamp_;
+  return check;
+}
+
+void StatementMarks::defer_marks(Oid relation_id, const TableHandle& table,
+                                 std::span<const std::string> keys, MarkAction action,
+                                 RowOutcome expected_outcome, Timestamp unchanged_since) {
+  WriteSpec spec = make_spec(action, /*can_wait=*/false);
+  spec.unchanged_since = unchanged_since;
+  visit_key_groups(limit_keys(keys), [&](std::span<const std::string> group) {
+    append_marks(deferred_, relation_id, table, {spec, decode_keys(table->schema, group)},
+                 {expected_outcome});
+  });
+}
+
+void StatementMarks::copy_deferred_mark(const WriteChunk& mark, WriteBuffer& destination) {
+  if (const TableHandle table = reopen_table(mark.relation_id)) {
+    append_marks(destination, mark.relation_id, table, *deferred_.load_batch(mark),
+                 mark.options.allowed_outcomes);
+  }
+}
+
+bool StatementMarks::send_deferred_range(size_t begin_index, size_t end_index,
+                                         std::optional<Duration> attempt_duration) {
+  const std::span<const WriteChunk> checks = deferred_.get_checks();
+  for (size_t index = begin_index; index < end_index;) {
+    WriteBuffer marks;
+    do {
+      copy_deferred_mark(checks[index++], marks);
+    } while (index < end_index &&
+             marks.get_total_bytes() + checks[index].size_bytes < kMaxCommitBytes);
+    if (!marks.is_empty() && !send_marks(marks, attempt_duration)) return false;
+  }
+  return true;
+}
+
+bool StatementMarks::send_deferred_marks(std::optional<Duration> attempt_duration) {
+  return send_deferred_range(0, deferred_.get_checks().size(), attempt_duration);
+}
+
+bool StatementMarks::flush_rolled_back_marks(WriteBuffer& writes,
+                                             std::optional<Duration> attempt_duration) {
+  // A separate commit would release the keys that the previous attempt has reserved.
+  const bool fits_in_commit =
+      writes.get_total_bytes() + deferred_.get_total_bytes() < kMaxCommitBytes;
+  for (const auto& [begin_index, end_index] : std::exchange(rolled_back_ranges_, {})) {
+    if (fits_in_commit) {
+      has_unpublished_marks_ = true;
+      for (size_t index = begin_index; index < end_index; ++index)
+        copy_deferred_mark(deferred_.get_checks()[index], writes);
+    } else if (!send_deferred_range(begin_index, end_index, attempt_duration)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void StatementMarks::discard_subtransaction(SubTransactionId subtransaction_id) {
+  has_rollback_ = true;
+  const std::span<const WriteChunk> checks = deferred_.get_checks();
+  size_t index = checks.size();
+  while (index > 0 && checks[index - 1].subtransaction_id >= subtransaction_id) --index;
+  if (index == checks.size()) return;
+  while (!rolled_back_ranges_.empty() && rolled_back_ranges_.back().second >= index) {
+    index = std::min(index, rolled_back_ranges_.back().first);
+    rolled_back_ranges_.pop_back();
+  }
+  rolled_back_ranges_.emplace_back(index, checks.size());
+}
+
+void StatementMarks::clear_marks() {
+  has_checks_ = has_rollback_ = has_unmarked_write_ = checks_upserts_ = false;
+  marked_key_count_ = release_count_ = 0;
+  sent_.clear_writes();
+  deferred_.clear_writes();
+  rolled_back_ranges_.clear();
+}
+
+}  // namespace nyala

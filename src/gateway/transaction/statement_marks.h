@@ -1,0 +1,90 @@
+// Stands in for a write's wait for the uncommitted writers of its rows, by making their commits
+// fail. See tablet/transaction/row_marks.h.
+//
+// A statement in a transaction block marks its keys and then reads their rows. An autocommit
+// statement shows nothing before its commit, so it marks only the writes that fail or are rolled
+// back, afterwards and on the condition that their rows are unchanged.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <chrono>
+#include <span>
+#include <string>
+
+#include "gateway/transaction/buffer/write_buffer.h"
+
+namespace nyala {
+
+/// Keys are encoded. Methods require C++ mode, except that the last three raise no error.
+class StatementMarks {
+ public:
+  /// Afterwards, each earlier write of `keys` is visible to a latest read or can no longer commit.
+  void mark_keys(Oid relation_id, const TableHandle& table, std::span<const std::string> keys,
+                 MarkAction action);
+  /// Marks the key for which a commit was rejected, without waiting. Returns false if `outcome` is
+  /// kDuplicateKey and the row no longer exists.
+  bool mark_rejected_key(Oid relation_id, const TableHandle& table, const std::string& key,
+                         RowOutcome outcome);
+  /// Returns the check for a write of `rows` that is buffered now. Unless they are `is_marked`, the
+  /// transaction's first check reads a timestamp if the session has received none recently.
+  MarkRequest make_check(const TableHandle& table, const ColumnBatch& rows, bool is_marked);
+
+  /// Call it when the transaction reads stored values.
+  void record_read() { checks_upserts_ |= has_unmarked_write_; }
+  /// False while no read has followed an unconditional upsert. Such upserts count as executed at
+  /// the commit, which omits their checks, so that they never conflict.
+  bool checks_upserts() const { return checks_upserts_; }
+
+  /// Records marks that require the `expected_outcome` of an update without assignments.
+  void defer_marks(Oid relation_id, const TableHandle& table, std::span<const std::string> keys,
+                   MarkAction action, RowOutcome expected_outcome, Timestamp unchanged_since);
+  bool has_deferred_marks() const { return !deferred_.is_empty(); }
+  /// True if the commit has marks or releases to send.
+  bool needs_commit() const { return !rolled_back_ranges_.empty() || !sent_.is_empty(); }
+  /// Returns false if one of their rows has changed. See commit_atomically for `attempt_duration`.
+  bool send_deferred_marks(std::optional<Duration> attempt_duration);
+  /// The same for those of rolled-back subtransactions, but few of them are added to `writes`.
+  bool flush_rolled_back_marks(WriteBuffer& writes, std::optional<Duration> attempt_duration);
+
+  /// Makes the commit of `writes` remove the marks of mark_keys, whose rows it checks itself. After
+  /// the rollback of a subtransaction, it only ends their priority.
+  void append_releases(WriteBuffer& writes);
+  /// Returns the number of checks that append_releases has added.
+  size_t get_release_count() const { return release_count_; }
+
+  void record_commit(Timestamp timestamp);
+  void discard_subtransaction(SubTransactionId subtransaction_id);
+  void clear_marks();
+
+ private:
+  WriteSpec make_spec(MarkAction action, bool can_wait);
+  /// Returns the first of `keys`, as far as the transaction has marked less than its limit.
+  std::span<const std::string> limit_keys(std::span<const std::string> keys);
+  bool send_marks(WriteBuffer& marks, std::optional<Duration> attempt_duration);
+  bool send_deferred_range(size_t begin_index, size_t end_index,
+                           std::optional<Duration> attempt_duration);
+  void copy_deferred_mark(const WriteChunk& mark, WriteBuffer& destination);
+
+  uint64_t owner_id_ = 0;
+  /// The greatest timestamp that is known to be issued, and when the last one was received.
+  Timestamp issued_timestamp_;
+  std::chrono::steady_clock::time_point receive_time_;
+  /// The transaction has called make_check.
+  bool has_checks_ = false;
+  /// SharedState::last_mark_timestamp may precede a mark of this session.
+  bool has_unpublished_marks_ = false;
+  size_t marked_key_count_ = 0;
+  size_t release_count_ = 0;
+  bool has_rollback_ = false;
+  bool has_unmarked_write_ = false;
+  bool checks_upserts_ = false;
+  /// The keys of mark_keys. This transaction's marks follow release_time_, and earlier ones do not.
+  WriteBuffer sent_;
+  Timestamp release_time_;
+  WriteBuffer deferred_;
+  /// Disjoint and ascending ranges of indexes into the checks of deferred_.
+  std::vector<std::pair<size_t, size_t>> rolled_back_ranges_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,71 @@
+// Orders a transaction's commit against statements that would have waited for its row locks.
+//
+// No tablet knows of uncommitted writes. So a statement marks its keys before it shows anything
+// that depends on their rows, and a tablet rejects the commit of a write that precedes such a mark.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/transaction_protocol.h"
+
+namespace nyala {
+
+/// The keys of one OperationGroup.
+struct RowMark {
+  size_t get_size_bytes() const;
+
+  uint64_t owner_id = 0;
+  Timestamp timestamp;
+  /// Until then, other owners wait before they mark these keys. That only avoids conflicts.
+  Timestamp priority_end_time;
+  /// False if only a deletion changes what the owner has shown.
+  bool covers_values = false;
+  /// The owner has committed, so it needs no more priority.
+  bool is_released = false;
+  /// Sorted.
+  std::vector<uint64_t> key_hashes;
+};
+
+/// Replicated state of bounded size. Each `groups` is a sequence of valid OperationGroups.
+class RowMarks {
+ public:
+  /// Beyond it, the oldest marks are evicted, and then reject no write.
+  static constexpr size_t kMaxSizeBytes = 256 << 10;
+  static constexpr Duration kMaxAge = std::chrono::hours(1);
+  static constexpr Duration kInitialPriorityDuration = std::chrono::milliseconds(100);
+  static constexpr Duration kMaxPriorityDuration = std::chrono::seconds(10);
+
+  struct CheckResult {
+    std::optional<RowRejection> rejection;
+    /// The transaction's later groups need no check, because their write times do not decrease.
+    bool is_final = false;
+  };
+
+  bool is_empty() const { return marks_.empty() && !expired_time_; }
+  size_t get_size_bytes() const { return size_bytes_; }
+  /// Rejects the first write that precedes another owner's mark of its key.
+  CheckResult check_writes(std::string_view groups) const;
+  /// Adds the marks of a transaction that votes at `timestamp`, and updates the priorities. Returns
+  /// a rejection with kNotApplied if one of the marks must wait.
+  std::optional<RowRejection> record_vote(std::string_view groups, Timestamp timestamp);
+  /// Applies the kRelease and kRemove of a committed transaction.
+  void record_commit(std::string_view groups);
+  void remove_expired_marks(Timestamp log_time);
+
+ private:
+  friend struct SavedTransactions;
+
+  void add_mark(RowMark mark);
+  void remove_oldest_mark();
+
+  /// In the order of their timestamps.
+  std::deque<RowMark> marks_;
+  size_t size_bytes_ = 0;
+  /// Of the latest expired mark. It covers all keys, so that a clock jump hides no conflict.
+  Timestamp expired_time_;
+};
+
+}  // namespace nyala
