@@ -40,7 +40,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The I/O layer](design/io-layer.md)
 - [Updates overwrite pages, and history is undo](design/latest-value-pages.md)
 - [Enforcing the memory limit](design/memory-limit.md)
-- [MERGE, updates of a key and writes in WITH: built, but not in the product](design/merge-and-writes-in-with.md)
+- [MERGE, updates of a key and writes in WITH](design/merge-and-writes-in-with.md)
 - [The cost of a one-row log entry](design/one-row-entries.md)
 - [Which outages one ordinary fault causes](design/outage-triage.md)
 - [Page faults set the tail latency](design/page-faults.md)

@@ -12,13 +12,15 @@ namespace nyala {
 
 class BufferedRowSource;
 class CatalogUse;
+struct OwnOperations;
 struct QuerySnapshot;
 
 /// What the plan's nodes share. A nested query inherits nothing of it.
 struct QueryContext {
   /// Null until ExecutorStart has returned.
   std::shared_ptr<CatalogUse> catalog_use;
-  ModuleState<QuerySnapshot> snapshot;  // transaction/snapshot.cc
+  ModuleState<QuerySnapshot> snapshot;    // transaction/snapshot.cc
+  ModuleState<OwnOperations> operations;  // write/executor/statement_writes.cc
   std::vector<const BufferedRowSource*> buffered_row_sources;
 };
 

@@ -1,4 +1,4 @@
-// The hooks through which SELECT, INSERT, UPDATE and DELETE are executed.
+// The hooks through which SELECT, INSERT, UPDATE, DELETE and MERGE are executed.
 #include "gateway/catalog/catalog_check.h"
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/context/statement_context.h"
@@ -10,6 +10,7 @@
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/borrowed_snapshots.h"
 #include "gateway/transaction/snapshot.h"
+#include "gateway/write/executor/write_node.h"
 #include "gateway/write/retry/autocommit.h"
 #include "gateway/write/retry/client_protocol.h"
 #include "gateway/write/retry/conflict_errors.h"
@@ -69,7 +70,9 @@ void dispatch_executor_run(QueryDesc* query, ScanDirection direction, uint64 row
       // Withholds the first row until the catalog is confirmed.
       confirm_query_results, recheck_catalog_dependency,
       // Releases the snapshots of nested statements before the previous step can wait.
-      run_in_snapshot_scope, run_in_postgres>(call);
+      run_in_snapshot_scope,
+      // Last, so that all other steps cover those writes.
+      complete_with_writes, run_in_postgres>(call);
 }
 
 void finish_in_postgres(const ExecutorRunCall& call) {

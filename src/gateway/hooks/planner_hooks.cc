@@ -10,6 +10,7 @@
 #include "gateway/postgres/sql_function_results.h"
 #include "gateway/read/planner/read_planner.h"
 #include "gateway/read/planner/table_paths.h"
+#include "gateway/write/planner/with_clause.h"
 #include "gateway/write/planner/write_planner.h"
 
 extern "C" {
@@ -77,6 +78,8 @@ void dispatch_upper_paths(PlannerInfo* root, UpperRelationKind stage, RelOptInfo
                           RelOptInfo* output, void* details) {
   previous_hook<create_upper_paths_hook>(root, stage, input, output, details);
   plan_upper_pushdown(root, stage, input, output);
+  // After the last step that adds paths.
+  if (stage == UPPERREL_FINAL) hide_write_source_order(root, output);
   // Only the last stage has the query without the expressions that the planner has removed.
   if (stage == UPPERREL_FINAL) check_planned_functions(root);
 }

@@ -110,7 +110,7 @@ def test_range_partitions_need_no_key(session):
         "INSERT INTO events VALUES ('a', 3)": "23514",
         "INSERT INTO events VALUES ('a', NULL)": "23514",
         "INSERT INTO events VALUES ('a', 1) ON CONFLICT (day_number) DO NOTHING": "42P10",
-        "UPDATE events SET day_number = 1": "0A000",
+        "UPDATE events SET day_number = 3": "23514",
         "ALTER TABLE events DROP day_number": "42P16",
         "UPDATE events SET kind = 'b' WHERE day_number = 2": "UPDATE 2",
         "SELECT nyala.drop_range_partition('events', 1, 2)": [("",)],

@@ -157,9 +157,103 @@ class FunctionStatementGenerator:
                 f"UPDATE t SET value = {self.make_value('id')} {condition}",
                 f"UPDATE t SET id = id {condition}",
                 f"DELETE FROM t {condition}",
+                f"UPDATE t SET id = {self.make_key()}, value = {self.make_value('id')} {condition}",
+                f"MERGE INTO t USING (SELECT) s ON id = {key}"
+                f" WHEN MATCHED THEN UPDATE SET value = {self.make_value('id')}"
+                f" WHEN NOT MATCHED THEN INSERT VALUES ({key}, {self.make_value()})",
             ]
         )
         return write + self.random.choice(["", f" RETURNING *, {self.make_value('id')}"])
+
+
+class MergeStatementGenerator:
+    """MERGE, updates of a key and writes in WITH, whose results do not depend on scan order."""
+
+    def __init__(self, seed):
+        self.random = random.Random(seed)
+
+    def make_rows(self):
+        keys = self.random.sample(range(16), self.random.randrange(1, 7))
+        return ", ".join(f"({key}, {self.random.randrange(9)})" for key in keys)
+
+    def make_clauses(self, kind, conditions, actions):
+        chosen = self.random.sample(conditions, self.random.randrange(3))
+        guards = [f"AND {condition}" for condition in chosen] + [""] * self.random.randrange(2)
+        return [f"WHEN {kind} {guard} THEN {self.random.choice(actions)}" for guard in guards]
+
+    def make_merge(self):
+        source = self.random.choice(
+            [
+                f"(VALUES {self.make_rows()})",
+                "archive",
+                "(SELECT id + 1, max(value) FROM t GROUP BY 1)",
+                f"(archive FULL JOIN (VALUES {self.make_rows()}) v (id, other) USING (id))",
+            ]
+        )
+        target_conditions = ["t.value % 2 = 0", "EXISTS (SELECT FROM archive WHERE id = t.value)"]
+        target_actions = [
+            "DELETE",
+            "DO NOTHING",
+            "UPDATE SET value = t.value + 1, note = DEFAULT",
+        ]
+        row_update = (
+            "UPDATE SET (value, note) = (SELECT count(*), 'a' FROM archive WHERE id < t.value)"
+        )
+        clauses = [
+            *self.make_clauses(
+                "MATCHED",
+                [*target_conditions, "t.value < s.value"],
+                [*target_actions, row_update, "UPDATE SET id = s.id, value = s.value, note = NULL"],
+            ),
+            *self.make_clauses("NOT MATCHED BY SOURCE", target_conditions, target_actions),
+            *self.make_clauses(
+                "NOT MATCHED",
+                ["s.value > 3", "s.id % 2 = 0"],
+                [
+                    "DO NOTHING",
+                    "INSERT VALUES (s.id, s.value, 'new')",
+                    "INSERT (id) VALUES (s.id)",
+                    "INSERT VALUES (s.id, (SELECT count(*) FROM t WHERE id < s.id))",
+                ],
+            ),
+        ] or ["WHEN MATCHED THEN DO NOTHING"]
+        # PostgreSQL's own MERGE can crash if several clauses have this form.
+        if sum(row_update in clause for clause in clauses) > 1:
+            return self.make_merge()
+        return f"MERGE INTO t USING {source} s (id, value) ON t.id = s.id {' '.join(clauses)}"
+
+    def make_write(self):
+        key = self.random.randrange(16)
+        return self.random.choice(
+            [
+                self.make_merge(),
+                f"UPDATE t SET id = {self.random.randrange(16)} WHERE id = {key}",
+                f"UPDATE t SET id = id + 1, value = id WHERE id % 4 = {key % 4}",
+                f"DELETE FROM t WHERE value = {key}",
+                f"INSERT INTO t VALUES {self.make_rows()} ON CONFLICT DO NOTHING",
+            ]
+        )
+
+    def make_statement(self):
+        changed = f"WITH changed AS ({self.make_write()} RETURNING t.value, t.id)"
+        return self.random.choice(
+            [
+                self.make_write(),
+                f"{self.make_write()} RETURNING old, new",
+                f"{self.make_merge()} RETURNING merge_action(), *, old, new",
+                f"INSERT INTO archive VALUES {self.make_rows()}, ({self.random.randrange(16)}, 0)"
+                " ON CONFLICT (id) DO UPDATE SET id = archive.id + excluded.value RETURNING *",
+                f"{changed} TABLE t",
+                f"{changed} SELECT * FROM changed LEFT JOIN t USING (id)",
+                f"{changed} INSERT INTO archive SELECT id, max(value) FROM changed GROUP BY id"
+                " ON CONFLICT (id) DO UPDATE SET value = (SELECT count(*) FROM changed)",
+                f"{changed}, removed AS (DELETE FROM archive WHERE id IN (SELECT id FROM changed))"
+                " TABLE archive",
+                f"{changed} UPDATE t SET note = 'rest' WHERE (SELECT count(*) FROM changed) > 0",
+                "WITH removed AS (DELETE FROM t WHERE value > 4 RETURNING id)"
+                " INSERT INTO t SELECT id, 0 FROM removed",
+            ]
+        )
 
 
 def create_tables(comparison):
@@ -208,6 +302,14 @@ def test_random_writes_with_functions_match_postgresql(comparison, seed):
         )
     )
     compare_random_writes(comparison, FunctionStatementGenerator(seed), transaction_count=80)
+
+
+@pytest.mark.parametrize("key", ["PRIMARY KEY", ""])
+@pytest.mark.parametrize("seed", range(2))
+def test_random_merges_match_postgresql(comparison, seed, key):
+    comparison.create_table("t", f"id int {key}, value int, note text DEFAULT 'none'")
+    comparison.create_table("archive", "id int PRIMARY KEY, value int")
+    compare_random_writes(comparison, MergeStatementGenerator(seed), transaction_count=60)
 
 
 def test_random_writes_survive_a_crash_of_every_process(open_session, create_cluster):

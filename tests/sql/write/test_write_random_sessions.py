@@ -75,6 +75,10 @@ def make_statement(generator):
             f"UPDATE t SET id = id WHERE id = {key}",
             f"UPDATE t SET {column} = get_a({other_key}) + {number} WHERE id = {key}",
             upsert,
+            f"MERGE INTO t USING (SELECT {key} AS key) s ON id = key"
+            f" WHEN MATCHED AND {other_column} = 0 THEN UPDATE SET {column} = {column} + {number}",
+            f"UPDATE t SET id = {generator.randint(4, 10**9)} WHERE id = {key}",
+            f"WITH changed AS ({increment} RETURNING {other_column}) TABLE changed",
             f"{upsert} WHERE t.{other_column} > 0",
             f"SELECT {column} FROM t WHERE id = {key}",
             f"SELECT {column} FROM t WHERE id = {key}",

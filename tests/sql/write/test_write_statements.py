@@ -201,12 +201,11 @@ def test_write_by_key_does_not_scan(tables, condition):
 
 def test_rejected_statements_change_nothing(tables):
     for statement in [
-        "UPDATE items SET id = id + 100",
         "UPDATE items SET label = 'x' RETURNING (SELECT 1 FROM pairs WHERE value = items.id)",
         "INSERT INTO items (id) VALUES (9) RETURNING xmax",
         UPSERT + "label = (SELECT name FROM pairs WHERE value = excluded.id)",
-        "WITH gone AS (DELETE FROM items RETURNING id) SELECT * FROM gone",
-        "MERGE INTO items USING pairs ON id = value WHEN MATCHED THEN DELETE",
+        "MERGE INTO items USING pairs ON id = value WHEN MATCHED THEN DELETE"
+        " RETURNING (SELECT merge_action())",
         "SELECT * FROM items FOR UPDATE",
         "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; DELETE FROM items",
     ]:

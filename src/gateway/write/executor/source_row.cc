@@ -75,6 +75,12 @@ bool SourceRow::load_row(TupleTableSlot* slot) {
     }
     return true;
   }
+  if (plan_.command == WriteCommand::kMerge) {
+    if (slot->tts_isnull[key_columns_.size()]) return false;
+    clause_index_ = DatumGetInt32(slot->tts_values[key_columns_.size()]);
+    has_key_ = !slot->tts_isnull[0];
+    if (!has_key_) return true;
+  }
   size_t key_bytes = 0;
   for (size_t index = 0; index < key_columns_.size(); ++index) {
     if (slot->tts_isnull[index]) return false;
@@ -96,6 +102,7 @@ void SourceRow::enforce_constraints() const {
 
 const std::string& SourceRow::encode_key() {
   key_.clear();
+  if (!has_key_) return key_;
   for (const ValueView& value : key_values_) append_key_column(key_, value);
   return key_;
 }

@@ -57,7 +57,9 @@ class SourceRow {
   /// The row that an insertion proposes.
   TupleTableSlot* get_proposed_row() const { return proposed_row_; }
   std::span<const ValueView> get_key_values() const { return key_values_; }
-  /// Valid until the next call.
+  /// The index in list_clauses.
+  int get_clause_index() const { return clause_index_; }
+  /// Valid until the next call. Empty for a row that MERGE inserts.
   const std::string& encode_key();
 
  private:
@@ -71,6 +73,8 @@ class SourceRow {
   std::optional<HiddenKeyGenerator> key_generator_;
   std::vector<ValueView> key_values_;
   std::string key_;
+  int clause_index_ = 0;
+  bool has_key_ = true;
 };
 
 }  // namespace nyala

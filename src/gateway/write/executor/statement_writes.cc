@@ -7,12 +7,14 @@
 #include "common/data/row_program.h"
 #include "gateway/backend_client.h"
 #include "gateway/catalog/table_cache.h"
+#include "gateway/context/query_context.h"
 #include "gateway/transaction/buffer/column_rows.h"
 #include "gateway/transaction/buffer/pending_rows.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/range_coverage.h"
 #include "gateway/transaction/write_errors.h"
+#include "gateway/write/executor/scanned_rows.h"
 
 namespace nyala {
 namespace {
@@ -115,24 +117,30 @@ bool BatchBuilder::is_full() const {
   return batch.rows.row_count >= kMaxBatchRows || size_bytes >= kMaxBatchBytes;
 }
 
-StatementWrites::StatementWrites(Relation relation, bool is_immediate)
+StatementWrites::StatementWrites(Relation relation, bool is_immediate, EState* shared_executor)
     : relation_(relation),
       local_table_(get_relation_table(relation)),
       table_(open_table_for_write(relation)),
       is_immediate_(is_immediate),
       origin_{.command_id = pg_call([] { return GetCurrentCommandId(true); }),
               .subtransaction_id = GetCurrentSubTransactionId()},
-      user_id_(GetUserId()) {
+      user_id_(GetUserId()),
+      own_operations_(shared_executor != nullptr
+                          ? get_query_context(shared_executor).operations.get_state()
+                          : unshared_operations_) {
   // This makes the statements that call this one buffer their rows.
   get_transaction().report_table_use(relation, origin_.command_id);
-  first_operation_ = get_transaction().get_writes().get_operation_count();
+  const WriteBuffer& buffer = get_transaction().get_writes();
+  first_operation_ = shared_executor != nullptr
+                         ? buffer.count_operations_before(shared_executor->es_snapshot->curcid)
+                         : buffer.get_operation_count();
   if (table_ != nullptr)
     get_transaction().get_writes().set_stored_table(RelationGetRelid(relation), table_);
 }
 
 bool StatementWrites::has_nested_operations() const {
   return get_transaction().get_writes().get_operation_count() !=
-         first_operation_ + own_operation_count_;
+         first_operation_ + own_operations_.operation_count;
 }
 
 bool StatementWrites::is_written_by_function(std::string_view key,
@@ -146,7 +154,7 @@ bool StatementWrites::is_written_by_function(std::string_view key,
        operation = buffer.find_previous_operation(*operation)) {
     const WriteChunk& chunk = buffer.find_chunk(*operation);
     if (!chunk.options.is_lock_only) {
-      is_nested = !std::ranges::binary_search(own_chunks_, chunk.first_operation);
+      is_nested = !std::ranges::binary_search(own_operations_.chunks, chunk.first_operation);
     }
   }
   return is_nested;
@@ -218,6 +226,10 @@ void StatementWrites::check_distinct_keys(std::span<const std::string> keys) {
 
 bool StatementWrites::is_duplicate_of_conflict(const std::string& key, Timestamp read_timestamp) {
   GatewayTransaction& transaction = get_transaction();
+  if (scan_timestamp_ &&
+      (transaction.must_retry() || find_existing_keys(table_, {key}, scan_timestamp_).empty())) {
+    return true;
+  }
   RowLocks& locks = transaction.get_row_locks();
   if (!are_row_locks_checked() || locks.get_first_read_time() >= read_timestamp ||
       !find_existing_keys(table_, {key}, locks.get_first_read_time()).empty()) {
@@ -232,8 +244,10 @@ bool StatementWrites::is_duplicate_of_conflict(const std::string& key, Timestamp
 std::vector<bool> StatementWrites::predict_outcomes(BatchBuilder& builder, bool reveals_values) {
   const WriteBatch& batch = builder.batch;
   const bool is_insert = batch.spec.kind == OperationKind::kInsert;
-  // The keys that a statement inserts are distinct, unless a function deletes one in between.
-  const bool has_distinct_keys = is_insert && !has_nested_operations();
+  // The keys that a statement inserts are distinct, unless it or a function deletes one in between.
+  const bool has_distinct_keys =
+      is_insert && !has_nested_operations() &&
+      own_operations_.key_change_counts[RelationGetRelid(relation_)] == insert_count_;
   RowRequest request{.keys = encode_keys(batch.rows, get_schema().key_columns.size()),
                      .columns = list_input_columns(batch.spec),
                      .operation_limit = has_distinct_keys
@@ -256,6 +270,11 @@ std::vector<bool> StatementWrites::predict_outcomes(BatchBuilder& builder, bool 
     std::optional<Error> cause;
     const RowOutcome outcome =
         apply_operation(get_schema(), batch, row, pending_rows[key].row, &cause);
+    // In an attempt, the check of the skipped row fails, and reserves the keys for the next.
+    if (outcome == RowOutcome::kNotFound && requires_scanned_rows() &&
+        !get_transaction().is_retriable()) {
+      throw make_conflict_error();
+    }
     if (!builder.options.allowed_outcomes.has_outcome(outcome)) {
       if (outcome == RowOutcome::kDuplicateKey && !pending_rows[key].last_operation &&
           is_duplicate_of_conflict(key, read_timestamp)) {
@@ -296,30 +315,39 @@ void StatementWrites::remove_skipped_rows(WriteBatch& batch,
   batch.rows = select_rows(batch.rows, applied_rows);
 }
 
-void StatementWrites::append_operations(WriteBatch batch, ChunkOptions options) {
-  if (!scan_timestamp_ || table_ == nullptr) return append_chunk(std::move(batch), options);
-  WriteBuffer& buffer = get_transaction().get_writes();
-  const Oid relation_id = RelationGetRelid(relation_);
-  if (has_nested_operations() || buffer.has_operations(relation_id, first_operation_)) {
-    // A row that this transaction inserts gets the commit's timestamp.
-    std::vector<uint32_t> written_rows;
-    std::vector<uint32_t> stored_rows;
-    const auto keys = encode_keys(batch.rows, get_schema().key_columns.size());
-    for (uint32_t row = 0; row < keys.size(); ++row) {
-      const auto operation =
-          buffer.find_last_operation(relation_id, keys[row], buffer.get_operation_count());
-      (operation ? written_rows : stored_rows).push_back(row);
+bool StatementWrites::requires_scanned_rows() const {
+  return scan_timestamp_ && can_move_rows(get_schema()) && is_atomic_commit_enabled();
+}
+
+void StatementWrites::restrict_to_scanned_rows(
+    WriteBatch batch, OutcomeSet allowed_outcomes,
+    absl::FunctionRef<void(WriteBatch, OutcomeSet)> append_rows) {
+  if (scan_timestamp_ && table_ != nullptr && batch.spec.kind != OperationKind::kInsert) {
+    const Oid relation_id = RelationGetRelid(relation_);
+    if (has_nested_operations() ||
+        get_transaction().get_writes().has_operations(relation_id, first_operation_)) {
+      append_rows(extract_written_rows(relation_id, get_schema(), batch), allowed_outcomes);
     }
-    append_chunk({batch.spec, select_rows(batch.rows, written_rows)}, options);
-    batch.rows = select_rows(batch.rows, stored_rows);
+    batch.spec.inserted_by = scan_timestamp_;
+    if (requires_scanned_rows()) allowed_outcomes = require_existing_row(allowed_outcomes);
   }
-  batch.spec.inserted_by = scan_timestamp_;
-  append_chunk(std::move(batch), options);
+  append_rows(std::move(batch), allowed_outcomes);
+}
+
+void StatementWrites::append_operations(WriteBatch batch, ChunkOptions options) {
+  restrict_to_scanned_rows(std::move(batch), options.allowed_outcomes,
+                           [&](WriteBatch part, OutcomeSet allowed_outcomes) {
+                             options.allowed_outcomes = allowed_outcomes;
+                             append_chunk(std::move(part), options);
+                           });
 }
 
 void StatementWrites::append_chunk(WriteBatch batch, ChunkOptions options) {
   const size_t row_count = batch.rows.row_count;
   if (row_count == 0) return;
+  if (batch.spec.kind == OperationKind::kInsert) insert_count_ += row_count;
+  if (batch.spec.kind != OperationKind::kUpdate)
+    own_operations_.key_change_counts[RelationGetRelid(relation_)] += row_count;
   options.has_stored_table = table_ != nullptr;
   if (table_ != nullptr && !is_immediate_ && !get_transaction().is_retriable() &&
       is_atomic_commit_enabled() &&
@@ -328,18 +356,22 @@ void StatementWrites::append_chunk(WriteBatch batch, ChunkOptions options) {
         get_transaction().get_marks().make_check(table_, batch.rows, options.is_predicted);
   }
   WriteBuffer& buffer = get_transaction().get_writes();
-  own_chunks_.push_back(buffer.get_operation_count());
+  own_operations_.chunks.push_back(buffer.get_operation_count());
   buffer.append_chunk(RelationGetRelid(relation_), std::move(batch), options, origin_);
-  own_operation_count_ += row_count;
+  own_operations_.operation_count += row_count;
 }
 
 void StatementWrites::append_checks(WriteBatch batch, OutcomeSet allowed_outcomes) {
-  if (batch.rows.row_count == 0) return;
-  WriteBuffer& buffer = get_transaction().get_writes();
-  WriteChunk& check =
-      buffer.append_check(RelationGetRelid(relation_), ChunkRole::kStatementCheck, std::move(batch),
-                          allowed_outcomes, buffer.get_operation_count());
-  check.subtransaction_id = origin_.subtransaction_id;
+  const auto append_check = [&](WriteBatch part, OutcomeSet outcomes) {
+    if (part.rows.row_count == 0) return;
+    WriteBuffer& buffer = get_transaction().get_writes();
+    WriteChunk& check =
+        buffer.append_check(RelationGetRelid(relation_), ChunkRole::kStatementCheck,
+                            std::move(part), outcomes, buffer.get_operation_count());
+    check.subtransaction_id = origin_.subtransaction_id;
+  };
+  if (!requires_scanned_rows()) return append_check(std::move(batch), allowed_outcomes);
+  restrict_to_scanned_rows(std::move(batch), allowed_outcomes, append_check);
 }
 
 void StatementWrites::buffer_blind_rows(BatchBuilder& builder) {
@@ -353,7 +385,7 @@ void StatementWrites::buffer_blind_rows(BatchBuilder& builder) {
   if (kind == OperationKind::kInsert && has_hidden_key(get_schema())) {
     // Generated keys are new. With both outcomes allowed, the tablets need not check or lock them.
     full.options.allowed_outcomes = {RowOutcome::kInserted, RowOutcome::kDuplicateKey};
-  } else if (needs_prediction(full.batch)) {
+  } else if (full.options.is_predicted || needs_prediction(full.batch)) {
     remove_skipped_rows(full.batch, predict_outcomes(full, depends_on_values(full.batch.spec)));
     full.options.is_predicted = true;
     full.options.has_condition = has_condition(full.batch.spec);

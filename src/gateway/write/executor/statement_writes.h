@@ -1,6 +1,9 @@
 // Moves the operations and checks of one statement to the transaction's buffer, and counts them.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -29,12 +32,23 @@ struct BatchBuilder {
   size_t size_bytes = 0;
 };
 
+/// The operations of a statement, with those of its WITH clause and without those of its functions.
+struct OwnOperations {
+  /// The first index of each chunk, in ascending order.
+  std::vector<OperationIndex> chunks;
+  uint64_t operation_count = 0;
+  /// By relation, the number of operations that can add or remove a key.
+  std::map<Oid, uint64_t> key_change_counts;
+};
+
 /// A statement is immediate if the transaction commits before the client sees its result. Its blind
 /// writes then need no read. Otherwise their outcomes are predicted from a read, and the commit
 /// requires those outcomes. Requires C++ mode.
 class StatementWrites {
  public:
-  StatementWrites(Relation relation, bool is_immediate);
+  /// If the statement has writes in WITH, each has one of these objects, and they pass its executor
+  /// as `shared_executor`. Their lifetimes must not overlap.
+  StatementWrites(Relation relation, bool is_immediate, EState* shared_executor = nullptr);
 
   Relation get_relation() const { return relation_; }
   const Schema& get_schema() const { return local_table_->schema; }
@@ -64,6 +78,8 @@ class StatementWrites {
   /// is written.
   void set_scan_timestamp(Timestamp timestamp) { scan_timestamp_ = timestamp; }
   bool has_scan_timestamp() const { return static_cast<bool>(scan_timestamp_); }
+  /// True if it is a conflict that such a row is gone. See scanned_rows.h.
+  bool requires_scanned_rows() const;
   /// True if another transaction can write the rows after the statement has returned, where
   /// PostgreSQL would make it wait, and no check of the whole row detects that.
   bool allows_later_writes() const { return !is_immediate_ && are_row_locks_checked(); }
@@ -90,12 +106,15 @@ class StatementWrites {
   bool needs_prediction(const WriteBatch& batch) const;
   void check_distinct_keys(std::span<const std::string> keys);
   /// True if the stored row with `key` may stem from a transaction that PostgreSQL would have made
-  /// wait for this one.
+  /// wait for this one, or from one that has moved a row since the scan.
   bool is_duplicate_of_conflict(const std::string& key, Timestamp read_timestamp);
   /// Returns for each row whether it would be applied now, and sets the builder's read_timestamp.
   /// See RowRequest for `reveals_values`.
   std::vector<bool> predict_outcomes(BatchBuilder& builder, bool reveals_values);
   void remove_skipped_rows(WriteBatch& batch, const std::vector<bool>& is_row_applied);
+  /// Passes the rows of `batch` to `append_rows`, in parts that apply only to the scanned rows.
+  void restrict_to_scanned_rows(WriteBatch batch, OutcomeSet allowed_outcomes,
+                                absl::FunctionRef<void(WriteBatch, OutcomeSet)> append_rows);
   void append_operations(WriteBatch batch, ChunkOptions options);
   void append_chunk(WriteBatch batch, ChunkOptions options);
   void append_checks(WriteBatch batch, OutcomeSet allowed_outcomes);
@@ -108,9 +127,10 @@ class StatementWrites {
   /// A function that causes rows to be buffered may run as another role.
   const Oid user_id_;
   OperationIndex first_operation_ = 0;
-  /// The first index of each chunk of the statement's own operations, in ascending order.
-  std::vector<OperationIndex> own_chunks_;
-  uint64_t own_operation_count_ = 0;
+  OwnOperations unshared_operations_;
+  OwnOperations& own_operations_;
+  /// The number of this object's operations that are inserts.
+  uint64_t insert_count_ = 0;
   bool has_nested_read_ = false;
   bool has_self_read_ = false;
   Timestamp source_timestamp_ = kMaxTimestamp;

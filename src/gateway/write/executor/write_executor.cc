@@ -15,13 +15,18 @@ bool replaces_values(const WritePlan& plan) {
          std::ranges::contains(list_blind_values(plan), UpdateAction::kSet, &BlindValue::action);
 }
 
+/// COPY has no plan.
+bool has_writes_in_with(const EState* executor) {
+  return executor->es_plannedstmt != nullptr && executor->es_plannedstmt->hasModifyingCTE;
+}
+
 }  // namespace
 
 WriteExecutor::WriteExecutor(const WritePlan& plan, Relation relation, EState* executor,
                              bool is_immediate)
     : plan_(plan),
       executor_(executor),
-      writes_(relation, is_immediate),
+      writes_(relation, is_immediate, has_writes_in_with(executor) ? executor : nullptr),
       source_(plan, relation, writes_.get_schema(), executor) {
   if (IsolationIsSerializable()) {
     throw_unsupported("Nyala tables cannot be written under SERIALIZABLE",
@@ -29,6 +34,17 @@ WriteExecutor::WriteExecutor(const WritePlan& plan, Relation relation, EState* e
   }
   if (!is_immediate && get_transaction().get_single_write() != nullptr) {
     throw make_nested_write_error();
+  }
+  if (plan.command == WriteCommand::kMerge && has_requested_timestamp()) {
+    throw_unsupported("MERGE cannot match the rows of a historical snapshot",
+                      "Reset nyala.snapshot_timestamp, or use INSERT ... ON CONFLICT.");
+  }
+  if (has_writes_in_with(executor) && !has_requested_timestamp()) {
+    // The source can use rows that a WITH query has read before this write began.
+    if (const Timestamp timestamp = find_statement_timestamp(executor)) {
+      writes_.report_read(executor->es_snapshot->curcid, timestamp,
+                          plan.has_self_reference && plan.assigns_read_values);
+    }
   }
   // REPEATABLE READ must detect every change since its snapshot.
   const bool accepts_existing_rows = plan.command != WriteCommand::kInsert;
@@ -181,7 +197,9 @@ void WriteExecutor::flush_rows() {
 
 uint64_t WriteExecutor::finish_statement() {
   flush_rows();
-  return writes_.get_row_count();
+  if (!evaluated_writer_) return writes_.get_row_count();
+  evaluated_writer_->buffer_evaluated_rows();
+  return writes_.get_row_count() - evaluated_writer_->get_moved_row_count();
 }
 
 }  // namespace nyala

@@ -30,7 +30,7 @@ class WriteExecutor final : public RunningWrite {
 
   /// Resets the executor's per-tuple memory afterwards.
   void write_row(TupleTableSlot* source_slot);
-  /// Returns StatementWrites::get_row_count.
+  /// Returns StatementWrites::get_row_count, but counts a row whose key has changed once.
   uint64_t finish_statement();
 
  private:

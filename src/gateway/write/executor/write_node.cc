@@ -25,10 +25,16 @@ struct WriteState {
 
 WriteState& get_write_state(CustomScanState* node) { return *reinterpret_cast<WriteState*>(node); }
 
+bool is_in_with_clause(const PlanState& node) {
+  return node.plan != node.state->es_plannedstmt->planTree;
+}
+
 void begin_node(CustomScanState* node, EState* executor, int flags) {
   WriteState& state = get_write_state(node);
   state.plan = decode_write_plan(castNode(CustomScan, node->ss.ps.plan)->custom_private);
   outerPlanState(node) = ExecInitNode(outerPlan(node->ss.ps.plan), executor, flags);
+  if (is_in_with_clause(node->ss.ps))
+    executor->es_auxmodifytables = lcons(node, executor->es_auxmodifytables);
   if (state.plan.returning == NIL) return;
   state.results = tuplestore_begin_heap(false, false, work_mem);
   state.stored_result =
@@ -46,12 +52,26 @@ void run_statement(WriteState& state) {
     if (TupIsNull(source_slot)) break;
     executor.write_row(source_slot);
   }
-  node.state->es_processed = executor.finish_statement();
+  const uint64_t row_count = executor.finish_statement();
+  if (!is_in_with_clause(node)) node.state->es_processed = row_count;
+}
+
+void run_once(WriteState& state) {
+  if (std::exchange(state.has_run, true)) return;
+  check_stack_depth();
+  EState* const executor = state.node.ss.ps.state;
+  // No write of a statement then begins while another holds rows that are not buffered.
+  foreach_int(index, state.plan.input_writes) {
+    run_once(*static_cast<WriteState*>(list_nth(executor->es_subplanstates, index)));
+  }
+  const MemoryContext caller_memory = MemoryContextSwitchTo(executor->es_query_cxt);
+  cpp_call([&] { run_statement(state); });
+  MemoryContextSwitchTo(caller_memory);
 }
 
 TupleTableSlot* execute_node(CustomScanState* node) {
   WriteState& state = get_write_state(node);
-  if (!std::exchange(state.has_run, true)) cpp_call([&] { run_statement(state); });
+  run_once(state);
   if (state.results == nullptr) return nullptr;
   tuplestore_gettupleslot(state.results, true, false, state.stored_result);
   return state.stored_result;
@@ -63,7 +83,8 @@ void end_node(CustomScanState* node) {
 }
 
 void explain_node(CustomScanState* node, List*, ExplainState* explain) {
-  constexpr std::array kCommandNames = {"Insert", "Insert or Skip", "Upsert", "Update", "Delete"};
+  constexpr std::array kCommandNames = {"Insert", "Insert or Skip", "Upsert",
+                                        "Update", "Delete",         "Merge"};
   const WritePlan& plan = get_write_state(node).plan;
   ExplainPropertyText("Table", get_rel_name(plan.relation_id), explain);
   ExplainPropertyText("Operation", kCommandNames[std::to_underlying(plan.command)], explain);
@@ -92,6 +113,19 @@ bool is_write_node(const Plan* plan) {
          reinterpret_cast<const CustomScan*>(plan)->methods == &kPlanMethods;
 }
 
+// PostgreSQL never resumes a plan that has writes in WITH.
+void complete_with_writes(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next) {
+  run_next(call);
+  EState* const executor = call.query->estate;
+  const MemoryContext caller_memory = MemoryContextSwitchTo(executor->es_query_cxt);
+  const List* writes = std::exchange(executor->es_auxmodifytables, NIL);
+  foreach_ptr(PlanState, write, writes) {
+    for (const TupleTableSlot* row = ExecProcNode(write); !TupIsNull(row);)
+      row = ExecProcNode(write);
+  }
+  MemoryContextSwitchTo(caller_memory);
+}
+
 Plan* make_write_node(const WritePlan& plan, Plan* source) {
   CustomScan* node = makeNode(CustomScan);
   node->methods = &kPlanMethods;
@@ -100,13 +134,7 @@ Plan* make_write_node(const WritePlan& plan, Plan* source) {
   base.lefttree = source;
   base.startup_cost = base.total_cost = source->total_cost;
   // The target list only describes the results, which the node computes itself.
-  foreach_node(TargetEntry, entry, plan.returning) {
-    const auto* expression = reinterpret_cast<Node*>(entry->expr);
-    TargetEntry* column = flatCopyTargetEntry(entry);
-    column->expr = reinterpret_cast<Expr*>(
-        makeNullConst(exprType(expression), exprTypmod(expression), exprCollation(expression)));
-    base.targetlist = lappend(base.targetlist, column);
-  }
+  base.targetlist = describe_result_columns(plan);
   return &base;
 }
 

@@ -6,6 +6,7 @@
 #include "gateway/write/planner/expression_forms.h"
 #include "gateway/write/planner/function_calls.h"
 #include "gateway/write/planner/key_conditions.h"
+#include "gateway/write/planner/merge_source.h"
 
 extern "C" {
 #include <optimizer/optimizer.h>
@@ -138,13 +139,14 @@ Node* substitute_column(Node* node, TargetEntry* column) {
   return expression_tree_mutator(node, substitute_column, column);
 }
 
-/// True if `node` has the OLD or NEW value of a view's column that is not a column of the table.
+/// True if `node` has merge_action(), or the OLD or NEW value of a view's column that is not a
+/// column of the table.
 bool has_returning_expression(Node* node, void* = nullptr) {
   if (node == nullptr) return false;
   if (IsA(node, Query)) {
     return query_tree_walker(castNode(Query, node), has_returning_expression, nullptr, 0);
   }
-  return IsA(node, ReturningExpr) ||
+  return IsA(node, ReturningExpr) || IsA(node, MergeSupportFunc) ||
          expression_tree_walker(node, has_returning_expression, nullptr);
 }
 
@@ -218,17 +220,19 @@ class StatementSplitter {
     }
   }
 
-  WritePlan split_statement() {
+  WritePlan split_statement(Query* statement) {
     plan_.relation_id = RelationGetRelid(relation_);
     List* read_tables = NIL;
-    collect_nyala_tables(reinterpret_cast<Node*>(query_), static_cast<void*>(&read_tables));
+    collect_nyala_tables(reinterpret_cast<Node*>(statement), static_cast<void*>(&read_tables));
     // This removes one element, for the target's own entry.
     read_tables = list_delete_oid(read_tables, plan_.relation_id);
-    plan_.has_unchecked_reads = calls_query_function(query_) || read_tables != NIL;
+    plan_.has_unchecked_reads = calls_query_function(statement) || read_tables != NIL;
     plan_.has_self_reference = list_member_oid(read_tables, plan_.relation_id) ||
-                               has_function_source(reinterpret_cast<Node*>(query_), nullptr);
+                               has_function_source(reinterpret_cast<Node*>(statement), nullptr);
     if (query_->commandType == CMD_INSERT) {
       split_insert();
+    } else if (query_->commandType == CMD_MERGE) {
+      split_merge();
     } else {
       split_update_or_delete();
     }
@@ -245,7 +249,7 @@ class StatementSplitter {
 
     query_->commandType = CMD_SELECT;
     query_->resultRelation = 0;
-    query_->targetList = source_columns_;
+    query_->targetList = merge_ ? merge_->mark_nullable_columns(source_columns_) : source_columns_;
     query_->returningList = NIL;
     query_->onConflict = nullptr;
     return plan_;
@@ -299,10 +303,14 @@ class StatementSplitter {
       }
       return reinterpret_cast<Node*>(variable);
     }
+    if (IsA(node, MergeSupportFunc))
+      return splitter.merge_->make_action_name(splitter.clause_column_);
     if (needs_source_query(node) ||
         (IsA(node, Param) && castNode(Param, node)->paramkind == PARAM_MULTIEXPR)) {
-      return reinterpret_cast<Node*>(
-          splitter.add_source_column(wrap_uncorrelated_test(copyObject(node))));
+      Node* column = wrap_uncorrelated_test(copyObject(node));
+      if (splitter.merge_ && (has_correlated_subquery(column) || has_volatile_test(column)))
+        column = splitter.merge_->restrict_to_clause(column, splitter.clause_index_);
+      return reinterpret_cast<Node*>(splitter.add_source_column(column));
     }
     return expression_tree_mutator(node, translate_node, argument);
   }
@@ -441,11 +449,15 @@ class StatementSplitter {
     return true;
   }
 
+  void add_scanned_key() {
+    plan_.scans_target = true;
+    foreach_int(attribute, key_attributes_) add_source_column(make_target_variable(attribute));
+  }
+
   /// The source query finds the rows. The write node reads each again and repeats the conjuncts
   /// that a concurrent write could have changed, as PostgreSQL does under READ COMMITTED.
   void split_by_scan(List* conjuncts) {
-    plan_.scans_target = true;
-    foreach_int(attribute, key_attributes_) add_source_column(make_target_variable(attribute));
+    add_scanned_key();
     Bitmapset* assumed_attributes = find_subquery_attributes(query_->targetList);
     List* repeated_conjuncts = NIL;
     foreach_ptr(Node, conjunct, conjuncts) {
@@ -458,6 +470,10 @@ class StatementSplitter {
       }
     }
     plan_.conditions = translate_list(repeated_conjuncts);
+    add_assumed_values(assumed_attributes);
+  }
+
+  void add_assumed_values(const Bitmapset* assumed_attributes) {
     assumed_attributes = bms_difference(assumed_attributes, key_set_);
     for (int attribute = -1; (attribute = bms_next_member(assumed_attributes, attribute)) >= 0;) {
       auto* value = reinterpret_cast<Expr*>(add_source_column(make_target_variable(attribute)));
@@ -480,6 +496,48 @@ class StatementSplitter {
     add_assignments(query_->targetList);
   }
 
+  /// Returns `assignments` with an assignment of NULL to each other column.
+  List* assign_all_columns(List* assignments) const {
+    for (AttrNumber number = 1; number <= RelationGetNumberOfAttributes(relation_); ++number) {
+      const FormData_pg_attribute& attribute =
+          *TupleDescAttr(RelationGetDescr(relation_), number - 1);
+      if (attribute.attisdropped || get_tle_by_resno(assignments, number) != nullptr) continue;
+      void* value = make_domain_null(attribute);
+      if (value == nullptr)
+        value = makeNullConst(attribute.atttypid, attribute.atttypmod, attribute.attcollation);
+      assignments =
+          lappend(assignments, makeTargetEntry(static_cast<Expr*>(value), number, nullptr, false));
+    }
+    return assignments;
+  }
+
+  /// The source query chooses each row's clause, which holds while the values that it used do.
+  void split_merge() {
+    plan_.command = WriteCommand::kMerge;
+    plan_.source_attributes = key_attributes_;
+    const List* actions = query_->mergeActionList;
+    merge_.emplace(query_, make_target_variable(linitial_int(key_attributes_)));
+    add_scanned_key();
+    clause_column_ = add_source_column(merge_->get_clause_index());
+    Bitmapset* assumed_attributes = find_target_attributes(merge_->get_conditions());
+    foreach_node(MergeAction, action, actions) {
+      if (action->commandType == CMD_NOTHING) continue;
+      assumed_attributes =
+          bms_join(assumed_attributes, find_subquery_attributes(action->targetList));
+      clause_index_ = list_length(plan_.merge_clauses);
+      WriteClause clause{.assignments = NIL};
+      foreach_node(TargetEntry, entry, translate_list(action->targetList)) {
+        if (!entry->resjunk) clause.assignments = lappend(clause.assignments, entry);
+      }
+      if (action->commandType == CMD_DELETE) clause.command = WriteCommand::kDelete;
+      if (action->commandType == CMD_INSERT)
+        clause = {WriteCommand::kInsert, assign_all_columns(clause.assignments)};
+      append_merge_clause(plan_, clause);
+    }
+    clause_index_ = kAnyClause;
+    add_assumed_values(assumed_attributes);
+  }
+
   Query* query_;
   Relation relation_;
   List* key_attributes_;
@@ -488,12 +546,16 @@ class StatementSplitter {
   const int excluded_index_;
   List* source_columns_ = NIL;
   WritePlan plan_;
+  /// These are set for MERGE. The index is that of the clause which is being translated.
+  std::optional<MergeSource> merge_;
+  Var* clause_column_ = nullptr;
+  int clause_index_ = kAnyClause;
 };
 
 }  // namespace
 
-WritePlan split_statement(Query* query, Relation relation, List* key_attributes) {
-  return StatementSplitter(query, relation, key_attributes).split_statement();
+WritePlan split_statement(Query* query, Query* statement, Relation relation, List* key_attributes) {
+  return StatementSplitter(query, relation, key_attributes).split_statement(statement);
 }
 
 void defer_subqueries(WritePlan& plan, Plan* source) {

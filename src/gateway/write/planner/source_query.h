@@ -1,4 +1,4 @@
-// Splits INSERT, UPDATE and DELETE into a source query and a WritePlan. Requires PostgreSQL mode.
+// Splits a write into a source query and a WritePlan. Requires PostgreSQL mode.
 #pragma once
 
 #include "gateway/write/planner/write_plan.h"
@@ -7,8 +7,9 @@ namespace nyala {
 
 /// Turns `query` into the SELECT of the source rows, and returns the rest of the statement, whose
 /// expressions are not yet planned. The target stays in the range table even if it is not scanned,
-/// so PostgreSQL still checks privileges, locks it and invalidates the plan.
-WritePlan split_statement(Query* query, Relation relation, List* key_attributes);
+/// so PostgreSQL still checks privileges, locks it and invalidates the plan. `statement` is
+/// `query`, or an unchanged copy of the statement whose WITH clause has writes.
+WritePlan split_statement(Query* query, Query* statement, Relation relation, List* key_attributes);
 
 /// Makes the expressions of `plan` run uncorrelated subqueries when they first need the result, as
 /// PostgreSQL does. `source`, the plan of the source query, would run them for its first row.

@@ -3,6 +3,7 @@
 #include <initializer_list>
 
 #include "gateway/postgres/column_types.h"
+#include "gateway/postgres/error_bridge.h"
 
 namespace nyala {
 namespace {
@@ -63,7 +64,8 @@ List* encode_write_plan(const WritePlan& plan) {
                           plan.can_queue_rows, plan.has_unchecked_reads, plan.has_self_reference,
                           plan.assigns_read_values, plan.scans_target),
         plan.source_attributes, plan.assignments, plan.conditions, plan.assumed_values,
-        plan.returning, plan.blind_values, plan.program, plan.program_inputs}) {
+        plan.returning, plan.blind_values, plan.program, plan.program_inputs, plan.merge_clauses,
+        plan.input_writes}) {
     encoded = lappend(encoded, element);
   }
   return encoded;
@@ -88,7 +90,9 @@ WritePlan decode_write_plan(const List* encoded) {
           .has_unchecked_reads = get_integer(5) != 0,
           .has_self_reference = get_integer(6) != 0,
           .assigns_read_values = get_integer(7) != 0,
-          .scans_target = get_integer(8) != 0};
+          .scans_target = get_integer(8) != 0,
+          .merge_clauses = get_list(9),
+          .input_writes = get_list(10)};
 }
 
 void append_blind_value(WritePlan& plan, const BlindValue& value) {
@@ -102,6 +106,38 @@ void set_row_program(WritePlan& plan, std::string_view program, List* inputs) {
   const Datum bytes = make_datum({TypeKind::kBinary}, program);
   plan.program = lappend(NIL, makeConst(BYTEAOID, -1, InvalidOid, -1, bytes, false, false));
   plan.program_inputs = inputs;
+}
+
+void append_merge_clause(WritePlan& plan, const WriteClause& clause) {
+  plan.merge_clauses =
+      lappend(plan.merge_clauses, make_integer_list(clause.command, list_length(plan.assignments),
+                                                    list_length(clause.assignments)));
+  plan.assignments = list_concat(plan.assignments, clause.assignments);
+}
+
+std::vector<WriteClause> list_clauses(const WritePlan& plan) {
+  if (plan.command != WriteCommand::kMerge) return {{plan.command, plan.assignments}};
+  std::vector<WriteClause> clauses;
+  foreach_ptr(List, fields, plan.merge_clauses) {
+    List* assignments = pg_call([&] {
+      return list_truncate(list_copy_tail(plan.assignments, lsecond_int(fields)),
+                           lthird_int(fields));
+    });
+    clauses.push_back({static_cast<WriteCommand>(linitial_int(fields)), assignments});
+  }
+  return clauses;
+}
+
+List* describe_result_columns(const WritePlan& plan) {
+  List* columns = NIL;
+  foreach_node(TargetEntry, entry, plan.returning) {
+    const auto* expression = reinterpret_cast<Node*>(entry->expr);
+    TargetEntry* column = flatCopyTargetEntry(entry);
+    column->expr = reinterpret_cast<Expr*>(
+        makeNullConst(exprType(expression), exprTypmod(expression), exprCollation(expression)));
+    columns = lappend(columns, column);
+  }
+  return columns;
 }
 
 std::string_view get_row_program(const WritePlan& plan) {

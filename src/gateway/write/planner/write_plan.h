@@ -1,4 +1,4 @@
-// The plan of INSERT, UPDATE, DELETE or COPY FROM on a Nyala table.
+// The plan of INSERT, UPDATE, DELETE, MERGE or COPY FROM on a Nyala table.
 //
 // An ordinary query produces source rows, each of which names one row of the table. A source row
 // becomes a blind write if the statement has that form. Otherwise the gateway reads the row,
@@ -24,9 +24,17 @@ enum class WriteCommand {
   kUpsert,        ///< ON CONFLICT DO UPDATE.
   kUpdate,
   kDelete,
+  kMerge,
 };
 
 constexpr bool is_insertion(WriteCommand command) { return command <= WriteCommand::kUpsert; }
+
+/// What a statement does to a row. MERGE has one for each WHEN clause other than DO NOTHING.
+struct WriteClause {
+  WriteCommand command = WriteCommand::kUpdate;
+  /// A part of WritePlan::assignments. In MERGE, kInsert assigns every column.
+  List* assignments = NIL;
+};
 
 /// A value that a blind write carries for an existing row. It does not depend on that row.
 struct BlindValue {
@@ -42,8 +50,9 @@ struct BlindValue {
 struct WritePlan {
   Oid relation_id = InvalidOid;
   WriteCommand command = WriteCommand::kInsert;
-  /// Integers: the attribute that each leading column of a source row is a value of. For UPDATE and
-  /// DELETE these are the key, in key order; a value may have a wider type than its column.
+  /// Integers: the attribute that each leading column of a source row is a value of. For UPDATE,
+  /// DELETE and MERGE these are the key, in key order; a value may have a wider type than its
+  /// column.
   List* source_attributes = NIL;
   /// TargetEntry: the new value of attribute `resno` of an existing row.
   List* assignments = NIL;
@@ -71,8 +80,13 @@ struct WritePlan {
   bool has_self_reference = false;
   /// An assigned value can stem from such a read, or from that of a function.
   bool assigns_read_values = false;
-  /// The source query finds the rows of an UPDATE or DELETE in its snapshot.
+  /// The source query finds the rows of an UPDATE, DELETE or MERGE in its snapshot.
   bool scans_target = false;
+  /// Read it with list_clauses. The source column after the key has the index of a row's clause, or
+  /// NULL for a row that is not written. An inserted row's key is NULL.
+  List* merge_clauses = NIL;
+  /// Integers: the indexes among the subplans of the writes in WITH whose results this one reads.
+  List* input_writes = NIL;
 };
 
 /// These require PostgreSQL mode.
@@ -80,6 +94,12 @@ List* encode_write_plan(const WritePlan& plan);
 WritePlan decode_write_plan(const List* encoded);
 void append_blind_value(WritePlan& plan, const BlindValue& value);
 void set_row_program(WritePlan& plan, std::string_view program, List* inputs);
+void append_merge_clause(WritePlan& plan, const WriteClause& clause);
+/// Returns a TargetEntry with a NULL constant for each column of RETURNING.
+List* describe_result_columns(const WritePlan& plan);
+
+/// Requires C++ mode.
+std::vector<WriteClause> list_clauses(const WritePlan& plan);
 
 /// True if the column has equal values that differ, 0 and -0, so that a key does not determine it.
 bool has_signed_zeros(Relation relation, int attribute);

@@ -12,6 +12,7 @@
 #include "gateway/write/planner/function_calls.h"
 #include "gateway/write/planner/source_query.h"
 #include "gateway/write/planner/values_arrays.h"
+#include "gateway/write/planner/with_clause.h"
 #include "gateway/write/retry/autocommit.h"
 
 extern "C" {
@@ -33,19 +34,71 @@ bool writes_nyala_table(const Query* query) {
          is_nyala_relation(rt_fetch(query->resultRelation, query->rtable)->relid);
 }
 
-void check_common_table_expressions(const Query* query, bool is_nyala_write) {
-  foreach_node(CommonTableExpr, expression, query->cteList) {
-    const Query* inner = castNode(Query, expression->ctequery);
-    if (inner->commandType != CMD_SELECT && (is_nyala_write || writes_nyala_table(inner))) {
-      raise_unsupported("a data-modifying statement in WITH", "Use separate statements.");
+List* list_key_attributes(Relation relation) {
+  return cpp_call([&] {
+    List* attributes = NIL;
+    for (const ColumnId id : get_relation_table(relation)->schema.key_columns) {
+      attributes = pg_call([&] { return lappend_int(attributes, get_attribute_number(id)); });
+    }
+    return attributes;
+  });
+}
+
+/// A write to a Nyala table that is the statement itself, or is in its WITH clause.
+struct StatementPart {
+  /// Null for the statement itself.
+  CommonTableExpr* definition = nullptr;
+  Query* query = nullptr;
+  /// Open until finish_part.
+  Relation relation = nullptr;
+  List* key_attributes = NIL;
+  /// CommonTableExpr: the other parts whose results this one reads.
+  List* inputs = NIL;
+  /// It reads the result of a write to a table of PostgreSQL's own.
+  bool reads_local_write = false;
+  /// Another part writes the same table.
+  bool shares_table = false;
+  WritePlan plan;
+  /// See list_stateful_returning_columns.
+  const List* deferred_columns = NIL;
+};
+
+StatementPart* create_part(const Query* statement, CommonTableExpr* definition, Query* query) {
+  auto* part = palloc_object(StatementPart);
+  const Relation relation =
+      table_open(rt_fetch(query->resultRelation, query->rtable)->relid, NoLock);
+  *part = {definition, query, relation, list_key_attributes(relation)};
+  if (!statement->hasModifyingCTE) return part;
+  foreach_node(CommonTableExpr, input, list_with_inputs(statement, query)) {
+    const Query* input_query = castNode(Query, input->ctequery);
+    if (writes_nyala_table(input_query)) {
+      part->inputs = lappend(part->inputs, input);
+    } else {
+      part->reads_local_write |= input_query->commandType != CMD_SELECT;
     }
   }
+  return part;
+}
+
+/// Returns a list of StatementPart, in which the statement itself is last.
+List* list_parts(Query* statement) {
+  List* parts = NIL;
+  foreach_node(CommonTableExpr, definition, statement->cteList) {
+    Query* query = castNode(Query, definition->ctequery);
+    if (writes_nyala_table(query))
+      parts = lappend(parts, create_part(statement, definition, query));
+  }
+  if (writes_nyala_table(statement))
+    parts = lappend(parts, create_part(statement, nullptr, statement));
+  foreach_ptr(StatementPart, part, parts) {
+    foreach_ptr(StatementPart, other, parts) {
+      part->shares_table |= other != part && other->relation == part->relation;
+    }
+  }
+  return parts;
 }
 
 void check_write_statement(const Query* query) {
-  if (query->commandType == CMD_MERGE) {
-    raise_unsupported("MERGE", "Use INSERT ... ON CONFLICT, UPDATE ... FROM or DELETE ... USING.");
-  }
   if (query->withCheckOptions != NIL ||
       rt_fetch(query->resultRelation, query->rtable)->securityQuals != NIL) {
     raise_unsupported("writing under row security, a security barrier or a check option",
@@ -75,16 +128,6 @@ void check_sequence_scans(const PlannedStmt* planned) {
   }
 }
 
-List* list_key_attributes(Relation relation) {
-  return cpp_call([&] {
-    List* attributes = NIL;
-    for (const ColumnId id : get_relation_table(relation)->schema.key_columns) {
-      attributes = pg_call([&] { return lappend_int(attributes, get_attribute_number(id)); });
-    }
-    return attributes;
-  });
-}
-
 bool has_identity_column(Relation relation) {
   for (int index = 0; index < RelationGetNumberOfAttributes(relation); ++index) {
     if (TupleDescAttr(RelationGetDescr(relation), index)->attidentity != '\0') return true;
@@ -106,9 +149,10 @@ List* plan_expressions(List* expressions, PlannedStmt* planned) {
 }
 
 /// Records what the functions of the statement require of its execution. `source` is not planned.
-void classify_function_calls(WritePlan& plan, Query* source, Relation relation) {
+void classify_function_calls(WritePlan& plan, Query* source, const List* with_clause,
+                             Relation relation) {
   List* insert_checks = is_insertion(plan.command) ? list_checks(relation) : NIL;
-  List* source_parts = lappend(list_copy(insert_checks), source);
+  List* source_parts = lappend(list_concat_copy(insert_checks, with_clause), source);
   List* row_parts = list_affected_checks(relation, plan.assignments);
   for (const List* expressions : {plan.assignments, plan.conditions, plan.returning}) {
     row_parts = list_concat(row_parts, expressions);
@@ -125,39 +169,74 @@ void classify_function_calls(WritePlan& plan, Query* source, Relation relation) 
   }
 }
 
-PlannedStmt* plan_write(const PlannerCall& call, NextPlanner plan_next) {
-  Query* const query = call.query;
-  check_write_statement(query);
-  convert_values_to_arrays(query, call.parameters);
-  const CmdType command_type = query->commandType;
-  const Relation relation =
-      table_open(rt_fetch(query->resultRelation, query->rtable)->relid, NoLock);
-  check_writable_relation(relation);
-  List* const evaluated_parts = lappend(list_checks(relation), query);
-  const bool has_side_effects = calls_function_with_side_effects(evaluated_parts);
-  const bool has_nested_statements = may_run_queries(evaluated_parts);
-  if (has_identity_column(relation)) {
+/// Turns the query of `part` into its source query. See split_statement for `statement`.
+void split_part(StatementPart& part, Query* statement) {
+  Query* const query = part.query;
+  if (has_identity_column(part.relation)) {
     query_tree_mutator(query, replace_identity_defaults, nullptr,
                        QTW_DONT_COPY_QUERY | QTW_IGNORE_RC_SUBQUERIES);
   }
-  List* key_attributes = list_key_attributes(relation);
+  part.plan = split_statement(query, statement, part.relation, part.key_attributes);
+  classify_function_calls(part.plan, query, part.definition != nullptr ? statement->cteList : NIL,
+                          part.relation);
+  part.deferred_columns = list_stateful_returning_columns(part.plan, query);
+  if (part.deferred_columns != NIL) part.plan.can_queue_rows = false;
+  if (part.definition != nullptr) materialize_write_source(part.definition, part.plan);
+}
 
-  WritePlan plan = split_statement(query, relation, key_attributes);
-  classify_function_calls(plan, query, relation);
-  const List* deferred_columns = list_stateful_returning_columns(plan, query);
-  if (deferred_columns != NIL) plan.can_queue_rows = false;
-  PlannedStmt* planned = plan_next({query, call.query_string, 0, call.parameters});
+/// Returns the write node of `part`, above the plan of its source query.
+Plan* finish_part(StatementPart& part, PlannedStmt* planned, Plan* source) {
+  WritePlan& plan = part.plan;
   plan.assignments = plan_expressions(plan.assignments, planned);
   plan.conditions = plan_expressions(plan.conditions, planned);
   plan.returning = plan_expressions(plan.returning, planned);
-  defer_subqueries(plan, planned->planTree);
-  plan_blind_write(plan, relation, key_attributes);
-  defer_returning_columns(plan, planned->planTree, deferred_columns);
-  table_close(relation, NoLock);
+  // ModifyTable resets the per-tuple memory, so it must not run while a row is being evaluated.
+  if (!part.reads_local_write) {
+    defer_subqueries(plan, source);
+  } else if (part.deferred_columns != NIL) {
+    raise_unsupported("a VOLATILE subquery in RETURNING after a write to a temporary table in WITH",
+                      "Use separate statements.");
+  }
+  // Only a read shows whether another part has written a row.
+  if (!part.shares_table || plan.command == WriteCommand::kInsert)
+    plan_blind_write(plan, part.relation, part.key_attributes);
+  defer_returning_columns(plan, source, part.deferred_columns);
+  foreach_node(CommonTableExpr, input, part.inputs) {
+    plan.input_writes = lappend_int(plan.input_writes, find_with_subplan(planned, input->ctename));
+  }
+  table_close(part.relation, NoLock);
+  return make_write_node(plan, source);
+}
 
-  planned->commandType = command_type;
-  planned->hasReturning = plan.returning != NIL;
-  planned->planTree = make_write_node(plan, planned->planTree);
+PlannedStmt* plan_parts(const PlannerCall& call, const List* parts, NextPlanner plan_next) {
+  Query* const query = call.query;
+  const CmdType command_type = query->commandType;
+  List* evaluated_nodes = lappend(NIL, query);
+  foreach_ptr(StatementPart, part, parts) {
+    check_write_statement(part->query);
+    check_writable_relation(part->relation);
+    convert_values_to_arrays(part->query, call.parameters);
+    evaluated_nodes = list_concat(evaluated_nodes, list_checks(part->relation));
+  }
+  const bool has_side_effects =
+      query->hasModifyingCTE || calls_function_with_side_effects(evaluated_nodes);
+  const bool has_nested_statements = may_run_queries(evaluated_nodes);
+  Query* const statement = query->hasModifyingCTE ? castNode(Query, copyObjectImpl(query)) : query;
+  foreach_ptr(StatementPart, part, parts) split_part(*part, statement);
+
+  const int cursor_options = command_type == CMD_SELECT ? call.cursor_options : 0;
+  PlannedStmt* planned = plan_next({query, call.query_string, cursor_options, call.parameters});
+  foreach_ptr(StatementPart, part, parts) {
+    if (part->definition != nullptr) {
+      void*& subplan = lfirst(
+          list_nth_cell(planned->subplans, find_with_subplan(planned, part->definition->ctename)));
+      subplan = finish_part(*part, planned, static_cast<Plan*>(subplan));
+    } else {
+      planned->planTree = finish_part(*part, planned, planned->planTree);
+      planned->commandType = command_type;
+      planned->hasReturning = part->plan.returning != NIL;
+    }
+  }
   if (has_nested_statements) mark_nested_statements(planned);
   if (has_side_effects) mark_side_effects(planned);
   return planned;
@@ -167,14 +246,14 @@ PlannedStmt* plan_write(const PlannerCall& call, NextPlanner plan_next) {
 
 PlannedStmt* plan_writes(const PlannerCall& call, NextPlanner plan_next) {
   Query* const query = call.query;
-  const bool is_nyala_write = writes_nyala_table(query);
-  check_common_table_expressions(query, is_nyala_write);
+  const List* parts = list_parts(query);
+  const bool is_nyala_write = parts != NIL;
   const bool can_function_write = !is_nyala_write && calls_volatile_user_function(query);
   const bool has_nested_statements = !is_nyala_write && may_run_queries(query);
   if (has_nested_statements && query->rtable == NIL && calls_builtin_query_function(query)) {
     enable_spi_snapshot_borrowing();
   }
-  PlannedStmt* planned = is_nyala_write ? plan_write(call, plan_next) : plan_next(call);
+  PlannedStmt* planned = is_nyala_write ? plan_parts(call, parts, plan_next) : plan_next(call);
   check_row_locks(planned);
   check_sequence_scans(planned);
   if (has_nested_statements) mark_nested_statements(planned);

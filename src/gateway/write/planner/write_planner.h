@@ -1,4 +1,4 @@
-// Plans INSERT, UPDATE and DELETE on Nyala tables, and rejects the forms that cannot be honored.
+// Plans the writes to Nyala tables, and rejects the forms that cannot be honored.
 #pragma once
 
 #include "gateway/postgres/hook_calls.h"

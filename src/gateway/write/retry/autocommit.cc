@@ -262,6 +262,8 @@ bool run_in_subtransaction(absl::FunctionRef<bool()> run_attempt) {
 /// `query` itself never runs, because its resources could not be rolled back. No later fetch
 /// can follow one with `row_limit`, because the commit closes the portal.
 void run_plan_with_side_effects(QueryDesc* query, uint64 row_limit) {
+  // ExecutorFinish would run the writes in WITH once more.
+  query->estate->es_auxmodifytables = NIL;
   const bool is_streaming = ActivePortal->strategy == PORTAL_ONE_SELECT;
   Tuplestorestate* results = ActivePortal->holdStore;
   DestReceiver* destination = query->dest;
@@ -335,18 +337,16 @@ bool is_copy_of_write(const PlannedStmt* planned, const char* query_string) {
   if (!IsA(statement->query, SelectStmt)) return true;
   RawStmt* query = makeNode(RawStmt);
   query->stmt = static_cast<Node*>(copyObjectImpl(statement->query));
-  return calls_volatile_user_function(
-      pg_analyze_and_rewrite_fixedparams(query, query_string, nullptr, 0, nullptr));
+  List* analyzed = pg_analyze_and_rewrite_fixedparams(query, query_string, nullptr, 0, nullptr);
+  return linitial_node(Query, analyzed)->hasModifyingCTE || calls_volatile_user_function(analyzed);
 }
 
 }  // namespace
 
 void retry_autocommit_query(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next) {
   const PlannedStmt* planned = call.query->plannedstmt;
-  // ExecutorFinish would run the writes in WITH a second time.
-  if (!(has_side_effects(planned) || is_write_node(planned->planTree)) ||
-      planned->hasModifyingCTE || ActivePortal == nullptr || !ActivePortal->atStart ||
-      !is_autocommit_statement(planned)) {
+  if (!(has_side_effects(planned) || is_write_node(planned->planTree)) || ActivePortal == nullptr ||
+      !ActivePortal->atStart || !is_autocommit_statement(planned)) {
     return run_next(call);
   }
   has_side_effects(planned) ? run_plan_with_side_effects(call.query, call.row_limit)

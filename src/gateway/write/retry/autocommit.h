@@ -4,7 +4,8 @@
 // Three kinds of statements differ in how an attempt is undone:
 //   - A write that calls no function with side effects changes only the write buffer. If its
 //     commit meets concurrent DDL, it also gets a new plan.
-//   - Any other plan that calls one runs in a subtransaction, and so does COPY of a query.
+//   - Any other plan that calls one runs in a subtransaction, and so do writes in WITH and COPY of
+//     a query.
 //   - DO, CALL, EXECUTE and EXPLAIN end their transaction as a procedure does.
 #pragma once
 
@@ -16,7 +17,7 @@ namespace nyala {
 void retry_autocommit_query(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next);
 void retry_autocommit_utility(const UtilityCall& call, NextStep<UtilityCall> run_next);
 
-/// Records that `planned` calls a function that could write.
+/// Records that `planned` has a write in WITH, or calls a function that could write.
 void mark_side_effects(PlannedStmt* planned);
 
 }  // namespace nyala
