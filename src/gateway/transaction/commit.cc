@@ -67,7 +67,7 @@ std::optional<WriteBatch> remove_dropped_rows(const TableHandle& table, const Wr
 }
 
 /// Adds to `tables` those that it lacks. Returns false if a row that must exist was dropped with
-/// its range.
+/// its range, or if marks that a write must check may be lost.
 Result<bool> add_chunks(WriteBuffer& buffer, std::span<const WriteChunk* const> chunks,
                         const AbsenceChecks& absence_checks, std::map<Oid, TableHandle>& tables) {
   for (const WriteChunk* chunk : chunks) {
@@ -83,6 +83,13 @@ Result<bool> add_chunks(WriteBuffer& buffer, std::span<const WriteChunk* const> 
       auto unchecked_batch = std::make_shared<WriteBatch>(*chunk_batch);
       unchecked_batch->spec.mark = {};
       chunk_batch = std::move(unchecked_batch);
+    }
+    // New tablets lack the marks of those that they replace.
+    if (const MarkRequest& mark = chunk_batch->spec.mark;
+        mark.action == MarkAction::kCheck && !chunk->options.is_rolled_back &&
+        mark.write_time <
+            get_backend_client().get_async_client().get_newest_table(table)->earliest_snapshot) {
+      return false;
     }
     Result<void> result = add_batch(*chunk_batch);
     if (!result && result.error().code == ErrorCode::kNotFound) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/write/row_selection.h"
 #include "gateway/backend_client.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/shared_state.h"
@@ -21,8 +22,8 @@ using namespace std::chrono_literals;
 
 /// Tablets ignore the marks of a staged transaction, so a commit with marks stays well below 1 MiB.
 constexpr size_t kMaxCommitBytes = 384 << 10;
-/// Half of a tablet's capacity, which a load would otherwise evict.
-constexpr size_t kMaxMarkedKeyCount = 16'384;
+/// A release needs one key per tablet, so a larger transaction sends a sample of about this size.
+constexpr size_t kMaxReleasedKeyCount = 65'536;
 /// Above the encoded size of a row without values, apart from its key.
 constexpr size_t kRowOverheadBytes = 4;
 /// A write time that is too early lets earlier marks of other gateways cause a conflict.
@@ -85,23 +86,20 @@ bool StatementMarks::send_marks(WriteBuffer& marks, std::optional<Duration> atte
   }
 }
 
-std::span<const std::string> StatementMarks::limit_keys(std::span<const std::string> keys) {
-  keys = keys.first(std::min(keys.size(), kMaxMarkedKeyCount - marked_key_count_));
-  marked_key_count_ += keys.size();
-  return keys;
-}
-
 void StatementMarks::mark_keys(Oid relation_id, const TableHandle& table,
                                std::span<const std::string> keys, MarkAction action) {
   if (sent_.is_empty()) release_time_ = issued_timestamp_;
-  visit_key_groups(limit_keys(keys), [&](std::span<const std::string> group) {
+  visit_key_groups(keys, [&](std::span<const std::string> group) {
     WriteBatch batch{make_spec(action, /*can_wait=*/true), decode_keys(table->schema, group)};
+    batch.spec.mark.write_time = first_mark_time_;
     append_marks(sent_, relation_id, table, batch, kSuccessfulOutcomes);
     WriteBuffer marks;
     append_marks(marks, relation_id, table, std::move(batch), kSuccessfulOutcomes);
-    if (send_marks(marks, std::nullopt)) return;
-    record_conflict();
-    throw make_conflict_error();
+    if (!send_marks(marks, std::nullopt)) {
+      record_conflict();
+      throw make_conflict_error();
+    }
+    if (!first_mark_time_) first_mark_time_ = issued_timestamp_;
   });
 }
 
@@ -109,11 +107,14 @@ void StatementMarks::append_releases(WriteBuffer& writes) {
   WriteSpec spec =
       make_spec(has_rollback_ ? MarkAction::kRelease : MarkAction::kRemove, /*can_wait=*/false);
   spec.mark.write_time = release_time_;
+  const auto stride = static_cast<uint32_t>(1 + sent_.get_row_count() / kMaxReleasedKeyCount);
   for (const WriteChunk& mark : sent_.get_checks()) {
     if (const TableHandle table = reopen_table(mark.relation_id)) {
       ++release_count_;
-      append_marks(writes, mark.relation_id, table, {spec, sent_.load_batch(mark)->rows},
-                   kSuccessfulOutcomes);
+      std::vector<uint32_t> rows;
+      for (uint32_t row = 0; row < mark.row_count; row += stride) rows.push_back(row);
+      append_marks(writes, mark.relation_id, table,
+                   {spec, select_rows(sent_.load_batch(mark)->rows, rows)}, kSuccessfulOutcomes);
     }
   }
   sent_.clear_writes();
@@ -154,7 +155,7 @@ void StatementMarks::defer_marks(Oid relation_id, const TableHandle& table,
                                  RowOutcome expected_outcome, Timestamp unchanged_since) {
   WriteSpec spec = make_spec(action, /*can_wait=*/false);
   spec.unchanged_since = unchanged_since;
-  visit_key_groups(limit_keys(keys), [&](std::span<const std::string> group) {
+  visit_key_groups(keys, [&](std::span<const std::string> group) {
     append_marks(deferred_, relation_id, table, {spec, decode_keys(table->schema, group)},
                  {expected_outcome});
   });
@@ -217,7 +218,8 @@ void StatementMarks::discard_subtransaction(SubTransactionId subtransaction_id) 
 
 void StatementMarks::clear_marks() {
   has_checks_ = has_rollback_ = has_unmarked_write_ = checks_upserts_ = false;
-  marked_key_count_ = release_count_ = 0;
+  release_count_ = 0;
+  first_mark_time_ = {};
   sent_.clear_writes();
   deferred_.clear_writes();
   rolled_back_ranges_.clear();

@@ -59,8 +59,6 @@ class StatementMarks {
 
  private:
   WriteSpec make_spec(MarkAction action, bool can_wait);
-  /// Returns the first of `keys`, as far as the transaction has marked less than its limit.
-  std::span<const std::string> limit_keys(std::span<const std::string> keys);
   bool send_marks(WriteBuffer& marks, std::optional<Duration> attempt_duration);
   bool send_deferred_range(size_t begin_index, size_t end_index,
                            std::optional<Duration> attempt_duration);
@@ -74,7 +72,8 @@ class StatementMarks {
   bool has_checks_ = false;
   /// SharedState::last_mark_timestamp may precede a mark of this session.
   bool has_unpublished_marks_ = false;
-  size_t marked_key_count_ = 0;
+  /// The commit timestamp of the transaction's first mark_keys.
+  Timestamp first_mark_time_;
   size_t release_count_ = 0;
   bool has_rollback_ = false;
   bool has_unmarked_write_ = false;

@@ -12,6 +12,11 @@ namespace {
 /// Above the backoff of a waiting owner.
 constexpr Duration kMinPriorityInterval = std::chrono::milliseconds(200);
 
+/// From an oversized transaction's last mark until the others may evict its protection.
+constexpr Duration kHolderDuration = std::chrono::seconds(30);
+/// Only so many of the newest marks can have priority, which bounds the cost of a vote.
+constexpr size_t kMaxPriorityMarkCount = 2048;
+
 /// The spec of one OperationGroup, and its keys, which are decoded on demand.
 class GroupKeys {
  public:
@@ -29,6 +34,7 @@ class GroupKeys {
     return request_.action == MarkAction::kMarkExistence ||
            request_.action == MarkAction::kMarkValues;
   }
+
   std::string_view get_first_key() { return load_keys().empty() ? "" : keys_.front().second; }
 
   std::optional<std::string_view> find_covered_key(const RowMark& mark) {
@@ -88,6 +94,10 @@ class GroupKeys {
   std::vector<KeyEntry> keys_;
 };
 
+auto view_newest_marks(auto& marks) {
+  return marks | std::views::reverse | std::views::take(kMaxPriorityMarkCount);
+}
+
 auto view_marks_after(auto& marks, Timestamp timestamp) {
   return std::ranges::subrange(std::ranges::upper_bound(marks, timestamp, {}, &RowMark::timestamp),
                                marks.end());
@@ -116,18 +126,55 @@ void RowMarks::add_mark(RowMark mark) {
   // Work of one tablet votes when it executes, which can follow a prepare with a later timestamp.
   const auto position = view_marks_after(marks_, mark.timestamp).begin();
   marks_.insert(position, std::move(mark));
-  while (size_bytes_ > kMaxSizeBytes) remove_oldest_mark();
 }
 
-void RowMarks::remove_oldest_mark() {
-  size_bytes_ -= marks_.front().get_size_bytes();
-  marks_.pop_front();
+void RowMarks::evict_mark(const std::deque<RowMark>::iterator& mark) {
+  if (mark->owner_id != eviction_.owner_id) {
+    eviction_.other_time =
+        std::max(eviction_.other_time, std::min(eviction_.time, mark->timestamp));
+  }
+  if (mark->timestamp > eviction_.time) {
+    eviction_.time = mark->timestamp;
+    eviction_.owner_id = mark->owner_id;
+  }
+  size_bytes_ -= mark->get_size_bytes();
+  marks_.erase(mark);
+}
+
+bool RowMarks::add_within_capacity(RowMark mark, const MarkRequest& request) {
+  const Timestamp timestamp = mark.timestamp;
+  const bool is_holder =
+      eviction_.holder_end_time <= timestamp || eviction_.holder_id == request.owner_id;
+  const uint64_t holder_id = is_holder ? request.owner_id : eviction_.holder_id;
+  const Timestamp own_start_time = request.write_time ? request.write_time : timestamp;
+  const Timestamp start_time = is_holder ? own_start_time : eviction_.holder_start_time;
+  const auto find_victim = [&] {
+    return std::ranges::find_if(marks_, [&](const RowMark& other) {
+      return other.timestamp <= start_time || other.owner_id == holder_id;
+    });
+  };
+  while (!is_holder && size_bytes_ + mark.get_size_bytes() > kMaxSizeBytes && request.can_wait) {
+    const auto victim = find_victim();
+    if (victim == marks_.end()) return false;
+    evict_mark(victim);
+  }
+  add_mark(std::move(mark));
+  while (size_bytes_ > kMaxSizeBytes) {
+    const auto victim = find_victim();
+    if (is_holder && victim->timestamp > start_time) {
+      eviction_.holder_id = holder_id;
+      eviction_.holder_start_time = start_time;
+      eviction_.holder_end_time = add_duration(timestamp, kHolderDuration);
+    }
+    evict_mark(victim == marks_.end() ? marks_.begin() : victim);
+  }
+  return true;
 }
 
 void RowMarks::remove_expired_marks(Timestamp log_time) {
-  while (!marks_.empty() && add_duration(marks_.front().timestamp, kMaxAge) < log_time) {
-    expired_time_ = std::max(expired_time_, marks_.front().timestamp);
-    remove_oldest_mark();
+  while (size_bytes_ > kMinSizeBytes &&
+         add_duration(marks_.front().timestamp, kMaxAge) < log_time) {
+    evict_mark(marks_.begin());
   }
 }
 
@@ -136,7 +183,8 @@ RowMarks::CheckResult RowMarks::check_writes(std::string_view groups) const {
     GroupKeys keys(read_group(reader));
     if (!keys.is_check()) continue;
     const MarkRequest& request = keys.get_request();
-    if (expired_time_ > request.write_time)
+    if ((request.owner_id == eviction_.owner_id ? eviction_.other_time : eviction_.time) >
+        request.write_time)
       return {keys.make_rejection(keys.get_first_key(), RowOutcome::kConflict), true};
     bool has_later_mark = false;
     for (const RowMark& mark : view_marks_after(marks_, request.write_time)) {
@@ -163,7 +211,7 @@ std::optional<RowRejection> RowMarks::record_vote(std::string_view groups, Times
       }
     } else if (keys.is_mark()) {
       bool has_priority = request.can_wait;
-      for (const RowMark& mark : marks_) {
+      for (const RowMark& mark : view_newest_marks(marks_)) {
         if (!request.can_wait ||
             add_duration(mark.priority_end_time, kMinPriorityInterval) <= timestamp)
           continue;
@@ -175,20 +223,22 @@ std::optional<RowRejection> RowMarks::record_vote(std::string_view groups, Times
           return keys.make_rejection(*key, RowOutcome::kNotApplied);
         }
       }
-      add_mark(keys.make_mark(timestamp, has_priority));
+      if (!add_within_capacity(keys.make_mark(timestamp, has_priority), request))
+        return keys.make_rejection(keys.get_first_key(), RowOutcome::kNotApplied);
     }
   }
   if (!writer_id) return std::nullopt;
-  for (RowMark& mark : marks_) {
+  for (RowMark& mark : view_newest_marks(marks_)) {
     if (mark.owner_id == *writer_id) mark.priority_end_time = {};
   }
   return std::nullopt;
 }
 
 void RowMarks::record_commit(std::string_view groups) {
-  for (ByteReader reader(groups); !marks_.empty() && !reader.is_at_end();) {
+  for (ByteReader reader(groups); !is_empty() && !reader.is_at_end();) {
     const MarkRequest request = GroupKeys(read_group(reader)).get_request();
     if (request.action < MarkAction::kRelease) continue;
+    if (request.owner_id == eviction_.holder_id) eviction_.holder_end_time = {};
     const auto later_marks = view_marks_after(marks_, request.write_time);
     for (RowMark& mark : later_marks) {
       if (mark.owner_id != request.owner_id) continue;

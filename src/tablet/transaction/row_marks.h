@@ -29,11 +29,26 @@ struct RowMark {
   std::vector<uint64_t> key_hashes;
 };
 
+/// What remains of evicted marks.
+struct MarkEviction {
+  /// The latest evicted mark, and the latest of another owner.
+  Timestamp time;
+  uint64_t owner_id = 0;
+  Timestamp other_time;
+  /// Until holder_end_time, no eviction rejects this owner's writes from holder_start_time on. So
+  /// one of several transactions that exceed the capacity commits.
+  uint64_t holder_id = 0;
+  Timestamp holder_start_time;
+  Timestamp holder_end_time;
+};
+
 /// Replicated state of bounded size. Each `groups` is a sequence of valid OperationGroups.
 class RowMarks {
  public:
-  /// Beyond it, the oldest marks are evicted, and then reject no write.
-  static constexpr size_t kMaxSizeBytes = 256 << 10;
+  /// An evicted mark covers all keys.
+  static constexpr size_t kMaxSizeBytes = 8 << 20;
+  /// Marks older than kMaxAge are evicted down to this size.
+  static constexpr size_t kMinSizeBytes = 16 << 10;
   static constexpr Duration kMaxAge = std::chrono::hours(1);
   static constexpr Duration kInitialPriorityDuration = std::chrono::milliseconds(100);
   static constexpr Duration kMaxPriorityDuration = std::chrono::seconds(10);
@@ -44,7 +59,7 @@ class RowMarks {
     bool is_final = false;
   };
 
-  bool is_empty() const { return marks_.empty() && !expired_time_; }
+  bool is_empty() const { return marks_.empty() && !eviction_.time; }
   size_t get_size_bytes() const { return size_bytes_; }
   /// Rejects the first write that precedes another owner's mark of its key.
   CheckResult check_writes(std::string_view groups) const;
@@ -59,13 +74,14 @@ class RowMarks {
   friend struct SavedTransactions;
 
   void add_mark(RowMark mark);
-  void remove_oldest_mark();
+  void evict_mark(const std::deque<RowMark>::iterator& mark);
+  /// Adds `mark` and evicts others. Returns false, without adding it, if `request` must wait.
+  bool add_within_capacity(RowMark mark, const MarkRequest& request);
 
   /// In the order of their timestamps.
   std::deque<RowMark> marks_;
   size_t size_bytes_ = 0;
-  /// Of the latest expired mark. It covers all keys, so that a clock jump hides no conflict.
-  Timestamp expired_time_;
+  MarkEviction eviction_;
 };
 
 }  // namespace nyala

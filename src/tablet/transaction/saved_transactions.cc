@@ -36,13 +36,13 @@ void visit_fields(auto& codec, MessageOf<TransactionRecord> auto& value) {
   codec.code_fields(value.sequence, value.attempt_time, value.expiry_time, value.last_index,
                     value.reply, value.participants, value.is_fenced, value.is_executing);
 }
+void visit_fields(auto& codec, MessageOf<MarkEviction> auto& value) {
+  codec.code_fields(value.time, value.owner_id, value.other_time, value.holder_id,
+                    value.holder_start_time, value.holder_end_time);
+}
 void visit_fields(auto& codec, MessageOf<RowMark> auto& value) {
   codec.code_fields(value.owner_id, value.timestamp, value.priority_end_time, value.covers_values,
                     value.is_released, value.key_hashes);
-}
-
-void SavedTransactions::code_marks(auto& codec, auto& marks, auto& mark_list) {
-  codec.code_fields(mark_list, marks.expired_time_);
 }
 
 void SavedTransactions::code_table(auto& codec, auto& table) {
@@ -59,7 +59,7 @@ std::string SavedTransactions::encode_table(const TransactionTable& table) {
   encoder.code_fields(table.aborted_bodies_ ? *table.aborted_bodies_ : std::vector<AbortedBody>());
   if (!table.marks_.is_empty()) {
     const std::vector<RowMark> mark_list(std::from_range, table.marks_.marks_);
-    code_marks(encoder, table.marks_, mark_list);
+    encoder.code_fields(mark_list, table.marks_.eviction_);
   }
   return encoded;
 }
@@ -75,7 +75,7 @@ Result<TransactionTable> SavedTransactions::decode_table(std::string_view encode
   if (!aborted_bodies->empty()) table.aborted_bodies_ = std::move(aborted_bodies);
   if (decoder.has_version(6) && !decoder.get_reader().is_at_end()) {
     std::vector<RowMark> mark_list;
-    code_marks(decoder, table.marks_, mark_list);
+    decoder.code_fields(mark_list, table.marks_.eviction_);
     for (RowMark& mark : mark_list) table.marks_.add_mark(std::move(mark));
   }
   if (decoder.get_reader().has_failed() || !decoder.get_reader().is_at_end()) {

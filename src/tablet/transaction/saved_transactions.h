@@ -16,7 +16,6 @@ struct SavedTransactions {
 
  private:
   static void code_table(auto& codec, auto& table);
-  static void code_marks(auto& codec, auto& marks, auto& mark_list);
 };
 
 }  // namespace nyala

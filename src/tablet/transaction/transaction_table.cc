@@ -446,11 +446,15 @@ Result<bool> TransactionTable::execute_chunk(const ExecutionContext& context,
     record.reply = std::move(reply);
   }
   if (record.reply.state == kCommitted && !context.discards_writes) {
+    if (!marks_.is_empty() && work.body.sorted_chunk == nullptr &&
+        (work.body.staged_chunk_count == 0 || context.may_read_staged_chunks)) {
+      ASSIGN_OR_RETURN(const SharedBytes groups,
+                       work.body.load_groups(context.staging, work.body.next_chunk_index));
+      marks_.record_commit(groups.get_view());
+    }
     ASSIGN_OR_RETURN(const bool is_done, work.body.execute_chunk(context, timestamp, record.reply));
     if (!is_done || !work.body.is_executed()) return is_done;
   }
-  if (record.reply.state == kCommitted)
-    marks_.record_commit(work.body.chunks.back().groups.get_view());
   queue_.take_executable_work();
   record.is_executing = false;
   for (const LogIndex index : record.waiting_indexes) {

@@ -329,6 +329,17 @@ TEST_F(TransactionTest, a_commit_removes_only_the_marks_of_its_own_transaction) 
   }
 }
 
+TEST_F(TransactionTest, an_expired_mark_rejects_only_the_earlier_writes_of_other_owners) {
+  start_cluster();
+  const Timestamp write_time = get_latest_snapshot().timestamp;
+  check_ok(commit_batches({make_marks(100, 15'000, 1)}));
+  get_simulation().run_for(61min);
+  EXPECT_TRUE(
+      check_ok(commit_batches({make_checked_upserts(100, 200, 2, write_time)})).rejected_row);
+  EXPECT_FALSE(
+      check_ok(commit_batches({make_checked_upserts(100, 200, 1, write_time)})).rejected_row);
+}
+
 TEST_F(TransactionTest, an_owner_that_repeats_its_mark_starves_no_other) {
   start_cluster();
   bool is_marked = false;

@@ -101,6 +101,7 @@ def test_large_statements_conflict(sessions):
         (f"{large_upsert}; {QUERY}", "BEGIN; INSERT INTO t VALUES (300000)"),
         (f"{UPSERT.format(500)}; {QUERY}", f"BEGIN; {load.format(3, 16_000)}"),
         ("INSERT INTO t VALUES (500)", f"BEGIN; {load.format(3, 16_000)}"),
+        ("INSERT INTO t VALUES (90000)", f"BEGIN; {load.format(3, 90_000)}"),
     ]:
         assert run_schedule(sessions, earlier_write, later_write) == ("BEGIN", "40001")
 
@@ -157,3 +158,29 @@ def test_a_write_that_is_rolled_back_waits_or_conflicts(sessions):
     outcome = try_statement(session, "COMMIT")
     other_session.execute("ROLLBACK")
     assert (result, outcome) == ([(1,)], "40001")
+
+
+def test_a_truncation_keeps_the_conflict_with_a_rolled_back_write(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1, gateways=2)
+    session, other_session = (cluster.open_connection(f"gateway-{index}") for index in range(2))
+    session.execute("CREATE TABLE t (id int PRIMARY KEY)")
+    session.execute("BEGIN; INSERT INTO t VALUES (1)")
+    other_session.execute("BEGIN; INSERT INTO t VALUES (1); ROLLBACK")
+    other_session.execute("TRUNCATE t")
+    assert try_statement(session, "COMMIT") == "40001"
+
+
+def test_evicted_marks_conflict_and_one_oversized_block_commits(session, open_session):
+    session.execute("CREATE TABLE t (id int PRIMARY KEY) WITH (tablets = 1)")
+    other_session = open_session()
+    session.execute("BEGIN; INSERT INTO t VALUES (1)")
+    other_session.execute("BEGIN; INSERT INTO t SELECT generate_series(1, 1100000); ROLLBACK")
+    assert try_statement(session, "COMMIT") == "40001"
+
+    def load_rows(connection, first_key):
+        load = f"INSERT INTO t SELECT generate_series({first_key}, 2400000, 2)"
+        return try_statement(connection, f"BEGIN; {load}; COMMIT")
+
+    with ThreadPoolExecutor(2) as pool:
+        outcomes = set(pool.map(load_rows, [session, other_session], [1, 2]))
+    assert outcomes - {"40001"} == {"BEGIN"}

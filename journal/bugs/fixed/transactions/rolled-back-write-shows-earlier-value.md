@@ -16,7 +16,8 @@ The first version kept the marks of committed transactions, reduced a mark of ov
 It passed the tests of transactions, but a review wrote 12 schedules that PostgreSQL commits, and 10 failed. Two large blocks on disjoint keys both got 40001.
 An upsert failed after 2,200 committed updates of another key, and a blind increment after a committed compare-and-set of another column. A session that
 repeated a skipped write renewed its priority and starved the others. Marks also never left a tablet's memory. So a commit now removes its marks, all marks
-are exact, and they expire. A million-row insert in a block also took twice as long, because it sent all its keys as marks.
+are exact, and old ones are evicted.
+A million-row insert in a block also took twice as long, because it sent all its keys as marks.
 
 The history checker found one more: blocks of unconditional upserts got 40001, although they are promised never to conflict. Such a block is told nothing
 about its rows, so its upserts count as executed at its commit. They check marks only if a read has followed one. So a write can still see the earlier value
@@ -36,7 +37,8 @@ on a machine with twice as many runnable threads as cores:
 An idle block that wrote a row without a query used to commit after another's rolled-back `RETURNING` or compare-and-set of that row. It now gets 40001, so that expectation of
 `test_a_rolled_back_write_conflicts_with_a_lock` changed.
 
-**Not covered.** Marks are bounded and do not survive a `TRUNCATE`. That [remains open](../../open/differences-from-postgresql.md).
+**Limits.** The second version marked at most 16,384 keys and ignored evicted marks, which left the wrong answer beyond those bounds and after a `TRUNCATE`.
+Now each limit [gives 40001](../../open/differences-from-postgresql.md). That is rare, because commits remove marks and the capacity is 32 times larger.
 
 **Test.** `test_row_marks.py` and `test_concurrent_blocks.py` in `tests/sql/transaction`, the tests of marks in `tests/scenario/client/transaction_test.cc`, and the simulator's ledger.
 Of 300 new seeds none failed. Without the vote's check, 7 of 40 did in the first version.
