@@ -72,6 +72,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [CHECK constraints and defaults in native writes](design/sql-rules.md)
 - [Writes through SQL](design/sql-writes.md)
 - [Storage hot paths](design/storage-hot-paths.md)
+- [Type changes, NOT NULL, validated checks and backfills](design/table-migrations.md)
 - [Tables without a primary key, table rewrites and dumps](design/tables-without-primary-key.md)
 - [Timestamps from the majority of one tablet](design/timestamp-tablet.md)
 - [Testing the timestamp protocol](design/timestamp-tests.md)

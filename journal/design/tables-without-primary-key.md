@@ -52,7 +52,7 @@ catalog change, because the log entry names the new table.
 |---|---|
 | Keep the hidden key, and enforce the declared one separately | Needs a distributed unique index, and lookups by key would scan |
 | Copy while writes continue, then apply the difference | Needs a change feed, which tablets do not have |
-| Reserve all keys of the old table during the copy | Chosen for autocommit, where no idle client can hold the reservation. In a transaction block, a concurrent write gives 40001 |
+| Reserve all keys of the old table during the copy | Chosen, at first only for autocommit. [Migrations](table-migrations.md) extended it to transaction blocks |
 
 The costs are the size limit of a transaction, and a new table ID, which ends native handles.
 

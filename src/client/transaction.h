@@ -56,6 +56,8 @@ struct CommitOptions {
   bool reserves_all_keys = false;
   /// If this is longer, the client renews that reservation for so long while it runs.
   Duration reservation_duration{};
+  /// If set, any thread of the client calls it before each renewal, and false ends the renewals.
+  std::function<bool()> is_reservation_needed;
   /// For a transaction with DDL. Its votes lock all keys of their tablets.
   CatalogDecider decide_in_catalog;
   /// For a gateway: the last commit with DDL under whose catalog the writes are valid. A tablet

@@ -6,6 +6,8 @@ namespace nyala {
 namespace {
 
 constexpr uint8_t kFormatVersion = 4;
+constexpr uint8_t kNonblockingRestartFlag = 1;
+constexpr uint8_t kTableRewriteFlag = 2;
 
 }  // namespace
 
@@ -29,7 +31,8 @@ std::string encode_statements(std::span<const LoggedStatement> statements) {
     }
     writer.write_fixed(statement.transaction_start_time);
     writer.write_fixed(statement.statement_id);
-    writer.write_fixed<uint8_t>(statement.is_nonblocking_restart);
+    writer.write_fixed<uint8_t>((statement.is_nonblocking_restart ? kNonblockingRestartFlag : 0) |
+                                (statement.is_table_rewrite ? kTableRewriteFlag : 0));
   }
   return payload;
 }
@@ -54,7 +57,9 @@ Result<std::vector<LoggedStatement>> decode_statements(std::string_view payload)
     }
     if (version >= 2) statement.transaction_start_time = reader.read_fixed<int64_t>();
     if (version >= 3) statement.statement_id = reader.read_fixed<uint64_t>();
-    if (version >= 4) statement.is_nonblocking_restart = reader.read_fixed<uint8_t>() != 0;
+    const uint8_t flags = version >= 4 ? reader.read_fixed<uint8_t>() : 0;
+    statement.is_nonblocking_restart = (flags & kNonblockingRestartFlag) != 0;
+    statement.is_table_rewrite = (flags & kTableRewriteFlag) != 0;
     statement.is_legacy = version < 4;
   }
   if (reader.has_failed()) return make_error(ErrorCode::kCorruption, "malformed DDL log entry");

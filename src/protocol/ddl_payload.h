@@ -24,6 +24,8 @@ struct LoggedStatement {
   uint64_t statement_id = 0;
   /// It is the ALTER SEQUENCE ... RESTART of a setval, whose replay waits for no transaction.
   bool is_nonblocking_restart = false;
+  /// It is an ALTER TABLE that has replaced its table in the cluster.
+  bool is_table_rewrite = false;
   /// Version 0.3.0 or an earlier one logged it. Derived from the payload's format version.
   bool is_legacy = false;
 

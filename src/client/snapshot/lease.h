@@ -16,6 +16,8 @@ namespace nyala::client_internal {
 struct KeyReservation {
   TransactionId id;
   Duration duration{};
+  /// See CommitOptions::is_reservation_needed.
+  std::function<bool()> is_needed;
 };
 
 /// Refers to no client, so it can be passed to another thread.

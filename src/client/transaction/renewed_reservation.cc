@@ -17,6 +17,7 @@ RenewedReservation::RenewedReservation(Context& context, LeaseDescription lease)
 
 void RenewedReservation::send_pings() {
   if (context_.scheduler.get_loop().get_monotonic_time() > last_ping_time_) return;
+  if (lease_.reservation->is_needed && !lease_.reservation->is_needed()) return;
   TabletSet tablets;
   for (const TableHandle& table : lease_.tables) {
     tablets.owners.push_back(context_.router.resolve_table(table));

@@ -85,12 +85,14 @@ void TransactionCoordinator::renew_reservations() {
   std::vector<TabletId> tablet_ids(
       std::from_range, reserving_tablets_.tablets | std::views::transform(&RemoteTablet::id));
   std::ranges::sort(tablet_ids);
-  reservation_renewal_ = context_.start_lease(
-      {.tables = buffer_.list_tables(),
-       .tablets = std::move(tablet_ids),
-       .lease_id = context_.environment.get_random().draw_uint64(),
-       .delay = kPingInterval,
-       .reservation = KeyReservation{{id_.coordinator_id, reserving_sequence_}, duration}});
+  reservation_renewal_ =
+      context_.start_lease({.tables = buffer_.list_tables(),
+                            .tablets = std::move(tablet_ids),
+                            .lease_id = context_.environment.get_random().draw_uint64(),
+                            .delay = kPingInterval,
+                            .reservation = KeyReservation{{id_.coordinator_id, reserving_sequence_},
+                                                          duration,
+                                                          call_->options.is_reservation_needed}});
 }
 
 void TransactionCoordinator::release_reservations() {

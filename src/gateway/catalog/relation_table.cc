@@ -198,8 +198,9 @@ TableHandle open_table_for_write(Relation relation) {
         fmt::format(
             "cannot write table \"{}\" in the transaction that changed its columns or ranges",
             RelationGetRelationName(relation)),
-        "Commit the change first. A table that the transaction created or truncated can be "
-        "written.");
+        pending.has_added_range
+            ? "Commit the change first."
+            : "Commit the change first, or write the table once while no cursor or query uses it.");
   }
   return open_table_for_scan(relation);
 }

@@ -50,6 +50,8 @@ struct DdlContext {
   /// The LoggedStatement::statement_id of the statement that is being logged or replayed.
   uint64_t statement_id = 0;
   const LoggedStatement* replayed_statement = nullptr;
+  /// What the running statement will add to the DDL log. Null in the catalog worker.
+  LoggedStatement* captured_statement = nullptr;
   /// The pb::DdlEntry::precedes_recovery of the replayed entry. Its sequences return no value.
   bool precedes_recovery = false;
   /// The catalog worker creates the extension's own objects, which are not in the DDL log.

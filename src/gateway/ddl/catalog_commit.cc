@@ -92,6 +92,18 @@ bool releases_reused_name(const pb::ChangeCatalogRequest& request, const pb::Tab
   });
 }
 
+/// True if only rewrites remove tablets of the relation. `relation_ids` has that of each change.
+bool keeps_rows(const pb::ChangeCatalogRequest& request, std::span<const Oid> relation_ids,
+                Oid relation_id) {
+  bool is_dropped = false;
+  for (const auto& [change, changed_id] : std::views::zip(request.changes(), relation_ids)) {
+    if (changed_id != relation_id) continue;
+    if (removes_tablets(change)) return false;
+    is_dropped = change.has_drop_table() || (is_dropped && !change.create_table().is_rewrite());
+  }
+  return !is_dropped;
+}
+
 /// Returns the tables that the transaction has locked and used, and whose tablets it keeps.
 /// `relation_ids` has the relation of each change.
 std::vector<Oid> list_locked_relations(const pb::ChangeCatalogRequest& request,
@@ -237,8 +249,10 @@ bool CatalogCommit::needs_table_vote(int change_index) const {
 Timestamp CatalogCommit::get_removal_read_time(int change_index) const {
   const pb::TableChange& change = state_->request.changes(change_index);
   if (!removes_tablets(change) && !change.has_drop_table()) return kMaxTimestamp;
+  const Oid relation_id = relation_ids_[change_index];
+  const TableReadTimes times = get_table_read_times(relation_id);
+  if (keeps_rows(state_->request, relation_ids_, relation_id)) return times.locked_time;
   // A copy counts even before the lock, because LOCK TABLE cannot precede it.
-  const TableReadTimes times = get_table_read_times(relation_ids_[change_index]);
   return std::min(times.locked_time, times.copy_time);
 }
 

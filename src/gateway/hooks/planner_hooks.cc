@@ -5,6 +5,7 @@
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/statement/range_parameters.h"
 #include "gateway/ddl/statement/range_partitions.h"
+#include "gateway/ddl/statement/rewrite_before_write.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/hooks/steps.h"
 #include "gateway/postgres/sql_function_results.h"
@@ -47,6 +48,8 @@ PlannedStmt* dispatch_planner(Query* query, const char* query_string, int cursor
   return run_steps<
       // The other planner hooks read their options from the context.
       plan_in_nested_context,
+      // It changes the catalog, and the table that later steps plan for.
+      rewrite_query_targets,
       // The version must be older than anything that a later step reads from the catalog.
       record_planning_version,
       // Turns a write into a query for its source rows.

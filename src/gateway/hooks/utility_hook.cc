@@ -5,6 +5,7 @@
 #include "gateway/ddl/statement/create_table_as.h"
 #include "gateway/ddl/statement/ddl_statement.h"
 #include "gateway/ddl/statement/materialized_views.h"
+#include "gateway/ddl/statement/rewrite_before_write.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/hooks/steps.h"
 #include "gateway/local_features.h"
@@ -45,6 +46,8 @@ void dispatch_utility(PlannedStmt* planned, const char* query_string, bool is_re
       run_in_nested_context,
       // No step may act on a stale catalog.
       confirm_utility_statement,
+      // It runs DDL, which requires that the statement has not opened its table yet.
+      rewrite_copy_target,
       // These run a query outside the DDL that is logged.
       run_create_table_as, fill_materialized_view,
       // Each of these handles other statements, so their order does not matter.

@@ -10,6 +10,7 @@
 #include "gateway/catalog/table_cache.h"
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/context/backend_context.h"
+#include "gateway/postgres/backend_activity.h"
 #include "gateway/transaction/absence_checks.h"
 #include "gateway/transaction/buffer/column_rows.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -33,6 +34,8 @@ constexpr Duration kMaxReservationDuration = 20s;
 constexpr int kMinReservationFactor = 2;
 /// Above the time to copy the largest transaction's rows.
 constexpr Duration kTableReservationDuration = 1h;
+/// As long as an idle transaction can delay the DDL of another gateway.
+constexpr Duration kMaxIdleReservationDuration = 3s;
 /// So many absence checks are renewed and sent within milliseconds.
 constexpr size_t kMaxUnreservedCheckCount = 1024;
 /// A commit is a conflict once it has been rejected with errors of so many different rows.
@@ -150,6 +153,17 @@ void reserve_loaded_tablets(WriteBuffer& buffer) {
                                   .reserves_all_keys = true,
                                   .reservation_duration = kMaxReservationDuration});
   if (!result) release_reserved_keys();
+}
+
+/// Adds a check that allows no outcome. Returns false if `table` has no row to check.
+bool add_failing_check(const TableHandle& table) {
+  ScanPlan plan = get_or_throw(make_projection_plan(table->schema, table->schema.key_columns));
+  plan.limit = 1;
+  ScanResult keys = get_or_throw(get_backend_client().collect_rows(table, std::move(plan)));
+  if (keys.batches.empty()) return false;
+  get_or_throw(get_cluster_transaction().add_writes(
+      table, {{.kind = OperationKind::kUpdate}, std::move(keys.batches.front())}, {}));
+  return true;
 }
 
 /// Removes those of `tables` that have only the locks and checks of rolled-back writes.
@@ -315,6 +329,20 @@ bool evaluate_checks(WriteBuffer& checks, std::optional<Duration> attempt_durati
 
 std::optional<CommitResult> commit_marks(WriteBuffer& marks,
                                          std::optional<Duration> attempt_duration) {
+  // A commit ends its coordinator's reservation, and waits for that of any other.
+  const auto has_reserved_table = [&](const WriteChunk& mark) {
+    return get_transaction().is_table_reserved(marks.get_stored_table(mark.relation_id)->id);
+  };
+  Transaction* const reserving_transaction = &get_cluster_transaction();
+  std::unique_ptr<Transaction> separate_transaction;
+  if (!attempt_duration && get_transaction().has_reserved_tables() &&
+      std::ranges::none_of(marks.get_checks(), has_reserved_table)) {
+    separate_transaction = get_backend_client().create_transaction();
+    get_process_context().cluster.transaction = separate_transaction.get();
+  }
+  const absl::Cleanup restore_transaction = [&] {
+    get_process_context().cluster.transaction = reserving_transaction;
+  };
   absl::Cleanup clear_after_error = release_reserved_keys;
   auto result =
       send_commit(marks, order_chunks(marks), {}, attempt_duration, /*has_only_marks=*/true);
@@ -322,24 +350,22 @@ std::optional<CommitResult> commit_marks(WriteBuffer& marks,
   return result;
 }
 
-void reserve_table_keys(const TableHandle& table) {
-  ScanPlan plan = get_or_throw(make_projection_plan(table->schema, table->schema.key_columns));
-  plan.limit = 1;
-  ScanResult keys = get_or_throw(get_backend_client().collect_rows(table, std::move(plan)));
-  if (keys.batches.empty()) return;
+void reserve_table_keys(std::span<const TableHandle> tables) {
   absl::Cleanup clear_after_error = release_reserved_keys;
-  // Only a commit that is rejected reserves keys. This one's check allows no outcome.
-  get_or_throw(get_cluster_transaction().add_writes(
-      table, {{.kind = OperationKind::kUpdate}, std::move(keys.batches.front())}, {}));
-  get_cluster_transaction().lock_tablets(table, kMaxTimestamp);
+  // Only a commit that is rejected reserves keys.
+  if (!std::ranges::any_of(tables, add_failing_check)) return;
+  for (const TableHandle& table : tables)
+    get_cluster_transaction().lock_tablets(table, kMaxTimestamp);
   const auto reject_commit = [](TransactionId, Timestamp, Callback<Timestamp> on_done) {
     on_done(make_error(ErrorCode::kConflict, "the transaction only reserves keys"));
   };
   get_or_throw(get_backend_client().commit_writes(
-      get_cluster_transaction(), {.timeout = get_commit_timeout(),
-                                  .reserves_rejected_keys = true,
-                                  .reservation_duration = kTableReservationDuration,
-                                  .decide_in_catalog = reject_commit}));
+      get_cluster_transaction(),
+      {.timeout = get_commit_timeout(),
+       .reserves_rejected_keys = true,
+       .reservation_duration = kTableReservationDuration,
+       .is_reservation_needed = make_activity_check(kMaxIdleReservationDuration),
+       .decide_in_catalog = reject_commit}));
   std::move(clear_after_error).Cancel();
 }
 

@@ -24,9 +24,10 @@ bool evaluate_checks(WriteBuffer& checks, std::optional<Duration> attempt_durati
 std::optional<CommitResult> commit_marks(WriteBuffer& marks,
                                          std::optional<Duration> attempt_duration);
 
-/// Makes the other writers of `table` wait until this backend's next commit or
-/// release_reserved_keys. That only avoids conflicts, and does nothing for a table without rows.
-void reserve_table_keys(const TableHandle& table);
+/// Makes the other writers of `tables` wait until this backend's next commit or
+/// release_reserved_keys, or until it has waited for its client for 3 s. That only avoids
+/// conflicts, and does nothing if no table has a row. It replaces any earlier reservation.
+void reserve_table_keys(std::span<const TableHandle> tables);
 
 /// Releases the keys that the backend has reserved. Raises no error.
 void release_reserved_keys();

@@ -1,6 +1,7 @@
 #include "gateway/transaction/gateway_transaction.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "gateway/catalog/relation_table.h"
@@ -80,10 +81,24 @@ void GatewayTransaction::require_retry(Relation relation, std::string_view key) 
   checks.flush_checks();
 }
 
+bool GatewayTransaction::is_table_reserved(TableId id) const {
+  return std::ranges::any_of(reserved_tables_,
+                             [&](const auto& entry) { return entry.first->id == id; });
+}
+
 void GatewayTransaction::reserve_table(const TableHandle& table) {
-  if (!is_retriable_) return;
+  if (!is_table_reserved(table->id))
+    reserved_tables_.emplace_back(table, GetCurrentSubTransactionId());
   has_reserved_keys_ = true;
-  reserve_table_keys(table);
+  reserve_table_keys(std::vector(std::from_range, reserved_tables_ | std::views::keys));
+}
+
+void GatewayTransaction::release_tables(SubTransactionId subtransaction_id) {
+  std::erase_if(reserved_tables_,
+                [&](const auto& entry) { return entry.second >= subtransaction_id; });
+  // The next attempt needs the reservation of this one.
+  if (reserved_tables_.empty() && !is_attempt_running_ && std::exchange(has_reserved_keys_, false))
+    release_reserved_keys();
 }
 
 void GatewayTransaction::reserve_conflicting_keys() {
@@ -236,6 +251,7 @@ void GatewayTransaction::discard_subtransaction(SubTransactionId subtransaction_
   }
   writes_.discard_subtransaction(subtransaction_id);
   row_locks_.discard_subtransaction(subtransaction_id);
+  release_tables(subtransaction_id);
 }
 
 void GatewayTransaction::end_transaction(bool is_committed) {
@@ -249,6 +265,7 @@ void GatewayTransaction::end_transaction(bool is_committed) {
   } else {
     marks_.clear_marks();
   }
+  release_tables(TopSubTransactionId);
   snapshots_ = {};
   is_retriable_ = false;
   must_retry_ &= is_attempt_running_;

@@ -84,10 +84,11 @@ class GatewayTransaction {
   void require_retry() { must_retry_ = true; }
   /// The same, and the commit reserves `key` for the next attempt. Requires C++ mode.
   void require_retry(Relation relation, std::string_view key);
-  /// Calls reserve_table_keys for the rest of the attempt. Does nothing in a transaction block,
-  /// whose
-  /// client may stay idle. Requires C++ mode.
+  /// Adds `table` to those of reserve_table_keys, for the rest of the transaction. Requires C++
+  /// mode.
   void reserve_table(const TableHandle& table);
+  bool has_reserved_tables() const { return !reserved_tables_.empty(); }
+  bool is_table_reserved(TableId id) const;
   bool must_retry() const { return must_retry_; }
   bool is_retriable() const { return is_retriable_; }
   const PlannedStmt* get_single_write() const { return single_write_; }
@@ -120,6 +121,8 @@ class GatewayTransaction {
 
  private:
   void reserve_conflicting_keys();
+  /// Forgets the tables that a subtransaction and all later ones reserved.
+  void release_tables(SubTransactionId subtransaction_id);
   /// Returns nothing unless the transaction is retriable.
   std::optional<Duration> get_attempt_duration() const;
   /// Returns the number of operations that changed a row, or nothing after a conflict.
@@ -145,6 +148,8 @@ class GatewayTransaction {
   /// A failing check for each key of require_retry.
   WriteBuffer conflicts_;
   bool has_reserved_keys_ = false;
+  /// The tables of reserve_table, each with the subtransaction that first reserved it.
+  std::vector<std::pair<TableHandle, SubTransactionId>> reserved_tables_;
   CommitGuard guard_;
   bool is_guard_extended_ = false;
 };

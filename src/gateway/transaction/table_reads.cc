@@ -1,7 +1,10 @@
 #include "gateway/transaction/table_reads.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "gateway/backend_client.h"
 #include "gateway/catalog/table_cache.h"
@@ -68,14 +71,14 @@ void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snap
 
 void run_ddl_scan(Oid relation_id, Timestamp TableReadTimes::* read_time,
                   const std::function<void()>& function) {
-  std::map<Oid, TableRead> reads = get_table_reads();
+  std::map<Oid, TableRead> reads = std::exchange(get_table_reads(), {});
+  const absl::Cleanup restore_reads = [&] { get_table_reads() = std::move(reads); };
   function();
   // The scan of a table that the transaction has created or truncated reads no tablet.
   if (const auto scan = get_table_reads().extract(relation_id)) {
     TableReadTimes& times = reads.try_emplace(relation_id, scan.mapped().table).first->second.times;
     times.*read_time = std::min(times.*read_time, scan.mapped().times.any_time);
   }
-  get_table_reads() = std::move(reads);
 }
 
 void mark_reads_as_copies() {

@@ -101,12 +101,8 @@ def test_reloaded_table_gets_further_ranges(tables):
 @pytest.mark.parametrize(
     ("first", "second"),
     [
-        ("ALTER TABLE t ADD note text", "UPDATE t SET note = 'x'"),
-        ("ALTER TABLE t DROP value", "INSERT INTO t VALUES (2)"),
-        ("ALTER TABLE t ALTER value DROP NOT NULL", "UPDATE t SET value = NULL"),
         ("SELECT nyala.add_range_partition('ranged', 20, 30)", "INSERT INTO ranged VALUES (20)"),
         ("SELECT nyala.drop_range_partition('ranged', 0, 10)", "INSERT INTO ranged VALUES (12)"),
-        ("INSERT INTO t VALUES (2, 20)", "ALTER TABLE t DROP value"),
     ],
 )
 def test_combination_that_cannot_be_atomic_is_rejected_at_its_statement(tables, first, second):

@@ -297,6 +297,8 @@ def test_replay_and_restore_do_not_repeat_the_rewrite(create_cluster):
     "statement",
     [
         f"{KEY_REMOVAL}, ADD PRIMARY KEY (id)",
+        "ALTER TABLE orders ADD total int; UPDATE orders SET total = id;"
+        " ALTER TABLE orders DROP total",
         "REFRESH MATERIALIZED VIEW ids",
         "REFRESH MATERIALIZED VIEW CONCURRENTLY ids",
     ],

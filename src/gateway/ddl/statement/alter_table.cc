@@ -12,11 +12,11 @@
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/statement/added_defaults.h"
+#include "gateway/ddl/statement/check_validation.h"
 #include "gateway/ddl/statement/sql_rules.h"
 #include "gateway/ddl/statement/table_options.h"
 #include "gateway/ddl/statement/table_rewrite.h"
 #include "gateway/ddl/statement/table_statements.h"
-#include "gateway/ddl/statement/type_statements.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/gateway_transaction.h"
 
@@ -27,7 +27,6 @@ extern "C" {
 #include <commands/tablecmds.h>
 #include <optimizer/optimizer.h>
 #include <parser/parse_coerce.h>
-#include <parser/parse_expr.h>
 #include <utils/fmgroids.h>
 }
 
@@ -76,10 +75,11 @@ void record_differences(const TableDescription& before) {
     const ColumnSchema* column = after.schema.find_column(old_column.id);
     pb::TableChange change;
     if (column == nullptr) {
-      if (get_transaction().get_writes().has_writes(before.relation_id)) {
-        throw_unsupported("cannot drop a column of a table that this transaction has written");
-      }
       change.set_drop_column(old_column.name);
+    } else if (column->type != old_column.type ||
+               (old_column.is_nullable && !column->is_nullable)) {
+      throw SqlError{.message = fmt::format("column \"{}\" was changed without a table rewrite",
+                                            column->name)};
     } else if (column->name != old_column.name) {
       change.mutable_rename_column()->set_name(old_column.name);
       change.mutable_rename_column()->set_new_name(column->name);
@@ -128,12 +128,7 @@ bool has_mutable_function(Node* node, void*) {
 /// Every gateway evaluates the default when it replays the statement, and that must not fail. A
 /// volatile one is instead evaluated for each row, which only a rewrite does.
 bool has_replayable_default(const ColumnDef* column, bool is_rewrite) {
-  Node* expression = find_domain_default(column);
-  foreach_node(Constraint, constraint, column->constraints) {
-    if (constraint->contype != CONSTR_DEFAULT) continue;
-    expression = transformExpr(make_parsestate(nullptr), copyObject(constraint->raw_expr),
-                               EXPR_KIND_COLUMN_DEFAULT);
-  }
+  Node* expression = find_added_default(column);
   return is_builtin_expression(expression) &&
          (!has_mutable_function(expression, nullptr) ||
           (is_rewrite &&
@@ -142,25 +137,28 @@ bool has_replayable_default(const ColumnDef* column, bool is_rewrite) {
 
 void check_added_column(const ColumnDef* column, bool is_rewrite) {
   if (!pg_call([&] { return has_replayable_default(column, is_rewrite); })) {
-    throw_unsupported("the default of a new column must be a constant or the current time",
-                      "Add the column, then use ALTER COLUMN ... SET DEFAULT for new rows.");
+    throw_unsupported(
+        "the default of a new column must be a constant, the current time or a volatile built-in "
+        "function",
+        "Add the column, then use ALTER COLUMN ... SET DEFAULT for new rows.");
   }
   foreach_node(Constraint, constraint, column->constraints) {
-    constexpr std::array kSupportedTypes = {CONSTR_NULL, CONSTR_NOTNULL, CONSTR_IDENTITY,
-                                            CONSTR_PRIMARY, CONSTR_DEFAULT};
+    constexpr std::array kSupportedTypes = {CONSTR_NULL,    CONSTR_NOTNULL, CONSTR_IDENTITY,
+                                            CONSTR_PRIMARY, CONSTR_DEFAULT, CONSTR_CHECK};
     if (!std::ranges::contains(kSupportedTypes, constraint->contype)) {
       throw_unsupported(
-          "a new column may have only NOT NULL, DEFAULT, an identity and PRIMARY KEY");
+          "a new column may have only NOT NULL, DEFAULT, CHECK, an identity and PRIMARY KEY");
     }
   }
 }
 
-void check_dropped_column(Oid relation_id, const char* name) {
+void reject_range_column_change(Oid relation_id, const char* name, std::string_view verb) {
   const AttrNumber attribute = pg_call([&] { return get_attnum(relation_id, name); });
   if (attribute == InvalidAttrNumber || attribute != get_range_attribute(relation_id)) return;
-  throw SqlError{.sqlstate = ERRCODE_INVALID_TABLE_DEFINITION,
-                 .message = fmt::format(
-                     "cannot drop column \"{}\" because it is part of the partition key", name)};
+  throw SqlError{
+      .sqlstate = ERRCODE_INVALID_TABLE_DEFINITION,
+      .message = fmt::format("cannot {} column \"{}\" because it is part of the partition key",
+                             verb, name)};
 }
 
 void check_table_command(Oid relation_id, const AlterTableCmd* command, bool is_rewrite) {
@@ -174,6 +172,7 @@ void check_table_command(Oid relation_id, const AlterTableCmd* command, bool is_
     case AT_DropConstraint:
     case AT_DropIdentity:
     case AT_DropNotNull:
+    case AT_DropOids:
     case AT_EnableRowSecurity:
     case AT_EnableTrigAll:
     case AT_EnableTrigUser:
@@ -182,18 +181,22 @@ void check_table_command(Oid relation_id, const AlterTableCmd* command, bool is_
     case AT_ResetOptions:
     case AT_SetCompression:
     case AT_SetIdentity:
+    case AT_SetNotNull:
     case AT_SetOptions:
     case AT_SetStatistics:
     case AT_SetStorage:
+    case AT_ValidateConstraint:
       return;
     case AT_DropColumn:
-      return check_dropped_column(relation_id, command->name);
+      return reject_range_column_change(relation_id, command->name, "drop");
+    case AT_AlterColumnType:
+      return reject_range_column_change(relation_id, command->name, "alter");
     case AT_AddColumn:
       return check_added_column(castNode(ColumnDef, command->def), is_rewrite);
     case AT_AddConstraint: {
       const Constraint* constraint = castNode(Constraint, command->def);
-      if (constraint->contype == CONSTR_CHECK && constraint->skip_validation) return;
-      if (constraint->contype == CONSTR_PRIMARY) return;
+      if (constraint->contype == CONSTR_CHECK || constraint->contype == CONSTR_PRIMARY) return;
+      if (constraint->contype == CONSTR_NOTNULL && !constraint->skip_validation) return;
       if (constraint->contype == CONSTR_UNIQUE || constraint->contype == CONSTR_EXCLUSION)
         reject_unique_constraint();
       if (constraint->contype == CONSTR_FOREIGN) {
@@ -201,11 +204,32 @@ void check_table_command(Oid relation_id, const AlterTableCmd* command, bool is_
         return;
       }
       throw_unsupported("Nyala cannot add this constraint to an existing table",
-                        "CHECK ... NOT VALID, which applies to new writes only, is supported.");
+                        "Omit NOT VALID, or use CHECK (... IS NOT NULL) NOT VALID.");
     }
     default:
       throw_unsupported("this form of ALTER TABLE is not supported by Nyala",
                         "Create a table with the new definition and copy the rows into it.");
+  }
+}
+
+/// A replay has no rows, and must not evaluate a user's expression for them, which could fail.
+/// Requires PostgreSQL mode.
+void omit_row_expressions(AlterTableCmd* command) {
+  const auto skip_validation = [](Constraint* constraint) {
+    // The field initially_valid decides whether the catalog calls it validated.
+    if (constraint->contype == CONSTR_CHECK) constraint->skip_validation = true;
+  };
+  if (command->subtype == AT_AddConstraint) {
+    skip_validation(castNode(Constraint, command->def));
+  } else if (command->subtype == AT_AddColumn) {
+    foreach_node(Constraint, constraint, castNode(ColumnDef, command->def)->constraints) {
+      skip_validation(constraint);
+    }
+  } else if (command->subtype == AT_AlterColumnType && get_replayed_statement() != nullptr &&
+             get_replayed_statement()->is_table_rewrite) {
+    A_Const* null_value = makeNode(A_Const);
+    null_value->isnull = true;
+    castNode(ColumnDef, command->def)->raw_default = reinterpret_cast<Node*>(null_value);
   }
 }
 
@@ -233,6 +257,39 @@ void set_table_options(Oid relation_id, List* option_list) {
   for (pb::TableChange& change : changes) {
     record_table_change(relation_id, get_table_name(relation_id), std::move(change));
   }
+}
+
+void run_table_commands(Oid relation_id, AlterTableStmt* statement,
+                        const RunStatement& run_statement) {
+  const bool is_rewrite = needs_table_rewrite(relation_id, statement->cmds);
+  List* rewriting_commands = NIL;
+  List* other_commands = NIL;
+  foreach_node(AlterTableCmd, command, statement->cmds) {
+    if (command->subtype == AT_SetRelOptions) {
+      set_table_options(relation_id, castNode(List, command->def));
+    } else {
+      // The version that logged the statement has accepted it, perhaps under other rules.
+      if (!is_catalog_worker()) check_table_command(relation_id, command, is_rewrite);
+      List*& commands =
+          is_rewrite && !affects_only_new_rows(command) ? rewriting_commands : other_commands;
+      commands = pg_call([&] { return lappend(commands, command); });
+    }
+  }
+  const auto change_definition = [&] {
+    // A rewrite, validate_new_checks or the default of an added column ensures each constraint.
+    const NestedContext context;
+    context->ddl.allows_empty_scans = true;
+    run_statement();
+  };
+  if (is_rewrite) {
+    statement->cmds = rewriting_commands;
+    rewrite_table(relation_id, rewriting_commands, change_definition);
+  }
+  if (other_commands == NIL) return;
+  statement->cmds = other_commands;
+  const TableDescription before = describe_table(relation_id);
+  change_definition();
+  record_differences(before);
 }
 
 /// Adds the tables that CASCADE reaches through foreign keys. Requires PostgreSQL mode.
@@ -269,36 +326,11 @@ void alter_table(AlterTableStmt* statement, const RunStatement& run_statement) {
   const Oid relation_id = pg_call(
       [&] { return AlterTableLookupRelation(statement, AlterTableGetLockLevel(statement->cmds)); });
   if (!pg_call([&] { return is_nyala_relation(relation_id); })) return run_statement();
-
-  const bool is_rewrite = needs_table_rewrite(relation_id, statement->cmds);
-  List* rewriting_commands = NIL;
-  List* other_commands = NIL;
-  foreach_node(AlterTableCmd, command, statement->cmds) {
-    if (command->subtype == AT_SetRelOptions) {
-      set_table_options(relation_id, castNode(List, command->def));
-    } else {
-      // The version that logged the statement has accepted it, perhaps under other rules.
-      if (!is_catalog_worker()) check_table_command(relation_id, command, is_rewrite);
-      List*& commands =
-          is_rewrite && !affects_only_new_rows(command) ? rewriting_commands : other_commands;
-      commands = pg_call([&] { return lappend(commands, command); });
-    }
-  }
-  const auto change_definition = [&] {
-    // The default of an added NOT NULL column satisfies the constraint, and a rewrite checks rows.
-    const NestedContext context;
-    context->ddl.allows_empty_scans = true;
-    run_statement();
-  };
-  if (is_rewrite) {
-    statement->cmds = rewriting_commands;
-    rewrite_table(relation_id, change_definition);
-  }
-  if (other_commands == NIL) return;
-  statement->cmds = other_commands;
-  const TableDescription before = describe_table(relation_id);
-  change_definition();
-  record_differences(before);
+  const auto run_commands = [&] { run_table_commands(relation_id, statement, run_statement); };
+  if (!is_catalog_worker()) return validate_new_checks(relation_id, statement->cmds, run_commands);
+  pg_call(
+      [&] { foreach_node(AlterTableCmd, command, statement->cmds) omit_row_expressions(command); });
+  run_commands();
 }
 
 void truncate_tables(TruncateStmt* statement, const RunStatement& run_statement) {

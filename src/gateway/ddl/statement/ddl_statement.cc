@@ -249,6 +249,8 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
       probe_without_temporary_relations(planned, logged.text, run_planned);
   const CommandId first_command_id = advance_command_id();
   const auto run_checked_statement = [&] {
+    const NestedContext context;
+    context->ddl.captured_statement = &logged;
     run_without_temporary_objects(statement, logged.text,
                                   [&] { run_cluster_statement(statement, run_statement); });
   };

@@ -50,19 +50,20 @@ bool receive_row(TupleTableSlot* row, DestReceiver* destination) {
 
 class RowLoader {
  public:
-  RowLoader(Relation relation, const SavedRows& rows)
+  RowLoader(Relation relation, const SavedRows& rows, List* conversions)
       : relation_(relation),
         rows_(rows),
         writes_(relation, /*is_immediate=*/false),
         builder_(writes_.get_schema(), make_insert_spec(writes_.get_schema()),
-                 {.is_plain_insert = true}) {
+                 {.is_plain_insert = true}),
+        expressions_(RelationGetNumberOfAttributes(relation)) {
     const Schema& schema = writes_.get_schema();
     for (const ColumnId id : schema.key_columns) columns_.push_back(schema.find_column(id));
     for (const Assignment& assignment : builder_.batch.spec.assignments) {
       columns_.push_back(schema.find_column(assignment.column));
     }
     if (has_hidden_key(schema)) key_generator_ = create_key_generator();
-    pg_call([&] { initialize_executor(); });
+    pg_call([&] { initialize_executor(conversions); });
   }
 
   void load_rows() {
@@ -106,18 +107,21 @@ class RowLoader {
 
   // The next three require PostgreSQL mode.
 
-  void initialize_executor() {
+  void initialize_executor(List* conversions) {
     executor_ = CreateExecutorState();
     context_ = GetPerTupleExprContext(executor_);
     saved_row_ = ExecInitExtraTupleSlot(executor_, rows_.descriptor, &TTSOpsMinimalTuple);
+    context_->ecxt_scantuple = saved_row_;
     new_row_ = create_row_slot(relation_, executor_);
+    foreach_node(TargetEntry, conversion, conversions) {
+      expressions_[conversion->resno - 1] = ExecPrepareExpr(conversion->expr, executor_);
+    }
     for (int index = rows_.descriptor->natts; index < RelationGetNumberOfAttributes(relation_);
          ++index) {
       Node* expression = replace_identity_defaults(build_column_default(relation_, index + 1));
       if (expression == nullptr)
         expression = make_domain_null(*TupleDescAttr(RelationGetDescr(relation_), index));
-      added_defaults_ =
-          lappend(added_defaults_, ExecPrepareExpr(reinterpret_cast<Expr*>(expression), executor_));
+      expressions_[index] = ExecPrepareExpr(reinterpret_cast<Expr*>(expression), executor_);
     }
   }
 
@@ -128,8 +132,9 @@ class RowLoader {
     const int saved_count = rows_.descriptor->natts;
     std::copy_n(saved_row_->tts_values, saved_count, new_row_->tts_values);
     std::copy_n(saved_row_->tts_isnull, saved_count, new_row_->tts_isnull);
-    foreach_ptr(ExprState, state, added_defaults_) {
-      const int index = saved_count + foreach_current_index(state);
+    saved_row_->tts_tableOid = RelationGetRelid(relation_);
+    for (size_t index = 0; index < expressions_.size(); ++index) {
+      ExprState* state = expressions_[index];
       if (state == nullptr) continue;
       new_row_->tts_values[index] = ExecEvalExpr(state, context_, &new_row_->tts_isnull[index]);
     }
@@ -162,8 +167,8 @@ class RowLoader {
   ExprContext* context_ = nullptr;
   TupleTableSlot* saved_row_ = nullptr;
   TupleTableSlot* new_row_ = nullptr;
-  /// For each attribute that the saved rows lack: the ExprState of its default, or null.
-  List* added_defaults_ = NIL;
+  /// For each attribute: its conversion, its default if the saved rows lack it, or null.
+  std::vector<ExprState*> expressions_;
 };
 
 }  // namespace
@@ -180,9 +185,9 @@ SavedRows save_rows(const std::function<void(DestReceiver*)>& run_query) {
   return receiver.rows;
 }
 
-uint64_t load_rows(Relation relation, const SavedRows& rows) {
+uint64_t load_rows(Relation relation, const SavedRows& rows, List* conversions) {
   const uint64_t row_count = tuplestore_tuple_count(rows.store);
-  RowLoader(relation, rows).load_rows();
+  RowLoader(relation, rows, conversions).load_rows();
   return row_count;
 }
 

@@ -19,8 +19,9 @@ struct SavedRows {
 SavedRows save_rows(const std::function<void(DestReceiver*)>& run_query);
 
 /// Inserts and frees `rows`, and returns their count. Column N of a row belongs to attribute N of
-/// `relation`, and must have its type. Further attributes get their defaults. Unlike INSERT, this
-/// evaluates no CHECK constraint: one that is NOT VALID need not hold for a rewritten row.
-uint64_t load_rows(Relation relation, const SavedRows& rows);
+/// `relation`, and must have its type, unless a TargetEntry in `conversions` computes the attribute
+/// from the row. Further attributes get their defaults. Unlike INSERT, this evaluates no CHECK
+/// constraint: one that is NOT VALID need not hold for a rewritten row.
+uint64_t load_rows(Relation relation, const SavedRows& rows, List* conversions = NIL);
 
 }  // namespace nyala

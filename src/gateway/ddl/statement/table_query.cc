@@ -27,10 +27,10 @@ uint64_t run_rewritten_query(Query* query, const UtilityCall& call, DestReceiver
   return row_count;
 }
 
-/// Plans and runs a SELECT as `user_id`, but without privilege checks and row security. Requires
-/// PostgreSQL mode.
+/// Plans and runs a SELECT as `user_id`, but without privilege checks and row security. A non-null
+/// `condition` becomes its WHERE clause. Requires PostgreSQL mode.
 uint64_t run_unchecked_query(const char* sql, Oid user_id, DestReceiver* destination,
-                             QueryEnvironment* environment) {
+                             QueryEnvironment* environment, Expr* condition) {
   Oid caller_id = InvalidOid;
   int caller_context = 0;
   GetUserIdAndSecContext(&caller_id, &caller_context);
@@ -45,12 +45,19 @@ uint64_t run_unchecked_query(const char* sql, Oid user_id, DestReceiver* destina
   Query* query = linitial_node(Query, queries);
   foreach_node(RTEPermissionInfo, permissions, query->rteperminfos) permissions->checkAsUser =
       BOOTSTRAP_SUPERUSERID;
+  if (condition != nullptr) query->jointree->quals = reinterpret_cast<Node*>(condition);
   SetUserIdAndSecContext(user_id, context);
   const uint64_t row_count =
       run_rewritten_query(query, {.query_string = sql, .environment = environment}, destination);
   PopActiveSnapshot();
   SetUserIdAndSecContext(caller_id, caller_context);
   return row_count;
+}
+
+/// The scans must read the latest rows, even if a constraint says that none can match.
+void set_scan_settings() {
+  set_setting("constraint_exclusion", "off");
+  set_setting("nyala.snapshot_timestamp", "0");
 }
 
 }  // namespace
@@ -61,12 +68,24 @@ uint64_t run_table_query(Oid relation_id, const std::string& sql, DestReceiver* 
   uint64_t row_count = 0;
   run_with_local_settings([&] {
     set_setting("search_path", "pg_catalog, pg_temp");
-    set_setting("constraint_exclusion", "off");
-    set_setting("nyala.snapshot_timestamp", "0");
-    row_count = pg_call(
-        [&] { return run_unchecked_query(sql.c_str(), owner_id, destination, environment); });
+    set_scan_settings();
+    row_count = pg_call([&] {
+      return run_unchecked_query(sql.c_str(), owner_id, destination, environment, nullptr);
+    });
   });
   return row_count;
+}
+
+bool has_matching_row(Oid relation_id, Expr* condition) {
+  const std::string sql = fmt::format("SELECT FROM ONLY {} LIMIT 1", get_relation_sql(relation_id));
+  uint64_t row_count = 0;
+  run_with_local_settings([&] {
+    set_scan_settings();
+    row_count = pg_call([&] {
+      return run_unchecked_query(sql.c_str(), GetUserId(), None_Receiver, nullptr, condition);
+    });
+  });
+  return row_count != 0;
 }
 
 void run_analyzed_query(const Query* query, const UtilityCall& call, DestReceiver* destination) {

@@ -10,8 +10,10 @@
 #include "gateway/backend_client.h"
 #include "gateway/catalog/range_column.h"
 #include "gateway/catalog/relation_table.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
+#include "gateway/ddl/statement/column_conversions.h"
 #include "gateway/ddl/statement/range_partitions.h"
 #include "gateway/ddl/statement/saved_rows.h"
 #include "gateway/ddl/statement/table_options.h"
@@ -22,6 +24,12 @@
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/table_reads.h"
+
+extern "C" {
+#include <catalog/heap.h>
+#include <optimizer/optimizer.h>
+#include <parser/parse_expr.h>
+}
 
 namespace nyala {
 namespace {
@@ -40,26 +48,64 @@ bool is_serial_type(const TypeName* type) {
          std::ranges::contains(kNames, std::string_view(strVal(linitial(type->names))));
 }
 
-/// Requires PostgreSQL mode.
-bool is_rewriting_command(Relation relation, const Schema& schema, const AlterTableCmd* command) {
+// The next three require PostgreSQL mode.
+
+/// Returns nullptr if the relation lacks the column, or if one of `commands` drops it.
+const FormData_pg_attribute* find_kept_attribute(Relation relation, List* commands,
+                                                 const char* name) {
+  foreach_node(AlterTableCmd, command, commands) {
+    if (command->subtype == AT_DropColumn && strcmp(command->name, name) == 0) return nullptr;
+  }
+  const AttrNumber number = get_attnum(RelationGetRelid(relation), name);
+  return number > 0 ? TupleDescAttr(RelationGetDescr(relation), number - 1) : nullptr;
+}
+
+/// True if the rows cannot share one value of the added `column` that needs no validation.
+bool is_rewriting_column(const ColumnDef* column) {
+  if (is_serial_type(column->typeName) || has_constraint(column, CONSTR_IDENTITY) ||
+      has_rewriting_domain(column)) {
+    return true;
+  }
+  auto* expression = reinterpret_cast<Expr*>(find_added_default(column));
+  return expression == nullptr ? has_constraint(column, CONSTR_NOTNULL)
+                               : contain_volatile_functions_after_planning(expression);
+}
+
+bool is_rewriting_command(Relation relation, const Schema& schema, List* commands,
+                          const AlterTableCmd* command) {
   const Oid relation_id = RelationGetRelid(relation);
+  const auto is_nullable = [&](const char* name) {
+    const FormData_pg_attribute* attribute = find_kept_attribute(relation, commands, name);
+    return attribute == nullptr || !attribute->attnotnull;
+  };
   // PostgreSQL rejects a second primary key, unless another command drops the first.
   const bool can_add_key = has_hidden_key(schema);
   switch (command->subtype) {
-    case AT_AddConstraint:
-      return can_add_key && castNode(Constraint, command->def)->contype == CONSTR_PRIMARY;
+    case AT_AddConstraint: {
+      const Constraint* constraint = castNode(Constraint, command->def);
+      if (constraint->contype == CONSTR_NOTNULL)
+        return is_nullable(strVal(linitial(constraint->keys)));
+      return can_add_key && constraint->contype == CONSTR_PRIMARY;
+    }
+    case AT_SetNotNull:
+      return is_nullable(command->name);
+    case AT_DropOids:
+      return has_outdated_tablets(relation_id);
     case AT_DropConstraint:
       // A constraint has the name of its index.
       return !can_add_key &&
              strcmp(command->name, get_rel_name(RelationGetPrimaryKeyIndex(relation, false))) == 0;
-    case AT_DropColumn:
-      return std::ranges::contains(get_primary_key(schema), get_attnum(relation_id, command->name),
-                                   get_attribute_number);
+    case AT_DropColumn: {
+      const AttrNumber attribute = get_attnum(relation_id, command->name);
+      // The buffered writes may use the column.
+      return attribute > 0 &&
+             (get_transaction().get_writes().has_writes(relation_id) ||
+              std::ranges::contains(get_primary_key(schema), attribute, get_attribute_number));
+    }
     case AT_AddColumn: {
       const ColumnDef* column = castNode(ColumnDef, command->def);
-      return get_attnum(relation_id, column->colname) == InvalidAttrNumber &&
-             (is_serial_type(column->typeName) || has_constraint(column, CONSTR_IDENTITY) ||
-              has_rewriting_domain(column) ||
+      return find_kept_attribute(relation, commands, column->colname) == nullptr &&
+             (is_rewriting_column(column) ||
               (can_add_key && has_constraint(column, CONSTR_PRIMARY)));
     }
     default:
@@ -112,6 +158,11 @@ void replace_cluster_table(Relation relation, TableOptions options,
   set_table_id(relation_id, {});
   // PostgreSQL's own rewrite sets a relfrozenxid, which no VACUUM would advance.
   pg_call([&] { RelationSetNewRelfilenumber(relation, RELPERSISTENCE_PERMANENT); });
+  // That rewrite also does this, and it can run in a replay only.
+  pg_call([&] {
+    RelationClearMissing(relation);
+    CommandCounterIncrement();
+  });
   options.hash_column_count = std::min<size_t>(
       options.hash_column_count, get_relation_table(relation)->schema.key_columns.size());
   options.is_rewrite = true;
@@ -120,17 +171,40 @@ void replace_cluster_table(Relation relation, TableOptions options,
 
 }  // namespace
 
-bool needs_table_rewrite(Oid relation_id, List* commands) {
-  const OpenRelation table(relation_id, NoLock);
-  const auto local = get_relation_table(table.get_relation());
-  foreach_node(AlterTableCmd, command, commands) {
-    if (pg_call([&] { return is_rewriting_command(table.get_relation(), local->schema, command); }))
-      return true;
+Node* find_added_default(const ColumnDef* column) {
+  foreach_node(Constraint, constraint, column->constraints) {
+    if (constraint->contype != CONSTR_DEFAULT) continue;
+    return transformExpr(make_parsestate(nullptr), copyObject(constraint->raw_expr),
+                         EXPR_KIND_COLUMN_DEFAULT);
   }
-  return false;
+  return find_domain_default(column);
 }
 
-void rewrite_table(Oid relation_id, const std::function<void()>& change_definition) {
+bool has_outdated_tablets(Oid relation_id) {
+  const PendingDefinition pending = get_pending_definition(relation_id);
+  return pending.needs_new_tablet_schema && !pending.is_created && !pending.is_truncated;
+}
+
+bool needs_table_rewrite(Oid relation_id, List* commands) {
+  if (const LoggedStatement* replayed = get_replayed_statement()) return replayed->is_table_rewrite;
+  const OpenRelation table(relation_id, NoLock);
+  const auto local = get_relation_table(table.get_relation());
+  return pg_call([&] {
+    foreach_node(AlterTableCmd, command, commands) {
+      if (is_rewriting_command(table.get_relation(), local->schema, commands, command)) return true;
+    }
+    foreach_node(TargetEntry, conversion, list_column_conversions(table.get_relation(), commands)) {
+      if (changes_stored_column(conversion)) return true;
+    }
+    return false;
+  });
+}
+
+void rewrite_table(Oid relation_id, List* commands,
+                   const std::function<void()>& change_definition) {
+  if (LoggedStatement* statement = get_statement_context().ddl.captured_statement)
+    statement->is_table_rewrite = true;
+  List* conversions = NIL;
   TableOptions options;
   std::vector<KeyRange> ranges;
   std::optional<SavedRows> rows;
@@ -138,13 +212,15 @@ void rewrite_table(Oid relation_id, const std::function<void()>& change_definiti
     options = fetch_table_options(relation_id);
     if (get_range_attribute(relation_id) != InvalidAttrNumber) ranges = fetch_ranges(relation_id);
     rows = save_table_rows(relation_id);
+    const OpenRelation table(relation_id, NoLock);
+    conversions = pg_call([&] { return list_column_conversions(table.get_relation(), commands); });
   }
   change_definition();
   pg_call([] { CommandCounterIncrement(); });
   const OpenRelation table(relation_id, NoLock);
   check_table_definition(table.get_relation());
   replace_cluster_table(table.get_relation(), std::move(options), ranges);
-  if (rows) load_rows(table.get_relation(), *rows);
+  if (rows) load_rows(table.get_relation(), *rows, conversions);
 }
 
 }  // namespace nyala

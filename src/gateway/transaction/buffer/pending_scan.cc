@@ -7,6 +7,7 @@
 #include "exec/plan/plan_validation.h"
 #include "exec/value_cursor.h"
 #include "gateway/backend_client.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/transaction/buffer/pending_rows.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -126,6 +127,10 @@ bool PendingScan::check_row(const std::string& key, const PendingRow& pending) {
 void PendingScan::mark_rows(const std::vector<std::string>& keys,
                             const absl::flat_hash_map<std::string, PendingRow>& rows) {
   if (keys.empty() || get_transaction().is_retriable() || has_requested_timestamp()) return;
+  // Marks would end the reservation, and any write after such a scan of DDL fails the commit.
+  if (get_statement_context().ddl.cluster_statement != nullptr &&
+      get_transaction().is_table_reserved(local_table_->table_id))
+    return;
   get_transaction().get_marks().mark_keys(
       RelationGetRelid(relation_), open_table_for_scan(relation_), keys, MarkAction::kMarkValues);
   // An earlier writer may have committed between the snapshot and the marks.
