@@ -41,6 +41,8 @@ The effect of the moves on the latency of requests was not measured.
   all, except those that fill a new server. The limit is twice the copyset width: at the width itself, a ring that has used its peers allows only moves between close neighbors.
 - **An operator's move lived only in the leading master.** After an election between the promotion and the removal, the new master removed
   another voter, and the repeated request failed. The catalog now records the source.
+- **A move was forgotten while its tablet had no leader,** which happens when its source resigns. The removal then kept the preferred leader, which
+  was the source, so single replicas on slow disks were copied forever. Three simulator seeds did not converge. A move now lasts from its promotion on.
 
 ## Racks
 

@@ -51,14 +51,14 @@ const pb::TabletRecord* MembershipPlanner::find_tablet(TabletId tablet_id) const
 bool MembershipPlanner::adopt_replica_move(TabletId tablet_id, const ReplicaMove& move) {
   const pb::TabletRecord* tablet = find_tablet(tablet_id);
   ServerLoad& target = load_.get_server(move.target_id);
-  if (tablet == nullptr || !target.is_assignable() ||
-      !view_.find_leader(view_.get_tablet(tablet_id))) {
-    return false;
-  }
+  if (tablet == nullptr || !target.is_assignable()) return false;
   const pb::Member* target_member = find_member(tablet->membership(), move.target_id);
+  const bool is_promoted = target_member != nullptr && !target_member->is_learner();
+  // A source that leads resigns before its removal. Without the move, the target would be removed.
+  if (!is_promoted && !view_.find_leader(view_.get_tablet(tablet_id))) return false;
   if (target_member == nullptr && target.capacity.is_memory_full()) return false;
   const bool has_source = find_member(tablet->membership(), move.source_id) != nullptr;
-  if (target_member != nullptr && !target_member->is_learner() && !has_source) return false;
+  if (is_promoted && !has_source) return false;
   if (has_source) load_.remove_replica(*tablet, load_.get_server(move.source_id));
   if (target_member == nullptr) load_.add_copy(*tablet, move.source_id, target);
   return true;

@@ -98,6 +98,19 @@ TEST_F(BalancingTest, evens_out_the_write_rates_while_the_writes_continue) {
   for (const TableHandle& table : tables) EXPECT_EQ(count_rows(table), row_count);
 }
 
+TEST_F(BalancingTest, a_move_outlasts_the_slow_leadership_transfer_of_its_source) {
+  options_.master.replication_factor = 1;
+  start_cluster(1, 3);
+  create_table("events", 12);
+  set_paused(true);
+  add_tservers(1);
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_disk_delay(100ms);
+  set_paused(false);
+  run_for(60s);
+  EXPECT_EQ(get_server_status(get_tserver(3)).replica_count(), 3);
+  expect_no_commands([&] { run_for(60s); });
+}
+
 TEST_F(BalancingTest, a_pause_outlasts_the_masters_and_delays_no_repair) {
   start_cluster(3, 3);
   create_table("events", 8);
