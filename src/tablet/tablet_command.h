@@ -39,6 +39,8 @@ struct TransactionCommand {
   /// For kPrepare: the work stays prepared until the decision even if its dry run votes no, so that
   /// no other entry depends on that vote. False only in the logs of versions before 0.5.0.
   bool holds_rejected_work = true;
+  /// If not 0, the capacity of the tablet's row marks from this entry on.
+  uint64_t max_mark_bytes = 0;
 };
 
 /// Precedes the deletion of the tablet, which waits until its transactions have resolved.

@@ -473,8 +473,9 @@ StateSummary TabletState::get_summary() const {
       .applied_bytes = applied_bytes_,
       .retry_record_bytes =
           retry_records_.get_size_bytes() - get_spilled_bytes() + transactions_.get_memory_bytes(),
-      .has_expiring_retry_records =
-          retry_records_.has_expiring_records() || transactions_.has_records(),
+      .has_expiring_retry_records = retry_records_.has_expiring_records() ||
+                                    transactions_.has_records() ||
+                                    transactions_.get_mark_bytes() > RowMarks::kMinSizeBytes,
       .lease_count = leases_.get_lease_count(),
       .oldest_leased_timestamp = leases_.get_oldest_timestamp(),
       .next_lease_expiry = leases_.get_next_expiry(),
@@ -484,6 +485,7 @@ StateSummary TabletState::get_summary() const {
       .catalog_commit_time = catalog_commit_time_,
       .close_time = transactions_.get_close_time(),
       .held_bytes = queue.get_memory_bytes(),
+      .mark_bytes = transactions_.get_mark_bytes(),
       .staged_bytes = staged_bytes_,
       .unpurged_count = transactions_.get_unpurged_count(),
       .has_open_transactions = !queue.is_empty() || transactions_.has_staged_chunks() ||

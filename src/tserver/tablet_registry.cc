@@ -125,11 +125,19 @@ bool TabletRegistry::admit_unwritten_chunk() {
 }
 
 void TabletRegistry::count_tablet_state() {
-  retry_record_bytes_ = held_bytes_ = 0;
+  retry_record_bytes_ = held_bytes_ = mark_bytes_ = 0;
   for (const auto& [tablet_id, tablet] : tablets_) {
     retry_record_bytes_ += tablet->get_summary().retry_record_bytes;
     held_bytes_ += tablet->get_summary().held_bytes;
+    mark_bytes_ += tablet->get_summary().mark_bytes;
   }
+}
+
+// An idle tablet keeps its marks, so all of them together can take twice the budget.
+size_t TabletRegistry::get_mark_capacity_bytes() const {
+  if (mark_bytes_ < budget_.get_mark_bytes()) return RowMarks::kMaxSizeBytes;
+  return std::clamp(budget_.get_mark_bytes() / (tablets_.size() + 1), RowMarks::kMinSizeBytes,
+                    RowMarks::kMaxSizeBytes);
 }
 
 void TabletRegistry::resume_applies() {

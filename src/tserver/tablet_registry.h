@@ -66,6 +66,8 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   /// Resumes suspended applies if the pressure allows it.
   void resume_applies();
   size_t get_held_bytes() const { return held_bytes_; }
+  /// Returns the value for TransactionCommand::max_mark_bytes.
+  size_t get_mark_capacity_bytes() const;
   size_t get_tablet_state_bytes() const { return retry_record_bytes_ + held_bytes_; }
   size_t get_retry_record_bytes() const { return retry_record_bytes_; }
   /// The number of admit_apply calls.
@@ -83,6 +85,7 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
                                std::bind_front(&TabletRegistry::get_write_pressure, this)};
   size_t retry_record_bytes_ = 0;
   size_t held_bytes_ = 0;
+  size_t mark_bytes_ = 0;
   size_t reserved_apply_bytes_ = 0;
   /// The size of the write buffers when on_buffer_change last ran.
   size_t reported_buffer_bytes_ = 0;

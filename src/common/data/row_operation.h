@@ -64,14 +64,18 @@ inline constexpr size_t kMaxAssignmentCount = 3 * kMaxColumnCount;
 enum class MarkAction : uint8_t {
   kNone,
   kCheck,  ///< A mark of another owner after MarkRequest::write_time gives kConflict.
-  /// These two add a mark. The first conflicts only with a deletion.
+  /// These three add a mark, which conflicts with a deletion, with any write, or with any but an
+  /// update.
   kMarkExistence,
   kMarkValues,
+  kMarkAbsence,
   /// These two apply at the commit, to the owner's marks after MarkRequest::write_time. The first
   /// only ends their priority.
   kRelease,
   kRemove,
 };
+
+constexpr MarkAction get_last_value(MarkAction) { return MarkAction::kRemove; }
 
 struct MarkRequest {
   MarkAction action = MarkAction::kNone;

@@ -25,14 +25,13 @@ class GroupKeys {
     reader.reset_input(group.operations);
     if (!reader.advance_run()) return;
     request_ = reader.get_spec().mark;
-    is_deletion_ = reader.get_spec().kind == OperationKind::kDelete;
+    kind_ = reader.get_spec().kind;
   }
 
   const MarkRequest& get_request() const { return request_; }
   bool is_check() const { return request_.action == MarkAction::kCheck; }
   bool is_mark() const {
-    return request_.action == MarkAction::kMarkExistence ||
-           request_.action == MarkAction::kMarkValues;
+    return request_.action >= MarkAction::kMarkExistence && request_.action < MarkAction::kRelease;
   }
 
   std::string_view get_first_key() { return load_keys().empty() ? "" : keys_.front().second; }
@@ -53,17 +52,18 @@ class GroupKeys {
 
   /// Requires a check, and a `mark` after its write time.
   std::optional<std::string_view> find_conflicting_key(const RowMark& mark) {
-    if (mark.owner_id == request_.owner_id || !(mark.covers_values || is_deletion_))
-      return std::nullopt;
+    const bool covers_kind =
+        mark.action == MarkAction::kMarkValues ||
+        (mark.action == MarkAction::kMarkAbsence && kind_ != OperationKind::kUpdate) ||
+        (mark.action == MarkAction::kMarkExistence && kind_ == OperationKind::kDelete);
+    if (mark.owner_id == request_.owner_id || !covers_kind) return std::nullopt;
     return find_covered_key(mark);
   }
 
   RowMark make_mark(Timestamp timestamp, bool has_priority) {
-    RowMark mark{.owner_id = request_.owner_id,
-                 .timestamp = timestamp,
-                 .covers_values = request_.action == MarkAction::kMarkValues};
+    RowMark mark{.owner_id = request_.owner_id, .timestamp = timestamp, .action = request_.action};
     mark.key_hashes.assign_range(load_keys() | std::views::keys);
-    if (mark.covers_values && has_priority)
+    if (mark.action == MarkAction::kMarkValues && has_priority)
       mark.priority_end_time = add_duration(timestamp, RowMarks::kInitialPriorityDuration);
     return mark;
   }
@@ -89,7 +89,7 @@ class GroupKeys {
 
   const OperationGroup group_;
   MarkRequest request_;
-  bool is_deletion_ = false;
+  OperationKind kind_ = OperationKind::kUpdate;
   /// Sorted by hash.
   std::vector<KeyEntry> keys_;
 };
@@ -101,6 +101,23 @@ auto view_newest_marks(auto& marks) {
 auto view_marks_after(auto& marks, Timestamp timestamp) {
   return std::ranges::subrange(std::ranges::upper_bound(marks, timestamp, {}, &RowMark::timestamp),
                                marks.end());
+}
+
+/// Returns a key that another owner has just marked for a blind write, which a mark of values would
+/// reject. Such marks have no priority, so that blind writes do not wait for each other.
+std::optional<std::string_view> find_blind_key(GroupKeys& keys, const std::deque<RowMark>& marks,
+                                               Timestamp timestamp) {
+  const MarkRequest& request = keys.get_request();
+  if (!request.can_wait || request.action != MarkAction::kMarkValues) return std::nullopt;
+  for (const RowMark& mark : view_newest_marks(marks)) {
+    if (add_duration(mark.timestamp, RowMarks::kInitialPriorityDuration) <= timestamp) break;
+    if (mark.action != MarkAction::kMarkExistence || mark.is_released ||
+        mark.owner_id == request.owner_id) {
+      continue;
+    }
+    if (const auto key = keys.find_covered_key(mark)) return key;
+  }
+  return std::nullopt;
 }
 
 /// The retry of a rejected transaction would reject the mark's owner in turn. So that owner gets
@@ -153,14 +170,16 @@ bool RowMarks::add_within_capacity(RowMark mark, const MarkRequest& request) {
       return other.timestamp <= start_time || other.owner_id == holder_id;
     });
   };
-  while (!is_holder && size_bytes_ + mark.get_size_bytes() > kMaxSizeBytes && request.can_wait) {
+  while (!is_holder && size_bytes_ + mark.get_size_bytes() > capacity_bytes_ && request.can_wait) {
     const auto victim = find_victim();
     if (victim == marks_.end()) return false;
     evict_mark(victim);
   }
   add_mark(std::move(mark));
-  while (size_bytes_ > kMaxSizeBytes) {
+  while (size_bytes_ > capacity_bytes_) {
     const auto victim = find_victim();
+    // The remaining marks were added under a greater capacity.
+    if (is_holder && victim == marks_.end()) break;
     if (is_holder && victim->timestamp > start_time) {
       eviction_.holder_id = holder_id;
       eviction_.holder_start_time = start_time;
@@ -218,13 +237,19 @@ std::optional<RowRejection> RowMarks::record_vote(std::string_view groups, Times
         const auto key = keys.find_covered_key(mark);
         if (!key) continue;
         if (mark.owner_id == request.owner_id) {
-          has_priority = false;
+          has_priority &= mark.action == MarkAction::kNone;
         } else if (mark.priority_end_time > timestamp) {
           return keys.make_rejection(*key, RowOutcome::kNotApplied);
         }
       }
-      if (!add_within_capacity(keys.make_mark(timestamp, has_priority), request))
-        return keys.make_rejection(keys.get_first_key(), RowOutcome::kNotApplied);
+      RowMark mark = keys.make_mark(timestamp, has_priority);
+      const std::optional<std::string_view> blind_key = find_blind_key(keys, marks_, timestamp);
+      // Its priority delays further blind writes, which would otherwise starve this owner.
+      if (blind_key) mark.action = MarkAction::kNone;
+      if (!add_within_capacity(std::move(mark), request) || blind_key) {
+        return keys.make_rejection(blind_key.value_or(keys.get_first_key()),
+                                   RowOutcome::kNotApplied);
+      }
     }
   }
   if (!writer_id) return std::nullopt;

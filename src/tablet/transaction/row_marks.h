@@ -21,8 +21,8 @@ struct RowMark {
   Timestamp timestamp;
   /// Until then, other owners wait before they mark these keys. That only avoids conflicts.
   Timestamp priority_end_time;
-  /// False if only a deletion changes what the owner has shown.
-  bool covers_values = false;
+  /// The one that has added it. With kNone it only gives its waiting owner priority.
+  MarkAction action = MarkAction::kNone;
   /// The owner has committed, so it needs no more priority.
   bool is_released = false;
   /// Sorted.
@@ -45,9 +45,9 @@ struct MarkEviction {
 /// Replicated state of bounded size. Each `groups` is a sequence of valid OperationGroups.
 class RowMarks {
  public:
-  /// An evicted mark covers all keys.
+  /// The range of the capacity. An evicted mark covers all keys. Marks older than kMaxAge are
+  /// evicted down to the minimum.
   static constexpr size_t kMaxSizeBytes = 8 << 20;
-  /// Marks older than kMaxAge are evicted down to this size.
   static constexpr size_t kMinSizeBytes = 16 << 10;
   static constexpr Duration kMaxAge = std::chrono::hours(1);
   static constexpr Duration kInitialPriorityDuration = std::chrono::milliseconds(100);
@@ -61,6 +61,8 @@ class RowMarks {
 
   bool is_empty() const { return marks_.empty() && !eviction_.time; }
   size_t get_size_bytes() const { return size_bytes_; }
+  /// The next mark evicts the excess.
+  void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   /// Rejects the first write that precedes another owner's mark of its key.
   CheckResult check_writes(std::string_view groups) const;
   /// Adds the marks of a transaction that votes at `timestamp`, and updates the priorities. Returns
@@ -81,6 +83,7 @@ class RowMarks {
   /// In the order of their timestamps.
   std::deque<RowMark> marks_;
   size_t size_bytes_ = 0;
+  uint64_t capacity_bytes_ = kMaxSizeBytes;
   MarkEviction eviction_;
 };
 

@@ -41,7 +41,7 @@ void visit_fields(auto& codec, MessageOf<MarkEviction> auto& value) {
                     value.holder_start_time, value.holder_end_time);
 }
 void visit_fields(auto& codec, MessageOf<RowMark> auto& value) {
-  codec.code_fields(value.owner_id, value.timestamp, value.priority_end_time, value.covers_values,
+  codec.code_fields(value.owner_id, value.timestamp, value.priority_end_time, value.action,
                     value.is_released, value.key_hashes);
 }
 
@@ -57,9 +57,9 @@ std::string SavedTransactions::encode_table(const TransactionTable& table) {
   FieldEncoder encoder(encoded);
   code_table(encoder, table);
   encoder.code_fields(table.aborted_bodies_ ? *table.aborted_bodies_ : std::vector<AbortedBody>());
-  if (!table.marks_.is_empty()) {
+  if (!table.marks_.is_empty() || table.marks_.capacity_bytes_ != RowMarks::kMaxSizeBytes) {
     const std::vector<RowMark> mark_list(std::from_range, table.marks_.marks_);
-    encoder.code_fields(mark_list, table.marks_.eviction_);
+    encoder.code_fields(mark_list, table.marks_.eviction_, table.marks_.capacity_bytes_);
   }
   return encoded;
 }
@@ -75,7 +75,7 @@ Result<TransactionTable> SavedTransactions::decode_table(std::string_view encode
   if (!aborted_bodies->empty()) table.aborted_bodies_ = std::move(aborted_bodies);
   if (decoder.has_version(6) && !decoder.get_reader().is_at_end()) {
     std::vector<RowMark> mark_list;
-    decoder.code_fields(mark_list, table.marks_.eviction_);
+    decoder.code_fields(mark_list, table.marks_.eviction_, table.marks_.capacity_bytes_);
     for (RowMark& mark : mark_list) table.marks_.add_mark(std::move(mark));
   }
   if (decoder.get_reader().has_failed() || !decoder.get_reader().is_at_end()) {

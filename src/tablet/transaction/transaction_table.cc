@@ -118,6 +118,7 @@ Result<bool> TransactionTable::apply_step(const ExecutionContext& context,
                                           const TransactionCommand& command, LogIndex index,
                                           Timestamp timestamp, bool is_altering,
                                           CommandResult& result) {
+  if (command.max_mark_bytes != 0) marks_.set_capacity(command.max_mark_bytes);
   const TransactionStep kind = command.header.step;
   const Result<TransactionRecord*> found = find_record(command.header, timestamp);
   if (!found || *found == nullptr) {

@@ -121,6 +121,7 @@ class TransactionTable {
   /// The next entry stages a chunk, and its last write failed.
   bool has_unwritten_chunk() const { return has_unwritten_chunk_; }
   bool has_records() const { return !records_.empty(); }
+  size_t get_mark_bytes() const { return marks_.get_size_bytes(); }
   /// Excludes the queue.
   size_t get_memory_bytes() const;
   std::vector<StagingFile> list_staging_files() const;

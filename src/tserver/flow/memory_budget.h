@@ -84,6 +84,7 @@ class MemoryBudget {
   size_t get_peer_queue_bytes() const { return limit_bytes_ / 256; }
   size_t get_scan_bytes() const { return limit_bytes_ / 4; }
   size_t get_blocked_work_bytes() const { return limit_bytes_ / 16; }
+  size_t get_mark_bytes() const { return limit_bytes_ / 16; }
   NetworkMemoryLimits get_network_limits() const;
   /// Returns how much the reads may grow at the last observed resident size.
   size_t get_free_bytes() const;

@@ -31,8 +31,8 @@ Result<void> append_write(std::string& output, const TabletDescriptor& descripto
 }
 
 Result<void> append_step(std::string& output, const TabletDescriptor& descriptor,
-                         const VersionGate& gate, const TransactionHeader& header,
-                         TabletStep step) {
+                         const VersionGate& gate, const TransactionHeader& header, TabletStep step,
+                         size_t max_mark_bytes) {
   if (header.step == TransactionStep::kPrepare && !header.is_decided_in_catalog) {
     RETURN_IF_ERROR(decode_message<ParticipantList>(step.participants));
   } else {
@@ -52,7 +52,9 @@ Result<void> append_step(std::string& output, const TabletDescriptor& descriptor
     }
   }
   step.schema_version = descriptor.schema->version;
-  append_command(output, TransactionCommand{header, std::move(step)});
+  append_command(output,
+                 TransactionCommand{
+                     .header = header, .step = std::move(step), .max_mark_bytes = max_mark_bytes});
   return {};
 }
 
@@ -118,7 +120,7 @@ Result<void> ReceivedWrite::append_payload(std::string& output, size_t index,
   }
   const auto& transaction = std::get<TransactionRequest>(request);
   return append_step(output, descriptor, *version_gate, transaction.header,
-                     transaction.steps[index]);
+                     transaction.steps[index], max_mark_bytes);
 }
 
 Result<SharedBytes> ReceivedWrite::make_compressed_payload(

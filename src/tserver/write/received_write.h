@@ -28,6 +28,8 @@ struct ReceivedWrite {
 
   std::variant<WriteRequest, TransactionRequest> request;
   const VersionGate* version_gate = nullptr;
+  /// See TransactionCommand.
+  size_t max_mark_bytes = 0;
   RpcResponder responder;
   size_t size_bytes = 0;
   MonotonicTime arrival_time;

@@ -62,6 +62,7 @@ void WriteService::handle_request(RpcMethod method, const SharedBytes& encoded,
   }
   ReceivedWrite write{.request = *std::move(request),
                       .version_gate = &environment_.get_version_gate(),
+                      .max_mark_bytes = registry_.get_mark_capacity_bytes(),
                       .responder = std::move(responder),
                       .size_bytes = encoded.get_size(),
                       .arrival_time = environment_.get_loop().get_monotonic_time()};

@@ -351,6 +351,22 @@ TEST_F(TransactionTest, an_owner_that_repeats_its_mark_starves_no_other) {
   EXPECT_TRUE(is_marked);
 }
 
+TEST_F(TransactionTest, a_mark_of_values_waits_for_a_blind_write_and_precedes_later_ones) {
+  start_cluster();
+  const auto is_marked = [&](MarkAction action, uint64_t owner_id) {
+    WriteBatch batch = make_marks(0, 1, owner_id);
+    batch.spec.mark.action = action;
+    return !check_ok(commit_batches({batch})).rejected_row;
+  };
+  ASSERT_TRUE(is_marked(MarkAction::kMarkExistence, 1));
+  const Timestamp write_time = get_latest_snapshot().timestamp;
+  EXPECT_FALSE(is_marked(MarkAction::kMarkValues, 2));
+  EXPECT_FALSE(is_marked(MarkAction::kMarkExistence, 3));
+  EXPECT_FALSE(check_ok(commit_batches({make_checked_upserts(0, 1, 1, write_time)})).rejected_row);
+  get_simulation().run_for(100ms);
+  EXPECT_TRUE(is_marked(MarkAction::kMarkValues, 2));
+}
+
 TEST_F(TransactionTest, a_mark_that_rejects_a_commit_keeps_its_priority_until_its_own_commit) {
   start_cluster();
   const Timestamp first_time = check_ok(commit_batches({make_marks(0, 1, 1)})).commit_timestamp;

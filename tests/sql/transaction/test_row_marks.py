@@ -79,6 +79,7 @@ def test_independent_writes_do_not_conflict(sessions):
     for earlier_write, later_write in [
         (INCREMENT, f"BEGIN; {INCREMENT}; COMMIT"),
         (UPSERT.format(1), f"BEGIN; {INCREMENT}"),
+        (INCREMENT, "BEGIN; INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING"),
         (UPSERT.format(1), f"BEGIN; {UPSERT.format(1)}; COMMIT"),
         (f"{UPSERT.format(2)}; {QUERY}", ROLLED_BACK_WRITE),
         (f"{QUERY}; {UPSERT.format(1)}", ROLLED_BACK_WRITE),
@@ -184,3 +185,15 @@ def test_evicted_marks_conflict_and_one_oversized_block_commits(session, open_se
     with ThreadPoolExecutor(2) as pool:
         outcomes = set(pool.map(load_rows, [session, other_session], [1, 2]))
     assert outcomes - {"40001"} == {"BEGIN"}
+
+
+def test_the_marks_of_a_load_leave_memory_for_writes(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1, memory_limit="256MiB")
+    session = cluster.open_connection()
+    session.execute("CREATE TABLE t (id int PRIMARY KEY) WITH (tablets = 24)")
+    # At 8 bytes each, the marks of all these keys exceed the server's limit on pinned memory.
+    session.execute("BEGIN; INSERT INTO t SELECT generate_series(1, 16000000); ROLLBACK")
+    # The server rejects writes only after a lasting excess.
+    for key in range(60):
+        assert try_statement(session, f"INSERT INTO t VALUES ({key})") == "INSERT 0 1"
+        time.sleep(0.1)

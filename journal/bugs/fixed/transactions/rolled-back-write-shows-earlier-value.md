@@ -43,6 +43,22 @@ Now each limit [gives 40001](../../open/differences-from-postgresql.md). That is
 **Test.** `test_row_marks.py` and `test_concurrent_blocks.py` in `tests/sql/transaction`, the tests of marks in `tests/scenario/client/transaction_test.cc`, and the simulator's ledger.
 Of 300 new seeds none failed. Without the vote's check, 7 of 40 did in the first version.
 
+## Memory and hot rows
+
+With a fixed capacity of 8 MiB per tablet, a block that inserted 20 million rows into 24 tablets left 160 MB of marks on a server with 256 MiB. Its commit failed, and the
+server rejected every write as long as the marks stayed, which no log entry ended. The capacity must be equal on all replicas, so the leader now logs it with each step
+that has operations, from its own budget. An idle tablet with many marks advances its log time, so that they expire.
+
+Four sessions wrote one row in blocks for 3 s. Two incremented it blindly, which never failed in 0.4.0. With marks, 70% to 85% of those commits got 40001 if the other two ran
+`ON CONFLICT DO NOTHING` or updated another column with `RETURNING`. The first now has a mark that no update conflicts with, and the second waits for recent blind writes.
+Commits and failures of all four sessions, in one run each on a loaded machine:
+
+| The other two sessions | Without marks | With marks | With this change |
+|---|---|---|---|
+| Increment blindly too | 2,827, none | 1,027, none | 1,145, none |
+| `ON CONFLICT DO NOTHING` | 1,473, none | 333, 139 | 1,158, none |
+| `RETURNING` | 1,309, 402 | 342, 131 | 462, none |
+
 ## Attempts that failed
 
 Each was built and run once on real processes, on a busy machine.

@@ -413,7 +413,8 @@ PendingRows read_rows_for_write(Relation relation, RowRequest request, Timestamp
   const TableHandle table = open_table_for_scan(relation);
   if (table != nullptr && is_atomic_commit_enabled()) {
     // Any write of an absent key changes the outcome of an insert.
-    const MarkAction action = reveals_values || request.expects_absence
+    const MarkAction action = request.skips_existing_rows ? MarkAction::kMarkAbsence
+                              : reveals_values || request.expects_absence
                                   ? MarkAction::kMarkValues
                                   : MarkAction::kMarkExistence;
     if (transaction.is_retriable()) {

@@ -39,6 +39,8 @@ struct RowRequest {
   SubTransactionId check_subtransaction_id = InvalidSubTransactionId;
   /// False if the client learns only whether the rows exist.
   bool reveals_values = true;
+  /// For ON CONFLICT DO NOTHING, whose outcome no update of the row changes.
+  bool skips_existing_rows = false;
   /// If set, the stored rows are passed to StatementMarks::defer_marks.
   MarkAction deferred_mark = MarkAction::kNone;
 };

@@ -256,7 +256,8 @@ std::vector<bool> StatementWrites::predict_outcomes(BatchBuilder& builder, bool 
                      .expects_absence = is_insert,
                      .accepts_stale_rows = reveals_values == depends_on_values(batch.spec),
                      .check_subtransaction_id = origin_.subtransaction_id,
-                     .reveals_values = reveals_values};
+                     .reveals_values = reveals_values,
+                     .skips_existing_rows = is_insert && !builder.options.is_plain_insert};
   if (builder.options.is_plain_insert && has_distinct_keys) check_distinct_keys(request.keys);
   Timestamp& read_timestamp = builder.options.read_timestamp;
   auto pending_rows = read_rows_for_write(relation_, std::move(request), read_timestamp);
