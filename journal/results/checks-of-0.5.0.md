@@ -29,12 +29,11 @@ A model that had not written them read the changes to timestamps, row marks, `se
 | Change | Finding | State |
 |---|---|---|
 | Timestamps | A scan of no range did not issue its chosen timestamp. Seeds 731000779 and 7370067 showed it | [Fixed](../bugs/fixed/timestamps/scan-of-no-tablet-reports-stale-timestamp.md) |
-| Timestamps | A damaged `fence` file makes its server reject older snapshots, in seed 733001881 | [Open](../bugs/open/damaged-fence-file-rejects-snapshots.md) |
+| Timestamps | A damaged `fence` file made its server reject older snapshots, in seed 733001881 | [Fixed](../bugs/fixed/timestamps/damaged-fence-file-rejects-snapshots.md) |
 | Historical reads | Current names showed through PL/pgSQL variables and domains, and DDL during a query of no Nyala table went unnoticed | [Fixed](../bugs/fixed/queries/historical-read-sees-current-catalogs.md) |
-| Row marks | The first version failed 10 of 12 schedules that 0.4.0's checks commit. The second failed every block of over an hour | [Fixed](../bugs/fixed/transactions/rolled-back-write-shows-earlier-value.md) |
+| Row marks | The first version failed 10 of 12 schedules that 0.4.0's checks commit. The second failed every block of over an hour, and blind increments of a hot row. The third filled a server's memory | [Fixed](../bugs/fixed/transactions/rolled-back-write-shows-earlier-value.md) |
 | `MERGE`, `WITH`, key updates | 61 statements in four transaction modes, compared with temporary tables, differed only as documented | None |
 | `setval`, balancing, checkpoints | Only read | None |
 
-Two windows were found by reading and not shown. A server that has lost its `fence` file and learns of a replaced timestamp tablet from a proxy, before any master answers,
-does not pass its bound to its peers. And the check of a server's disk copy takes the replication factor as a lower bound of the voters, which a removal that the masters
-have not recorded, followed by a higher factor, would break.
+One case was found by reading and not shown. The check of a server's disk copy takes the replication factor as a lower bound of the voters.
+A removal that the masters have not recorded, followed by a higher factor, would break that.

@@ -237,6 +237,8 @@ void Catalog::update_timestamp_tablet(const pb::CatalogEntry::UpdateCluster& ent
     return;
   }
   *timestamp_record_.mutable_tablet() = entry.timestamp_placement();
+  if (std::ranges::any_of(servers_ | std::views::values, is_server_lost))
+    timestamp_record_.set_has_predecessor(true);
   // The servers that have issued the catalog's own timestamps may be lost.
   uint64_t min_timestamp = std::max(
       {entry.timestamp(), timestamp_record_.min_timestamp(), last_commit_timestamp_.value});

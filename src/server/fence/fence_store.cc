@@ -49,6 +49,7 @@ Result<void> FenceStore::load_file(ServerCore& core) {
           .and_then(parse_message<pb::FenceFile>);
   if (!file && is_resource_error(file.error())) return add_context(file.error(), "read " + path_);
   if (!file && file.error().code != ErrorCode::kNotFound) {
+    is_file_damaged_ = true;
     spdlog::error("the fence record is lost until a master sends it: {}", file.error());
   }
   has_loaded_file_ = file && file->cluster_id() == core.get_cluster_id().value;
@@ -147,7 +148,13 @@ void FenceStore::apply_registration(const pb::RegisterServerResponse& response, 
   file_.clear_is_takeover_pending();
   merge_fence_record(*file_.mutable_state()->mutable_fence(), response.fence());
   apply_record();
-  observe_timestamp_voters(response.timestamp_route());
+  const pb::TimestampRoute& route = response.timestamp_route();
+  observe_timestamp_voters(route);
+  // That tablet has started above the commits of every server, so the lost bound is not needed.
+  if (std::exchange(is_file_damaged_, false) && route.tablet_id() == file_.route().tablet_id() &&
+      !route.has_predecessor() && !route.voter_addresses().empty()) {
+    file_.clear_adoption_timestamp();
+  }
   schedule_save();
 }
 
