@@ -103,6 +103,9 @@ struct Context {
   bool is_closing = false;
   /// The loop runs only during the calls of a BlockingClient.
   bool is_blocking = false;
+  /// A server has delayed or rejected the last query that asked it, so scans of several tablets
+  /// start with an AdmissionRound.
+  bool are_queries_delayed = false;
   ClientStatistics statistics;
   Scheduler scheduler;
   ClusterClock clock;

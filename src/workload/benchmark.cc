@@ -209,6 +209,7 @@ class BenchmarkRun {
         query_load_.run_queries(make_time_range(kFinalQuerySeconds));
     std::vector<const QueryRecord*> records;
     uint64_t failed_query_count = 0;
+    uint64_t rejected_query_count = 0;
     for (std::vector<QueryRecord>* list :
          {&quiet_queries_, &measurements_.queries, &measurements_.long_scans, &final_queries}) {
       for (QueryRecord& record : *list) {
@@ -220,6 +221,8 @@ class BenchmarkRun {
           record.answer.reset();
         if (record.error && !has_expired(record) && failed_query_count++ == 0)
           fmt::println(stderr, "{} failed: {}", record.query.kind, *record.error);
+        if (record.error && record.error->code == ErrorCode::kResourceExhausted)
+          ++rejected_query_count;
         records.push_back(&record);
       }
     }
@@ -241,7 +244,8 @@ class BenchmarkRun {
                                                                       [&](const QueryRecord& scan) {
                                                                         return has_expired(scan);
                                                                       })},
-                         {"failed_queries", failed_query_count}};
+                         {"failed_queries", failed_query_count},
+                         {"rejected_queries", rejected_query_count}};
     report_["passed"] = result.wrong_answer_count + result.stale_snapshot_count +
                                 wrong_write_count + result.wrong_row_count ==
                             0 &&

@@ -48,7 +48,7 @@ Result<void> QueryLoad::execute_query(std::optional<SqlConnection>& connection, 
       ParameterFormat::kText, TimestampKind::kSnapshot);
   record.sample.latency = Clock::now() - record.sample.due_time;
   if (!response) {
-    connection.reset();
+    if (response.error().code != ErrorCode::kResourceExhausted) connection.reset();
     return std::unexpected(response.error());
   }
   ++completed_query_count_;

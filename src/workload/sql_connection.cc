@@ -12,6 +12,7 @@ namespace nyala::workload {
 namespace {
 
 constexpr char kTimeFormat[] = "%Y-%m-%d %H:%M:%E*S%Ez";
+constexpr std::string_view kInsufficientResourcesState = "53000";
 constexpr std::string_view kSnapshotTooOldState = "72000";
 
 enum TypeOid : Oid {
@@ -51,6 +52,12 @@ Value parse_value(Oid type, std::string text) {
       std::erase(text, '.');
       return int64_t{std::stoll(text)};
   }
+}
+
+ErrorCode convert_sql_state(std::string_view state) {
+  if (state == kSnapshotTooOldState) return ErrorCode::kSnapshotTooOld;
+  return state == kInsufficientResourcesState ? ErrorCode::kResourceExhausted
+                                              : ErrorCode::kUnavailable;
 }
 
 std::string get_show_statement(TimestampKind kind) {
@@ -94,8 +101,7 @@ Result<SqlResult> SqlConnection::check_result(PGresult* native_result) const {
   const ExecStatusType status = PQresultStatus(native_result);
   if (status == PGRES_COMMAND_OK || status == PGRES_TUPLES_OK) return result;
   const char* const state = PQresultErrorField(native_result, PG_DIAG_SQLSTATE);
-  const bool is_too_old = state != nullptr && state == kSnapshotTooOldState;
-  return make_error(is_too_old ? ErrorCode::kSnapshotTooOld : ErrorCode::kUnavailable, "SQL: {}",
+  return make_error(convert_sql_state(state != nullptr ? state : ""), "SQL: {}",
                     absl::StripAsciiWhitespace(PQerrorMessage(connection_.get())));
 }
 
@@ -139,17 +145,22 @@ Result<TimestampedResult> SqlConnection::execute_prepared(const std::string& sql
   PQsendQueryPrepared(connection, show_name.c_str(), 0, nullptr, nullptr, nullptr, 0);
   PQpipelineSync(connection);
   const auto read_result = [&]() -> Result<SqlResult> {
-    ASSIGN_OR_RETURN(SqlResult result, check_result(PQgetResult(connection)));
+    Result<SqlResult> result = check_result(PQgetResult(connection));
+    if (!result && result.error().code != ErrorCode::kResourceExhausted) return result;
     PQclear(PQgetResult(connection));
     const SqlResult synchronization(PQgetResult(connection));
     if (PQresultStatus(synchronization.get_native_result()) != PGRES_PIPELINE_SYNC)
       return check_result(nullptr);
     return result;
   };
-  ASSIGN_OR_RETURN(SqlResult result, read_result());
+  Result<SqlResult> result = read_result();
+  if (!result && result.error().code != ErrorCode::kResourceExhausted) {
+    return std::unexpected(std::move(result).error());
+  }
   ASSIGN_OR_RETURN(const SqlResult show_result, read_result());
   PQexitPipelineMode(connection);
-  return TimestampedResult{std::move(result), parse_timestamp(show_result)};
+  if (!result) return std::unexpected(std::move(result).error());
+  return TimestampedResult{*std::move(result), parse_timestamp(show_result)};
 }
 
 Result<Timestamp> SqlConnection::read_last_timestamp(TimestampKind kind) {

@@ -42,7 +42,8 @@ class SqlConnection {
 
   Result<SqlResult> execute_statement(const std::string& sql);
   /// Prepares `sql` on its first use, executes it, and reads the session's last timestamp of
-  /// `timestamp_kind` in the same round trip. After an error, the connection is unusable.
+  /// `timestamp_kind` in the same round trip. After an error other than kResourceExhausted, the
+  /// connection is unusable.
   Result<TimestampedResult> execute_prepared(const std::string& sql,
                                              std::span<const std::string> parameters,
                                              ParameterFormat format, TimestampKind timestamp_kind);

@@ -31,6 +31,7 @@ class ReadFanOut : public FanOut {
 
   /// With kLatest, valid once the fan-out has succeeded.
   Timestamp get_timestamp() const { return settings_.timestamp; }
+  bool is_new_query() const { return settings_.is_new_query; }
 
  protected:
   ScanRequest make_request(std::span<const uint32_t> positions, Duration timeout) const;

@@ -197,31 +197,41 @@ void TableScanner::start_scan() {
 }
 
 void TableScanner::choose_snapshot() {
-  if (tablets_.empty()) return start_choice(/*needs_admission=*/false);
+  if (tablets_.empty()) return start_choice(/*is_admitted=*/false);
+  if (context_.are_queries_delayed && tablets_.size() > 1) return wait_for_admission();
   const RemoteServer* leader = tablets_[0]->leader;
   if (options_.replica_preference != ReplicaPreference::kLeader ||
       context_.servers.is_avoided(*leader) ||
       !std::ranges::all_of(tablets_,
                            [&](const auto* tablet) { return tablet->leader == leader; })) {
-    return start_choice(/*needs_admission=*/false);
+    return start_choice(/*is_admitted=*/false);
   }
   start_reading(SnapshotMode::kLatest, {});
 }
 
-void TableScanner::start_choice(bool needs_admission) {
+void TableScanner::wait_for_admission() {
   stop_reading();
   is_preparing_ = true;
-  context_.statistics.delayed_scan_count += needs_admission ? 1 : 0;
+  ++context_.statistics.delayed_scan_count;
+  admission_ = std::make_unique<AdmissionRound>(
+      context_, tablets_, get_retry_timeout(),
+      [this, start_time = context_.scheduler.get_time()](const Result<void>& result) {
+        timing_.snapshot_choice += context_.scheduler.get_time() - start_time;
+        result ? start_choice(/*is_admitted=*/true) : fail_scan(result.error());
+      });
+}
+
+void TableScanner::start_choice(bool is_admitted) {
+  stop_reading();
+  is_preparing_ = true;
   choice_ = std::make_unique<SnapshotChoice>(
       context_, TabletSet{{bound_plan_->get_routes()}, tablets_}, get_retry_timeout(),
-      needs_admission ? SnapshotChecks::kAdmission : SnapshotChecks::kNone,
-      [this, needs_admission,
-       start_time = context_.scheduler.get_time()](const Result<void>& result) {
+      SnapshotChecks::kNone,
+      [this, is_admitted, start_time = context_.scheduler.get_time()](const Result<void>& result) {
         timing_.snapshot_choice += context_.scheduler.get_time() - start_time;
         if (!result) return handle_read_failure(result.error());
         issued_ = choice_->get_issued_timestamp();
-        // A stream may have delivered rows by the time that a server rejects it.
-        is_new_query_ = !needs_admission && !uses_stream_;
+        is_new_query_ = !is_admitted;
         stop_reading();
         if (may_miss_tablets()) return verify_routes([this] { read_verified_routes(); });
         start_reading(SnapshotMode::kAtTimestamp, issued_.timestamp);
@@ -297,7 +307,7 @@ void TableScanner::handle_read_failure(const Error& error) {
       delivered_row_count_ == 0) {
     // A second round's plan is right only at its own snapshot.
     bound_plan_ = std::make_shared<const BoundPlan>(bound_plan_->get_routes(), plan_);
-    return start_choice(/*needs_admission=*/is_new_query_);
+    return is_new_query_ ? wait_for_admission() : start_choice(/*is_admitted=*/false);
   }
   if (error.code == ErrorCode::kLimitExceeded && !uses_stream_ && is_streaming_plan(plan_)) {
     uses_stream_ = true;  // The rows are too large for one response.
@@ -333,6 +343,7 @@ void TableScanner::schedule_lease() {
 
 void TableScanner::stop_reading() {
   is_preparing_ = false;
+  admission_.reset();
   choice_.reset();
   fetch_timer_.cancel_timer();
   merged_read_.reset();

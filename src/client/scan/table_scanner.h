@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/scan.h"
+#include "client/scan/admission_round.h"
 #include "client/scan/row_stream.h"
 #include "client/scan/scan_calls.h"
 #include "client/snapshot/latest_snapshot.h"
@@ -43,8 +44,10 @@ class TableScanner : public Scanner {
   void verify_snapshot_routes();
   void read_verified_routes();
   void choose_snapshot();
-  /// With `needs_admission`, first waits until the leaders' servers admit another query.
-  void start_choice(bool needs_admission);
+  /// Calls start_choice once the leaders' servers admit another query.
+  void wait_for_admission();
+  /// Overloaded servers reject the scans of a query that is not `is_admitted`.
+  void start_choice(bool is_admitted);
   void start_reading(SnapshotMode snapshot_mode, Timestamp timestamp);
   void handle_merged_read(const Result<void>& result);
   void start_next_round(const ScanPlan& plan);
@@ -69,11 +72,12 @@ class TableScanner : public Scanner {
   bool is_new_query_ = false;
   ScanTiming timing_;
 
-  /// Waiting for the master or for the choice of the snapshot.
+  /// Waiting for the master, for admission or for the choice of the snapshot.
   bool is_preparing_ = false;
   bool has_replaced_snapshot_ = false;
   /// The master has answered a request for the routes that this scan sent.
   bool has_verified_routes_ = false;
+  std::unique_ptr<AdmissionRound> admission_;
   std::unique_ptr<SnapshotChoice> choice_;
   Timer fetch_timer_;
   std::unique_ptr<MergedRead> merged_read_;

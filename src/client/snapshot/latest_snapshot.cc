@@ -51,11 +51,7 @@ SnapshotChoice::SnapshotChoice(Context& context, TabletSet tablets, Duration ret
   }
   if (checks == SnapshotChecks::kRoutes) sampled_tablets_ = sample_tablets();
   if (checks == SnapshotChecks::kAllRoutes) sampled_tablets_ = tablets_.tablets;
-  confirmation_.emplace(
-      context_,
-      TabletSet{tablets_.owners,
-                checks == SnapshotChecks::kAdmission ? tablets_.tablets : sampled_tablets_},
-      retry_timeout_);
+  confirmation_.emplace(context_, TabletSet{tablets_.owners, sampled_tablets_}, retry_timeout_);
   confirmation_->start_calls([this](const Result<void>& confirmed) {
     confirmed && !tablets_.owners.empty() ? fetch_timestamp() : finish_choice(confirmed);
   });

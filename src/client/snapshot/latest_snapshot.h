@@ -27,8 +27,6 @@ class LeaderConfirmation : public FanOut {
 enum class SnapshotChecks : uint8_t {
   /// For a scan that follows at once, and so finds stale routes by itself.
   kNone,
-  /// The same, but the servers of all leaders must admit the query before the fetch.
-  kAdmission,
   /// One tablet of each table shows before the fetch that the table was not truncated or dropped,
   /// and after it that the table has no newer range.
   kRoutes,

@@ -1,87 +1,73 @@
 #include "tserver/flow/query_admission.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace nyala {
 namespace {
 
-/// Ended jobs stay listed behind slow ones. At this count the list is a sufficient sample.
-constexpr size_t kMaxTrackedJobCount = 4096;
-constexpr Duration kAdmissionInterval = std::chrono::milliseconds(25);
-constexpr double kInitialQueriesPerSecond = 200;
-/// Admitted even during overload, so that reads which need no admission cannot starve the queries.
-constexpr double kMinQueriesPerSecond = 2;
-/// The changes of the rate per interval. On a starved server an admitted query shows as a slow job
-/// up to a second later, so the rate rises slowly.
-constexpr double kDecreaseFactor = 0.95;
-constexpr double kIncreaseFactor = 1.02;
-constexpr double kIncreaseStep = 0.5;
+/// An admitted query needs about this long to fetch its snapshot and return as a scan. After that,
+/// each tick without the end of a scan admits one query more than the previous one.
+constexpr size_t kRoundTripTickCount = 4;
+
+double divide_durations(Duration dividend, Duration divisor) {
+  return static_cast<double>(dividend.count()) / static_cast<double>(divisor.count());
+}
 
 }  // namespace
 
-void QueryAdmission::track_job(std::weak_ptr<const ReadJob> job) {
-  count_slow_jobs();
-  if (jobs_.size() == kMaxTrackedJobCount) return;
-  jobs_.emplace_back(environment_.get_loop().get_monotonic_time(), std::move(job));
+double QueryAdmission::get_recent_scan_count(MonotonicTime now) const {
+  if (recent_scan_count_ == 0) return 0;
+  return recent_scan_count_ * std::exp(-divide_durations(now - last_scan_time_, kMaxWait));
 }
 
-size_t QueryAdmission::count_slow_jobs() {
-  const MonotonicTime latest_start =
-      environment_.get_loop().get_monotonic_time() - kSlowJobDuration;
-  size_t slow_count = 0;
-  for (auto entry = jobs_.begin(); entry != jobs_.end() && entry->start_time <= latest_start &&
-                                   slow_count < kOverloadJobCount;) {
-    const std::shared_ptr<const ReadJob> job = entry->job.lock();
-    if (job && !job->is_cancelled() && job->get_priority() == TaskPriority::kShortScan) {
-      // A heavy job that yields to lighter ones is not yet late.
-      if (job->get_due_time() <= latest_start) ++slow_count;
-      ++entry;
-    } else {
-      entry = jobs_.erase(entry);
-    }
-  }
-  return slow_count;
+Result<void> QueryAdmission::check_queue_length(Duration timeout, MonotonicTime now) const {
+  const Duration max_wait = std::min(timeout, kMaxWait);
+  const double scan_count = get_recent_scan_count(now) * divide_durations(max_wait, kMaxWait);
+  const size_t max_length =
+      std::clamp(static_cast<size_t>(scan_count), kMinRejectingLength, kMaxWaitingCount);
+  if (waiting_queries_.size() < max_length) return {};
+  return make_error(ErrorCode::kResourceExhausted,
+                    "the server is overloaded, retry later: waiting_queries={} max_wait_ms={}",
+                    waiting_queries_.size(), max_wait / std::chrono::milliseconds(1));
 }
 
-bool QueryAdmission::must_wait() {
-  return !waiting_queries_.empty() || count_slow_jobs() == kOverloadJobCount ||
-         environment_.should_inject_fault("tserver.query_overload");
-}
-
-void QueryAdmission::admit_query(std::weak_ptr<void> call_token, Task start_query) {
-  if (!must_wait()) return start_query();
-  metrics_.delayed_queries.Increment();
-  if (waiting_queries_.empty()) {
-    queries_per_second_ = kInitialQueriesPerSecond;
-    admission_credit_ = 0;
-    schedule_admission();
-  }
+void QueryAdmission::add_query(std::weak_ptr<void> call_token,
+                               std::move_only_function<void()> start_query) {
+  if (waiting_queries_.empty()) stalled_tick_count_ = idle_tick_count_ = 0;
   waiting_queries_.push_back({std::move(call_token), std::move(start_query)});
-  if (waiting_queries_.size() > kMaxWaitingCount) admit_oldest_query();
+  if (waiting_queries_.size() > kMaxWaitingCount) admit_queries(1);
 }
 
-void QueryAdmission::admit_oldest_query() {
-  Task start_query = std::move(waiting_queries_.front().start_query);
-  waiting_queries_.pop_front();
-  start_query();
+void QueryAdmission::handle_scan_end(ScanLoad load, MonotonicTime now) {
+  recent_scan_count_ = get_recent_scan_count(now) + 1;
+  last_scan_time_ = now;
+  idle_tick_count_ = 0;
+  if (load != ScanLoad::kOverloaded) admit_queries(load == ScanLoad::kOnTime ? 2 : 1);
 }
 
-void QueryAdmission::schedule_admission() {
-  environment_.get_loop().start_timer(kAdmissionInterval, [this] { admit_waiting_queries(); });
-}
-
-void QueryAdmission::admit_waiting_queries() {
+// An admitted query may never return as a scan: another server rejects it, or its client cancels
+// it.
+void QueryAdmission::handle_tick(ScanLoad load) {
   std::erase_if(waiting_queries_, [](const auto& query) { return query.call_token.expired(); });
-  const bool is_overloaded = count_slow_jobs() == kOverloadJobCount;
-  queries_per_second_ = is_overloaded
-                            ? std::max(kMinQueriesPerSecond, queries_per_second_ * kDecreaseFactor)
-                            : (queries_per_second_ + kIncreaseStep) * kIncreaseFactor;
-  admission_credit_ += (is_overloaded ? kMinQueriesPerSecond : queries_per_second_) *
-                       convert_to_seconds(kAdmissionInterval);
-  for (; admission_credit_ >= 1 && !waiting_queries_.empty(); --admission_credit_) {
-    admit_oldest_query();
+  ++stalled_tick_count_;
+  idle_tick_count_ = load == ScanLoad::kOnTime ? idle_tick_count_ + 1 : 0;
+  if (load == ScanLoad::kOnTime) {
+    admit_queries(1 + idle_tick_count_ - std::min(idle_tick_count_, kRoundTripTickCount));
+  } else if (stalled_tick_count_ * kTickInterval >= kOverloadInterval) {
+    admit_queries(1);
   }
-  if (!waiting_queries_.empty()) schedule_admission();
+}
+
+void QueryAdmission::admit_queries(size_t count) {
+  while (count > 0 && !waiting_queries_.empty()) {
+    WaitingQuery query = std::move(waiting_queries_.front());
+    waiting_queries_.pop_front();
+    if (query.call_token.expired()) continue;
+    --count;
+    stalled_tick_count_ = 0;
+    query.start_query();
+  }
 }
 
 }  // namespace nyala

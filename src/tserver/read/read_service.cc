@@ -57,7 +57,7 @@ ReadService::ReadService(Environment& environment, RpcServer& rpc_server, Replic
       registry_(registry),
       timestamps_(timestamps),
       resources_{environment, metrics, memory, scan_cache},
-      admission_(environment, metrics),
+      admission_(environment, rpc_server, metrics),
       warmer_(resources_, host, registry) {
   const auto register_handler = [&](RpcMethod method, auto handler) {
     rpc_server.register_handler(method, PeerRole::kReadOnly, std::bind_front(handler, this));
@@ -328,9 +328,11 @@ Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& gra
 }
 
 void ReadService::start_job(std::unique_ptr<Read> read, ReadInput input) {
+  const bool is_tracked = !input.runs_on_event_loop && !input.targets.empty();
   const std::shared_ptr<ReadJob> job = read->create_job(std::move(input));
-  admission_.track_job(job);
-  job->start_job([this, read = std::move(read)](ReadJob::Outcome outcome) mutable {
+  if (is_tracked) admission_.track_job(job);
+  job->start_job([this, is_tracked, read = std::move(read)](ReadJob::Outcome outcome) mutable {
+    if (is_tracked) admission_.handle_job_end();
     if (!outcome.response && std::exchange(outcome.input.runs_on_event_loop, false)) {
       return start_job(std::move(read), std::move(outcome.input));
     }

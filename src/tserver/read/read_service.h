@@ -6,7 +6,7 @@
 #include <map>
 #include <memory>
 
-#include "tserver/flow/query_admission.h"
+#include "tserver/read/admission_service.h"
 #include "tserver/read/follower_warmer.h"
 #include "tserver/read/read_job.h"
 #include "tserver/tablet_registry.h"
@@ -98,7 +98,7 @@ class ReadService {
   TabletRegistry& registry_;
   TimestampSource& timestamps_;
   ReadResources resources_;
-  QueryAdmission admission_;
+  AdmissionService admission_;
   FollowerWarmer warmer_;
   std::list<RunningRead> running_reads_;
   RowStreams row_streams_;

@@ -4,7 +4,7 @@
 
 #include "exec/expression_builder.h"
 #include "scenario/tserver/tserver_fixture.h"
-#include "tserver/flow/query_admission.h"
+#include "tserver/read/admission_service.h"
 
 namespace nyala {
 namespace {
@@ -295,11 +295,11 @@ TEST_F(ReadTest, delays_the_snapshots_of_queries_while_short_scans_are_slow) {
   const Timestamp timestamp = write_keys(0, 10);
   SimulatedNode& leader = find_leader();
   leader.get_machine().set_executor_delay(300ms);
-  for (size_t count = 0; count < QueryAdmission::kOverloadJobCount; ++count) {
+  for (size_t count = 0; count < AdmissionService::kLateJobCount; ++count) {
     send_call<ScanResponse>(leader, kScanMethod, make_scan(make_totals_plan(), timestamp),
                             [](const auto&) {});
   }
-  run_for(QueryAdmission::kSlowJobDuration + 10ms);
+  run_for(AdmissionService::kOverloadDuration + 10ms);
   std::optional<Timestamp> delayed_snapshot;
   send_call<LatestSnapshotResponse>(
       leader, kLatestSnapshotMethod, LatestSnapshotRequest{1s, tablets_, /*is_for_query=*/true},
@@ -316,7 +316,7 @@ TEST_F(ReadTest, delays_the_snapshots_of_queries_while_short_scans_are_slow) {
   EXPECT_EQ(leader.get_metric("nyala_delayed_queries_total"), 1);
 
   ASSERT_TRUE(wait_until([&] { return delayed_snapshot.has_value(); }));
-  EXPECT_LT(leader.get_metric("nyala_running_scans"), QueryAdmission::kOverloadJobCount);
+  EXPECT_LT(leader.get_metric("nyala_running_scans"), AdmissionService::kLateJobCount);
   EXPECT_GT(*delayed_snapshot, add_duration(probe.value().server_clock, 100ms));
   EXPECT_FALSE(is_overloaded());
 }
@@ -327,11 +327,11 @@ TEST_F(ReadTest, admits_no_query_whose_client_has_left) {
   SimulatedNode& leader = find_leader();
   const LatestSnapshotRequest request{1s, tablets_, /*is_for_query=*/true};
   const auto overload_leader = [&] {
-    for (size_t count = 0; count < QueryAdmission::kOverloadJobCount; ++count) {
+    for (size_t count = 0; count < AdmissionService::kLateJobCount; ++count) {
       send_call<ScanResponse>(leader, kScanMethod, make_scan(make_totals_plan(), timestamp),
                               [](const auto&) {});
     }
-    run_for(QueryAdmission::kSlowJobDuration + 10ms);
+    run_for(AdmissionService::kOverloadDuration + 10ms);
   };
   leader.get_machine().set_executor_delay(1min);
   overload_leader();
