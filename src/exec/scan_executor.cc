@@ -3,6 +3,7 @@
 #include "common/check.h"
 #include "exec/aggregate/aggregation_state.h"
 #include "exec/expression/batch_evaluator.h"
+#include "exec/plan/block_filter.h"
 #include "exec/plan/block_pruning.h"
 #include "exec/plan/compiled_plan.h"
 #include "exec/plan/plan_validation.h"
@@ -26,6 +27,7 @@ class ScanExecutor::Implementation {
   Implementation(std::shared_ptr<const CompiledPlan> plan, size_t memory_limit_bytes)
       : plan_(std::move(plan)),
         evaluator_(*plan_, memory_limit_bytes),
+        filter_(*plan_),
         outputs_(plan_->projections.size()) {
     if (plan_->source.is_aggregation) {
       aggregation_.emplace(plan_->source, memory_limit_bytes);
@@ -79,6 +81,7 @@ class ScanExecutor::Implementation {
   ResultState& get_state() {
     return aggregation_ ? static_cast<ResultState&>(*aggregation_) : *row_buffer_;
   }
+  size_t get_group_count() const { return aggregation_->get_group_count(); }
   const ScanCounters& get_counters() const { return counters_; }
   size_t get_scratch_bytes() { return evaluator_.get_arena().get_size_bytes(); }
 
@@ -87,25 +90,8 @@ class ScanExecutor::Implementation {
     return plan_->projections[plan_->source.sort_keys[0].output_index];
   }
 
-  /// Also lists the conjuncts that are not true for the whole block.
   bool can_block_match(BlockCursor& cursor) {
-    std::optional<Outcomes> known_outcomes;
-    if (pruning_conjunct_) {
-      known_outcomes = derive_outcomes(*plan_, *pruning_conjunct_, make_statistics_reader(cursor));
-      if (!known_outcomes->can_be_true) return false;
-    }
-    block_conjuncts_.clear();
-    for (const NodeIndex conjunct : plan_->conjuncts) {
-      const Outcomes outcomes =
-          conjunct == pruning_conjunct_
-              ? *known_outcomes
-              : derive_outcomes(*plan_, conjunct, make_statistics_reader(cursor));
-      if (!outcomes.can_be_true) {
-        pruning_conjunct_ = conjunct;
-        return false;
-      }
-      if (outcomes.can_be_false || outcomes.can_be_null) block_conjuncts_.push_back(conjunct);
-    }
+    if (!filter_.can_block_match(cursor)) return false;
     if (!row_buffer_ || !row_buffer_->get_threshold()) return true;
     return can_precede_threshold(
         plan_->source, *row_buffer_->get_threshold(),
@@ -124,13 +110,7 @@ class ScanExecutor::Implementation {
   }
 
   Result<void> consume_selected_rows(BlockCursor& cursor) {
-    for (const NodeIndex conjunct : block_conjuncts_) {
-      if (evaluator_.get_selected_count() == 0) break;
-      evaluator_.compact_sparse_batch();
-      ASSIGN_OR_RETURN(const RowSet true_rows,
-                       evaluator_.find_true_rows(conjunct, evaluator_.get_selected_rows()));
-      evaluator_.select_rows(true_rows);
-    }
+    RETURN_IF_ERROR(filter_.select_matching_rows(evaluator_));
     if (evaluator_.get_selected_count() == 0) return {};
     counters_.matched_row_count += evaluator_.get_selected_count();
     evaluator_.compact_sparse_batch();
@@ -206,16 +186,13 @@ class ScanExecutor::Implementation {
 
   const std::shared_ptr<const CompiledPlan> plan_;
   BatchEvaluator evaluator_;
+  BlockFilter filter_;
   /// Exactly one of these two is set.
   std::optional<AggregationState> aggregation_;
   std::optional<RowBuffer> row_buffer_;
   ScanCounters counters_;
-  /// The conjunct that last pruned a block. It is tried first, since it usually prunes the next
-  /// too.
-  std::optional<NodeIndex> pruning_conjunct_;
 
   /// Valid for one block.
-  absl::InlinedVector<NodeIndex, 8> block_conjuncts_;
   std::vector<Operand> outputs_;
 };
 
@@ -263,6 +240,12 @@ Result<void> ScanExecutor::merge_slice(const PartialSlice& slice) {
 }
 
 ColumnBatch ScanExecutor::take_rows() { return implementation_->take_rows(); }
+
+Result<ColumnBatch> ScanExecutor::take_result() {
+  return implementation_->get_state().take_result();
+}
+
+size_t ScanExecutor::get_group_count() const { return implementation_->get_group_count(); }
 
 size_t ScanExecutor::get_size_bytes() const {
   return implementation_->get_state().get_size_bytes();

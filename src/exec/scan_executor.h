@@ -78,6 +78,11 @@ class ScanExecutor {
   /// The same as decoded rows. Requires is_streaming_plan.
   ColumnBatch take_rows();
 
+  /// Returns the final rows, as ScanMerger::take_result would. Call it once, at the end.
+  Result<ColumnBatch> take_result();
+  /// Requires an aggregation.
+  size_t get_group_count() const;
+
   /// Like take_partial_result, with one slice per value of the last slice_key_count group keys.
   /// Requires an aggregation without allows_group_pruning. More than max_slice_count slices are
   /// kLimitExceeded.

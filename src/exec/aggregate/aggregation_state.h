@@ -59,6 +59,7 @@ class AggregationState final : public ResultState {
                                                 size_t max_slice_count);
   Result<void> merge_slice(const PartialSlice& slice);
 
+  size_t get_group_count() const { return grouping_.get_group_count(); }
   Result<ColumnBatch> take_result() override;
   bool is_limit_reached() const override { return limit_ == 0; }
   size_t get_size_bytes() const override;

@@ -52,6 +52,14 @@ Operand import_vector(const Vector& vector, Type type, size_t row_count, Scratch
   Operand values{.width = vector.width, .data = vector.data, .null_bitmap = vector.null_bitmap};
   if (vector.encoding == VectorEncoding::kScaled) return values;
   switch (get_physical_type(type)) {
+    case PhysicalType::kInt128:
+      if (vector.encoding == VectorEncoding::kPlain) {
+        values.layout = Layout::kWideIntegers;
+        values.width = kWideBytes;
+        return values;
+      }
+      // Only the operators of a query return such values, and only if they fit.
+      [[fallthrough]];
     case PhysicalType::kInt64:
       values.base = vector.base;
       if (is_valid_base(values.base, values.width)) return values;
@@ -59,10 +67,6 @@ Operand import_vector(const Vector& vector, Type type, size_t row_count, Scratch
     case PhysicalType::kDouble:
       values.layout = Layout::kDoubles;
       values.width = sizeof(double);
-      return values;
-    case PhysicalType::kInt128:
-      values.layout = Layout::kWideIntegers;
-      values.width = kWideBytes;
       return values;
     case PhysicalType::kBytes:
       if (vector.encoding == VectorEncoding::kPlain) {

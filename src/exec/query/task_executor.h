@@ -29,6 +29,7 @@ struct TaskInputs {
 struct TaskOptions {
   /// Covers the operators' state and the runs that have not been taken, but not the inputs.
   size_t memory_limit_bytes = std::numeric_limits<size_t>::max();
+  /// At least 1.
   size_t max_worker_count = 1;
   /// Divides the row counts at which the operators change their method, so that tests reach each
   /// method with few rows.

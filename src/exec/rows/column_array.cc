@@ -77,11 +77,15 @@ Operand ColumnArray::gather_rows(std::span<const uint32_t> rows, ScratchArena& a
       values.data = gather_elements<Element>(values.data, rows, arena);
     });
   }
-  if (null_flags) {
-    values.null_bitmap = convert_null_flags(
-        gather_elements<uint8_t>(null_flags.get_data(), rows, arena), rows.size(), arena);
-  }
+  values.null_bitmap = gather_nulls(rows, arena);
   return values;
+}
+
+const uint64_t* ColumnArray::gather_nulls(std::span<const uint32_t> rows,
+                                          ScratchArena& arena) const {
+  if (!null_flags) return nullptr;
+  return convert_null_flags(gather_elements<uint8_t>(null_flags.get_data(), rows, arena),
+                            rows.size(), arena);
 }
 
 const uint64_t* convert_null_flags(const uint8_t* flags, size_t row_count, ScratchArena& arena) {

@@ -63,6 +63,7 @@ struct ColumnArray {
   /// These require at most kMaxBlockRows rows.
   Operand read_rows(size_t first_row, size_t row_count, ScratchArena& arena) const;
   Operand gather_rows(std::span<const uint32_t> rows, ScratchArena& arena) const;
+  const uint64_t* gather_nulls(std::span<const uint32_t> rows, ScratchArena& arena) const;
   size_t get_size_bytes() const { return elements.get_size_bytes() + null_flags.get_size_bytes(); }
 };
 

@@ -1,0 +1,39 @@
+// The source of a pipeline whose operator needs all rows of a key at once.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "exec/pipeline/stream.h"
+
+namespace nyala::exec {
+
+/// Hands out ranges of partitions whose state usually fits in a core's cache. Rows that are equal
+/// in key_indexes are in one range, so there is only one unless they are partitioned by such
+/// columns. Thread-safe.
+class PartitionQueue {
+ public:
+  PartitionQueue(std::shared_ptr<const StoredRows> rows, std::span<const uint32_t> key_indexes,
+                 const TaskContext& context);
+
+  /// At least 1.
+  size_t get_range_count() const { return ranges_.size(); }
+  /// Returns null if none is left.
+  const std::vector<RunSlice>* claim_range() {
+    const size_t index = next_index_.fetch_add(1, std::memory_order_relaxed);
+    return index < ranges_.size() ? &ranges_[index] : nullptr;
+  }
+
+ private:
+  const std::shared_ptr<const StoredRows> rows_;
+  std::vector<std::vector<RunSlice>> ranges_;
+  std::atomic<size_t> next_index_ = 0;
+};
+
+/// True if `stream` is stored rows that a PartitionQueue can divide, or that are too few for that.
+bool is_ready_for_keys(const Stream& stream, std::span<const uint32_t> key_indexes,
+                       const TaskContext& context);
+
+}  // namespace nyala::exec
