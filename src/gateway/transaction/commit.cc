@@ -40,6 +40,9 @@ constexpr Duration kMaxIdleReservationDuration = 3s;
 constexpr size_t kMaxUnreservedCheckCount = 1024;
 /// A commit is a conflict once it has been rejected with errors of so many different rows.
 constexpr size_t kMaxMarkedErrorCount = 8;
+/// How long an insert that a mark has rejected waits for the commit of that mark's owner.
+constexpr auto kMaxInsertWait = 3s;
+constexpr long kInsertPollMicroseconds = 10'000;
 
 Transaction& get_cluster_transaction() {
   Transaction*& transaction = get_process_context().cluster.transaction;
@@ -260,6 +263,20 @@ bool is_conflict(const WriteChunk& chunk, RowOutcome outcome, bool can_retry) {
          (options.is_predicted && outcome != RowOutcome::kRowTooLarge);
 }
 
+/// Returns false if `key` still has no row after kMaxInsertWait.
+bool wait_for_row(const TableHandle& table, const std::string& key) {
+  const auto deadline = std::chrono::steady_clock::now() + kMaxInsertWait;
+  while (std::chrono::steady_clock::now() < deadline) {
+    ScanPlan plan = get_or_throw(make_projection_plan(table->schema, table->schema.key_columns));
+    plan.keys = std::vector{key};
+    const Result<ScanResult> rows = get_backend_client().collect_rows(table, std::move(plan));
+    pg_call([] { CHECK_FOR_INTERRUPTS(); });
+    if (!rows || !rows->batches.empty()) return rows.has_value();
+    pg_usleep(kInsertPollMicroseconds);
+  }
+  return false;
+}
+
 /// Like send_commit, but a row's error is returned only if it persists after the row is marked.
 std::optional<CommitResult> send_commit_marking_errors(WriteBuffer& buffer,
                                                        std::span<const WriteChunk* const> chunks,
@@ -267,11 +284,19 @@ std::optional<CommitResult> send_commit_marking_errors(WriteBuffer& buffer,
                                                        std::optional<Duration> attempt_duration) {
   const bool has_ddl = ddl.decide_in_catalog != nullptr;
   std::set<std::pair<Oid, std::string>> marked_rows;
+  bool has_waited = false;
   while (marked_rows.size() < kMaxMarkedErrorCount) {
     auto result = send_commit(buffer, chunks, std::exchange(ddl, {}), attempt_duration);
     if (!result || !result->rejected_row) return result;
     const RejectedRow& row = *result->rejected_row;
     const WriteChunk& chunk = *chunks[row.batch_index];
+    // Of two inserts of a key, one gets 23505 instead of 40001 if the other commits.
+    if (row.outcome == RowOutcome::kConflict && chunk.role == ChunkRole::kOperation &&
+        chunk.options.is_plain_insert && chunk.options.has_stored_table && !has_ddl &&
+        !attempt_duration && !std::exchange(has_waited, true) &&
+        wait_for_row(buffer.get_stored_table(chunk.relation_id), row.key)) {
+      continue;
+    }
     if (is_conflict(chunk, row.outcome, attempt_duration.has_value()) ||
         !chunk.options.has_stored_table || chunk.discarded_by ||
         !marked_rows.emplace(chunk.relation_id, row.key).second) {

@@ -197,3 +197,14 @@ def test_the_marks_of_a_load_leave_memory_for_writes(create_cluster):
     for key in range(60):
         assert try_statement(session, f"INSERT INTO t VALUES ({key})") == "INSERT 0 1"
         time.sleep(0.1)
+
+
+def test_the_earlier_of_two_inserts_gets_a_duplicate_key_error(sessions):
+    for session in sessions:
+        session.execute("BEGIN; INSERT INTO t VALUES (3)")
+    with ThreadPoolExecutor(1) as pool:
+        outcome = pool.submit(try_statement, sessions[0], "COMMIT")
+        # The earlier block's commit meets the mark meanwhile.
+        time.sleep(0.1)
+        sessions[1].execute("COMMIT")
+        assert outcome.result() == "23505"

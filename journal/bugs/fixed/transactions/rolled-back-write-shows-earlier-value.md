@@ -59,6 +59,9 @@ Commits and failures of all four sessions, in one run each on a loaded machine:
 | `ON CONFLICT DO NOTHING` | 1,473, none | 333, 139 | 1,158, none |
 | `RETURNING` | 1,309, 402 | 342, 131 | 462, none |
 
+On a loaded machine, `test_idempotent_requests_count_once` then got 40001 once. Two blocks inserted one key over 0.1 s apart, and the later one's mark rejected the earlier commit,
+where 0.4.0 gave one of them 23505. That commit now polls the key for up to 3 s, and is sent again if the row appears.
+
 ## Attempts that failed
 
 Each was built and run once on real processes, on a busy machine.
