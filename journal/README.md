@@ -63,6 +63,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Threads per scan](design/scan-parallelism.md)
 - [Sequences](design/sequences.md)
 - [Server identity and old disks](design/server-identity.md)
+- [One shared client per gateway](design/shared-client.md)
 - [The cost of a short request through the gateway](design/short-requests.md)
 - [The whole-cluster simulator and its checker](design/simulation.md)
 - [Leaving a lasting slow server](design/slow-servers.md)

@@ -27,6 +27,13 @@ namespace nyala {
 
 class CircuitBreakerTable;
 
+/// See shared_client.h.
+struct SharedClientAddresses {
+  Address call_address;
+  /// Row streams pass through this one, so that they delay no other call.
+  Address stream_address;
+};
+
 struct ClientOptions {
   /// At least one.
   std::vector<Address> master_addresses;
@@ -64,6 +71,8 @@ struct ClientOptions {
   std::shared_ptr<std::atomic<uint64_t>> cluster_pin;
   /// If set, it returns further addresses when no known master answers. Any thread may call it.
   std::function<std::vector<Address>()> find_master_addresses;
+  /// If set, the client connects only to these, and needs no credentials.
+  std::optional<SharedClientAddresses> shared_client;
 };
 
 /// Totals since the client was created.

@@ -72,15 +72,20 @@ class OperationTable {
   Lifetime lifetime_;
 };
 
+/// Returns null without ClientOptions::shared_client.
+std::unique_ptr<Environment> create_shared_environment(Environment& environment,
+                                                       const ClientOptions& options);
+
 struct Context {
-  Context(Environment& environment, ClientOptions client_options)
-      : environment(environment),
+  Context(Environment& base_environment, ClientOptions client_options)
+      : shared_environment(create_shared_environment(base_environment, client_options)),
+        environment(shared_environment ? *shared_environment : base_environment),
         options(std::move(client_options)),
         scheduler(environment.get_loop()),
         clock(environment.get_loop()),
         master(environment, options.master_addresses),
         servers(environment, scheduler, clock, options.avoidance_table),
-        timestamps(environment, scheduler, clock, servers),
+        timestamps(environment, scheduler, clock, servers, options.shared_client.has_value()),
         router(scheduler, servers, master),
         writes(*this),
         start_lease(
@@ -97,6 +102,7 @@ struct Context {
   }
   ~Context() { is_closing = true; }
 
+  const std::unique_ptr<Environment> shared_environment;
   Environment& environment;
   const ClientOptions options;
   /// Set while the members are destroyed, when no operation may start.

@@ -14,6 +14,7 @@
 #include "gateway/context/backend_context.h"
 #include "gateway/context/settings.h"
 #include "gateway/data_directory.h"
+#include "gateway/shared_client_worker.h"
 #include "gateway/shared_state.h"
 
 extern "C" {
@@ -37,26 +38,19 @@ bool has_aborting_interrupt() {
          (TransactionTimeoutPending && TransactionTimeout > 0);
 }
 
-ConnectOptions make_connect_options() {
-  ConnectOptions options;
-  options.client.master_addresses =
-      absl::StrSplit(get_settings().master_addresses, ',', absl::SkipEmpty());
+BlockingClient* create_backend_client() {
+  retain_freed_memory();
+  ConnectOptions options = make_direct_options();
   options.client.ignores_sql_rules = true;  // PostgreSQL has evaluated them.
   options.client.trusts_sql_values = true;
   options.client.get_gateway_generation = get_statement_generation;
-  if (access(gateway_files::kCredentialsDirectory, F_OK) == 0) {
-    options.credentials_directory = gateway_files::kCredentialsDirectory;
-  }
   options.is_interrupted = has_aborting_interrupt;
-  return options;
-}
-
-BlockingClient* create_backend_client() {
-  retain_freed_memory();
-  ConnectOptions options = make_connect_options();
   options.client.avoidance_table = &get_shared_state().avoidance_table;
-  options.client.cluster_pin = {std::shared_ptr<void>(), &get_registration().cluster_id};
-  options.client.find_master_addresses = read_master_addresses;
+  // The few background workers must also reach the masters while the gateway stops.
+  if (!AmBackgroundWorkerProcess()) {
+    options.client.shared_client = choose_shared_client();
+    options.credentials_directory.clear();
+  }
   BlockingClient* client =
       get_or_throw(BlockingClient::create_client(std::move(options))).release();
   // The lease thread must end before exit() destroys OpenSSL's state and other static objects.
@@ -69,9 +63,16 @@ BlockingClient* create_backend_client() {
 
 }  // namespace
 
-void preload_client_libraries() {
-  // A backend reports the error, if there is one.
-  std::ignore = BlockingClient::create_client(make_connect_options());
+ConnectOptions make_direct_options() {
+  ConnectOptions options;
+  options.client.master_addresses =
+      absl::StrSplit(get_settings().master_addresses, ',', absl::SkipEmpty());
+  options.client.cluster_pin = {std::shared_ptr<void>(), &get_registration().cluster_id};
+  options.client.find_master_addresses = read_master_addresses;
+  if (access(gateway_files::kCredentialsDirectory, F_OK) == 0) {
+    options.credentials_directory = gateway_files::kCredentialsDirectory;
+  }
+  return options;
 }
 
 void publish_master_addresses(const std::vector<Address>& addresses) {

@@ -6,9 +6,8 @@
 
 namespace nyala {
 
-/// Initializes OpenSSL's algorithms and decoders in the postmaster, which saves each backend more
-/// than a millisecond. Requires C++ mode.
-void preload_client_libraries();
+/// Returns the options of a client with its own connections to the servers.
+ConnectOptions make_direct_options();
 
 /// Created on first use, after fork, and destroyed when the process exits. A call returns
 /// kCancelled when the statement is cancelled or times out, and get_or_throw then raises

@@ -13,6 +13,8 @@ inline constexpr char kPassword[] = "nyala_password";
 inline constexpr char kReadyMarker[] = "nyala_ready";
 /// The masters' addresses as last reported, one per line.
 inline constexpr char kMasterAddresses[] = "nyala_masters";
+/// Followed by a number: the sockets of the shared client.
+inline constexpr char kSharedClientSocketPrefix[] = "nyala_client_";
 /// The schemas and routes of tables, shared by all backends.
 inline constexpr char kTableCacheDirectory[] = "nyala_tables";
 /// See catalog/history/change_log.h.

@@ -1,5 +1,4 @@
 // The entry point of the extension, which the postmaster preloads.
-#include "gateway/backend_client.h"
 #include "gateway/context/settings.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
@@ -7,6 +6,7 @@
 #include "gateway/hooks/hooks.h"
 #include "gateway/read/planner/read_planner.h"
 #include "gateway/read/statistics_worker.h"
+#include "gateway/shared_client_worker.h"
 #include "gateway/shared_state.h"
 #include "gateway/status_worker.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -20,7 +20,6 @@ void _PG_init() {
     ereport(ERROR, errmsg("nyala must be loaded through shared_preload_libraries"));
   }
   nyala::define_settings();
-  nyala::cpp_call(nyala::preload_client_libraries);
   nyala::create_registration();
   nyala::create_gateway_transaction(nyala::get_pending_ddl());
   nyala::register_read_nodes();
@@ -32,6 +31,7 @@ void _PG_init() {
   nyala::install_catalog_hooks();
   nyala::install_transaction_callbacks();
 
+  nyala::register_shared_client_worker();
   nyala::register_statistics_worker();
   nyala::register_catalog_worker();
   nyala::register_replay_watchdog();

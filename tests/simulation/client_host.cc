@@ -1,5 +1,7 @@
 #include "simulation/client_host.h"
 
+#include "common/check.h"
+
 namespace nyala::simulation {
 
 using namespace std::chrono_literals;
@@ -11,7 +13,11 @@ ClientHost::ClientHost(Workload& workload, std::string host_name, ClientOptions 
       options_(std::move(options)),
       is_gateway_(is_gateway),
       machine_(workload.simulation.get_machine(host_name_)),
-      producer_log_{.client_id = {hash_bytes(host_name_)}} {}
+      producer_log_{.client_id = {hash_bytes(host_name_)}} {
+  if (hash_bytes(host_name_, workload.scenario.simulation.seed) % 3 == 0) {
+    options_.shared_client = {host_name_ + ":1", host_name_ + ":2"};
+  }
+}
 
 void ClientHost::start_process() {
   Environment& environment = machine_.start_process([this] {
@@ -21,8 +27,13 @@ void ClientHost::start_process() {
     readers_.clear();
     writers_.clear();
     process_.reset();
+    shared_clients_.clear();
   });
   process_.emplace(workload_, environment, options_);
+  if (options_.shared_client) {
+    start_shared_clients(environment);
+    schedule_restart();
+  }
   if (workload_.scenario.has_schema_changes || is_gateway_) refresh_table();
   if (is_gateway_) {
     cached_route_reader_.emplace(*process_, options_);
@@ -36,6 +47,25 @@ void ClientHost::start_process() {
   if (!workload_.ledger.is_enabled) return;
   ledger_clients_.emplace_back(*process_, options_);
   ledger_clients_.emplace_back(*process_, options_);
+}
+
+void ClientHost::start_shared_clients(Environment& environment) {
+  shared_clients_.clear();
+  for (const Address& address :
+       {options_.shared_client->call_address, options_.shared_client->stream_address}) {
+    check_ok(shared_clients_.emplace_back(environment, options_).start_listening(address));
+  }
+}
+
+void ClientHost::schedule_restart() {
+  process_->schedule_task(5s * workload_.scenario.time_scale, [this] {
+    if (workload_.is_stopped) return;
+    if (workload_.has_had_failure) {
+      start_shared_clients(process_->environment);
+      ++workload_.statistics["fault.shared_client_restart"];
+    }
+    schedule_restart();
+  });
 }
 
 void ClientHost::refresh_table() {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "client/shared_client.h"
 #include "simulation/cached_route_reader.h"
 #include "simulation/ledger_client.h"
 #include "simulation/order_prober.h"
@@ -28,13 +29,17 @@ class ClientHost {
 
  private:
   void refresh_table();
+  void start_shared_clients(Environment& environment);
+  /// Restarts the shared clients at random, once faults may fail requests.
+  void schedule_restart();
 
   Workload& workload_;
   const std::string host_name_;
-  const ClientOptions options_;
+  ClientOptions options_;
   const bool is_gateway_;
   SimulatedMachine& machine_;
   ProducerLog producer_log_;
+  std::list<SharedClient> shared_clients_;
   std::optional<ClientProcess> process_;
   std::list<Writer> writers_;
   std::list<Reader> readers_;

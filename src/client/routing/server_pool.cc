@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/shared/shared_protocol.h"
 #include "protocol/transaction_protocol.h"
 
 namespace nyala::client_internal {
@@ -13,6 +14,12 @@ constexpr Duration kUnresponsiveIdleDuration = 150ms;
 /// Long enough for the largest request to pass a slow link ahead of the ping.
 constexpr Duration kMaxIdleDuration = 10s;
 
+const std::string& get_ping_request() {
+  static const std::string request =
+      encode_message(LatestSnapshotRequest{.timeout = kMaxIdleDuration});
+  return request;
+}
+
 }  // namespace
 
 ServerPool::ServerPool(Environment& environment, Scheduler& scheduler, ClusterClock& clock,
@@ -20,7 +27,9 @@ ServerPool::ServerPool(Environment& environment, Scheduler& scheduler, ClusterCl
     : scheduler_(scheduler),
       clock_(clock),
       circuit_breaker_table_(avoidance_table),
+      shared_client_(kSharedClientAddress, SIZE_MAX, scheduler),
       rpc_client_(environment) {
+  servers_by_address_[shared_client_.address] = &shared_client_;
   rpc_client_.set_disconnect_callback(
       [this](const Address& address, bool) { ++get_server(address).disconnect_count; });
   rpc_client_.enable_relays([this](const Address& target) {
@@ -82,13 +91,27 @@ RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::str
       fence);
 }
 
+RpcCallId ServerPool::forward_call(RemoteServer& server, RpcMethod method, std::string_view request,
+                                   RpcFence fence, RpcCallback on_response) {
+  ++call_count_;
+  return rpc_client_.send_call(
+      server.address, method, request, kMaxCallDuration,
+      [this, &server, on_response = std::move(on_response)](Result<SharedBytes> response) mutable {
+        if (response) server.last_response_time = scheduler_.get_time();
+        on_response(std::move(response));
+      },
+      fence);
+}
+
+bool ServerPool::is_ping(RpcMethod method, std::string_view request) {
+  return method == kLatestSnapshotMethod && request == get_ping_request();
+}
+
 void ServerPool::check_server(RemoteServer& server) {
-  const MonotonicTime now = scheduler_.get_time();
-  if (server.ping_time || now - server.last_response_time < kCheckDelay) return;
-  server.ping_time = now;
+  if (server.ping_time || has_recent_response(server)) return;
+  server.ping_time = scheduler_.get_time();
   enforce_idle_limit(server);
-  send_call(server, kLatestSnapshotMethod,
-            encode_message(LatestSnapshotRequest{.timeout = kMaxIdleDuration}),
+  send_call(server, kLatestSnapshotMethod, get_ping_request(),
             [&server](const Result<SharedBytes>&) {
               server.ping_time.reset();
               server.ping_timer.cancel_timer();

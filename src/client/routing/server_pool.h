@@ -82,6 +82,12 @@ class ServerPool {
 
   RpcCallId send_call(RemoteServer& server, RpcMethod method, std::string_view request,
                       RpcCallback on_response);
+  /// Sends the call of another client, which has chosen `fence` and judges the errors.
+  RpcCallId forward_call(RemoteServer& server, RpcMethod method, std::string_view request,
+                         RpcFence fence, RpcCallback on_response);
+  size_t get_queued_bytes(const RemoteServer& server) const {
+    return rpc_client_.get_queued_bytes(server.address);
+  }
   /// See RpcClient::cancel_call.
   void cancel_call(const RemoteServer& server, RpcCallId call_id) {
     rpc_client_.cancel_call(server.address, call_id);
@@ -101,6 +107,11 @@ class ServerPool {
   /// Pings `server` if it has been unresponsive. A long silence fails its calls with
   /// kConnectionLost.
   void check_server(RemoteServer& server);
+  /// True for the calls that check_server sends.
+  static bool is_ping(RpcMethod method, std::string_view request);
+  bool has_recent_response(const RemoteServer& server) const {
+    return scheduler_.get_time() - server.last_response_time < kCheckDelay;
+  }
   /// The time for which a ping has been unanswered without any other response.
   Duration get_idle_duration(const RemoteServer& server) const;
   bool is_unresponsive(const RemoteServer& server) const;
@@ -129,6 +140,8 @@ class ServerPool {
   ClusterClock& clock_;
   CircuitBreakerTable* const circuit_breaker_table_;
   std::deque<RemoteServer> servers_;
+  /// Has kSharedClientAddress, and is not one of the servers.
+  RemoteServer shared_client_;
   absl::flat_hash_map<Address, RemoteServer*> servers_by_address_;
   uint64_t call_count_ = 0;
   Timestamp catalog_commit_time_;

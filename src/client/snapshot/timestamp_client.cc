@@ -1,5 +1,6 @@
 #include "client/snapshot/timestamp_client.h"
 
+#include "client/shared/shared_protocol.h"
 #include "protocol/timestamp_fetcher.h"
 
 namespace nyala::client_internal {
@@ -15,11 +16,14 @@ IssuedTimestamp convert_result(const pb::FetchedTimestamp& result) {
 
 class TimestampClient::Impl {
  public:
-  Impl(Environment& environment, Scheduler& scheduler, ClusterClock& clock, ServerPool& servers)
+  Impl(Environment& environment, Scheduler& scheduler, ClusterClock& clock, ServerPool& servers,
+       bool uses_shared_client)
       : scheduler(scheduler),
         clock_(clock),
         servers_(servers),
-        fetcher_(environment, make_fetcher_options()) {}
+        fetcher_(environment, uses_shared_client ? make_shared_options() : make_fetcher_options()) {
+    if (uses_shared_client) route.add_proxy_addresses(kSharedClientAddress);
+  }
 
   void fetch_timestamp(const std::weak_ptr<void>& token, Timestamp min_timestamp,
                        MonotonicTime deadline, decltype(TimestampWaiter::on_done) on_done) {
@@ -60,6 +64,8 @@ class TimestampClient::Impl {
 
   Scheduler& scheduler;
   pb::TimestampRoute route;
+  /// The shared client has yet to be told.
+  bool has_stale_voters = false;
 
  private:
   TimestampFetcherOptions make_fetcher_options() {
@@ -78,6 +84,35 @@ class TimestampClient::Impl {
         .on_result = std::bind_front(&Impl::adopt_result, this)};
   }
 
+  TimestampFetcherOptions make_shared_options() {
+    return {
+        .send_call =
+            [this](const Address&, RpcMethod, std::string_view request, RpcCallback on_response) {
+              ask_shared_client(request, std::move(on_response));
+            },
+        .get_route = [this]() -> const pb::TimestampRoute& { return route; },
+        .on_result =
+            [this](const pb::FetchedTimestamp& result, bool) {
+              clock_.observe_clock({result.timestamp()});
+              route.set_tablet_id(result.route().tablet_id());
+            }};
+  }
+
+  void ask_shared_client(std::string_view encoded_request, RpcCallback on_response) {
+    SharedFetchRequest request{
+        .min_timestamp = {parse_message<pb::TimestampRequest>(encoded_request)->min_timestamp()},
+        .forgets_voters = std::exchange(has_stale_voters, false)};
+    if (!std::exchange(was_last_call_answered_, false)) {
+      request.server_addresses = servers_.list_healthy_addresses();
+    }
+    servers_.send_call(
+        servers_.get_server(kSharedClientAddress), kSharedFetchMethod, request.encode_request(),
+        [this, on_response = std::move(on_response)](Result<SharedBytes> response) mutable {
+          was_last_call_answered_ = response.has_value();
+          on_response(std::move(response));
+        });
+  }
+
   void adopt_result(const pb::FetchedTimestamp& result, bool is_from_proxy) {
     clock_.observe_clock({result.timestamp()});
     // A configuration can still have the former address of a voter that has moved.
@@ -88,12 +123,13 @@ class TimestampClient::Impl {
 
   ClusterClock& clock_;
   ServerPool& servers_;
+  bool was_last_call_answered_ = false;
   TimestampFetcher fetcher_;
 };
 
 TimestampClient::TimestampClient(Environment& environment, Scheduler& scheduler,
-                                 ClusterClock& clock, ServerPool& servers)
-    : impl_(std::make_unique<Impl>(environment, scheduler, clock, servers)) {}
+                                 ClusterClock& clock, ServerPool& servers, bool uses_shared_client)
+    : impl_(std::make_unique<Impl>(environment, scheduler, clock, servers, uses_shared_client)) {}
 
 TimestampClient::~TimestampClient() = default;
 
@@ -116,6 +152,22 @@ TimestampClient::PendingFetch TimestampClient::fetch_for_writes(
   return token;
 }
 
-void TimestampClient::forget_voters() { impl_->route.clear_voter_addresses(); }
+TimestampClient::PendingFetch TimestampClient::fetch_for_client(Timestamp min_timestamp,
+                                                                Duration timeout,
+                                                                Callback<SharedBytes> on_result) {
+  const PendingFetch token = std::make_shared<bool>();
+  impl_->fetch_timestamp(token, min_timestamp, impl_->scheduler.get_time() + timeout,
+                         [on_result = std::move(on_result)](const auto& result) mutable {
+                           on_result(result.transform([](const pb::FetchedTimestamp& fetched) {
+                             return SharedBytes(fetched.SerializeAsString());
+                           }));
+                         });
+  return token;
+}
+
+void TimestampClient::forget_voters() {
+  impl_->route.clear_voter_addresses();
+  impl_->has_stale_voters = true;
+}
 
 }  // namespace nyala::client_internal

@@ -14,8 +14,9 @@ class TimestampClient {
   /// Destroying it drops the callback of its fetch.
   using PendingFetch = std::shared_ptr<void>;
 
+  /// With `uses_shared_client`, only that is asked.
   TimestampClient(Environment& environment, Scheduler& scheduler, ClusterClock& clock,
-                  ServerPool& servers);
+                  ServerPool& servers, bool uses_shared_client = false);
   ~TimestampClient();
 
   /// Returns a timestamp at or above `min_timestamp`, and above every commit and snapshot that any
@@ -27,6 +28,9 @@ class TimestampClient {
   /// it is empty, and their leaders fetch instead.
   [[nodiscard]] PendingFetch fetch_for_writes(
       std::move_only_function<void(const IssuedTimestamp&)> on_result);
+  /// Returns the response to kSharedFetchMethod.
+  [[nodiscard]] PendingFetch fetch_for_client(Timestamp min_timestamp, Duration timeout,
+                                              Callback<SharedBytes> on_result);
   /// Makes the next fetch use a proxy, because the timestamp tablet has been replaced.
   void forget_voters();
 

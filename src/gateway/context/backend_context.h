@@ -35,6 +35,7 @@ struct Registration;
 struct ReplayFailures;
 struct SequenceChanges;
 struct SessionCatalogView;
+struct SharedClientLayout;
 struct SharedState;
 struct SnapshotHistory;
 struct TransactionCatalogUses;
@@ -107,6 +108,7 @@ struct ProcessContext {
   Registration* registration = nullptr;
   GatewayTransaction* gateway_transaction = nullptr;
   ClusterConnection cluster;
+  ModuleState<SharedClientLayout> shared_client;  // shared_client_worker.cc
 
   ModuleState<CachedTables> tables;                   // catalog/table_cache.cc
   ModuleState<CachedRelationTables> relation_tables;  // catalog/relation_table.cc

@@ -12,16 +12,31 @@ extern "C" {
 
 namespace nyala {
 
-void register_background_worker(const char* name, const char* function_name,
-                                int restart_delay_seconds) {
-  BackgroundWorker worker{.bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION,
-                          .bgw_start_time = BgWorkerStart_RecoveryFinished,
-                          .bgw_restart_time = restart_delay_seconds};
+namespace {
+
+void register_worker(const char* name, const char* function_name, BackgroundWorker worker) {
   strlcpy(worker.bgw_name, name, BGW_MAXLEN);
   strlcpy(worker.bgw_type, name, BGW_MAXLEN);
   strlcpy(worker.bgw_function_name, function_name, BGW_MAXLEN);
   snprintf(worker.bgw_library_name, MAXPGPATH, "%s/%s", DataDir, gateway_files::kExtension);
   RegisterBackgroundWorker(&worker);
+}
+
+}  // namespace
+
+void register_background_worker(const char* name, const char* function_name,
+                                int restart_delay_seconds) {
+  register_worker(name, function_name,
+                  {.bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION,
+                   .bgw_start_time = BgWorkerStart_RecoveryFinished,
+                   .bgw_restart_time = restart_delay_seconds});
+}
+
+void register_early_worker(const char* name, const char* function_name) {
+  register_worker(name, function_name,
+                  {.bgw_flags = BGWORKER_SHMEM_ACCESS,
+                   .bgw_start_time = BgWorkerStart_PostmasterStart,
+                   .bgw_restart_time = 0});
 }
 
 void connect_background_worker(Oid database_id) {

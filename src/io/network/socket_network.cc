@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/network/socket_stream.h"
+#include "io/network/unix_socket.h"
 #include "io/resource_errors.h"
 #include "io/runtime/descriptor_budget.h"
 
@@ -48,6 +49,7 @@ struct Acceptor {
   asio::ssl::context* tls_context;
   bool is_insecure;
   Network::AcceptCallback on_accept;
+  bool is_unix_socket = false;
   MonotonicTime next_warning_time{};
 };
 
@@ -65,6 +67,7 @@ void admit_connection(Acceptor& acceptor, tcp::socket socket) {
   if (descriptor >= budget.connection_end) return;
   const auto stream =
       std::make_shared<SocketStream>(acceptor.loop, acceptor.memory, std::move(socket), "a client");
+  if (acceptor.is_unix_socket) stream->use_unix_socket();
   if (!acceptor.is_insecure) stream->enable_peer_user_check();
   stream->start_stream(acceptor.tls_context, acceptor.on_accept(std::make_unique<SocketConnection>(
                                                  stream, exceeds_client_limit)));
@@ -109,6 +112,7 @@ class SocketNetwork final : public Network {
                                               ConnectionCallbacks callbacks) override {
     const auto stream =
         std::make_shared<SocketStream>(loop_, memory_, tcp::socket(loop_.get_context()), address);
+    if (is_unix_address(address)) stream->use_unix_socket();
     // co_spawn may run inline, and a failure must not reach the callbacks before this returns.
     loop_.defer_task([this, stream, callbacks = std::move(callbacks)]() mutable {
       stream->start_stream(tls_context_.get(), std::move(callbacks), &resolver_);
@@ -118,8 +122,13 @@ class SocketNetwork final : public Network {
 
   Result<std::unique_ptr<Listener>> open_listener(const Address& address,
                                                   AcceptCallback on_accept) override {
-    ASSIGN_OR_RETURN(const auto parts, split_address(address));
     try {
+      if (is_unix_address(address)) {
+        return std::make_unique<SocketListener>(std::make_shared<Acceptor>(
+            loop_, memory_, open_unix_acceptor(loop_.get_context(), address), nullptr, is_insecure_,
+            std::move(on_accept), /*is_unix_socket=*/true));
+      }
+      ASSIGN_OR_RETURN(const auto parts, split_address(address));
       const tcp::endpoint endpoint = *tcp::resolver(loop_.get_context())
                                           .resolve(parts.first, std::to_string(parts.second))
                                           .begin();

@@ -9,6 +9,7 @@
 
 #include "common/limits.h"
 #include "io/backoff.h"
+#include "io/network/unix_socket.h"
 
 namespace nyala {
 namespace {
@@ -87,6 +88,13 @@ asio::awaitable<Result<void>> SocketStream::establish_connection(asio::ssl::cont
   tcp::socket& socket = secure_socket_.socket;
   const bool is_client = resolver != nullptr;
   try {
+    if (is_unix_socket_) {
+      if (state_ == State::kClosed) co_return Result<void>{};
+      if (is_client) connect_unix_socket(socket, peer_address_);
+      socket.non_blocking(true);
+      secure_socket_.peer_role = PeerRole::kServer;
+      co_return Result<void>{};
+    }
     if (is_client && state_ != State::kClosed) {
       const auto parts = split_address(peer_address_);
       if (!parts) co_return std::unexpected(parts.error());

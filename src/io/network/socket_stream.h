@@ -38,6 +38,8 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   PeerRole get_peer_role() const { return secure_socket_.peer_role; }
   /// See SecureSocket. Call it before start_stream.
   void enable_peer_user_check() { secure_socket_.checks_peer_user = true; }
+  /// Call it before start_stream.
+  void use_unix_socket() { is_unix_socket_ = true; }
   bool is_rejected() const { return is_rejected_; }
   void exempt_from_limits();
   void couple_input(const std::shared_ptr<SocketStream>& destination);
@@ -93,6 +95,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   ConnectionCallbacks callbacks_;
   State state_ = State::kConnecting;
   bool is_rejected_ = false;
+  bool is_unix_socket_ = false;
   TimerId handshake_timer_;
   /// NetworkMemoryLimits apply. At first they do to an accepted socket.
   bool is_limited_;

@@ -7,7 +7,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import psycopg
+import nyala
 import pytest
 from cluster_control import BUILD_DIRECTORY, fetch_page, wait_until
 from faults.preload import preload_library, start_with_library
@@ -40,17 +40,15 @@ def get_process_ids(cluster):
     return {node["name"]: node["pid"] for node in cluster.get_status()["nodes"]}
 
 
-def open_idle_sessions_until_refusal(cluster, stack):
-    """Each session keeps a connection to every tablet server. Returns the number of sessions."""
-    dsn = cluster.get_dsn()
-    for session_count in range(DESCRIPTOR_LIMIT):
-        connection = stack.enter_context(contextlib.closing(psycopg.connect(dsn, autocommit=True)))
-        connection.execute("SET statement_timeout = '5s'")
-        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+def open_idle_clients_until_refusal(cluster, clients):
+    """Each client keeps a connection to every tablet server. Returns the number of clients."""
+    for client_count in range(DESCRIPTOR_LIMIT):
+        clients.append(nyala.connect(cluster.directory, timeout_seconds=5))
+        table = clients[-1].open_table("counters")
         try:
-            connection.execute("SELECT count(*) FROM counters")
-        except psycopg.OperationalError:
-            return session_count
+            table.scan().read_all()
+        except nyala.Error:
+            return client_count
     return DESCRIPTOR_LIMIT
 
 
@@ -107,7 +105,9 @@ def test_clients_are_rejected_before_storage_and_peers_lack_descriptors(create_c
         write_large_rows(writer, 0)
         process_ids = get_process_ids(cluster)
 
-        assert 0 < open_idle_sessions_until_refusal(cluster, stack) < DESCRIPTOR_LIMIT
+        clients = []
+        stack.callback(clients.clear)
+        assert 0 < open_idle_clients_until_refusal(cluster, clients) < DESCRIPTOR_LIMIT
         for name in names:
             host, port = cluster.get_node(name)["address"].rsplit(":", 1)
             for _ in range(DESCRIPTOR_LIMIT):

@@ -1,0 +1,30 @@
+// The part of a client that the processes of one machine share: the connections to the servers, the
+// choice of relays, pings and timestamp fetches. A client with ClientOptions::shared_client sends
+// all its calls here, and keeps what belongs to its own requests: routing, retries and merging. So
+// the failure of a shared client is a lost connection, and affects no outcome.
+//
+// Thread ownership: the environment's event loop.
+#pragma once
+
+#include <memory>
+
+#include "client/client.h"
+
+namespace nyala {
+
+class SharedClient {
+ public:
+  /// Of `options`, it uses master_addresses, find_master_addresses and cluster_pin.
+  SharedClient(Environment& environment, const ClientOptions& options);
+  ~SharedClient();
+
+  /// Whoever can connect to `address` acts with the environment's credentials.
+  Result<void> start_listening(const Address& address);
+  size_t get_client_count() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,152 @@
+#include "client/shared_client.h"
+
+#include "gateway/shared_client_worker.h"
+
+#include <pthread.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <list>
+#include <thread>
+
+#include "common/process/machine_resources.h"
+#include "gateway/backend_client.h"
+#include "gateway/context/backend_context.h"
+#include "gateway/data_directory.h"
+#include "gateway/postgres/background_worker.h"
+#include "io/unix_address.h"
+
+extern "C" {
+#include <postmaster/bgworker.h>
+#include <postmaster/interrupt.h>
+#include <storage/ipc.h>
+#include <storage/latch.h>
+#include <utils/wait_event.h>
+}
+
+namespace nyala {
+
+struct SharedClientLayout {
+  /// The threads for calls are first, and those for row streams follow.
+  size_t call_thread_count = 0;
+  size_t bulk_thread_count = 0;
+};
+
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Fewer threads put more calls into each system call and each fetch.
+constexpr size_t kCpusPerCallThread = 8;
+constexpr size_t kCpusPerBulkThread = 8;
+/// At a shutdown, the sessions get their signal at the same time, and may have commits to finish.
+constexpr Duration kDrainTimeout = 3s;
+
+SharedClientLayout& get_layout() { return get_process_context().shared_client.get_state(); }
+
+Address get_thread_address(size_t index) {
+  return fmt::format("{}{}{}", kUnixAddressPrefix, gateway_files::kSharedClientSocketPrefix, index);
+}
+
+class SharedClientThread {
+ public:
+  SharedClientThread(const ConnectOptions& options, const Address& address)
+      : environment_(get_or_throw(create_real_environment(
+            {.executor_thread_count = 1, .credentials_directory = options.credentials_directory}))),
+        client_(*environment_, options.client) {
+    get_or_throw(client_.start_listening(address));
+  }
+  ~SharedClientThread() {
+    if (thread_.joinable()) thread_.join();
+    environment_->stop_tasks();
+  }
+
+  /// PostgreSQL requires its signals on its own thread.
+  void start_thread() {
+    sigset_t all_signals;
+    sigset_t previous_mask;
+    sigfillset(&all_signals);
+    pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+    thread_ = std::thread([this] { run_loop(); });
+    pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
+  }
+
+  void request_stop(Duration drain_timeout) {
+    environment_->get_loop().post_task([this, drain_timeout] { drain_timeout_ = drain_timeout; });
+  }
+
+ private:
+  void run_loop() {
+    EventLoop& loop = environment_->get_loop();
+    while (!drain_timeout_) loop.run_until([this] { return drain_timeout_.has_value(); }, 1h);
+    loop.run_until([this] { return client_.get_client_count() == 0; }, *drain_timeout_);
+  }
+
+  const std::unique_ptr<Environment> environment_;
+  SharedClient client_;
+  std::optional<Duration> drain_timeout_;
+  std::thread thread_;
+};
+
+/// Each session takes up to four descriptors.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+/// Returns false if the postmaster has died.
+bool wait_for_shutdown() {
+  while (!ShutdownRequestPending) {
+    const int events =
+        WaitLatch(MyLatch, WL_LATCH_SET | WL_POSTMASTER_DEATH, -1, PG_WAIT_EXTENSION);
+    if ((events & WL_POSTMASTER_DEATH) != 0) return false;
+    ResetLatch(MyLatch);
+  }
+  return true;
+}
+
+void run_shared_client() {
+  retain_freed_memory();
+  raise_descriptor_limit();
+  const ConnectOptions options = make_direct_options();
+  // It is not destroyed after an error, when the threads still run.
+  auto& threads = *new std::list<SharedClientThread>();
+  for (size_t index = 0; index < get_layout().call_thread_count + get_layout().bulk_thread_count;
+       ++index) {
+    threads.emplace_back(options, get_thread_address(index));
+  }
+  for (SharedClientThread& thread : threads) thread.start_thread();
+  const bool is_orderly = pg_call(wait_for_shutdown);
+  for (SharedClientThread& thread : threads) thread.request_stop(is_orderly ? kDrainTimeout : 0s);
+  threads.clear();
+}
+
+}  // namespace
+
+void register_shared_client_worker() {
+  cpp_call([] {
+    const size_t cpu_count = get_available_cpu_count();
+    get_layout() = {(cpu_count + kCpusPerCallThread - 1) / kCpusPerCallThread,
+                    (cpu_count + kCpusPerBulkThread - 1) / kCpusPerBulkThread};
+  });
+  register_early_worker("nyala shared client", "nyala_run_shared_client");
+}
+
+SharedClientAddresses choose_shared_client() {
+  const SharedClientLayout& layout = get_layout();
+  const auto number = static_cast<size_t>(MyProcNumber);
+  return {get_thread_address(number % layout.call_thread_count),
+          get_thread_address(layout.call_thread_count + number % layout.bulk_thread_count)};
+}
+
+}  // namespace nyala
+
+extern "C" PGDLLEXPORT void nyala_run_shared_client(Datum) {
+  pqsignal(SIGTERM, SignalHandlerForShutdownRequest);
+  BackgroundWorkerUnblockSignals();
+  nyala::cpp_call(nyala::run_shared_client);
+  // The postmaster restarts a worker only after this exit code.
+  proc_exit(1);
+}

@@ -1,0 +1,101 @@
+#include "client/shared_client.h"
+
+#include <list>
+
+#include "scenario/client/client_fixture.h"
+
+namespace nyala {
+namespace {
+
+constexpr char kSharedHostName[] = "shared";
+
+/// The client reaches the cluster only through shared clients on another machine.
+class SharedClientTest : public ClientTest {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    start_shared_clients();
+    client_options_.shared_client = {"shared:1", "shared:2"};
+    for (const SimulatedNode& node : cluster_->get_tservers()) {
+      get_simulation().reject_connections("client", node.get_host_name());
+    }
+    restart_client();
+  }
+  void TearDown() override { kill_shared_clients(); }
+
+  void start_shared_clients() {
+    Environment& environment = get_simulation().get_machine(kSharedHostName).start_process([this] {
+      shared_clients_.clear();
+    });
+    for (const char* address : {"shared:1", "shared:2"}) {
+      check_ok(shared_clients_.emplace_back(environment, client_options_).start_listening(address));
+    }
+  }
+
+  void kill_shared_clients() { get_simulation().get_machine(kSharedHostName).kill_process(); }
+
+  std::list<SharedClient> shared_clients_;
+};
+
+TEST_F(SharedClientTest, serves_writes_snapshots_and_row_streams) {
+  const Timestamp commit_timestamp = increment_rows(0, 5000);
+  EXPECT_GE(get_latest_snapshot().timestamp, commit_timestamp);
+  EXPECT_EQ(check_ok(read_counts()), make_counts(0, 5000, 1));
+  for (const SharedClient& shared_client : shared_clients_) {
+    EXPECT_EQ(shared_client.get_client_count(), 1);
+  }
+}
+
+TEST_F(SharedClientTest, applies_writes_and_commits_once_wherever_it_crashes) {
+  const std::unique_ptr<Transaction> transaction = client_->create_transaction();
+  int64_t expected_count = 0;
+  for (Duration delay = 0s; delay < 20ms; delay += 250us) {
+    std::optional<WriteResult> write;
+    std::optional<Result<CommitResult>> commit;
+    const WriteBatch batch = make_increments(0, 50);
+    check_ok(session_->submit_write(table_, {&batch, 1}, {},
+                                    [&](WriteResult result) { write = std::move(result); }));
+    check_ok(transaction->add_writes(table_, batch));
+    transaction->commit_writes({}, [&](Result<CommitResult> result) { commit = result; });
+    get_simulation().run_for(delay);
+    kill_shared_clients();
+    get_simulation().run_for(10ms);
+    start_shared_clients();
+    wait_until([&] { return write && commit; });
+    ASSERT_FALSE(write->error) << format_as(*write->error);
+    ASSERT_TRUE(*commit) << format_as(commit->error());
+    expected_count += 2;
+    ASSERT_EQ(check_ok(read_counts()), make_counts(0, 50, expected_count));
+  }
+}
+
+TEST_F(SharedClientTest, fetches_timestamps_after_its_restart_without_the_masters) {
+  increment_rows(0, 100);
+  EXPECT_EQ(check_ok(read_counts()), make_counts(0, 100, 1));
+  for (const Address& address : cluster_->get_master_addresses()) {
+    get_simulation().get_machine(address.substr(0, address.find(':'))).kill_process();
+  }
+  kill_shared_clients();
+  start_shared_clients();
+  EXPECT_EQ(check_ok(read_counts()), make_counts(0, 100, 1));
+}
+
+TEST_F(SharedClientTest, relays_around_a_blocked_link) {
+  increment_rows(0, 100);
+  get_simulation().set_link_blocked(kSharedHostName, find_leader(0).get_host_name(), true);
+  increment_rows(0, 100);
+  EXPECT_EQ(check_ok(read_counts()), make_counts(0, 100, 2));
+}
+
+TEST_F(SharedClientTest, reports_no_effect_while_it_is_down) {
+  increment_rows(0, 10);
+  kill_shared_clients();
+  get_simulation().run_for(10ms);
+  const WriteResult result = write_batches({make_increments(0, 10)}, {.timeout = 1s});
+  EXPECT_EQ(result.outcomes, std::vector(10, RowOutcome::kNotApplied));
+  start_shared_clients();
+  EXPECT_EQ(check_ok(read_counts()), make_counts(0, 10, 1));
+}
+
+}  // namespace
+}  // namespace nyala
