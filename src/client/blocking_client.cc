@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "client/context.h"
+#include "client/query.h"
 #include "client/scan/table_scanner.h"
 #include "client/snapshot/lease_thread.h"
 #include "client/write/write_rerouter.h"
@@ -251,6 +252,14 @@ Result<std::optional<ColumnBatch>> BlockingClient::read_batch(Scanner& scanner) 
   impl_->wait_or_cancel([&] { return batch.has_value(); },
                         [&] { table_scanner.fail_scan({ErrorCode::kCancelled, "interrupted"}); });
   return *std::move(batch);
+}
+
+Result<QueryResult> BlockingClient::run_query(std::vector<TableHandle> tables, QueryPlan plan,
+                                              QueryOptions options) {
+  return impl_->run_operation<QueryResult>([&](auto on_result) {
+    return get_async_client().run_query(std::move(tables), std::move(plan), std::move(options),
+                                        on_result);
+  });
 }
 
 Result<ScanResult> BlockingClient::collect_rows(TableHandle table, ScanPlan plan,

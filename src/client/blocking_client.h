@@ -69,6 +69,8 @@ class BlockingClient {
   Result<ScanResult> collect_rows(TableHandle table, ScanPlan plan, ScanOptions options = {});
   Result<ScanResult> get_rows(TableHandle table, const ColumnBatch& keys,
                               std::span<const ColumnId> columns, ScanOptions options = {});
+  Result<QueryResult> run_query(std::vector<TableHandle> tables, QueryPlan plan,
+                                QueryOptions options);
   Result<std::unique_ptr<SnapshotLease>> acquire_lease(std::vector<TableHandle> tables,
                                                        Timestamp timestamp);
   std::unique_ptr<SnapshotLease> schedule_lease(std::vector<TableHandle> tables,

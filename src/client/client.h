@@ -95,6 +95,10 @@ struct ClientStatistics {
 };
 
 class MasterClient;
+// See query.h.
+struct QueryOptions;
+struct QueryPlan;
+struct QueryResult;
 namespace client_internal {
 struct Context;
 }
@@ -162,6 +166,10 @@ class Client {
   OperationId get_rows(TableHandle table, const ColumnBatch& keys,
                        std::span<const ColumnId> columns, ScanOptions options,
                        Callback<ScanResult> on_result);
+  /// Computes `plan` on the tablet servers. Its table indexes refer to `tables`. The errors are
+  /// those of a scan, and kLimitExceeded if a step of it does not fit into a server.
+  OperationId run_query(std::vector<TableHandle> tables, QueryPlan plan, QueryOptions options,
+                        Callback<QueryResult> on_result);
   /// Keeps `timestamp` readable on `tables` until the lease is destroyed, renewing it while the
   /// loop runs. Completes once every tablet has committed the lease. kSnapshotTooOld if it is late.
   OperationId acquire_lease(std::vector<TableHandle> tables, Timestamp timestamp,

@@ -8,6 +8,7 @@
 #include "common/process/machine_resources.h"
 #include "protocol/master_conversion.h"
 #include "server/cluster_member.h"
+#include "tserver/exchange/exchange_service.h"
 #include "tserver/maintenance/producer_transfer.h"
 #include "tserver/maintenance/scrubber.h"
 #include "tserver/read/open_scans.h"
@@ -130,6 +131,8 @@ class TabletServer final : public Server, public TabletService {
                            *timestamps_);
     read_service_.emplace(environment_, rpc_server, host, registry_, read_memory_,
                           scan_cache_.get(), metrics_, *timestamps_);
+    exchange_service_.emplace(rpc_server, host, member_->get_master_client(), *read_service_,
+                              data_directory_);
     producer_transfer_.emplace(environment_, rpc_server, host, registry_,
                                member_->get_master_client(), member_->get_server_id(),
                                data_directory_ + "/removed-tablets");
@@ -364,6 +367,7 @@ class TabletServer final : public Server, public TabletService {
   std::optional<TimestampSource> timestamps_;
   std::optional<WriteService> write_service_;
   std::optional<ReadService> read_service_;
+  std::optional<ExchangeService> exchange_service_;
   std::optional<ProducerTransfer> producer_transfer_;
   std::optional<TransactionResolver> resolver_;
   std::optional<AbortedChunkCollector> chunk_collector_;

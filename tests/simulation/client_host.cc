@@ -22,6 +22,7 @@ ClientHost::ClientHost(Workload& workload, std::string host_name, ClientOptions 
 void ClientHost::start_process() {
   Environment& environment = machine_.start_process([this] {
     cached_route_reader_.reset();
+    query_runner_.reset();
     order_prober_.reset();
     ledger_clients_.clear();
     readers_.clear();
@@ -44,6 +45,7 @@ void ClientHost::start_process() {
   readers_.emplace_back(*process_);
   readers_.emplace_back(*process_);
   order_prober_.emplace(*process_, options_);
+  if (!workload_.query_tables.empty()) query_runner_.emplace(*process_);
   if (!workload_.ledger.is_enabled) return;
   ledger_clients_.emplace_back(*process_, options_);
   ledger_clients_.emplace_back(*process_, options_);

@@ -9,6 +9,7 @@
 #include "simulation/cached_route_reader.h"
 #include "simulation/ledger_client.h"
 #include "simulation/order_prober.h"
+#include "simulation/query_runner.h"
 #include "simulation/reader.h"
 #include "simulation/writer.h"
 
@@ -45,6 +46,7 @@ class ClientHost {
   std::list<Reader> readers_;
   std::list<LedgerClient> ledger_clients_;
   std::optional<OrderProber> order_prober_;
+  std::optional<QueryRunner> query_runner_;
   std::optional<CachedRouteReader> cached_route_reader_;
 };
 

@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "client/cluster_check.h"
+#include "common/check.h"
 #include "simulation/ddl_enforcement.h"
 #include "simulation/fault_injector.h"
 #include "simulation/history_checker.h"
@@ -103,6 +104,7 @@ class Simulator {
   Result<void> run_checked_phases() {
     skew_clocks();
     RETURN_IF_ERROR(create_table());
+    RETURN_IF_ERROR(create_query_tables());
     for (size_t index = 0; index < scenario_.client_count; ++index) {
       clients_.emplace_back(workload_, fmt::format("client{}", index), client_options_, false);
     }
@@ -237,6 +239,28 @@ class Simulator {
     }
     if (!**result) return add_context((*result)->error(), description);
     return **std::move(result);
+  }
+
+  Result<void> create_query_tables() {
+    Random random(hash_bytes("queries", scenario_.simulation.seed));
+    if (!random.draw_bool(0.3)) return {};
+    Client& client = process_->client;
+    const std::unique_ptr<WriteSession> session = client.create_session();
+    workload_.query_tables = make_query_tables(random);
+    for (auto& [definition, rows] : workload_.query_tables) {
+      definition.replication_factor = scenario_.replication_factor;
+      ASSIGN_OR_RETURN(const TableHandle table,
+                       run_operation<TableHandle>("the creation of a table", [&](auto on_result) {
+                         client.create_table(definition, on_result);
+                       }));
+      ASSIGN_OR_RETURN(const WriteResult result,
+                       run_operation<WriteResult>("the load of a table", [&](auto on_result) {
+                         check_ok(session->submit_write(table, {&rows, 1}, {}, on_result));
+                       }));
+      if (result.error) return std::unexpected(*result.error);
+      workload_.query_handles.push_back(table);
+    }
+    return {};
   }
 
   Result<void> create_table() {

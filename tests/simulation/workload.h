@@ -11,6 +11,7 @@
 #include "simulation/history.h"
 #include "simulation/ledger.h"
 #include "simulation/scenario.h"
+#include "support/harness/random_queries.h"
 
 namespace nyala::simulation {
 
@@ -45,6 +46,9 @@ struct Workload {
   Duration wall_time_offset{};
   /// The first version of the table, which a restarted client uses without asking the master.
   TableHandle initial_table;
+  /// Both are empty unless the seed runs distributed queries.
+  std::vector<QueryTable> query_tables;
+  std::vector<TableHandle> query_handles;
   History history;
   Ledger ledger;
   /// Per key, the writes that are in flight or have an unknown outcome.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/shared/shared_protocol.h"
+#include "protocol/query_protocol.h"
 #include "protocol/transaction_protocol.h"
 
 namespace nyala::client_internal {
@@ -56,8 +57,8 @@ RemoteServer& ServerPool::get_server(const Address& address) {
 }
 
 RpcFence ServerPool::make_fence(RpcMethod method) const {
-  const bool is_read =
-      method == kLatestSnapshotMethod || method == kScanMethod || method == kReadChunkMethod;
+  const bool is_read = method == kLatestSnapshotMethod || method == kScanMethod ||
+                       method == kReadChunkMethod || method == kRunTaskMethod;
   const bool is_fenced = is_read || method == kWriteMethod || method == kTransactionMethod ||
                          method == kCatalogPrepareMethod;
   return {is_fenced ? get_gateway_generation() : 0, is_read};

@@ -36,7 +36,7 @@ size_t find_max_string_bytes(std::span<const ReadTarget> targets) {
 void ReadJob::start_job(OutcomeCallback on_done) {
   on_done_ = std::move(on_done);
   // A rejection must not wait in the queue of an overloaded executor.
-  if (input_.targets.empty()) return finish_job();
+  if (input_.targets.empty() && !input_.runs_without_targets) return finish_job();
   if (input_.runs_on_event_loop) return run_on_event_loop();
   ++worker_count_;
   submit_worker({});
@@ -136,7 +136,7 @@ Result<bool> ReadJob::start_first_worker(WorkerState& state) {
   RETURN_IF_ERROR(check_call());
   if (plan_bytes_ == 0) {
     open_snapshots();
-    if (input_.targets.empty()) return true;
+    if (input_.targets.empty() && !input_.runs_without_targets) return true;
     ASSIGN_OR_RETURN(const bool is_reserved, reserve_plan_memory());
     if (!is_reserved) return false;
   }
@@ -278,8 +278,12 @@ Result<void> ReadJob::open_snapshot(ReadTarget& target) const {
                       "tablet {}: {}", target.tablet_id, snapshot.error().message);
   }
   target.snapshot = *std::move(snapshot);
+  if (!input_.schema_version) return {};
+  return check_schema_version(target, *input_.schema_version);
+}
+
+Result<void> check_schema_version(const ReadTarget& target, uint32_t expected_version) {
   const uint32_t version = target.snapshot->get_schema().version;
-  const uint32_t expected_version = input_.schema_version.value_or(version);
   if (version == expected_version) return {};
   return make_error(
       version < expected_version ? ErrorCode::kReplicaLagging : ErrorCode::kSchemaMismatch,

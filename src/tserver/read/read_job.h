@@ -66,11 +66,16 @@ struct ReadInput {
   bool runs_on_event_loop = false;
   /// The job runs with TaskPriority::kLongScan from its start.
   bool has_low_priority = false;
+  /// The job runs even if it has no targets, because it reads something else.
+  bool runs_without_targets = false;
   /// See ScanResponse.
   Timestamp catalog_commit_time;
   Duration snapshot_wait{};
   std::vector<TabletLeader> other_leaders;
 };
+
+/// Returns the error of the tablet unless its opened snapshot has `expected_version`.
+Result<void> check_schema_version(const ReadTarget& target, uint32_t expected_version);
 
 /// One thread's share of a job. Its steps run one at a time, on any thread.
 class ReadWorker {
@@ -126,7 +131,7 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   /// The plan that prepare_job decodes. If it is large, its memory is reserved before that.
   virtual std::string_view get_encoded_plan() const { return {}; }
   /// Runs first, and calls estimate_memory. Returns the first worker, which continues in the same
-  /// task unless it has to wait for memory.
+  /// task unless it has to wait for memory, or null if there is nothing to do.
   virtual Result<std::unique_ptr<ReadWorker>> prepare_job() = 0;
   /// Runs after every worker has finished without an error.
   virtual Result<std::string> encode_response() = 0;

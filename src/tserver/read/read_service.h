@@ -41,6 +41,18 @@ class ReadService {
               TabletRegistry& registry, ReadMemory& memory, ScanCache* scan_cache,
               TabletServerMetrics& metrics, TimestampSource& timestamps);
 
+  /// Waits for the snapshot of `request`, whose tablets may be of any tables and schema versions,
+  /// and responds with the result of a job. Requires that the call has not been cancelled.
+  void start_task(ScanRequest request,
+                  std::function<std::shared_ptr<ReadJob>(ReadInput)> create_job,
+                  RpcResponder responder) {
+    start_read({.request = std::move(request),
+                .has_plan = false,
+                .create_job = std::move(create_job),
+                .responder = std::move(responder)});
+  }
+  ReadResources& get_resources() { return resources_; }
+
   uint64_t get_started_count() const { return started_count_; }
   const std::list<RunningRead>& get_running_reads() const { return running_reads_; }
   /// Forgets the streams that have had no request for some seconds, and returns the others.
@@ -50,7 +62,7 @@ class ReadService {
   struct Read {
     /// Its plan is not used here.
     ScanRequest request;
-    /// False for a checksum, which takes tablets of any table and schema version.
+    /// False for a checksum or a task, which take tablets of any table and schema version.
     bool has_plan = true;
     bool may_be_point_read = false;
     std::function<std::shared_ptr<ReadJob>(ReadInput)> create_job;

@@ -1,0 +1,57 @@
+#include "client/scan/snapshot_coverage.h"
+
+#include <algorithm>
+
+#include "client/context.h"
+
+namespace nyala::client_internal {
+
+// A range that was added after the snapshot has neither confirmed nor leased it, and need not: the
+// confirmation of any older tablet, at a clock below the addition, shows that it did not exist yet.
+void skip_later_tablets(const TableRoutes& routes, const Snapshot& snapshot,
+                        std::vector<RemoteTablet*>& tablets) {
+  std::erase_if(tablets, [&](const RemoteTablet* tablet) {
+    return snapshot.is_later_tablet(routes.table->id, tablet->id);
+  });
+  const auto is_later = [&](const RemoteTablet* tablet) {
+    return tablet->is_empty_at(snapshot.timestamp);
+  };
+  const auto is_confirmed = [&](const auto& tablet) {
+    return !snapshot.confirmed_tablets ||
+           std::ranges::binary_search(*snapshot.confirmed_tablets, tablet->id);
+  };
+  if (std::ranges::any_of(tablets, is_later) && std::ranges::any_of(routes.tablets, is_confirmed)) {
+    std::erase_if(tablets, is_later);
+  }
+}
+
+Result<void> check_snapshot_coverage(const Context& context, const Table& requested_table,
+                                     const TableRoutes& routes, const Snapshot& snapshot,
+                                     std::span<RemoteTablet* const> tablets) {
+  const Table& table = *routes.table;
+  if (snapshot.timestamp < table.earliest_snapshot) {
+    return make_error(ErrorCode::kSnapshotTooOld,
+                      "the table was created, was truncated or lost a range after the snapshot: "
+                      "snapshot={} earliest_snapshot={}",
+                      snapshot.timestamp, table.earliest_snapshot);
+  }
+  // A gateway resolves names in its own catalog.
+  if (snapshot.timestamp < requested_table.name_reuse_time &&
+      !context.options.get_gateway_generation) {
+    return make_error(ErrorCode::kSnapshotTooOld,
+                      "table \"{}\" or one of its columns took another's name after the snapshot: "
+                      "snapshot={} name_reuse_time={}",
+                      requested_table.name, snapshot.timestamp, requested_table.name_reuse_time);
+  }
+  if (!snapshot.confirmed_tablets) return {};
+  for (const RemoteTablet* tablet : tablets) {
+    if (!std::ranges::binary_search(*snapshot.confirmed_tablets, tablet->id)) {
+      return make_error(ErrorCode::kSnapshotNotConfirmed,
+                        "the snapshot does not cover tablet {}: snapshot={}", tablet->id,
+                        snapshot.timestamp);
+    }
+  }
+  return {};
+}
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,24 @@
+// Which tablets a read at a given snapshot needs, and whether the snapshot is valid for them.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "client/routing/router.h"
+#include "client/scan.h"
+
+namespace nyala::client_internal {
+
+struct Context;
+
+/// Removes the tablets of the ranges that were added after `snapshot`.
+void skip_later_tablets(const TableRoutes& routes, const Snapshot& snapshot,
+                        std::vector<RemoteTablet*>& tablets);
+
+/// `requested_table` is the caller's handle, and `routes` the newest of its table.
+/// Errors: kSnapshotTooOld and kSnapshotNotConfirmed.
+Result<void> check_snapshot_coverage(const Context& context, const Table& requested_table,
+                                     const TableRoutes& routes, const Snapshot& snapshot,
+                                     std::span<RemoteTablet* const> tablets);
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,119 @@
+#include "tserver/exchange/input_loader.h"
+
+#include <algorithm>
+
+namespace nyala {
+namespace {
+
+constexpr size_t kMaxRunningCount = 8;
+
+}  // namespace
+
+InputLoader::InputLoader(Environment& environment, QueryMemory& memory, OutputStore& store,
+                         PeerFetcher& peers, std::weak_ptr<void> call_token)
+    : environment_(environment),
+      store_(store),
+      peers_(peers),
+      call_token_(std::move(call_token)),
+      charge_(std::make_shared<MemoryCharge>(memory, MemoryCharge::Kind::kTask)) {}
+
+void InputLoader::load_inputs(const RunTaskRequest& request, DoneCallback on_done) {
+  on_done_ = std::move(on_done);
+  inputs_.resize(request.inputs.size());
+  for (size_t index = 0; index < inputs_.size(); ++index) {
+    const TaskInput& input = request.inputs[index];
+    for (const auto& [address, task_id] : input.sources) {
+      Read read{index, address, {request.attempt_id, task_id, input.partitions}};
+      if (address.empty()) {
+        Result<OutputStore::OutputHandle> output = store_.find_output(request.attempt_id, task_id);
+        if (!output) return fail_load(std::move(output).error());
+        read.output = *std::move(output);
+        inputs_[index].append_range(read.output->list_resident_slices(input.partitions));
+        if (!read.output->has_spilled_runs()) continue;
+      }
+      queued_reads_.push_back(std::move(read));
+    }
+  }
+  // The tasks of a stage would otherwise all start at the same source.
+  std::ranges::rotate(
+      queued_reads_,
+      queued_reads_.begin() + static_cast<ptrdiff_t>(request.task_id.value %
+                                                     std::max<size_t>(queued_reads_.size(), 1)));
+  start_reads();
+}
+
+void InputLoader::start_reads() {
+  if (!on_done_) return;
+  if (call_token_.expired()) return fail_load({ErrorCode::kCancelled, "the task was cancelled"});
+  while (on_done_ && !queued_reads_.empty() && running_count_ < kMaxRunningCount) {
+    Read read = std::move(queued_reads_.front());
+    queued_reads_.pop_front();
+    start_read(std::move(read));
+  }
+  if (on_done_ && running_count_ == 0) {
+    std::exchange(on_done_, nullptr)({.inputs = std::move(inputs_), .charge = charge_});
+  }
+}
+
+void InputLoader::start_read(Read read) {
+  ++running_count_;
+  Executor& executor = environment_.get_executor();
+  if (read.output) {
+    return executor.submit_task(TaskPriority::kLongScan, [self = shared_from_this(), read] {
+      Result<FetchOutputResponse> response = read.output->read_runs(
+          read.request.partitions, read.request.first_run_index, /*skips_resident_runs=*/true);
+      self->environment_.get_loop().post_task([self, read, response = std::move(response)] mutable {
+        self->handle_response(std::move(read), std::move(response));
+      });
+    });
+  }
+  peers_.fetch_output(read.address, read.request,
+                      [self = shared_from_this(), read](const Result<SharedBytes>& bytes) {
+                        self->handle_response(read,
+                                              bytes.and_then(decode_message<FetchOutputResponse>));
+                      });
+}
+
+void InputLoader::handle_response(Read read, Result<FetchOutputResponse> response) {
+  if (!on_done_) return;
+  if (!response) return fail_load(std::move(response).error(), std::move(read.address));
+  environment_.get_executor().submit_task(
+      TaskPriority::kLongScan, [self = shared_from_this(), read, runs = std::move(response->runs)] {
+        self->decode_runs(read, runs);
+      });
+  if (response->next_run_index <= read.request.first_run_index) return;
+  read.request.first_run_index = response->next_run_index;
+  queued_reads_.push_back(std::move(read));
+  start_reads();
+}
+
+void InputLoader::decode_runs(const Read& read, std::span<const SharedBytes> runs) {
+  Result<std::vector<RunSlice>> slices = decode_slices(runs, read.request.partitions, *charge_);
+  environment_.get_loop().post_task([self = shared_from_this(), input_index = read.input_index,
+                                     slices = std::move(slices)] mutable {
+    if (!slices) return self->fail_load(std::move(slices).error());
+    --self->running_count_;
+    self->inputs_[input_index].append_range(*slices);
+    self->start_reads();
+  });
+}
+
+void InputLoader::fail_load(Error error, Address failed_source) {
+  if (!on_done_) return;
+  std::exchange(on_done_, nullptr)(
+      {.inputs = std::unexpected(std::move(error)), .failed_source = std::move(failed_source)});
+}
+
+Result<std::vector<RunSlice>> decode_slices(std::span<const SharedBytes> runs,
+                                            PartitionRange partitions, MemoryCharge& charge) {
+  std::vector<RunSlice> slices;
+  for (const SharedBytes& encoded : runs) {
+    ASSIGN_OR_RETURN(RunPointer run, decode_run(encoded.get_view()));
+    charge.add_bytes(run->get_size_bytes());
+    RETURN_IF_ERROR(charge.check_task_limit());
+    slices.push_back({std::move(run), partitions.first, partitions.end});
+  }
+  return slices;
+}
+
+}  // namespace nyala

@@ -1,0 +1,74 @@
+#include "tserver/exchange/observed_directory.h"
+
+namespace nyala {
+namespace {
+
+using ErrorObserver = std::function<void(const Error&)>;
+
+class ObservedCursor final : public BlockCursor {
+ public:
+  ObservedCursor(std::unique_ptr<BlockCursor> cursor, const ErrorObserver& on_error)
+      : cursor_(std::move(cursor)), on_error_(on_error) {}
+
+  Result<size_t> advance_block() override { return observe_result(cursor_->advance_block()); }
+  BlockStatistics get_statistics(ColumnId column) override {
+    return cursor_->get_statistics(column);
+  }
+  void prefetch_columns(std::span<const ColumnId> columns) override {
+    cursor_->prefetch_columns(columns);
+  }
+  Result<const uint64_t*> read_visible_rows() override {
+    return observe_result(cursor_->read_visible_rows());
+  }
+  Result<Vector> read_column(ColumnId column, std::span<const uint16_t> selected_rows) override {
+    return observe_result(cursor_->read_column(column, selected_rows));
+  }
+
+ private:
+  template <class T>
+  Result<T> observe_result(Result<T> result) const {
+    if (!result) on_error_(result.error());
+    return result;
+  }
+
+  const std::unique_ptr<BlockCursor> cursor_;
+  const ErrorObserver& on_error_;
+};
+
+class ObservedDirectory final : public BlockDirectory {
+ public:
+  ObservedDirectory(std::unique_ptr<BlockDirectory> directory, ErrorObserver on_error)
+      : directory_(std::move(directory)), on_error_(std::move(on_error)) {}
+
+  Timestamp get_timestamp() const override { return directory_->get_timestamp(); }
+  std::span<const BlockRange> get_ranges() const override { return directory_->get_ranges(); }
+  RowsetId get_rowset_id(uint32_t rowset_index) const override {
+    return directory_->get_rowset_id(rowset_index);
+  }
+  BlockStatistics get_statistics(BlockRange range, ColumnId column,
+                                 StringScratch& scratch) const override {
+    return directory_->get_statistics(range, column, scratch);
+  }
+  void read_versions(BlockRange range, std::span<const ColumnId> columns,
+                     std::span<BlockVersion> versions) const override {
+    directory_->read_versions(range, columns, versions);
+  }
+  std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const override {
+    return std::make_unique<ObservedCursor>(directory_->open_cursor(range, reads_all_keys),
+                                            on_error_);
+  }
+
+ private:
+  const std::unique_ptr<BlockDirectory> directory_;
+  const ErrorObserver on_error_;
+};
+
+}  // namespace
+
+std::unique_ptr<BlockDirectory> observe_errors(std::unique_ptr<BlockDirectory> directory,
+                                               ErrorObserver on_error) {
+  if (!directory) return nullptr;
+  return std::make_unique<ObservedDirectory>(std::move(directory), std::move(on_error));
+}
+
+}  // namespace nyala

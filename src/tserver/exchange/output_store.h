@@ -1,0 +1,39 @@
+// Keeps the outputs of tasks until their client releases them or stops renewing them.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "io/environment.h"
+#include "tserver/exchange/task_output.h"
+
+namespace nyala {
+
+/// Thread ownership: the event loop.
+class OutputStore {
+ public:
+  using OutputHandle = std::shared_ptr<const TaskOutput>;
+
+  explicit OutputStore(Environment& environment) : environment_(environment) {}
+
+  void add_output(AttemptId attempt_id, TaskId task_id, OutputHandle output);
+  /// kNotFound if it has expired, or if the server has restarted.
+  Result<OutputHandle> find_output(AttemptId attempt_id, TaskId task_id) const;
+  void retain_outputs(const RetainOutputsRequest& request);
+
+ private:
+  struct Attempt {
+    std::map<TaskId, OutputHandle> outputs;
+    TimerId expiry_timer;
+  };
+
+  void renew_attempt(AttemptId attempt_id, Attempt& attempt);
+  void remove_attempt(AttemptId attempt_id);
+  /// Freeing much memory or closing a large file would stall the loop.
+  void destroy_output(OutputHandle output);
+
+  Environment& environment_;
+  std::map<AttemptId, Attempt> attempts_;
+};
+
+}  // namespace nyala

@@ -1,0 +1,29 @@
+// Runs a task of a distributed query as a ReadJob.
+#pragma once
+
+#include <memory>
+
+#include "tserver/exchange/output_store.h"
+#include "tserver/read/read_job.h"
+
+namespace nyala {
+
+/// Shared by the tasks of one server.
+struct TaskResources {
+  QueryMemory memory;
+  SpillDirectory spill_directory;
+  OutputStore outputs;
+};
+
+/// A request whose sources have been loaded.
+struct LoadedTask {
+  RunTaskRequest request;
+  std::vector<std::vector<RunSlice>> inputs;
+  std::shared_ptr<MemoryCharge> charge;
+};
+
+/// The job responds with a RunTaskResponse. It runs only if `input` has no errors.
+std::shared_ptr<ReadJob> create_task_job(ReadResources& resources, TaskResources& task_resources,
+                                         ReadInput input, LoadedTask task);
+
+}  // namespace nyala

@@ -1,0 +1,51 @@
+// The rows that a task has computed, in memory or spilled.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "exec/query/row_run.h"
+#include "protocol/query_protocol.h"
+#include "tserver/exchange/query_memory.h"
+#include "tserver/exchange/spill_file.h"
+
+namespace nyala {
+
+static_assert(kRunPartitionCount == kOutputPartitionCount);
+
+/// One thread at a time adds runs. After the last one, it is immutable and thread-safe.
+class TaskOutput {
+ public:
+  TaskOutput(QueryMemory& memory, SpillDirectory& directory)
+      : memory_(memory), charge_(memory, MemoryCharge::Kind::kOutput), file_(directory) {}
+
+  /// May write to disk.
+  Result<void> add_run(RunPointer run, bool must_spill);
+  /// The summary has the runs if they are in memory and within `max_inline_bytes` once encoded.
+  TaskOutputSummary make_summary(uint64_t max_inline_bytes) const;
+
+  /// Returns the runs that are in memory, without a copy.
+  std::vector<RunSlice> list_resident_slices(PartitionRange partitions) const;
+  bool has_spilled_runs() const { return file_.get_size_bytes() > 0; }
+  /// Encodes about a megabyte. May read from disk.
+  Result<FetchOutputResponse> read_runs(PartitionRange partitions, uint64_t first_run_index,
+                                        bool skips_resident_runs) const;
+
+ private:
+  /// A spilled run is stored as several, so that a reader of few partitions reads little more.
+  struct StoredRun {
+    /// Null if it is spilled.
+    RunPointer run;
+    PartitionRange partitions;
+    SpillFile::Extent extent;
+  };
+
+  QueryMemory& memory_;
+  MemoryCharge charge_;
+  SpillFile file_;
+  std::vector<StoredRun> runs_;
+  uint64_t size_bytes_ = 0;
+  std::vector<uint64_t> partition_row_counts_ = std::vector<uint64_t>(kRunPartitionCount);
+};
+
+}  // namespace nyala

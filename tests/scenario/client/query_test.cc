@@ -1,0 +1,244 @@
+// Distributed queries: their rows under every way of moving data, and their failures.
+#include "client/query.h"
+
+#include "exec/expression_builder.h"
+#include "exec/query/query_validation.h"
+#include "protocol/query_protocol.h"
+#include "scenario/client/client_fixture.h"
+#include "support/harness/random_queries.h"
+
+namespace nyala {
+namespace {
+
+constexpr Type kInteger{TypeKind::kInt64};
+/// Every stage keeps its output on the servers, and every join is partitioned.
+constexpr QueryThresholds kExchangeThresholds{
+    .inline_bytes = 0, .single_task_bytes = 0, .broadcast_row_count = 0, .client_row_count = 0};
+
+class RandomQueryTest : public ClientTest, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(RandomQueryTest, returns_the_rows_of_a_single_task) {
+  const uint64_t seed = GetParam();
+  cluster_options_.simulation.seed = seed;
+  cluster_options_.tserver_count = std::array{1, 3, 3, 4, 7}[seed % 5];
+  CreateTable unused_table = make_count_table(1);
+  unused_table.replication_factor = 1;
+  start_cluster(unused_table);
+  Random random(seed);
+  const std::vector<QueryTable> tables = make_query_tables(random);
+  std::vector<TableHandle> handles;
+  std::vector<SnapshotTarget> targets;
+  for (QueryTable table : tables) {
+    table.definition.replication_factor = cluster_options_.tserver_count == 1 ? 1 : 3;
+    table_ = check_ok(run_operation<TableHandle>(
+        [&](auto on_result) { client_->create_table(table.definition, on_result); }));
+    ASSERT_FALSE(write_batches({table.rows}).error);
+    targets.push_back({handles.emplace_back(table_)});
+  }
+  const Snapshot snapshot = check_ok(run_operation<Snapshot>(
+      [&](auto on_result) { client_->get_latest_snapshot(targets, on_result); }));
+  for (size_t index = 0; index < 150; ++index) {
+    const RandomQuery query = draw_query(tables, random);
+    const Result<void> checked =
+        run_operation<QueryResult>([&](auto on_result) {
+          client_->run_query(handles, query.plan,
+                             {.snapshot = snapshot, .thresholds = query.thresholds}, on_result);
+        }).and_then(std::bind_front(check_query_result, std::cref(query)));
+    ASSERT_TRUE(checked) << "query " << index << ": " << checked.error().message;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomQueryTest, testing::Range<uint64_t>(0, 10));
+
+class QueryTest : public ClientTest {
+ protected:
+  void load_table(int64_t row_count) {
+    start_cluster();
+    row_count_ = row_count;
+    for (int64_t key = 0; key < row_count; key += 10'000) {
+      increment_rows(key, std::min(key + 10'000, row_count));
+    }
+    options_.snapshot = get_latest_snapshot();
+  }
+
+  /// Joins each key with the key `distance` above it, and counts the distinct keys that match.
+  QueryPlan make_join_plan(int64_t distance = 1) const {
+    const Expression key = make_input_reference(0, kInteger);
+    const Expression next_key = distance == 0
+                                    ? key
+                                    : make_operation(ExpressionKind::kAdd, kInteger,
+                                                     {key, make_constant(kInteger, distance)});
+    const auto row_count = static_cast<double>(row_count_);
+    return {{{TableNode{0, {.projections = {key}}}, {}, row_count / 4},
+             {TableNode{0, {.projections = {next_key}}}, {}, row_count / 4},
+             {JoinNode{.keys = {{0, 0}}, .output_indexes = {0}}, {0, 1}, row_count},
+             {SelectNode{
+                  {.aggregates = {{AggregateKind::kCountDistinct, key}}, .is_aggregation = true}},
+              {2},
+              1}}};
+  }
+
+  OperationId start_query(QueryPlan plan) {
+    result_.reset();
+    return client_->run_query({table_}, std::move(plan), options_,
+                              [this](Result<QueryResult> result) { result_ = std::move(result); });
+  }
+  Result<QueryResult> wait_for_result() {
+    wait_until([&] { return result_.has_value(); });
+    return *result_;
+  }
+  Result<QueryResult> run_query(QueryPlan plan) {
+    start_query(std::move(plan));
+    return wait_for_result();
+  }
+  static int64_t get_count(const QueryResult& result) {
+    return result.batches.at(0).columns.at(0).get_int64(0);
+  }
+  double sum_scan_memory() {
+    get_simulation().run_for(1s);
+    double size_bytes = 0;
+    for (const SimulatedNode& node : cluster_->get_tservers()) {
+      size_bytes += node.get_metric("nyala_scan_memory_bytes");
+    }
+    return size_bytes;
+  }
+  /// Returns how long the query takes without a fault.
+  Duration measure_query() {
+    const MonotonicTime start_time = get_time();
+    check_ok(run_query(make_join_plan()));
+    return get_time() - start_time;
+  }
+
+  int64_t row_count_ = 0;
+  QueryOptions options_{.thresholds = kExchangeThresholds};
+  std::optional<Result<QueryResult>> result_;
+};
+
+TEST_F(QueryTest, reads_its_snapshot_and_reports_its_stages) {
+  load_table(1000);
+  increment_rows(1000, 2000);
+  const QueryResult result = check_ok(run_query(make_join_plan()));
+  EXPECT_EQ(get_count(result), 999);
+  EXPECT_EQ(result.attempt_count, 1U);
+  EXPECT_EQ(result.stages.front().output_row_count, 1000U);
+  EXPECT_GT(result.stages.front().task_count, 1U);
+  EXPECT_EQ(result.stages.back().node_index, 3U);
+  EXPECT_EQ(sum_scan_memory(), 0);
+}
+
+TEST_F(QueryTest, joins_on_hashed_columns_without_exchanging_the_second_input) {
+  load_table(1000);
+  const size_t exchanged_stage_count = check_ok(run_query(make_join_plan())).stages.size();
+  const QueryResult result = check_ok(run_query(make_join_plan(0)));
+  EXPECT_EQ(get_count(result), 1000);
+  EXPECT_LT(result.stages.size(), exchanged_stage_count);
+}
+
+TEST_F(QueryTest, small_query_takes_one_call_per_server_and_table) {
+  load_table(1000);
+  options_.thresholds = {};
+  const uint64_t call_count = client_->get_statistics().call_count;
+  EXPECT_EQ(get_count(check_ok(run_query(make_join_plan()))), 999);
+  EXPECT_LE(client_->get_statistics().call_count - call_count, 2 * cluster_options_.tserver_count);
+}
+
+TEST_F(QueryTest, survives_the_death_of_a_server_at_any_time) {
+  load_table(1000);
+  const Duration duration = measure_query();
+  uint32_t max_attempt_count = 0;
+  for (int step = 0; step < 12; ++step) {
+    restart_client();
+    SimulatedNode& node = cluster_->get_tservers()[step % cluster_options_.tserver_count];
+    start_query(make_join_plan());
+    get_simulation().run_for(duration * step / 12);
+    step % 2 == 0 ? node.get_machine().kill_process() : node.get_machine().cut_power();
+    const QueryResult result = check_ok(wait_for_result());
+    EXPECT_EQ(get_count(result), 999) << "step=" << step;
+    max_attempt_count = std::max(max_attempt_count, result.attempt_count);
+    check_ok(node.start_server());
+    get_simulation().run_for(3s);
+  }
+  EXPECT_GT(max_attempt_count, 1U);
+}
+
+TEST_F(QueryTest, cancellation_frees_the_outputs) {
+  load_table(1000);
+  const Duration duration = measure_query();
+  for (int step = 0; step < 8; ++step) {
+    const OperationId id = start_query(make_join_plan());
+    get_simulation().run_for(duration * step / 12);
+    client_->cancel_operation(id);
+    EXPECT_EQ(get_error_code(wait_for_result()), ErrorCode::kCancelled);
+    EXPECT_EQ(sum_scan_memory(), 0);
+  }
+}
+
+TEST_F(QueryTest, outputs_of_a_vanished_client_expire) {
+  load_table(1000);
+  const Duration duration = measure_query();
+  start_query(make_join_plan());
+  get_simulation().run_for(duration / 2);
+  restart_client();
+  EXPECT_GT(sum_scan_memory(), 0);
+  get_simulation().run_for(kOutputRetention);
+  EXPECT_EQ(sum_scan_memory(), 0);
+}
+
+TEST_F(QueryTest, spills_and_divides_what_exceeds_the_memory_limit) {
+  cluster_options_.tserver.memory_limit_bytes = 256 << 20;
+  load_table(600'000);
+  options_.thresholds = {};
+  QueryPlan plan = make_join_plan();
+  for (const NodeIndex index : {0, 1}) {
+    for (int64_t factor = 1; factor <= 8; ++factor) {
+      std::get<TableNode>(plan.nodes[index].operation)
+          .plan.projections.push_back(make_operation(
+              ExpressionKind::kMultiply, kInteger,
+              {make_input_reference(0, kInteger), make_constant(kInteger, factor << 32)}));
+    }
+  }
+  const QueryResult result = check_ok(run_query(plan));
+  EXPECT_EQ(get_count(result), row_count_ - 1);
+  EXPECT_TRUE(std::ranges::any_of(result.stages, &StageStatistics::spilled_bytes));
+  EXPECT_EQ(sum_scan_memory(), 0);
+}
+
+TEST_F(QueryTest, reports_errors_without_another_attempt) {
+  load_table(100);
+  QueryPlan plan = make_join_plan();
+  Expression& key = std::get<TableNode>(plan.nodes[1].operation).plan.projections[0];
+  key = make_operation(ExpressionKind::kDivide, kInteger, {key, make_input_reference(0, kInteger)});
+  EXPECT_EQ(get_error_code(run_query(plan)), ErrorCode::kDivisionByZero);
+  std::get<TableNode>(plan.nodes[1].operation).table_index = 1;
+  EXPECT_EQ(get_error_code(run_query(plan)), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_error_code(run_query({})), ErrorCode::kInvalidArgument);
+  options_.max_result_bytes = 100;
+  EXPECT_EQ(get_error_code(run_query({{make_join_plan().nodes[0]}})), ErrorCode::kLimitExceeded);
+}
+
+TEST_F(QueryTest, rejects_a_snapshot_before_a_truncation_that_its_routes_lack) {
+  load_table(100);
+  change_table(make_truncation());
+  EXPECT_EQ(get_error_code(run_query(make_join_plan())), ErrorCode::kSnapshotTooOld);
+}
+
+TEST_F(QueryTest, server_fetches_only_from_servers_of_its_cluster) {
+  load_table(1);
+  Environment& other_environment = cluster_->create_client_environment("other");
+  RpcServer other_server(other_environment);
+  bool is_called = false;
+  other_server.register_handler(kFetchOutputMethod, PeerRole::kReadOnly,
+                                [&](const SharedBytes&, const RpcResponder&) { is_called = true; });
+  check_ok(other_server.start_listening("other:1"));
+  RpcClient rpc_client(*environment_);
+  const RunTaskRequest request{.inputs = {{.sources = {{"other:1"}}}}};
+  const SharedBytes response = check_ok(run_operation<SharedBytes>([&](auto on_result) {
+    rpc_client.send_call(cluster_->get_tservers()[0].get_address(), kRunTaskMethod,
+                         encode_message(request), 1min, on_result);
+  }));
+  EXPECT_EQ(check_ok(decode_message<RunTaskResponse>(response)).failed_source, "other:1");
+  EXPECT_FALSE(is_called);
+}
+
+}  // namespace
+}  // namespace nyala
