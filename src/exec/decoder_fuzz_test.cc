@@ -4,36 +4,12 @@
 #include "exec/plan/plan_codec.h"
 #include "exec/plan/plan_validation.h"
 #include "exec/scan_merger.h"
+#include "exec/testing/byte_mutation.h"
 #include "exec/testing/plan_generator.h"
 #include "exec/testing/scan_driver.h"
 
 namespace nyala::testing {
 namespace {
-
-std::string mutate_bytes(std::string bytes, Random& random) {
-  do {
-    // Most of the structure is near the start.
-    const size_t offset =
-        random.draw_below(random.draw_bool(0.5) ? bytes.size() : 24) % bytes.size();
-    switch (random.draw_below(5)) {
-      case 0:
-        bytes[offset] = static_cast<char>(random());
-        break;
-      case 1:
-        bytes[offset] = static_cast<char>(bytes[offset] + (random.draw_bool(0.5) ? 1 : -1));
-        break;
-      case 2:
-        bytes[offset] = static_cast<char>(random.draw_below(32));
-        break;
-      case 3:
-        bytes.insert(offset, 1 + random.draw_below(9), '\xff');
-        break;
-      default:
-        bytes.erase(offset + 1, 1 + random.draw_below(8));
-    }
-  } while (random.draw_bool(0.3));
-  return bytes;
-}
 
 ScanPlan draw_any_plan(PlanGenerator generator, bool has_typed_text) {
   return has_typed_text ? generator.draw_typed_text_plan() : generator.draw_plan();

@@ -287,7 +287,8 @@ class LoneBuildCursor final : public OperandCursor {
 
 }  // namespace
 
-void add_join_probe(Stream& stream, std::shared_ptr<JoinState> state, TaskContext& context) {
+void add_join_probe(Stream& stream, std::shared_ptr<JoinState> state, size_t build_row_count,
+                    TaskContext& context) {
   std::vector<Type> types;
   for (const JoinColumn& column : state->outputs) types.push_back(column.type);
   stream.add_reader_operator(types, [state, &context](CursorPointer input, Selection selection) {
@@ -295,7 +296,7 @@ void add_join_probe(Stream& stream, std::shared_ptr<JoinState> state, TaskContex
   });
   if (state->lone_build_rows == LoneRows::kNone) return;
   const auto next_row = std::make_shared<std::atomic<size_t>>(0);
-  stream.add_pipeline({state->table.get_row_count() / (4 * kMaxBlockRows) + 1, [state, next_row] {
+  stream.add_pipeline({build_row_count / (4 * kMaxBlockRows) + 1, [state, next_row] {
                          return std::make_unique<LoneBuildCursor>(*state, *next_row);
                        }});
 }

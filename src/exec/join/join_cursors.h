@@ -7,7 +7,9 @@
 
 namespace nyala::exec {
 
-/// Replaces `stream`, the probe side, by the join's rows. Requires that `state` is built.
-void add_join_probe(Stream& stream, std::shared_ptr<JoinState> state, TaskContext& context);
+/// Replaces `stream`, the probe side, by the join's rows. `state` must be built before they are
+/// read.
+void add_join_probe(Stream& stream, std::shared_ptr<JoinState> state, size_t build_row_count,
+                    TaskContext& context);
 
 }  // namespace nyala::exec

@@ -51,18 +51,52 @@ std::array<ColumnFilters, 2> distribute_filters(const JoinNode& join,
 /// Adds to `filters` those of the other side's keys that follow from `rows`, of `side`.
 Phases build_key_filters(const JoinNode& join, const std::array<JoinInput, 2>& inputs, size_t side,
                          const StoredRows& rows, TaskContext& context, ColumnFilters& filters) {
+  if (rows.has_spilled()) co_return;
   for (const JoinKey& key : join.keys) {
     const uint32_t index = get_key_index(key, 1 - side);
     const Type type = inputs[1 - side].types[index];
     const uint32_t source_index = get_key_index(key, side);
     if (get_physical_type(type) != PhysicalType::kInt64) continue;
-    if (!is_plain_key(key, join) && summarize_column(rows.get_slices(), source_index).has_nulls) {
+    if (!is_plain_key(key, join) &&
+        summarize_column(rows.list_run_slices(), source_index).has_nulls) {
       continue;
     }
     if (key.null_comparison == NullComparison::kNullIsUnknown && has_unknown_keys(join)) continue;
     const auto filter = std::make_shared<KeyFilter>(context);
     YIELD_ALL(filter->build_filter(rows, source_index, context));
     filters.push_back({ColumnId{index + 1}, type, filter});
+  }
+}
+
+/// Partitions both inputs by key, and joins one range of partitions after another.
+Phases join_partitions(const JoinNode& join, std::array<Stream, 2>& streams, TaskContext& context,
+                       Stream& result) {
+  std::array<RowsPointer, 2> rows;
+  std::array<std::vector<Type>, 2> types;
+  for (const size_t side : {kLeft, kRight}) {
+    std::vector<uint32_t> key_indexes;
+    for (const JoinKey& key : join.keys) key_indexes.push_back(get_key_index(key, side));
+    YIELD_ALL(streams[side].store_rows(context, std::move(key_indexes)));
+    rows[side] = streams[side].get_stored_rows();
+    types[side] = streams[side].get_types();
+  }
+  const StoredRows& smaller =
+      *rows[rows[kLeft]->get_size_bytes() < rows[kRight]->get_size_bytes() ? kLeft : kRight];
+  for (const PartitionRange range :
+       group_partitions(smaller.count_partition_rows(), smaller.get_working_row_count())) {
+    const std::array parts{select_partitions(rows[kLeft], range),
+                           select_partitions(rows[kRight], range)};
+    const size_t build =
+        parts[kLeft]->get_size_bytes() < parts[kRight]->get_size_bytes() ? kLeft : kRight;
+    const auto state =
+        std::make_shared<JoinState>(join, types[kLeft], types[kRight], build == kLeft, context);
+    Stream part(types[1 - build], parts[1 - build]);
+    add_join_probe(part, state, parts[build]->get_row_count(), context);
+    part.set_preparation([state, build_side = Stream(types[build], parts[build])] {
+      return state->build_state(build_side);
+    });
+    if (range.first_partition == 0) result = Stream(part.get_types());
+    result.append_stream(std::move(part));
   }
 }
 
@@ -102,12 +136,17 @@ Phases join_streams(const JoinNode& join, std::array<JoinInput, 2> inputs, Colum
                                count_stored_rows(second) < first_row_count
                            ? second
                            : first;
+  if (may_build_left && !join.keys.empty() &&
+      streams[build].get_stored_rows()->exceeds_working_memory()) {
+    YIELD_ALL(join_partitions(join, streams, context, result));
+    co_return;
+  }
 
   const auto state = std::make_shared<JoinState>(join, inputs[kLeft].types, inputs[kRight].types,
                                                  build == kLeft, context);
   YIELD_ALL(state->build_state(std::move(streams[build])));
   result = std::move(streams[1 - build]);
-  add_join_probe(result, state, context);
+  add_join_probe(result, state, state->table.get_row_count(), context);
 }
 
 }  // namespace nyala::exec

@@ -88,11 +88,11 @@ Phases JoinTable::allocate_filled(PaddedArray<T>& array, size_t count, T value) 
                            });
 }
 
-Phases JoinTable::build_table(std::shared_ptr<const StoredRows> rows, std::vector<Type> types,
-                              std::vector<Key> keys) {
+Phases JoinTable::build_table(RowsPointer rows, std::vector<Type> types, std::vector<Key> keys) {
   rows_ = std::move(rows);
   keys_ = std::move(keys);
-  auto table = RowTable::allocate(rows_->get_slices(), types, context_);
+  YIELD_ALL(load_rows(rows_));
+  auto table = RowTable::allocate(rows_->list_run_slices(), types, context_);
   YIELD_IF_ERROR(table);
   table_ = *std::move(table);
   co_yield table_->make_copy_phase();

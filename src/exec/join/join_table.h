@@ -25,8 +25,7 @@ class JoinTable {
 
   explicit JoinTable(TaskContext& context) : context_(context), charge_(context) {}
 
-  Phases build_table(std::shared_ptr<const StoredRows> rows, std::vector<Type> types,
-                     std::vector<Key> keys);
+  Phases build_table(RowsPointer rows, std::vector<Type> types, std::vector<Key> keys);
 
   uint32_t get_row_count() const { return table_->get_row_count(); }
   const ColumnArray& get_column(size_t index) const { return table_->get_columns()[index]; }
@@ -86,7 +85,7 @@ class JoinTable {
 
   TaskContext& context_;
   MemoryCharge charge_;
-  std::shared_ptr<const StoredRows> rows_;
+  RowsPointer rows_;
   std::unique_ptr<RowTable> table_;
   /// By column.
   std::vector<uint64_t> dictionary_ids_;

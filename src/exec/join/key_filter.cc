@@ -98,7 +98,7 @@ class FilteringCursor final : public ForwardingCursor {
 
 Phases KeyFilter::build_filter(const StoredRows& rows, size_t column_index,
                                const TaskContext& context) {
-  bounds_ = summarize_column(rows.get_slices(), column_index).bounds;
+  bounds_ = summarize_column(rows.list_run_slices(), column_index).bounds;
   if (bounds_.is_empty()) co_return;
   const size_t row_count = rows.get_row_count();
   size_t bit_count =
@@ -113,7 +113,7 @@ Phases KeyFilter::build_filter(const StoredRows& rows, size_t column_index,
   }
   YIELD_IF_ERROR(charge_.set_bytes(bit_count / 8));
   words_.resize(bit_count / kBitmapWordBits + 1);
-  const std::vector<RunBlock> blocks = split_into_blocks(rows.get_slices());
+  const std::vector<RunBlock> blocks = split_into_blocks(rows.list_run_slices());
   constexpr size_t kBlocksPerStep = 16;
   co_yield make_loop_phase(
       blocks.size(), kBlocksPerStep, [&](size_t index, ScratchArena& arena) -> Result<void> {

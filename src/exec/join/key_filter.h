@@ -14,7 +14,7 @@ class KeyFilter {
  public:
   explicit KeyFilter(TaskContext& context) : charge_(context) {}
 
-  /// The methods below are thread-safe once these phases have ended.
+  /// Requires rows in memory. The methods below are thread-safe once these phases have ended.
   Phases build_filter(const StoredRows& rows, size_t column_index, const TaskContext& context);
 
   bool can_match(const BlockStatistics& statistics) const;

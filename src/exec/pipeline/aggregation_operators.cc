@@ -1,6 +1,7 @@
 #include "exec/pipeline/aggregation_operators.h"
 
 #include "exec/pipeline/partition_source.h"
+#include "exec/pipeline/run_cursor.h"
 #include "exec/plan/plan_validation.h"
 #include "exec/query/aggregation_split.h"
 #include "exec/scan_executor.h"
@@ -131,9 +132,9 @@ class PartitionAggregationCursor final : public ExecutorCursor {
  private:
   Result<size_t> consume_input() override {
     if (!input_) {
-      const std::vector<RunSlice>* range = queue_.claim_range();
+      const RowsPointer range = queue_.claim_range();
       if (range == nullptr) return 0;
-      input_.emplace(std::make_shared<RunCursor::Queue>(*range));
+      input_.emplace(std::make_shared<RunCursor::Queue>(range));
     }
     ASSIGN_OR_RETURN(const bool has_more_rows, consume_blocks(*input_));
     if (!has_more_rows) {

@@ -15,20 +15,20 @@ namespace nyala::exec {
 /// columns. Thread-safe.
 class PartitionQueue {
  public:
-  PartitionQueue(std::shared_ptr<const StoredRows> rows, std::span<const uint32_t> key_indexes,
+  PartitionQueue(RowsPointer rows, std::span<const uint32_t> key_indexes,
                  const TaskContext& context);
 
   /// At least 1.
   size_t get_range_count() const { return ranges_.size(); }
   /// Returns null if none is left.
-  const std::vector<RunSlice>* claim_range() {
+  RowsPointer claim_range() {
     const size_t index = next_index_.fetch_add(1, std::memory_order_relaxed);
-    return index < ranges_.size() ? &ranges_[index] : nullptr;
+    return index < ranges_.size() ? select_partitions(rows_, ranges_[index]) : nullptr;
   }
 
  private:
-  const std::shared_ptr<const StoredRows> rows_;
-  std::vector<std::vector<RunSlice>> ranges_;
+  const RowsPointer rows_;
+  std::vector<PartitionRange> ranges_{PartitionRange()};
   std::atomic<size_t> next_index_ = 0;
 };
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "exec/pipeline/phase.h"
-#include "exec/pipeline/stored_rows.h"
+#include "exec/pipeline/run_cursor.h"
 
 namespace nyala::exec {
 

@@ -1,84 +1,104 @@
-// Rows that a task holds in memory, and the cursor that reads them.
+// Rows that a task holds, in memory or in its spill file.
 #pragma once
 
-#include <atomic>
+#include <array>
 #include <memory>
 #include <mutex>
 #include <span>
 #include <vector>
 
-#include "exec/pipeline/operand_cursor.h"
+#include "exec/pipeline/phase.h"
 #include "exec/pipeline/task_context.h"
 #include "exec/query/row_run.h"
 
 namespace nyala::exec {
 
-/// add_run and take_runs are thread-safe. The other methods require that neither is running.
+/// Some rows of one run. If they are spilled, slice.run is null and they are of one partition.
+struct StoredSlice {
+  RunSlice slice;
+  size_t row_count = 0;
+  /// About their size in memory.
+  size_t size_bytes = 0;
+  uint64_t file_offset = 0;
+  size_t file_bytes = 0;
+  uint64_t checksum = 0;
+
+  static StoredSlice make_from(RunSlice slice);
+  Result<RunSlice> load_slice(const TaskContext& context) const;
+};
+
+struct PartitionRange {
+  uint32_t first_partition = 0;
+  uint32_t end_partition = kRunPartitionCount;
+};
+
+class StoredRows;
+using RowsPointer = std::shared_ptr<const StoredRows>;
+
+/// The methods that add or take rows are thread-safe. The others require that those have ended.
 class StoredRows {
  public:
-  /// The memory of `slices` is not charged.
-  StoredRows(TaskContext& context, std::vector<uint32_t> partition_key_indexes = {},
-             std::vector<RunSlice> slices = {})
-      : partition_key_indexes_(std::move(partition_key_indexes)),
-        slices_(std::move(slices)),
+  /// `owner` has the memory of the slices that are not added as runs.
+  explicit StoredRows(TaskContext& context, std::vector<uint32_t> partition_key_indexes = {},
+                      RowsPointer owner = nullptr)
+      : context_(context),
+        partition_key_indexes_(std::move(partition_key_indexes)),
+        owner_(std::move(owner)),
         charge_(context) {}
 
+  /// From now on, add_run spills whenever the task is short of memory.
+  void allow_spilling() { may_spill_ = context_.options.spill_file != nullptr; }
   Result<void> add_run(RunPointer run);
-  /// Requires that all rows came from add_run.
+  /// Its memory is not charged.
+  void add_slice(StoredSlice slice);
+  /// Adds a slice of the owner, and reads it if it is spilled.
+  Result<void> add_loaded_slice(const StoredSlice& slice);
+  /// Adds the rows of `source` after these, in their order. Requires that neither has an owner.
+  void move_rows(StoredRows& source);
+  /// Requires that all rows came from add_run, and are not spilled.
   std::vector<RunPointer> take_runs();
 
-  std::span<const RunSlice> get_slices() const { return slices_; }
-  size_t get_row_count() const { return count_rows(slices_); }
-  /// Empty if the rows are not known to be partitioned.
+  TaskContext& get_context() const { return context_; }
+  std::span<const StoredSlice> get_slices() const { return slices_; }
+  size_t get_row_count() const { return row_count_; }
+  size_t get_size_bytes() const { return size_bytes_; }
+  bool has_spilled() const { return has_spilled_; }
+  /// Requires !has_spilled().
+  std::vector<RunSlice> list_run_slices() const;
+  /// Empty if the rows are not known to be partitioned by hash.
   const std::vector<uint32_t>& get_partition_key_indexes() const { return partition_key_indexes_; }
 
-  /// Divides the rows into ranges of partitions, each with about target_row_count rows or one
-  /// partition. Returns at least one range.
-  std::vector<std::vector<RunSlice>> split_by_partition(size_t target_row_count) const;
+  std::array<size_t, kRunPartitionCount> count_partition_rows() const;
+  /// True if a copy of the rows, with an index, would take too much of the task's free memory.
+  bool exceeds_working_memory() const;
+  /// About how many of these rows the workers should process at a time.
+  size_t get_working_row_count() const;
 
  private:
+  Result<void> spill_run(const RunPointer& run);
+  size_t get_working_bytes() const;
+
+  TaskContext& context_;
   const std::vector<uint32_t> partition_key_indexes_;
+  const RowsPointer owner_;
+  bool may_spill_ = false;
+
   std::mutex mutex_;
-  std::vector<RunSlice> slices_;
+  std::vector<StoredSlice> slices_;
+  size_t row_count_ = 0;
+  size_t size_bytes_ = 0;
+  bool has_spilled_ = false;
   MemoryCharge charge_;
 };
 
-/// At most kMaxBlockRows rows of a run, and at least one.
-struct RunBlock {
-  const RowRun* run = nullptr;
-  uint32_t first_row = 0;
-  uint32_t row_count = 0;
+/// Returns consecutive ranges that cover all partitions. Each has at most max_row_count rows, or
+/// only one partition that has rows.
+std::vector<PartitionRange> group_partitions(
+    const std::array<size_t, kRunPartitionCount>& row_counts, size_t max_row_count);
 
-  Operand read_column(size_t index, ScratchArena& arena) const {
-    return run->get_columns()[index].read_rows(first_row, row_count, arena);
-  }
-};
+RowsPointer select_partitions(const RowsPointer& rows, PartitionRange range);
 
-std::vector<RunBlock> split_into_blocks(std::span<const RunSlice> slices);
-
-/// Cursors with the same queue return each of its blocks once, together. The runs must outlive
-/// them.
-class RunCursor final : public OperandCursor {
- public:
-  struct Queue {
-    explicit Queue(std::span<const RunSlice> slices) : blocks(split_into_blocks(slices)) {}
-
-    const std::vector<RunBlock> blocks;
-    std::atomic<size_t> next_index = 0;
-  };
-
-  explicit RunCursor(std::shared_ptr<Queue> queue) : queue_(std::move(queue)) {}
-
-  BlockStatistics get_statistics(ColumnId column) override;
-
- private:
-  Result<size_t> produce_block() override;
-  Result<Operand> read_output(size_t index) override {
-    return block_.read_column(index, get_arena());
-  }
-
-  const std::shared_ptr<Queue> queue_;
-  RunBlock block_;
-};
+/// Replaces `rows` by the same rows in memory, in any order.
+Phases load_rows(RowsPointer& rows);
 
 }  // namespace nyala::exec

@@ -1,6 +1,7 @@
 #include "exec/pipeline/stream.h"
 
 #include "exec/pipeline/forwarding_cursor.h"
+#include "exec/pipeline/run_cursor.h"
 #include "exec/plan/plan_validation.h"
 #include "exec/query/query_validation.h"
 #include "exec/rows/run_builder.h"
@@ -87,7 +88,9 @@ class RunWriter {
         input_(pipeline.open_cursor()),
         reader_(*pipeline.selection, *input_, context),
         builder_(target.types, target.rows.get_partition_key_indexes(),
-                 context.scale_threshold(kMaxRunRows)),
+                 context.scale_threshold(kMaxRunRows),
+                 std::min(kMaxRunBytes,
+                          context.get_planned_bytes() / (32 * context.options.max_worker_count))),
         outputs_(target.types.size()),
         charge_(context) {}
 
@@ -126,9 +129,9 @@ class RunWriter {
 
 std::vector<Pipeline>& Stream::get_pipelines() {
   if (const auto rows = std::exchange(stored_rows_, nullptr); rows && rows->get_row_count() > 0) {
-    const auto queue = std::make_shared<RunCursor::Queue>(rows->get_slices());
+    const auto queue = std::make_shared<RunCursor::Queue>(rows);
     pipelines_.push_back({rows->get_row_count() / kMinRowsPerWorker + 1,
-                          [rows, queue] { return std::make_unique<RunCursor>(queue); }});
+                          [queue] { return std::make_unique<RunCursor>(queue); }});
   }
   return pipelines_;
 }
@@ -191,6 +194,8 @@ Phases Stream::write_rows(StoredRows& target, TaskContext& context, uint64_t min
   for (Pipeline& stored_pipeline : get_pipelines()) {
     // The pipeline's inputs and join tables are freed when it ends.
     Pipeline pipeline = std::exchange(stored_pipeline, {});
+    if (shared_target.is_complete()) continue;
+    if (pipeline.prepare_source) YIELD_ALL(pipeline.prepare_source());
     pipeline.selection = take_selection(pipeline);
     co_yield Phase{pipeline.max_worker_count, [&] -> PhaseWorker {
                      return [writer = std::make_unique<RunWriter>(
@@ -207,6 +212,7 @@ Phases Stream::store_rows(TaskContext& context, std::vector<uint32_t> partition_
     co_return;
   }
   auto rows = std::make_shared<StoredRows>(context, std::move(partition_key_indexes));
+  rows->allow_spilling();
   YIELD_ALL(write_rows(*rows, context, min_row_count));
   stored_rows_ = std::move(rows);
 }

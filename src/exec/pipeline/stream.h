@@ -23,6 +23,8 @@ struct Pipeline {
   std::function<CursorPointer()> open_cursor;
   /// Applies to the cursors' rows. The next operator evaluates it, with its own expressions.
   std::optional<Selection> selection;
+  /// If set, it runs before the first cursor is opened, and after the earlier pipelines have ended.
+  std::function<Phases()> prepare_source;
 };
 
 /// It is consumed once. Its pipelines then run one after another.
@@ -30,14 +32,18 @@ class Stream {
  public:
   Stream() = default;
   explicit Stream(std::vector<Type> types) : types_(std::move(types)) {}
-  Stream(std::vector<Type> types, std::shared_ptr<const StoredRows> rows)
+  Stream(std::vector<Type> types, RowsPointer rows)
       : types_(std::move(types)), stored_rows_(std::move(rows)) {}
 
   const std::vector<Type>& get_types() const { return types_; }
   /// Not null if the stream is just these rows.
-  const std::shared_ptr<const StoredRows>& get_stored_rows() const { return stored_rows_; }
+  const RowsPointer& get_stored_rows() const { return stored_rows_; }
 
   void add_pipeline(Pipeline pipeline);
+  /// Sets Pipeline::prepare_source of the first pipeline, if there is one.
+  void set_preparation(std::function<Phases()> prepare_source) {
+    if (!get_pipelines().empty()) pipelines_.front().prepare_source = std::move(prepare_source);
+  }
   /// Requires the same types.
   void append_stream(Stream other);
   /// Requires a valid plan without aggregation, sort keys and limit.
@@ -64,7 +70,7 @@ class Stream {
   Selection take_selection(Pipeline& pipeline) const;
 
   std::vector<Type> types_;
-  std::shared_ptr<const StoredRows> stored_rows_;
+  RowsPointer stored_rows_;
   std::vector<Pipeline> pipelines_;
 };
 

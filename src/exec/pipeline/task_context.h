@@ -19,6 +19,8 @@ struct TaskContext {
   size_t scale_threshold(size_t count) const {
     return std::max<size_t>(count / options.threshold_divisor, 1);
   }
+  /// The memory limit, for the decisions to spill.
+  size_t get_planned_bytes() const { return scale_threshold(options.memory_limit_bytes); }
 };
 
 /// Memory that counts toward the task's limit until this object is destroyed.
@@ -39,6 +41,7 @@ class MemoryCharge {
                       used_bytes, context_.options.memory_limit_bytes);
   }
   Result<void> add_bytes(size_t size_bytes) { return set_bytes(size_bytes_ + size_bytes); }
+  void take_bytes(MemoryCharge& other) { size_bytes_ += std::exchange(other.size_bytes_, 0); }
   void release_bytes() { context_.used_bytes -= std::exchange(size_bytes_, 0); }
 
  private:

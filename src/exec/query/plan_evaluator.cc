@@ -87,19 +87,28 @@ Phases PlanEvaluator::write_result(StoredRows& result) {
   YIELD_ALL(evaluate_node(states_.size() - 1, {}, stream));
   // These remain if a join has not needed one of their consumers.
   for (NodeState& state : states_) state.shared_rows.reset();
-  const auto is_whole_run = [](const RunSlice& slice) {
-    return slice.run->get_row_count(0, 1) == slice.run->get_row_count() &&
-           slice.get_row_count() == slice.run->get_row_count();
+  const auto is_unpartitioned_run = [](const StoredSlice& stored) {
+    const RunPointer& run = stored.slice.run;
+    return stored.slice.first_partition == 0 &&
+           (!run || (run->get_row_count(0, 1) == stored.row_count &&
+                     run->get_row_count() == stored.row_count));
   };
-  const StoredRows* rows = stream.get_stored_rows().get();
-  if (rows == nullptr || !plan_.partition_key_indexes.empty() ||
-      !std::ranges::all_of(rows->get_slices(), is_whole_run)) {
+  if (!stream.get_stored_rows() || !plan_.partition_key_indexes.empty() ||
+      !std::ranges::all_of(stream.get_stored_rows()->get_slices(), is_unpartitioned_run)) {
     YIELD_ALL(stream.write_rows(result, context_));
     co_return;
   }
-  const std::vector<RunSlice> slices(std::from_range, rows->get_slices());
+  // The runs keep their order, and the caller can take each before the next one is read.
+  std::vector<StoredSlice> slices(std::from_range, stream.get_stored_rows()->get_slices());
   stream = {};
-  for (const RunSlice& slice : slices) YIELD_IF_ERROR(result.add_run(slice.run));
+  for (StoredSlice& stored : slices) {
+    if (stored.slice.run) {
+      YIELD_IF_ERROR(result.add_run(std::move(stored.slice.run)));
+    } else {
+      co_yield make_loop_phase(
+          1, 1, [&](size_t, ScratchArena&) { return result.add_loaded_slice(stored); });
+    }
+  }
 }
 
 Phases PlanEvaluator::evaluate_node(NodeIndex index, ColumnFilters filters, Stream& stream) {
@@ -132,8 +141,10 @@ Phases PlanEvaluator::evaluate_operation(const TableNode& node, Request request,
 }
 
 Phases PlanEvaluator::evaluate_operation(const InputNode& node, Request request, Stream& stream) {
-  stream = Stream(node.types, std::make_shared<StoredRows>(context_, node.partition_key_indexes,
-                                                           inputs_.runs[node.input_index]));
+  const auto rows = std::make_shared<StoredRows>(context_, node.partition_key_indexes);
+  for (const RunSlice& slice : inputs_.runs[node.input_index])
+    rows->add_slice(StoredSlice::make_from(slice));
+  stream = Stream(node.types, rows);
   add_column_filters(stream, request.filters, context_);
   co_return;
 }

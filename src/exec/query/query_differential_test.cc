@@ -40,9 +40,15 @@ void expect_rows(const GeneratedQuery& query, const Result<std::vector<RunPointe
   for (size_t row = 0; row < actual.size(); ++row) ASSERT_EQ(actual[row], expected[row]) << row;
 }
 
-TaskOptions draw_options(Random& random) {
-  return {.max_worker_count = 1 + random.draw_below(3),
-          .threshold_divisor = draw_element(std::array<size_t, 4>{1, 64, 2048, 1 << 30}, random)};
+Result<std::vector<RunPointer>> run_with_random_options(const TaskPlan& plan, TaskInputs inputs,
+                                                        Random& random) {
+  MemorySpillFile spill_file;
+  return run_task(plan, std::move(inputs),
+                  {.memory_limit_bytes = size_t{1} << 29,
+                   .spill_file = random.draw_bool(0.4) ? &spill_file : nullptr,
+                   .max_worker_count = 1 + random.draw_below(3),
+                   .threshold_divisor =
+                       draw_element(std::array<size_t, 5>{1, 64, 2048, 16384, 1 << 30}, random)});
 }
 
 /// Computes one node in a task of its own, and passes its partitioned runs to the others.
@@ -55,7 +61,7 @@ Result<std::vector<RunPointer>> run_in_two_tasks(const QueryPlan& plan,
   first.plan.nodes.resize(index + 1);
   ASSIGN_OR_RETURN(
       const std::vector<RunPointer> runs,
-      run_task(first, make_task_inputs(tables, layout, random()), draw_options(random)));
+      run_with_random_options(first, make_task_inputs(tables, layout, random()), random));
   TaskInputs inputs = make_task_inputs(tables, layout, random());
   std::vector<RunSlice>& slices = inputs.runs.emplace_back();
   for (const RunPointer& run : runs) {
@@ -65,7 +71,7 @@ Result<std::vector<RunPointer>> run_in_two_tasks(const QueryPlan& plan,
   }
   TaskPlan second{plan};
   second.plan.nodes[index] = {InputNode{0, types, first.partition_key_indexes}};
-  return run_task(second, std::move(inputs), draw_options(random));
+  return run_with_random_options(second, std::move(inputs), random);
 }
 
 class QueryDifferentialTest : public ::testing::TestWithParam<uint64_t> {};
@@ -87,7 +93,7 @@ TEST_P(QueryDifferentialTest, agrees_with_reference) {
       hwy::SetSupportedTargetsForTest(draw_element(hwy::SupportedAndGeneratedTargets(), random));
       expect_rows(
           query,
-          run_task({query.plan}, make_task_inputs(tables, layout, random()), draw_options(random)),
+          run_with_random_options({query.plan}, make_task_inputs(tables, layout, random()), random),
           query.is_ordered);
       hwy::SetSupportedTargetsForTest(0);
       expect_rows(query, run_in_two_tasks(query.plan, tables, layout, random), query.is_ordered);

@@ -38,7 +38,7 @@ PaddedArray<T> read_array(ByteReader& reader, size_t count) {
   return array;
 }
 
-void read_strings(ByteReader& reader, size_t row_count, ColumnArray& column, ScratchArena& arena) {
+void read_strings(ByteReader& reader, size_t row_count, ColumnArray& column) {
   const std::string_view input = reader.get_remaining();
   if (input.size() < row_count) return reader.mark_failed();
   column.layout = Layout::kStrings;
@@ -49,7 +49,8 @@ void read_strings(ByteReader& reader, size_t row_count, ColumnArray& column, Scr
   for (std::string_view& string : strings) string = reader.read_string();
   if (reader.has_failed()) return;
   const size_t size_bytes = input.size() - reader.get_remaining().size();
-  char* copy = arena.allocate_array<char>(size_bytes);
+  column.characters = PaddedArray<char>(size_bytes);
+  char* copy = column.characters.get_data();
   input.copy(copy, size_bytes);
   for (std::string_view& string : strings) {
     string = {copy + (string.data() - input.data()), string.size()};
@@ -63,12 +64,12 @@ bool is_valid_encoding(PhysicalType type, uint8_t width, int64_t base) {
          is_valid_base(base, width);
 }
 
-ColumnArray read_column(ByteReader& reader, size_t row_count, ScratchArena& strings) {
+ColumnArray read_column(ByteReader& reader, size_t row_count) {
   ColumnArray column{.type = read_type(reader)};
   const PhysicalType physical_type = get_physical_type(column.type);
   if (reader.read_fixed<uint8_t>() != 0) column.null_flags = read_array<uint8_t>(reader, row_count);
   if (physical_type == PhysicalType::kBytes) {
-    read_strings(reader, row_count, column, strings);
+    read_strings(reader, row_count, column);
     return column;
   }
   column.width = reader.read_fixed<uint8_t>();
@@ -152,16 +153,15 @@ Result<RunPointer> decode_run(std::string_view encoded) {
   }
   const size_t column_count = read_at_most(kMaxRunColumnCount);
   std::vector<ColumnArray> columns;
-  ScratchArena strings;
   while (columns.size() < column_count && !reader.has_failed()) {
-    columns.push_back(read_column(reader, offsets.back(), strings));
+    columns.push_back(read_column(reader, offsets.back()));
   }
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kCorruption,
                       "decode_run: malformed run: size_bytes={} expected_format_version={}",
                       encoded.size(), kRunFormatVersion);
   }
-  return std::make_shared<const RowRun>(offsets, std::move(columns), std::move(strings));
+  return std::make_shared<const RowRun>(offsets, std::move(columns), ScratchArena());
 }
 
 std::vector<RunPointer> make_runs(const ColumnBatch& batch,

@@ -23,7 +23,7 @@ class RowRun {
   /// Element i is the first row of partition i, and the last one is the row count.
   using PartitionOffsets = std::array<uint32_t, kRunPartitionCount + 1>;
 
-  /// `strings` owns the bytes of the columns' strings.
+  /// `strings` owns the bytes of the strings that the columns do not.
   RowRun(const PartitionOffsets& offsets, std::vector<exec::ColumnArray> columns,
          exec::ScratchArena strings);
 

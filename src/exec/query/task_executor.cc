@@ -34,6 +34,14 @@ Result<void> validate_inputs(const QueryNode& node, const TaskInputs& inputs) {
                     input->input_index);
 }
 
+TaskOptions limit_worker_count(TaskOptions options) {
+  // Each worker has a batch of every operator, and an open run.
+  constexpr size_t kMinBytesPerWorker = 4 << 20;
+  options.max_worker_count = std::max<size_t>(
+      std::min(options.max_worker_count, options.memory_limit_bytes / kMinBytesPerWorker), 1);
+  return options;
+}
+
 /// Lends the workers of the current phase to the threads that call run_step. The thread whose
 /// worker finishes last starts the next phase.
 class PhaseScheduler final : public TaskExecutor {
@@ -41,7 +49,7 @@ class PhaseScheduler final : public TaskExecutor {
   PhaseScheduler(TaskPlan plan, TaskInputs inputs, const TaskOptions& options)
       : plan_(std::move(plan)),
         inputs_(std::move(inputs)),
-        context_{options},
+        context_{limit_worker_count(options)},
         result_(context_, plan_.partition_key_indexes),
         evaluator_(plan_, inputs_, context_),
         phases_(evaluator_.write_result(result_)) {}

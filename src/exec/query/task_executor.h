@@ -10,6 +10,7 @@
 #include "exec/block_directory.h"
 #include "exec/query/query_plan.h"
 #include "exec/query/row_run.h"
+#include "exec/query/spill_file.h"
 
 namespace nyala {
 
@@ -29,9 +30,11 @@ struct TaskInputs {
 struct TaskOptions {
   /// Covers the operators' state and the runs that have not been taken, but not the inputs.
   size_t memory_limit_bytes = std::numeric_limits<size_t>::max();
-  /// At least 1.
+  /// If set, the task keeps about half of that limit free by spilling. It must outlive the task.
+  SpillFile* spill_file = nullptr;
+  /// A low memory limit reduces it.
   size_t max_worker_count = 1;
-  /// Divides the row counts at which the operators change their method, so that tests reach each
+  /// Divides the sizes at which the operators change their method, so that tests reach each
   /// method with few rows.
   size_t threshold_divisor = 1;
 };
@@ -46,8 +49,8 @@ enum class TaskProgress : uint8_t {
 /// Thread-safe. The task is a sequence of phases, each of which several threads can share. It
 /// chooses build sides and degrees of parallelism from the sizes that it has measured.
 ///
-/// The errors are those of ScanExecutor, and kConflict from a kSingle join. After the first one,
-/// every step returns it.
+/// The errors are those of ScanExecutor and the spill file, and kConflict from a kSingle join.
+/// After the first one, every step returns it.
 class TaskExecutor {
  public:
   /// Validates the untrusted plan against the inputs. Reads no file.

@@ -45,6 +45,8 @@ struct ColumnArray {
   PaddedArray<char> elements;
   /// One byte per row, which is not 0 for a NULL. It may be absent if no row is.
   PaddedArray<uint8_t> null_flags;
+  /// The bytes of the strings, unless something else owns them.
+  PaddedArray<char> characters;
 
   /// Allocates the elements. An exact type that is not `is_wide` gets the width for `bounds`.
   static ColumnArray allocate(Type type, Bounds bounds, bool is_wide, bool has_nulls,
@@ -64,7 +66,9 @@ struct ColumnArray {
   Operand read_rows(size_t first_row, size_t row_count, ScratchArena& arena) const;
   Operand gather_rows(std::span<const uint32_t> rows, ScratchArena& arena) const;
   const uint64_t* gather_nulls(std::span<const uint32_t> rows, ScratchArena& arena) const;
-  size_t get_size_bytes() const { return elements.get_size_bytes() + null_flags.get_size_bytes(); }
+  size_t get_size_bytes() const {
+    return elements.get_size_bytes() + null_flags.get_size_bytes() + characters.get_size_bytes();
+  }
 };
 
 /// Returns the bitmap of at most kMaxBlockRows flags, or nullptr if all are 0.

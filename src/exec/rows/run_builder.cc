@@ -8,7 +8,6 @@
 namespace nyala::exec {
 namespace {
 
-constexpr size_t kMaxRunBytes = 4 << 20;
 static_assert(kMaxRunRows - 1 <= UINT16_MAX && kRunPartitionCount - 1 == UINT8_MAX);
 
 size_t get_element_bytes(bool is_wide) { return is_wide ? sizeof(Int128) : sizeof(int64_t); }
@@ -36,8 +35,10 @@ void permute_elements(const void* source, const uint16_t* order, size_t row_coun
 }  // namespace
 
 RunBuilder::RunBuilder(std::span<const Type> types, std::span<const uint32_t> partition_key_indexes,
-                       size_t max_row_count)
-    : key_indexes_(std::from_range, partition_key_indexes), max_row_count_(max_row_count) {
+                       size_t max_row_count, size_t max_bytes)
+    : key_indexes_(std::from_range, partition_key_indexes),
+      max_row_count_(max_row_count),
+      max_bytes_(max_bytes) {
   for (const Type type : types) {
     buffers_.emplace_back(type, get_physical_type(type) == PhysicalType::kBytes);
   }
@@ -46,8 +47,7 @@ RunBuilder::RunBuilder(std::span<const Type> types, std::span<const uint32_t> pa
 bool RunBuilder::is_full() const {
   return row_count_ > 0 &&
          (row_count_ + kMaxBlockRows > max_row_count_ ||
-          row_count_ * buffers_.size() * sizeof(int64_t) + strings_.get_size_bytes() >
-              kMaxRunBytes);
+          row_count_ * buffers_.size() * sizeof(int64_t) + strings_.get_size_bytes() > max_bytes_);
 }
 
 size_t RunBuilder::get_size_bytes() const {
@@ -61,7 +61,7 @@ size_t RunBuilder::get_size_bytes() const {
 void RunBuilder::reserve_rows(size_t row_count) {
   if (row_count <= capacity_) return;
   const size_t max_row_count =
-      std::min(kMaxRunRows, kMaxRunBytes / (buffers_.size() * sizeof(int64_t) + 1) + kMaxBlockRows);
+      std::min(kMaxRunRows, max_bytes_ / (buffers_.size() * sizeof(int64_t) + 1) + kMaxBlockRows);
   capacity_ = std::max(row_count, std::min(4 * capacity_, max_row_count));
   for (ColumnBuffer& buffer : buffers_) {
     const size_t element_bytes = get_element_bytes(buffer.is_wide);
@@ -70,13 +70,16 @@ void RunBuilder::reserve_rows(size_t row_count) {
   }
 }
 
-void RunBuilder::add_batch(std::span<const Operand> columns, size_t row_count) {
+void RunBuilder::add_batch(std::span<const Operand> columns, size_t row_count,
+                           const uint32_t* partitions) {
   const RowSet rows = RowSet::make_full(row_count);
   reserve_rows(row_count_ + row_count);
   for (size_t index = 0; index < columns.size(); ++index) {
     append_column(buffers_[index], columns[index], rows);
   }
-  if (!key_indexes_.empty()) {
+  if (partitions != nullptr) {
+    partitions_.append_range(std::span(partitions, row_count));
+  } else if (!key_indexes_.empty()) {
     arena_.release_arrays();
     auto* keys = arena_.allocate_array<Operand>(key_indexes_.size());
     for (size_t index = 0; index < key_indexes_.size(); ++index) {
@@ -84,10 +87,10 @@ void RunBuilder::add_batch(std::span<const Operand> columns, size_t row_count) {
     }
     const uint64_t* hashes = hasher_.hash_keys({keys, key_indexes_.size()}, rows, arena_);
     partitions_.resize(row_count_ + row_count);
-    uint8_t* partitions = &partitions_[row_count_];
+    uint8_t* output = &partitions_[row_count_];
     // The multiplier differs from those of the hash tables that later hold one partition.
     for (size_t row = 0; row < row_count; ++row) {
-      partitions[row] = (hashes[row] * 0xa076'1d64'78bd'642f) >> 56;
+      output[row] = (hashes[row] * 0xa076'1d64'78bd'642f) >> 56;
     }
   }
   row_count_ += row_count;
@@ -160,13 +163,13 @@ void RunBuilder::widen_integers(ColumnBuffer& buffer) const {
 RunPointer RunBuilder::take_run() {
   RowRun::PartitionOffsets offsets{};
   uint16_t* order = nullptr;
-  if (key_indexes_.empty()) {
+  if (partitions_.empty()) {
     offsets[1] = row_count_;
   } else {
     for (const uint8_t partition : partitions_) ++offsets[partition + 1];
   }
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
-  if (!key_indexes_.empty()) {
+  if (!partitions_.empty()) {
     arena_.release_arrays();
     order = arena_.allocate_array<uint16_t>(row_count_);
     RowRun::PartitionOffsets next_rows = offsets;
@@ -176,6 +179,7 @@ RunPointer RunBuilder::take_run() {
   columns.reserve(buffers_.size());
   for (ColumnBuffer& buffer : buffers_) columns.push_back(take_column(buffer, order));
   row_count_ = 0;
+  partitions_.clear();
   return std::make_shared<const RowRun>(offsets, std::move(columns), std::exchange(strings_, {}));
 }
 
@@ -205,6 +209,25 @@ ColumnArray RunBuilder::take_column(ColumnBuffer& buffer, const uint16_t* order)
   buffer.has_nulls = false;
   buffer.bounds = {};
   return column;
+}
+
+std::vector<RunPointer> gather_runs(std::span<const ColumnArray> columns,
+                                    std::span<const Type> types, std::span<const uint32_t> rows,
+                                    ScratchArena& arena, const uint32_t* partitions) {
+  std::vector<RunPointer> runs;
+  RunBuilder builder(types, {});
+  std::vector<Operand> operands(columns.size());
+  for (size_t first = 0; first < rows.size(); first += kMaxBlockRows) {
+    const std::span batch = rows.subspan(first, std::min(rows.size() - first, kMaxBlockRows));
+    arena.release_arrays();
+    for (size_t index = 0; index < columns.size(); ++index) {
+      operands[index] = columns[index].gather_rows(batch, arena);
+    }
+    builder.add_batch(operands, batch.size(), partitions != nullptr ? partitions + first : nullptr);
+    if (builder.is_full() || first + batch.size() == rows.size())
+      runs.push_back(builder.take_run());
+  }
+  return runs;
 }
 
 }  // namespace nyala::exec

@@ -9,15 +9,19 @@
 
 namespace nyala::exec {
 
+inline constexpr size_t kMaxRunBytes = 4 << 20;
+
 /// It buffers the rows in arrival order. Closing a run then clusters and narrows one column at a
 /// time, so that the random accesses stay in the cache. One thread uses it at a time.
 class RunBuilder {
  public:
   RunBuilder(std::span<const Type> types, std::span<const uint32_t> partition_key_indexes,
-             size_t max_row_count = kMaxRunRows);
+             size_t max_row_count = kMaxRunRows, size_t max_bytes = kMaxRunBytes);
 
-  /// Adds a whole batch of at least one row. Requires !is_full().
-  void add_batch(std::span<const Operand> columns, size_t row_count);
+  /// Adds a whole batch of at least one row. Requires !is_full(). Without keys, either every
+  /// batch or none has `partitions`, which are by row.
+  void add_batch(std::span<const Operand> columns, size_t row_count,
+                 const uint32_t* partitions = nullptr);
 
   bool is_empty() const { return row_count_ == 0; }
   bool is_full() const;
@@ -45,6 +49,7 @@ class RunBuilder {
 
   const std::vector<uint32_t> key_indexes_;
   const size_t max_row_count_;
+  const size_t max_bytes_;
   std::vector<ColumnBuffer> buffers_;
   size_t row_count_ = 0;
   size_t capacity_ = 0;
@@ -53,5 +58,10 @@ class RunBuilder {
   KeyHasher hasher_;
   ScratchArena arena_;
 };
+
+/// Returns the given rows of `columns`, as RunBuilder::add_batch would.
+std::vector<RunPointer> gather_runs(std::span<const ColumnArray> columns,
+                                    std::span<const Type> types, std::span<const uint32_t> rows,
+                                    ScratchArena& arena, const uint32_t* partitions = nullptr);
 
 }  // namespace nyala::exec

@@ -28,10 +28,13 @@ class WindowCursor final : public OperandCursor {
       end_position_ = std::min(first_position_ + kMaxBlockRows, rows_.size());
       return end_position_ - first_position_;
     }
-    const std::vector<RunSlice>* range = queue_.claim_range();
+    const RowsPointer range = queue_.claim_range();
     if (range == nullptr) return 0;
     table_.reset();
-    ASSIGN_OR_RETURN(table_, RowTable::allocate(*range, input_types_, context_));
+    input_.emplace(context_, std::vector<uint32_t>(), range);
+    for (const StoredSlice& slice : range->get_slices())
+      RETURN_IF_ERROR(input_->add_loaded_slice(slice));
+    ASSIGN_OR_RETURN(table_, RowTable::allocate(input_->list_run_slices(), input_types_, context_));
     table_->copy_blocks();
     end_position_ = 0;
     RETURN_IF_ERROR(evaluate_functions());
@@ -92,6 +95,7 @@ class WindowCursor final : public OperandCursor {
   MemoryCharge charge_;
 
   /// The current range of the queue. The results are in the order of rows_.
+  std::optional<StoredRows> input_;
   std::unique_ptr<RowTable> table_;
   std::vector<uint32_t> rows_;
   ColumnBatch results_;

@@ -24,9 +24,12 @@ Result<std::vector<RunPointer>> run_task(const TaskPlan& plan, TaskInputs inputs
   ASSIGN_OR_RETURN(TaskPlan decoded, decode_task_plan(encode_task_plan(plan)));
   ASSIGN_OR_RETURN(const auto task,
                    TaskExecutor::create(std::move(decoded), std::move(inputs), options));
+  std::mutex mutex;
+  std::vector<RunPointer> runs;
   const auto run_steps = [&] {
     for (Result<TaskProgress> progress; progress && *progress != TaskProgress::kFinished;) {
       progress = task->run_step();
+      if (const std::lock_guard lock(mutex); progress) runs.append_range(task->take_runs());
       if (progress == TaskProgress::kBlocked)
         std::this_thread::sleep_for(std::chrono::microseconds(20));
     }
@@ -37,7 +40,6 @@ Result<std::vector<RunPointer>> run_task(const TaskPlan& plan, TaskInputs inputs
     run_steps();
   }
   RETURN_IF_ERROR(task->run_step());
-  std::vector<RunPointer> runs = task->take_runs();
   NYALA_CHECK(task->get_size_bytes() == 0, "size_bytes={}", task->get_size_bytes());
   return runs;
 }
