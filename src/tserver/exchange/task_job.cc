@@ -75,6 +75,7 @@ class TaskJob final : public ReadJob {
   /// The directories borrow these.
   std::deque<std::vector<KeyRange>> key_ranges_;
   std::vector<NodeIndex> table_nodes_;
+  const std::unique_ptr<SpillFile> spill_file_ = task_resources_.spill_directory.create_file();
   std::unique_ptr<TaskExecutor> executor_;
   std::atomic<size_t> active_worker_count_ = 0;
   /// Those of them that are in TaskExecutor::run_step.
@@ -110,6 +111,7 @@ Result<std::unique_ptr<ReadWorker>> TaskJob::prepare_job() {
   const size_t max_task_bytes = task_resources_.memory.get_max_task_bytes();
   const TaskOptions options{
       .memory_limit_bytes = max_task_bytes - std::min(max_task_bytes, task_.charge->get_bytes()),
+      .spill_file = spill_file_.get(),
       .max_worker_count = environment.get_executor().get_thread_count(),
       .threshold_divisor =
           environment.should_inject_fault("tserver.small_task_thresholds") ? 4096U : 1U};

@@ -7,8 +7,6 @@ namespace {
 
 constexpr uint32_t kExtentPartitionCount = 8;
 constexpr size_t kFetchTargetBytes = 1 << 20;
-/// A run in memory has unused capacity, and may be this many times as large as its encoding.
-constexpr uint64_t kMaxResidentFactor = 16;
 
 }  // namespace
 
@@ -17,6 +15,7 @@ Result<void> TaskOutput::add_run(RunPointer run, bool must_spill) {
   for (uint32_t partition = 0; partition < kRunPartitionCount; ++partition) {
     partition_row_counts_[partition] += run->get_row_count(partition, partition + 1);
   }
+  value_count_ += run->get_row_count() * run->get_columns().size();
   size_bytes_ += run->get_size_bytes();
   // A small output stays in memory, so that small queries do not depend on the disk.
   if (!must_spill &&
@@ -28,8 +27,10 @@ Result<void> TaskOutput::add_run(RunPointer run, bool must_spill) {
   for (uint32_t first = 0; first < kRunPartitionCount; first += kExtentPartitionCount) {
     const RunSlice slice{run, first, first + kExtentPartitionCount};
     if (slice.get_row_count() == 0) continue;
-    ASSIGN_OR_RETURN(const SpillFile::Extent extent, file_.append_bytes(encode_run(slice)));
-    runs_.push_back({nullptr, {first, slice.end_partition}, extent});
+    const std::string encoded = encode_run(slice);
+    ASSIGN_OR_RETURN(const uint64_t offset, file_->append_bytes(encoded));
+    spilled_bytes_ += encoded.size();
+    runs_.push_back({nullptr, {first, slice.end_partition}, offset, encoded.size()});
     charge_.add_bytes(sizeof(StoredRun));
   }
   return {};
@@ -39,8 +40,9 @@ TaskOutputSummary TaskOutput::make_summary(uint64_t max_inline_bytes) const {
   TaskOutputSummary summary{
       .row_count = std::ranges::fold_left(partition_row_counts_, uint64_t{0}, std::plus()),
       .size_bytes = size_bytes_,
-      .spilled_bytes = file_.get_size_bytes()};
-  summary.is_kept = has_spilled_runs() || size_bytes_ > max_inline_bytes * kMaxResidentFactor;
+      .spilled_bytes = spilled_bytes_};
+  // The size in memory includes unused capacity. A value usually takes a byte at least.
+  summary.is_kept = has_spilled_runs() || value_count_ > max_inline_bytes;
   uint64_t encoded_bytes = 0;
   for (auto stored = runs_.begin(); stored != runs_.end() && !summary.is_kept; ++stored) {
     encoded_bytes += summary.runs.emplace_back(encode_run({stored->run})).get_size();
@@ -49,6 +51,8 @@ TaskOutputSummary TaskOutput::make_summary(uint64_t max_inline_bytes) const {
   if (summary.is_kept) {
     summary.runs.clear();
     summary.partition_row_counts = partition_row_counts_;
+  } else {
+    summary.size_bytes = encoded_bytes;
   }
   return summary;
 }
@@ -82,7 +86,7 @@ Result<FetchOutputResponse> TaskOutput::read_runs(PartitionRange partitions,
     }
     ASSIGN_OR_RETURN(std::string encoded,
                      stored.run ? encode_run({stored.run, partitions.first, partitions.end})
-                                : file_.read_extent(stored.extent));
+                                : file_->read_bytes(stored.offset, stored.size_bytes));
     response_bytes += response.runs.emplace_back(std::move(encoded)).get_size();
   }
   return response;

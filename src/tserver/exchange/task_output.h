@@ -1,13 +1,13 @@
 // The rows that a task has computed, in memory or spilled.
 #pragma once
 
-#include <optional>
+#include <memory>
 #include <vector>
 
 #include "exec/query/row_run.h"
 #include "protocol/query_protocol.h"
 #include "tserver/exchange/query_memory.h"
-#include "tserver/exchange/spill_file.h"
+#include "tserver/exchange/spill_directory.h"
 
 namespace nyala {
 
@@ -17,7 +17,9 @@ static_assert(kRunPartitionCount == kOutputPartitionCount);
 class TaskOutput {
  public:
   TaskOutput(QueryMemory& memory, SpillDirectory& directory)
-      : memory_(memory), charge_(memory, MemoryCharge::Kind::kOutput), file_(directory) {}
+      : memory_(memory),
+        charge_(memory, MemoryCharge::Kind::kOutput),
+        file_(directory.create_file()) {}
 
   /// May write to disk.
   Result<void> add_run(RunPointer run, bool must_spill);
@@ -26,7 +28,7 @@ class TaskOutput {
 
   /// Returns the runs that are in memory, without a copy.
   std::vector<RunSlice> list_resident_slices(PartitionRange partitions) const;
-  bool has_spilled_runs() const { return file_.get_size_bytes() > 0; }
+  bool has_spilled_runs() const { return spilled_bytes_ > 0; }
   /// Encodes about a megabyte. May read from disk.
   Result<FetchOutputResponse> read_runs(PartitionRange partitions, uint64_t first_run_index,
                                         bool skips_resident_runs) const;
@@ -37,14 +39,17 @@ class TaskOutput {
     /// Null if it is spilled.
     RunPointer run;
     PartitionRange partitions;
-    SpillFile::Extent extent;
+    uint64_t offset = 0;
+    size_t size_bytes = 0;
   };
 
   QueryMemory& memory_;
   MemoryCharge charge_;
-  SpillFile file_;
+  const std::unique_ptr<SpillFile> file_;
+  uint64_t spilled_bytes_ = 0;
   std::vector<StoredRun> runs_;
   uint64_t size_bytes_ = 0;
+  uint64_t value_count_ = 0;
   std::vector<uint64_t> partition_row_counts_ = std::vector<uint64_t>(kRunPartitionCount);
 };
 

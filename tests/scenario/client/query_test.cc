@@ -185,8 +185,8 @@ TEST_F(QueryTest, outputs_of_a_vanished_client_expire) {
 }
 
 TEST_F(QueryTest, spills_and_divides_what_exceeds_the_memory_limit) {
-  cluster_options_.tserver.memory_limit_bytes = 256 << 20;
-  load_table(600'000);
+  cluster_options_.tserver.memory_limit_bytes = 32 << 20;
+  load_table(100'000);
   options_.thresholds = {};
   QueryPlan plan = make_join_plan();
   for (const NodeIndex index : {0, 1}) {
