@@ -121,8 +121,10 @@ def test_a_large_commit_follows_a_truncation_on_another_gateway(create_cluster):
         writer.execute("CREATE TABLE t (id int PRIMARY KEY, note text) WITH (tablets = 2)")
         for _ in range(3):
             with writer.transaction():
+                # A plain INSERT has shown that its keys were absent, so it would get 40001.
                 writer.execute(
-                    "INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 40000) n"
+                    "INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 40000) n "
+                    "ON CONFLICT (id) DO UPDATE SET note = excluded.note"
                 )
                 with cluster.open_connection("gateway-1") as other:
                     other.execute("TRUNCATE t")

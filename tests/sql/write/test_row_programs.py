@@ -272,11 +272,8 @@ def test_schema_change_in_the_same_transaction(table, change, is_change_first):
     transaction = f"BEGIN; {'; '.join(steps)}; COMMIT"
     outcome = observe_statement(table.connection, transaction)
     table.connection.execute("ROLLBACK")
-    if "DROP" in change or ("ADD" in change and is_change_first):
-        assert outcome == ("42703" if "seq" in change and is_change_first else "0A000")
-    else:
-        assert outcome == observe_statement(table.reference_connection, transaction)
-        table.reference_connection.execute("ROLLBACK")
+    assert outcome == observe_statement(table.reference_connection, transaction)
+    table.reference_connection.execute("ROLLBACK")
     table.compare_tables()
 
 
