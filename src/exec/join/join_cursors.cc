@@ -45,7 +45,12 @@ class ProbeCursor final : public OperandCursor {
         input_(std::move(input)),
         reader_(std::move(selection), *input_, context),
         pairs_(state, reader_, context),
-        keys_(state.keys.size()) {}
+        keys_(state.keys.size()) {
+    if (!state.range_index) return;
+    range_evaluator_.emplace(state.range_index->get_probe_plan(),
+                             context.options.memory_limit_bytes);
+    end_positions_ = PaddedArray<uint32_t>(kMaxBlockRows);
+  }
 
  private:
   /// The last two only find the probe rows whose mark is NULL.
@@ -109,7 +114,21 @@ class ProbeCursor final : public OperandCursor {
       matched_rows_ = rows;
       candidate_count_ = 0;
     }
+    if (range_evaluator_ && candidate_count_ > 0) narrow_chains(rows);
     return {};
+  }
+
+  /// From now on, the candidates have positions in the range index instead of build rows.
+  void narrow_chains(const RowSet& rows) {
+    auto* ranges = get_arena().allocate_array<PositionRange>(candidate_count_);
+    state_.range_index->find_ranges(
+        *range_evaluator_, [&](size_t index) { return reader_.read_output(index); }, rows,
+        build_rows_.get_data(), ranges);
+    keep_candidates([&](uint16_t probe_row, uint32_t& position) {
+      position = ranges->first;
+      end_positions_[probe_row] = ranges++->end;
+      return position < end_positions_[probe_row];
+    });
   }
 
   bool needs_only_chain_existence() const {
@@ -164,6 +183,13 @@ class ProbeCursor final : public OperandCursor {
           pass_ == Pass::kUnknownBuildRows ? state_.unknown_build_rows[position] : position);
       if (next_position_ == get_unknown_pass_length()) candidate_count_ = 0;
       return;
+    }
+    if (range_evaluator_) {
+      return keep_candidates(
+          [&, rows = state_.range_index->get_rows()](uint16_t probe_row, uint32_t& position) {
+            *paired_rows++ = rows[position];
+            return ++position < end_positions_[probe_row];
+          });
     }
     std::copy_n(build_rows_.get_data(), candidate_count_, paired_rows);
     const uint32_t* next_rows = state_.table.get_next_rows();
@@ -235,12 +261,15 @@ class ProbeCursor final : public OperandCursor {
   PairBatch pairs_;
   KeyHasher hasher_;
   std::vector<Operand> keys_;
+  std::optional<BatchEvaluator> range_evaluator_;
 
   /// The state of the current input batch.
   Pass pass_ = Pass::kNone;
   size_t candidate_count_ = 0;
   PaddedArray<uint16_t> probe_rows_{kMaxBlockRows};
   PaddedArray<uint32_t> build_rows_{kMaxBlockRows};
+  /// By probe row, with a range index.
+  PaddedArray<uint32_t> end_positions_;
   size_t next_position_ = 0;
   RowSet matched_rows_;
   RowSet unknown_rows_;

@@ -31,7 +31,12 @@ JoinState::JoinState(const JoinNode& join, std::span<const Type> left_types,
     keys.emplace_back(key.left_index, key.right_index, key.null_comparison);
     if (builds_left) std::swap(keys.back().probe_index, keys.back().build_index);
   }
-  if (join.condition) condition.emplace(ScanPlan{.filter = join.condition});
+  if (join.condition) {
+    condition.emplace(ScanPlan{.filter = join.condition});
+    range_index =
+        RangeIndex::create(*join.condition, builds_left ? 0 : left_types.size(),
+                           left_types.size() + (builds_left ? 0 : right_types.size()), context);
+  }
   for (uint32_t index = 0; index < left_types.size(); ++index) {
     inputs.emplace_back(builds_left ? kBuild : kProbe, index, left_types[index]);
   }
@@ -50,6 +55,11 @@ Phases JoinState::build_state(Stream build_side) {
     table_keys.emplace_back(key.build_index, key.null_comparison == NullComparison::kNullIsEqual);
   }
   YIELD_ALL(table.build_table(build_side.get_stored_rows(), build_side.get_types(), table_keys));
+  // Trying this many rows costs about as much as a search.
+  constexpr size_t kMinChainLength = 8;
+  const size_t chain_count = table.get_row_count() - table.get_successor_count();
+  if (table.get_row_count() <= chain_count * kMinChainLength) range_index.reset();
+  if (range_index) YIELD_ALL(range_index->build_index(table));
   if (lone_build_rows != LoneRows::kNone) {
     YIELD_IF_ERROR(charge.add_bytes(table.get_row_count()));
     build_match_flags.resize(table.get_row_count() + kVectorPaddingBytes);

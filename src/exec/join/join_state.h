@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "exec/join/join_table.h"
+#include "exec/join/range_index.h"
 #include "exec/pipeline/stream.h"
 #include "exec/plan/compiled_plan.h"
 #include "exec/query/query_plan.h"
@@ -56,6 +57,8 @@ struct JoinState {
   std::vector<JoinColumn> outputs;
 
   JoinTable table;
+  /// Null unless the chains are long, and the condition can narrow them.
+  std::unique_ptr<RangeIndex> range_index;
   /// By build row, unless lone_build_rows is kNone. The probes set them to 1 atomically.
   std::vector<uint8_t> build_match_flags;
   /// The build rows that have a NULL in a kNullIsUnknown key.

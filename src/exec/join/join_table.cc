@@ -141,16 +141,16 @@ void JoinTable::insert_dense(uint32_t first_row, std::span<const Operand> keys, 
   constexpr size_t kPrefetchDistance = 16;
   uint32_t* const first_rows = first_rows_.get_data();
   uint32_t* const next_rows = &next_rows_[first_row];
-  uint32_t common_bits = kNoRow;
+  size_t successor_count = 0;
   size_t position = 0;
   rows.for_each_row([&](size_t row) {
     __builtin_prefetch(
         first_rows + indexes[std::min(position + kPrefetchDistance, indexes.size() - 1)], 1);
     next_rows[row] = std::atomic_ref(first_rows[indexes[position++]])
                          .exchange(first_row + row, std::memory_order_relaxed);
-    common_bits &= next_rows[row];
+    successor_count += next_rows[row] != kNoRow ? 1 : 0;
   });
-  if (common_bits != kNoRow) has_duplicates_.store(true, std::memory_order_relaxed);
+  successor_count_ += successor_count;
 }
 
 size_t JoinTable::get_first_slot(uint64_t code) const {
@@ -163,7 +163,7 @@ void JoinTable::insert_hashed(uint32_t first_row, std::span<const Operand> keys,
   const uint64_t* codes = compute_wide_codes(keys, rows, hasher, arena);
   if (codes_) std::copy_n(codes, rows.get_batch_size(), &codes_[first_row]);
   const size_t slot_mask = (size_t{1} << slot_bit_count_) - 1;
-  bool has_duplicates = false;
+  size_t successor_count = 0;
   const auto insert_row = [&](uint64_t code, uint32_t row, size_t index) {
     while (true) {
       const std::atomic_ref slot(slots_[index]);
@@ -174,7 +174,7 @@ void JoinTable::insert_hashed(uint32_t first_row, std::span<const Operand> keys,
         index = (index + 1) & slot_mask;
       } else if (slot.compare_exchange_weak(entry, code << 32 | row, std::memory_order_acq_rel)) {
         next_rows_[row] = next_row;
-        has_duplicates |= next_row != kNoRow;
+        successor_count += next_row != kNoRow ? 1 : 0;
         return;
       }
     }
@@ -189,7 +189,7 @@ void JoinTable::insert_hashed(uint32_t first_row, std::span<const Operand> keys,
       insert_row(word_codes[bit], first_row + word * kWordBits + bit, indexes[bit]);
     });
   }
-  if (has_duplicates) has_duplicates_.store(true, std::memory_order_relaxed);
+  successor_count_ += successor_count;
 }
 
 Operand JoinTable::restrict_key(size_t index, Operand key, RowSet& rows,

@@ -40,8 +40,14 @@ class JoinTable {
                         ScratchArena& arena) const;
   /// Returns the successor of each build row in its chain, or kNoRow. Null if no row has one.
   const uint32_t* get_next_rows() const {
-    return has_duplicates_.load(std::memory_order_relaxed) ? next_rows_.get_data() : nullptr;
+    return successor_count_.load(std::memory_order_relaxed) > 0 ? next_rows_.get_data() : nullptr;
   }
+  /// The number of rows that have a successor.
+  size_t get_successor_count() const { return successor_count_; }
+
+  /// Each chain starts in one slot. The other slots have kNoRow.
+  size_t get_slot_count() const { return slots_ ? size_t{1} << slot_bit_count_ : first_row_count_; }
+  uint32_t get_chain(size_t slot) const { return slots_ ? slots_[slot] : first_rows_[slot]; }
 
  private:
   enum class Method : uint8_t {
@@ -105,7 +111,7 @@ class JoinTable {
   PaddedArray<uint64_t> codes_;
   bool has_short_codes_ = false;
   PaddedArray<uint32_t> next_rows_;
-  std::atomic<bool> has_duplicates_ = false;
+  std::atomic<size_t> successor_count_ = 0;
 };
 
 }  // namespace nyala::exec

@@ -174,8 +174,7 @@ void add_partial_top_rows(Stream& stream, ScanPlan plan, TaskContext& context) {
 
 void add_partition_aggregation(Stream& stream, ScanPlan plan, std::span<const uint32_t> key_indexes,
                                TaskContext& context) {
-  const auto queue =
-      std::make_shared<PartitionQueue>(stream.get_stored_rows(), key_indexes, context);
+  const auto queue = std::make_shared<PartitionQueue>(stream.get_stored_rows(), key_indexes);
   const auto compiled = std::make_shared<const CompiledPlan>(std::move(plan));
   stream = Stream(get_output_types(compiled->source));
   stream.add_pipeline({queue->get_range_count(), [=, &context] {

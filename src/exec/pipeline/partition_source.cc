@@ -15,15 +15,18 @@ bool is_partitioned_by(const StoredRows& rows, std::span<const uint32_t> key_ind
 
 }  // namespace
 
-PartitionQueue::PartitionQueue(RowsPointer rows, std::span<const uint32_t> key_indexes,
-                               const TaskContext& context)
+size_t choose_range_row_count(const StoredRows& rows) {
+  const TaskContext& context = rows.get_context();
+  const size_t worker_count = context.options.max_worker_count;
+  const size_t row_count = context.scale_threshold(
+      std::clamp(rows.get_row_count() / (4 * worker_count), kMinRangeRowCount, kMaxRangeRowCount));
+  return std::clamp<size_t>(rows.get_working_row_count() / worker_count, 1, row_count);
+}
+
+PartitionQueue::PartitionQueue(RowsPointer rows, std::span<const uint32_t> key_indexes)
     : rows_(std::move(rows)) {
   if (!is_partitioned_by(*rows_, key_indexes)) return;
-  const size_t worker_count = context.options.max_worker_count;
-  const size_t row_count = context.scale_threshold(std::clamp(
-      rows_->get_row_count() / (4 * worker_count), kMinRangeRowCount, kMaxRangeRowCount));
-  ranges_ = group_partitions(rows_->count_partition_rows(),
-                             std::min(row_count, rows_->get_working_row_count() / worker_count));
+  ranges_ = group_partitions(rows_->count_partition_rows(), choose_range_row_count(*rows_));
 }
 
 bool is_ready_for_keys(const Stream& stream, std::span<const uint32_t> key_indexes,

@@ -10,13 +10,16 @@
 
 namespace nyala::exec {
 
-/// Hands out ranges of partitions whose state usually fits in a core's cache. Rows that are equal
+/// How many of the rows a worker should process at a time, for the sake of its cache, the balance
+/// among the workers and the memory limit.
+size_t choose_range_row_count(const StoredRows& rows);
+
+/// Hands out ranges of partitions of about that size. Rows that are equal
 /// in key_indexes are in one range, so there is only one unless they are partitioned by such
 /// columns. Thread-safe.
 class PartitionQueue {
  public:
-  PartitionQueue(RowsPointer rows, std::span<const uint32_t> key_indexes,
-                 const TaskContext& context);
+  PartitionQueue(RowsPointer rows, std::span<const uint32_t> key_indexes);
 
   /// At least 1.
   size_t get_range_count() const { return ranges_.size(); }

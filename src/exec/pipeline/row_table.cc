@@ -44,6 +44,17 @@ Result<std::unique_ptr<RowTable>> RowTable::allocate(std::span<const RunSlice> s
   return table;
 }
 
+Result<std::unique_ptr<RowTable>> RowTable::load_table(const RowsPointer& rows,
+                                                       std::span<const Type> types) {
+  auto loaded = std::make_shared<StoredRows>(rows->get_context(), std::vector<uint32_t>(), rows);
+  for (const StoredSlice& slice : rows->get_slices())
+    RETURN_IF_ERROR(loaded->add_loaded_slice(slice));
+  ASSIGN_OR_RETURN(auto table, allocate(loaded->list_run_slices(), types, rows->get_context()));
+  table->loaded_rows_ = std::move(loaded);
+  table->copy_blocks();
+  return table;
+}
+
 Phase RowTable::make_copy_phase() {
   constexpr size_t kBlocksPerStep = 16;
   return make_loop_phase(blocks_.size(), kBlocksPerStep,

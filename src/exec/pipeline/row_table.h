@@ -16,6 +16,9 @@ class RowTable {
   static Result<std::unique_ptr<RowTable>> allocate(std::span<const RunSlice> slices,
                                                     std::span<const Type> types,
                                                     TaskContext& context);
+  /// Returns a complete table, which keeps `rows` alive. It reads those that are spilled.
+  static Result<std::unique_ptr<RowTable>> load_table(const RowsPointer& rows,
+                                                      std::span<const Type> types);
   explicit RowTable(TaskContext& context) : charge_(context) {}
 
   /// Either of these copies every block.
@@ -28,6 +31,7 @@ class RowTable {
  private:
   void copy_block(size_t block_index, ScratchArena& arena);
 
+  RowsPointer loaded_rows_;
   std::vector<RunBlock> blocks_;
   /// By block, and then the row count.
   std::vector<uint32_t> first_rows_{0};

@@ -158,6 +158,24 @@ TEST(TaskExecutorTest, computes_deviations_beside_other_aggregates) {
   EXPECT_EQ(rows[0][2], Value(int64_t{5000}));
 }
 
+TEST(TaskExecutorTest, raises_no_error_of_an_inequality_that_an_earlier_conjunct_guards) {
+  using enum ExpressionKind;
+  const auto divide_by = [](size_t index) {
+    return make_operation(
+        kDivide, kInteger,
+        {make_constant(kInteger, int64_t{100}), make_input_reference(index, kInteger)});
+  };
+  const auto is_positive = [](size_t index) {
+    return make_comparison(kGreater, make_input_reference(index, kInteger), int64_t{0});
+  };
+  const JoinNode join{
+      .condition = make_predicate(kAnd, {is_positive(1), is_positive(4),
+                                         make_predicate(kLess, {divide_by(1), divide_by(4)})})};
+  // Each of the divisors 1 to 9 is in 4 rows, and has another quotient.
+  EXPECT_EQ(count_node_rows(make_plan({join, {0, 1}}), {.runs = {make_input(40)}})[2],
+            9 * 8 / 2 * 4 * 4);
+}
+
 TEST(TaskExecutorTest, joins_hashed_keys_that_agree_in_their_low_half) {
   ColumnBatch batch = exec::make_empty_batch({&kInteger, 1});
   batch.row_count = 5000;

@@ -10,6 +10,24 @@ namespace {
 
 static_assert(kMaxRunRows - 1 <= UINT16_MAX && kRunPartitionCount - 1 == UINT8_MAX);
 
+/// The reader of one partition would miss the cache for each string among more bytes than this.
+constexpr size_t kMaxScatteredStringBytes = 64 << 10;
+
+/// Gives the column its own copy of its strings, in the order of its rows.
+void cluster_strings(ColumnArray& column, size_t row_count) {
+  const std::span strings(reinterpret_cast<std::string_view*>(column.elements.get_data()),
+                          row_count);
+  size_t size_bytes = 0;
+  for (const std::string_view string : strings) size_bytes += string.size();
+  column.characters = PaddedArray<char>(size_bytes);
+  char* next = column.characters.get_data();
+  for (size_t row = 0; row < row_count; ++row) {
+    prefetch_later_string(strings.data(), row, row_count);
+    const std::string_view string = std::exchange(strings[row], {next, strings[row].size()});
+    next = std::ranges::copy(string, next).out;
+  }
+}
+
 size_t get_element_bytes(bool is_wide) { return is_wide ? sizeof(Int128) : sizeof(int64_t); }
 
 template <class T>
@@ -47,7 +65,7 @@ RunBuilder::RunBuilder(std::span<const Type> types, std::span<const uint32_t> pa
 bool RunBuilder::is_full() const {
   return row_count_ > 0 &&
          (row_count_ + kMaxBlockRows > max_row_count_ ||
-          row_count_ * buffers_.size() * sizeof(int64_t) + strings_.get_size_bytes() > max_bytes_);
+          row_count_ * buffers_.size() * sizeof(int64_t) + string_bytes_ > max_bytes_);
 }
 
 size_t RunBuilder::get_size_bytes() const {
@@ -108,7 +126,14 @@ void RunBuilder::append_column(ColumnBuffer& buffer, const Operand& values, cons
     std::fill_n(&buffer.null_flags[row_count_], row_count, 0);
     blend_integers(make_integer_constant(1), null_rows, {&buffer.null_flags[row_count_], 1});
   }
-  if (values.has_strings()) return append_strings(buffer, values, valid_rows);
+  if (values.has_strings()) {
+    append_strings(buffer, values, valid_rows);
+    const auto* strings = reinterpret_cast<std::string_view*>(buffer.elements.get_data());
+    for (const std::string_view string : std::span(strings + row_count_, row_count)) {
+      string_bytes_ += string.size();
+    }
+    return;
+  }
   if (!values.is_packed() && !buffer.is_wide) widen_integers(buffer);
   if (buffer.is_wide) {
     Int128* output = reinterpret_cast<Int128*>(buffer.elements.get_data()) + row_count_;
@@ -178,9 +203,17 @@ RunPointer RunBuilder::take_run() {
   std::vector<ColumnArray> columns;
   columns.reserve(buffers_.size());
   for (ColumnBuffer& buffer : buffers_) columns.push_back(take_column(buffer, order));
+  ScratchArena strings = std::exchange(strings_, {});
+  if (order != nullptr && strings.get_size_bytes() > kMaxScatteredStringBytes) {
+    for (ColumnArray& column : columns) {
+      if (column.layout == Layout::kStrings) cluster_strings(column, row_count_);
+    }
+    strings = {};
+  }
   row_count_ = 0;
+  string_bytes_ = 0;
   partitions_.clear();
-  return std::make_shared<const RowRun>(offsets, std::move(columns), std::exchange(strings_, {}));
+  return std::make_shared<const RowRun>(offsets, std::move(columns), std::move(strings));
 }
 
 ColumnArray RunBuilder::take_column(ColumnBuffer& buffer, const uint16_t* order) const {

@@ -55,6 +55,8 @@ class RunBuilder {
   size_t capacity_ = 0;
   std::vector<uint8_t> partitions_;
   ScratchArena strings_;
+  /// Counts a shared copy once per row, as the wire format does.
+  size_t string_bytes_ = 0;
   KeyHasher hasher_;
   ScratchArena arena_;
 };

@@ -73,6 +73,23 @@ RowOrder::RowOrder(std::span<const ColumnArray> columns, std::span<const SortKey
   }
 }
 
+void RowOrder::skip_common_prefixes(size_t row_count) {
+  for (Word& word : words_) {
+    Field& field = word.fields[0];
+    if (field.kind != FieldKind::kString) continue;
+    const Operand strings = field.key.column->view_elements();
+    std::optional<std::string_view> prefix;
+    for (size_t row = 0; row < row_count && prefix != ""; ++row) {
+      if (field.key.column->is_null(row)) continue;
+      const std::string_view string = strings.get_string(row);
+      if (!prefix) prefix = string;
+      if (string.starts_with(*prefix)) continue;
+      prefix = std::string_view(prefix->begin(), std::ranges::mismatch(*prefix, string).in1);
+    }
+    field.prefix_length = prefix.value_or("").size();
+  }
+}
+
 void RowOrder::add_field(Field field) {
   if (words_.empty() || words_.back().bit_count + field.bit_count > kWordBitCount) {
     words_.emplace_back();
@@ -158,8 +175,9 @@ void RowOrder::compute_words(const Word& word, size_t string_offset, std::span<c
         add_digits([&](size_t row) { return static_cast<uint64_t>(values.get_wide_integer(row)); });
         break;
       case FieldKind::kString:
-        add_digits(
-            [&](size_t row) { return encode_string(values.get_string(row), string_offset); });
+        add_digits([&](size_t row) {
+          return encode_string(values.get_string(row), field.prefix_length + string_offset);
+        });
     }
   }
 }

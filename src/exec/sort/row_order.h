@@ -13,10 +13,16 @@ namespace nyala::exec {
 /// A row's keys form a sequence of 64-bit words with the same order. Several narrow keys share a
 /// word. The sort is vectorized on the first word, and repeats on the next for each set of ties.
 ///
-/// It is immutable. The columns must outlive it.
+/// The columns must outlive it.
 class RowOrder {
  public:
+  /// What sort_rows needs, with its argument.
+  static constexpr size_t kSortBytesPerRow = 28;
+
   RowOrder(std::span<const ColumnArray> columns, std::span<const SortKey> keys);
+
+  /// Makes the words omit the bytes with which all strings of a key start.
+  void skip_common_prefixes(size_t row_count);
 
   std::weak_ordering compare_rows(uint32_t left, uint32_t right) const;
   /// Returns the index of the first key in which the rows differ, or the number of keys.
@@ -42,6 +48,7 @@ class RowOrder {
     Key key;
     FieldKind kind;
     int bit_count;
+    size_t prefix_length = 0;
   };
 
   /// A kString field has a word of its own, which repeats for every 7 bytes.

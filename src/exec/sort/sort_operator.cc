@@ -3,119 +3,157 @@
 #include <numeric>
 
 #include "common/random.h"
+#include "exec/pipeline/partition_source.h"
 #include "exec/pipeline/row_table.h"
 #include "exec/rows/run_builder.h"
-#include "exec/sort/memory_sort.h"
 #include "exec/sort/splitters.h"
 
 namespace nyala::exec {
 namespace {
 
-/// Adds each row of `input` to `sample` with the same probability.
-Phases sample_rows(const StoredRows& input, std::span<const Type> types, TaskContext& context,
-                   StoredRows& sample) {
-  constexpr size_t kSampleRowCount = 16 * kRunPartitionCount;
-  const std::span slices = input.get_slices();
-  co_yield make_loop_phase(
-      slices.size(), 1, [&](size_t index, ScratchArena& arena) -> Result<void> {
-        ASSIGN_OR_RETURN(const RunSlice slice, slices[index].load_slice(context));
-        Random random(index);
-        const size_t row_count = slice.get_row_count();
-        std::vector<uint32_t> rows(
-            std::min(row_count, kSampleRowCount * row_count / input.get_row_count() + 1));
-        for (uint32_t& row : rows) row = slice.get_first_row() + random.draw_below(row_count);
-        for (RunPointer& run : gather_runs(slice.run->get_columns(), types, rows, arena)) {
-          RETURN_IF_ERROR(sample.add_run(std::move(run)));
-        }
-        return {};
-      });
+std::vector<uint32_t> list_rows(uint32_t first_row, size_t row_count) {
+  std::vector<uint32_t> rows(row_count);
+  std::iota(rows.begin(), rows.end(), first_row);
+  return rows;
 }
 
-/// Adds the rows of `slice` to `output`, in the partitions that the rows of `splitter_runs` end.
-Result<void> partition_slice(const RunSlice& slice, std::span<const RunPointer> splitter_runs,
-                             std::span<const Type> types, std::span<const SortKey> keys,
-                             TaskContext& context, ScratchArena& arena, StoredRows& output) {
-  std::vector<RunSlice> slices;
-  for (const RunPointer& run : splitter_runs) slices.push_back({run});
-  std::vector<uint32_t> splitter_rows(count_rows(slices));
-  std::iota(splitter_rows.begin(), splitter_rows.end(), 0);
-  slices.push_back(slice);
-  ASSIGN_OR_RETURN(const auto table, RowTable::allocate(slices, types, context));
-  table->copy_blocks();
-  const RowOrder order(table->get_columns(), keys);
-  const Splitters splitters(order, splitter_rows);
-  std::vector<uint32_t> rows(slice.get_row_count());
-  std::iota(rows.begin(), rows.end(), splitter_rows.size());
-  ScratchArena bucket_arena;
-  const uint32_t* buckets = splitters.find_buckets(rows, bucket_arena);
-  for (RunPointer& run : gather_runs(table->get_columns(), types, rows, arena, buckets)) {
-    RETURN_IF_ERROR(output.add_run(std::move(run)));
-  }
+Result<void> add_runs(std::vector<RunPointer> runs, StoredRows& output) {
+  for (RunPointer& run : runs) RETURN_IF_ERROR(output.add_run(std::move(run)));
   return {};
 }
 
-/// Replaces `rows` by the same rows in partitions of ascending keys.
-Phases partition_by_range(RowsPointer& rows, std::span<const Type> types,
-                          std::span<const SortKey> keys, TaskContext& context) {
-  std::vector<RunPointer> splitter_runs;
-  {
-    StoredRows sample(context);
-    YIELD_ALL(sample_rows(*rows, types, context, sample));
-    const auto table = RowTable::allocate(sample.list_run_slices(), types, context);
-    YIELD_IF_ERROR(table);
-    co_yield (*table)->make_copy_phase();
-    const RowOrder order((*table)->get_columns(), keys);
-    ScratchArena arena;
-    splitter_runs = gather_runs(
-        (*table)->get_columns(), types,
-        Splitters::choose_rows(order, sample.get_row_count(), kRunPartitionCount), arena);
+class Sorter {
+ public:
+  Sorter(std::vector<Type> types, const SortNode& sort, TaskContext& context)
+      : types_(std::move(types)), sort_(sort), context_(context) {}
+
+  Phases sort_rows(RowsPointer input, StoredRows& output) {
+    std::vector<RowsPointer> parts;
+    if (sort_.keys.empty()) {
+      for (const StoredSlice& slice : input->get_slices()) {
+        auto part = std::make_shared<StoredRows>(context_, std::vector<uint32_t>(), input);
+        part->add_slice(slice);
+        parts.push_back(std::move(part));
+      }
+    } else if (const size_t part_row_count = choose_range_row_count(*input);
+               input->get_row_count() <= part_row_count) {
+      parts.push_back(input);
+    } else {
+      // The sample is inexact, so a part is made of several smaller partitions.
+      const size_t partition_count =
+          std::min<size_t>(4 * input->get_row_count() / part_row_count, kRunPartitionCount);
+      YIELD_ALL(choose_splitters(*input, partition_count));
+      YIELD_ALL(partition_rows(input));
+      for (const PartitionRange range :
+           group_partitions(input->count_partition_rows(), part_row_count)) {
+        parts.push_back(select_partitions(input, range));
+      }
+    }
+    std::vector<uint64_t> first_positions{0};
+    for (const RowsPointer& part : parts) {
+      first_positions.push_back(first_positions.back() + part->get_row_count());
+    }
+    std::vector<std::optional<StoredRows>> sorted_parts(parts.size());
+    co_yield make_loop_phase(parts.size(), 1, [&](size_t index, ScratchArena& arena) {
+      sorted_parts[index].emplace(context_).allow_spilling();
+      return sort_part(parts[index], first_positions[index], arena, *sorted_parts[index]);
+    });
+    for (std::optional<StoredRows>& part : sorted_parts) output.move_rows(*part);
   }
-  auto partitioned = std::make_shared<StoredRows>(context);
-  partitioned->allow_spilling();
-  const std::span slices = rows->get_slices();
-  co_yield make_loop_phase(
-      slices.size(), 1, [&](size_t index, ScratchArena& arena) -> Result<void> {
-        ASSIGN_OR_RETURN(const RunSlice slice, slices[index].load_slice(context));
-        return partition_slice(slice, splitter_runs, types, keys, context, arena, *partitioned);
-      });
-  rows = std::move(partitioned);
-}
+
+ private:
+  Phases choose_splitters(const StoredRows& input, size_t partition_count) {
+    constexpr size_t kSamplesPerPartition = 16;
+    const auto sample = std::make_shared<StoredRows>(context_);
+    const std::span slices = input.get_slices();
+    co_yield make_loop_phase(
+        slices.size(), 4, [&](size_t index, ScratchArena& arena) -> Result<void> {
+          ASSIGN_OR_RETURN(const RunSlice slice, slices[index].load_slice(context_));
+          Random random(index);
+          const size_t row_count = slice.get_row_count();
+          std::vector<uint32_t> rows(
+              kSamplesPerPartition * partition_count * row_count / input.get_row_count() + 1);
+          for (uint32_t& row : rows) row = slice.get_first_row() + random.draw_below(row_count);
+          return add_runs(gather_runs(slice.run->get_columns(), types_, rows, arena), *sample);
+        });
+    const auto table = RowTable::load_table(sample, types_);
+    YIELD_IF_ERROR(table);
+    const std::vector<uint32_t> rows = order_rows(**table);
+    std::vector<uint32_t> splitters;
+    for (size_t partition = 1; partition < partition_count; ++partition) {
+      splitters.push_back(rows[partition * rows.size() / partition_count]);
+    }
+    ScratchArena arena;
+    for (RunPointer& run : gather_runs((*table)->get_columns(), types_, splitters, arena)) {
+      splitters_.push_back({std::move(run)});
+    }
+  }
+
+  /// Replaces `rows` by the same rows in partitions of ascending keys.
+  Phases partition_rows(RowsPointer& rows) {
+    auto partitioned = std::make_shared<StoredRows>(context_);
+    partitioned->allow_spilling();
+    const std::span slices = rows->get_slices();
+    co_yield make_loop_phase(slices.size(), 1, [&](size_t index, ScratchArena& arena) {
+      return partition_slice(slices[index], arena, *partitioned);
+    });
+    rows = std::move(partitioned);
+  }
+
+  Result<void> partition_slice(const StoredSlice& slice, ScratchArena& arena,
+                               StoredRows& output) const {
+    std::vector<RunSlice> slices = splitters_;
+    ASSIGN_OR_RETURN(slices.emplace_back(), slice.load_slice(context_));
+    ASSIGN_OR_RETURN(const auto table, RowTable::allocate(slices, types_, context_));
+    table->copy_blocks();
+    RowOrder order(table->get_columns(), sort_.keys);
+    order.skip_common_prefixes(table->get_row_count());
+    const size_t splitter_count = count_rows(splitters_);
+    const std::vector<uint32_t> rows = list_rows(splitter_count, slice.row_count);
+    ScratchArena bucket_arena;
+    const uint32_t* buckets = find_buckets(order, splitter_count, rows, bucket_arena);
+    return add_runs(gather_runs(table->get_columns(), types_, rows, arena, buckets), output);
+  }
+
+  std::vector<uint32_t> order_rows(const RowTable& table) const {
+    RowOrder order(table.get_columns(), sort_.keys);
+    order.skip_common_prefixes(table.get_row_count());
+    std::vector<uint32_t> rows = list_rows(0, table.get_row_count());
+    order.sort_rows(rows);
+    return rows;
+  }
+
+  /// `position` is the number of rows in the parts before this one.
+  Result<void> sort_part(const RowsPointer& part, uint64_t position, ScratchArena& arena,
+                         StoredRows& output) const {
+    const uint64_t first = std::max(position, sort_.offset);
+    const uint64_t end = std::min(position + part->get_row_count(), get_end_position(sort_));
+    if (first >= end) return {};
+    ASSIGN_OR_RETURN(const auto table, RowTable::load_table(part, types_));
+    MemoryCharge charge(context_);
+    RETURN_IF_ERROR(charge.set_bytes(table->get_row_count() * RowOrder::kSortBytesPerRow));
+    const std::vector<uint32_t> rows = order_rows(*table);
+    return add_runs(gather_runs(table->get_columns(), types_,
+                                std::span(rows).subspan(first - position, end - first), arena),
+                    output);
+  }
+
+  const std::vector<Type> types_;
+  const SortNode& sort_;
+  TaskContext& context_;
+  std::vector<RunSlice> splitters_;
+};
 
 }  // namespace
 
 Phases sort_stream(Stream& stream, SortNode sort, TaskContext& context) {
-  PositionRange positions{sort.offset, get_end_position(sort)};
-  YIELD_ALL(stream.store_rows(context, {}, sort.keys.empty() ? positions.end : kNoRowLimit));
-  const std::vector<Type> types = stream.get_types();
-  RowsPointer input = std::exchange(stream, {}).get_stored_rows();
-
-  std::vector<RowsPointer> parts;
-  if (input->get_row_count() == 0 || !input->exceeds_working_memory()) {
-    parts.push_back(input);
-  } else if (sort.keys.empty()) {
-    for (const StoredSlice& slice : input->get_slices()) {
-      auto part = std::make_shared<StoredRows>(context, std::vector<uint32_t>(), input);
-      part->add_slice(slice);
-      parts.push_back(std::move(part));
-    }
-  } else {
-    YIELD_ALL(partition_by_range(input, types, sort.keys, context));
-    for (const PartitionRange range :
-         group_partitions(input->count_partition_rows(), input->get_working_row_count())) {
-      parts.push_back(select_partitions(input, range));
-    }
-  }
-
+  YIELD_ALL(
+      stream.store_rows(context, {}, sort.keys.empty() ? get_end_position(sort) : kNoRowLimit));
   const auto output = std::make_shared<StoredRows>(context);
-  for (RowsPointer& part : parts) {
-    const uint64_t row_count = part->get_row_count();
-    if (positions.first < std::min(positions.end, row_count)) {
-      YIELD_ALL(sort_in_memory(std::move(part), types, sort.keys, positions, context, *output));
-    }
-    positions.first -= std::min(positions.first, row_count);
-    positions.end -= std::min(positions.end, row_count);
-  }
-  stream = Stream(types, output);
+  RowsPointer input = stream.get_stored_rows();
+  stream = Stream(stream.get_types(), output);
+  Sorter sorter(stream.get_types(), sort, context);
+  YIELD_ALL(sorter.sort_rows(std::move(input), *output));
 }
 
 }  // namespace nyala::exec

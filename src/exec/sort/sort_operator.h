@@ -14,8 +14,9 @@ inline uint64_t get_end_position(const SortNode& sort) {
   return sort.offset + std::min(sort.limit.value_or(kNoRowLimit), kNoRowLimit - sort.offset);
 }
 
-/// Replaces `stream` by stored rows in order. Rows that exceed the memory are first partitioned by
-/// ranges of keys, which are then sorted one after another.
+/// Replaces `stream` by stored rows in order. A sample divides the rows into ranges of keys. They
+/// are clustered by range, so that each worker sorts one at a time in its cache, and the others may
+/// spill.
 Phases sort_stream(Stream& stream, SortNode sort, TaskContext& context);
 
 }  // namespace nyala::exec

@@ -18,7 +18,7 @@ class WindowCursor final : public OperandCursor {
       : queue_(queue),
         window_(window),
         input_types_(input_types),
-        context_(context),
+
         charge_(context) {}
 
  private:
@@ -31,11 +31,7 @@ class WindowCursor final : public OperandCursor {
     const RowsPointer range = queue_.claim_range();
     if (range == nullptr) return 0;
     table_.reset();
-    input_.emplace(context_, std::vector<uint32_t>(), range);
-    for (const StoredSlice& slice : range->get_slices())
-      RETURN_IF_ERROR(input_->add_loaded_slice(slice));
-    ASSIGN_OR_RETURN(table_, RowTable::allocate(input_->list_run_slices(), input_types_, context_));
-    table_->copy_blocks();
+    ASSIGN_OR_RETURN(table_, RowTable::load_table(range, input_types_));
     end_position_ = 0;
     RETURN_IF_ERROR(evaluate_functions());
     return show_no_rows();
@@ -51,15 +47,14 @@ class WindowCursor final : public OperandCursor {
   }
 
   Result<void> evaluate_functions() {
-    // The order, the sort's words and pairs, the peer groups and one function's frames.
-    constexpr size_t kWorkingBytesPerRow = 40;
     const size_t row_count = table_->get_row_count();
     RETURN_IF_ERROR(charge_.set_bytes(
-        row_count * (kWorkingBytesPerRow + window_.functions.size() * sizeof(Int128))));
+        row_count * (RowOrder::kSortBytesPerRow + window_.functions.size() * sizeof(Int128))));
     std::vector<SortKey> keys;
     for (const uint32_t index : window_.partition_indexes) keys.push_back({index});
     keys.append_range(window_.order_keys);
-    const RowOrder order(table_->get_columns(), keys);
+    RowOrder order(table_->get_columns(), keys);
+    order.skip_common_prefixes(row_count);
     rows_.resize(row_count);
     std::iota(rows_.begin(), rows_.end(), 0);
     order.sort_rows(rows_);
@@ -91,11 +86,9 @@ class WindowCursor final : public OperandCursor {
   PartitionQueue& queue_;
   const WindowNode& window_;
   const std::span<const Type> input_types_;
-  TaskContext& context_;
   MemoryCharge charge_;
 
   /// The current range of the queue. The results are in the order of rows_.
-  std::optional<StoredRows> input_;
   std::unique_ptr<RowTable> table_;
   std::vector<uint32_t> rows_;
   ColumnBatch results_;
@@ -110,7 +103,7 @@ Phases add_window_functions(Stream& stream, const WindowNode& window, TaskContex
     YIELD_ALL(stream.store_rows(context, window.partition_indexes));
   }
   const auto queue =
-      std::make_shared<PartitionQueue>(stream.get_stored_rows(), window.partition_indexes, context);
+      std::make_shared<PartitionQueue>(stream.get_stored_rows(), window.partition_indexes);
   const std::vector<Type> input_types = stream.get_types();
   std::vector<Type> types = input_types;
   for (const WindowFunction& function : window.functions) {

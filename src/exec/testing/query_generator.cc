@@ -168,6 +168,18 @@ class QueryGenerator {
     types.append_range(right);
     if (random_.draw_bool(join.keys.empty() ? 0.8 : 0.3))
       join.condition = draw_predicate(types, {});
+    while (random_.draw_bool(join.keys.empty() ? 0.6 : 0.2)) {
+      const uint32_t index = draw_index(left.size());
+      const uint32_t other =
+          left.size() + (random_.draw_bool(0.7) ? index % right.size() : draw_index(right.size()));
+      if (!is_compatible(types[index], types[other])) continue;
+      Expression inequality = make_predicate(
+          draw_element(std::array{kLess, kLessOrEqual, kGreater, kGreaterOrEqual}, random_),
+          {make_input_reference(index, types[index]), make_input_reference(other, types[other])});
+      if (random_.draw_bool(0.5)) std::ranges::reverse(inequality.arguments);
+      join.condition =
+          join.condition ? make_predicate(kAnd, {*join.condition, inequality}) : inequality;
+    }
     const bool has_pairs = join.kind <= JoinKind::kFull || join.kind == JoinKind::kSingle;
     for (size_t count = 1 + draw_index(6); count > 0; --count) {
       join.output_indexes.push_back(draw_index(has_pairs ? types.size() : left.size()));
