@@ -75,6 +75,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Storage hot paths](design/storage-hot-paths.md)
 - [Type changes, NOT NULL, validated checks and backfills](design/table-migrations.md)
 - [Tables without a primary key, table rewrites and dumps](design/tables-without-primary-key.md)
+- [Splitting tablets online](design/tablet-splits.md)
 - [Timestamps from the majority of one tablet](design/timestamp-tablet.md)
 - [Testing the timestamp protocol](design/timestamp-tests.md)
 - [A top N of many groups](design/top-groups.md)
@@ -114,6 +115,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Concurrent writes of the largest rows exceed the least memory limit](bugs/open/largest-rows-exceed-memory-limit.md)
 - [Limits of disk checks that remain](bugs/open/limits-of-disk-checks.md)
 - [Full disks can still block reads](bugs/open/limits-of-full-disks.md)
+- [Limits of splits](bugs/open/limits-of-splits.md)
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
 - [A moved tablet is unreachable while the masters are down (open)](bugs/open/moved-tablet-is-unreachable-without-masters.md)
 - [Heavy packet loss restarts a large commit without end (open)](bugs/open/packet-loss-restarts-large-commit.md)

@@ -380,6 +380,14 @@ void define_client(nb::module_& module) {
                });
              });
            })
+      .def("set_tablet_count",
+           [](SharedClient& client, const std::string& name, uint32_t tablet_count) {
+             call_client(client, [&](BlockingClient& blocking) {
+               return fetch_table_name(blocking, name).and_then([&](std::string resolved) {
+                 return blocking.set_tablet_count(std::move(resolved), tablet_count);
+               });
+             });
+           })
       .def("list_tables",
            [](SharedClient& client) {
              Names names;

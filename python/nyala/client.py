@@ -42,6 +42,10 @@ class Client:
     def drop_table(self, name: str) -> None:
         self._client.drop_table(name)
 
+    def set_tablet_count(self, name: str, tablet_count: int) -> None:
+        """Has the table's tablets split, in the background, until each range has that many."""
+        self._client.set_tablet_count(name, tablet_count)
+
     def create_transaction(self) -> Transaction:
         return Transaction(self._client.create_transaction())
 

@@ -23,6 +23,7 @@ void set_cleanup_command(std::vector<char*> arguments);
 void add_cluster_command(CLI::App& app);
 void add_admin_commands(CLI::App& app);
 void add_balance_commands(CLI::App& app);
+void add_split_command(CLI::App& app);
 void add_credentials_command(CLI::App& app);
 void add_gateway_command(CLI::App& app);
 void add_check_command(CLI::App& app);

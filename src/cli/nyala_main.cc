@@ -11,6 +11,7 @@ int main(int argc, char** argv) {
   nyala::add_gateway_command(app);
   nyala::add_admin_commands(app);
   nyala::add_balance_commands(app);
+  nyala::add_split_command(app);
   nyala::add_trust_disk_command(app);
   nyala::add_upgrade_command(app);
   nyala::add_credentials_command(app);

@@ -168,6 +168,12 @@ Result<void> BlockingClient::drop_table(std::string name) {
       [&](auto on_result) { return get_async_client().drop_table(std::move(name), on_result); });
 }
 
+Result<void> BlockingClient::set_tablet_count(std::string name, uint32_t tablet_count) {
+  return impl_->run_operation<void>([&](auto on_result) {
+    return get_async_client().set_tablet_count(std::move(name), tablet_count, on_result);
+  });
+}
+
 std::unique_ptr<WriteSession> BlockingClient::create_session(ClientId client_id) {
   return get_async_client().create_session(client_id);
 }

@@ -41,6 +41,7 @@ class BlockingClient {
   Result<std::vector<TableSummary>> list_tables();
   Result<TableHandle> create_table(CreateTable request);
   Result<void> drop_table(std::string name);
+  Result<void> set_tablet_count(std::string name, uint32_t tablet_count);
 
   std::unique_ptr<WriteSession> create_session(ClientId client_id = {});
   /// Waits for write capacity, submits and returns. `on_result` runs inside a later call.

@@ -93,6 +93,15 @@ OperationId start_collection(Context& context, TableHandle table, Result<ScanPla
       });
 }
 
+OperationId start_table_change(Context& context, pb::TableChange change, Callback<void> on_result) {
+  return start_master_operation(context, std::move(on_result), [&](Callback<void> on_done) {
+    change_table(context, std::move(change),
+                 [on_done = std::move(on_done)](const auto& response) mutable {
+                   on_done(response.transform([](const auto&) {}));
+                 });
+  });
+}
+
 }  // namespace
 
 Client::Client(Environment& environment, ClientOptions options)
@@ -170,12 +179,15 @@ OperationId Client::drop_table(std::string name, Callback<void> on_result) {
   pb::TableChange change;
   change.set_table_name(std::move(name));
   change.mutable_drop_table();
-  return start_master_operation(*context_, std::move(on_result), [&](Callback<void> on_done) {
-    change_table(*context_, std::move(change),
-                 [on_done = std::move(on_done)](const auto& response) mutable {
-                   on_done(response.transform([](const auto&) {}));
-                 });
-  });
+  return start_table_change(*context_, std::move(change), std::move(on_result));
+}
+
+OperationId Client::set_tablet_count(std::string name, uint32_t tablet_count,
+                                     Callback<void> on_result) {
+  pb::TableChange change;
+  change.set_table_name(std::move(name));
+  change.set_set_tablet_count(tablet_count);
+  return start_table_change(*context_, std::move(change), std::move(on_result));
 }
 
 MasterClient& Client::get_master_client() { return context_->master; }

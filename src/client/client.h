@@ -123,6 +123,9 @@ class Client {
   /// Completes once every tablet has a leader.
   OperationId create_table(CreateTable request, Callback<TableHandle> on_result);
   OperationId drop_table(std::string name, Callback<void> on_result);
+  /// Has the masters split the table's tablets, in the background, until each range has that many.
+  /// kUnsupported for fewer than it was created with or has been given since.
+  OperationId set_tablet_count(std::string name, uint32_t tablet_count, Callback<void> on_result);
   /// For the other requests to the master; see master_call.h.
   MasterClient& get_master_client();
 

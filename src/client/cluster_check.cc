@@ -85,11 +85,15 @@ class TableChecker {
   TableChecker(Context& context, const pb::ListTablesResponse::Entry& entry)
       : context_(context), entry_(entry), check_{.name = entry.table().name()} {}
 
-  /// Returns false if the schema changed, or all replicas of a tablet moved, during the check.
+  /// Returns false if the schema changed, or a tablet was split or moved whole, during the check.
   bool check_table() {
     check_health();
     if (Result<void> result = read_checksums(); !result) {
       check_.problems.push_back(format_as(result.error()));
+    }
+    if (context_.router.get_division_count() != 0) {
+      check_.problems.emplace_back("a tablet was split during the check");
+      return false;
     }
     if (check_.problems.empty() && checksums_.size() < listed_tablet_count_) {
       check_.problems.emplace_back("all replicas of a tablet have moved during the check");

@@ -11,24 +11,25 @@
 namespace nyala {
 namespace {
 
-constexpr uint64_t kScanPartFormatVersion = 3;
+constexpr uint64_t kScanPartFormatVersion = 4;
 
-Result<std::vector<TabletId>> select_tablet_ids(const Table& table, const ScanPlan& plan,
-                                                const Snapshot& snapshot) {
+Result<std::vector<TabletPosition>> select_tablet_positions(const Table& table,
+                                                            const ScanPlan& plan,
+                                                            const Snapshot& snapshot) {
   const PartitionPruner pruner(plan, table.schema, table.partition_schema);
-  std::vector<TabletId> ids;
+  std::vector<TabletPosition> positions;
   for (const TabletRoute& tablet : table.tablets) {
     if (!pruner.can_match_partition(tablet.partition)) continue;
-    if (snapshot.is_later_tablet(table.id, tablet.id)) continue;
+    if (snapshot.is_later_tablet(table.id, tablet.origin_id)) continue;
     if (snapshot.confirmed_tablets &&
-        !std::ranges::binary_search(*snapshot.confirmed_tablets, tablet.id)) {
+        !std::ranges::binary_search(*snapshot.confirmed_tablets, tablet.origin_id)) {
       return make_error(ErrorCode::kSnapshotNotConfirmed,
                         "split_scan: the snapshot does not cover tablet {}", tablet.id);
     }
-    ids.push_back(tablet.id);
+    positions.push_back({tablet.origin_id, tablet.partition.subbucket.get_first_offset()});
   }
-  std::ranges::sort(ids);
-  return ids;
+  std::ranges::sort(positions);
+  return positions;
 }
 
 void write_confirmed_tablets(ByteWriter& writer, const Snapshot& snapshot) {
@@ -60,13 +61,13 @@ void read_confirmed_tablets(ByteReader& reader, Snapshot& snapshot) {
 
 }  // namespace
 
-bool Snapshot::is_later_tablet(TableId table_id, TabletId tablet_id) const {
+bool Snapshot::is_later_tablet(TableId table_id, TabletId origin_id) const {
   if (!last_tablet_ids) return false;
   const auto entry = last_tablet_ids->find(table_id);
-  return entry != last_tablet_ids->end() && tablet_id > entry->second;
+  return entry != last_tablet_ids->end() && origin_id > entry->second;
 }
 
-// The parts' intervals cover every tablet ID, even that of a range which `table` is too old to
+// The parts' intervals cover every position, even that of a range which `table` is too old to
 // have.
 Result<std::vector<std::string>> split_scan(const Table& table, const ScanPlan& plan,
                                             const Snapshot& snapshot, size_t part_count) {
@@ -74,7 +75,8 @@ Result<std::vector<std::string>> split_scan(const Table& table, const ScanPlan& 
   if (plan.is_aggregation || plan.limit) {
     return make_error(ErrorCode::kUnsupported, "split_scan: the plan aggregates or has a limit");
   }
-  ASSIGN_OR_RETURN(const std::vector<TabletId> ids, select_tablet_ids(table, plan, snapshot));
+  ASSIGN_OR_RETURN(const std::vector<TabletPosition> positions,
+                   select_tablet_positions(table, plan, snapshot));
   std::string prefix;
   ByteWriter prefix_writer(prefix);
   prefix_writer.write_varint(kScanPartFormatVersion);
@@ -83,17 +85,19 @@ Result<std::vector<std::string>> split_scan(const Table& table, const ScanPlan& 
   prefix_writer.write_fixed(snapshot.timestamp.value);
   write_confirmed_tablets(prefix_writer, snapshot);
 
-  part_count = std::max<size_t>(std::min(part_count, ids.size()), 1);
+  part_count = std::max<size_t>(std::min(part_count, positions.size()), 1);
   const auto get_boundary = [&](size_t part_index) {
-    if (part_index == 0) return TabletId{};
-    return part_index == part_count ? TabletId{UINT64_MAX}
-                                    : ids[ids.size() * part_index / part_count];
+    if (part_index == 0) return ScanOptions().first_tablet;
+    return part_index == part_count ? ScanOptions().end_tablet
+                                    : positions[positions.size() * part_index / part_count];
   };
   std::vector<std::string> parts(part_count, prefix);
   for (size_t index = 0; index < part_count; ++index) {
     ByteWriter writer(parts[index]);
-    writer.write_varint(get_boundary(index).value);
-    writer.write_varint(get_boundary(index + 1).value);
+    for (const TabletPosition boundary : {get_boundary(index), get_boundary(index + 1)}) {
+      writer.write_varint(boundary.origin_id.value);
+      writer.write_fixed(boundary.first_offset);
+    }
   }
   return parts;
 }
@@ -110,8 +114,8 @@ Result<ScanPart> decode_scan_part(std::string_view encoded) {
   ASSIGN_OR_RETURN(part.plan, decode_scan_plan(reader.read_string()));
   part.options.snapshot = Snapshot{{reader.read_fixed<uint64_t>()}};
   read_confirmed_tablets(reader, *part.options.snapshot);
-  part.options.first_tablet = {reader.read_varint()};
-  part.options.end_tablet = {reader.read_varint()};
+  part.options.first_tablet = {{reader.read_varint()}, reader.read_fixed<uint32_t>()};
+  part.options.end_tablet = {{reader.read_varint()}, reader.read_fixed<uint32_t>()};
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kCorruption, "decode_scan_part: malformed input: size={}",
                       encoded.size());

@@ -20,13 +20,14 @@ struct IssuedTimestamp;
 
 struct Snapshot {
   /// True if the tablet is known to belong to a range that was added after the snapshot.
-  bool is_later_tablet(TableId table_id, TabletId tablet_id) const;
+  bool is_later_tablet(TableId table_id, TabletId origin_id) const;
 
   Timestamp timestamp;
-  /// The sorted tablets on which `timestamp` is known to be the latest. A scan that needs another
-  /// fails with kSnapshotNotConfirmed. Null for a timestamp that the caller chose.
+  /// The sorted TabletRoute::origin_id of the tablets on which `timestamp` is known to be the
+  /// latest. A scan that needs another fails with kSnapshotNotConfirmed. Null for a timestamp that
+  /// the caller chose.
   std::shared_ptr<const std::vector<TabletId>> confirmed_tablets;
-  /// The greatest tablet ID that each table with a range column had at `timestamp`. May be null.
+  /// The greatest origin ID that each table with a range column had at `timestamp`. May be null.
   std::shared_ptr<const std::map<TableId, TabletId>> last_tablet_ids;
   /// A table had no range when the client last saw it, and the masters did not confirm that. So
   /// `timestamp` alone must not be passed on as the latest.
@@ -49,6 +50,15 @@ struct SnapshotTarget {
 /// The replica that is asked first. Any other is used if that one is dead, slow or lagging.
 enum class ReplicaPreference : uint8_t { kLeader, kFollower };
 
+/// Orders the tablets of a table so that the halves of a split one take its place.
+struct TabletPosition {
+  TabletId origin_id;
+  /// See Subbucket.
+  uint32_t first_offset = 0;
+
+  friend auto operator<=>(const TabletPosition&, const TabletPosition&) = default;
+};
+
 struct ScanOptions {
   /// If absent, the scan reads the latest snapshot, in fewer round trips than get_latest_snapshot
   /// followed by a scan.
@@ -57,9 +67,9 @@ struct ScanOptions {
   /// Applies to each read_batch call, not to the whole scan. If absent, a scan fails only once a
   /// tablet has been unavailable for ClientOptions::default_timeout.
   std::optional<Duration> timeout;
-  /// The scan reads only the tablets with IDs in [first_tablet, end_tablet). See split_scan.
-  TabletId first_tablet;
-  TabletId end_tablet{UINT64_MAX};
+  /// The scan reads only the tablets with positions in [first_tablet, end_tablet). See split_scan.
+  TabletPosition first_tablet;
+  TabletPosition end_tablet{{UINT64_MAX}};
   /// The caller holds a lease on `snapshot` for the table, so the scan takes none.
   bool is_snapshot_leased = false;
   /// The consumer may stay idle for long, as a cursor does. The scan then reads ahead only about as

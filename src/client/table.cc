@@ -12,8 +12,7 @@
 namespace nyala {
 namespace {
 
-/// Version 4 added catalog_commit_time, and version 5 cluster_id.
-constexpr uint64_t kTableFormatVersion = 6;
+constexpr uint64_t kTableFormatVersion = 7;
 
 Result<void> validate_partitioning(const Table& table) {
   const PartitionSchema& partitioning = table.partition_schema;
@@ -21,7 +20,7 @@ Result<void> validate_partitioning(const Table& table) {
   if (partitioning.bucket_count == 0 || partitioning.bucket_count > kMaxTabletsPerTable ||
       partitioning.hash_column_count == 0 || partitioning.hash_column_count > key_column_count ||
       partitioning.range_key_index.value_or(0) >= key_column_count ||
-      (!partitioning.range_key_index && table.tablets.size() != partitioning.bucket_count)) {
+      (!partitioning.range_key_index && table.tablets.size() < partitioning.bucket_count)) {
     return make_error(ErrorCode::kCorruption,
                       "invalid partitioning: table={} bucket_count={} tablet_count={}", table.name,
                       partitioning.bucket_count, table.tablets.size());
@@ -29,9 +28,28 @@ Result<void> validate_partitioning(const Table& table) {
   return {};
 }
 
-bool is_ordered(const Partition& first, const Partition& second) {
-  if (first.bucket != second.bucket) return first.bucket < second.bucket;
-  return !first.range.upper.empty() && first.range.upper <= second.range.lower;
+/// True if `partition` may follow `previous`, which is null for the first one. Each range is
+/// divided into subbuckets without a gap, and a table without a range column has every bucket.
+bool is_next_partition(const Partition* previous, const Partition& partition,
+                       bool has_range_column) {
+  if (!partition.subbucket.is_valid()) return false;
+  const uint32_t first_offset = partition.subbucket.get_first_offset();
+  if (previous != nullptr && previous->subbucket.get_last_offset() != UINT32_MAX) {
+    return previous->bucket == partition.bucket && previous->range == partition.range &&
+           previous->subbucket.get_last_offset() + 1 == first_offset;
+  }
+  if (first_offset != 0) return false;
+  if (!has_range_column)
+    return partition.range == KeyRange() &&
+           partition.bucket == (previous != nullptr ? previous->bucket + 1 : 0);
+  if (previous == nullptr) return true;
+  if (previous->bucket != partition.bucket) return previous->bucket < partition.bucket;
+  return !previous->range.upper.empty() && previous->range.upper <= partition.range.lower;
+}
+
+bool is_last_partition(const PartitionSchema& partitioning, const Partition& partition) {
+  return partition.subbucket.get_last_offset() == UINT32_MAX &&
+         (partitioning.range_key_index || partition.bucket + 1 == partitioning.bucket_count);
 }
 
 Result<TableHandle> validate_table(Table table) {
@@ -41,8 +59,10 @@ Result<TableHandle> validate_table(Table table) {
     const TabletRoute& tablet = table.tablets[index];
     if (tablet.replicas.empty() || !ids.insert(tablet.id).second ||
         tablet.partition.bucket >= table.partition_schema.bucket_count ||
-        (!table.partition_schema.range_key_index && tablet.partition.bucket != index) ||
-        (index > 0 && !is_ordered(table.tablets[index - 1].partition, tablet.partition))) {
+        !is_next_partition(index > 0 ? &table.tablets[index - 1].partition : nullptr,
+                           tablet.partition, table.partition_schema.range_key_index.has_value()) ||
+        (index + 1 == table.tablets.size() &&
+         !is_last_partition(table.partition_schema, tablet.partition))) {
       return make_error(ErrorCode::kCorruption, "invalid tablet route: table={} tablet={}",
                         table.name, tablet.id);
     }
@@ -57,6 +77,8 @@ void write_tablets(ByteWriter& writer, const std::vector<TabletRoute>& tablets) 
   for (const TabletRoute& tablet : tablets) {
     writer.write_varint(tablet.id.value);
     writer.write_varint(tablet.partition.bucket);
+    writer.write_varint(tablet.partition.subbucket.node);
+    writer.write_varint(tablet.id - tablet.origin_id);
     writer.write_string(tablet.partition.range.lower);
     writer.write_string(tablet.partition.range.upper);
     writer.write_varint(tablet.creation_timestamp.value);
@@ -77,6 +99,8 @@ std::vector<TabletRoute> read_tablets(ByteReader& reader) {
     TabletRoute& tablet = tablets.emplace_back();
     tablet.id = {reader.read_varint()};
     tablet.partition.bucket = static_cast<uint32_t>(reader.read_varint());
+    tablet.partition.subbucket.node = static_cast<uint32_t>(reader.read_varint());
+    tablet.origin_id = tablet.id - reader.read_varint();
     tablet.partition.range.lower = reader.read_string();
     tablet.partition.range.upper = reader.read_string();
     tablet.creation_timestamp = {reader.read_varint()};
@@ -114,6 +138,27 @@ SqlRules convert_sql_rules(const pb::SqlRules& message) {
 }
 
 }  // namespace
+
+std::vector<KeyRange> list_table_ranges(const Table& table) {
+  std::vector<KeyRange> ranges;
+  for (const TabletRoute& tablet : table.tablets) {
+    if (tablet.partition.bucket != 0) break;
+    if (tablet.partition.subbucket.get_first_offset() == 0)
+      ranges.push_back(tablet.partition.range);
+  }
+  return ranges;
+}
+
+const TabletRoute& find_route(const Table& table, const PartitionKey& key) {
+  const auto starts_at_or_before_key = [&](const TabletRoute& tablet) {
+    const Partition& partition = tablet.partition;
+    if (partition.bucket != key.hash.bucket) return partition.bucket < key.hash.bucket;
+    if (!partition.range.contains_key(key.range_value))
+      return partition.range.lower <= key.range_value;
+    return partition.subbucket.get_first_offset() <= key.hash.offset;
+  };
+  return std::ranges::partition_point(table.tablets, starts_at_or_before_key)[-1];
+}
 
 std::string encode_table(const Table& table) {
   std::string encoded;
@@ -194,6 +239,7 @@ Result<TableHandle> convert_cluster_table(const pb::GetTableResponse& response,
                                                      convert_from_message(location.partition()));
     tablet.creation_timestamp = {location.creation_timestamp()};
     tablet.has_removed_producers = location.has_removed_producers();
+    if (location.origin_id() != 0) tablet.origin_id = {location.origin_id()};
     if (location.replicas().empty()) {
       return make_error(ErrorCode::kUnavailable, "tablet {} of table {} is not placed yet",
                         tablet.id, table.name);

@@ -24,6 +24,8 @@ struct TabletRoute {
   Timestamp creation_timestamp;
   /// Producers have written to a removed tablet that had some of this one's keys.
   bool has_removed_producers = false;
+  /// The tablet that was created empty and has been split into this one, or else `id`.
+  TabletId origin_id = id;
 };
 
 struct Table {
@@ -35,7 +37,7 @@ struct Table {
   Duration history_window{};
   /// The time of the last truncation or range removal. No earlier snapshot can be read.
   Timestamp earliest_snapshot;
-  /// Sorted by bucket, then by range.
+  /// Sorted by bucket, then by range, then by subbucket.
   std::vector<TabletRoute> tablets;
   SqlRules sql_rules;
   /// The last commit timestamp of a transaction with DDL that removed tablets of the table.
@@ -51,6 +53,12 @@ struct Table {
 /// and write through a handle. It uses the newest schema version that it has seen of each table,
 /// and fetches a newer one when a tablet requires it.
 using TableHandle = std::shared_ptr<const Table>;
+
+/// Returns the ascending ranges of `table`. Without a range column, it has one unbounded range.
+std::vector<KeyRange> list_table_ranges(const Table& table);
+
+/// Returns the tablet that holds `key`. Requires that a range of `table` covers it.
+const TabletRoute& find_route(const Table& table, const PartitionKey& key);
 
 std::string encode_table(const Table& table);
 /// Decodes and validates untrusted bytes.

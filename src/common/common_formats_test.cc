@@ -95,8 +95,23 @@ TEST(Partition, hashes_only_the_leading_columns) {
   const std::string key = encode_key("depot"s) + encode_key(int64_t{5});
   const PartitionKey partition_key = get_partition_key(partition_schema, key_types, key);
   EXPECT_EQ(partition_key.range_value, encode_key(int64_t{5}));
-  EXPECT_EQ(find_bucket(partition_schema, key_types, encode_key("depot"s)), partition_key.bucket);
-  EXPECT_EQ(find_bucket(partition_schema, key_types, "dep"), std::nullopt);
+  EXPECT_EQ(find_hash_position(partition_schema, key_types, encode_key("depot"s)),
+            partition_key.hash);
+  EXPECT_EQ(find_hash_position(partition_schema, key_types, "dep"), std::nullopt);
+}
+
+TEST(Partition, subbuckets_are_the_buckets_of_a_larger_table) {
+  const std::vector<Type> key_types = {{TypeKind::kInt64}};
+  for (int64_t id = 0; id < 1000; ++id) {
+    const HashPosition hash = *find_hash_position({.bucket_count = 3}, key_types, encode_key(id));
+    const uint32_t bucket =
+        find_hash_position({.bucket_count = 12}, key_types, encode_key(id))->bucket;
+    EXPECT_EQ(hash.bucket, bucket / 4);
+    for (uint32_t index = 0; index < 4; ++index) {
+      const Subbucket quarter = Subbucket().get_half(index / 2).get_half(index % 2);
+      EXPECT_EQ(quarter.contains_offset(hash.offset), index == bucket % 4) << "id=" << id;
+    }
+  }
 }
 
 TEST(Schema, round_trips_and_rejects_nullable_key) {

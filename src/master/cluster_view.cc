@@ -69,6 +69,7 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
       tablet->second.row_count = statistics.row_count();
       tablet->second.disk_bytes = statistics.disk_bytes();
       tablet->second.pinned_bytes = statistics.pinned_bytes();
+      tablet->second.row_bytes = statistics.row_bytes();
       tablet->second.has_statistics = true;
       tablet->second.average.add_report(now_, server_id, statistics.disk_bytes(),
                                         statistics.applied_bytes(),
@@ -155,7 +156,9 @@ void ClusterView::apply_report(ServerId server_id, const pb::TabletReport& repor
                       .is_waiting = report.is_waiting(),
                       .is_catching_up = report.is_catching_up(),
                       .is_closed = report.is_closed(),
-                      .is_membership_latest = report.is_membership_latest()};
+                      .is_membership_latest = report.is_membership_latest(),
+                      .split_state = report.split_state(),
+                      .unsplit_membership_index = report.unsplit_membership_index()};
   for (const uint64_t id : report.caught_up_ids()) replica.caught_up_ids.push_back({id});
   TabletView& tablet = tablets_[tablet_id];
   if (!report.membership().members().empty()) {

@@ -29,6 +29,8 @@ struct ReplicaView {
   bool is_catching_up = false;
   bool is_closed = false;
   bool is_membership_latest = false;
+  pb::SplitState split_state = pb::SPLIT_STATE_IDLE;
+  uint64_t unsplit_membership_index = 0;
 };
 
 struct TabletView {
@@ -39,6 +41,7 @@ struct TabletView {
   uint64_t row_count = 0;
   uint64_t disk_bytes = 0;
   uint64_t pinned_bytes = 0;
+  uint64_t row_bytes = 0;
   /// A leader has reported the three counts.
   bool has_statistics = false;
   UsageAverage average;

@@ -32,7 +32,9 @@ bool has_changes(const pb::CatalogEntry::UpdateCluster& update) {
          !update.fenced_tablet_ids().empty() || !update.returned_server_ids().empty() ||
          !update.closed_tablet_ids().empty() || !update.undrained_tablet_ids().empty() ||
          update.has_listed_gateways() || !update.diverged_table_ids().empty() ||
-         update.has_preceding_timestamp_tablet_id() || update.has_timestamp_placement();
+         update.has_preceding_timestamp_tablet_id() || update.has_timestamp_placement() ||
+         !update.planned_split_ids().empty() || !update.completed_split_ids().empty() ||
+         !update.cancelled_split_ids().empty();
 }
 
 pb::DiskStateReport make_position(ServerId server_id, uint64_t wal_position) {
@@ -188,8 +190,7 @@ size_t Coordinator::remove_ready_tables() {
     if (entry == catalog.get_tables().end()) return !catalog.has_unfenced_tablets(table_id);
     const pb::TableRecord& table = entry->second;
     if (is_table_ready(catalog, term_->view, table)) return true;
-    tablet_count +=
-        size_t{table.definition().partition_schema().bucket_count()} * table.ranges_size();
+    tablet_count += count_tablets(table);
     return false;
   });
   return tablet_count;
@@ -229,6 +230,7 @@ void Coordinator::run_pass() {
   ClusterView& view = get_view();
   if (is_update_pending_) return start_pass_timer(kBusyPassInterval);
   last_pass_time_ = view.get_time();
+  term_->reconciler_state.unreplicated_successor_id = find_unreplicated_id();
   ReconciliationPlan plan =
       reconcile_cluster(get_catalog(), view, options_, term_->reconciler_state);
   dispatcher_.dispatch_commands(get_catalog(), view.get_timestamp(), plan.commands);
@@ -243,6 +245,21 @@ void Coordinator::run_pass() {
   add_listed_gateways(get_catalog(), view, plan.update);
   commit_update(std::move(plan.update), changes_tablets);
   check_waiters();
+}
+
+TabletId Coordinator::find_unreplicated_id() {
+  const ReplicaStatus status = replica_.get_replica().get_status();
+
+  const auto has_awaited_ids = [&](const MemberProgress& progress) {
+    return progress.match_index >= term_->awaited_index ||
+           !status.configuration.has_voter(progress.server_id);
+  };
+  // The second round is for the IDs up to now, which all masters usually have already.
+  for (int round = 0; round < 2 && std::ranges::all_of(status.progress, has_awaited_ids); ++round) {
+    term_->unreplicated_id = std::exchange(term_->awaited_id, get_catalog().get_next_tablet_id());
+    term_->awaited_index = status.commit_index;
+  }
+  return term_->unreplicated_id;
 }
 
 void Coordinator::commit_update(pb::CatalogEntry::UpdateCluster update, bool changes_tablets) {

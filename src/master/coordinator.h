@@ -64,10 +64,16 @@ class Coordinator {
     uint64_t examined_version = 0;
     MonotonicTime change_time;
     MonotonicTime next_table_pass_time;
+    /// Every master has the allocation of the IDs below this one.
+    TabletId unreplicated_id;
+    /// The same holds for `awaited_id` once they all have the entry at `awaited_index`.
+    TabletId awaited_id;
+    LogIndex awaited_index;
   };
 
   void start_pass_timer(Duration delay);
   void run_pass();
+  TabletId find_unreplicated_id();
   void schedule_table_pass();
   void run_table_pass();
   /// Removes the tables whose changes are in effect, and returns the tablet count of the others.

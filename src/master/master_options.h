@@ -31,6 +31,12 @@ struct MasterOptions {
   Duration balance_delay = std::chrono::seconds(5);
   /// Bounds the replicas that one server receives at a time.
   uint32_t max_copies_per_server = 4;
+  /// A tablet whose latest rows exceed this size on disk is split.
+  uint64_t max_tablet_bytes = uint64_t{4} << 30;
+  /// From this size on, so is a tablet of a table that has fewer than the default for the cluster.
+  uint64_t min_split_bytes = 32 << 20;
+  /// How long a split tablet redirects clients, and answers the retries of its last transactions.
+  Duration split_tablet_retention = std::chrono::minutes(2);
   /// Makes this master the only voter, and gives up the catalog changes that it has missed. It
   /// restores service after the permanent loss of a majority of the masters, and is off because it
   /// splits the cluster if they are only unreachable. It must equal the incarnation of this start,

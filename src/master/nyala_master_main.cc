@@ -32,6 +32,14 @@ void add_master_flags(CLI::App& app, MasterOptions& options) {
                  "Replicas that one tablet server receives at a time")
       ->check(CLI::Range(1, 1000))
       ->capture_default_str();
+  app.add_option("--max-tablet-size", options.max_tablet_bytes,
+                 "Size of a tablet's rows on disk above which it is split (default: 4GiB)")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false))
+      ->check(CLI::Range(uint64_t{1} << 20, UINT64_MAX));
+  app.add_option("--min-split-size", options.min_split_bytes,
+                 "The same while its table has fewer tablets than the default for the cluster "
+                 "(default: 32MiB)")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
   app.add_option(
       "--recover-incarnation", options.recovery_incarnation,
       "Continue without the other masters, which are lost for good; see docs/guide/operations.md");

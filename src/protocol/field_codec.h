@@ -28,7 +28,7 @@ void visit_fields(auto& codec, MessageOf<IssuedTimestamp> auto& value) {
 }
 void visit_fields(auto& codec, MessageOf<TabletError> auto& value) {
   codec.code_fields(value.tablet_id, value.error, value.leader_id, value.leader_address,
-                    value.retry_delay);
+                    value.retry_delay, value.first_successor_id);
 }
 
 constexpr ErrorCode get_last_value(ErrorCode) { return ErrorCode::kStaleCatalog; }

@@ -12,7 +12,7 @@ inline KeyRange convert_from_message(const pb::RangeBounds& message) {
 }
 
 inline Partition convert_from_message(const pb::Partition& message) {
-  return {message.bucket(), convert_from_message(message.range())};
+  return {message.bucket(), convert_from_message(message.range()), {message.subbucket()}};
 }
 
 inline PartitionSchema convert_from_message(const pb::PartitionSchema& message) {

@@ -31,7 +31,7 @@ inline constexpr RpcMethod kCheckVersionMethod{107};
 /// Why a server did not serve one tablet.
 ///
 ///   kNotLeader          Retry at the hinted leader, or at another replica.
-///   kNotFound           The server has no such replica: refresh the routes.
+///   kNotFound           The server has no such replica, or it was split: refresh the routes.
 ///   kUnavailable        The replica is starting, being copied or failed: use another.
 ///   kReplicaLagging     The replica is behind the snapshot or the schema version: use another.
 ///   kResourceExhausted  Retry after retry_delay. So does kDiskFull.
@@ -49,6 +49,8 @@ struct TabletError {
   ServerId leader_id;  ///< Zero if unknown.
   Address leader_address;
   Duration retry_delay{};
+  /// If set, the tablet was split. Its halves have this ID and the next, and began on its servers.
+  TabletId first_successor_id;
 };
 
 /// The result of a client's fetch from the timestamp tablet. All zero if the client has none, and

@@ -250,6 +250,11 @@ void HostedReplica::report_applied(LogIndex index) {
   if (get_applier()) get_applier()->report_applied(index);
 }
 
+void HostedReplica::set_urgent(bool is_urgent) {
+  urgent_commit_index_ = is_urgent ? std::optional(LogIndex{}) : std::nullopt;
+  context_.schedule_worker(*this);
+}
+
 void HostedReplica::suspend_delivery(LogIndex last_kept_index, Timestamp last_kept_timestamp) {
   if (get_applier()) get_applier()->suspend_delivery(last_kept_index, last_kept_timestamp);
 }
@@ -352,8 +357,8 @@ void HostedReplica::update_durable_index() {
 // Nothing waits for a follower's apply, so it applies several entries together: the first one
 // takes the cache misses of the tablet's state for all of them.
 bool HostedReplica::is_apply_due() const {
-  return is_leader() || is_apply_tick_ || !group_.get_leader_id() || !get_applier()->is_idle() ||
-         get_read_waiters()->has_waiters() ||
+  return is_leader() || is_apply_tick_ || urgent_commit_index_ || !group_.get_leader_id() ||
+         !get_applier()->is_idle() || get_read_waiters()->has_waiters() ||
          group_.get_log().get_cached_bytes() >= kApplyBatchBytes;
 }
 
@@ -361,6 +366,15 @@ void HostedReplica::process_work() {
   if (group_.get_durable_index() < group_.get_log().get_last_index()) update_durable_index();
   if (is_running() && is_apply_due()) get_applier()->process_entries();
   is_apply_tick_ = false;
+  if (urgent_commit_index_ && is_leader() &&
+      std::exchange(*urgent_commit_index_, get_commit_index()) != get_commit_index()) {
+    for (const Progress& progress : group_.get_progress()) {
+      if (progress.server_id != context_.options.server_id &&
+          progress.mode == Progress::Mode::kReplicating) {
+        group_.send_commit_index(progress.server_id);
+      }
+    }
+  }
   group_.flush_messages();
   if (is_leader() && group_.awaits_chosen_followers()) context_.schedule_hedge(*this);
   if (is_running()) get_read_waiters()->process_waiters();

@@ -29,6 +29,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   Result<LogPosition> propose_entry(SharedBytes payload, CompletionCallback on_done,
                                     ProposalClass proposal_class) override;
   void report_applied(LogIndex index) override;
+  void set_urgent(bool is_urgent) override;
   void suspend_delivery(LogIndex last_kept_index, Timestamp last_kept_timestamp) override;
   void resume_delivery() override;
   bool fetch_committed_entries(LogIndex first_index, LogStore::FetchCallback on_done) override;
@@ -42,6 +43,9 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
 
   ReplicaState get_state() const { return phase_.get_reported_state(is_copying_); }
   bool is_running() const { return phase_.is_in<phase::Running>(); }
+  bool has_had_data() const {
+    return !phase_.is_in<phase::Vacant>() && !phase_.is_in<phase::Creating>();
+  }
   std::optional<Error> get_failure() const { return phase_.get_failure(); }
   /// True while an operation, a callback or the HostContext refers to this object.
   bool is_referenced() const;
@@ -236,6 +240,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   uint64_t start_count_ = 0;
   /// A follower's periodic apply is scheduled.
   bool is_apply_tick_ = false;
+  /// Set by set_urgent: the last commit index that was sent to all followers.
+  std::optional<LogIndex> urgent_commit_index_;
   /// Entries wait for a follower that is left behind, so the next tick tries again.
   bool has_withheld_entries_ = false;
   size_t accounted_cached_bytes_ = 0;

@@ -137,6 +137,11 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
         });
   }
 
+  bool has_had_replica(TabletId tablet_id) const override {
+    const HostedReplica* replica = find_hosted_replica(tablet_id);
+    return replica != nullptr ? replica->has_had_data() : is_tablet_retired(tablet_id);
+  }
+
   void remove_replica(TabletId tablet_id, LogIndex configuration_index,
                       CompletionCallback on_done) override {
     get_or_add_replica(tablet_id).remove_replica(configuration_index, std::move(on_done));

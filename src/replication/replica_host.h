@@ -112,6 +112,9 @@ class Replica {
 
   /// Reports that the entries through `index` are applied and visible to reads.
   virtual void report_applied(LogIndex index) = 0;
+  /// While set, a leader sends each new commit index to all followers at once, and a follower
+  /// applies at once. It costs a message per follower and commit.
+  virtual void set_urgent(bool is_urgent) = 0;
   /// For a state machine that will apply nothing for long, and has dropped the entries after
   /// `last_kept_index`. Until resume_delivery, which delivers them again, the replica refuses
   /// kNormal proposals and uses none of ReplicaHostOptions::max_unapplied_bytes.
@@ -306,6 +309,8 @@ class ReplicaHost {
   /// has or had a replica of the group. Members that are added later need no call: they copy.
   virtual void create_replica(TabletId tablet_id, Configuration configuration, std::string metadata,
                               CompletionCallback on_done) = 0;
+  /// True if create_replica would have no effect.
+  virtual bool has_had_replica(TabletId tablet_id) const = 0;
   /// Deletes the data and leaves a tombstone, because the committed configuration at
   /// `configuration_index` does not include this server. kConflict if it has been added again
   /// since.

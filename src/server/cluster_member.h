@@ -21,6 +21,7 @@ struct TabletSummary {
   /// See pb::TabletStatistics.
   uint64_t pinned_bytes = 0;
   uint64_t applied_bytes = 0;
+  uint64_t row_bytes = 0;
 };
 
 /// What the tablet server supplies to ClusterMember. These methods run on the event loop.
@@ -42,7 +43,11 @@ class TabletService {
                             const std::function<void()>& on_done) = 0;
   /// Calls `on_drained` once the tablet may be deleted, because no other tablet depends on its
   /// transactions. It may never do so: the master repeats the command.
-  virtual void drain_tablet(TabletId tablet_id, Task on_drained) = 0;
+  virtual void drain_tablet(TabletId tablet_id, const pb::DeleteReplica& command,
+                            Task on_drained) = 0;
+  virtual void split_tablet(TabletId tablet_id, const pb::SplitTablet& command) = 0;
+  /// Returns the state for a report. The service reports the tablet again when it has changed.
+  virtual pb::SplitState report_split_state(TabletId tablet_id) = 0;
   /// Starts a fetch from the timestamp tablet, for its side effects.
   virtual void fetch_timestamp() = 0;
   /// Must be cheap; the counts may be estimates.

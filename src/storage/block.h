@@ -7,6 +7,7 @@
 
 #include "storage/cache/memory_account.h"
 #include "storage/cache/stored_block.h"
+#include "storage/format/bitmap.h"
 #include "storage/format/column_layout.h"
 #include "storage/format/page.h"
 #include "storage/format/value_bounds.h"
@@ -240,6 +241,8 @@ class Block {
   OldVersionCache old_versions;
   /// Null until the first flush. Only the maintenance operation replaces it.
   std::shared_ptr<const StoredBlock> stored;
+  /// In an inherited rowset: the rows that pass the key filter, once a scan has needed them.
+  std::unique_ptr<const RowBitmap> contained_rows;
   /// Unique in the store.
   const uint64_t id;
 

@@ -1,6 +1,7 @@
 // Rowsets, and the search for the ones that may hold a key.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -54,6 +55,8 @@ struct Rowset {
   std::string max_key;
   /// The rowset has stopped growing, with an overlap depth of at most kMaxClusteredDepth.
   bool is_clustered = false;
+  /// See TabletStore::clone_store. Such a rowset does not grow.
+  bool is_inherited = false;
   KeyCache keys;
   /// The rowset serves the snapshots in [created_at, retired_at). A merge retires its inputs, which
   /// keep their history and no longer change, and creates its outputs at the same timestamp.
@@ -102,11 +105,15 @@ struct KeySegment {
 class RowsetVersion {
  public:
   /// `tail` is null, or the one of `rowsets` that may still grow.
-  RowsetVersion(RowsetList rowsets, Rowset* tail) : rowsets_(std::move(rowsets)), tail_(tail) {}
+  RowsetVersion(RowsetList rowsets, Rowset* tail)
+      : rowsets_(std::move(rowsets)),
+        tail_(tail),
+        has_inherited_rowset_(std::ranges::any_of(rowsets_, &Rowset::is_inherited)) {}
 
   const RowsetList& get_rowsets() const { return rowsets_; }
   Rowset* get_tail() const { return tail_; }
   size_t get_row_count() const;
+  bool has_inherited_rowset() const { return has_inherited_rowset_; }
 
   /// Appends the segments that may hold `key`.
   void collect_segments(std::string_view key, std::vector<KeySegment>& segments);
@@ -124,6 +131,7 @@ class RowsetVersion {
 
   RowsetList rowsets_;
   Rowset* tail_;
+  bool has_inherited_rowset_;
   /// Built on first use, from every rowset but the tail.
   std::optional<std::vector<Layer>> layers_;
 };

@@ -115,6 +115,8 @@ struct StoreState final : CacheMember {
   FileMap unreferenced_files ABSL_GUARDED_BY(mutex);
   DurableState durable ABSL_GUARDED_BY(mutex);
 
+  /// See TabletStore::set_key_filter. Does not change once the store is in use.
+  std::function<bool(std::string_view)> contains_key;
   /// Only the maintenance operation uses this.
   uint64_t last_file_number = 0;
   SharedContext& context;

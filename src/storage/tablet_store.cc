@@ -106,6 +106,10 @@ class Store final : public TabletStore {
     state_->policy = std::move(policy);
   }
 
+  void set_key_filter(std::function<bool(std::string_view)> contains_key) override {
+    state_->contains_key = std::move(contains_key);
+  }
+
   void advance_log_time(Timestamp timestamp) override {
     const StoreLock lock(state_->mutex);
     state_->log_time = std::max(state_->log_time, timestamp);
@@ -187,11 +191,13 @@ class Store final : public TabletStore {
             .metadata_bytes = state.accounts.metadata.get_bytes(),
             .disk_bytes = usage.get_disk_bytes(),
             .history_bytes = usage.get_history_bytes() + state.accounts.undo.get_bytes(),
+            .row_bytes = usage.get_row_bytes(),
             .row_count_bound = state.live->get_row_count(),
             .rowset_count = state.live->get_rowsets().size(),
             .file_count = usage.get_file_count(),
             .compaction_score = get_merge_score(state),
             .merge_backlog = state.merge_backlog,
+            .has_inherited_rows = state.live->has_inherited_rowset(),
             .needs_split = state.needs_split,
             .cleanup_score = get_cleanup_score(state)};
   }
@@ -221,6 +227,13 @@ Result<std::unique_ptr<TabletStore>> TabletStore::open_store(StorageContext& con
   ASSIGN_OR_RETURN(auto state, storage::recover_state(storage::get_shared_context(context),
                                                       std::move(directory)));
   return std::make_unique<storage::Store>(std::move(state));
+}
+
+Result<void> TabletStore::clone_store(
+    StorageContext& context, const std::string& source_directory, const std::string& directory,
+    const std::function<Result<FlushMark>(const FlushMark&)>& convert_mark) {
+  return storage::clone_files(storage::get_shared_context(context), source_directory, directory,
+                              convert_mark);
 }
 
 Result<std::unique_ptr<TabletStore>> TabletStore::install_checkpoint(StorageContext& context,

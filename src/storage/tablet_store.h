@@ -146,6 +146,8 @@ struct StoreStatus {
   uint64_t disk_bytes = 0;
   /// Undo and replaced rowsets, in memory and on disk.
   uint64_t history_bytes = 0;
+  /// The part of disk_bytes that the latest rows use, without those in inherited rowsets.
+  uint64_t row_bytes = 0;
   /// Includes deleted rows that are not yet purged.
   uint64_t row_count_bound = 0;
   size_t rowset_count = 0;
@@ -155,6 +157,8 @@ struct StoreStatus {
   /// While compaction is due: the most rowsets that overlap at one key, plus the rowsets that are
   /// due because of their deleted rows. Otherwise 0.
   size_t merge_backlog = 0;
+  /// Rows that the key filter hides are still stored, until run_compaction has removed them.
+  bool has_inherited_rows = false;
   /// A block exceeds max_block_string_bytes, so the next slice should wait for run_compaction.
   bool needs_split = false;
   /// From 1 up, a flush is due even without new writes: it would save the result of a compaction,
@@ -244,6 +248,14 @@ class TabletStore {
   static Result<std::unique_ptr<TabletStore>> install_checkpoint(StorageContext& context,
                                                                  std::string directory,
                                                                  std::string_view manifest);
+  /// Gives the empty `directory` the last flush in `source_directory`, with the mark that
+  /// `convert_mark` returns, durably. The files are linked, so the time does not depend on their
+  /// size. The new store has *inherited* all rows: see set_key_filter. Blocks. The source may be
+  /// open, and its next flush can then cause an error. Errors: those of open_store.
+  static Result<void> clone_store(
+      StorageContext& context, const std::string& source_directory, const std::string& directory,
+      const std::function<Result<FlushMark>(const FlushMark&)>& convert_mark);
+
   virtual ~TabletStore() = default;
 
   // Writer methods.
@@ -282,6 +294,10 @@ class TabletStore {
   /// The policy is not saved: set it after opening and before any maintenance operation. The set of
   /// servable timestamps is saved, and a lease on a timestamp outside that set has no effect.
   virtual void set_history_policy(HistoryPolicy policy) = 0;
+  /// Hides the inherited rows for whose keys `contains_key` is false, from every snapshot, and
+  /// makes the compactions due that remove them. It is not saved: set it after opening and before
+  /// any other call. It must be thread-safe, and true for every key that is written.
+  virtual void set_key_filter(std::function<bool(std::string_view key)> contains_key) = 0;
   /// Raises the log time without a write, so that the history of an idle tablet expires. Requires
   /// that later writes have no lower timestamp. Ignores a `timestamp` below the log time.
   virtual void advance_log_time(Timestamp timestamp) = 0;

@@ -105,7 +105,8 @@ Tablet::Tablet(Environment& environment, TabletOwner& owner, TabletId tablet_id,
       descriptor_(state_.get_descriptor()),
       summary_(state_.get_summary()),
       flushed_index_(summary_.applied_index),
-      initial_descriptor_(flushed_index_ ? nullptr : descriptor_) {}
+      has_flushed_split_(summary_.split != nullptr),
+      initial_descriptor_(summary_.log_time ? nullptr : descriptor_) {}
 
 template <class Work, class Callback>
 void Tablet::submit_work(TaskPriority priority, Work work, Callback on_done) {
@@ -458,6 +459,7 @@ void Tablet::submit_flush() {
         [this, summary, staging, on_done = std::move(flush.on_done)](Result<void> flushed) mutable {
           if (flushed) {
             flushed_index_ = summary.applied_index;
+            has_flushed_split_ = summary.split != nullptr;
             if (flushed_index_) initial_descriptor_.reset();
             flushed_bytes_ = summary.applied_bytes;
             is_flush_requested_ = false;

@@ -25,7 +25,7 @@ class TabletOwner {
   virtual void remove_tablet(Tablet& tablet) = 0;
   virtual Tablet* find_tablet(TabletId tablet_id) = 0;
   virtual void handle_schema_change(Tablet& tablet) = 0;
-  /// Called after each apply while the tablet has open transactions or is closed.
+  /// Called after each apply while the tablet has open transactions, or is closed or split.
   virtual void handle_unresolved_state(Tablet& tablet) = 0;
   /// Called before entries are applied. After false, the owner must call Tablet::resume_apply once
   /// it has memory again.
@@ -108,6 +108,15 @@ class Tablet final : public StateMachine {
 
   /// Runs TabletState::remove_aborted_chunks as soon as no apply and no flush is running.
   void remove_aborted_chunks(std::vector<AbortedBody> later_aborts);
+  /// Returns StateSummary::split, also during the callbacks of the entries that follow it.
+  const SplitCommand* find_split() const {
+    return is_writer_busy_ ? summary_.split.get() : state_.find_split();
+  }
+  bool has_flushed_split() const { return has_flushed_split_; }
+  /// A split has to flush, and so would wait for a compaction. None should start while this is set.
+  void set_split_expected(bool is_expected) { is_split_expected_ = is_expected; }
+  bool is_split_expected() const { return is_split_expected_; }
+  const std::string& get_directory() const { return directory_; }
   /// Searches the entries behind a long dry run. Call it periodically, since a tablet that waits
   /// for its next slice does not.
   void fetch_later_entries();
@@ -221,8 +230,11 @@ class Tablet final : public StateMachine {
   std::optional<PendingFlush> pending_flush_;
   bool is_in_maintenance_ = false;
   bool is_flush_requested_ = false;
+  bool is_split_expected_ = false;
   LogIndex flushed_index_;
-  /// Set while flushed_index_ is zero. It is the whole checkpoint, since there may be no files.
+  bool has_flushed_split_;
+  /// Set while flushed_index_ is zero, unless a split has created the tablet. It is the whole
+  /// checkpoint, since there may be no files.
   std::shared_ptr<const TabletDescriptor> initial_descriptor_;
   uint64_t flushed_bytes_ = 0;
 

@@ -40,6 +40,11 @@ void write_fields(ByteWriter& writer, const TransactionCommand& command) {
 
 void write_fields(ByteWriter&, const CloseCommand&) {}
 
+void write_fields(ByteWriter& writer, const SplitCommand& command) {
+  writer.write_fixed(command.first_successor_id);
+  writer.write_raw(encode_configuration(command.configuration));
+}
+
 TransactionCommand read_transaction_command(ByteReader& reader) {
   const SharedBytes input(nullptr, reader.get_remaining());
   FieldDecoder decoder(input);
@@ -73,6 +78,11 @@ Result<TabletCommand> read_command(ByteReader& reader) {
       return read_transaction_command(reader);
     case 5:
       return CloseCommand{};
+    case 6: {
+      SplitCommand command{reader.read_fixed<TabletId>()};
+      ASSIGN_OR_RETURN(command.configuration, decode_configuration(reader.get_remaining()));
+      return command;
+    }
     default:
       return make_error(ErrorCode::kUnsupported, "decode_command: unknown kind={}", kind);
   }

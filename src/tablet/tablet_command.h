@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "protocol/transaction_protocol.h"
+#include "raft/configuration.h"
 #include "tablet/tablet_descriptor.h"
 
 namespace nyala {
@@ -46,9 +47,19 @@ struct TransactionCommand {
 /// Precedes the deletion of the tablet, which waits until its transactions have resolved.
 struct CloseCommand {};
 
+/// Closes the tablet as soon as no prepared transaction is undecided, and fixes the state that its
+/// two successors inherit. A change of the configuration, a staged chunk or a closure that comes
+/// first cancels it. See docs/internals/splits.md.
+struct SplitCommand {
+  /// Of the lower half. The upper half has the next ID.
+  TabletId first_successor_id;
+  /// The tablet's own at this entry, and the initial one of both successors.
+  Configuration configuration;
+};
+
 /// The first byte of a payload is the index of the alternative: append only.
 using TabletCommand = std::variant<WriteCommand, AlterCommand, LeaseCommand, AdvanceTimeCommand,
-                                   TransactionCommand, CloseCommand>;
+                                   TransactionCommand, CloseCommand, SplitCommand>;
 
 /// At most this many bytes precede the operations of an encoded WriteCommand.
 inline constexpr size_t kMaxWriteHeaderBytes = 72;

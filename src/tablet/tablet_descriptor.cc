@@ -5,13 +5,13 @@
 namespace nyala {
 namespace {
 
-constexpr uint8_t kFormatVersion = 3;
+constexpr uint8_t kFormatVersion = 4;
 
 bool has_valid_partition(const TabletDescriptor& descriptor) {
   const PartitionSchema& partition_schema = descriptor.partition_schema;
   const size_t key_column_count = descriptor.key_types.size();
   return descriptor.partition.bucket < partition_schema.bucket_count &&
-         partition_schema.hash_column_count >= 1 &&
+         descriptor.partition.subbucket.is_valid() && partition_schema.hash_column_count >= 1 &&
          partition_schema.hash_column_count <= key_column_count &&
          partition_schema.range_key_index.value_or(0) < key_column_count;
 }
@@ -19,9 +19,7 @@ bool has_valid_partition(const TabletDescriptor& descriptor) {
 }  // namespace
 
 bool TabletDescriptor::contains_key(std::string_view key) const {
-  const PartitionKey partition_key = get_partition_key(partition_schema, key_types, key);
-  return partition_key.bucket == partition.bucket &&
-         partition.range.contains_key(partition_key.range_value);
+  return partition.contains_key(get_partition_key(partition_schema, key_types, key));
 }
 
 std::string encode_descriptor(const TabletDescriptor& descriptor) {
@@ -40,6 +38,7 @@ std::string encode_descriptor(const TabletDescriptor& descriptor) {
   writer.write_fixed(descriptor.history_window.count());
   writer.write_fixed(descriptor.min_write_version);
   writer.write_fixed(descriptor.min_logged_version);
+  writer.write_fixed(descriptor.partition.subbucket.node);
   return encoded;
 }
 
@@ -66,6 +65,7 @@ Result<TabletDescriptor> decode_descriptor(std::string_view encoded) {
   descriptor.history_window = Duration(reader.read_fixed<Duration::rep>());
   if (version >= 2) descriptor.min_write_version = reader.read_fixed<uint32_t>();
   if (version >= 3) descriptor.min_logged_version = reader.read_fixed<uint32_t>();
+  if (version >= 4) descriptor.partition.subbucket.node = reader.read_fixed<uint32_t>();
   if (reader.has_failed() || !reader.is_at_end() || !has_valid_partition(descriptor) ||
       descriptor.history_window < Duration::zero()) {
     return make_error(ErrorCode::kCorruption, "decode_descriptor: malformed descriptor: size={}",

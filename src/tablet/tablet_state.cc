@@ -10,9 +10,9 @@ namespace nyala {
 namespace {
 
 /// Version 2 added the transactions and the pending descriptor, version 3 the last write time,
-/// version 4 the position within partly applied operations, version 5 the producers' files, and
-/// version 6 the aborted bodies.
-constexpr uint8_t kFormatVersion = 6;
+/// version 4 the position within partly applied operations, version 5 the producers' files,
+/// version 6 the aborted bodies, and version 7 the split.
+constexpr uint8_t kFormatVersion = 7;
 /// Smaller records of producers stay in memory, and are part of each flush.
 constexpr size_t kMinSpilledBytes = 16 << 10;
 /// The cost of executing held work, apart from its operations.
@@ -26,6 +26,8 @@ struct StatePrefix {
   Timestamp catalog_commit_time;
   std::optional<Timestamp> last_write_time;
   std::vector<RecordFile> producer_files;
+  std::shared_ptr<const SplitCommand> split;
+  bool is_split = false;
 };
 
 Result<StatePrefix> read_prefix(ByteReader& reader) {
@@ -42,7 +44,31 @@ Result<StatePrefix> read_prefix(ByteReader& reader) {
   prefix.catalog_commit_time = reader.read_fixed<Timestamp>();
   if (version >= 3) prefix.last_write_time = reader.read_fixed<Timestamp>();
   if (version >= 5) prefix.producer_files = read_record_files(reader);
+  if (version < 7) return prefix;
+  if (const std::string_view payload = reader.read_string(); !payload.empty()) {
+    std::string scratch;
+    ASSIGN_OR_RETURN(const TabletCommand command, decode_command(payload, scratch));
+    const auto* split = std::get_if<SplitCommand>(&command);
+    if (split == nullptr)
+      return make_error(ErrorCode::kCorruption, "tablet state: malformed split");
+    prefix.split = std::make_shared<const SplitCommand>(*split);
+    prefix.is_split = reader.read_fixed<uint8_t>() != 0;
+  }
   return prefix;
+}
+
+/// Writes `transactions` instead of StatePrefix::transactions.
+void write_prefix(ByteWriter& writer, const StatePrefix& prefix,
+                  const TransactionTable& transactions) {
+  writer.write_fixed(kFormatVersion);
+  writer.write_string(prefix.descriptor);
+  writer.write_string(prefix.pending_descriptor);
+  writer.write_string(SavedTransactions::encode_table(transactions));
+  writer.write_fixed(prefix.catalog_commit_time);
+  writer.write_fixed(*prefix.last_write_time);
+  write_record_files(writer, prefix.producer_files);
+  writer.write_string(prefix.split ? encode_command(*prefix.split).get_view() : "");
+  if (prefix.split) writer.write_fixed<uint8_t>(prefix.is_split);
 }
 
 bool has_row_dependent_result(const TabletCommand& command) {
@@ -79,6 +105,13 @@ TabletState::TabletState(std::shared_ptr<TabletStore> store, TabletDescriptor de
       producer_files_(
           std::make_shared<ProducerFiles>(file_system, directory, std::move(producer_files))),
       staging_(file_system, directory) {
+  if (const Subbucket subbucket = descriptor.partition.subbucket; !subbucket.is_whole_bucket()) {
+    store_->set_key_filter([subbucket, partition_schema = descriptor.partition_schema,
+                            key_types = descriptor.key_types](std::string_view key) {
+      return subbucket.contains_offset(
+          find_hash_position(partition_schema, key_types, key)->offset);
+    });
+  }
   set_descriptor(std::move(descriptor));
 }
 
@@ -105,6 +138,41 @@ Result<void> TabletState::create_state(StorageContext& context, FileSystem& file
       .run_flush();
 }
 
+Result<void> TabletState::create_successor_state(StorageContext& context, FileSystem& file_system,
+                                                 const std::string& parent_directory,
+                                                 const std::string& directory,
+                                                 uint32_t half_index) {
+  const auto convert_mark = [&](const FlushMark& parent_mark) -> Result<FlushMark> {
+    ByteReader reader(parent_mark.caller_state);
+    ASSIGN_OR_RETURN(const StatePrefix parent, read_prefix(reader));
+    if (!parent.is_split) {
+      return make_error(ErrorCode::kUnavailable, "the last flush precedes the split: directory={}",
+                        parent_directory);
+    }
+    ASSIGN_OR_RETURN(TabletDescriptor descriptor, decode_descriptor(parent.descriptor));
+    descriptor.partition.subbucket = descriptor.partition.subbucket.get_half(half_index);
+    for (const RecordFile& file : parent.producer_files) {
+      RETURN_IF_ERROR(file_system.link_file(parent_directory + "/" + file.get_name(),
+                                            directory + "/" + file.get_name()));
+    }
+    FlushMark mark;
+    ByteWriter writer(mark.caller_state);
+
+    write_prefix(writer,
+                 {.descriptor = encode_descriptor(descriptor),
+                  .catalog_commit_time = parent.catalog_commit_time,
+                  .last_write_time = parent.last_write_time,
+                  .producer_files = parent.producer_files},
+                 parent.transactions.make_successor_table());
+    // The parent's log time has advanced since the split, by another amount on each replica.
+    reader.read_fixed<Timestamp>();
+    writer.write_fixed(parent.transactions.get_close_time());
+    writer.write_raw(reader.get_remaining());
+    return mark;
+  };
+  return TabletStore::clone_store(context, parent_directory, directory, convert_mark);
+}
+
 Result<TabletState> TabletState::open_state(StorageContext& context, FileSystem& file_system,
                                             const std::string& directory,
                                             const std::optional<std::string>& initial_descriptor) {
@@ -129,6 +197,8 @@ Result<TabletState> TabletState::open_state(StorageContext& context, FileSystem&
   }
   state.transactions_ = std::move(prefix->transactions);
   state.catalog_commit_time_ = prefix->catalog_commit_time;
+  state.split_ = prefix->split;
+  state.is_split_ = prefix->is_split;
   state.applied_index_ = mark.applied_index;
   state.log_time_ = reader.read_fixed<Timestamp>();
   state.last_write_time_ = prefix->last_write_time.value_or(state.log_time_);
@@ -209,13 +279,16 @@ StateFlush TabletState::begin_flush(bool must_spill) {
   store_->set_caller_buffer_bytes(get_spilled_bytes());
   FlushMark mark{.applied_index = applied_index_};
   ByteWriter writer(mark.caller_state);
-  writer.write_fixed(kFormatVersion);
-  writer.write_string(encode_descriptor(*descriptor_));
-  writer.write_string(pending_descriptor_ ? encode_descriptor(*pending_descriptor_) : "");
-  writer.write_string(SavedTransactions::encode_table(transactions_));
-  writer.write_fixed(catalog_commit_time_);
-  writer.write_fixed(last_write_time_);
-  write_record_files(writer, producer_files_->list_files());
+  write_prefix(
+      writer,
+      {.descriptor = encode_descriptor(*descriptor_),
+       .pending_descriptor = pending_descriptor_ ? encode_descriptor(*pending_descriptor_) : "",
+       .catalog_commit_time = catalog_commit_time_,
+       .last_write_time = last_write_time_,
+       .producer_files = producer_files_->list_files(),
+       .split = split_,
+       .is_split = is_split_},
+      transactions_);
   writer.write_fixed(log_time_);
   writer.write_fixed(empty_until_);
   leases_.write_leases(writer);
@@ -239,15 +312,18 @@ Result<bool> TabletState::apply_entry(const LogEntry& entry, ApplyMode mode,
   NYALA_CHECK(entry.index == applied_index_ + 1 && entry.timestamp > log_time_,
               "index={} applied_index={} timestamp={} log_time={}", entry.index, applied_index_,
               entry.timestamp, log_time_);
-  if (entry.kind != EntryKind::kCommand) {
-    // The clock may have stepped, so the time before such an entry adds to no age.
-    leases_.skip_time(log_time_, entry.timestamp);
-    retry_records_.skip_time(log_time_, entry.timestamp);
+  if (!is_split_) {
+    if (entry.kind != EntryKind::kCommand) {
+      // The clock may have stepped, so the time before such an entry adds to no age.
+      leases_.skip_time(log_time_, entry.timestamp);
+      retry_records_.skip_time(log_time_, entry.timestamp);
+    }
+    if (leases_.remove_expired_leases(entry.timestamp)) update_history_policy();
+    // A held write is checked against the records as of its own, earlier timestamp.
+    retry_records_.remove_expired_records(
+        std::min(entry.timestamp, transactions_.get_queue().get_first_unexecuted_time()));
+    if (entry.kind == EntryKind::kConfiguration) split_.reset();
   }
-  if (leases_.remove_expired_leases(entry.timestamp)) update_history_policy();
-  // A held write is checked against the records as of its own, earlier timestamp.
-  retry_records_.remove_expired_records(
-      std::min(entry.timestamp, transactions_.get_queue().get_first_unexecuted_time()));
   transactions_.remove_expired_records(entry.timestamp);
 
   std::string scratch;
@@ -267,7 +343,9 @@ Result<bool> TabletState::apply_entry(const LogEntry& entry, ApplyMode mode,
 
 Result<bool> TabletState::apply_command(TabletCommand& command, const LogEntry& entry,
                                         ApplyMode mode, CommandResult& result) {
-  if (const auto* write = std::get_if<WriteCommand>(&command)) {
+  if (is_split_ && !std::holds_alternative<TransactionCommand>(command)) {
+    result = std::unexpected(make_closed_error());
+  } else if (const auto* write = std::get_if<WriteCommand>(&command)) {
     WorkQueue& queue = transactions_.get_queue();
     RowOutcomes outcomes;
     if (queue.is_empty()) {
@@ -290,6 +368,8 @@ Result<bool> TabletState::apply_command(TabletCommand& command, const LogEntry& 
     if (!leased) result = std::unexpected(leased.error());
   } else if (std::holds_alternative<CloseCommand>(command)) {
     transactions_.close_tablet(entry.timestamp);
+  } else if (auto* split = std::get_if<SplitCommand>(&command)) {
+    split_ = std::make_shared<const SplitCommand>(std::move(*split));
   }
   return true;
 }
@@ -302,8 +382,8 @@ Result<bool> TabletState::apply_step(const TransactionCommand& command, const Lo
   ASSIGN_OR_RETURN(
       const bool is_done,
       transactions_.apply_step(make_context(mode), command, entry.index, entry.timestamp,
-                               pending_descriptor_.has_value(), result));
-  if (!is_done) return false;
+                               pending_descriptor_ || (split_ && !is_split_), result));
+  if (!is_done || is_split_) return is_done;
   if (result && is_catalog_commit) {
     catalog_commit_time_ = std::max(catalog_commit_time_, command.header.timestamp);
   }
@@ -374,17 +454,30 @@ Result<void> TabletState::execute_queue(ApplyMode mode, size_t& remaining_bytes,
 }
 
 void TabletState::finish_entry() {
+  if (is_split_) return;
   store_->set_caller_buffer_bytes(get_spilled_bytes());
   const Timestamp first_undecided_time = transactions_.get_queue().get_first_undecided_time();
   store_->advance_log_time(std::min(log_time_, first_undecided_time));
-  if (!pending_descriptor_ || first_undecided_time != kMaxTimestamp) return;
-  store_->alter_schema(*pending_descriptor_->schema);
-  set_descriptor(*std::exchange(pending_descriptor_, {}));
-  update_history_policy();
+  if (pending_descriptor_ && first_undecided_time == kMaxTimestamp) {
+    store_->alter_schema(*pending_descriptor_->schema);
+    set_descriptor(*std::exchange(pending_descriptor_, {}));
+    update_history_policy();
+  }
+  if (split_) advance_split();
+}
+
+void TabletState::advance_split() {
+  if (transactions_.get_close_time() != kMaxTimestamp || transactions_.has_staged_chunks()) {
+    split_.reset();
+  } else if (transactions_.get_queue().get_first_undecided_time() == kMaxTimestamp) {
+    is_split_ = true;
+    transactions_.close_tablet(log_time_);
+  }
 }
 
 std::optional<CommandResult> TabletState::check_write(const WriteCommand& command,
                                                       Timestamp timestamp) const {
+  if (is_split_) return std::unexpected(make_closed_error());
   if (auto earlier_result = retry_records_.check_write(command.identity, timestamp)) {
     if (earlier_result->status == WriteStatus::kPurged &&
         is_never_rejected(*descriptor_->schema, command.operations)) {
@@ -484,6 +577,7 @@ StateSummary TabletState::get_summary() const {
       .max_commit_time = transactions_.get_max_commit_time(),
       .catalog_commit_time = catalog_commit_time_,
       .close_time = transactions_.get_close_time(),
+      .split = is_split_ ? split_ : nullptr,
       .held_bytes = queue.get_memory_bytes(),
       .mark_bytes = transactions_.get_mark_bytes(),
       .staged_bytes = staged_bytes_,

@@ -45,6 +45,8 @@ struct StateSummary {
   Timestamp catalog_commit_time;
   /// The tablet takes no write and serves no snapshot from this timestamp on.
   Timestamp close_time = kMaxTimestamp;
+  /// Set once the split has taken effect.
+  std::shared_ptr<const SplitCommand> split;
   size_t held_bytes = 0;
   /// The part of retry_record_bytes that row marks take.
   size_t mark_bytes = 0;
@@ -95,6 +97,11 @@ class TabletState {
   static Result<TabletState> open_state(StorageContext& context, FileSystem& file_system,
                                         const std::string& directory,
                                         const std::optional<std::string>& initial_descriptor = {});
+  /// Writes the initial state of one half of a split tablet to the empty `directory`, durably.
+  /// Blocks. kUnavailable unless the tablet in `parent_directory` has flushed since its split.
+  static Result<void> create_successor_state(StorageContext& context, FileSystem& file_system,
+                                             const std::string& parent_directory,
+                                             const std::string& directory, uint32_t half_index);
   /// These two return the files besides the store's to which the flush with `mark` refers.
   static Result<std::vector<StagingFile>> list_staging_files(const FlushMark& mark);
   static Result<std::vector<RecordFile>> list_producer_files(const FlushMark& mark);
@@ -140,6 +147,8 @@ class TabletState {
   const std::shared_ptr<ProducerFiles>& get_producer_files() const { return producer_files_; }
   const std::shared_ptr<const TabletDescriptor>& get_descriptor() const { return descriptor_; }
   StateSummary get_summary() const;
+  /// Returns StateSummary::split.
+  const SplitCommand* find_split() const { return is_split_ ? split_.get() : nullptr; }
 
  private:
   TabletState(std::shared_ptr<TabletStore> store, TabletDescriptor descriptor,
@@ -154,6 +163,8 @@ class TabletState {
                           CommandResult& result);
   /// Requires !has_executable_work().
   void finish_entry();
+  /// Cancels the pending split, or has it take effect, if either is due.
+  void advance_split();
   /// Continues after the rows that have `earlier_outcomes`, and extends them if it returns false.
   Result<bool> apply_write(const WriteCommand& command, Timestamp timestamp, ApplyMode mode,
                            RowOutcomes& earlier_outcomes, CommandResult& result);
@@ -198,6 +209,10 @@ class TabletState {
   TransactionTable transactions_;
   /// A schema change waits for the prepared transactions, which were validated without it.
   std::optional<TabletDescriptor> pending_descriptor_;
+  /// Pending unless is_split_. From then on, only transactions_ and the log position change, so
+  /// that every later flush of any replica gives the successors the same state.
+  std::shared_ptr<const SplitCommand> split_;
+  bool is_split_ = false;
   bool has_staged_files_ = false;
   bool is_staged_work_allowed_ = true;
   bool may_hold_unwritten_chunks_ = true;

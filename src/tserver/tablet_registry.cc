@@ -5,6 +5,9 @@
 namespace nyala {
 namespace {
 
+/// No encoded descriptor begins with it.
+constexpr char kSuccessorMetadataKind = '\xFE';
+
 /// How long a client should wait before it sends the same request to the same server.
 Duration get_retry_delay(ErrorCode code) {
   switch (code) {
@@ -30,6 +33,11 @@ TabletRegistry::TabletRegistry(Environment& environment, StorageContext& storage
 
 Result<void> TabletRegistry::create_state(TabletId tablet_id, const std::string& directory,
                                           std::string_view metadata) {
+  if (metadata.starts_with(kSuccessorMetadataKind)) {
+    return TabletState::create_successor_state(storage_, environment_.get_file_system(),
+                                               std::string(metadata.substr(2)), directory,
+                                               metadata[1]);
+  }
   ASSIGN_OR_RETURN(TabletDescriptor descriptor, decode_descriptor(metadata));
   Result<void> created = TabletState::create_state(storage_, environment_.get_file_system(),
                                                    directory, std::move(descriptor));
@@ -50,7 +58,8 @@ void TabletRegistry::poll_unsaved_tablets(const ReplicaHost& host) {
 
 Result<void> TabletRegistry::install_checkpoint(TabletId tablet_id, const std::string& directory,
                                                 LogIndex index, std::string_view metadata) {
-  if (!index) return create_state(tablet_id, directory, metadata);
+  // The successor of a split has files from the start.
+  if (!index && decode_descriptor(metadata)) return create_state(tablet_id, directory, metadata);
   ASSIGN_OR_RETURN(const auto store,
                    TabletStore::install_checkpoint(storage_, directory, metadata));
   ASSIGN_OR_RETURN(const StoreCheckpoint checkpoint, store->get_checkpoint());
@@ -150,6 +159,19 @@ void TabletRegistry::resume_applies() {
   const auto first = std::next(tablets_.begin(), static_cast<ptrdiff_t>(first_index));
   for (auto entry = first; entry != tablets_.end(); ++entry) entry->second->resume_apply();
   for (auto entry = tablets_.begin(); entry != first; ++entry) entry->second->resume_apply();
+}
+
+std::string encode_successor_metadata(const std::string& parent_directory, uint32_t half_index) {
+  return std::string{kSuccessorMetadataKind, static_cast<char>(half_index)} + parent_directory;
+}
+
+std::optional<TabletError> find_split_error(const Tablet* tablet) {
+  const SplitCommand* split = tablet != nullptr ? tablet->find_split() : nullptr;
+  if (split == nullptr) return std::nullopt;
+  const TabletId tablet_id = tablet->get_tablet_id();
+  return TabletError{.tablet_id = tablet_id,
+                     .error = {ErrorCode::kNotFound, fmt::format("tablet {} was split", tablet_id)},
+                     .first_successor_id = split->first_successor_id};
 }
 
 TabletError make_absent_tablet_error(const ReplicaHost& host, TabletId tablet_id) {

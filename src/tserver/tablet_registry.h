@@ -93,6 +93,12 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   bool is_apply_suspended_ = false;
 };
 
+/// Returns the `metadata` with which TabletRegistry::create_state creates one half of a split
+/// tablet.
+std::string encode_successor_metadata(const std::string& parent_directory, uint32_t half_index);
+
+/// Returns the rejection of any request for the rows of `tablet`, if that is split. It may be null.
+std::optional<TabletError> find_split_error(const Tablet* tablet);
 /// Returns the error for a tablet that has no running replica on `host`.
 TabletError make_absent_tablet_error(const ReplicaHost& host, TabletId tablet_id);
 

@@ -13,6 +13,7 @@
 #include "tserver/maintenance/scrubber.h"
 #include "tserver/read/open_scans.h"
 #include "tserver/read/read_service.h"
+#include "tserver/split/tablet_splitter.h"
 #include "tserver/timestamp/catalog_command.h"
 #include "tserver/transaction/aborted_chunk_collector.h"
 #include "tserver/transaction/decision_service.h"
@@ -80,16 +81,17 @@ class TabletServer final : public Server, public TabletService {
         metrics_(environment.get_metrics()),
         storage_(StorageContext::create_context(environment,
                                                 budget_.fit_storage_options(options.storage))),
-        registry_(environment, *storage_, budget_, metrics_,
-                  {.on_schema_change = [this](TabletId id) { member_->report_tablet(id); },
-                   .on_unresolved_state = [this](TabletId id) { resolver_->watch_tablet(id); },
-                   .on_write_pressure = [this] { scheduler_.handle_write_pressure(); },
-                   .on_buffer_change =
-                       [this] {
-                         scheduler_.expire_ranking();
-                         balance_memory();
-                       },
-                   .request_split = [this] { return scheduler_.request_split(); }}),
+        registry_(
+            environment, *storage_, budget_, metrics_,
+            {.on_schema_change = [this](TabletId id) { member_->report_tablet(id); },
+             .on_unresolved_state = std::bind_front(&TabletServer::handle_unresolved_state, this),
+             .on_write_pressure = [this] { scheduler_.handle_write_pressure(); },
+             .on_buffer_change =
+                 [this] {
+                   scheduler_.expire_ranking();
+                   balance_memory();
+                 },
+             .request_split = [this] { return scheduler_.request_split(); }}),
         scheduler_(environment, *storage_, registry_, metrics_, options.maintenance),
         scrubber_(environment, registry_, metrics_, options.maintenance.scrub_interval) {
     environment.get_network().limit_memory(budget_.get_network_limits());
@@ -139,13 +141,17 @@ class TabletServer final : public Server, public TabletService {
     const CommandTarget target{environment_.get_loop(), host, registry_, *timestamps_};
     resolver_.emplace(environment_, target, metrics_, local_address_, master_addresses_,
                       rpc_server);
+    splitter_.emplace(environment_.get_loop(), host, registry_, member_->get_server_id(),
+                      [this](TabletId id) { member_->report_tablet(id); });
     chunk_collector_.emplace(environment_, rpc_server, registry_);
     decision_service_.emplace(target, rpc_server, metrics_,
                               [this](TransactionId id) { resolver_->record_ping(id); });
     poll_tablets();
   }
 
-  void drain_tablet(TabletId tablet_id, Task on_drained) override {
+  void drain_tablet(TabletId tablet_id, const pb::DeleteReplica& command,
+                    Task on_drained) override {
+    if (command.is_split()) return resolver_->drain_tablet(tablet_id, std::move(on_drained));
     Tablet* tablet = registry_.find_tablet(tablet_id);
     if (tablet != nullptr &&
         (scheduler_.is_disk_full() || tablet->get_summary().has_unwritten_chunk)) {
@@ -157,6 +163,14 @@ class TabletServer final : public Server, public TabletService {
                               closed_ids_.erase(tablet_id);
                             });
     report_closed_tablet(tablet_id);
+  }
+
+  void split_tablet(TabletId tablet_id, const pb::SplitTablet& command) override {
+    splitter_->execute_command(tablet_id, command);
+  }
+
+  pb::SplitState report_split_state(TabletId tablet_id) override {
+    return splitter_->report_split_state(tablet_id);
   }
 
   Result<std::string> encode_replica_metadata(const pb::TableDefinition& table,
@@ -195,7 +209,8 @@ class TabletServer final : public Server, public TabletService {
             status.disk_bytes,
             closed_ids_.contains(tablet.get_tablet_id()),
             estimate_pinned_bytes(tablet, status),
-            tablet.get_applied_bytes()};
+            tablet.get_applied_bytes(),
+            status.row_bytes};
   }
 
   pb::ServerCapacity get_capacity() const override {
@@ -212,6 +227,12 @@ class TabletServer final : public Server, public TabletService {
   const std::vector<pb::OpenScans>& get_open_scans() const override { return open_scans_; }
 
  private:
+  void handle_unresolved_state(TabletId tablet_id) {
+    resolver_->watch_tablet(tablet_id);
+    const Tablet* tablet = registry_.find_tablet(tablet_id);
+    if (tablet != nullptr && tablet->get_summary().split) splitter_->handle_split(tablet_id);
+  }
+
   /// Lets DDL finish although the deletion of the tablet waits for other tablets.
   void report_closed_tablet(TabletId tablet_id) {
     const Tablet* tablet = registry_.find_tablet(tablet_id);
@@ -370,6 +391,7 @@ class TabletServer final : public Server, public TabletService {
   std::optional<ExchangeService> exchange_service_;
   std::optional<ProducerTransfer> producer_transfer_;
   std::optional<TransactionResolver> resolver_;
+  std::optional<TabletSplitter> splitter_;
   std::optional<AbortedChunkCollector> chunk_collector_;
   std::optional<DecisionService> decision_service_;
   /// Owns the tablets, so it is destroyed first.

@@ -51,9 +51,9 @@ std::vector<Event> make_probe_events(const Table& table, const Address& address)
   for (uint32_t id = UINT32_MAX; id > UINT32_MAX - kCandidateCount; --id) {
     std::string key;
     append_key_column(key, int64_t{id});
-    const uint32_t bucket =
-        get_partition_key(table.partition_schema, table.schema.get_key_types(), key).bucket;
-    if (!std::ranges::contains(table.tablets[bucket].replicas, address))
+    const PartitionKey partition_key =
+        get_partition_key(table.partition_schema, table.schema.get_key_types(), key);
+    if (!std::ranges::contains(find_route(table, partition_key).replicas, address))
       events.push_back({.shipment_id = id, .kind = EventKind::kDelete});
   }
   return events;

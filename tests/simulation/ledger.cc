@@ -123,11 +123,13 @@ std::vector<CreateTable> Ledger::make_definitions() const {
   return definitions;
 }
 
-uint32_t Ledger::find_tablet(const LedgerKey& key) const {
+HashPosition Ledger::find_tablet(const LedgerKey& key) const {
   const Table& table = *tables[key.table_index];
   std::string encoded;
   append_key_column(encoded, key.key);
-  return find_bucket(table.partition_schema, table.schema.get_key_types(), encoded).value();
+  const HashPosition hash =
+      *find_hash_position(table.partition_schema, table.schema.get_key_types(), encoded);
+  return {hash.bucket, hash.offset >> (32 - kMaxSplitDepth)};
 }
 
 WriteBatch make_ledger_batch(WriteSpec spec, int64_t key) {

@@ -22,7 +22,8 @@ struct Ledger {
   std::vector<CreateTable> make_definitions() const;
   const TableHandle& get_scratch_table() const { return tables.back(); }
   /// Returns the bucket of `key`.
-  uint32_t find_tablet(const LedgerKey& key) const;
+  /// The result is equal for two keys only if no split can separate them.
+  HashPosition find_tablet(const LedgerKey& key) const;
 
   bool is_enabled = false;
   std::vector<uint32_t> bucket_counts;

@@ -209,7 +209,7 @@ void LedgerClient::add_random_writes(LedgerTransaction& record, size_t count) {
 void LedgerClient::add_marker(LedgerTransaction& record) {
   const LedgerKey first_key = record.writes.front().key;
   const auto label = static_cast<int64_t>(ledger_.history.transactions.size());
-  LedgerKey marker{first_key.table_index, kFirstMarkerKey + 100 * label};
+  LedgerKey marker{first_key.table_index, kFirstMarkerKey + 10'000 * label};
   while (ledger_.find_tablet(marker) != ledger_.find_tablet(first_key)) ++marker.key;
   add_write(record, {Kind::kSetLabel, marker, label});
 }

@@ -121,6 +121,12 @@ void draw_variants(Random& random, bool has_single_voters, Scenario& scenario) {
   if (random.draw_bool(0.6)) scenario.fault_interval = 1h;
 }
 
+void draw_splits(Random& random, Scenario& scenario) {
+  if (random.draw_bool(0.4)) return;
+  scenario.max_tablet_count = draw_element<uint32_t>(random, {4, 8, 12});
+  scenario.master.split_tablet_retention = draw_element<Duration>(random, {0s, 2s, 2min, 2min});
+}
+
 std::string describe_link(const LastingLink& link) {
   return fmt::format("{}{}{}", link.source.empty() ? "clients" : link.source,
                      link.is_one_way ? "->" : "<->", link.target);
@@ -195,6 +201,8 @@ Scenario draw_scenario(uint64_t seed, const std::vector<FaultKind>& faults) {
     Random variant_random(hash_bytes("variants", seed));
     draw_variants(variant_random, has_single_voters, scenario);
   }
+  Random split_random(hash_bytes("splits", seed));
+  draw_splits(split_random, scenario);
   scenario.has_final_repair = scenario.tablet_server_count > scenario.replication_factor &&
                               Random(hash_bytes("final repair", seed)).draw_bool(0.25);
   return scenario;
@@ -208,7 +216,7 @@ std::string describe_scenario(const Scenario& scenario) {
       "masters={} tservers={} replication_factor={} buckets={} ranges={} keys={} history_window={} "
       "schema_changes={} truncation={} drops_range={} clock_skew={} network_delay={} disk_delay={} "
       "segment_bytes={} "
-      "flush_threshold_bytes={} "
+      "flush_threshold_bytes={} max_tablet_count={} split_tablet_retention={} "
       "future_reads={} injects_faults={} fault_phase={} faults=[{}] lasting_link={}",
       scenario.master_count, scenario.tablet_server_count, scenario.replication_factor,
       scenario.bucket_count, scenario.range_count, scenario.key_count,
@@ -218,8 +226,9 @@ std::string describe_scenario(const Scenario& scenario) {
       duration_cast<microseconds>(scenario.simulation.max_network_delay),
       duration_cast<microseconds>(scenario.simulation.max_disk_delay),
       scenario.replication.max_segment_bytes,
-      scenario.tablet_server.maintenance.flush_threshold_bytes, scenario.has_future_reads,
-      scenario.simulation.injects_faults,
+      scenario.tablet_server.maintenance.flush_threshold_bytes, scenario.max_tablet_count,
+      duration_cast<milliseconds>(scenario.master.split_tablet_retention),
+      scenario.has_future_reads, scenario.simulation.injects_faults,
       duration_cast<milliseconds>(scenario.fault_phase_duration), fmt::join(scenario.faults, " "),
       scenario.lasting_link.transform(describe_link).value_or("none"));
 }

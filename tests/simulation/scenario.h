@@ -16,6 +16,9 @@ namespace nyala::simulation {
 /// The seeds from this one up to twice its value have tables with one replica.
 inline constexpr uint64_t kFirstSingleVoterSeed = 1'000'000'000;
 
+/// No table gets narrower subbuckets.
+inline constexpr uint32_t kMaxSplitDepth = 4;
+
 enum class FaultKind : uint8_t {
   kKill,
   kPowerLoss,
@@ -82,6 +85,8 @@ struct Scenario {
   uint32_t key_count = 1;
   Duration history_window{};
   bool has_schema_changes = false;
+  /// If not 0, the tablet counts of all tables are raised during the run, up to this one.
+  uint32_t max_tablet_count = 0;
   /// One of the schema changes truncates the table.
   bool has_truncation = false;
   /// The truncation is instead a drop of the first range, which is later added again.

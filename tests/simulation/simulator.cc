@@ -10,12 +10,14 @@
 
 #include "client/cluster_check.h"
 #include "common/check.h"
+#include "protocol/transaction_protocol.h"
 #include "simulation/ddl_enforcement.h"
 #include "simulation/fault_injector.h"
 #include "simulation/history_checker.h"
 #include "simulation/order_checker.h"
 #include "simulation/schema_changer.h"
 #include "simulation/single_voter_mover.h"
+#include "simulation/tablet_count_raiser.h"
 #include "simulation/test_table.h"
 
 namespace nyala::simulation {
@@ -110,6 +112,7 @@ class Simulator {
     }
     clients_.emplace_back(workload_, std::string(kGatewayHostName), client_options_, true);
     schema_changer_.emplace(*process_);
+    tablet_count_raiser_.emplace(*process_);
     injector_.emplace(workload_, cluster_, clients_, process_->client.get_master_client());
     simulation_.run_for(300ms);
     injector_->break_lasting_link(clients_ | std::views::transform(&ClientHost::get_host_name) |
@@ -124,11 +127,15 @@ class Simulator {
     injector_->stop_faults();
     simulation_.run_for(500ms);
     workload_.is_stopped = true;
-    simulation_.run_until([&] { return !schema_changer_->is_busy(); }, kOperationTimeout);
+    simulation_.run_until(
+        [&] { return !schema_changer_->is_busy() && !tablet_count_raiser_->is_busy(); },
+        kOperationTimeout);
 
     // A wrong answer is reported in preference to the failure to converge that it may cause.
     const Result<void> convergence =
-        wait_for_convergence().and_then([&] { return verify_service(); });
+        wait_for_convergence().and_then([&] { return wait_for_splits(); }).and_then([&] {
+          return verify_service();
+        });
     if (!convergence && scenario_.has_truncation) return convergence;  // Its timestamp is unknown.
     workload_.history.truncation_timestamp = process_->table->earliest_snapshot;
     if (scenario_.drops_range) {
@@ -304,6 +311,32 @@ class Simulator {
     return make_error(ErrorCode::kUnavailable, "{}", status.ShortDebugString());
   }
 
+  Result<void> check_splits() {
+    ASSIGN_OR_RETURN(const pb::ListTablesResponse response,
+                     process_->client.get_master_client().run_call(kListTablesMethod, {}, 2s));
+    uint64_t tablet_count = 0;
+    for (const auto& entry : response.tables()) {
+      const pb::TableDefinition& table = entry.table();
+      pb::GetTableRequest request;
+      request.set_table_id(table.table_id());
+      ASSIGN_OR_RETURN(const auto routes,
+                       process_->client.get_master_client().run_call(kGetTableMethod, request, 2s));
+      std::map<std::string, uint32_t> counts_by_range;
+      for (const pb::TabletLocation& tablet : routes.tablets()) {
+        ++counts_by_range[tablet.partition().range().lower()];
+        tablet_count += tablet.origin_id() != tablet.tablet_id();
+      }
+      for (const uint32_t count : counts_by_range | std::views::values) {
+        if (count >= table.min_tablet_count()) continue;
+        return make_error(ErrorCode::kUnavailable,
+                          "a range of table {} has {} tablets: min_tablet_count={}", table.name(),
+                          count, table.min_tablet_count());
+      }
+    }
+    workload_.statistics["split_successors"] = tablet_count;
+    return {};
+  }
+
   Result<void> check_replicas() {
     ClientOptions options = client_options_;
     options.default_timeout = 2s;
@@ -354,6 +387,7 @@ class Simulator {
     while (!workload_.violation) {
       const Result<void> result = injector_->reset_server_modes()
                                       .and_then([&] { return check_membership(); })
+
                                       .and_then([&] { return check_replicas(); });
       if (result || result.error().code == ErrorCode::kCorruption) return result;
       if (simulation_.get_time() > deadline) {
@@ -367,6 +401,19 @@ class Simulator {
       simulation_.run_for(500ms);
     }
     return {};
+  }
+
+  /// A split waits for the staged chunks of an abandoned transaction to expire. A new leader
+  /// starts their timeout again.
+  Result<void> wait_for_splits() {
+    if (scenario_.max_tablet_count == 0) return {};
+    const MonotonicTime deadline = simulation_.get_time() + 4 * kStagingTimeout;
+    for (Result<void> result = check_splits(); !result; result = check_splits()) {
+      if (simulation_.get_time() > deadline)
+        return add_context(result.error(), "the splits did not end");
+      simulation_.run_for(2s);
+    }
+    return wait_for_convergence();
   }
 
   /// Reads every row from followers, increments it, and reads it from the leaders.
@@ -416,6 +463,7 @@ class Simulator {
   std::optional<RecordedScan> final_scan_;
   std::list<ClientHost> clients_;
   std::optional<SchemaChanger> schema_changer_;
+  std::optional<TabletCountRaiser> tablet_count_raiser_;
   std::optional<FaultInjector> injector_;
   size_t running_server_count_ = scenario_.tablet_server_count;
   bool is_operator_present_ = true;

@@ -218,7 +218,15 @@ Result<void> FanOut::handle_failure(uint32_t position, const Call& call,
   const bool needs_leader =
       options_.routing == Routing::kLeader || options_.routing == Routing::kLeaderOnce;
 
-  if (tablet.is_deleted) return std::unexpected(make_deletion_error(tablet));
+  context_.router.observe_split(tablet, failure);
+  if (tablet.is_split() && options_.split_handling == SplitHandling::kFollow) {
+    follow_split(position);
+    return {};
+  }
+  if (tablet.is_deleted &&
+      !(tablet.is_split() && options_.split_handling == SplitHandling::kRetry)) {
+    return std::unexpected(make_deletion_error(tablet));
+  }
   if (is_transient(code)) {
     context_.router.handle_failure(tablet, *call.server, failure, failure_duration);
   } else {
@@ -255,6 +263,23 @@ Result<void> FanOut::handle_failure(uint32_t position, const Call& call,
   const bool is_same_server = needs_leader && tablet.leader == call.server;
   schedule_retry(position, is_same_server ? std::max(backoff, failure.retry_delay) : backoff);
   return {};
+}
+
+void FanOut::follow_split(uint32_t position) {
+  // A late response for this tablet is then discarded, like one that a hedged call has overtaken.
+  progress_[position].is_served = true;
+  --unserved_count_;
+  const RemoteTablet& tablet = *tablets_.tablets[position];
+  const auto earlier = initial_ids_.find(position);
+  const TabletId initial_id = earlier != initial_ids_.end() ? earlier->second : tablet.id;
+  for (const auto& successor : tablet.successors) {
+    const auto new_position = static_cast<uint32_t>(progress_.size());
+    tablets_.tablets.push_back(successor.get());
+    progress_.emplace_back();
+    initial_ids_[new_position] = initial_id;
+    ++unserved_count_;
+    schedule_retry(new_position, 0s);
+  }
 }
 
 void FanOut::schedule_retry(uint32_t position, Duration delay) {
@@ -390,6 +415,16 @@ std::vector<TabletId> FanOut::get_tablet_ids(std::span<const uint32_t> positions
   std::vector<TabletId> ids;
   ids.reserve(positions.size());
   for (const uint32_t position : positions) ids.push_back(progress_[position].id);
+  return ids;
+}
+
+std::vector<TabletId> FanOut::get_initial_tablet_ids(std::span<const uint32_t> positions) const {
+  std::vector<TabletId> ids;
+  if (initial_ids_.empty()) return ids;
+  for (const uint32_t position : positions) {
+    const auto initial = initial_ids_.find(position);
+    ids.push_back(initial != initial_ids_.end() ? initial->second : progress_[position].id);
+  }
   return ids;
 }
 

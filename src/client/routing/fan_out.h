@@ -29,6 +29,16 @@ enum class Routing : uint8_t {
   kFixedServer,
 };
 
+/// What happens to a tablet that turns out to be split.
+enum class SplitHandling : uint8_t {
+  /// The fan-out ends with kSchemaMismatch.
+  kFail,
+  /// It is asked again, for what it has recorded.
+  kRetry,
+  /// Its successors take its place, at new positions.
+  kFollow,
+};
+
 struct FanOutOptions {
   RpcMethod method;
   Routing routing = Routing::kLeader;
@@ -47,6 +57,7 @@ struct FanOutOptions {
   Duration max_background_delay{};
   /// A decrease of TabletError::retry_delay shows progress, and restarts the backoff.
   bool waits_in_queue = false;
+  SplitHandling split_handling = SplitHandling::kFail;
 };
 
 /// A subclass encodes requests and consumes responses. Invariant: claim_tablets succeeds exactly
@@ -80,6 +91,8 @@ class FanOut {
   Duration get_current_call_start() const { return current_call_->start_time - start_time_; }
   Duration get_elapsed_time() const;
   std::vector<TabletId> get_tablet_ids(std::span<const uint32_t> positions) const;
+  /// The same with the tablets that the fan-out began with, or none if it has followed no split.
+  std::vector<TabletId> get_initial_tablet_ids(std::span<const uint32_t> positions) const;
   const TabletSet& get_tablet_set() const { return tablets_; }
 
   Context& context_;
@@ -124,6 +137,7 @@ class FanOut {
                                    const Result<std::vector<TabletError>>& failures);
   Result<void> handle_failure(uint32_t position, const Call& call, const TabletError& failure);
   void schedule_retry(uint32_t position, Duration delay);
+  void follow_split(uint32_t position);
   void check_calls();
   /// Requires median_latency_.
   Duration get_slow_latency() const;
@@ -137,6 +151,8 @@ class FanOut {
   FanOutOptions options_;
   std::vector<TabletProgress> progress_;
   size_t unserved_count_;
+  /// For each position that follow_split has added: the initial tablet that had its keys.
+  std::map<uint32_t, TabletId> initial_ids_;
   std::map<uint32_t, Call> calls_;
   uint32_t last_call_id_ = 0;
 

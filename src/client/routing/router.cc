@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "client/master_call.h"
+#include "client/routing/split_routes.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -25,49 +26,95 @@ constexpr Duration kStaleRefreshInterval = 50ms;
 /// Other failures are left to hints for this long, which is also their refresh interval.
 constexpr Duration kFailureRefreshInterval = 2s;
 
-void link_successors(const TableRoutes& old_routes, const TableRoutes& routes) {
-  const std::vector<TabletRoute>& candidates = routes.table->tablets;
-  for (const auto& [route, tablet] :
-       std::views::zip(old_routes.table->tablets, old_routes.tablets)) {
-    if (!tablet->is_deleted) continue;
-    const auto get_order = [](const TabletRoute& candidate) {
-      return std::tie(candidate.partition.bucket, candidate.partition.range.lower);
-    };
-    const auto successor = std::ranges::lower_bound(candidates, get_order(route), {}, get_order);
-    if (successor == candidates.end() || successor->id == route.id ||
-        successor->partition != route.partition) {
-      continue;
+/// Returns true if `tablet`, which `routes` lacks, has got several successors.
+bool link_successors(RemoteTablet& tablet, const Partition& partition, const TableRoutes& routes) {
+  const std::span<const TabletRoute> successors = find_contained_routes(*routes.table, partition);
+  tablet.successors.assign_range(
+      std::span(routes.tablets)
+          .subspan(successors.data() - routes.table->tablets.data(), successors.size()));
+  if (successors.size() == 1) tablet.successors.front()->tablet_chain_id = tablet.tablet_chain_id;
+  return successors.size() > 1;
+}
+
+/// Appends `tablet`, or its successors if it was split.
+void add_unsplit_tablets(const std::shared_ptr<RemoteTablet>& tablet, const TabletRoute& route,
+                         TableRoutes& routes, Table& table) {
+  for (const auto& successor : tablet->successors)
+    add_unsplit_tablets(successor, route, routes, table);
+  if (!tablet->successors.empty()) return;
+  routes.tablets.push_back(tablet);
+  TabletRoute& added = table.tablets.emplace_back(route);
+  added.id = tablet->id;
+  added.partition.subbucket = tablet->subbucket;
+}
+
+/// Returns the table and the tablets of `routes` after the splits that servers have reported.
+RoutesHandle apply_reported_splits(const TableRoutes& routes) {
+  const auto table = std::make_shared<Table>(*routes.table);
+  table->tablets.clear();
+  const auto result = std::make_shared<TableRoutes>(TableRoutes{.table = table});
+  for (const auto& [route, tablet] : std::views::zip(routes.table->tablets, routes.tablets)) {
+    add_unsplit_tablets(tablet, route, *result, *table);
+  }
+  return result;
+}
+
+void index_intervals(TableRoutes& routes) {
+  const std::vector<TabletRoute>& tablets = routes.table->tablets;
+  routes.intervals.resize(tablets.size());
+  for (uint32_t root_index = 0, index = 0; index < tablets.size(); ++index) {
+    const Subbucket subbucket = tablets[index].partition.subbucket;
+    routes.intervals[index].first_offset = subbucket.get_first_offset();
+    if (subbucket.get_last_offset() != UINT32_MAX) continue;
+    for (auto& interval : std::span(routes.intervals).subspan(root_index, index + 1 - root_index)) {
+      interval.root_index = root_index;
+      interval.end_index = index + 1;
     }
-    tablet->successor = routes.tablets[successor - candidates.begin()];
-    tablet->successor->tablet_chain_id = tablet->tablet_chain_id;
+    root_index = index + 1;
   }
 }
 
 void mark_dropped(RemoteTable& table) {
   table.is_dropped = true;
-  for (const auto& tablet : table.routes->tablets) tablet->is_deleted = true;
+  const RoutesHandle routes = apply_reported_splits(*table.routes);
+  for (const auto& tablet : routes->tablets) tablet->is_deleted = true;
 }
 
 }  // namespace
 
 std::optional<uint32_t> TableRoutes::find_tablet(std::string_view key) const {
   const PartitionKey partition_key = get_partition_key(table->partition_schema, key_types, key);
-  if (!table->partition_schema.range_key_index) return partition_key.bucket;
-  const auto first = table->tablets.begin() + bucket_offsets[partition_key.bucket];
-  const auto last = table->tablets.begin() + bucket_offsets[partition_key.bucket + 1];
-  const auto successor = std::partition_point(first, last, [&](const TabletRoute& route) {
+  const auto [bucket, offset] = partition_key.hash;
+  if (!table->partition_schema.range_key_index) {
+    return tablets.size() == table->partition_schema.bucket_count
+               ? bucket
+               : find_subbucket(bucket_offsets[bucket], offset);
+  }
+  const auto first = table->tablets.begin() + bucket_offsets[bucket];
+  const auto last = table->tablets.begin() + bucket_offsets[bucket + 1];
+  const auto next = std::partition_point(first, last, [&](const TabletRoute& route) {
     return route.partition.range.lower <= partition_key.range_value;
   });
-  if (successor == first) return std::nullopt;
-  if (!(successor - 1)->partition.range.contains_key(partition_key.range_value))
+  if (next == first || !(next - 1)->partition.range.contains_key(partition_key.range_value))
     return std::nullopt;
-  return static_cast<uint32_t>(successor - 1 - table->tablets.begin());
+  return find_subbucket(intervals[next - 1 - table->tablets.begin()].root_index, offset);
+}
+
+uint32_t TableRoutes::find_subbucket(uint32_t root_index, uint32_t offset) const {
+  const auto next = std::ranges::upper_bound(intervals.begin() + root_index + 1,
+                                             intervals.begin() + intervals[root_index].end_index,
+                                             offset, {}, &HashInterval::first_offset);
+  return static_cast<uint32_t>(next - 1 - intervals.begin());
 }
 
 Error make_deletion_error(const RemoteTablet& tablet) {
   const std::string& name = tablet.table->routes->table->name;
   if (tablet.table->is_dropped) {
     return {ErrorCode::kNotFound, fmt::format("the table was dropped: table={}", name)};
+  }
+  if (tablet.is_split()) {
+    return {ErrorCode::kSchemaMismatch,
+            fmt::format("the tablet was split: table={} tablet={}", name, tablet.id)};
   }
   return {ErrorCode::kSchemaMismatch,
           fmt::format("the table was truncated or its range was dropped: table={} tablet={}", name,
@@ -97,15 +144,46 @@ const RoutesHandle& Router::resolve_table(const TableHandle& table) {
   };
   if (!remote_table.routes || get_order(*remote_table.routes->table) < get_order(*table)) {
     install_routes(remote_table, table);
+  } else if (remote_table.has_split_tablet) {
+    install_routes(remote_table, remote_table.routes->table);
   }
   return remote_table.routes;
 }
 
-void Router::install_routes(RemoteTable& remote_table, const TableHandle& table) {
+const RoutesHandle& Router::adopt_splits(const TableHandle& table) {
+  const RoutesHandle& routes = resolve_table(table);
+  if (const TableHandle merged = merge_splits(routes->table, *table); merged != routes->table) {
+    install_routes(*routes->tablets.front()->table, merged);
+  }
+  return routes;
+}
+
+void Router::observe_split(RemoteTablet& tablet, const TabletError& failure) {
+  if (!failure.first_successor_id || tablet.is_deleted || tablet.table->is_dropped) return;
+  for (const uint32_t half_index : {0U, 1U}) {
+    const auto successor = std::make_shared<RemoteTablet>(tablet);
+    successor->id = successor->tablet_chain_id = failure.first_successor_id + half_index;
+    successor->subbucket = tablet.subbucket.get_half(half_index);
+    successor->successors.clear();
+    tablet.successors.push_back(successor);
+  }
+  tablet.is_deleted = true;
+  tablet.table->has_split_tablet = true;
+  ++division_count_;
+  // The masters know any later splits and moves.
+  refresh_table(*tablet.table, kFailureRefreshInterval);
+}
+
+void Router::install_routes(RemoteTable& remote_table, TableHandle table) {
+  const RoutesHandle old_routes = std::exchange(remote_table.has_split_tablet, false)
+                                      ? apply_reported_splits(*remote_table.routes)
+                                      : remote_table.routes;
+  // The masters list a split only once it is completed.
+  if (old_routes) table = merge_splits(table, *old_routes->table);
   servers_.observe_catalog_commit_time(table->catalog_commit_time);
   absl::flat_hash_map<TabletId, std::shared_ptr<RemoteTablet>> old_tablets;
-  if (remote_table.routes) {
-    for (const auto& tablet : remote_table.routes->tablets) {
+  if (old_routes) {
+    for (const auto& tablet : old_routes->tablets) {
       tablet->is_deleted = true;
       old_tablets[tablet->id] = tablet;
     }
@@ -120,6 +198,8 @@ void Router::install_routes(RemoteTable& remote_table, const TableHandle& table)
     auto tablet =
         old_tablet == old_tablets.end() ? std::make_shared<RemoteTablet>() : old_tablet->second;
     tablet->id = route.id;
+    tablet->origin_id = route.origin_id;
+    tablet->subbucket = route.partition.subbucket;
     if (!tablet->tablet_chain_id) tablet->tablet_chain_id = route.id;
     tablet->creation_timestamp = route.creation_timestamp;
     tablet->has_removed_producers = route.has_removed_producers;
@@ -132,7 +212,14 @@ void Router::install_routes(RemoteTable& remote_table, const TableHandle& table)
   for (size_t bucket = 1; bucket < routes->bucket_offsets.size(); ++bucket) {
     routes->bucket_offsets[bucket] += routes->bucket_offsets[bucket - 1];
   }
-  if (remote_table.routes) link_successors(*remote_table.routes, *routes);
+  index_intervals(*routes);
+  if (old_routes) {
+    for (const auto& [route, tablet] :
+         std::views::zip(old_routes->table->tablets, old_routes->tablets)) {
+      if (tablet->is_deleted && !remote_table.is_dropped)
+        division_count_ += link_successors(*tablet, route.partition, *routes);
+    }
+  }
   remote_table.routes = std::move(routes);
 }
 

@@ -24,22 +24,34 @@ struct RemoteTable;
 inline constexpr Duration kOptionalFetchTimeout = std::chrono::seconds(2);
 
 struct RemoteTablet : std::enable_shared_from_this<RemoteTablet> {
+  /// True if the successors have its rows and its retry records.
+  bool is_split() const {
+    return !successors.empty() && successors.front()->origin_id == origin_id;
+  }
+  /// Follows the successors for as long as there is only one.
+  RemoteTablet& find_chain_end() {
+    return successors.size() == 1 ? successors.front()->find_chain_end() : *this;
+  }
   bool is_empty_at(Timestamp snapshot) const {
     return creation_timestamp && snapshot <= creation_timestamp;
   }
 
   TabletId id;
+  /// See TabletRoute.
+  TabletId origin_id;
+  Subbucket subbucket;
   /// The ID of the first tablet that this client knew for the partition.
   TabletId tablet_chain_id;
-  /// The tablet that replaced this one in a truncation.
-  std::shared_ptr<RemoteTablet> successor;
+  /// The tablets that have replaced this one in a split or a truncation, and together have exactly
+  /// its keys, in the order of their hashes.
+  std::vector<std::shared_ptr<RemoteTablet>> successors;
   Timestamp creation_timestamp;
   bool has_removed_producers = false;
   RemoteTable* table = nullptr;
   /// The best guess. Always one of `replicas`.
   RemoteServer* leader = nullptr;
   absl::InlinedVector<RemoteServer*, 4> replicas;
-  /// The table was dropped, or its newest version lacks this tablet.
+  /// The table was dropped, the tablet was split, or the table's newest version lacks it.
   bool is_deleted = false;
   uint32_t next_candidate_index = 0;
   MonotonicTime next_probe_time;
@@ -51,6 +63,9 @@ struct RemoteTablet : std::enable_shared_from_this<RemoteTablet> {
 struct TableRoutes {
   /// Returns the index of the tablet that holds the well-formed `key`, if a range covers it.
   std::optional<uint32_t> find_tablet(std::string_view key) const;
+  /// Returns the index of the tablet that holds `offset`, among those with the bucket and the range
+  /// of the tablet at `root_index`, which must be the first of them.
+  uint32_t find_subbucket(uint32_t root_index, uint32_t offset) const;
 
   TableHandle table;
   std::vector<Type> key_types;
@@ -58,6 +73,14 @@ struct TableRoutes {
   std::vector<std::shared_ptr<RemoteTablet>> tablets;
   /// The tablets of bucket N are [bucket_offsets[N], bucket_offsets[N + 1]).
   std::vector<uint32_t> bucket_offsets;
+  /// Parallel to `tablets`, and contiguous for the search.
+  struct HashInterval {
+    /// The first tablet with the same bucket and range, and the one after the last.
+    uint32_t root_index = 0;
+    uint32_t end_index = 0;
+    uint32_t first_offset = 0;
+  };
+  std::vector<HashInterval> intervals;
 };
 
 using RoutesHandle = std::shared_ptr<const TableRoutes>;
@@ -68,6 +91,8 @@ struct RemoteTable {
   /// The newest known version.
   RoutesHandle routes;
   bool is_dropped = false;
+  /// `routes` has a tablet whose split a server has reported.
+  bool has_split_tablet = false;
   bool is_refreshing = false;
   std::optional<MonotonicTime> last_refresh_time;
 };
@@ -92,6 +117,12 @@ class Router {
 
   /// Returns the routes of `table`, or of a newer version that is already known.
   const RoutesHandle& resolve_table(const TableHandle& table);
+  /// Like resolve_table, but the result also has each split that `table` has.
+  const RoutesHandle& adopt_splits(const TableHandle& table);
+  /// Adds the successors of `tablet`, if `failure` names them.
+  void observe_split(RemoteTablet& tablet, const TabletError& failure);
+  /// Increases whenever a tablet gets several successors.
+  uint64_t get_division_count() const { return division_count_; }
   /// Asks the master, and adopts its routes. A request by name waits at most 5 s for a range drop.
   void fetch_table(const pb::GetTableRequest& request, Duration timeout,
                    Callback<TableHandle> on_result);
@@ -122,7 +153,7 @@ class Router {
   /// After `range_drop_deadline`, it accepts GetTableResponse.before_range_drop.
   void poll_table(const pb::GetTableRequest& request, Duration timeout,
                   MonotonicTime range_drop_deadline, Callback<TableHandle> on_result);
-  void install_routes(RemoteTable& remote_table, const TableHandle& table);
+  void install_routes(RemoteTable& remote_table, TableHandle table);
   void rotate_leader(RemoteTablet& tablet);
   void send_probes();
   void handle_probe_response(RemoteServer& server,
@@ -136,6 +167,7 @@ class Router {
   /// The handles that check_cluster rejects, which must not replace the routes of a table here.
   std::map<std::pair<ClusterId, TableId>, RemoteTable> foreign_tables_;
   std::map<TableId, RemoteTable> tables_;
+  uint64_t division_count_ = 0;
   std::vector<std::shared_ptr<RemoteTablet>> tablets_to_probe_;
   MonotonicTime next_discovery_time_;
   Lifetime lifetime_;

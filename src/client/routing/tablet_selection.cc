@@ -23,20 +23,28 @@ Result<std::vector<RemoteTablet*>> select_tablets(const TableRoutes& routes, con
   }
   const bool has_ranges = table.partition_schema.range_key_index.has_value();
   std::vector<RemoteTablet*> tablets;
-  const auto add_tablets = [&](size_t first_index, size_t end_index) {
-    for (size_t index = first_index; index < end_index; ++index) {
-      if (!pruner || !has_ranges || pruner->can_match_partition(table.tablets[index].partition)) {
-        tablets.push_back(routes.tablets[index].get());
+  const auto can_match = [&](size_t index) {
+    return !pruner || !has_ranges || pruner->can_match_partition(table.tablets[index].partition);
+  };
+  if (const auto hashes = pruner ? pruner->find_hash_positions() : std::nullopt) {
+    absl::InlinedVector<uint32_t, 8> indexes;
+    for (const auto [bucket, offset] : *hashes) {
+      for (uint32_t root_index = routes.bucket_offsets[bucket];
+           root_index < routes.bucket_offsets[bucket + 1];
+           root_index = routes.intervals[root_index].end_index) {
+        indexes.push_back(routes.find_subbucket(root_index, offset));
       }
     }
-  };
-  if (const auto buckets = pruner ? pruner->find_buckets() : std::nullopt) {
-    for (const uint32_t bucket : *buckets) {
-      add_tablets(routes.bucket_offsets[bucket], routes.bucket_offsets[bucket + 1]);
+    std::ranges::sort(indexes);
+    indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
+    for (const uint32_t index : indexes) {
+      if (can_match(index)) tablets.push_back(routes.tablets[index].get());
     }
   } else {
     tablets.reserve(routes.tablets.size());
-    add_tablets(0, routes.tablets.size());
+    for (size_t index = 0; index < routes.tablets.size(); ++index) {
+      if (can_match(index)) tablets.push_back(routes.tablets[index].get());
+    }
   }
   if (tablets.empty() && has_ranges && !routes.tablets.empty()) {
     tablets.push_back(routes.tablets.back().get());
@@ -59,8 +67,10 @@ BoundPlan::BoundPlan(RoutesHandle routes, const ScanPlan& plan)
   plan_without_keys_.keys.emplace();
 }
 
-ScanRequest BoundPlan::make_request(std::vector<TabletId> tablets, SnapshotMode snapshot_mode,
-                                    Timestamp timestamp, Duration timeout) const {
+ScanRequest BoundPlan::make_request(std::vector<TabletId> tablets,
+                                    std::span<const TabletId> bound_tablets,
+                                    SnapshotMode snapshot_mode, Timestamp timestamp,
+                                    Duration timeout) const {
   ScanRequest request{.timeout = timeout,
                       .snapshot_mode = snapshot_mode,
                       .timestamp = timestamp,
@@ -69,12 +79,13 @@ ScanRequest BoundPlan::make_request(std::vector<TabletId> tablets, SnapshotMode 
                       .tablets = std::move(tablets)};
   if (encoded_plan_.get_size() > 0) return request;
   ScanPlan plan = plan_without_keys_;
-  for (const TabletId id : request.tablets) {
+  for (const TabletId id : bound_tablets.empty() ? request.tablets : bound_tablets) {
     if (const auto found = keys_by_tablet_.find(id); found != keys_by_tablet_.end()) {
       plan.keys->append_range(found->second);
     }
   }
   std::ranges::sort(*plan.keys);
+  plan.keys->erase(std::ranges::unique(*plan.keys).begin(), plan.keys->end());
   request.plan = SharedBytes(encode_scan_plan(plan));
   return request;
 }

@@ -24,9 +24,11 @@ class BoundPlan {
 
   const RoutesHandle& get_routes() const { return routes_; }
   bool has_key_list() const { return has_key_list_; }
-  /// Returns the request for `tablets`. A long key list is reduced to their keys.
-  ScanRequest make_request(std::vector<TabletId> tablets, SnapshotMode snapshot_mode,
-                           Timestamp timestamp, Duration timeout) const;
+  /// Returns the request for `tablets`. A long key list is reduced to their keys. If some were
+  /// split from the tablets of get_routes(), `bound_tablets` has the ID there of each, and is
+  /// otherwise empty.
+  ScanRequest make_request(std::vector<TabletId> tablets, std::span<const TabletId> bound_tablets,
+                           SnapshotMode snapshot_mode, Timestamp timestamp, Duration timeout) const;
 
  private:
   RoutesHandle routes_;

@@ -15,6 +15,13 @@ namespace {
 constexpr size_t kMaxGroupSize = 64;
 constexpr size_t kInitialIncrementalBytes = 64 << 10;
 
+/// Appends `cursor`, or one at the same key for each tablet into which its own was split.
+void add_unsplit_cursors(const TabletCursor& cursor, std::vector<TabletCursor>& cursors) {
+  if (!cursor.tablet->is_split()) return cursors.push_back(cursor);
+  for (const auto& successor : cursor.tablet->successors)
+    add_unsplit_cursors({successor, cursor.start_key}, cursors);
+}
+
 }  // namespace
 
 RowStream::RowStream(Context& context, ReadSettings settings,
@@ -41,6 +48,9 @@ RowStream::RowStream(Context& context, ReadSettings settings,
 }
 
 Result<void> RowStream::resume_reading(std::shared_ptr<const BoundPlan> plan) {
+  for (CursorGroup& group : idle_groups_) {
+    for (const TabletCursor& cursor : std::exchange(group, {})) add_unsplit_cursors(cursor, group);
+  }
   // Skipping the tablet could return part of a range, if another of its tablets has been read.
   for (const TabletCursor& cursor : idle_groups_ | std::views::join) {
     if (!cursor.tablet->is_deleted) continue;

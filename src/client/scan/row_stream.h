@@ -23,7 +23,8 @@ class RowStream {
             bool is_incremental, std::function<void(Result<void>)> on_progress);
 
   /// Continues a paused stream with the plan bound to a later version of the table. Gives
-  /// kSnapshotTooOld if that version lacks a tablet that has not been read to its end.
+  /// kSnapshotTooOld if that version has lost the rows of a tablet that has not been read to its
+  /// end.
   Result<void> resume_reading(std::shared_ptr<const BoundPlan> plan);
   /// Returns the next buffered batch, if any.
   Result<std::optional<ColumnBatch>> take_batch();

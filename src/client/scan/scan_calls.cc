@@ -30,12 +30,18 @@ ReadFanOut::ReadFanOut(Context& context, RpcMethod method, std::vector<RemoteTab
               .retry_timeout = settings.retry_timeout,
               .schema_version = settings.plan->get_routes()->table->schema.version,
               .snapshot = settings.timestamp,
-              .has_small_calls = method == kReadChunkMethod || settings.plan->has_key_list()}),
+              .has_small_calls = method == kReadChunkMethod || settings.plan->has_key_list(),
+              // A stream divides its cursors itself.
+              .split_handling =
+                  method == kScanMethod && settings.snapshot_mode == SnapshotMode::kAtTimestamp
+                      ? SplitHandling::kFollow
+                      : SplitHandling::kFail}),
       settings_(settings) {}
 
 ScanRequest ReadFanOut::make_request(std::span<const uint32_t> positions, Duration timeout) const {
-  ScanRequest request = settings_.plan->make_request(
-      get_tablet_ids(positions), settings_.snapshot_mode, settings_.timestamp, timeout);
+  ScanRequest request =
+      settings_.plan->make_request(get_tablet_ids(positions), get_initial_tablet_ids(positions),
+                                   settings_.snapshot_mode, settings_.timestamp, timeout);
   request.issued = settings_.issued;
   request.is_new_query = settings_.is_new_query;
   return request;

@@ -41,7 +41,7 @@ ColumnBatch copy_leading_rows(const ColumnBatch& batch, size_t row_count) {
 }
 
 bool is_scan_part(const ScanOptions& options) {
-  return options.first_tablet || options.end_tablet != ScanOptions().end_tablet;
+  return options.first_tablet.origin_id || options.end_tablet != ScanOptions().end_tablet;
 }
 
 bool has_plan_types(const ColumnBatch& batch, const ScanPlan& plan) {
@@ -68,7 +68,9 @@ TableScanner::TableScanner(Context& context, TableHandle table, Result<ScanPlan>
     return;
   }
   plan_ = *std::move(plan);
-  const TableRoutes& routes = *context_.router.resolve_table(table_);
+  // The bounds of a part are those of the tablets in its handle.
+  const TableRoutes& routes = is_scan_part(options_) ? *context_.router.adopt_splits(table_)
+                                                     : *context_.router.resolve_table(table_);
   list_filtered_keys(plan_, routes.table->schema);
   uses_stream_ = needs_stream(plan_);
   start_scan();
@@ -127,7 +129,8 @@ Result<void> TableScanner::bind_plan() {
   ASSIGN_OR_RETURN(tablets_, select_tablets(*routes, &plan_));
   plan_.allows_group_pruning = is_prunable_plan(plan_);
   std::erase_if(tablets_, [&](const RemoteTablet* tablet) {
-    return tablet->id < options_.first_tablet || tablet->id >= options_.end_tablet;
+    const TabletPosition position{tablet->origin_id, tablet->subbucket.get_first_offset()};
+    return position < options_.first_tablet || position >= options_.end_tablet;
   });
   bound_plan_ = std::make_shared<const BoundPlan>(routes, plan_);
   return {};
@@ -137,14 +140,14 @@ Result<void> TableScanner::bind_plan() {
 // confirmation of any older tablet, at a clock below the addition, shows that it did not exist yet.
 void TableScanner::skip_later_tablets(const Snapshot& snapshot) {
   std::erase_if(tablets_, [&](const RemoteTablet* tablet) {
-    return snapshot.is_later_tablet(table_->id, tablet->id);
+    return snapshot.is_later_tablet(table_->id, tablet->origin_id);
   });
   const auto is_later = [&](const RemoteTablet* tablet) {
     return tablet->is_empty_at(snapshot.timestamp);
   };
   const auto is_confirmed = [&](const auto& tablet) {
     return !snapshot.confirmed_tablets ||
-           std::ranges::binary_search(*snapshot.confirmed_tablets, tablet->id);
+           std::ranges::binary_search(*snapshot.confirmed_tablets, tablet->origin_id);
   };
   if (std::ranges::any_of(tablets_, is_later) &&
       std::ranges::any_of(bound_plan_->get_routes()->tablets, is_confirmed)) {
@@ -169,7 +172,7 @@ Result<void> TableScanner::check_snapshot(const Snapshot& snapshot) const {
   }
   if (!snapshot.confirmed_tablets) return {};
   for (const RemoteTablet* tablet : tablets_) {
-    if (!std::ranges::binary_search(*snapshot.confirmed_tablets, tablet->id)) {
+    if (!std::ranges::binary_search(*snapshot.confirmed_tablets, tablet->origin_id)) {
       return make_error(ErrorCode::kSnapshotNotConfirmed,
                         "the snapshot does not cover tablet {}: snapshot={}", tablet->id,
                         snapshot.timestamp);
@@ -335,7 +338,7 @@ void TableScanner::schedule_lease() {
   LeaseDescription lease = describe_lease(context_, {table_}, timestamp_);
   if (tablets_.size() < bound_plan_->get_routes()->tablets.size()) {
     lease.tablets.emplace();
-    for (const RemoteTablet* tablet : tablets_) lease.tablets->push_back(tablet->id);
+    for (const RemoteTablet* tablet : tablets_) lease.tablets->push_back(tablet->origin_id);
     std::ranges::sort(*lease.tablets);
   }
   lease_ = context_.start_lease(std::move(lease));

@@ -118,13 +118,15 @@ void SnapshotChoice::check_versions() {
 
 Snapshot SnapshotChoice::make_snapshot() const {
   auto ids = std::make_shared<std::vector<TabletId>>();
-  for (const RemoteTablet* tablet : tablets_.tablets) ids->push_back(tablet->id);
+  for (const RemoteTablet* tablet : tablets_.tablets) ids->push_back(tablet->origin_id);
   std::ranges::sort(*ids);
+  ids->erase(std::ranges::unique(*ids).begin(), ids->end());
   auto last_ids = std::make_shared<std::map<TableId, TabletId>>();
   for (const RoutesHandle& routes : tablets_.owners) {
     if (!routes->table->partition_schema.range_key_index) continue;
     TabletId last_id;
-    for (const TabletRoute& tablet : routes->table->tablets) last_id = std::max(last_id, tablet.id);
+    for (const TabletRoute& tablet : routes->table->tablets)
+      last_id = std::max(last_id, tablet.origin_id);
     last_ids->emplace(routes->table->id, last_id);
   }
   return {.timestamp = issued_.timestamp,
@@ -185,7 +187,7 @@ Snapshot LatestSnapshotOperation::make_snapshot() const {
       snapshot.has_unconfirmed_table = true;
     } else {
       // Such a table cannot gain tablets, and a scan fails if they have been replaced.
-      tablet_ids->append_range(table.tablets | std::views::transform(&TabletRoute::id));
+      tablet_ids->append_range(table.tablets | std::views::transform(&TabletRoute::origin_id));
     }
   }
   std::ranges::sort(*tablet_ids);

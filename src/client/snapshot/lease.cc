@@ -34,7 +34,7 @@ TabletSet select_leased_tablets(Context& context, const LeaseDescription& lease)
     selection.owners.push_back(routes);
     for (const auto& tablet : routes->tablets) {
       if (tablet->is_deleted || tablet->is_empty_at(lease.timestamp)) continue;
-      if (!lease.tablets || std::ranges::binary_search(*lease.tablets, tablet->id)) {
+      if (!lease.tablets || std::ranges::binary_search(*lease.tablets, tablet->origin_id)) {
         selection.tablets.push_back(tablet.get());
       }
     }

@@ -23,7 +23,8 @@ struct KeyReservation {
 /// Refers to no client, so it can be passed to another thread.
 struct LeaseDescription {
   std::vector<TableHandle> tables;
-  /// If set, only these tablets are leased. Sorted.
+  /// If set, only the tablets with these origin IDs are leased, or those with these IDs reserved.
+  /// Sorted.
   std::optional<std::vector<TabletId>> tablets;
   Timestamp timestamp;
   uint64_t lease_id = 0;

@@ -10,7 +10,8 @@ StepFanOut::StepFanOut(Context& context, TabletSet tablets, StepOptions options)
     : FanOut(context, std::move(tablets),
              {.method = get_step_method(options.header),
               .retry_timeout = options.retry_timeout,
-              .waits_in_queue = options.header.step == TransactionStep::kAbort}),
+              .waits_in_queue = options.header.step == TransactionStep::kAbort,
+              .split_handling = SplitHandling::kRetry}),
       step_options_(std::move(options)),
       is_accepted_(get_tablet_set().tablets.size()) {}
 
@@ -37,6 +38,27 @@ Result<bool> StepFanOut::handle_reply(uint32_t position, TransactionReply& reply
   is_accepted_[position] = true;
   RETURN_IF_ERROR(claim_tablets({&get_tablet_set().tablets[position]->id, 1}));
   return is_final;
+}
+
+std::optional<TransactionReply> StepFanOut::convert_failure(RemoteTablet& tablet,
+                                                            const TabletError& failure) {
+  const TransactionStep step = step_options_.header.step;
+  const bool carries_rows = has_operations(step);
+  // The tablet's record says that it was closed before this attempt.
+  if (failure.first_successor_id)
+    return TransactionReply{.state = TransactionState::kAborted, .error = failure.error};
+  if (tablet.is_split()) {
+    // Only its record tells whether it has committed the attempt before its split.
+    if (step == TransactionStep::kCommit ||
+        (step == TransactionStep::kExecute && may_have_effect()))
+      return std::nullopt;
+    return TransactionReply{.error = make_deletion_error(tablet)};
+  }
+  // The rows were checked against stale SQL rules, so repeating the step cannot help.
+  const bool is_stale = carries_rows && failure.error.code == ErrorCode::kSchemaMismatch;
+  if (!is_stale && (carries_rows || !tablet.is_deleted)) return std::nullopt;
+  context_.router.refresh_table(*tablet.table, {});
+  return TransactionReply{.error = failure.error};
 }
 
 Result<std::vector<TabletError>> StepFanOut::handle_response(const Result<SharedBytes>& bytes) {
@@ -71,14 +93,10 @@ Result<std::vector<TabletError>> StepFanOut::handle_response(const Result<Shared
       last_error_ = make_contention_error();
       errors.push_back({tablet.id, *last_error_});
     } else if (error_index < error_count && errors[error_index].tablet_id == tablet.id) {
-      const Error& error = errors[error_index++].error;
-      const bool carries_rows = has_operations(step_options_.header.step);
-      // The rows were checked against stale SQL rules, so repeating the step cannot help.
-      const bool is_stale = carries_rows && error.code == ErrorCode::kSchemaMismatch;
-      if (!is_stale && (carries_rows || !tablet.is_deleted)) continue;
-      context_.router.refresh_table(*tablet.table, {});
-      TransactionReply reply{.error = error};
-      RETURN_IF_ERROR(handle_reply(position, reply));
+      const TabletError& failure = errors[error_index++];
+      context_.router.observe_split(tablet, failure);
+      std::optional<TransactionReply> reply = convert_failure(tablet, failure);
+      if (reply) RETURN_IF_ERROR(handle_reply(position, *reply));
     }
   }
   return errors;

@@ -35,6 +35,8 @@ class StepFanOut : public FanOut {
  private:
   std::string encode_request(std::span<const uint32_t> positions, Duration timeout) override;
   Result<std::vector<TabletError>> handle_response(const Result<SharedBytes>& bytes) override;
+  /// Returns the reply that `failure` stands for, or nothing if the step must be repeated.
+  std::optional<TransactionReply> convert_failure(RemoteTablet& tablet, const TabletError& failure);
   /// Returns false if the step must be repeated.
   Result<bool> handle_reply(uint32_t position, TransactionReply& reply);
 

@@ -9,6 +9,7 @@
 #include "protocol/read_write_set.h"
 
 #include "client/write/batch_preparation.h"
+#include "client/write/operation_division.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -39,11 +40,82 @@ std::string BufferedTablet::encode_read_write_set(bool reserves_all_keys) const 
   return read_write_set.encode_read_write_set();
 }
 
+// A native transaction's rows all move to the successor of a truncated tablet, in their order.
+TabletId TransactionBuffer::get_position_key(const RemoteTablet& tablet) const {
+  return context_.options.get_gateway_generation ? tablet.id : tablet.tablet_chain_id;
+}
+
+const RemoteTablet* TransactionBuffer::find_divided_tablet(const BufferedTablet& buffered) const {
+  // A tablet with staged chunks is not split. If it was, it has discarded them, and says so.
+  if (!buffered.tablet->is_deleted || buffered.staged_chunk_count != 0) return nullptr;
+  if (buffered.tablet->is_split()) return buffered.tablet;
+  if (context_.options.get_gateway_generation || buffered.is_removed) return nullptr;
+  const RemoteTablet& tablet = buffered.tablet->find_chain_end();
+  return tablet.successors.empty() ? nullptr : &tablet;
+}
+
+bool TransactionBuffer::has_divisible_tablet() const {
+  return std::ranges::any_of(tablets_, [this](const BufferedTablet& buffered) {
+    return find_divided_tablet(buffered) != nullptr;
+  });
+}
+
+bool TransactionBuffer::divide_tablets() {
+  const uint64_t division_count = context_.router.get_division_count();
+  if (std::exchange(division_count_, division_count) == division_count || !has_divisible_tablet())
+    return false;
+  positions_.clear();
+  for (BufferedTablet& buffered : std::exchange(tablets_, {}))
+    add_divided_tablets(std::move(buffered));
+  return true;
+}
+
+void TransactionBuffer::add_divided_tablets(BufferedTablet buffered) {
+  const RemoteTablet* tablet = find_divided_tablet(buffered);
+  if (tablet == nullptr) {
+    positions_[get_position_key(*buffered.tablet)] = tablets_.size();
+    tablets_.push_back(std::move(buffered));
+    return;
+  }
+  const std::deque<std::string> chunks = std::exchange(buffered.chunks, {});
+  const std::vector<uint32_t> row_indexes = std::exchange(buffered.row_indexes, {});
+  buffered.has_checked_rows = false;
+  std::vector<BufferedTablet> parts(tablet->successors.size(), buffered);
+  size_t first_row = 0;
+  for (const std::string& chunk : chunks) {
+    std::vector<std::string> divided_chunks(parts.size());
+    for (ByteReader reader(chunk); !reader.is_at_end();) {
+      const OperationGroup group = read_group(reader);
+      const size_t group_first_row = first_row;
+      const std::vector<DividedOperations> divided = divide_operations(*tablet, group.operations);
+      for (const auto& [part, divided_chunk, rows] :
+           std::views::zip(parts, divided_chunks, divided)) {
+        if (rows.row_numbers.empty()) continue;
+        append_group(divided_chunk, {group.batch_index, group.allowed_outcomes, rows.operations});
+        part.has_checked_rows |= group.allowed_outcomes.has_value();
+        first_row += rows.row_numbers.size();
+        if (row_count_ > kMaxReportedRowCount) continue;
+        for (const uint32_t row : rows.row_numbers)
+          part.row_indexes.push_back(row_indexes[group_first_row + row]);
+      }
+    }
+    for (const auto& [part, divided_chunk] : std::views::zip(parts, divided_chunks)) {
+      buffered_bytes_ += divided_chunk.size();
+      total_bytes_ += divided_chunk.size();
+      if (!divided_chunk.empty()) part.chunks.push_back(std::move(divided_chunk));
+    }
+    buffered_bytes_ -= chunk.size();
+    total_bytes_ -= chunk.size();
+  }
+  for (const auto& [part, successor] : std::views::zip(parts, tablet->successors)) {
+    part.tablet = successor.get();
+    if (!part.chunks.empty() || part.is_listed) add_divided_tablets(std::move(part));
+  }
+}
+
 BufferedTablet& TransactionBuffer::find_or_add_tablet(const RoutesHandle& routes,
                                                       RemoteTablet& tablet) {
-  // A native transaction's rows all move to the successor of a truncated tablet, in their order.
-  const TabletId id = context_.options.get_gateway_generation ? tablet.id : tablet.tablet_chain_id;
-  const auto [entry, is_new] = positions_.try_emplace(id, tablets_.size());
+  const auto [entry, is_new] = positions_.try_emplace(get_position_key(tablet), tablets_.size());
   if (!is_new) return tablets_[entry->second];
   if (owners_.empty() || owners_.back() != routes) owners_.push_back(routes);
   return tablets_.emplace_back(&tablet, routes->table->schema.version);
@@ -54,6 +126,7 @@ Result<void> TransactionBuffer::add_writes(const TableHandle& table, const Write
   RETURN_IF_ERROR(context_.router.check_cluster(*table));
   Submission submission(context_.scheduler);
   submission.routes = context_.router.resolve_table(table);
+  divide_tablets();
   const Table& newest = *submission.routes->table;
   if (!context_.options.ignores_sql_rules) {
     RETURN_IF_ERROR(reject_affected_writes(newest.sql_rules, newest.schema, {&batch.spec, 1}));
@@ -110,10 +183,14 @@ Result<void> TransactionBuffer::add_writes(const TableHandle& table, const Write
 void TransactionBuffer::update_tablets(const TableHandle& table,
                                        const std::function<void(BufferedTablet&)>& update_tablet) {
   const RoutesHandle& routes = context_.router.resolve_table(table);
+  divide_tablets();
   absl::flat_hash_set<TabletId> listed_ids;
-  for (const TabletRoute& route : table->tablets) listed_ids.insert(route.id);
+  for (const TabletRoute& route : table->tablets) listed_ids.insert(route.origin_id);
   for (const auto& tablet : routes->tablets) {
-    if (listed_ids.contains(tablet->id)) update_tablet(find_or_add_tablet(routes, *tablet));
+    if (!listed_ids.contains(tablet->origin_id)) continue;
+    BufferedTablet& buffered = find_or_add_tablet(routes, *tablet);
+    buffered.is_listed = true;
+    update_tablet(buffered);
   }
 }
 
@@ -134,15 +211,15 @@ std::vector<TableHandle> TransactionBuffer::list_tables() const {
 }
 
 Result<bool> TransactionBuffer::adopt_newest_routes() {
-  bool has_changed = false;
+  bool has_changed = divide_tablets();
   for (BufferedTablet& buffered : tablets_) {
     while (buffered.tablet->is_deleted) {
-      RemoteTablet* successor = buffered.tablet->successor.get();
+      const auto& successors = buffered.tablet->successors;
       // Staged rows exist only on the deleted tablet.
-      if (successor == nullptr || buffered.staged_chunk_count != 0 || buffered.is_removed) {
+      if (successors.size() != 1 || buffered.staged_chunk_count != 0 || buffered.is_removed) {
         return std::unexpected(make_deletion_error(*buffered.tablet));
       }
-      buffered.tablet = successor;
+      buffered.tablet = successors.front().get();
     }
     const RoutesHandle& routes = buffered.tablet->table->routes;
     const Table& newest = *routes->table;

@@ -24,6 +24,8 @@ struct BufferedTablet {
   uint32_t staged_chunk_count = 0;
   bool has_checked_rows = false;
   bool is_removed = false;
+  /// It takes part even without rows.
+  bool is_listed = false;
   /// The transaction has DDL.
   bool is_locked = false;
   Timestamp unchanged_since = kMaxTimestamp;
@@ -56,6 +58,11 @@ class TransactionBuffer {
   /// truncated table to its new tablets. Returns false if that changes nothing.
   Result<bool> adopt_newest_routes();
 
+  /// Divides the rows of each tablet that has several successors among those. Returns false if
+  /// there is none. Requires that no attempt is undecided.
+  bool divide_tablets();
+  /// True if divide_tablets would return true.
+  bool has_divisible_tablet() const;
   /// Records that the first chunk of a tablet has been staged.
   void mark_chunk_staged(BufferedTablet& tablet);
   std::vector<BufferedTablet>& get_tablets() { return tablets_; }
@@ -72,6 +79,11 @@ class TransactionBuffer {
 
  private:
   BufferedTablet& find_or_add_tablet(const RoutesHandle& routes, RemoteTablet& tablet);
+  TabletId get_position_key(const RemoteTablet& tablet) const;
+  /// Returns the tablet whose successors should get the rows of `buffered`, or null.
+  const RemoteTablet* find_divided_tablet(const BufferedTablet& buffered) const;
+  /// Appends `buffered`, or the parts into which it is divided, to tablets_.
+  void add_divided_tablets(BufferedTablet buffered);
   /// Calls `update_tablet` for each tablet that `table` lists, after adding it if necessary.
   void update_tablets(const TableHandle& table,
                       const std::function<void(BufferedTablet&)>& update_tablet);
@@ -84,6 +96,8 @@ class TransactionBuffer {
   /// The distinct specs of each table. Empty with ClientOptions::ignores_sql_rules.
   std::map<TableId, std::vector<WriteSpec>> checked_specs_;
   uint32_t batch_count_ = 0;
+  /// The Router::get_division_count at the last divide_tablets.
+  uint64_t division_count_ = 0;
   uint64_t row_count_ = 0;
   uint64_t total_bytes_ = 0;
   size_t buffered_bytes_ = 0;

@@ -139,6 +139,7 @@ OperationId TransactionCoordinator::start_call(Callback<CommitResult> on_result,
     context_.idle_coordinators.pop_back();
   }
   while (!id_.coordinator_id) id_ = {{context_.environment.get_random().draw_uint64()}, 1};
+  buffer_.divide_tablets();
   if (!buffer_.has_staged_chunks()) first_sequence_ = id_.sequence;
   if (call_->options.decide_in_catalog) {
     for (BufferedTablet& tablet : buffer_.get_tablets()) tablet.is_locked = true;
@@ -511,23 +512,31 @@ void TransactionCoordinator::handle_rejection(const Error& error) {
 }
 
 void TransactionCoordinator::handle_step_error(const Error& error) {
-  // A gateway has evaluated the SQL rules of the old version, and decides itself how to continue.
-  const bool is_table_change = error.code == ErrorCode::kSchemaMismatch;
-  if (!is_table_change || context_.options.get_gateway_generation || call_->interruption) {
+  if (error.code != ErrorCode::kSchemaMismatch) return fail_call(std::unexpected(error));
+  if (call_->interruption) return fail_call(std::unexpected(*call_->interruption));
+  // A gateway has evaluated the SQL rules of the old version, and decides itself how to continue
+  // after any change but a split.
+  const bool is_gateway = static_cast<bool>(context_.options.get_gateway_generation);
+  const bool is_closed = rejection_ && rejection_->second.error &&
+                         rejection_->second.error->code == ErrorCode::kNotFound;
+  if (is_gateway && !is_closed && !buffer_.has_divisible_tablet())
     return fail_call(std::unexpected(error));
-  }
-  auto on_fetched = [this, error](const Result<void>& fetched) {
+  auto on_fetched = [this, error, is_gateway](const Result<void>& fetched) {
     if (phase_ != Phase::kUndecided) return;
     const Result<bool> has_changed =
-        fetched.and_then([&] { return buffer_.adopt_newest_routes(); });
+        is_gateway ? buffer_.divide_tablets()
+                   : fetched.and_then([&] { return buffer_.adopt_newest_routes(); });
     if (!has_changed.value_or(false))
       return fail_call(std::unexpected(has_changed.error_or(error)));
     read_clock([this] { stage_chunks(); });
   };
-  send_abort(false, true, [this, on_fetched](const Result<void>& aborted) {
+  send_abort(false, true, [this, is_gateway, on_fetched](const Result<void>& aborted) {
     if (!aborted) return fail_call(std::unexpected(aborted.error()));
-    context_.router.fetch_tables(buffer_.list_tables(), context_.options.default_timeout,
-                                 call_->lifetime.guard_callback(on_fetched));
+    if (buffer_.divide_tablets()) return read_clock([this] { stage_chunks(); });
+    context_.router.fetch_tables(
+        buffer_.list_tables(),
+        is_gateway ? kOptionalFetchTimeout : context_.options.default_timeout,
+        call_->lifetime.guard_callback(on_fetched));
   });
 }
 
@@ -631,6 +640,7 @@ void TransactionCoordinator::retry_attempt(bool reserves_keys) {
   // The next attempt waits for every tablet, so one that is down holds back the others only once.
   send_abort(reserves_keys, true, [this](const Result<void>& result) {
     if (!result) return fail_call(std::unexpected(result.error()));
+    if (buffer_.divide_tablets()) return read_clock([this] { stage_chunks(); });
     read_clock([this] { start_attempt(); });
   });
 }

@@ -28,13 +28,14 @@ RemovedWriteLookup::RemovedWriteLookup(Context& context, const PendingWrite& wri
       outcomes_(write.row_count),
       timer_(context.scheduler) {
   const TableRoutes& routes = *write.submission->routes;
-  uint32_t bucket = get_binding_bucket(routes, identity.client_id);
+  uint32_t bucket = get_binding_position(routes, identity.client_id).bucket;
   OperationReader reader;
   for (reader.reset_input(operations_); reader.advance_run();) {
     while (reader.advance_row()) {
       const PartitionKey key =
           get_partition_key(routes.table->partition_schema, routes.key_types, reader.get_key());
-      bucket = key.bucket;
+      bucket = key.hash.bucket;
+      hash_offsets_.push_back(key.hash.offset);
       range_values_.emplace_back(key.range_value);
     }
   }
@@ -58,7 +59,8 @@ std::vector<size_t> RemovedWriteLookup::select_rows(const pb::RemovedTablet& tab
   const KeyRange range = convert_from_message(tablet.range());
   std::vector<size_t> rows;
   for (size_t row = 0; row < range_values_.size(); ++row) {
-    if (outcomes_[row] == RowOutcome{} && range.contains_key(range_values_[row])) {
+    if (outcomes_[row] == RowOutcome{} && range.contains_key(range_values_[row]) &&
+        Subbucket{tablet.subbucket()}.contains_offset(hash_offsets_[row])) {
       rows.push_back(row);
     }
   }
@@ -120,12 +122,15 @@ void RemovedWriteLookup::record_answer(const pb::FindArchivedWriteResponse& answ
   auto& tablets = *removed_.mutable_tablets();
   const std::vector<size_t> rows = select_rows(*tablets.rbegin());
   const KeyRange range = convert_from_message(tablets.rbegin()->range());
+  const bool is_whole_bucket = tablets.rbegin()->subbucket() == 0;
   tablets.RemoveLast();
   if (answer.status() == 0) {
-    // The tablet has applied a lower sequence, which this one would have fenced.
-    if (answer.has_producer() && !rows.empty() && rows.size() == outcomes_.size()) {
+    // The tablet has applied a lower sequence, which this one would have fenced, unless the two
+    // went to different subbuckets.
+    if (answer.has_producer() && is_whole_bucket && !rows.empty() &&
+        rows.size() == outcomes_.size()) {
       const auto excluded = std::ranges::remove_if(tablets, [&](const pb::RemovedTablet& tablet) {
-        return convert_from_message(tablet.range()) == range;
+        return convert_from_message(tablet.range()) == range && tablet.subbucket() == 0;
       });
       tablets.erase(excluded.begin(), excluded.end());
       removed_.set_is_incomplete(false);

@@ -38,8 +38,9 @@ class RemovedWriteLookup {
   const std::string_view operations_;
   bool sends_operations_ = false;
   Callback<Outcome> on_done_;
-  /// The encoded value of each row's range column.
+  /// The encoded value of each row's range column, and its HashPosition::offset.
   std::vector<std::string> range_values_;
+  std::vector<uint32_t> hash_offsets_;
   /// Its tablets that have yet to be asked, the newest last.
   pb::GetRemovedProducerResponse removed_;
 

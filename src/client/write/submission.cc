@@ -1,4 +1,6 @@
 #include "client/write/submission.h"
+#include "client/write/operation_division.h"
+#include "common/check.h"
 
 #include <algorithm>
 #include <ranges>
@@ -60,19 +62,62 @@ uint64_t compute_fingerprint(const Submission& submission) {
   return rows_hash >> 32 << 32 | layout_hash >> 34 << 2 | 2;
 }
 
-uint32_t get_binding_bucket(const TableRoutes& routes, ClientId client_id) {
-  return client_id.value % (routes.bucket_offsets.size() - 1);
+std::optional<RowOutcomes> select_outcomes(const PendingWrite& write, const RowOutcomes& outcomes) {
+  const Submission& submission = *write.submission;
+  const TableRoutes& routes = *submission.routes;
+  const auto find_root = [&](const PendingWrite& other) {
+    OperationReader reader;
+    reader.reset_input(submission.get_operations(other));
+    NYALA_CHECK(reader.advance_run() && reader.advance_row());
+    return routes.intervals[*routes.find_tablet(reader.get_key())].root_index;
+  };
+  if (write.row_count == 0) return std::nullopt;
+  const uint32_t root_index = find_root(write);
+  // The row number and the hash offset of each row that the unsplit bucket would have got.
+  std::vector<std::pair<uint32_t, uint32_t>> rows;
+  for (const PendingWrite& other : submission.writes) {
+    if (other.part_index != write.part_index || find_root(other) != root_index) continue;
+    rows.append_range(std::views::zip(std::span(submission.row_indexes).subspan(other.first_row),
+                                      list_hash_offsets(routes, submission.get_operations(other))));
+  }
+  std::ranges::sort(rows);
+  // The subbuckets are nested, so two with equally many rows have the same ones.
+  for (Subbucket subbucket = write.tablet->subbucket; !subbucket.is_whole_bucket();) {
+    subbucket = subbucket.get_parent();
+    auto offsets = rows | std::views::values | std::views::filter([&](uint32_t offset) {
+                     return subbucket.contains_offset(offset);
+                   });
+    if (std::ranges::distance(offsets) != std::ssize(outcomes)) continue;
+    RowOutcomes selected;
+    for (const auto [offset, outcome] : std::views::zip(offsets, outcomes)) {
+      if (write.tablet->subbucket.contains_offset(offset)) selected.push_back(outcome);
+    }
+    if (selected.size() == write.row_count) return selected;
+  }
+  return std::nullopt;
+}
+
+HashPosition get_binding_position(const TableRoutes& routes, ClientId client_id) {
+  return {static_cast<uint32_t>(client_id.value % (routes.bucket_offsets.size() - 1)),
+          static_cast<uint32_t>(hash_bytes("binding", client_id.value))};
 }
 
 RemoteTablet& choose_binding_tablet(const TableRoutes& routes, ClientId client_id) {
-  const size_t bucket = get_binding_bucket(routes, client_id);
-  return **std::ranges::min_element(routes.tablets.begin() + routes.bucket_offsets[bucket],
-                                    routes.tablets.begin() + routes.bucket_offsets[bucket + 1], {},
-                                    &RemoteTablet::id);
+  const auto [bucket, offset] = get_binding_position(routes, client_id);
+  RemoteTablet* oldest = nullptr;
+  for (uint32_t root_index = routes.bucket_offsets[bucket];
+       root_index < routes.bucket_offsets[bucket + 1];
+       root_index = routes.intervals[root_index].end_index) {
+    RemoteTablet* tablet = routes.tablets[routes.find_subbucket(root_index, offset)].get();
+    if (oldest == nullptr || tablet->origin_id < oldest->origin_id) oldest = tablet;
+  }
+  NYALA_CHECK(oldest != nullptr, "bucket={}", bucket);
+  return *oldest;
 }
 
 Result<void> SubmissionEncoder::encode_batches(std::span<const WriteBatch> batches,
-                                               size_t max_write_bytes, Submission& submission) {
+                                               size_t max_write_bytes, Submission& submission,
+                                               bool is_restartable) {
   const TableRoutes& routes = *submission.routes;
   encoders_.clear();
   batch_offsets_.assign(1, 0);
@@ -88,23 +133,26 @@ Result<void> SubmissionEncoder::encode_batches(std::span<const WriteBatch> batch
   RETURN_IF_ERROR(route_rows(routes));
   group_rows(routes, submission.row_indexes);
   const size_t nominal_size = get_nominal_size(batches);
-  row_sizes_.clear();
-  if (nominal_size > max_write_bytes) measure_rows(batches);
+  part_by_row_.clear();
+  if (nominal_size > max_write_bytes) {
+    measure_rows(batches);
+    RETURN_IF_ERROR(assign_parts(routes, max_write_bytes, is_restartable));
+  }
 
   std::string operations;
   operations.reserve(nominal_size + used_tablets_.size() * 64);
   submission.writes.reserve(used_tablets_.size());
   uint32_t first_row = 0;
   for (size_t group = 0; group < used_tablets_.size(); ++group) {
-    for (uint32_t part_index = 0; first_row < group_ends_[group]; ++part_index) {
-      if (part_index == kMaxPartCount) {
-        return make_error(ErrorCode::kLimitExceeded,
-                          "a submission has too many bytes for one tablet: limit={}",
-                          kMaxPartCount * max_write_bytes);
-      }
+    while (first_row < group_ends_[group]) {
       std::span<const uint32_t> rows(&submission.row_indexes[first_row],
                                      group_ends_[group] - first_row);
-      rows = rows.first(count_part_rows(rows, max_write_bytes));
+      const uint32_t part_index = part_by_row_.empty() ? 0 : part_by_row_[rows[0]];
+      if (!part_by_row_.empty()) {
+        rows = {rows.begin(), std::ranges::partition_point(rows, [&](uint32_t row) {
+                  return part_by_row_[row] == part_index;
+                })};
+      }
       const size_t offset = operations.size();
       encode_rows(rows, operations);
       submission.writes.push_back(
@@ -162,6 +210,7 @@ void SubmissionEncoder::group_rows(const TableRoutes& routes, std::vector<uint32
 }
 
 void SubmissionEncoder::measure_rows(std::span<const WriteBatch> batches) {
+  row_sizes_.clear();
   for (const WriteBatch& batch : batches) {
     const size_t offset = row_sizes_.size();
     row_sizes_.resize(offset + batch.rows.row_count,
@@ -175,15 +224,28 @@ void SubmissionEncoder::measure_rows(std::span<const WriteBatch> batches) {
   }
 }
 
-size_t SubmissionEncoder::count_part_rows(std::span<const uint32_t> rows,
-                                          size_t max_write_bytes) const {
-  if (row_sizes_.empty()) return rows.size();
-  size_t count = 1;
-  for (size_t size_bytes = row_sizes_[rows[0]]; count < rows.size(); ++count) {
-    size_bytes += row_sizes_[rows[count]];
-    if (size_bytes > max_write_bytes) break;
+Result<void> SubmissionEncoder::assign_parts(const TableRoutes& routes, size_t max_write_bytes,
+                                             bool is_restartable) {
+  struct Part {
+    uint32_t index = 0;
+    size_t size_bytes = 0;
+  };
+  std::vector<Part> last_parts(routes.tablets.size());
+  part_by_row_.resize(tablet_by_row_.size());
+  for (size_t row = 0; row < tablet_by_row_.size(); ++row) {
+    const uint32_t tablet = tablet_by_row_[row];
+    Part& part = last_parts[is_restartable ? routes.intervals[tablet].root_index : tablet];
+    if (part.size_bytes != 0 && part.size_bytes + row_sizes_[row] > max_write_bytes)
+      part = {part.index + 1};
+    if (part.index == kMaxPartCount) {
+      return make_error(ErrorCode::kLimitExceeded,
+                        "a submission has too many bytes for one tablet: limit={}",
+                        kMaxPartCount * max_write_bytes);
+    }
+    part.size_bytes += row_sizes_[row];
+    part_by_row_[row] = static_cast<uint16_t>(part.index);
   }
-  return count;
+  return {};
 }
 
 void SubmissionEncoder::encode_rows(std::span<const uint32_t> rows, std::string& output) {

@@ -1,6 +1,7 @@
 // A submission, divided into one encoded write per tablet.
 #pragma once
 
+#include <list>
 #include <memory>
 #include <span>
 #include <string_view>
@@ -32,6 +33,8 @@ struct PendingWrite {
   /// The session's neighboring unfinished writes to the tablet.
   PendingWrite* previous = nullptr;
   PendingWrite* next = nullptr;
+  /// Replaces the next two members in one of Submission::divided_writes.
+  const std::string* divided_operations = nullptr;
   /// The position in Submission::operations.
   size_t operations_offset = 0;
   uint32_t operations_size = 0;
@@ -45,7 +48,8 @@ struct PendingWrite {
   bool is_ambiguous = false;
   /// These three are for producers. See WriteIdentity.
   bool is_report_only = false;
-  /// No removed tablet with a lower ID has applied the write, unless is_report_only.
+  /// No removed tablet with a lower ID than this origin ID has applied the write, unless
+  /// is_report_only.
   TabletId min_possible_tablet_id;
   /// The running RemovedWriteLookup, during which the write is kQueued.
   std::shared_ptr<void> lookup;
@@ -57,6 +61,7 @@ struct Submission : std::enable_shared_from_this<Submission> {
   explicit Submission(Scheduler& scheduler) : timeout_timer(scheduler) {}
 
   std::string_view get_operations(const PendingWrite& write) const {
+    if (write.divided_operations != nullptr) return *write.divided_operations;
     return operations.get_view().substr(write.operations_offset, write.operations_size);
   }
 
@@ -76,12 +81,16 @@ struct Submission : std::enable_shared_from_this<Submission> {
   uint64_t legacy_fingerprint = 0;
   /// The unfinished write that binds a producer's sequence number to the fingerprint.
   std::shared_ptr<Submission> binding;
-  /// The writes are in no queue yet, because this binding or an earlier one is unfinished.
+  /// The writes are in no queue yet, because this binding or an earlier one is unfinished, or
+  /// because earlier writes have yet to be divided.
   bool is_held = false;
   /// The submission's row numbers, grouped by write.
   std::vector<uint32_t> row_indexes;
   /// The parts for one tablet are consecutive and in order.
   std::vector<PendingWrite> writes;
+  /// Those that have replaced a write whose tablet got several successors, with their operations.
+  /// Each keeps that write's sequence number, and has appended its rows to row_indexes.
+  std::list<std::pair<PendingWrite, std::string>> divided_writes;
   size_t unfinished_write_count = 0;
   std::optional<Error> last_transient_error;
   WriteResult result;
@@ -93,24 +102,29 @@ struct Submission : std::enable_shared_from_this<Submission> {
 /// into batches nor on the order of columns.
 uint64_t compute_fingerprint(const Submission& submission);
 
-uint32_t get_binding_bucket(const TableRoutes& routes, ClientId client_id);
-/// Returns the tablet that holds the producer's bindings: the oldest one of its hash bucket.
+/// Returns the outcomes of the rows of `write` among `outcomes`, which may be those of a tablet
+/// from which its own was split. Returns nothing if no such tablet had that many of its rows.
+std::optional<RowOutcomes> select_outcomes(const PendingWrite& write, const RowOutcomes& outcomes);
+
+HashPosition get_binding_position(const TableRoutes& routes, ClientId client_id);
+/// Returns the tablet that holds the producer's bindings: the oldest one at that hash position.
 RemoteTablet& choose_binding_tablet(const TableRoutes& routes, ClientId client_id);
 
 /// Validates, routes and encodes batches. Holds only reusable buffers.
 class SubmissionEncoder {
  public:
   /// Fills the operations, row_indexes, writes and part_count of `submission` from its routes.
-  /// The result depends only on the arguments and the partitioning, as a restarted producer needs.
+  /// With `is_restartable`, each row's part depends only on the arguments, the buckets and the
+  /// ranges, and on no split.
   Result<void> encode_batches(std::span<const WriteBatch> batches, size_t max_write_bytes,
-                              Submission& submission);
+                              Submission& submission, bool is_restartable = false);
 
  private:
   Result<void> route_rows(const TableRoutes& routes);
   void group_rows(const TableRoutes& routes, std::vector<uint32_t>& row_indexes);
   void measure_rows(std::span<const WriteBatch> batches);
-  /// Returns the number of leading `rows` that fit into one write; at least 1.
-  size_t count_part_rows(std::span<const uint32_t> rows, size_t max_write_bytes) const;
+  /// Requires measure_rows.
+  Result<void> assign_parts(const TableRoutes& routes, size_t max_write_bytes, bool is_restartable);
   void encode_rows(std::span<const uint32_t> rows, std::string& output);
 
   std::vector<OperationEncoder> encoders_;
@@ -121,8 +135,9 @@ class SubmissionEncoder {
   std::vector<uint32_t> tablet_cursors_;
   std::vector<uint32_t> used_tablets_;
   std::vector<uint32_t> group_ends_;
-  /// Empty if the whole submission fits into one write.
   std::vector<uint32_t> row_sizes_;
+  /// Empty if the whole submission fits into one write.
+  std::vector<uint16_t> part_by_row_;
   std::vector<uint32_t> batch_rows_;
 };
 

@@ -5,6 +5,7 @@
 
 #include "client/context.h"
 #include "client/write/batch_preparation.h"
+#include "client/write/operation_division.h"
 #include "client/write/removed_write_lookup.h"
 
 namespace nyala::client_internal {
@@ -66,12 +67,12 @@ bool is_in_call(const PendingWrite& write, uint64_t call_id) {
 
 /// A truncation numbers the tablets by range, so a binding tablet's successor may not be one.
 bool has_successor(const PendingWrite& write) {
-  const RemoteTablet* successor = write.tablet->successor.get();
+  const auto& successors = write.tablet->successors;
   const SessionState& session = *write.submission->session;
   const TableRoutes& routes = *write.tablet->table->routes;
-  return successor != nullptr &&
-         (!session.is_binding || (!routes.tablets.empty() &&
-                                  successor == &choose_binding_tablet(routes, session.client_id)));
+  if (!session.is_binding) return !successors.empty();
+  return successors.size() == 1 && !routes.tablets.empty() &&
+         successors.front().get() == &choose_binding_tablet(routes, session.client_id);
 }
 
 /// A binding has no timeout of its own.
@@ -267,8 +268,8 @@ Result<OperationId> WritePipeline::submit_write(const std::shared_ptr<SessionSta
   ASSIGN_OR_RETURN(const std::vector<WriteBatch> prepared_batches,
                    prepare_batches(context_, newest, batches, producer_keys));
   if (!prepared_batches.empty()) batches = prepared_batches;
-  RETURN_IF_ERROR(
-      encoder_.encode_batches(batches, context_.options.max_tablet_write_bytes, *submission));
+  RETURN_IF_ERROR(encoder_.encode_batches(batches, context_.options.max_tablet_write_bytes,
+                                          *submission, session->is_restartable));
 
   add_submission(session, submission, std::move(on_result));
   submission->timeout_timer.start_timer(
@@ -287,6 +288,8 @@ Result<OperationId> WritePipeline::submit_write(const std::shared_ptr<SessionSta
     finish_submission(*submission);
   } else if (session->is_restartable) {
     start_binding(*submission);
+  } else if (!session->blocked_submissions.empty() || has_undivided_queue(*session)) {
+    hold_submission(*submission);
   } else {
     const MonotonicTime now = context_.scheduler.get_time();
     for (PendingWrite& write : submission->writes) enqueue_write(write, now);
@@ -313,12 +316,25 @@ void WritePipeline::add_submission(const std::shared_ptr<SessionState>& session,
 }
 
 void WritePipeline::start_binding(Submission& submission) {
-  SessionState& session = *submission.session;
   submission.fingerprint = compute_fingerprint(submission);
   submission.legacy_fingerprint = hash_bytes(submission.operations.get_view()) | 1;
-  submission.is_held = true;
-  session.blocked_submissions[submission.first_sequence] = &submission;
+  hold_submission(submission);
   send_binding(submission, submission.routes);
+}
+
+void WritePipeline::hold_submission(Submission& submission) {
+  submission.is_held = true;
+  submission.session->blocked_submissions[submission.first_sequence] = &submission;
+}
+
+bool WritePipeline::has_undivided_queue(SessionState& session) const {
+  if (session.checked_division_count == context_.router.get_division_count()) return false;
+  const auto is_undivided = [](const auto& entry) {
+    return !entry.second.last->tablet->find_chain_end().successors.empty();
+  };
+  if (std::ranges::any_of(session.queues, is_undivided)) return true;
+  session.checked_division_count = context_.router.get_division_count();
+  return false;
 }
 
 void WritePipeline::send_binding(Submission& submission, RoutesHandle routes) {
@@ -346,8 +362,9 @@ void WritePipeline::finish_binding(OperationId id, const WriteResult& result) {
     if (!tablet.is_deleted || result.error->code != ErrorCode::kSchemaMismatch) {
       return abandon_blocked_submission(submission, *result.error);
     }
-    // Its range was dropped, or is no longer the oldest. Without any range, no row can apply.
-    const RoutesHandle& routes = tablet.table->routes;
+    // It was split, or its range was dropped or is no longer the oldest. Without any range, no row
+    // can apply.
+    const RoutesHandle& routes = context_.router.resolve_table(submission.routes->table);
     if (!routes->tablets.empty()) return send_binding(submission, routes);
   }
   release_submissions(*submission.session);
@@ -356,7 +373,7 @@ void WritePipeline::finish_binding(OperationId id, const WriteResult& result) {
 void WritePipeline::release_submissions(SessionState& session) {
   const MonotonicTime now = context_.scheduler.get_time();
   auto& held = session.blocked_submissions;
-  while (!held.empty() && !held.begin()->second->binding) {
+  while (!held.empty() && !held.begin()->second->binding && !has_undivided_queue(session)) {
     Submission& submission = *held.extract(held.begin()).mapped();
     submission.is_held = false;
     for (PendingWrite& write : submission.writes) enqueue_write(write, now);
@@ -368,7 +385,8 @@ void WritePipeline::abandon_blocked_submission(Submission& submission, const Err
     cancel_submission(binding->id);
   }
   // An earlier submission may have applied the rows, unless the sequence is bound to others.
-  const bool is_unknown = cause.code != ErrorCode::kInvalidArgument;
+  const bool is_unknown =
+      submission.session->is_restartable && cause.code != ErrorCode::kInvalidArgument;
   std::ranges::fill(submission.result.outcomes,
                     is_unknown ? RowOutcome::kUnknown : RowOutcome::kNotApplied);
   submission.result.error = cause;
@@ -378,6 +396,7 @@ void WritePipeline::abandon_blocked_submission(Submission& submission, const Err
 }
 
 void WritePipeline::enqueue_write(PendingWrite& write, MonotonicTime now) {
+  if (write.tablet->is_deleted) write.submission->session->checked_division_count.reset();
   WriteQueue& queue = write.submission->session->queues[write.tablet->tablet_chain_id];
   write.previous = std::exchange(queue.last, &write);
   (write.previous ? write.previous->next : queue.first) = &write;
@@ -388,16 +407,16 @@ void WritePipeline::dispatch_write(PendingWrite& write, WriteQueue& queue, Monot
   write.state = WriteState::kQueued;
   ++queue.active_count;
   if (write.tablet->has_removed_producers && write.submission->session->is_restartable &&
-      write.min_possible_tablet_id < write.tablet->id) {
+      write.min_possible_tablet_id < write.tablet->origin_id) {
     const Table& table = *write.tablet->table->routes->table;
     RemovedWrites& removed = write.submission->session->removed_writes[table.id];
-    if (removed.last_tablet_id < write.tablet->id) {
+    if (removed.last_tablet_id < write.tablet->origin_id) {
       if (removed.waiting.writes.empty()) fetch_removed_writes(write);
       return removed.waiting.add_write(write);
     }
     if (get_sequence(write) <= removed.highest_sequence) return look_up_removed_write(write);
   }
-  write.min_possible_tablet_id = write.tablet->id;
+  write.min_possible_tablet_id = write.tablet->origin_id;
   RemoteServer& server = *write.tablet->leader;
   if (server.index >= outboxes_.size()) outboxes_.resize(server.index + 1);
   Outbox& outbox = outboxes_[server.index];
@@ -419,7 +438,8 @@ void WritePipeline::dispatch_again(PendingWrite& write) {
 
 void WritePipeline::look_up_removed_write(PendingWrite& write) {
   write.state = WriteState::kQueued;
-  auto on_done = [this, &write, was_deleted = write.tablet->is_deleted](
+  auto on_done = [this, &write,
+                  was_deleted = write.tablet->is_deleted && !write.tablet->is_split()](
                      const Result<RemovedWriteLookup::Outcome>& outcome) {
     write.lookup.reset();
     if (!outcome) {
@@ -430,10 +450,10 @@ void WritePipeline::look_up_removed_write(PendingWrite& write) {
       return handle_result(write, *write.tablet->leader, **outcome);
     }
     write.is_report_only |= outcome->has_value();
-    write.min_possible_tablet_id = write.tablet->id;
+    write.min_possible_tablet_id = write.tablet->origin_id;
     if (!was_deleted) return dispatch_again(write);
     write.is_ambiguous = false;
-    if (write.tablet->successor) return move_to_successor(write);
+    if (!write.tablet->successors.empty()) return move_to_successors(write);
     const bool is_unknown = write.is_report_only || has_current_range(write);
     fail_write(write, is_unknown ? RowOutcome::kUnknown : RowOutcome::kNotApplied,
                make_deletion_error(*write.tablet));
@@ -442,22 +462,62 @@ void WritePipeline::look_up_removed_write(PendingWrite& write) {
       context_, write, make_tablet_write(write).identity, std::move(on_done));
 }
 
-void WritePipeline::move_to_successor(PendingWrite& write) {
-  if (lacks_truncating_ddl(*write.submission, *write.tablet->table->routes)) {
+void WritePipeline::move_to_successors(PendingWrite& write) {
+  const RemoteTablet& tablet = *write.tablet;
+  if (!tablet.is_split() && lacks_truncating_ddl(*write.submission, *tablet.table->routes)) {
     return abandon_write(write, make_truncating_ddl_error());
   }
-  write.tablet = write.tablet->successor.get();
-  retry_write(write, 0s);
+  if (tablet.successors.size() == 1) write.tablet = tablet.successors.front().get();
+  if (tablet.successors.size() == 1 || write.previous != nullptr) return retry_write(write, 0s);
+  // The waiting writes need no answer from a split tablet, since its successors have its records.
+  PendingWrite* last = &write;
+  divide_write(write);
+  while (tablet.is_split() && last->next != nullptr && last->next->state == WriteState::kWaiting &&
+         last->next->tablet == &tablet) {
+    last = last->next;
+    divide_write(*last);
+  }
+  // The only active one is finished last, so that the queue sends none of the others again.
+  while (last != &write) finish_write(*std::exchange(last, last->previous));
+  finish_write(write);
+}
+
+void WritePipeline::divide_write(const PendingWrite& write) {
+  Submission& submission = *write.submission;
+  std::vector<DividedOperations> parts =
+      divide_operations(*write.tablet, submission.get_operations(write));
+  for (const auto& [successor, part] : std::views::zip(write.tablet->successors, parts)) {
+    if (part.row_numbers.empty()) continue;
+    auto& [divided, operations] = submission.divided_writes.emplace_back();
+    operations = std::move(part.operations);
+    divided = {.submission = &submission,
+               .tablet = successor.get(),
+               .divided_operations = &operations,
+               .operations_size = static_cast<uint32_t>(operations.size()),
+               .first_row = static_cast<uint32_t>(submission.row_indexes.size()),
+               .row_count = static_cast<uint32_t>(part.row_numbers.size()),
+               .part_index = write.part_index,
+               .is_ambiguous = write.is_ambiguous,
+               .is_report_only = write.is_report_only,
+               .min_possible_tablet_id = write.min_possible_tablet_id,
+               .first_attempt = write.first_attempt};
+    for (const uint32_t row_number : part.row_numbers) {
+      submission.row_indexes.push_back(
+          uint32_t{submission.row_indexes[write.first_row + row_number]});
+    }
+    ++submission.unfinished_write_count;
+    enqueue_write(divided, context_.scheduler.get_time());
+  }
 }
 
 void WritePipeline::fetch_removed_writes(const PendingWrite& first_write) {
   const std::shared_ptr<SessionState>& session = first_write.submission->session;
   const Table& table = *first_write.tablet->table->routes->table;
-  TabletId last_tablet_id = first_write.tablet->id;
+  TabletId last_tablet_id = first_write.tablet->origin_id;
   // Bindings also move to a tablet that exists already.
   if (!session->is_binding) {
     for (const TabletRoute& route : table.tablets) {
-      last_tablet_id = std::max(last_tablet_id, route.id);
+      last_tablet_id = std::max(last_tablet_id, route.origin_id);
     }
   }
   pb::GetRemovedProducerRequest request;
@@ -629,13 +689,20 @@ void WritePipeline::finish_clock_request(uint64_t call_id, const Call& call,
 
 void WritePipeline::handle_result(PendingWrite& write, RemoteServer& server,
                                   const TabletWriteResult& result) {
+  const bool has_row_outcomes =
+      result.status == WriteStatus::kApplied ||
+      (result.status == WriteStatus::kAlreadyFinished && result.outcomes.size() > 1);
+  if (has_row_outcomes && result.outcomes.size() != write.row_count) {
+    if (std::optional<RowOutcomes> outcomes = select_outcomes(write, result.outcomes)) {
+      return handle_result(write, server,
+                           {result.status, result.commit_timestamp, *std::move(outcomes)});
+    }
+    write.is_ambiguous = true;
+    return abandon_write(write, {ErrorCode::kOutcomeUnknown,
+                                 "the number of outcomes differs from the number of rows"});
+  }
   switch (result.status) {
     case WriteStatus::kApplied:
-      if (result.outcomes.size() != write.row_count) {
-        write.is_ambiguous = true;
-        return abandon_write(write, {ErrorCode::kOutcomeUnknown,
-                                     "the number of outcomes differs from the number of rows"});
-      }
       record_commit(write, result);
       return finish_write(write);
     case WriteStatus::kAlreadyFinished:
@@ -682,11 +749,13 @@ void WritePipeline::handle_failure(PendingWrite& write, RemoteServer& server,
                                    const TabletError& failure) {
   RemoteTablet& tablet = *write.tablet;
   const ErrorCode code = failure.error.code;
+  context_.router.observe_split(tablet, failure);
   // A binding is idempotent.
   write.is_ambiguous |= write.state == WriteState::kInFlight && is_ambiguous(code) &&
                         !write.submission->session->is_binding;
   // A write that may have preceded the truncation must not appear again after it.
-  if (has_successor(write) && !write.is_ambiguous) return move_to_successor(write);
+  if (has_successor(write) && (tablet.is_split() || !write.is_ambiguous))
+    return move_to_successors(write);
   if (tablet.is_deleted && !tablet.table->is_dropped &&
       write.submission->session->binding_session) {
     return look_up_removed_write(write);
@@ -794,11 +863,14 @@ void WritePipeline::cancel_submission(OperationId id) {
 
 void WritePipeline::abandon_submission(Submission& submission, const Error& cause) {
   if (submission.is_held) return abandon_blocked_submission(submission, cause);
-  for (PendingWrite& write : submission.writes | std::views::reverse) {
-    if (write.state == WriteState::kFinished) continue;
+  const auto abandon_unfinished_write = [&](PendingWrite& write) {
+    if (write.state == WriteState::kFinished) return;
     write.is_ambiguous |= write.state == WriteState::kInFlight;
     abandon_write(write, cause);
-  }
+  };
+  std::ranges::for_each(submission.writes | std::views::reverse, abandon_unfinished_write);
+  std::ranges::for_each(submission.divided_writes | std::views::keys | std::views::reverse,
+                        abandon_unfinished_write);
 }
 
 void WritePipeline::abandon_write(PendingWrite& write, const Error& cause) {
@@ -828,6 +900,7 @@ void WritePipeline::finish_write(PendingWrite& write) {
   (write.next ? write.next->previous : queue.last) = write.previous;
   if (queue.first == nullptr) {
     queues.erase(entry);
+    if (write.tablet->is_deleted) release_submissions(*submission.session);
   } else if (queue.is_recovering) {
     advance_queue(submission.session, write.tablet->tablet_chain_id);
   }

@@ -6,6 +6,9 @@
 //
 // A restartable session first binds each submission's sequence number to a fingerprint of its rows,
 // through a session of its own, and holds the rows until then.
+//
+// When a tablet gets several successors, its queue is divided among them from the front. The
+// session's new submissions are held until that queue is empty, so that they cannot overtake it.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -75,6 +78,8 @@ struct SessionState {
   /// The submissions with unfinished writes, by first sequence number.
   absl::btree_map<uint64_t, Submission*> submissions;
   size_t unreported_count = 0;
+  /// The Router::get_division_count at which no queue had to be divided.
+  std::optional<uint64_t> checked_division_count;
   /// Counts submissions and cancellations.
   uint64_t request_count = 0;
   /// By RemoteTablet::tablet_chain_id, so that writes keep their order across a truncation.
@@ -140,8 +145,12 @@ class WritePipeline {
   /// Requires that `write` counts as active.
   void look_up_removed_write(PendingWrite& write);
   void dispatch_again(PendingWrite& write);
-  /// Requires that no attempt has applied on the write's tablet, which is deleted.
-  void move_to_successor(PendingWrite& write);
+  /// Requires that the write's tablet was split, or is deleted and has applied no attempt.
+  void move_to_successors(PendingWrite& write);
+  /// Enqueues the rows of `write` at the successors of its tablet. The caller then finishes it.
+  void divide_write(const PendingWrite& write);
+  bool has_undivided_queue(SessionState& session) const;
+  void hold_submission(Submission& submission);
   void schedule_flush(MonotonicTime now);
   void flush_outboxes();
   void send_batches(const std::vector<Batch>& batches, const IssuedTimestamp& issued);

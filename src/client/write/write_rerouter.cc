@@ -77,9 +77,10 @@ bool WriteRerouter::has_removed_range() const {
   if (!table_->partition_schema.range_key_index) return false;
   const TableHandle newest = client_.get_async_client().get_newest_table(table_);
   absl::flat_hash_set<TabletId> tablet_ids;
-  for (const TabletRoute& route : newest->tablets) tablet_ids.insert(route.id);
-  return std::ranges::any_of(
-      table_->tablets, [&](const TabletRoute& route) { return !tablet_ids.contains(route.id); });
+  for (const TabletRoute& route : newest->tablets) tablet_ids.insert(route.origin_id);
+  return std::ranges::any_of(table_->tablets, [&](const TabletRoute& route) {
+    return !tablet_ids.contains(route.origin_id);
+  });
 }
 
 void WriteRerouter::reroute_rows(std::span<const WriteBatch> batches, size_t submission_count,

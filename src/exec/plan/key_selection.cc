@@ -1,6 +1,7 @@
 #include "exec/plan/key_selection.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "exec/plan/key_constraints.h"
 
@@ -121,8 +122,8 @@ PartitionPruner::PartitionPruner(const ScanPlan& plan, const Schema& schema,
   std::vector<KeyConjunction> conjunctions;
   if (plan.keys) {
     for (const std::string& key : *plan.keys) {
-      const auto [bucket, value] = get_partition_key(partition_schema, key_types, key);
-      bucket_ranges_.push_back({bucket, {std::string(value), get_prefix_successor(value)}});
+      const auto [hash, value] = get_partition_key(partition_schema, key_types, key);
+      hashed_ranges_.push_back({hash, {std::string(value), get_prefix_successor(value)}});
     }
   } else {
     conjunctions = exec::derive_key_conjunctions(plan.filter, schema);
@@ -132,21 +133,21 @@ PartitionPruner::PartitionPruner(const ScanPlan& plan, const Schema& schema,
     const size_t max_count = get_max_combination_count(conjunction) / conjunctions.size();
     const Prefixes prefixes =
         enumerate_prefixes(conjunction, partition_schema.hash_column_count, max_count);
-    std::vector<uint32_t> buckets;
+    std::vector<HashPosition> hashes;
     if (prefixes.column_count == partition_schema.hash_column_count) {
       for (const std::string& prefix : prefixes.encodings) {
-        buckets.push_back(find_bucket(partition_schema, key_types, prefix).value());
+        hashes.push_back(find_hash_position(partition_schema, key_types, prefix).value());
       }
-      sort_and_deduplicate(buckets);
+      sort_and_deduplicate(hashes);
     }
     const std::optional<uint32_t> range_index = partition_schema.range_key_index;
     for (const KeyRange& range : list_ranges(
-             range_index ? conjunction[*range_index] : unconstrained, buckets.size(), max_count)) {
-      if (buckets.empty()) ranges_of_every_bucket_.push_back(range);
-      for (const uint32_t bucket : buckets) bucket_ranges_.push_back({bucket, range});
+             range_index ? conjunction[*range_index] : unconstrained, hashes.size(), max_count)) {
+      if (hashes.empty()) ranges_of_every_bucket_.push_back(range);
+      for (const HashPosition hash : hashes) hashed_ranges_.push_back({hash, range});
     }
   }
-  std::ranges::sort(bucket_ranges_, {}, &BucketRange::bucket);
+  std::ranges::sort(hashed_ranges_, {}, &HashedRange::hash);
   ranges_of_every_bucket_ = merge_ranges(std::move(ranges_of_every_bucket_));
 }
 
@@ -154,18 +155,20 @@ bool PartitionPruner::can_match_partition(const Partition& partition) const {
   const auto is_overlapping = [&](const KeyRange& range) {
     return exec::intersect_ranges(range, partition.range).has_value();
   };
+  const HashPosition first{partition.bucket, partition.subbucket.get_first_offset()};
+  const HashPosition last{partition.bucket, partition.subbucket.get_last_offset()};
   return std::ranges::any_of(ranges_of_every_bucket_, is_overlapping) ||
          std::ranges::any_of(
-             std::ranges::equal_range(bucket_ranges_, partition.bucket, {}, &BucketRange::bucket),
-             is_overlapping, &BucketRange::range);
+             std::ranges::lower_bound(hashed_ranges_, first, {}, &HashedRange::hash),
+             std::ranges::upper_bound(hashed_ranges_, last, {}, &HashedRange::hash), is_overlapping,
+             &HashedRange::range);
 }
 
-std::optional<std::vector<uint32_t>> PartitionPruner::find_buckets() const {
+std::optional<std::vector<HashPosition>> PartitionPruner::find_hash_positions() const {
   if (!ranges_of_every_bucket_.empty()) return std::nullopt;
-  std::vector<uint32_t> buckets;
-  for (const BucketRange& bucket_range : bucket_ranges_) buckets.push_back(bucket_range.bucket);
-  sort_and_deduplicate(buckets);
-  return buckets;
+  std::vector hashes(std::from_range, hashed_ranges_ | std::views::transform(&HashedRange::hash));
+  sort_and_deduplicate(hashes);
+  return hashes;
 }
 
 }  // namespace nyala

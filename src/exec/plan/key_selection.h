@@ -36,17 +36,17 @@ class PartitionPruner {
                   const PartitionSchema& partition_schema);
 
   bool can_match_partition(const Partition& partition) const;
-  /// The buckets that can match, sorted and distinct, or nothing if every bucket can. A point
+  /// The hash positions that can match, sorted and distinct, or nothing if every one can. A point
   /// read uses it to avoid visiting every tablet.
-  std::optional<std::vector<uint32_t>> find_buckets() const;
+  std::optional<std::vector<HashPosition>> find_hash_positions() const;
 
  private:
-  struct BucketRange {
-    uint32_t bucket = 0;
+  struct HashedRange {
+    HashPosition hash;
     KeyRange range;  ///< Of the range column.
   };
 
-  std::vector<BucketRange> bucket_ranges_;  ///< Sorted by bucket.
+  std::vector<HashedRange> hashed_ranges_;  ///< Sorted by hash.
   std::vector<KeyRange> ranges_of_every_bucket_;
 };
 

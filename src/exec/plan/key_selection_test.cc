@@ -97,18 +97,22 @@ TEST_F(KeySelectionTest, falls_back_to_ranges_for_a_huge_cross_product) {
 
 TEST_F(KeySelectionTest, prunes_by_bucket_and_by_range_column) {
   const PartitionSchema partition_schema{.bucket_count = 16, .range_key_index = 1};
-  const uint32_t bucket =
-      *find_bucket(partition_schema, schema_.get_key_types(), encode_key({"a"}));
+  const HashPosition hash =
+      *find_hash_position(partition_schema, schema_.get_key_types(), encode_key({"a"}));
+  const uint32_t bucket = hash.bucket;
   const ScanPlan plan{.filter =
                           make_predicate(kAnd, {make_equality(0, "a"), make_sequence_list(10)})};
   const PartitionPruner pruner(plan, schema_, partition_schema);
-  EXPECT_EQ(pruner.find_buckets(), std::vector{bucket});
+  EXPECT_EQ(pruner.find_hash_positions(), std::vector{hash});
+  const uint32_t half_index = hash.offset >> 31;
+  EXPECT_TRUE(pruner.can_match_partition({bucket, {}, Subbucket().get_half(half_index)}));
+  EXPECT_FALSE(pruner.can_match_partition({bucket, {}, Subbucket().get_half(1 - half_index)}));
   EXPECT_TRUE(pruner.can_match_partition({bucket, {encode_key({9L}), ""}}));
   EXPECT_FALSE(pruner.can_match_partition({bucket, {encode_key({10L}), ""}}));
   EXPECT_FALSE(pruner.can_match_partition({(bucket + 1) % 16}));
 
   const PartitionPruner range_pruner({.filter = make_equality(1, 3L)}, schema_, partition_schema);
-  EXPECT_EQ(range_pruner.find_buckets(), std::nullopt);
+  EXPECT_EQ(range_pruner.find_hash_positions(), std::nullopt);
   EXPECT_FALSE(range_pruner.can_match_partition({0, {"", encode_key({3L})}}));
 }
 
@@ -116,7 +120,7 @@ TEST_F(KeySelectionTest, uses_the_keys_of_the_plan) {
   const ScanPlan plan{.keys = std::vector{encode_key({"a", 1L})}};
   const PartitionSchema partition_schema{.bucket_count = 16, .hash_column_count = 2};
   const uint32_t bucket =
-      *find_bucket(partition_schema, schema_.get_key_types(), plan.keys->front());
+      find_hash_position(partition_schema, schema_.get_key_types(), plan.keys->front())->bucket;
   EXPECT_EQ(derive_key_selection(plan, schema_).keys, plan.keys);
   const PartitionPruner pruner(plan, schema_, partition_schema);
   for (uint32_t index = 0; index < 16; ++index) {
@@ -174,7 +178,7 @@ TEST(KeySelectionPropertyTest, includes_every_matching_key_and_its_partition) {
       const std::string range_value = encode_key({row[range_index]});
       ASSERT_TRUE(is_selected(selection, key)) << "seed=" << seed;
       ASSERT_TRUE(
-          pruner.can_match_partition({get_partition_key(partition_schema, types, key).bucket,
+          pruner.can_match_partition({get_partition_key(partition_schema, types, key).hash.bucket,
                                       {range_value, get_prefix_successor(range_value)}}))
           << "seed=" << seed;
     }

@@ -126,13 +126,8 @@ class RecordedDdl final : public PendingDdl {
     return ids;
   }
   std::vector<KeyRange> list_ranges(Oid relation_id, const Table* table) const override {
-    std::vector<KeyRange> ranges;
-    if (table != nullptr) {
-      for (const TabletRoute& tablet : table->tablets) {
-        if (tablet.partition.bucket != 0) break;
-        ranges.push_back(tablet.partition.range);
-      }
-    }
+    std::vector<KeyRange> ranges =
+        table != nullptr ? list_table_ranges(*table) : std::vector<KeyRange>();
     for (const PendingChange& pending : get_ddl().changes.elements) {
       if (pending.relation_id != relation_id) continue;
       if (pending.change.has_create_table()) {
@@ -271,6 +266,8 @@ PendingDefinition get_pending_definition(Oid relation_id) {
                     .tablet_count = partition_schema.bucket_count,
                     .replication_factor = creation.replication_factor()};
     }
+    if (pending.change.has_set_tablet_count())
+      definition.tablet_count = pending.change.set_tablet_count();
     if (pending.change.has_set_replication_factor()) {
       definition.replication_factor = pending.change.set_replication_factor();
     }

@@ -27,9 +27,11 @@ std::vector<uint32_t> find_rows_in_ranges(const auto& ranges, uint32_t key_index
   return found_rows;
 }
 
+/// Returns the ascending ranges of `table`. Some are repeated if their tablets were split.
 inline auto view_ranges(const Table& table) {
-  return std::span(table.tablets.data(),
-                   table.tablets.size() / table.partition_schema.bucket_count) |
+  const auto end = std::ranges::partition_point(
+      table.tablets, [](const TabletRoute& tablet) { return tablet.partition.bucket == 0; });
+  return std::span(table.tablets.begin(), end) |
          std::views::transform(
              [](const TabletRoute& tablet) -> auto& { return tablet.partition.range; });
 }

@@ -235,6 +235,8 @@ class Restoration {
       creation.set_schema(definition.schema());
       creation.set_max_column_id(definition.max_column_id());
       *creation.mutable_partition_schema() = definition.partition_schema();
+      creation.set_min_tablet_count(definition.min_tablet_count());
+      creation.set_has_default_tablet_count(definition.has_default_tablet_count());
       *creation.mutable_ranges() = table.source.ranges();
       creation.set_history_window_ms(definition.history_window_ms());
       creation.set_replication_factor(options_.replication_factor);

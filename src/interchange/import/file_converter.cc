@@ -75,12 +75,8 @@ std::expected<Column, ConversionError> parse_numerics(const Column& values, Numb
 }  // namespace
 
 std::vector<KeyRange> list_ranges(const Table& table) {
-  std::vector<KeyRange> ranges;
-  for (const TabletRoute& tablet : table.tablets) {
-    if (table.partition_schema.range_key_index && tablet.partition.bucket == 0)
-      ranges.push_back(tablet.partition.range);
-  }
-  return ranges;
+  return table.partition_schema.range_key_index ? list_table_ranges(table)
+                                                : std::vector<KeyRange>();
 }
 
 std::optional<size_t> find_row_outside_ranges(std::span<const KeyRange> ranges,

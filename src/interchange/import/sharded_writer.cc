@@ -80,7 +80,8 @@ std::vector<ShardedWriter::Submission> ShardedWriter::split_batches(
     for (uint32_t row = 0; row < batch.rows.row_count; ++row) {
       key.clear();
       append_row_key(key, batch.rows, key_types.size(), row);
-      const uint32_t bucket = get_partition_key(table_->partition_schema, key_types, key).bucket;
+      const uint32_t bucket =
+          get_partition_key(table_->partition_schema, key_types, key).hash.bucket;
       rows_by_shard[bucket % queues_.size()].push_back(row);
     }
     for (auto&& [submission, rows] : std::views::zip(submissions, rows_by_shard)) {

@@ -23,9 +23,18 @@ std::unexpected<Error> make_table_not_found(TableId table_id, const std::string&
 std::set<TabletId> collect_tablet_ids(const pb::TableRecord& table) {
   std::set<TabletId> tablet_ids;
   for (const pb::RangeRecord& range : table.ranges()) {
-    tablet_ids.insert_range(list_tablet_ids(table, range));
+    tablet_ids.insert_range(list_tablet_ids(range));
   }
   return tablet_ids;
+}
+
+/// Converts a record of release 0.4.0 or earlier.
+void list_implicit_tablets(pb::TableRecord& table) {
+  for (pb::RangeRecord& range : *table.mutable_ranges()) {
+    if (range.tablets().empty())
+      add_range_tablets(range, table.definition().partition_schema().bucket_count(), 0);
+  }
+  if (table.has_before_range_drop()) list_implicit_tablets(*table.mutable_before_range_drop());
 }
 
 bool is_staging_request(const pb::ChangeCatalogRequest& request) {
@@ -300,6 +309,7 @@ Catalog::Catalog(const pb::CatalogState& state)
   for (const pb::TableRecord& table : state.tables()) {
     const TableId table_id{table.definition().table_id()};
     compact_initial_tables(tables_[table_id] = table);
+    list_implicit_tablets(tables_[table_id]);
     if (table.definition().is_staged()) {
       staged_table_ids_.insert(table_id);
     } else {
@@ -738,6 +748,9 @@ void Catalog::store_table(TableId table_id, pb::TableRecord* table,
     if (dropped_ids.empty() && !has_unfenced_tablets(table_id)) table->clear_before_range_drop();
     compact_initial_tables(tables_[table_id] = std::move(*table));
   }
+  // The successors of a planned split may be serving already.
+  for (const TabletId tablet_id : std::set(dropped_ids))
+    dropped_ids.insert_range(list_successor_ids(tablets_.at(tablet_id)));
   for (const TabletId tablet_id : dropped_ids) {
     tablets_.at(tablet_id).set_is_dropped(true);
     tablets_.at(tablet_id).set_is_closed_by_commit(are_dropped_tablets_closed);
@@ -792,6 +805,7 @@ void Catalog::update_cluster(const pb::CatalogEntry::UpdateCluster& entry) {
     }
   }
   for (const pb::TabletRecord& update : entry.memberships()) record_membership(update);
+  update_splits(entry);
   update_timestamp_tablet(entry);
   if (entry.has_listed_gateways()) *gateways_.mutable_listed() = entry.listed_gateways();
   for (const uint64_t table_id : entry.diverged_table_ids()) {
@@ -849,7 +863,7 @@ void Catalog::place_range(const pb::CatalogEntry::PlaceRange& placement,
   }
   range->set_initial_table_index(table.initial_tables_size() - 1);
   for (const auto& [tablet_id, membership] :
-       std::views::zip(list_tablet_ids(table, *range), placement.memberships())) {
+       std::views::zip(list_tablet_ids(*range), placement.memberships())) {
     *tablets_.at(tablet_id).mutable_membership() = membership;
   }
 }

@@ -14,6 +14,7 @@
 #include "common/transaction_id.h"
 #include "master/catalog/catalog.pb.h"
 #include "master/catalog/checkpoint_store.h"
+#include "master/catalog/range_layout.h"
 #include "master/catalog/reused_names.h"
 
 namespace nyala {
@@ -132,6 +133,11 @@ class Catalog {
   void record_recovery(uint64_t skipped_id_count);
   void skip_to_version(uint64_t version);
 
+  // In catalog_splits.cc.
+  void update_splits(const pb::CatalogEntry::UpdateCluster& entry);
+  void plan_split(pb::TabletRecord& parent);
+  void complete_split(pb::TabletRecord& parent);
+
   // In catalog_servers.cc.
   Result<void> register_server(const pb::RegisterServerRequest& request);
   Result<void> set_server_mode(const pb::SetServerModeRequest& request);
@@ -187,11 +193,10 @@ class Catalog {
   size_t compacted_count_ = 0;
 };
 
-/// Returns the IDs of the range's tablets, in bucket order.
-inline auto list_tablet_ids(const pb::TableRecord& table, const pb::RangeRecord& range) {
-  const uint64_t first_id = range.first_tablet_id();
-  return std::views::iota(first_id,
-                          first_id + table.definition().partition_schema().bucket_count()) |
+/// Returns the two halves of a tablet whose split is planned or completed, or else none.
+inline auto list_successor_ids(const pb::TabletRecord& tablet) {
+  const uint64_t first_id = tablet.first_successor_id();
+  return std::views::iota(first_id, first_id == 0 ? 0 : first_id + 2) |
          std::views::transform([](uint64_t id) { return TabletId{id}; });
 }
 

@@ -465,7 +465,7 @@ TEST_F(CatalogTest, keeps_its_invariants_under_mutated_requests) {
   for (const auto& [table_id, table] : catalog_.get_tables()) {
     EXPECT_TRUE(decode_schema(table.definition().schema()));
     for (const pb::RangeRecord& range : table.ranges()) {
-      for (const TabletId tablet_id : list_tablet_ids(table, range)) {
+      for (const TabletId tablet_id : list_tablet_ids(range)) {
         EXPECT_FALSE(catalog_.get_tablets().at(tablet_id).is_dropped());
       }
     }

@@ -40,6 +40,7 @@ void add_removed_tablet(pb::RemovedProducers& removed,
   }
   tablet->set_tablet_id(request.tablet_id());
   tablet->set_bucket(request.bucket());
+  tablet->set_subbucket(request.subbucket());
   *tablet->mutable_range() = request.range();
   tablet->set_timestamp(request.timestamp());
   tablet->set_saved_seconds(removed.elapsed_seconds());

@@ -5,6 +5,7 @@
 
 #include "common/data/hidden_key.h"
 #include "common/limits.h"
+#include "master/catalog/range_layout.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
 #include "protocol/sql_rules_message.h"
@@ -69,11 +70,27 @@ Result<PartitionSchema> resolve_partition_schema(const pb::PartitionSchema& mess
   return partition_schema;
 }
 
-void allocate_tablet_ids(const pb::TableDefinition& table, pb::RangeRecord& range,
-                         uint64_t& next_id) {
-  range.set_first_tablet_id(next_id);
+void allocate_tablet_ids(pb::RangeRecord& range, uint64_t& next_id) {
+  renumber_tablets(range, next_id);
   range.clear_initial_table_index();
-  next_id += table.partition_schema().bucket_count();
+}
+
+Result<void> check_tablet_count(size_t tablet_count) {
+  if (tablet_count <= kMaxTabletsPerTable) return {};
+  return make_error(ErrorCode::kLimitExceeded, "the table would have {} tablets; the limit is {}",
+                    tablet_count, kMaxTabletsPerTable);
+}
+
+Result<void> set_tablet_count(pb::TableRecord& table, uint32_t tablet_count) {
+  pb::TableDefinition& definition = *table.mutable_definition();
+  if (tablet_count < get_range_tablet_count(definition)) {
+    return make_error(ErrorCode::kUnsupported, "tablets cannot be merged: tablets={} is below {}",
+                      tablet_count, get_range_tablet_count(definition));
+  }
+  RETURN_IF_ERROR(check_tablet_count(size_t{tablet_count} * std::max(table.ranges_size(), 1)));
+  definition.set_min_tablet_count(tablet_count);
+  definition.clear_has_default_tablet_count();
+  return {};
 }
 
 Result<void> validate_range(const pb::TableDefinition& table, const Schema& schema,
@@ -97,15 +114,12 @@ Result<void> validate_range(const pb::TableDefinition& table, const Schema& sche
   return {};
 }
 
-Result<void> insert_range(pb::TableRecord& table, const pb::RangeBounds& bounds,
-                          uint64_t& next_id) {
+Result<void> insert_range(pb::TableRecord& table, const pb::RangeBounds& bounds, uint64_t& next_id,
+                          uint32_t min_tablet_count = 0) {
   auto& ranges = *table.mutable_ranges();
-  const size_t tablet_count =
-      (ranges.size() + size_t{1}) * table.definition().partition_schema().bucket_count();
-  if (tablet_count > kMaxTabletsPerTable) {
-    return make_error(ErrorCode::kLimitExceeded, "the table would have {} tablets; the limit is {}",
-                      tablet_count, kMaxTabletsPerTable);
-  }
+  const uint32_t tablet_count =
+      std::max(min_tablet_count, get_range_tablet_count(table.definition()));
+  RETURN_IF_ERROR(check_tablet_count(count_tablets(table) + tablet_count));
   int index = ranges.size();
   while (index > 0 && is_range_below(bounds, ranges[index - 1].bounds())) --index;
   if (index > 0 && !is_range_below(ranges[index - 1].bounds(), bounds)) {
@@ -114,7 +128,8 @@ Result<void> insert_range(pb::TableRecord& table, const pb::RangeBounds& bounds,
   pb::RangeRecord& range = *ranges.Add();
   *range.mutable_bounds() = bounds;
   range.set_creation_timestamp(table.definition().change_timestamp());
-  allocate_tablet_ids(table.definition(), range, next_id);
+  add_range_tablets(range, table.definition().partition_schema().bucket_count(), tablet_count);
+  allocate_tablet_ids(range, next_id);
   std::rotate(ranges.pointer_begin() + index, ranges.pointer_end() - 1, ranges.pointer_end());
   return {};
 }
@@ -191,7 +206,7 @@ Result<void> apply_change(pb::TableRecord& table, Schema& schema, const pb::Tabl
     case pb::TableChange::kTruncateTable:
       table.clear_has_lost_changes();
       for (pb::RangeRecord& range : *table.mutable_ranges()) {
-        allocate_tablet_ids(definition, range, next_id);
+        allocate_tablet_ids(range, next_id);
       }
       return {};
     case pb::TableChange::kRenameTable:
@@ -210,7 +225,7 @@ Result<void> apply_change(pb::TableRecord& table, Schema& schema, const pb::Tabl
       return alter_column(schema, change);
     case pb::TableChange::kAddRange:
       RETURN_IF_ERROR(validate_range(definition, schema, change.add_range()));
-      return insert_range(table, change.add_range(), next_id);
+      return insert_range(table, change.add_range(), next_id, change.range_tablet_count());
     case pb::TableChange::kDropRange:
       RETURN_IF_ERROR(validate_range(definition, schema, change.drop_range()));
       return drop_range(table, change.drop_range());
@@ -218,6 +233,8 @@ Result<void> apply_change(pb::TableRecord& table, Schema& schema, const pb::Tabl
       return set_history_window(definition, change.set_history_window_ms());
     case pb::TableChange::kSetReplicationFactor:
       return set_replication_factor(definition, change.set_replication_factor());
+    case pb::TableChange::kSetTabletCount:
+      return set_tablet_count(table, change.set_tablet_count());
     case pb::TableChange::kSetSqlRules:
       *definition.mutable_sql_rules() = remove_shared_defaults(change.set_sql_rules(), schema);
       return {};
@@ -243,6 +260,9 @@ Result<pb::TableRecord> make_table_record(const std::string& name, const pb::Cre
   *definition.mutable_partition_schema() = convert_to_message(partition_schema);
   RETURN_IF_ERROR(set_replication_factor(definition, request.replication_factor()));
   definition.set_max_column_id(request.max_column_id());
+  definition.set_has_default_tablet_count(request.has_default_tablet_count());
+  RETURN_IF_ERROR(check_tablet_count(request.min_tablet_count()));
+  definition.set_min_tablet_count(request.min_tablet_count());
   for (const ColumnSchema& column : schema.columns) {
     if (is_hidden_column(column.id)) continue;
     definition.set_max_column_id(std::max(definition.max_column_id(), column.id.value));
@@ -286,7 +306,7 @@ pb::TableRecord make_staged_record(const pb::TableRecord& table, uint64_t& next_
   definition.set_table_id(next_id++);
   definition.set_is_staged(true);
   for (pb::RangeRecord& range : *staged.mutable_ranges()) {
-    allocate_tablet_ids(definition, range, next_id);
+    allocate_tablet_ids(range, next_id);
   }
   return staged;
 }
@@ -368,6 +388,10 @@ void reject_snapshots_through(pb::TableDefinition& table, uint64_t timestamp) {
 
 bool is_range_below(const pb::RangeBounds& left, const pb::RangeBounds& right) {
   return !left.upper().empty() && left.upper() <= right.lower();
+}
+
+uint32_t get_range_tablet_count(const pb::TableDefinition& table) {
+  return std::max(table.partition_schema().bucket_count(), table.min_tablet_count());
 }
 
 uint32_t get_schema_version(const pb::TableDefinition& table) {

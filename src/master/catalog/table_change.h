@@ -30,6 +30,9 @@ void compact_initial_tables(pb::TableRecord& table);
 void reject_snapshots_through(pb::TableDefinition& table, uint64_t timestamp);
 
 uint32_t get_schema_version(const pb::TableDefinition& table);
+
+/// Returns the least number of tablets that each range has once its due splits are completed.
+uint32_t get_range_tablet_count(const pb::TableDefinition& table);
 bool is_range_below(const pb::RangeBounds& left, const pb::RangeBounds& right);
 
 /// Adds an entry to pb::TableRecord::lost_versions.

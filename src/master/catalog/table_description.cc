@@ -40,6 +40,12 @@ std::string format_bound(const std::string& encoded, Type type) {
   return format_decimal(integer, type.scale);
 }
 
+std::string describe_subbucket(Subbucket subbucket) {
+  if (subbucket.is_whole_bucket()) return "";
+  const uint32_t count = 1U << subbucket.get_depth();
+  return fmt::format("{}/{}", subbucket.node + 2 - count, count);
+}
+
 void describe_columns(const Schema& schema, const pb::SqlRules& rules,
                       pb::DescribeTableResponse& response) {
   for (const ColumnSchema& column : schema.columns) {
@@ -86,11 +92,13 @@ Result<pb::DescribeTableResponse> make_table_description(const Catalog& catalog,
       range_text = fmt::format("[{}, {})", format_bound(range.bounds().lower(), type),
                                format_bound(range.bounds().upper(), type));
     }
-    for (const TabletId tablet_id : list_tablet_ids(table, range)) {
+    for (const pb::RangeTablet& listed : range.tablets()) {
+      const TabletId tablet_id{listed.tablet_id()};
       const pb::TabletRecord& record = catalog.get_tablets().at(tablet_id);
       pb::DescribeTableResponse::Tablet& tablet = *response.add_tablets();
       tablet.set_tablet_id(tablet_id.value);
-      tablet.set_bucket(tablet_id.value - range.first_tablet_id());
+      tablet.set_bucket(listed.bucket());
+      tablet.set_subbucket(describe_subbucket({listed.subbucket()}));
       tablet.set_range(range_text);
       describe_replicas(view, record, tablet);
       add_tablet_health(view, placement, record, definition.replication_factor(),

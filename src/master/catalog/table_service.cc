@@ -7,6 +7,7 @@
 #include "master/console/cluster_report.h"
 #include "master/membership/server_memory.h"
 #include "master/placement/placement.h"
+#include "master/split/split_planner.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
 
@@ -103,11 +104,15 @@ Duration get_wait_duration(uint32_t wait_ms) {
   return std::min<Duration>(std::chrono::milliseconds(wait_ms), kMaxWait);
 }
 
-/// Tablets are never split, so the default leaves room for the cluster to double. A table with a
-/// range column has that many tablets in each range, and grows by adding ranges.
-uint32_t choose_bucket_count(size_t server_count, bool has_range_column) {
-  const size_t bucket_count = std::clamp<size_t>(2 * server_count, 4, 512);
-  return has_range_column ? bucket_count / 2 : bucket_count;
+void choose_range_tablet_count(const Catalog& catalog, Coordinator& coordinator,
+                               pb::TableChange& change) {
+  change.clear_range_tablet_count();
+  if (!change.has_add_range()) return;
+  const auto table = catalog.find_table({change.table_id()}, change.table_name());
+  if (!table || !(*table)->definition().has_default_tablet_count()) return;
+  ClusterLoad load(catalog, coordinator.get_view(), coordinator.get_options(),
+                   ClusterLoad::Scope::kServers);
+  change.set_range_tablet_count(choose_default_tablet_count(load, /*has_range_column=*/true));
 }
 
 /// Returns the last change in the DDL log of a table that had `name` before it, or null.
@@ -241,6 +246,7 @@ void TableService::try_change(const pb::ChangeCatalogRequest& request,
     if (const auto checked = check_replication_factor(replica_.get_catalog(), change); !checked) {
       return reply(std::unexpected(checked.error()));
     }
+    choose_range_tablet_count(replica_.get_catalog(), coordinator_, change);
     if (!change.has_create_table()) continue;
     if (const Result<void> filled = fill_defaults(*change.mutable_create_table()); !filled) {
       return reply(std::unexpected(filled.error()));
@@ -322,9 +328,9 @@ Result<void> TableService::fill_defaults(pb::CreateTable& request) {
   if (request.replication_factor() == 0) request.set_replication_factor(options.replication_factor);
   pb::PartitionSchema& partition_schema = *request.mutable_partition_schema();
   if (partition_schema.bucket_count() == 0) {
+    request.set_has_default_tablet_count(true);
     partition_schema.set_bucket_count(
-        choose_bucket_count(std::ranges::count_if(load.get_servers(), &ServerLoad::is_active),
-                            partition_schema.has_range_key_index()));
+        choose_default_tablet_count(load, partition_schema.has_range_key_index()));
   }
   RETURN_IF_ERROR(check_placement_space(load, request.replication_factor()));
   return check_placement_capacity(load, request.replication_factor());

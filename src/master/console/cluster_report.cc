@@ -12,10 +12,7 @@ namespace nyala {
 namespace {
 
 auto list_table_tablet_ids(const pb::TableRecord& table) {
-  return table.ranges() | std::views::transform([&table](const pb::RangeRecord& range) {
-           return list_tablet_ids(table, range);
-         }) |
-         std::views::join;
+  return table.ranges() | std::views::transform(list_tablet_ids) | std::views::join;
 }
 
 pb::TableStatistics sum_statistics(const ClusterView& view, const pb::TableRecord& table) {
@@ -68,16 +65,17 @@ void describe_routes(const Catalog& catalog, const ClusterView& view, const pb::
   for (const pb::RangeRecord& range : table.ranges()) {
     oldest_tablet_id = std::min(oldest_tablet_id, range.first_tablet_id());
   }
-  for (uint32_t bucket = 0; bucket < table.definition().partition_schema().bucket_count();
-       ++bucket) {
-    for (const pb::RangeRecord& range : table.ranges()) {
-      const TabletId tablet_id{range.first_tablet_id() + bucket};
+  for (const pb::RangeRecord& range : table.ranges()) {
+    for (const pb::RangeTablet& tablet : range.tablets()) {
+      const TabletId tablet_id{tablet.tablet_id()};
       const pb::Membership& membership = deleted_tablets.contains(tablet_id)
                                              ? deleted_tablets[tablet_id]->membership()
                                              : catalog.get_tablets().at(tablet_id).membership();
       pb::TabletLocation& location = *response.add_tablets();
       location.set_tablet_id(tablet_id.value);
-      location.mutable_partition()->set_bucket(bucket);
+      location.set_origin_id(tablet.origin_id());
+      location.mutable_partition()->set_bucket(tablet.bucket());
+      location.mutable_partition()->set_subbucket(tablet.subbucket());
       *location.mutable_partition()->mutable_range() = range.bounds();
       location.set_creation_timestamp(range.creation_timestamp());
       // The oldest range takes over the bindings of a dropped one.
@@ -89,6 +87,11 @@ void describe_routes(const Catalog& catalog, const ClusterView& view, const pb::
       location.set_leader_id(leader ? leader->server_id.value : membership.preferred_leader());
     }
   }
+  std::stable_sort(response.mutable_tablets()->pointer_begin(),
+                   response.mutable_tablets()->pointer_end(),
+                   [](const auto* left, const auto* right) {
+                     return left->partition().bucket() < right->partition().bucket();
+                   });
 }
 
 }  // namespace

@@ -138,7 +138,7 @@ void add_lost_change_problems(const Catalog& catalog, const ClusterView& view, S
     if (!table.has_lost_changes()) continue;
     size_t tablet_count = 0;
     for (const pb::RangeRecord& range : table.ranges()) {
-      tablet_count += std::ranges::count_if(list_tablet_ids(table, range), [&](TabletId tablet_id) {
+      tablet_count += std::ranges::count_if(list_tablet_ids(range), [&](TabletId tablet_id) {
         const ReplicaView* leader = view.find_leader(view.get_tablet(tablet_id));
         return leader != nullptr && find_lost_versions(table, leader->schema_version) != nullptr;
       });

@@ -241,7 +241,7 @@ function drawTablePage(table) {
   drawTable("tablets", table?.tablets ?? [], {
     ID: (tablet) => tablet.tablet_id,
     Health: (tablet) => describeHealth(tablet.health, false),
-    Bucket: (tablet) => tablet.bucket,
+    Bucket: (tablet) => (tablet.subbucket ? `${tablet.bucket} (${tablet.subbucket})` : tablet.bucket),
     Range: (tablet) => tablet.range,
     Replicas: (tablet) => createElement("span", "", ...tablet.replicas.map(createReplicaLabel)),
     ...STATISTICS_COLUMNS,

@@ -84,7 +84,8 @@ Result<pb::MoveReplicaResponse> plan_requested_move(CatalogReplica& replica,
   const Catalog& catalog = replica.get_catalog();
   const TabletId tablet_id{request.tablet_id()};
   const auto entry = catalog.get_tablets().find(tablet_id);
-  if (entry == catalog.get_tablets().end() || entry->second.is_dropped()) {
+  if (entry == catalog.get_tablets().end() || entry->second.is_dropped() ||
+      entry->second.parent_id() != 0) {
     return make_error(ErrorCode::kNotFound,
                       "no table has tablet {}: see `nyala balance replicas ADDRESS`", tablet_id);
   }

@@ -6,6 +6,7 @@
 #include "common/data/schema.h"
 #include "common/limits.h"
 #include "common/process/machine_resources.h"
+#include "master/catalog/table_change.h"
 
 namespace nyala {
 namespace {
@@ -29,8 +30,9 @@ struct TableSize {
   size_t schema_bytes = 0;
 };
 
-size_t count_range_replicas(const auto& table) {
-  return size_t{table.partition_schema().bucket_count()} * table.replication_factor();
+size_t count_range_replicas(const pb::CreateTable& table) {
+  return size_t{std::max(table.partition_schema().bucket_count(), table.min_tablet_count())} *
+         table.replication_factor();
 }
 
 size_t count_columns(const std::string& encoded_schema) {
@@ -41,7 +43,9 @@ size_t count_columns(const std::string& encoded_schema) {
 /// Unless `is_exact`, it counts dropped columns too, which spares decoding the schema.
 TableSize measure_table(const pb::TableRecord& table, bool is_exact = true) {
   const pb::TableDefinition& definition = table.definition();
-  return {count_range_replicas(definition) * table.ranges_size(),
+  return {std::max(count_tablets(table),
+                   size_t{get_range_tablet_count(definition)} * table.ranges_size()) *
+              definition.replication_factor(),
           is_exact ? count_columns(definition.schema()) : definition.max_column_id(),
           definition.schema().size()};
 }
@@ -72,13 +76,16 @@ Growth estimate_growth(const Catalog& catalog, const pb::ChangeCatalogRequest& r
     if (change.staged_table_id() != 0) continue;
     const auto [entry, is_new] = tables.try_emplace({change.table_id(), change.table_name()});
     auto& [size, range_replica_count, replication_factor] = entry->second;
+    const auto table = catalog.find_table({change.table_id()}, change.table_name());
     if (change.has_create_table()) {
       entry->second = {{},
                        count_range_replicas(change.create_table()),
                        change.create_table().replication_factor()};
-    } else if (const auto table = catalog.find_table({change.table_id()}, change.table_name());
-               table && is_new) {
-      entry->second = {measure_table(**table), count_range_replicas((*table)->definition()),
+    } else if (table && is_new) {
+      entry->second = {measure_table(**table),
+                       size_t{std::max(get_range_tablet_count((*table)->definition()),
+                                       change.range_tablet_count())} *
+                           (*table)->definition().replication_factor(),
                        (*table)->definition().replication_factor()};
     }
     const size_t previous_bytes = size.estimate_bytes(server_count);
@@ -91,6 +98,11 @@ Growth estimate_growth(const Catalog& catalog, const pb::ChangeCatalogRequest& r
         *count = *count / replication_factor * new_factor;
       }
       replication_factor = new_factor;
+    }
+    if (change.has_set_tablet_count() && table) {
+      range_replica_count = change.set_tablet_count() * replication_factor;
+      size.replica_count =
+          std::max(size.replica_count, range_replica_count * (*table)->ranges_size());
     }
     if (change.has_drop_table()) size = {};
     if (change.has_add_column()) {

@@ -72,6 +72,8 @@ class RecoveryPlanner {
     const ServerList voters = load_.list_voters(tablet.membership());
     const size_t failed_count = std::ranges::count_if(voters, &ServerLoad::has_failed);
     const TabletView& tablet_view = view_.get_tablet({tablet.tablet_id()});
+    // The successor of a planned split need not exist.
+    if (tablet.parent_id() != 0 && !tablet.is_dropped() && tablet_view.replicas.empty()) return;
     // Its missed members may have returned since, and discarded their replicas.
     const bool is_interrupted =
         std::max(tablet.recovery_epoch(), tablet_view.recovery_epoch) <

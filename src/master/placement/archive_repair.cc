@@ -63,6 +63,7 @@ std::vector<ArchiveCopy> plan_archive_copies(const Catalog& catalog, const Clust
       copy.registration.set_table_id(table_id.value);
       copy.registration.set_tablet_id(tablet.tablet_id());
       copy.registration.set_bucket(tablet.bucket());
+      copy.registration.set_subbucket(tablet.subbucket());
       *copy.registration.mutable_range() = tablet.range();
       copy.registration.set_timestamp(tablet.timestamp());
       copies.push_back(std::move(copy));

@@ -64,7 +64,7 @@ void create_skewed_tables(ClusterModel& model, Random& random) {
   ASSERT_TRUE(model.run_until_idle());
   for (const pb::TableRecord& table : model.get_catalog().get_tables() | std::views::values) {
     const double table_factor = std::pow(100, random.draw_fraction());
-    for (const TabletId tablet_id : list_tablet_ids(table, table.ranges(0))) {
+    for (const TabletId tablet_id : list_tablet_ids(table.ranges(0))) {
       const double disk_bytes = kMib * table_factor * std::pow(10, random.draw_fraction());
       const double rate = random.draw_below(4) == 0 ? 2 * kMib * random.draw_fraction() : 0;
       model.set_usage(tablet_id, {disk_bytes, rate});

@@ -99,7 +99,8 @@ ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
   mark_rack_outages(options);
   if (scope == Scope::kServers) return;
   for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
-    if (!tablet.is_dropped()) add_tablet(tablet_id, {tablet.table_id()}, tablet.membership());
+    if (!tablet.is_dropped() && tablet.parent_id() == 0)
+      add_tablet(tablet_id, {tablet.table_id()}, tablet.membership());
   }
 }
 

@@ -147,12 +147,12 @@ Result<void> check_placement_space(ClusterLoad& load, uint32_t replication_facto
 
 Result<std::vector<pb::Membership>> place_tablets(ClusterLoad& load,
                                                   const pb::TableDefinition& table,
-                                                  TabletId first_tablet_id,
+                                                  TabletId first_tablet_id, size_t tablet_count,
                                                   uint32_t copyset_width) {
   RETURN_IF_ERROR(check_placement_capacity(load, table.replication_factor()));
   const TableId table_id{table.table_id()};
   const Ring ring(list_candidates(load, table.replication_factor()), table, copyset_width);
-  std::vector<pb::Membership> memberships(table.partition_schema().bucket_count());
+  std::vector<pb::Membership> memberships(tablet_count);
   const size_t round_count = memberships.size() / ring.get_size();
   for (size_t bucket = 0; bucket < memberships.size(); ++bucket) {
     const size_t round = bucket / ring.get_size();

@@ -7,6 +7,7 @@
 #include "master/placement/membership_steps.h"
 #include "master/placement/placement.h"
 #include "master/placement/timestamp_placement.h"
+#include "master/split/split_planner.h"
 #include "raft/recovery_epoch.h"
 
 namespace nyala {
@@ -51,8 +52,13 @@ class ReconciliationPass {
     reconcile_timestamp_tablet();
     for (const auto& [table_id, table] : catalog_.get_tables()) reconcile_table(table);
     for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) {
-      if (tablet.is_dropped()) reconcile_dropped_tablet(tablet);
+      if (tablet.is_dropped()) {
+        reconcile_dropped_tablet(tablet);
+      } else if (tablet.parent_id() != 0) {
+        record_membership(tablet, view_.get_tablet(tablet_id));
+      }
     }
+    if (is_view_complete_) plan_splits(catalog_, view_, options_, load_, state_, plan_);
     std::erase_if(state_.drop_times, [this](const auto& entry) {
       return !catalog_.get_tablets().contains(entry.first);
     });
@@ -90,7 +96,7 @@ class ReconciliationPass {
   void add_table_counts(const pb::TableRecord& table) {
     const TableId table_id{table.definition().table_id()};
     for (const pb::RangeRecord& range : table.ranges()) {
-      for (const TabletId tablet_id : list_tablet_ids(table, range)) {
+      for (const TabletId tablet_id : list_tablet_ids(range)) {
         const pb::Membership& membership = catalog_.get_tablets().at(tablet_id).membership();
         for (const pb::Member& member : membership.members()) {
           ReplicaCounts& counts = load_.get_server({member.server_id()}).tables[table_id];
@@ -194,12 +200,15 @@ class ReconciliationPass {
         if (!min_version) min_version = find_min_schema_version(table);
         return *min_version >= get_schema_version(initial_table);
       };
-      for (const TabletId tablet_id : list_tablet_ids(table, range)) {
+      for (const pb::RangeTablet& listed : range.tablets()) {
+        const TabletId tablet_id{listed.tablet_id()};
         const pb::TabletRecord& tablet = catalog_.get_tablets().at(tablet_id);
         const TabletView& tablet_view = view_.get_tablet(tablet_id);
         if (record_membership(tablet, tablet_view)) continue;
-        if (!tablet_view.replicas.empty() || may_start_tablet()) {
-          create_initial_replicas(tablet, tablet_view, range, initial_table);
+        if (listed.origin_id() != listed.tablet_id()) {
+          // Only a split or a copy can create a replica that starts with rows.
+        } else if (!tablet_view.replicas.empty() || may_start_tablet()) {
+          create_initial_replicas(tablet, tablet_view, range, listed, initial_table);
         } else if (awaited_table == nullptr ||
                    get_schema_version(*awaited_table) < get_schema_version(initial_table)) {
           awaited_table = &initial_table;
@@ -217,7 +226,7 @@ class ReconciliationPass {
   /// needs one of its unstarted tablets.
   void send_awaited_table(const pb::TableRecord& table, const pb::TableDefinition& awaited_table) {
     for (const pb::RangeRecord& range : table.ranges()) {
-      for (const TabletId tablet_id : list_tablet_ids(table, range)) {
+      for (const TabletId tablet_id : list_tablet_ids(range)) {
         const ReplicaView* leader = view_.find_leader(view_.get_tablet(tablet_id));
         if (leader != nullptr && leader->schema_version < get_schema_version(awaited_table) &&
             find_lost_versions(table, leader->schema_version) == nullptr) {
@@ -240,7 +249,7 @@ class ReconciliationPass {
       if (!range.has_initial_table_index()) continue;
       const uint32_t initial_version =
           get_schema_version(table.initial_tables(range.initial_table_index()));
-      for (const TabletId tablet_id : list_tablet_ids(table, range)) {
+      for (const TabletId tablet_id : list_tablet_ids(range)) {
         add_tablet(tablet_id, initial_version);
       }
     }
@@ -249,7 +258,7 @@ class ReconciliationPass {
     // A dropped tablet serves reads until its fence.
     for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) {
       if (tablet.table_id() == table_id && tablet.is_dropped() && !tablet.is_fenced() &&
-          !tablet.is_closed_by_commit()) {
+          !tablet.is_closed_by_commit() && !awaits_parent(tablet)) {
         add_tablet(tablet_id, 0);
       }
     }
@@ -295,12 +304,13 @@ class ReconciliationPass {
   }
 
   void create_initial_replicas(const pb::TabletRecord& tablet, const TabletView& tablet_view,
-                               const pb::RangeRecord& range,
+                               const pb::RangeRecord& range, const pb::RangeTablet& listed,
                                const pb::TableDefinition& initial_table) {
     for (const ServerId server_id : list_uncreated_replicas(tablet, tablet_view)) {
       pb::CreateReplica& command =
           *add_command(server_id, {tablet.tablet_id()}, &initial_table).mutable_create_replica();
-      command.mutable_partition()->set_bucket(tablet.tablet_id() - range.first_tablet_id());
+      command.mutable_partition()->set_bucket(listed.bucket());
+      command.mutable_partition()->set_subbucket(listed.subbucket());
       *command.mutable_partition()->mutable_range() = range.bounds();
       *command.mutable_membership() = tablet.membership();
     }
@@ -347,7 +357,7 @@ class ReconciliationPass {
                        const pb::TableRecord& record, uint32_t schema_version) {
     const pb::TableDefinition& table = record.definition();
     const ReplicaView* leader = view_.find_leader(tablet_view);
-    if (leader == nullptr) return;
+    if (leader == nullptr || leader->split_state == pb::SPLIT_STATE_SPLIT) return;
     const TabletId tablet_id{tablet.tablet_id()};
     const auto* lost_versions = find_lost_versions(record, leader->schema_version);
     if (lost_versions != nullptr &&
@@ -380,7 +390,7 @@ class ReconciliationPass {
   bool may_have_unreported_tablets(const pb::TableRecord& table,
                                    const pb::RangeRecord& range) const {
     if (!range.may_have_lost_placement() ||
-        std::ranges::all_of(list_tablet_ids(table, range),
+        std::ranges::all_of(list_tablet_ids(range),
                             [this](TabletId id) { return is_membership_reported(id); })) {
       return false;
     }
@@ -397,10 +407,9 @@ class ReconciliationPass {
     for (const pb::RangeRecord& range : table.ranges()) {
       if (range.has_initial_table_index() || may_have_unreported_tablets(table, range)) continue;
       auto memberships = place_tablets(load_, table.definition(), {range.first_tablet_id()},
-                                       options_.copyset_width);
+                                       range.tablets_size(), options_.copyset_width);
       if (!memberships) return;
-      for (auto [tablet_id, membership] :
-           std::views::zip(list_tablet_ids(table, range), *memberships)) {
+      for (auto [tablet_id, membership] : std::views::zip(list_tablet_ids(range), *memberships)) {
         if (is_membership_reported(tablet_id)) {
           membership = view_.get_tablet(tablet_id).newest_membership;
         }
@@ -412,6 +421,11 @@ class ReconciliationPass {
     }
   }
 
+  /// True if `tablet` is a planned successor, which the replicas of its parent may still create.
+  bool awaits_parent(const pb::TabletRecord& tablet) const {
+    return catalog_.get_tablets().contains({tablet.parent_id()});
+  }
+
   /// The tablet is fenced when a majority of its recorded voters have dropped it. That majority
   /// intersects every majority of the next membership too, so the group can neither commit nor
   /// confirm a read, and the reported clocks cover every committed write. A lost server reports no
@@ -419,12 +433,15 @@ class ReconciliationPass {
   void reconcile_dropped_tablet(const pb::TabletRecord& tablet) {
     const TabletId tablet_id{tablet.tablet_id()};
     const TabletView& tablet_view = view_.get_tablet(tablet_id);
-    if (record_membership(tablet, tablet_view)) return;
+    if (record_membership(tablet, tablet_view) || awaits_parent(tablet)) return;
     const ServerList voters = load_.list_voters(tablet.membership());
     size_t dropped_count = 0;
     size_t remaining_count = 0;
     const MonotonicTime drop_time =
         state_.drop_times.try_emplace(tablet_id, view_.get_time()).first->second;
+    if (tablet.is_split() && view_.get_time() - drop_time < options_.split_tablet_retention &&
+        may_retain_split_tablet(catalog_, tablet, voters))
+      return;
     const bool must_drain = can_drain(tablet, tablet_view, voters, drop_time);
     // The other participants of its transactions must know this before they find it deleted.
     if (!must_drain && !voters.empty() && !has_dropped_replica(tablet_view) &&
@@ -437,7 +454,8 @@ class ReconciliationPass {
         ++dropped_count;
         continue;
       }
-      if (server->is_live) add_drop_command(server->server_id, tablet_id, must_drain);
+      if (server->is_live)
+        add_drop_command(server->server_id, tablet_id, must_drain, tablet.is_split());
       if (!is_lost(*server, tablet)) ++remaining_count;
     }
     if (2 * dropped_count > voters.size() ||
@@ -472,7 +490,7 @@ class ReconciliationPass {
     }
     // A pending registration lifts the fence before this plan retires the tablet's ID.
     return is_server_abandoned(*server.record) ||
-           (!catalog_.get_tables().contains({tablet.table_id()}) &&
+           ((tablet.is_split() || !catalog_.get_tables().contains({tablet.table_id()})) &&
             view_.get_server(server.server_id).pending_registration.expired());
   }
 
@@ -527,10 +545,12 @@ class ReconciliationPass {
            2 * (missing_count + unstarted_count) > voters.size();
   }
 
-  void add_drop_command(ServerId server_id, TabletId tablet_id, bool must_drain = false) {
+  void add_drop_command(ServerId server_id, TabletId tablet_id, bool must_drain = false,
+                        bool is_split = false) {
     pb::DeleteReplica& command = *add_command(server_id, tablet_id).mutable_delete_replica();
     command.set_is_dropped(true);
     command.set_must_drain(must_drain);
+    command.set_is_split(is_split);
   }
 
   /// A tablet ID that this catalog has not allocated is left alone: the catalog may be stale.

@@ -34,6 +34,8 @@ struct ReconcilerState {
   std::map<ServerId, ReplicaCounts> server_totals;
   /// When a pass first saw each dropped tablet. No replica of it is requested afterwards.
   std::map<TabletId, MonotonicTime> drop_times;
+  /// Set by the caller: some master may lack the allocation of this ID and of the later ones.
+  TabletId unreplicated_successor_id{UINT64_MAX};
   /// The last time at which a pass found no voter that it could add to the timestamp tablet.
   MonotonicTime timestamp_growth_end_time;
 };

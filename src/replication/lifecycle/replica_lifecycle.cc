@@ -113,6 +113,7 @@ void HostedReplica::stop_state_machine(Task on_stopped) {
   runtime->applier->abandon_proposals({});
   runtime->read_waiters.reset();
   runtime->applier.reset();
+  urgent_commit_index_.reset();
   context_.schedule_worker(*this);
   // The deferred tasks run after the proposals' callbacks, and outside the state machine's calls.
   context_.loop.defer_task([this, runtime, on_stopped = std::move(on_stopped)]() mutable {

@@ -57,6 +57,10 @@ Result<void> CommandExecutor::execute_command(std::span<const SharedTable> table
       return {};
     case pb::TabletCommand::kAlterSchema:
       return enqueue_command(tables, command.alter_schema().table_index(), command);
+    case pb::TabletCommand::kSplitTablet:
+      service_.split_tablet(tablet_id, command.split_tablet());
+      heartbeater_.report_tablet(tablet_id);
+      return {};
     case pb::TabletCommand::kChangeMembership: {
       ASSIGN_OR_RETURN(const auto change, convert_from_message(command.change_membership()));
       ASSIGN_OR_RETURN(Replica * leader, find_leader(tablet_id));
@@ -161,7 +165,7 @@ void CommandExecutor::delete_replica(TabletId tablet_id, const pb::DeleteReplica
   if (!command.must_drain() || is_dropped) return drop_replica();
   // A creation in progress has not been reported yet.
   if (status && status->state == ReplicaState::kOpening) heartbeater_.report_tablet(tablet_id);
-  service_.drain_tablet(tablet_id, std::move(drop_replica));
+  service_.drain_tablet(tablet_id, command, std::move(drop_replica));
 }
 
 Result<Replica*> CommandExecutor::find_leader(TabletId tablet_id) {

@@ -177,6 +177,12 @@ void Heartbeater::add_report(pb::HeartbeatRequest& request, const ReplicaStatus&
     const TabletSummary summary = service_.get_tablet_summary(*replica);
     report.set_schema_version(summary.schema_version);
     report.set_is_closed(summary.is_closed);
+    report.set_split_state(service_.report_split_state(status.tablet_id));
+    if ((report.split_state() == pb::SPLIT_STATE_IDLE ||
+         report.split_state() == pb::SPLIT_STATE_PREPARED) &&
+        status.applied_index >= status.configuration.index) {
+      report.set_unsplit_membership_index(status.configuration.index.value);
+    }
   }
   spdlog::debug(
       "replica: tablet_id={} state={} term={} is_leader={} last_index={} applied_index={} "
@@ -230,6 +236,7 @@ void Heartbeater::add_tablet_statistics(pb::HeartbeatRequest& request, TabletId 
   statistics.set_disk_bytes(summary.disk_bytes);
   statistics.set_pinned_bytes(summary.pinned_bytes);
   statistics.set_applied_bytes(summary.applied_bytes);
+  statistics.set_row_bytes(summary.row_bytes);
 }
 
 void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {

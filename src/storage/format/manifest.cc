@@ -5,7 +5,7 @@
 namespace nyala::storage {
 namespace {
 
-constexpr uint32_t kFormatVersion = 3;
+constexpr uint32_t kFormatVersion = 4;
 constexpr uint64_t kFooterMagic = 0x424154414c41594e;  // "NYALATAB"
 
 struct Footer {
@@ -133,6 +133,9 @@ void read_manifest_body(ByteReader& reader, OpenFileCache& open_files, const std
   manifest.timestamps = TimestampMap::read_map(reader);
   // Format version 2 ends here.
   if (!reader.is_at_end()) manifest.deleted_rows = reader.read_string();
+  // Format version 3 ends here.
+  if (reader.is_at_end()) return;
+  for (RowsetEntry& rowset : manifest.rowsets) rowset.is_inherited = read_flag(reader);
 }
 
 }  // namespace
@@ -167,6 +170,7 @@ std::string encode_manifest(const Manifest& manifest, uint64_t file_number) {
   }
   manifest.timestamps.write_map(output);
   output.write_string(manifest.deleted_rows);
+  for (const RowsetEntry& rowset : manifest.rowsets) output.write_fixed(rowset.is_inherited);
   return encoded;
 }
 

@@ -22,6 +22,7 @@ struct RowsetEntry {
   bool is_clustered = false;
   bool is_tail = false;
   Extent directory;
+  bool is_inherited = false;
 };
 
 /// The root of the state at one flush.

@@ -51,6 +51,7 @@ void FileUsage::add_rowset(const RowsetEntry& rowset, const StoredBlockList& blo
       add_history(file, size_bytes, rowset.retired_at, retained);
     } else {
       get_entry(file).data_bytes += size_bytes;
+      if (!rowset.is_inherited) row_bytes_ += size_bytes;
     }
   };
   add_data(rowset.directory.file, rowset.directory.size);

@@ -26,6 +26,8 @@ class FileUsage {
   size_t get_file_count() const { return files_.size(); }
   uint64_t get_disk_bytes() const { return disk_bytes_; }
   uint64_t get_history_bytes() const { return history_bytes_; }
+  /// See StoreStatus.
+  uint64_t get_row_bytes() const { return row_bytes_; }
   /// Returns the size of the history that is kept only for timestamps before the flush's horizon.
   uint64_t get_leased_bytes() const { return leased_bytes_; }
   /// Returns the size of other history that a flush with `horizon` would discard or thin, at least.
@@ -57,6 +59,7 @@ class FileUsage {
   uint64_t leased_bytes_ = 0;
   uint64_t directory_bytes_ = 0;
   uint64_t history_bytes_ = 0;
+  uint64_t row_bytes_ = 0;
   uint64_t disk_bytes_ = 0;
   uint64_t reclaimable_bytes_ = 0;
   /// The least expires_at of a file with expiring history.

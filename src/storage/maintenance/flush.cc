@@ -80,7 +80,8 @@ Flush::Flush(std::shared_ptr<StoreState> shared_state, FlushMark mark,
                          .retired_at = rowset->retired_at,
                          .is_clustered = rowset->is_clustered,
                          .is_tail = rowset.get() == state.live->get_tail(),
-                         .directory = rowset->directory}});
+                         .directory = rowset->directory,
+                         .is_inherited = rowset->is_inherited}});
   }
 }
 

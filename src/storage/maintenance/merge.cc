@@ -52,6 +52,7 @@ RowsetSummary summarize_rowset(const StoreState& state, const Rowset& rowset)
                         .is_tail = &rowset == state.live->get_tail()};
   summary.needs_rewrite = summary.is_tail ? is_tail_due(state) : is_unordered(rowset);
   summary.needs_rewrite |= has_oversized_block(rowset, get_split_threshold_bytes(options));
+  summary.needs_rewrite |= rowset.is_inherited;
   size_t deleted_row_count = 0;
   for (const auto& block : rowset.blocks) deleted_row_count += block->summary.deleted_row_count;
   // A small tail is not worth sealing for a few deleted rows.

@@ -14,7 +14,7 @@ struct RowsetSummary {
   /// The size relative to that of a full rowset.
   double fullness = 0;
   double deleted_share = 0;
-  /// Its blocks overlap each other, or one is oversized.
+  /// Its blocks overlap each other, one is oversized, or it is inherited.
   bool needs_rewrite = false;
   /// It may still grow, so its size and overlap are no reason to merge it.
   bool is_tail = false;

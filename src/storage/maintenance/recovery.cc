@@ -29,6 +29,16 @@ Result<std::vector<DirectoryEntry>> list_data_files(FileSystem& file_system,
   return entries;
 }
 
+/// A file gets its name only after it is synced, so the newest one is complete or else damaged.
+Result<uint64_t> find_manifest_number(std::span<const DirectoryEntry> entries,
+                                      const std::string& directory) {
+  const auto newest = std::ranges::find_last_if(entries, [](const DirectoryEntry& entry) {
+    return entry.name == get_file_name(entry.number, FileKind::kFlush);
+  });
+  if (!newest.empty()) return newest.front().number;
+  return make_error(ErrorCode::kNotFound, "open_store: no flush file: directory={}", directory);
+}
+
 Result<void> restore_rowsets(StoreState& state, const Manifest& manifest) {
   const TimestampSet retained = manifest.timestamps.map_timestamps(manifest.servable);
   const ColumnLayout& layout = *state.get_writer_layout();
@@ -42,6 +52,7 @@ Result<void> restore_rowsets(StoreState& state, const Manifest& manifest) {
     rowset->created_at = entry.created_at;
     rowset->retired_at = entry.retired_at;
     rowset->is_clustered = entry.is_clustered;
+    rowset->is_inherited = entry.is_inherited;
     rowset->directory = entry.directory;
     for (const auto& stored : blocks) {
       std::unique_ptr<Block> block = state.create_block(layout);
@@ -71,15 +82,9 @@ Result<std::shared_ptr<StoreState>> recover_state(SharedContext& context, std::s
   FileSystem& file_system = context.environment.get_file_system();
   ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries,
                    list_data_files(file_system, directory));
-  // A file gets its name only after it is synced, so the newest one is complete or else damaged.
-  const auto newest = std::ranges::find_last_if(entries, [](const DirectoryEntry& entry) {
-    return entry.name == get_file_name(entry.number, FileKind::kFlush);
-  });
-  if (newest.empty()) {
-    return make_error(ErrorCode::kNotFound, "open_store: no flush file: directory={}", directory);
-  }
+  ASSIGN_OR_RETURN(const uint64_t manifest_number, find_manifest_number(entries, directory));
   ASSIGN_OR_RETURN(Manifest manifest,
-                   read_manifest(context.open_files, directory, newest.front().number));
+                   read_manifest(context.open_files, directory, manifest_number));
 
   auto state = std::make_shared<StoreState>(context, std::move(directory),
                                             context.layouts.get_layout(manifest.schema, nullptr));
@@ -93,7 +98,7 @@ Result<std::shared_ptr<StoreState>> recover_state(SharedContext& context, std::s
   }
   state->last_file_number = entries.back().number;
   state->durable = {.log_time = manifest.log_time,
-                    .manifest_file_number = newest.front().number,
+                    .manifest_file_number = manifest_number,
                     .retained_timestamps =
                         manifest.timestamps.map_timestamps(manifest.servable).earlier_timestamps};
   for (const auto& [number, file] : manifest.files) {
@@ -113,6 +118,33 @@ Result<std::shared_ptr<StoreState>> recover_state(SharedContext& context, std::s
     RETURN_IF_ERROR(file_system.remove_path(state->directory + "/" + entry.name));
   }
   return state;
+}
+
+Result<void> clone_files(SharedContext& context, const std::string& source_directory,
+                         const std::string& directory,
+                         const std::function<Result<FlushMark>(const FlushMark&)>& convert_mark) {
+  FileSystem& file_system = context.environment.get_file_system();
+  ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries,
+                   list_data_files(file_system, source_directory));
+  ASSIGN_OR_RETURN(const uint64_t manifest_number, find_manifest_number(entries, source_directory));
+  ASSIGN_OR_RETURN(Manifest manifest,
+                   read_manifest(context.open_files, source_directory, manifest_number));
+  ASSIGN_OR_RETURN(manifest.mark, convert_mark(manifest.mark));
+  for (const auto& [number, file] : manifest.files) {
+    RETURN_IF_ERROR(
+        file_system.link_file(file->path, directory + "/" + get_file_name(number, file->kind)));
+  }
+  for (RowsetEntry& rowset : manifest.rowsets) {
+    rowset.is_inherited = true;
+    rowset.is_tail = false;
+  }
+  DataFileWriter writer(
+      file_system, std::make_shared<DataFile>(context.open_files, directory, manifest_number + 1,
+                                              FileKind::kFlush));
+  manifest.files.emplace(writer.get_file()->number, writer.get_file());
+  RETURN_IF_ERROR(write_manifest(writer, manifest));
+  RETURN_IF_ERROR(writer.commit_file());
+  return file_system.sync_directory(directory);
 }
 
 }  // namespace nyala::storage

@@ -12,4 +12,9 @@ namespace nyala::storage {
 /// Errors are those of TabletStore::open_store.
 Result<std::shared_ptr<StoreState>> recover_state(SharedContext& context, std::string directory);
 
+/// Implements TabletStore::clone_store.
+Result<void> clone_files(SharedContext& context, const std::string& source_directory,
+                         const std::string& directory,
+                         const std::function<Result<FlushMark>(const FlushMark&)>& convert_mark);
+
 }  // namespace nyala::storage

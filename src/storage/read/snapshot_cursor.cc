@@ -164,6 +164,7 @@ Result<bool> SnapshotCursor::advance_scan(StoreLock& lock) {
   }
   ASSIGN_OR_RETURN(end_row_, reader_.open_block(lock, *block));
   if (!ranges.empty()) RETURN_IF_ERROR(select_rows_in_ranges(lock, ranges));
+  if (get_current_rowset().is_inherited) RETURN_IF_ERROR(apply_key_filter(lock, *block));
   return true;
 }
 
@@ -192,6 +193,28 @@ Result<void> SnapshotCursor::select_rows_in_ranges(StoreLock& lock,
   return {};
 }
 
+Result<void> SnapshotCursor::apply_key_filter(StoreLock& lock, Block& block) {
+  if (block.contained_rows == nullptr) {
+    ASSIGN_OR_RETURN(KeyReader keys, KeyReader::open_reader(state_, lock, layout_, block));
+    auto rows = std::make_unique<RowBitmap>();
+    run_unlocked(lock, [&] {
+      for (size_t row = 0; row < keys.get_row_count(); ++row) {
+        if (state_.contains_key(keys.read_key(row))) set_bit(rows->data(), row);
+      }
+    });
+    block.contained_rows = std::move(rows);
+  }
+  if (!std::exchange(has_selected_rows_, true)) {
+    selected_rows_ = {};
+    std::fill_n(selected_rows_.begin(), end_row_ / 64, ~uint64_t{0});
+    if (end_row_ % 64 != 0) selected_rows_[end_row_ / 64] = (uint64_t{1} << end_row_ % 64) - 1;
+  }
+  for (size_t word = 0; word < get_word_count(end_row_); ++word) {
+    selected_rows_[word] &= (*block.contained_rows)[word];
+  }
+  return {};
+}
+
 Result<void> SnapshotCursor::locate_keys(StoreLock& lock) {
   constexpr size_t kKeysPerLock = 64;
   const size_t key_count = selection_.keys.size();
@@ -211,6 +234,7 @@ Result<void> SnapshotCursor::locate_keys(StoreLock& lock) {
     snapshot_->version->collect_segments(key.key, segments);
     // A key that a merge has purged since the snapshot may be in the tail too.
     for (const KeySegment& segment : segments) {
+      if (segment.rowset->is_inherited && !state_.contains_key(key.key)) continue;
       ASSIGN_OR_RETURN(const RowLocation location,
                        find_row(state_, lock, layout_, segment, key, reader_.get_load_mode()));
       if (location) locations_.push_back(location);

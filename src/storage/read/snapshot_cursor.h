@@ -48,6 +48,8 @@ class SnapshotCursor final : public BlockCursor {
                                                    std::string_view max_key) const;
   Result<void> select_rows_in_ranges(StoreLock& lock, std::span<const KeyRange> ranges)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
+  Result<void> apply_key_filter(StoreLock& lock, Block& block)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
   Result<void> locate_keys(StoreLock& lock) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
   void clear_selection();
   /// Requires ascending rows.

@@ -77,8 +77,15 @@ bool TransactionTable::is_expired(ClientId coordinator_id, const TransactionReco
          !queue_.get_reservations().contains(coordinator_id);
 }
 
+TransactionTable TransactionTable::make_successor_table() const {
+  TransactionTable table;
+  table.marks_ = marks_;
+  return table;
+}
+
 void TransactionTable::remove_expired_records(Timestamp log_time) {
-  marks_.remove_expired_marks(log_time);
+  // The successors of a split tablet must get the same marks from each replica.
+  if (close_time_ == kMaxTimestamp) marks_.remove_expired_marks(log_time);
   if (log_time < next_sweep_time_) return;
   next_sweep_time_ = add_duration(log_time, kRetryWindow / 4);
   std::erase_if(records_,

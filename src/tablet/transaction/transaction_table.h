@@ -79,6 +79,9 @@ class TransactionTable {
   /// Frees memory. Visits the records at most four times per kRetryWindow of log time.
   void remove_expired_records(Timestamp log_time);
 
+  /// Returns what each half of a split tablet starts with. The records of transactions stay here,
+  /// where the other participants ask for them.
+  TransactionTable make_successor_table() const;
   /// From `timestamp` on, the tablet takes no new work, because it is being deleted.
   void close_tablet(Timestamp timestamp) { close_time_ = std::min(close_time_, timestamp); }
   Timestamp get_close_time() const { return close_time_; }

@@ -54,6 +54,10 @@ MaintenanceCandidate MaintenanceScheduler::make_candidate(const Tablet& tablet, 
                                  .is_flush_requested = tablet.is_flush_requested(),
                                  .jitter_factor = schedule.jitter_factor};
   if (now < schedule.next_cleanup_time) candidate.store.cleanup_score = 0;
+  // The successors share the files of a split tablet, so rewriting them would only use more space.
+  if (tablet.get_summary().split) candidate.store = {.buffer_bytes = candidate.store.buffer_bytes};
+  if (tablet.is_split_expected() && !candidate.store.needs_split)
+    candidate.store.compaction_score = 0;
   if (candidate.unflushed_bytes != 0) {
     if (!schedule.first_unflushed_time) schedule.first_unflushed_time = now;
     candidate.unflushed_age = now - *schedule.first_unflushed_time;
@@ -74,7 +78,8 @@ Backlog MaintenanceScheduler::poll_tablets(Timestamp now) {
     add_to_backlog(*tablet, status, backlog);
     max_merge_backlog = std::max(max_merge_backlog, status.merge_backlog);
     if (status.needs_split) tablet->resume_apply();
-    if (tablet->get_replica().is_leader()) advance_idle_time(*tablet, status, now);
+    if (tablet->get_replica().is_leader() && !tablet->get_summary().split)
+      advance_idle_time(*tablet, status, now);
   }
   metrics_.merge_backlog.Set(static_cast<double>(max_merge_backlog));
   metrics_.unflushed_bytes.Set(static_cast<double>(backlog.unflushed_bytes));

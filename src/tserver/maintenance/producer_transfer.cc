@@ -78,6 +78,7 @@ void ProducerTransfer::create_archive(TabletId tablet_id) {
   request.set_table_id(descriptor.table_id.value);
   request.set_tablet_id(tablet_id.value);
   request.set_bucket(descriptor.partition.bucket);
+  request.set_subbucket(descriptor.partition.subbucket.node);
   *request.mutable_range() = convert_to_message(descriptor.partition.range);
   request.set_timestamp(tablet->get_summary().close_time.value);
   const size_t majority = tablet->get_replica().get_status().configuration.count_voters() / 2 + 1;

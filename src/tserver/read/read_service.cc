@@ -119,6 +119,8 @@ CheckVersionResponse ReadService::check_versions(const CheckVersionRequest& requ
     const Tablet* tablet = registry_.find_tablet(tablet_id);
     if (tablet == nullptr) {
       response.errors.push_back(make_absent_tablet_error(host_, tablet_id));
+    } else if (std::optional<TabletError> error = find_split_error(tablet)) {
+      response.errors.push_back(*std::move(error));
     } else if (const uint32_t version = tablet->get_summary().newest_schema_version;
                version > request.schema_version) {
       response.errors.push_back(make_tablet_error(
@@ -401,6 +403,10 @@ std::vector<TabletError> ReadService::convert_rejections(
   std::vector<TabletError> errors;
   errors.reserve(rejections.size());
   for (const auto& [tablet_id, code, leader_hint] : rejections) {
+    if (std::optional<TabletError> error = find_split_error(registry_.find_tablet(tablet_id))) {
+      errors.push_back(*std::move(error));
+      continue;
+    }
     if (code == ErrorCode::kNotFound) {
       errors.push_back(make_absent_tablet_error(host_, tablet_id));
       continue;

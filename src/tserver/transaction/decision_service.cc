@@ -16,6 +16,11 @@ bool is_ambiguous(const TabletError& failure) {
          failure.error.code == ErrorCode::kTimedOut;
 }
 
+bool is_closed_rejection(const TransactionReply& reply) {
+  return reply.state == TransactionState::kAborted && reply.error &&
+         reply.error->code == ErrorCode::kNotFound;
+}
+
 /// Replaces each contended reply by an error whose retry_delay grows with the number of preceding
 /// reservations. Replies and errors keep the order of `tablet_ids`.
 TransactionResponse add_retry_delays(const TransactionResponse& response,
@@ -141,7 +146,8 @@ void DecisionService::handle_request(RpcMethod method, const SharedBytes& encode
 std::shared_ptr<CommandBatch<CommandReply>> create_step_batch(
     const CommandTarget& target, const TransactionRequest& request,
     std::move_only_function<void(const TransactionResponse&)> on_response) {
-  auto on_results = [&host = target.host,
+  auto on_results = [&host = target.host, &registry = target.registry,
+                     has_rows = has_operations(request.header.step),
                      tablet_ids =
                          std::vector(std::from_range,
                                      request.steps | std::views::transform(&TabletStep::tablet_id)),
@@ -154,6 +160,12 @@ std::shared_ptr<CommandBatch<CommandReply>> create_step_batch(
       if (result.failure && (is_ambiguous(*result.failure) || !host.is_tablet_retired(tablet_id))) {
         response.errors.push_back(*std::move(result.failure));
         continue;
+      }
+      if (has_rows && !result.failure && is_closed_rejection(*result.transaction)) {
+        if (std::optional<TabletError> error = find_split_error(registry.find_tablet(tablet_id))) {
+          response.errors.push_back(*std::move(error));
+          continue;
+        }
       }
       response.tablets.push_back(tablet_id);
       response.replies.push_back(result.failure ? TransactionReply{.error = make_closed_error()}

@@ -32,7 +32,7 @@ LogIndex get_min_applied_index(const Tablet& tablet, WaitTarget target) {
 /// Requires a tablet that has reached the target.
 void accept_tablet(const Tablet& tablet, ReadGrant& grant, Timestamp& max_commit_time) {
   const StateSummary& summary = tablet.get_summary();
-  if (summary.close_time <= grant.timestamp) {
+  if (summary.close_time <= grant.timestamp || summary.split) {
     grant.rejections.push_back({tablet.get_tablet_id(), ErrorCode::kNotFound});
   } else {
     max_commit_time = std::max(max_commit_time, summary.max_commit_time);

@@ -50,7 +50,8 @@ class CommandBatch : public std::enable_shared_from_this<CommandBatch<Reply>> {
       results_[index].failure = make_absent_tablet_error(target_.host, tablet_id);
       return;
     }
-    if (!tablet->get_replica().is_leader()) {
+    // A split tablet still answers the steps of transactions, from its records.
+    if (!tablet->get_replica().is_leader() || (!kHasSteps && tablet->find_split() != nullptr)) {
       set_error(index,
                 {ErrorCode::kNotLeader, fmt::format("not the leader of tablet {}", tablet_id)});
       return;
@@ -81,8 +82,14 @@ class CommandBatch : public std::enable_shared_from_this<CommandBatch<Reply>> {
   }
 
  private:
+  static constexpr bool kHasSteps = std::same_as<Reply, CommandReply>;
+
   void set_error(size_t index, Error error) {
     const Tablet* tablet = target_.registry.find_tablet(tablet_ids_[index]);
+    if (!kHasSteps && (error.code == ErrorCode::kNotLeader || error.code == ErrorCode::kNotFound)) {
+      results_[index].failure = find_split_error(tablet);
+      if (results_[index].failure) return;
+    }
     results_[index].failure = make_tablet_error(
         tablet_ids_[index], std::move(error),
         tablet != nullptr ? tablet->get_replica().get_leader_hint() : LeaderHint{});

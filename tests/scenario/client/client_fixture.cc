@@ -111,8 +111,8 @@ int64_t ClientTest::find_key(size_t tablet_index) const {
   for (int64_t key = 0;; ++key) {
     std::string encoded;
     append_key_column(encoded, key);
-    if (find_bucket(table_->partition_schema, table_->schema.get_key_types(), encoded) ==
-        tablet_index) {
+    if (find_hash_position(table_->partition_schema, table_->schema.get_key_types(), encoded)
+            ->bucket == tablet_index) {
       return key;
     }
   }

@@ -127,7 +127,8 @@ TabletWrite TabletServerTest::make_write(int64_t first_key, int64_t key_count, s
   for (int64_t key = first_key; key < first_key + key_count; ++key) {
     std::string encoded_key;
     append_key_column(encoded_key, key);
-    if (find_bucket(partition_schema, schema_.get_key_types(), encoded_key) != tablet_index)
+    if (find_hash_position(partition_schema, schema_.get_key_types(), encoded_key)->bucket !=
+        tablet_index)
       continue;
     for (char& character : text) character = static_cast<char>(1 + random_.draw_below(127));
     batch.rows.columns[0].append_int64(key);

@@ -57,7 +57,7 @@ REFUSED_STATEMENTS = [
     "ALTER TABLE t ADD UNIQUE (value)",
     "ALTER TABLE t ADD a text DEFAULT current_setting('work_mem')",
     "ALTER TABLE t ADD a point",
-    "ALTER TABLE t SET (tablets = 2)",
+    "ALTER TABLE t SET (hash_columns = 1)",
     "ALTER TABLE t SET ACCESS METHOD heap",
     "CREATE FUNCTION u() RETURNS int SET work_mem FROM CURRENT RETURN 1",
     "ALTER ROLE postgres SET statement_timeout FROM CURRENT",

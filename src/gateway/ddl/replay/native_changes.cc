@@ -125,7 +125,8 @@ std::string make_key_name_clause(QualifiedName name, const std::string& key_name
 /// Returns the options with which a dump or a rewrite gives the table the same partitioning.
 std::string make_table_options(const pb::TableDefinition& table, const Schema& schema) {
   const pb::PartitionSchema& partitioning = table.partition_schema();
-  std::string options = fmt::format("tablets = {}", partitioning.bucket_count());
+  std::string options =
+      fmt::format("tablets = {}", std::max(partitioning.bucket_count(), table.min_tablet_count()));
   if (!has_hidden_key(schema) && (partitioning.has_range_key_index() ||
                                   partitioning.hash_column_count() != schema.key_columns.size())) {
     options += fmt::format(", hash_columns = {}", partitioning.hash_column_count());
@@ -212,6 +213,9 @@ void alter_relation(Oid relation_id, const pb::DdlEntry::AppliedChange& applied)
       break;
     case pb::TableChange::kMakeColumnNullable:
       action = fmt::format("ALTER {} DROP NOT NULL", quote_name(change.make_column_nullable()));
+      break;
+    case pb::TableChange::kSetTabletCount:
+      action = fmt::format("SET (tablets = {})", change.set_tablet_count());
       break;
     case pb::TableChange::kSetReplicationFactor:
       action = fmt::format("SET (replication_factor = {})", change.set_replication_factor());

@@ -249,9 +249,11 @@ void set_table_options(Oid relation_id, List* option_list) {
   if (options.replication_factor != 0) {
     changes.emplace_back().set_set_replication_factor(options.replication_factor);
   }
+  if (options.tablet_count != 0) changes.emplace_back().set_set_tablet_count(options.tablet_count);
   if (std::ssize(changes) != list_length(option_list)) {
     throw_unsupported(
-        "history_window and replication_factor are the only table options that can be changed");
+        "history_window, replication_factor and tablets are the only table options that can be "
+        "changed");
   }
   store_table_options(relation_id, option_list);
   for (pb::TableChange& change : changes) {

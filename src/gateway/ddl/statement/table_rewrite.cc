@@ -143,7 +143,11 @@ TableOptions fetch_table_options(Oid relation_id) {
   request.set_table_id(get_table_id(relation_id).value);
   const pb::GetTableResponse response = get_or_throw(
       call_master(get_backend_client(), kGetTableMethod, request, get_commit_timeout()));
-  options.tablet_count = response.table().partition_schema().bucket_count();
+  if (!response.table().has_default_tablet_count()) {
+    options.tablet_count =
+        std::max({options.tablet_count, response.table().partition_schema().bucket_count(),
+                  response.table().min_tablet_count()});
+  }
   if (options.replication_factor == 0) {
     options.replication_factor = response.table().replication_factor();
   }

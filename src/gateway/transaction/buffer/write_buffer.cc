@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/limits.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/buffer/column_rows.h"
 #include "gateway/transaction/commit_settings.h"
@@ -120,13 +121,16 @@ void WriteBuffer::add_written_tablets(const WriteChunk& chunk) {
   for (size_t row = 0; row < chunk.row_count; ++row) {
     key.clear();
     append_row_key(key, batch->rows, chunk.key_column_count, row);
-    const auto [bucket, range_value] = get_partition_key(table.partition_schema, key_types, key);
+    const auto [hash, range_value] = get_partition_key(table.partition_schema, key_types, key);
     const auto next = std::ranges::upper_bound(ranges, range_value, {}, &KeyRange::lower);
-    // A gap may have a range that this version of the table lacks.
+    // A gap may have a range that this version of the table lacks, with any number of tablets.
     std::string_view lower_bound;
     if (next != ranges.begin())
       lower_bound = next[-1].contains_key(range_value) ? next[-1].lower : next[-1].upper;
-    if (written.partitions.emplace(bucket, lower_bound).second) {
+    const uint32_t subbucket = next != ranges.begin() && next[-1].contains_key(range_value)
+                                   ? find_route(table, {hash, range_value}).partition.subbucket.node
+                                   : hash.offset / (UINT32_MAX / (2 * kMaxTabletsPerTable));
+    if (written.partitions.emplace(hash.bucket, subbucket, lower_bound).second) {
       const auto position = std::ranges::lower_bound(keys, key);
       if (position == keys.end() || *position != key) keys.insert(position, key);
     }

@@ -144,8 +144,8 @@ class WriteBuffer {
   struct WrittenTablets {
     /// Has one key of each.
     ScanPlan plan{.keys = std::vector<std::string>()};
-    /// The bucket and the lower bound of each.
-    absl::flat_hash_set<std::pair<uint32_t, std::string>> partitions;
+    /// The bucket, the subbucket and the lower bound of each.
+    absl::flat_hash_set<std::tuple<uint32_t, uint32_t, std::string>> partitions;
   };
 
   void add_written_tablets(const WriteChunk& chunk);

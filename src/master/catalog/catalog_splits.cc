@@ -1,0 +1,61 @@
+// The catalog's record of each split. docs/internals/splits.md describes the protocol.
+#include "common/limits.h"
+#include "master/catalog/catalog.h"
+
+namespace nyala {
+
+void Catalog::update_splits(const pb::CatalogEntry::UpdateCluster& entry) {
+  const auto find_listed_tablet = [this](uint64_t tablet_id) -> pb::TabletRecord* {
+    const auto tablet = tablets_.find({tablet_id});
+    return tablet == tablets_.end() || tablet->second.is_dropped() ? nullptr : &tablet->second;
+  };
+  for (const uint64_t tablet_id : entry.completed_split_ids()) {
+    pb::TabletRecord* parent = find_listed_tablet(tablet_id);
+    if (parent != nullptr && parent->first_successor_id() != 0) complete_split(*parent);
+  }
+  for (const uint64_t tablet_id : entry.cancelled_split_ids()) {
+    pb::TabletRecord* parent = find_listed_tablet(tablet_id);
+    // A later plan has the recorded membership, under which it can still take effect.
+    if (parent == nullptr || parent->split_membership_index() == parent->membership().index())
+      continue;
+    for (const TabletId successor_id : list_successor_ids(*parent)) tablets_.erase(successor_id);
+    parent->clear_first_successor_id();
+    parent->clear_split_membership_index();
+  }
+  for (const uint64_t tablet_id : entry.planned_split_ids()) {
+    pb::TabletRecord* parent = find_listed_tablet(tablet_id);
+    if (parent != nullptr && parent->first_successor_id() == 0 &&
+        tablets_.size() + 2 <= kMaxTabletsPerCluster) {
+      plan_split(*parent);
+    }
+  }
+}
+
+void Catalog::plan_split(pb::TabletRecord& parent) {
+  parent.set_first_successor_id(next_id_);
+  parent.set_split_membership_index(parent.membership().index());
+  next_id_ += 2;
+  for (const TabletId successor_id : list_successor_ids(parent)) {
+    pb::TabletRecord& successor = tablets_[successor_id];
+    successor.set_tablet_id(successor_id.value);
+    successor.set_table_id(parent.table_id());
+    successor.set_parent_id(parent.tablet_id());
+    *successor.mutable_membership() = parent.membership();
+    successor.mutable_membership()->clear_index();
+  }
+}
+
+void Catalog::complete_split(pb::TabletRecord& parent) {
+  for (pb::RangeRecord& range : *tables_.at({parent.table_id()}).mutable_ranges()) {
+    if (!replace_split_tablet(range, {parent.tablet_id()}, {parent.first_successor_id()})) continue;
+    parent.set_range_id(range.first_tablet_id());
+    break;
+  }
+  for (const TabletId successor_id : list_successor_ids(parent))
+    tablets_.at(successor_id).clear_parent_id();
+  parent.set_is_split(true);
+  parent.set_is_dropped(true);
+  parent.set_is_fenced(true);
+}
+
+}  // namespace nyala

@@ -1,0 +1,22 @@
+// Decides which tablets to split, and advances each split. docs/internals/splits.md describes the
+// protocol. Sans-IO.
+#pragma once
+
+#include "master/placement/cluster_load.h"
+#include "master/placement/reconciler.h"
+
+namespace nyala {
+
+/// Returns the number of tablets for each range of a table that specifies none.
+uint32_t choose_default_tablet_count(ClusterLoad& load, bool has_range_column);
+
+/// Adds to `plan`, in time linear in the number of tablets. Requires a complete view.
+void plan_splits(const Catalog& catalog, const ClusterView& view, const MasterOptions& options,
+                 ClusterLoad& load, const ReconcilerState& state, ReconciliationPlan& plan);
+
+/// False if a tablet with is_split should be deleted now, because its rows were dropped or
+/// because it is about to lose one of its `voters`.
+bool may_retain_split_tablet(const Catalog& catalog, const pb::TabletRecord& tablet,
+                             const ServerList& voters);
+
+}  // namespace nyala

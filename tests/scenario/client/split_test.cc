@@ -1,0 +1,307 @@
+// Each promise across the split of a tablet, under the schedule that would break it.
+#include <deque>
+
+#include "protocol/master_conversion.h"
+#include "scenario/client/client_fixture.h"
+
+namespace nyala {
+namespace {
+
+constexpr int64_t kKeyCount = 400;
+constexpr ClientId kProducerId{77};
+
+WriteBatch make_inserts(int64_t first_key, int64_t end_key) {
+  WriteBatch batch = make_increments(first_key, end_key);
+  batch.spec = {.kind = OperationKind::kInsert, .assignments = {{kCountColumn}}};
+  return batch;
+}
+
+/// The outcomes of make_inserts(0, kKeyCount) after the first quarter of the keys was written.
+std::vector<RowOutcome> make_insert_outcomes(RowOutcome new_row_outcome) {
+  std::vector<RowOutcome> outcomes(kKeyCount, new_row_outcome);
+  std::fill_n(outcomes.begin(), kKeyCount / 4, RowOutcome::kDuplicateKey);
+  return outcomes;
+}
+
+class SplitTest : public ClientTest {
+ protected:
+  void start_split_cluster(CreateTable definition = make_count_table(1)) {
+    start_cluster(std::move(definition));
+    admin_.emplace(cluster_->create_client_environment("admin"), client_options_);
+  }
+
+  pb::GetTableResponse fetch_routes() {
+    pb::GetTableRequest request;
+    request.set_table_id(table_->id.value);
+    return check_ok(admin_->get_master_client().run_call(kGetTableMethod, request, 1min));
+  }
+
+  /// Neither this nor wait_for_tablets tells the client.
+  void request_tablets(uint32_t tablet_count) {
+    admin_->set_tablet_count(table_->name, tablet_count, [](const Result<void>&) {});
+  }
+
+  void wait_for_tablets(int tablet_count) {
+    const MonotonicTime deadline = get_time() + 2min;
+    while (fetch_routes().tablets_size() < tablet_count) {
+      NYALA_CHECK(get_time() < deadline, "tablet_count={}", fetch_routes().tablets_size());
+      get_simulation().run_for(20ms);
+    }
+  }
+
+  void split_table(int tablet_count) {
+    request_tablets(tablet_count);
+    wait_for_tablets(tablet_count);
+  }
+
+  double sum_metric(const std::string& name) {
+    double sum = 0;
+    for (const SimulatedNode& node : cluster_->get_tservers()) sum += node.get_metric(name);
+    return sum;
+  }
+
+  void set_responses_blocked(bool is_blocked) {
+    for (size_t index = 0; index < cluster_options_.tserver_count; ++index) {
+      get_simulation().set_link_blocked(fmt::format("tserver{}", index), "client", is_blocked);
+    }
+  }
+
+  std::optional<Client> admin_;
+};
+
+/// The parameter is MasterOptions::split_tablet_retention.
+class SplitRetentionTest : public SplitTest, public testing::WithParamInterface<Duration> {
+ protected:
+  SplitRetentionTest() { cluster_options_.master.split_tablet_retention = GetParam(); }
+};
+
+TEST_P(SplitRetentionTest, no_request_fails_or_waits_a_second) {
+  start_split_cluster();
+  request_tablets(16);
+  int64_t count = 0;
+  while (fetch_routes().tablets_size() < 16) {
+    auto check_wait = [&, start_time = get_time()] mutable {
+      EXPECT_LT(get_time() - std::exchange(start_time, get_time()), 1s) << "count=" << count;
+    };
+
+    increment_rows(0, kKeyCount);
+    check_wait();
+    const auto transaction = client_->create_transaction();
+    check_ok(transaction->add_writes(table_, make_increments(0, kKeyCount)));
+    check_ok(run_operation<CommitResult>(
+        [&](auto on_result) { transaction->commit_writes({}, on_result); }));
+    check_wait();
+    count += 2;
+    ASSERT_EQ(read_counts(), make_counts(0, kKeyCount, count));
+    check_wait();
+  }
+}
+
+TEST_P(SplitRetentionTest, pipelined_writes_keep_their_order) {
+  start_split_cluster();
+  request_tablets(8);
+  std::deque<Timestamp> commit_times;
+  size_t finished_count = 0;
+  while (fetch_routes().tablets_size() < 8) {
+    for (int index = 0; index < 4; ++index) {
+      const WriteBatch batch = make_increments(0, 20);
+      check_ok(session_->submit_write(
+          table_, {&batch, 1}, {},
+          [&, &commit_time = commit_times.emplace_back()](const WriteResult& result) {
+            EXPECT_FALSE(result.error);
+            commit_time = result.commit_timestamps.back();
+            ++finished_count;
+          }));
+      get_simulation().run_for(300us);
+    }
+  }
+  wait_until([&] { return finished_count == commit_times.size(); });
+  EXPECT_TRUE(std::ranges::is_sorted(commit_times));
+  EXPECT_EQ(read_counts(), make_counts(0, 20, std::ssize(commit_times)));
+}
+
+TEST_P(SplitRetentionTest, a_retry_gets_the_outcomes_of_its_first_attempt) {
+  client_options_.default_timeout = 100s;
+  start_split_cluster();
+  increment_rows(0, kKeyCount / 4);
+  set_responses_blocked(true);
+  std::optional<WriteResult> result;
+  const WriteBatch batch = make_inserts(0, kKeyCount);
+  check_ok(session_->submit_write(table_, {&batch, 1}, {},
+                                  [&](WriteResult value) { result = std::move(value); }));
+  get_simulation().run_for(100ms);
+  split_table(4);
+  get_simulation().run_for(2s);
+  ASSERT_FALSE(result);
+  set_responses_blocked(false);
+  wait_until([&] { return result.has_value(); });
+  EXPECT_FALSE(result->error);
+  EXPECT_EQ(result->outcomes, make_insert_outcomes(RowOutcome::kInserted));
+}
+
+TEST_P(SplitRetentionTest, a_stream_continues_at_its_snapshot) {
+  client_options_.scan_chunk_bytes = client_options_.max_prefetch_bytes = 200;
+  CreateTable definition = make_count_table(1);
+  definition.history_window = 2s;
+  start_split_cluster(definition);
+  increment_rows(0, 5 * kKeyCount);
+  const auto scanner = client_->open_scanner(table_, make_plan());
+  Counts counts;
+  add_rows(counts, *check_ok(read_batch(*scanner)));
+  for (const int tablet_count : {2, 8}) {
+    increment_rows(0, 6 * kKeyCount);
+    split_table(tablet_count);
+    // The successors must have the lease, and get its renewals.
+    get_simulation().run_for(5min);
+    add_rows(counts, *check_ok(read_batch(*scanner)));
+  }
+  while (const auto batch = check_ok(read_batch(*scanner))) add_rows(counts, *batch);
+  EXPECT_EQ(counts, make_counts(0, 5 * kKeyCount, 1));
+}
+
+TEST_P(SplitRetentionTest, a_buffered_transaction_commits_on_the_successors) {
+  start_split_cluster();
+  increment_rows(0, kKeyCount / 4);
+  const auto transaction = client_->create_transaction();
+  check_ok(transaction->add_writes(table_, make_increments(0, kKeyCount / 2)));
+  split_table(4);
+  get_simulation().run_for(2s);
+  check_ok(transaction->add_writes(table_, make_increments(kKeyCount / 2, kKeyCount)));
+  const CommitResult result = check_ok(run_operation<CommitResult>([&](auto on_result) {
+    transaction->commit_writes({.reports_row_outcomes = true}, on_result);
+  }));
+  std::vector<RowOutcome> expected(kKeyCount, RowOutcome::kInserted);
+  std::fill_n(expected.begin(), kKeyCount / 4, RowOutcome::kUpdated);
+  EXPECT_EQ(result.outcomes, expected);
+}
+
+TEST_P(SplitRetentionTest, a_client_with_routes_from_before_a_split_and_a_truncation_writes) {
+  start_split_cluster();
+  increment_rows(0, kKeyCount);
+  split_table(4);
+  change_table(make_truncation());
+  increment_rows(0, kKeyCount / 2);
+  EXPECT_EQ(read_counts(), make_counts(0, kKeyCount / 2, 1));
+  EXPECT_EQ(fetch_routes().tablets_size(), 4);
+}
+
+INSTANTIATE_TEST_SUITE_P(, SplitRetentionTest, testing::Values(0s, 2min));
+
+TEST_F(SplitTest, a_producer_resends_a_submission_of_several_parts) {
+  client_options_.max_tablet_write_bytes = 1000;
+  start_split_cluster();
+  increment_rows(0, kKeyCount / 4);
+  const auto resend_rows = [&](int64_t end_key) {
+    restart_client();
+    table_ = check_ok(run_operation<TableHandle>(
+        [&](auto on_result) { client_->open_table(table_->id, on_result); }));
+    session_ = client_->create_session(kProducerId);
+    return write_batches({make_inserts(0, end_key)}, {.sequence = 1});
+  };
+  EXPECT_EQ(resend_rows(kKeyCount).outcomes, make_insert_outcomes(RowOutcome::kInserted));
+  EXPECT_FALSE(write_batches({make_increments(0, kKeyCount)}).error);
+  split_table(8);
+  const WriteResult result = resend_rows(kKeyCount);
+  EXPECT_FALSE(result.error);
+  EXPECT_EQ(result.outcomes, make_insert_outcomes(RowOutcome::kSkipped));
+  EXPECT_EQ(resend_rows(kKeyCount + 1).error.value().code, ErrorCode::kInvalidArgument);
+  EXPECT_EQ(read_counts(), make_counts(0, kKeyCount, 2));
+}
+
+TEST_F(SplitTest, a_producer_resends_after_a_split_and_a_truncation) {
+  start_split_cluster();
+  session_ = client_->create_session(kProducerId);
+  EXPECT_FALSE(write_batches({make_increments(0, kKeyCount)}, {.sequence = 1}).error);
+  split_table(4);
+  change_table(make_truncation());
+  restart_client();
+  session_ = client_->create_session(kProducerId);
+  EXPECT_FALSE(write_batches({make_increments(0, kKeyCount)}, {.sequence = 1}).error);
+  EXPECT_EQ(read_counts(), Counts());
+}
+
+TEST_F(SplitTest, a_snapshot_and_its_scan_parts_stay_valid) {
+  start_split_cluster();
+  increment_rows(0, kKeyCount);
+  const Snapshot snapshot = get_latest_snapshot();
+  increment_rows(0, 2 * kKeyCount);
+  split_table(4);
+  const TableHandle table = check_ok(run_operation<TableHandle>(
+      [&](auto on_result) { admin_->open_table(table_->id, on_result); }));
+  const std::vector<std::string> parts = check_ok(split_scan(*table, make_plan(), snapshot, 3));
+  ASSERT_EQ(parts.size(), 3);
+  split_table(8);
+  Counts counts;
+  for (const std::string& encoded : parts) {
+    const ScanPart part = check_ok(decode_scan_part(encoded));
+    const auto scanner = client_->open_scanner(part.table, part.plan, part.options);
+    while (const auto batch = check_ok(read_batch(*scanner))) add_rows(counts, *batch);
+  }
+  EXPECT_EQ(counts, make_counts(0, kKeyCount, 1));
+}
+
+TEST_F(SplitTest, waits_for_the_staged_rows_of_a_transaction) {
+  client_options_.max_transaction_buffer_bytes = 1;
+  start_split_cluster();
+  const auto transaction = client_->create_transaction();
+  check_ok(transaction->add_writes(table_, make_increments(0, kKeyCount)));
+  check_ok(run_operation<void>([&](auto on_result) { transaction->stage_writes(on_result); }));
+  request_tablets(2);
+  get_simulation().run_for(20s);
+  EXPECT_EQ(fetch_routes().tablets_size(), 1);
+  check_ok(run_operation<CommitResult>(
+      [&](auto on_result) { transaction->commit_writes({}, on_result); }));
+  wait_for_tablets(2);
+  EXPECT_EQ(read_counts(), make_counts(0, kKeyCount, 1));
+}
+
+TEST_F(SplitTest, ends_and_redirects_clients_while_the_masters_are_down) {
+  start_split_cluster();
+  increment_rows(0, kKeyCount);
+  const double flush_count = sum_metric("nyala_storage_flushes_total");
+  check_ok(run_operation<void>(
+      [&](auto on_result) { client_->set_tablet_count(table_->name, 2, on_result); }));
+  // As after any other alteration, a scan needs the new version of the table.
+  table_ = check_ok(run_operation<TableHandle>(
+      [&](auto on_result) { client_->open_table(table_->id, on_result); }));
+  ASSERT_EQ(table_->tablets.size(), 1);
+  // Each replica flushes once in preparation, so a further flush follows the split.
+  wait_until([&] { return sum_metric("nyala_storage_flushes_total") > flush_count + 3; });
+  cluster_->get_masters().front().get_machine().kill_process();
+  increment_rows(0, kKeyCount);
+  EXPECT_EQ(check_ok(read_counts()), make_counts(0, kKeyCount, 2));
+  EXPECT_EQ(client_->get_newest_table(table_)->tablets.size(), 2);
+}
+
+TEST_F(SplitTest, waits_until_every_master_has_the_plan) {
+  cluster_options_.master_count = 3;
+  start_split_cluster();
+  get_simulation().run_for(5s);
+  SimulatedNode& follower = cluster_->get_masters().back();
+  follower.get_machine().kill_process();
+  request_tablets(2);
+  get_simulation().run_for(20s);
+  increment_rows(0, kKeyCount);
+  EXPECT_EQ(client_->get_newest_table(table_)->tablets.size(), 1);
+  check_ok(follower.start_server());
+  wait_for_tablets(2);
+}
+
+TEST_F(SplitTest, a_tablet_that_outgrows_the_maximum_size_is_split) {
+  cluster_options_.master.max_tablet_bytes = 20 << 10;
+  cluster_options_.tserver.maintenance.flush_threshold_bytes = 4 << 10;
+  start_split_cluster();
+  increment_rows(0, 20'000);
+  wait_for_tablets(2);
+  get_simulation().run_for(3min);
+  const int tablet_count = fetch_routes().tablets_size();
+  get_simulation().run_for(3min);
+  EXPECT_EQ(fetch_routes().tablets_size(), tablet_count);
+  EXPECT_LE(tablet_count, 16);
+  // The split tablets are gone.
+  EXPECT_EQ(sum_metric("nyala_tablet_replicas"), 3 * tablet_count);
+  EXPECT_EQ(read_counts(), make_counts(0, 20'000, 1));
+}
+
+}  // namespace
+}  // namespace nyala
