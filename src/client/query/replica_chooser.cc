@@ -115,6 +115,7 @@ Result<void> ReplicaChooser::record_tablet_failure(RemoteServer& server, const T
   if (entry == placed_tablets_.end()) return {};
   RemoteTablet& tablet = *entry->second;
   ++replica_failure_counts_[{tablet.id, server.index}];
+  context_.router.observe_split(tablet, failure);
   if (tablet.table->is_dropped) return std::unexpected(make_deletion_error(tablet));
   // The next attempt has the routes that replace it, and checks the snapshot against them.
   if (tablet.is_deleted) return {};

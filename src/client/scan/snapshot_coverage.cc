@@ -11,14 +11,14 @@ namespace nyala::client_internal {
 void skip_later_tablets(const TableRoutes& routes, const Snapshot& snapshot,
                         std::vector<RemoteTablet*>& tablets) {
   std::erase_if(tablets, [&](const RemoteTablet* tablet) {
-    return snapshot.is_later_tablet(routes.table->id, tablet->id);
+    return snapshot.is_later_tablet(routes.table->id, tablet->origin_id);
   });
   const auto is_later = [&](const RemoteTablet* tablet) {
     return tablet->is_empty_at(snapshot.timestamp);
   };
   const auto is_confirmed = [&](const auto& tablet) {
     return !snapshot.confirmed_tablets ||
-           std::ranges::binary_search(*snapshot.confirmed_tablets, tablet->id);
+           std::ranges::binary_search(*snapshot.confirmed_tablets, tablet->origin_id);
   };
   if (std::ranges::any_of(tablets, is_later) && std::ranges::any_of(routes.tablets, is_confirmed)) {
     std::erase_if(tablets, is_later);
@@ -45,7 +45,7 @@ Result<void> check_snapshot_coverage(const Context& context, const Table& reques
   }
   if (!snapshot.confirmed_tablets) return {};
   for (const RemoteTablet* tablet : tablets) {
-    if (!std::ranges::binary_search(*snapshot.confirmed_tablets, tablet->id)) {
+    if (!std::ranges::binary_search(*snapshot.confirmed_tablets, tablet->origin_id)) {
       return make_error(ErrorCode::kSnapshotNotConfirmed,
                         "the snapshot does not cover tablet {}: snapshot={}", tablet->id,
                         snapshot.timestamp);

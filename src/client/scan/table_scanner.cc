@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/context.h"
+#include "client/scan/snapshot_coverage.h"
 #include "exec/aggregate/top_groups.h"
 #include "exec/plan/key_selection.h"
 #include "exec/plan/plan_validation.h"
@@ -136,49 +137,8 @@ Result<void> TableScanner::bind_plan() {
   return {};
 }
 
-// A range that was added after the snapshot has neither confirmed nor leased it, and need not: the
-// confirmation of any older tablet, at a clock below the addition, shows that it did not exist yet.
-void TableScanner::skip_later_tablets(const Snapshot& snapshot) {
-  std::erase_if(tablets_, [&](const RemoteTablet* tablet) {
-    return snapshot.is_later_tablet(table_->id, tablet->origin_id);
-  });
-  const auto is_later = [&](const RemoteTablet* tablet) {
-    return tablet->is_empty_at(snapshot.timestamp);
-  };
-  const auto is_confirmed = [&](const auto& tablet) {
-    return !snapshot.confirmed_tablets ||
-           std::ranges::binary_search(*snapshot.confirmed_tablets, tablet->origin_id);
-  };
-  if (std::ranges::any_of(tablets_, is_later) &&
-      std::ranges::any_of(bound_plan_->get_routes()->tablets, is_confirmed)) {
-    std::erase_if(tablets_, is_later);
-  }
-}
-
 Result<void> TableScanner::check_snapshot(const Snapshot& snapshot) const {
-  const Table& table = *bound_plan_->get_routes()->table;
-  if (snapshot.timestamp < table.earliest_snapshot) {
-    return make_error(ErrorCode::kSnapshotTooOld,
-                      "the table was created, was truncated or lost a range after the snapshot: "
-                      "snapshot={} earliest_snapshot={}",
-                      snapshot.timestamp, table.earliest_snapshot);
-  }
-  // A gateway resolves names in its own catalog.
-  if (snapshot.timestamp < table_->name_reuse_time && !context_.options.get_gateway_generation) {
-    return make_error(ErrorCode::kSnapshotTooOld,
-                      "table \"{}\" or one of its columns took another's name after the snapshot: "
-                      "snapshot={} name_reuse_time={}",
-                      table_->name, snapshot.timestamp, table_->name_reuse_time);
-  }
-  if (!snapshot.confirmed_tablets) return {};
-  for (const RemoteTablet* tablet : tablets_) {
-    if (!std::ranges::binary_search(*snapshot.confirmed_tablets, tablet->origin_id)) {
-      return make_error(ErrorCode::kSnapshotNotConfirmed,
-                        "the snapshot does not cover tablet {}: snapshot={}", tablet->id,
-                        snapshot.timestamp);
-    }
-  }
-  return {};
+  return check_snapshot_coverage(context_, *table_, *bound_plan_->get_routes(), snapshot, tablets_);
 }
 
 void TableScanner::start_scan() {
@@ -186,7 +146,7 @@ void TableScanner::start_scan() {
   Result<void> result = bind_plan();
   if (result && options_.snapshot) {
     if (may_miss_tablets() && !has_verified_routes_) return verify_snapshot_routes();
-    skip_later_tablets(*options_.snapshot);
+    skip_later_tablets(*bound_plan_->get_routes(), *options_.snapshot, tablets_);
     result = check_snapshot(*options_.snapshot);
   }
   if (!result) return fail_scan(std::move(result).error());

@@ -36,7 +36,6 @@ class TableScanner : public Scanner {
 
  private:
   Result<void> bind_plan();
-  void skip_later_tablets(const Snapshot& snapshot);
   Result<void> check_snapshot(const Snapshot& snapshot) const;
   void start_scan();
   bool may_miss_tablets() const;
