@@ -143,6 +143,11 @@ void Grouping::append_keys(size_t key_index, std::span<const uint32_t> groups,
                            Column& column) const {
   const Key& key = keys_[key_index];
   const GroupIndex::KeyColumn& codes = index_->get_key_column(key_index);
+  if (get_physical_type(key.type) == PhysicalType::kInt64 && !key.bins && !codes.has_nulls) {
+    std::ranges::transform(groups, column.extend_int64(groups.size()).begin(),
+                           [&](uint32_t group) { return codes.values[group]; });
+    return;
+  }
   for (const uint32_t group : groups) {
     if (codes.null_flags[group] != 0) {
       column.append_null();

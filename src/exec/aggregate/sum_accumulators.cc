@@ -53,7 +53,8 @@ class CountAccumulator final : public Accumulator {
   }
 
   Result<void> append_results(std::span<const uint32_t> groups, Column& column) const override {
-    for (const uint32_t group : groups) column.append_int64(counts_[group]);
+    std::ranges::transform(groups, column.extend_int64(groups.size()).begin(),
+                           [&](uint32_t group) { return counts_[group]; });
     return {};
   }
 
@@ -145,6 +146,10 @@ class ExactSumAccumulator final : public Accumulator {
     for (const uint32_t group : groups) {
       if (group == 0) {
         column.append_null();
+        continue;
+      }
+      if (wide_sums_.empty()) {
+        column.append_int128(sums_[group]);
         continue;
       }
       const WideSum sum = get_total(group);

@@ -114,18 +114,23 @@ Phases JoinTable::build_table(RowsPointer rows, std::vector<Type> types, std::ve
     co_yield make_block_phase(std::bind_front(&JoinTable::insert_hashed, this));
     co_return;
   }
-  if (method_ == Method::kRanked) {
-    const size_t word_count = first_row_count_ / kBitmapWordBits + 1;
+  // Setting the bits shows whether the codes are unique. Then no insertion has to be atomic.
+  const size_t word_count = first_row_count_ / kBitmapWordBits + 1;
+  if (method_ == Method::kRanked || row_count <= first_row_count_) {
     YIELD_ALL(allocate_filled(code_words_, word_count, uint32_t{0}));
-    co_yield make_block_phase([this](uint32_t, std::span<const Operand> block_keys,
-                                     RowSet& block_rows, ScratchArena& arena) {
+    std::atomic<size_t> coded_count = 0;
+    co_yield make_block_phase([&](uint32_t, std::span<const Operand> block_keys, RowSet& block_rows,
+                                  ScratchArena& arena) {
       const uint32_t* codes = compute_dense_codes(block_keys, block_rows, arena);
       set_bits_atomically(compress_indexes(codes, block_rows, arena), code_words_.get_data());
+      coded_count += block_rows.count_rows();
     });
     YIELD_IF_ERROR(charge_.add_bytes(word_count * sizeof(uint32_t)));
     word_ranks_ = PaddedArray<uint32_t>(word_count);
-    first_row_count_ =
+    const size_t code_count =
         compute_word_ranks({code_words_.get_data(), word_count}, word_ranks_.get_data());
+    has_unique_codes_ = code_count == coded_count;
+    if (method_ == Method::kRanked) first_row_count_ = code_count;
   }
   YIELD_ALL(allocate_filled(first_rows_, first_row_count_, kNoRow));
   co_yield make_block_phase(std::bind_front(&JoinTable::insert_dense, this));
@@ -140,6 +145,10 @@ void JoinTable::insert_dense(uint32_t first_row, std::span<const Operand> keys, 
   }
   constexpr size_t kPrefetchDistance = 16;
   uint32_t* const first_rows = first_rows_.get_data();
+  if (has_unique_codes_) {
+    const uint32_t* next_index = indexes.data();
+    return rows.for_each_row([&](size_t row) { first_rows[*next_index++] = first_row + row; });
+  }
   uint32_t* const next_rows = &next_rows_[first_row];
   size_t successor_count = 0;
   size_t position = 0;
@@ -297,6 +306,8 @@ uint32_t* JoinTable::find_hashed_chains(const uint64_t* codes, RowSet& rows,
   }
   keep_within_bounds(make_array_operand(chains), {0, kNoRow - 1}, rows);
   if (stored_codes == nullptr) return compress_indexes(chains, rows, arena).data();
+  rows.for_each_row(
+      [&](size_t row) { __builtin_prefetch(stored_codes + chains[row], 0, /*locality=*/2); });
   RowSet colliding_rows = rows;
   colliding_rows.keep_rows_if([&](size_t row) { return stored_codes[chains[row]] != codes[row]; });
   colliding_rows.for_each_row([&](size_t row) {

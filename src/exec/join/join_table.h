@@ -110,6 +110,8 @@ class JoinTable {
   /// By row. Absent if every code fits in a slot.
   PaddedArray<uint64_t> codes_;
   bool has_short_codes_ = false;
+  /// If true, next_rows_ is not filled.
+  bool has_unique_codes_ = false;
   PaddedArray<uint32_t> next_rows_;
   std::atomic<size_t> successor_count_ = 0;
 };

@@ -24,6 +24,17 @@ Operand copy_elements(std::span<const Element> elements, Layout layout, ScratchA
   return make_array_operand(copy, layout);
 }
 
+Operand narrow_or_copy(std::span<const Int128> values, ScratchArena& arena) {
+  auto* integers = arena.allocate_array<int64_t>(values.size());
+  bool is_lossless = true;
+  for (size_t row = 0; row < values.size(); ++row) {
+    integers[row] = static_cast<int64_t>(values[row]);
+    is_lossless &= integers[row] == values[row];
+  }
+  return is_lossless ? make_array_operand(integers)
+                     : copy_elements(values, Layout::kWideIntegers, arena);
+}
+
 }  // namespace
 
 ColumnArray ColumnArray::allocate(Type type, Bounds bounds, bool is_wide, bool has_nulls,
@@ -72,6 +83,9 @@ Operand ColumnArray::gather_rows(std::span<const uint32_t> rows, ScratchArena& a
   Operand values = view_elements();
   if (!values.is_packed()) {
     values.data = gather_elements<Int128>(values.data, rows, arena);
+    for (size_t row = 0; layout == Layout::kStrings && row < rows.size(); ++row) {
+      __builtin_prefetch(values.get_string(row).data(), 0, /*locality=*/2);
+    }
   } else if (!values.is_constant()) {
     visit_width(width, [&]<class Element>(Element) {
       values.data = gather_elements<Element>(values.data, rows, arena);
@@ -109,10 +123,7 @@ Operand read_column_rows(const Column& column, size_t first_row, size_t row_coun
                              Layout::kDoubles, arena);
       break;
     case PhysicalType::kInt128:
-      values = narrow_wide_integers(
-          copy_elements(column.get_int128_values().subspan(first_row, row_count),
-                        Layout::kWideIntegers, arena),
-          valid_rows, arena);
+      values = narrow_or_copy(column.get_int128_values().subspan(first_row, row_count), arena);
       break;
     case PhysicalType::kBytes: {
       auto* strings = arena.allocate_array<std::string_view>(row_count);

@@ -13,6 +13,23 @@ static_assert(kMaxRunRows - 1 <= UINT16_MAX && kRunPartitionCount - 1 == UINT8_M
 /// The reader of one partition would miss the cache for each string among more bytes than this.
 constexpr size_t kMaxScatteredStringBytes = 64 << 10;
 
+/// Returns the end of the copy. Most strings are short, and a call would take longer than they do.
+[[gnu::always_inline]] inline char* copy_characters(std::string_view string, char* output) {
+  const size_t size = string.size();
+  const auto copy_ends = [&]<size_t kBytes> {
+    std::memcpy(output, string.data(), kBytes);
+    std::memcpy(output + size - kBytes, string.data() + size - kBytes, kBytes);
+  };
+  if (size >= 8 && size <= 16) {
+    copy_ends.template operator()<8>();
+  } else if (size > 16 && size <= 32) {
+    copy_ends.template operator()<16>();
+  } else {
+    std::ranges::copy(string, output);
+  }
+  return output + size;
+}
+
 /// Gives the column its own copy of its strings, in the order of its rows.
 void cluster_strings(ColumnArray& column, size_t row_count) {
   const std::span strings(reinterpret_cast<std::string_view*>(column.elements.get_data()),
@@ -24,7 +41,7 @@ void cluster_strings(ColumnArray& column, size_t row_count) {
   for (size_t row = 0; row < row_count; ++row) {
     prefetch_later_string(strings.data(), row, row_count);
     const std::string_view string = std::exchange(strings[row], {next, strings[row].size()});
-    next = std::ranges::copy(string, next).out;
+    next = copy_characters(string, next);
   }
 }
 
@@ -157,7 +174,7 @@ void RunBuilder::append_strings(ColumnBuffer& buffer, const Operand& values,
   const size_t row_count = valid_rows.get_batch_size();
   const auto copy_string = [&](std::string_view string) {
     char* copy = strings_.allocate_characters(string.size());
-    std::ranges::copy(string, copy);
+    copy_characters(string, copy);
     return std::string_view(copy, string.size());
   };
   if (values.null_bitmap != nullptr) std::fill_n(output, row_count, "");

@@ -6,6 +6,7 @@
 #include "exec/pipeline/row_table.h"
 #include "exec/query/query_validation.h"
 #include "exec/sort/row_order.h"
+#include "exec/sort/sort_operator.h"
 #include "exec/sort/window_functions.h"
 
 namespace nyala::exec {
@@ -101,6 +102,13 @@ class WindowCursor final : public OperandCursor {
 Phases add_window_functions(Stream& stream, const WindowNode& window, TaskContext& context) {
   if (!is_ready_for_keys(stream, window.partition_indexes, context)) {
     YIELD_ALL(stream.store_rows(context, window.partition_indexes));
+  }
+  if (window.partition_indexes.empty() && !window.order_keys.empty() &&
+      context.options.max_worker_count > 1 &&
+      stream.get_stored_rows()->get_row_count() >
+          choose_range_row_count(*stream.get_stored_rows())) {
+    // One worker evaluates all rows, but it then finds them in order.
+    YIELD_ALL(sort_stream(stream, {window.order_keys}, context));
   }
   const auto queue =
       std::make_shared<PartitionQueue>(stream.get_stored_rows(), window.partition_indexes);
