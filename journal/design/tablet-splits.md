@@ -33,3 +33,23 @@ files. [splits.md](../../docs/internals/splits.md) has the protocol.
 - The masters create an empty replica for any member of a first membership that lacks one. For a successor that would be an empty tablet with a vote.
 - Masters that are recovered from one that missed a plan would retire the successors' IDs and delete their rows. A split therefore waits until every master has its plan.
 - A scan that restarts at each split would starve while a large table is split. The successors replace the parent within the running fan-out.
+
+## What the tests changed
+
+- Splits by size never ended at first: a successor's size included the files that it shares, so it was as oversized as its parent. `row_bytes` omits them.
+- A stale report of a former member made a successor look busy for good, in 1 of 150 seeds. Only running members count now.
+- A commit that timed out and then met a split reported `SCHEMA_MISMATCH` instead of its timeout.
+- Distributed queries had a copy of the scanner's snapshot checks, which skipped successors. A review found it, and both now share the code.
+
+## Measurement
+
+One run, on a machine with four runnable threads per core: 3 servers, and a table of 10 million rows (255 MiB) that was split from 2 into 8 tablets in 33 s.
+Four SQL sessions ran meanwhile. No statement failed, and each of 11,901 updates was applied once.
+
+| Statement | p50 and maximum before, ms | During the splits, ms |
+|---|---|---|
+| Update of one row | 5.0, 134 | 5.4, 178 |
+| Read of one row | 1.9, 47 | 1.9, 116 |
+| `count` and `sum` of the table | 4.5, 32 | 8.5, 859 |
+
+The first scan of an inherited block hashes its keys, which is the likely cause of the slowest scans. That cost grows with the tablet.
