@@ -37,3 +37,23 @@ A model that had not written them read the changes to timestamps, row marks, `se
 
 One case was found by reading and not shown. The check of a server's disk copy takes the replication factor as a lower bound of the voters.
 A removal that the masters have not recorded, followed by a higher factor, would break that.
+
+## Review of splits and migrations
+
+A model that had not written them read [tablet splits](../design/tablet-splits.md), [table migrations](../design/table-migrations.md) and the last fixes of the review above.
+
+| Change | Finding | State |
+|---|---|---|
+| Splits | A stream of 20,000 listed keys returned 13,614 rows without an error. A read that was in flight while the stream took new routes left a cursor on a split parent. The new routes assigned that no keys, and a replica that had missed the split answered | Fixed: a tablet that the routes lack gets all keys |
+| Splits | Distributed queries, written at the same time, compared a successor's ID with the origins of a snapshot, and so skipped it in a table with ranges. Found by reading the merge | Fixed |
+| Splits | After the loss of a transaction's home, its participant asked planned successors that did not exist. Its split waited for that transaction, so the tablet took no write again | Fixed |
+| Splits | With a planned split, a truncation waited until an unavailable tablet of another table had confirmed a commit | Fixed |
+| Splits | Executed staged rows count until the next flush, so a table with a large transaction every 2 s took 65 s from 1 tablet to 4 | A delay only |
+| Migrations | 40 schedules of a write, a conflicting commit on another gateway, and then a rewrite or a new check lost no update | None |
+| Row marks' capacity, the `fence` file, 23505 for two inserts, moves | Only read | None |
+
+Two guesses were wrong. A truncation does start its tablets while unlisted successors serve, but the masters withhold the new routes until those are fenced.
+A step that follows the split does change the parent's capacity for marks, but every later vote sets it again.
+
+Nine SQL sessions on two gateways ran transfers, inserts, cursors, aggregates and a backup while three tables went from 1 tablet to 40, and a master and a tablet server were killed.
+One of three runs also rewrote and truncated tables during their splits. No answer was wrong.

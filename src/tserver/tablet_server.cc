@@ -238,7 +238,9 @@ class TabletServer final : public Server, public TabletService {
     const Tablet* tablet = registry_.find_tablet(tablet_id);
     if (tablet == nullptr || closed_ids_.contains(tablet_id)) return;
     const StateSummary& summary = tablet->get_summary();
-    if (summary.first_undecided_time != kMaxTimestamp || summary.unpurged_count == 0 ||
+    // The replicas of a split tablet can create its successors until they are deleted.
+    if (summary.split || summary.first_undecided_time != kMaxTimestamp ||
+        summary.unpurged_count == 0 ||
         summary.close_time > add_duration(host_->read_clock(), -kDrainTimeout)) {
       return;
     }

@@ -1,6 +1,7 @@
 #include "client/routing/tablet_selection.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "exec/plan/key_selection.h"
 #include "exec/plan/plan_codec.h"
@@ -60,9 +61,8 @@ BoundPlan::BoundPlan(RoutesHandle routes, const ScanPlan& plan)
   }
   plan_without_keys_ = plan;
   for (std::string& key : *plan_without_keys_.keys) {
-    if (const std::optional<uint32_t> index = routes_->find_tablet(key)) {
-      keys_by_tablet_[routes_->tablets[*index]->id].push_back(std::move(key));
-    }
+    const std::optional<uint32_t> index = routes_->find_tablet(key);
+    keys_by_tablet_[index ? routes_->tablets[*index]->id : TabletId{}].push_back(std::move(key));
   }
   plan_without_keys_.keys.emplace();
 }
@@ -82,6 +82,10 @@ ScanRequest BoundPlan::make_request(std::vector<TabletId> tablets,
   for (const TabletId id : bound_tablets.empty() ? request.tablets : bound_tablets) {
     if (const auto found = keys_by_tablet_.find(id); found != keys_by_tablet_.end()) {
       plan.keys->append_range(found->second);
+    } else {
+      // A stream can have a tablet of earlier routes, and a lagging replica can still serve that.
+      plan.keys->assign_range(keys_by_tablet_ | std::views::values | std::views::join);
+      break;
     }
   }
   std::ranges::sort(*plan.keys);

@@ -36,6 +36,7 @@ class BoundPlan {
   /// Empty if the keys are divided, which uses the other members.
   SharedBytes encoded_plan_;
   ScanPlan plan_without_keys_;
+  /// The keys outside every range have the ID 0.
   absl::flat_hash_map<TabletId, std::vector<std::string>> keys_by_tablet_;
 };
 

@@ -438,7 +438,17 @@ void TableService::locate_tablets(const pb::LocateTabletsRequest& request,
     }
   }
   if (replica_.get_catalog().is_tablet_undrained({request.deleted_home_id()})) {
-    std::ranges::for_each(tablets | std::views::values, add_location);
+    const ClusterView& view = coordinator_.get_view();
+    for (const pb::TabletRecord& tablet : tablets | std::views::values) {
+      // The successors of an unsplit parent have taken part in nothing, and cannot be asked.
+      const ReplicaView* parent_leader =
+          tablet.parent_id() != 0 ? view.find_leader(view.get_tablet({tablet.parent_id()}))
+                                  : nullptr;
+      if (parent_leader == nullptr || parent_leader->split_state == pb::SPLIT_STATE_SPLIT ||
+          !view.get_tablet({tablet.tablet_id()}).replicas.empty()) {
+        add_location(tablet);
+      }
+    }
   }
   reply(response);
 }

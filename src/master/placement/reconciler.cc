@@ -422,8 +422,10 @@ class ReconciliationPass {
   }
 
   /// True if `tablet` is a planned successor, which the replicas of its parent may still create.
+  /// A parent that is fenced before its deletion has closed without a split.
   bool awaits_parent(const pb::TabletRecord& tablet) const {
-    return catalog_.get_tablets().contains({tablet.parent_id()});
+    const auto parent = catalog_.get_tablets().find({tablet.parent_id()});
+    return parent != catalog_.get_tablets().end() && !parent->second.is_fenced();
   }
 
   /// The tablet is fenced when a majority of its recorded voters have dropped it. That majority

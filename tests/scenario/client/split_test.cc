@@ -303,5 +303,108 @@ TEST_F(SplitTest, a_tablet_that_outgrows_the_maximum_size_is_split) {
   EXPECT_EQ(read_counts(), make_counts(0, 20'000, 1));
 }
 
+/// The table has one tablet on three of the four servers. The fourth has that of `other_table_`.
+class SplitParticipantTest : public SplitTest {
+ protected:
+  void SetUp() override {
+    cluster_options_.master_count = 3;
+    start_split_cluster();
+    CreateTable definition = make_count_table(1);
+    definition.name = "other";
+    definition.replication_factor = 1;
+    other_table_ = check_ok(run_operation<TableHandle>(
+        [&](auto on_result) { client_->create_table(definition, on_result); }));
+    ASSERT_FALSE(std::ranges::contains(table_->tablets[0].replicas, get_other_address()));
+  }
+
+  const Address& get_other_address() const { return other_table_->tablets[0].replicas[0]; }
+
+  /// The tablet of the first of `tables` is the home.
+  std::unique_ptr<Transaction> create_increments(const std::vector<TableHandle>& tables) {
+    auto transaction = client_->create_transaction();
+    for (const TableHandle& table : tables)
+      check_ok(transaction->add_writes(table, make_increments(0, kKeyCount)));
+    return transaction;
+  }
+
+  TableHandle other_table_;
+};
+
+TEST_F(SplitParticipantTest, a_planned_split_does_not_make_a_truncation_wait_for_a_participant) {
+  const auto transaction = create_increments({table_, other_table_});
+  check_ok(run_operation<CommitResult>(
+      [&](auto on_result) { transaction->commit_writes({}, on_result); }));
+  // The home cannot be deleted until this participant confirms the commit.
+  find_node(get_other_address()).get_machine().kill_process();
+  cluster_->get_masters().back().get_machine().kill_process();
+  request_tablets(2);
+  get_simulation().run_for(10s);
+  ASSERT_EQ(fetch_routes().tablets_size(), 1);
+  change_table(make_truncation());
+  EXPECT_EQ(read_counts(), Counts());
+}
+
+TEST_F(SplitParticipantTest, a_planned_split_does_not_block_the_recovery_from_a_lost_home) {
+  increment_rows(0, kKeyCount);
+  find_node(get_other_address()).get_machine().kill_process();
+  auto transaction = create_increments({other_table_, table_});
+  transaction->commit_writes({}, [](const auto&) {});
+  get_simulation().run_for(500ms);
+  transaction.reset();
+  request_tablets(2);
+  get_simulation().run_for(40s);
+  ASSERT_EQ(fetch_routes().tablets_size(), 1);
+
+  pb::SetServerModeRequest loss;
+  loss.set_address(get_other_address());
+  loss.set_mode(pb::SERVER_MODE_DECOMMISSIONING);
+  loss.set_is_unreachable(true);
+  loss.set_accepts_data_loss(true);
+  check_ok(admin_->get_master_client().run_call(kSetServerModeMethod, loss, 1min));
+  check_ok(run_operation<void>([&](auto on_result) { admin_->drop_table("other", on_result); }));
+  increment_rows(0, kKeyCount);
+  wait_for_tablets(2);
+  EXPECT_EQ(read_counts(), make_counts(0, kKeyCount, 2));
+}
+
+TEST_F(SplitTest, a_stream_of_listed_keys_continues_on_a_replica_that_has_missed_the_split) {
+  constexpr int64_t kListedKeyCount = 20'000;
+  constexpr int kBucketCount = 6;
+  cluster_options_.tserver_count = 3;
+  client_options_.scan_chunk_bytes = 1000;
+  client_options_.max_prefetch_bytes = kBucketCount * client_options_.scan_chunk_bytes;
+  cluster_options_.master_count = 3;
+  start_split_cluster(make_count_table(kBucketCount));
+  increment_rows(0, kListedKeyCount);
+  // The request raises the schema version, so it precedes the scan. Its splits await this master.
+  SimulatedNode& master = cluster_->get_masters().back();
+  master.get_machine().kill_process();
+  request_tablets(2 * kBucketCount);
+  get_simulation().run_for(5s);
+  ScanPlan plan = make_plan();
+  plan.keys.emplace(kListedKeyCount);
+  for (int64_t key = 0; key < kListedKeyCount; ++key) append_key_column((*plan.keys)[key], key);
+  const auto scanner = client_->open_scanner(
+      table_, plan,
+      {.snapshot = get_latest_snapshot(), .replica_preference = ReplicaPreference::kFollower});
+  Counts counts;
+  add_rows(counts, *check_ok(read_batch(*scanner)));
+  get_simulation().run_for(2s);
+
+  const double flush_count = sum_metric("nyala_storage_flushes_total");
+  check_ok(master.start_server());
+  wait_until(
+      [&] { return sum_metric("nyala_storage_flushes_total") >= flush_count + 3 * kBucketCount; });
+  for (const char* peer : {"tserver0", "tserver1"})
+    get_simulation().set_link_blocked(peer, "tserver2", true);
+  wait_for_tablets(kBucketCount + 3);
+  check_ok(run_operation<TableHandle>(
+      [&](auto on_result) { client_->open_table(table_->id, on_result); }));
+  // Its reads are in flight when another tablet's split replaces the routes of the stream.
+  get_simulation().set_send_delay("tserver2", 10ms, 1);
+  while (const auto batch = check_ok(read_batch(*scanner))) add_rows(counts, *batch);
+  EXPECT_EQ(std::ssize(counts), kListedKeyCount);
+}
+
 }  // namespace
 }  // namespace nyala
