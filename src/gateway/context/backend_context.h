@@ -27,9 +27,11 @@ struct CatalogInvalidations;
 struct ClientReplies;
 struct CurrentSequenceValues;
 struct EntryReplay;
+struct HeldReplies;
 struct InstalledErrorFilter;
 struct InvalidatedRelations;
 struct PendingCatalogCheck;
+struct PipelinedWrites;
 struct QueryIndex;
 struct Registration;
 struct ReplayFailures;
@@ -56,6 +58,7 @@ struct TransactionContext {
   ModuleState<InvalidatedRelations> invalidated_relations;  // catalog/history/catalog_facts.cc
   ModuleState<BorrowedSnapshots> borrowed_snapshots;        // transaction/borrowed_snapshots.cc
   ModuleState<TransactionReads> reads;                      // transaction/table_reads.cc
+  ModuleState<PipelinedWrites> pipelined_writes;            // write/pipeline/pipelined_writes.cc
   ModuleState<TransactionDdl> ddl;                          // ddl/ddl_transaction.cc
   ModuleState<SequenceChanges> sequence_changes;            // sequence/sequence_changes.cc
   ModuleState<UncommittedSequences> sequences;              // sequence/sequence_values.cc
@@ -89,6 +92,7 @@ struct SessionContext {
   ModuleState<SnapshotHistory> snapshots;              // transaction/snapshot.cc
   ModuleState<CurrentSequenceValues> sequence_values;  // sequence/sequence_functions.cc
   ModuleState<ClientReplies> replies;                  // write/retry/client_protocol.cc
+  ModuleState<HeldReplies> held_replies;               // write/pipeline/held_replies.cc
   ModuleState<InstalledErrorFilter> error_filter;      // postgres/error_filter.cc
 };
 

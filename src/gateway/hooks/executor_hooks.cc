@@ -11,6 +11,7 @@
 #include "gateway/transaction/borrowed_snapshots.h"
 #include "gateway/transaction/snapshot.h"
 #include "gateway/write/executor/write_node.h"
+#include "gateway/write/pipeline/pipelined_writes.h"
 #include "gateway/write/retry/autocommit.h"
 #include "gateway/write/retry/client_protocol.h"
 #include "gateway/write/retry/conflict_errors.h"
@@ -23,7 +24,8 @@ void start_in_postgres(const ExecutorStartCall& call) {
 }
 
 void dispatch_executor_start(QueryDesc* query, int flags) {
-  run_steps<run_in_nested_context,
+  // The earlier statements of a pipeline precede every step.
+  run_steps<resolve_before_start, run_in_nested_context,
             // A cached plan is valid for the invalidations so far, and the next step processes
             // more.
             record_catalog_use,
@@ -59,6 +61,8 @@ void dispatch_executor_run(QueryDesc* query, ScanDirection direction, uint64 row
   const ExecutorRunCall call{query, direction, row_limit};
   intercept_replies();
   run_steps<
+      // The portal may be older than those statements.
+      resolve_before_run,
       // The replay of DDL can cancel any later step, including a commit and the wait for a retry.
       convert_replay_conflict,
       // The remaining steps run once for each attempt.

@@ -11,6 +11,7 @@
 #include "gateway/postgres/sql_function_results.h"
 #include "gateway/read/planner/read_planner.h"
 #include "gateway/read/planner/table_paths.h"
+#include "gateway/write/pipeline/pipelined_writes.h"
 #include "gateway/write/planner/with_clause.h"
 #include "gateway/write/planner/write_planner.h"
 
@@ -46,6 +47,8 @@ PlannedStmt* dispatch_planner(Query* query, const char* query_string, int cursor
                               ParamListInfo parameters) {
   const PlannerCall call{query, query_string, cursor_options, parameters};
   return run_steps<
+      // The earlier statements of a pipeline precede every step.
+      resolve_before_planning,
       // The other planner hooks read their options from the context.
       plan_in_nested_context,
       // It changes the catalog, and the table that later steps plan for.

@@ -9,12 +9,14 @@
 #include "gateway/postgres/error_classification.h"
 #include "gateway/transaction/borrowed_snapshots.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "gateway/write/pipeline/pipelined_writes.h"
 #include "gateway/write/retry/client_protocol.h"
 
 namespace nyala {
 namespace {
 
 void dispatch_pre_commit() {
+  resolve_pipelined_writes();
   // Decides how the client receives an error of the next step.
   record_commit_start();
   cpp_call([] { get_transaction().commit_transaction(); });

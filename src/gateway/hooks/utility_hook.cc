@@ -12,6 +12,7 @@
 #include "gateway/read/snapshot_statements.h"
 #include "gateway/sequence/sequence_functions.h"
 #include "gateway/write/executor/copy_statement.h"
+#include "gateway/write/pipeline/pipelined_writes.h"
 #include "gateway/write/retry/autocommit.h"
 #include "gateway/write/retry/client_protocol.h"
 #include "gateway/write/retry/conflict_errors.h"
@@ -34,6 +35,8 @@ void dispatch_utility(PlannedStmt* planned, const char* query_string, bool is_re
                          parameters, environment,  destination,       completion};
   intercept_replies();
   run_steps<
+      // The earlier statements of a pipeline precede every step.
+      resolve_before_utility,
       // The replay of DDL can cancel any later step, including a commit and the wait for a retry.
       convert_replay_conflict,
       // For the retry of an enclosing statement.

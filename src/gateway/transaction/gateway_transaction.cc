@@ -241,6 +241,7 @@ void GatewayTransaction::commit_transaction() {
 }
 
 void GatewayTransaction::discard_subtransaction(SubTransactionId subtransaction_id) {
+  has_deferred_writes_ &= deferring_subtransaction_id_ < subtransaction_id;
   ddl_.discard_subtransaction(subtransaction_id);
   try {
     rolled_back_.add_subtransaction(subtransaction_id);
@@ -255,6 +256,7 @@ void GatewayTransaction::discard_subtransaction(SubTransactionId subtransaction_
 }
 
 void GatewayTransaction::end_transaction(bool is_committed) {
+  has_deferred_writes_ = false;
   ddl_.discard_subtransaction(TopSubTransactionId);
   writes_.clear_writes();
   row_locks_.clear_locks();

@@ -60,8 +60,15 @@ class GatewayTransaction {
   TransactionSnapshots& get_snapshots() { return snapshots_; }
   bool has_changes() const {
     return !writes_.is_empty() || ddl_.has_changes() || must_retry_ || !rolled_back_.is_empty() ||
-           marks_.needs_commit();
+           marks_.needs_commit() || has_deferred_writes_;
   }
+  /// Finished statements have rows that are not in the buffer yet. The rollback of the current
+  /// subtransaction discards them.
+  void set_has_deferred_writes(bool has_writes) {
+    has_deferred_writes_ = has_writes;
+    deferring_subtransaction_id_ = GetCurrentSubTransactionId();
+  }
+  bool has_deferred_writes() const { return has_deferred_writes_; }
 
   void add_running_write(RunningWrite& write) { running_writes_.push_back(&write); }
   void remove_running_write(RunningWrite& write) { std::erase(running_writes_, &write); }
@@ -143,6 +150,8 @@ class GatewayTransaction {
   bool is_retriable_ = false;
   std::chrono::steady_clock::time_point attempt_start_time_;
   const PlannedStmt* single_write_ = nullptr;
+  bool has_deferred_writes_ = false;
+  SubTransactionId deferring_subtransaction_id_ = InvalidSubTransactionId;
   bool has_conflict_ = false;
   bool must_retry_ = false;
   /// A failing check for each key of require_retry.

@@ -230,6 +230,6 @@ void BlindWriter::append_row() {
   if (builder_->is_full()) flush_rows();
 }
 
-void BlindWriter::flush_rows() { writes_.buffer_blind_rows(*builder_); }
+void BlindWriter::flush_rows(bool can_defer) { writes_.buffer_blind_rows(*builder_, can_defer); }
 
 }  // namespace nyala

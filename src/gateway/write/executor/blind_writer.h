@@ -21,7 +21,7 @@ class BlindWriter {
 
   /// These require C++ mode. append_row adds the operation that was evaluated last.
   void append_row();
-  void flush_rows();
+  void flush_rows(bool can_defer = false);
 
   /// True if an operation can skip an existing row.
   bool has_version_guard() const { return has_version_guard_; }

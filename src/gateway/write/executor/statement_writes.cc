@@ -15,6 +15,7 @@
 #include "gateway/transaction/range_coverage.h"
 #include "gateway/transaction/write_errors.h"
 #include "gateway/write/executor/scanned_rows.h"
+#include "gateway/write/pipeline/pipelined_writes.h"
 
 namespace nyala {
 namespace {
@@ -118,13 +119,22 @@ bool BatchBuilder::is_full() const {
 }
 
 StatementWrites::StatementWrites(Relation relation, bool is_immediate, EState* shared_executor)
+    : StatementWrites(relation, is_immediate, shared_executor,
+                      {.command_id = pg_call([] { return GetCurrentCommandId(true); }),
+                       .subtransaction_id = GetCurrentSubTransactionId()},
+                      GetUserId()) {}
+
+StatementWrites::StatementWrites(Relation relation, WriteOrigin origin, Oid user_id)
+    : StatementWrites(relation, /*is_immediate=*/false, nullptr, origin, user_id) {}
+
+StatementWrites::StatementWrites(Relation relation, bool is_immediate, EState* shared_executor,
+                                 WriteOrigin origin, Oid user_id)
     : relation_(relation),
       local_table_(get_relation_table(relation)),
       table_(open_table_for_write(relation)),
       is_immediate_(is_immediate),
-      origin_{.command_id = pg_call([] { return GetCurrentCommandId(true); }),
-              .subtransaction_id = GetCurrentSubTransactionId()},
-      user_id_(GetUserId()),
+      origin_(origin),
+      user_id_(user_id),
       own_operations_(shared_executor != nullptr
                           ? get_query_context(shared_executor).operations.get_state()
                           : unshared_operations_) {
@@ -375,7 +385,13 @@ void StatementWrites::append_checks(WriteBatch batch, OutcomeSet allowed_outcome
   restrict_to_scanned_rows(std::move(batch), allowed_outcomes, append_check);
 }
 
-void StatementWrites::buffer_blind_rows(BatchBuilder& builder) {
+void StatementWrites::resolve_earlier_statements() {
+  if (!get_transaction().has_deferred_writes()) return;
+  pg_call(resolve_pipelined_writes);
+  first_operation_ = get_transaction().get_writes().get_operation_count();
+}
+
+void StatementWrites::buffer_blind_rows(BatchBuilder& builder, bool can_defer) {
   if (builder.batch.rows.row_count == 0) return;
   BatchBuilder full = std::exchange(builder, {get_schema(), builder.batch.spec, builder.options});
   const OperationKind kind = full.batch.spec.kind;
@@ -387,13 +403,32 @@ void StatementWrites::buffer_blind_rows(BatchBuilder& builder) {
     // Generated keys are new. With both outcomes allowed, the tablets need not check or lock them.
     full.options.allowed_outcomes = {RowOutcome::kInserted, RowOutcome::kDuplicateKey};
   } else if (full.options.is_predicted || needs_prediction(full.batch)) {
-    remove_skipped_rows(full.batch, predict_outcomes(full, depends_on_values(full.batch.spec)));
-    full.options.is_predicted = true;
-    full.options.has_condition = has_condition(full.batch.spec);
-    if (is_atomic_commit_enabled()) full.options.allowed_outcomes = get_applied_outcomes(kind);
+    if (can_defer && full.batch.rows.row_count > 0 && own_operations_.operation_count == 0) {
+      if (const std::optional<uint64_t> row_count = defer_statement(*this, full)) {
+        row_count_ += *row_count;
+        return;
+      }
+    }
+    resolve_earlier_statements();
+    buffer_predicted_rows(std::move(full));
+    return;
   }
+  resolve_earlier_statements();
   row_count_ += full.batch.rows.row_count;
   append_operations(std::move(full.batch), full.options);
+}
+
+std::vector<bool> StatementWrites::buffer_predicted_rows(BatchBuilder rows) {
+  std::vector<bool> is_row_applied = predict_outcomes(rows, depends_on_values(rows.batch.spec));
+  remove_skipped_rows(rows.batch, is_row_applied);
+  rows.options.is_predicted = true;
+  rows.options.has_condition = has_condition(rows.batch.spec);
+  if (is_atomic_commit_enabled()) {
+    rows.options.allowed_outcomes = get_applied_outcomes(rows.batch.spec.kind);
+  }
+  row_count_ += rows.batch.rows.row_count;
+  append_operations(std::move(rows.batch), rows.options);
+  return is_row_applied;
 }
 
 void StatementWrites::buffer_evaluated_rows(BatchBuilder& builder, Timestamp read_timestamp) {

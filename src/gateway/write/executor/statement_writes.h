@@ -49,6 +49,8 @@ class StatementWrites {
   /// If the statement has writes in WITH, each has one of these objects, and they pass its executor
   /// as `shared_executor`. Their lifetimes must not overlap.
   StatementWrites(Relation relation, bool is_immediate, EState* shared_executor = nullptr);
+  /// For the rows of statements that have ended. See pipelined_writes.h.
+  StatementWrites(Relation relation, WriteOrigin origin, Oid user_id);
 
   Relation get_relation() const { return relation_; }
   const Schema& get_schema() const { return local_table_->schema; }
@@ -86,7 +88,12 @@ class StatementWrites {
 
   /// Moves the rows of `builder` to the transaction's buffer. Throws for an invalid row, and for a
   /// predicted duplicate key or overflow. Requires distinct keys, except in a plain insert.
-  void buffer_blind_rows(BatchBuilder& builder);
+  /// With `can_defer`, no rows follow, and they may join those of earlier statements.
+  void buffer_blind_rows(BatchBuilder& builder, bool can_defer = false);
+  /// The part of that which reads the validated `rows`. Returns for each whether it applies.
+  std::vector<bool> buffer_predicted_rows(BatchBuilder rows);
+  /// Must precede the statement's first read and its first operation.
+  void resolve_earlier_statements();
   /// The same for rows whose outcome is known because they were read.
   void buffer_evaluated_rows(BatchBuilder& builder, Timestamp read_timestamp);
   /// The same for existing rows that an upsert skips, which PostgreSQL locks nevertheless.
@@ -101,6 +108,9 @@ class StatementWrites {
   uint64_t get_row_count() const { return row_count_; }
 
  private:
+  StatementWrites(Relation relation, bool is_immediate, EState* shared_executor, WriteOrigin origin,
+                  Oid user_id);
+
   void validate_rows(WriteBatch& batch);
   void check_range_partitions(WriteBatch& batch);
   bool needs_prediction(const WriteBatch& batch) const;

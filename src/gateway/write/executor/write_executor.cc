@@ -180,6 +180,7 @@ void WriteExecutor::add_row(TupleTableSlot* source_slot) {
     return;
   }
   if (!evaluated_writer_) {
+    writes_.resolve_earlier_statements();
     const MemoryContext row_memory = MemoryContextSwitchTo(executor_->es_query_cxt);
     evaluated_writer_.emplace(plan_, writes_, source_, returning_, executor_,
                               source_slot->tts_tupleDescriptor);
@@ -195,7 +196,9 @@ void WriteExecutor::flush_rows() {
   if (buffering_error_) throw SqlError(*buffering_error_);
 }
 
-uint64_t WriteExecutor::finish_statement() {
+uint64_t WriteExecutor::finish_statement(bool can_defer) {
+  if (can_defer && blind_writer_ && !evaluated_writer_)
+    blind_writer_->flush_rows(/*can_defer=*/true);
   flush_rows();
   if (!evaluated_writer_) return writes_.get_row_count();
   evaluated_writer_->buffer_evaluated_rows();

@@ -31,7 +31,8 @@ class WriteExecutor final : public RunningWrite {
   /// Resets the executor's per-tuple memory afterwards.
   void write_row(TupleTableSlot* source_slot);
   /// Returns StatementWrites::get_row_count, but counts a row whose key has changed once.
-  uint64_t finish_statement();
+  /// See pipelined_writes.h for `can_defer`.
+  uint64_t finish_statement(bool can_defer = false);
 
  private:
   void add_row(TupleTableSlot* source_slot);

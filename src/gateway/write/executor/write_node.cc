@@ -4,6 +4,7 @@
 
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/write/executor/write_executor.h"
+#include "gateway/write/pipeline/pipelined_writes.h"
 
 extern "C" {
 #include <commands/explain_format.h>
@@ -52,7 +53,8 @@ void run_statement(WriteState& state) {
     if (TupIsNull(source_slot)) break;
     executor.write_row(source_slot);
   }
-  const uint64_t row_count = executor.finish_statement();
+  const uint64_t row_count = executor.finish_statement(
+      /*can_defer=*/!is_immediate && can_defer_statement(node.state->es_plannedstmt));
   if (!is_in_with_clause(node)) node.state->es_processed = row_count;
 }
 
@@ -111,6 +113,11 @@ const CustomScanMethods kPlanMethods = {.CustomName = kNodeName,
 bool is_write_node(const Plan* plan) {
   return IsA(plan, CustomScan) &&
          reinterpret_cast<const CustomScan*>(plan)->methods == &kPlanMethods;
+}
+
+bool is_deferrable_write(const Plan* plan) {
+  return is_write_node(plan) &&
+         decode_write_plan(reinterpret_cast<const CustomScan*>(plan)->custom_private).is_deferrable;
 }
 
 // PostgreSQL never resumes a plan that has writes in WITH.

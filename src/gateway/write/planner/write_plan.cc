@@ -62,7 +62,7 @@ List* encode_write_plan(const WritePlan& plan) {
   for (List* element :
        {make_integer_list(plan.relation_id, plan.command, plan.is_blind, plan.has_volatile_source,
                           plan.can_queue_rows, plan.has_unchecked_reads, plan.has_self_reference,
-                          plan.assigns_read_values, plan.scans_target),
+                          plan.assigns_read_values, plan.scans_target, plan.is_deferrable),
         plan.source_attributes, plan.assignments, plan.conditions, plan.assumed_values,
         plan.returning, plan.blind_values, plan.program, plan.program_inputs, plan.merge_clauses,
         plan.input_writes}) {
@@ -91,6 +91,7 @@ WritePlan decode_write_plan(const List* encoded) {
           .has_self_reference = get_integer(6) != 0,
           .assigns_read_values = get_integer(7) != 0,
           .scans_target = get_integer(8) != 0,
+          .is_deferrable = get_integer(9) != 0,
           .merge_clauses = get_list(9),
           .input_writes = get_list(10)};
 }

@@ -4,6 +4,7 @@
 #include "gateway/catalog/relation_table.h"
 #include "gateway/ddl/statement/materialized_views.h"
 #include "gateway/postgres/error_bridge.h"
+#include "gateway/read/planner/plan_tree.h"
 #include "gateway/sequence/sequence_functions.h"
 #include "gateway/transaction/snapshot.h"
 #include "gateway/write/executor/row_constraints.h"
@@ -204,8 +205,17 @@ Plan* finish_part(StatementPart& part, PlannedStmt* planned, Plan* source) {
   foreach_node(CommonTableExpr, input, part.inputs) {
     plan.input_writes = lappend_int(plan.input_writes, find_with_subplan(planned, input->ctename));
   }
+  plan.is_deferrable &= plan.is_blind;
   table_close(part.relation, NoLock);
   return make_write_node(plan, source);
+}
+
+/// True if the source query reads no relation.
+bool has_constant_source(const PlannedStmt* planned) {
+  return planned->subplans == NIL && !contains_node(planned->planTree, [](Plan* plan) {
+           return nodeTag(plan) != T_Result && !IsA(plan, ValuesScan) && !IsA(plan, ProjectSet) &&
+                  !IsA(plan, FunctionScan);
+         });
 }
 
 PlannedStmt* plan_parts(const PlannerCall& call, const List* parts, NextPlanner plan_next) {
@@ -232,6 +242,8 @@ PlannedStmt* plan_parts(const PlannerCall& call, const List* parts, NextPlanner 
           list_nth_cell(planned->subplans, find_with_subplan(planned, part->definition->ctename)));
       subplan = finish_part(*part, planned, static_cast<Plan*>(subplan));
     } else {
+      part->plan.is_deferrable = !has_side_effects && !has_nested_statements &&
+                                 part->plan.returning == NIL && has_constant_source(planned);
       planned->planTree = finish_part(*part, planned, planned->planTree);
       planned->commandType = command_type;
       planned->hasReturning = part->plan.returning != NIL;

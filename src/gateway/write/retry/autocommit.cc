@@ -61,10 +61,8 @@ bool is_autocommit_statement(const PlannedStmt* planned) {
   }
   // The portal of a holdable cursor runs during the commit of its DECLARE, whose text it has.
   if ((ActivePortal->cursorOptions & CURSOR_OPT_HOLD) != 0) return false;
-  // The portal of a simple query has the message's own text, and that of Execute a copy.
   if (ActivePortal->sourceText == debug_query_string) return true;
-  return debug_query_string != nullptr &&
-         strcmp(ActivePortal->sourceText, debug_query_string) == 0 && is_sync_next();
+  return is_executed_by_message(planned) && is_sync_next();
 }
 
 void run_attempts(const QueryDesc* single_write, absl::FunctionRef<bool()> run_attempt) {

@@ -1,5 +1,7 @@
 #include "gateway/write/retry/client_protocol.h"
 
+#include <poll.h>
+
 #include <array>
 #include <utility>
 
@@ -14,6 +16,7 @@ extern "C" {
 #include <libpq/pqformat.h>
 #include <libpq/protocol.h>
 #include <storage/buffile.h>
+#include <tcop/pquery.h>
 #include <tcop/tcopprot.h>
 #include <utils/timeout.h>
 #include <utils/timestamp.h>
@@ -24,6 +27,8 @@ namespace {
 
 /// The type and the length.
 constexpr ssize_t kFlushMessageBytes = 5;
+/// A driver that sends each statement separately is slower than the backend.
+constexpr int kNextStatementTimeoutMilliseconds = 1;
 
 }  // namespace
 
@@ -184,6 +189,26 @@ bool is_sync_next() {
       replies.consumed_close_messages = lappend(replies.consumed_close_messages, message);
     MemoryContextSwitchTo(caller_memory);
   }
+}
+
+bool is_statement_next() {
+  const ClientReplies& replies = get_replies();
+  if (replies.has_consumed_flush || replies.consumed_close_messages != NIL) return false;
+  pollfd input{.fd = MyProcPort->sock, .events = POLLIN};
+  if (pq_buffer_remaining_data() == 0 && poll(&input, 1, kNextStatementTimeoutMilliseconds) != 1)
+    return false;
+  pq_startmsgread();
+  const int message_type = peek_message_type();
+  pq_endmsgread();
+  return message_type == PqMsg_Bind || message_type == PqMsg_Parse;
+}
+
+// The portal of a simple query has the message's own text, and that of Execute a copy.
+bool is_executed_by_message(const PlannedStmt* planned) {
+  return MyProcPort != nullptr && ActivePortal != nullptr &&
+         list_length(ActivePortal->stmts) == 1 && linitial(ActivePortal->stmts) == planned &&
+         debug_query_string != nullptr && ActivePortal->sourceText != debug_query_string &&
+         strcmp(ActivePortal->sourceText, debug_query_string) == 0;
 }
 
 bool hold_copy_output(absl::FunctionRef<bool()> run_attempt) {

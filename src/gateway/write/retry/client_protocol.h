@@ -22,6 +22,12 @@ void intercept_replies();
 /// during Execute. It waits for that message, because the client gets no reply before it sends one.
 bool is_sync_next();
 
+/// True if the client has sent Parse or Bind, and so awaits no reply yet. Call it during Execute.
+/// It waits at most 1 ms.
+bool is_statement_next();
+/// True if `planned` is the whole statement of the current Execute message. Raises no error.
+bool is_executed_by_message(const PlannedStmt* planned);
+
 /// Keeps back the output of the COPY that `run_attempt` runs, and sends it only if that returns
 /// true. Returns the same.
 bool hold_copy_output(absl::FunctionRef<bool()> run_attempt);

@@ -1,0 +1,158 @@
+"""The statements of a pipeline get PostgreSQL's row counts and errors, but share their reads."""
+
+import random
+
+import psycopg
+import pytest
+from psycopg.pq import DiagnosticField, ExecStatus
+
+COLUMNS = "(id int PRIMARY KEY, version int NOT NULL, total smallint CHECK (total <> 13))"
+WRITES = [
+    "INSERT INTO {} VALUES ($1, $2, 0)",
+    "INSERT INTO {} VALUES ($1, $2, 1) ON CONFLICT DO NOTHING",
+    "INSERT INTO {} VALUES ($1, $2, 1), ($1 + 1, $2, 2) ON CONFLICT DO NOTHING",
+    "INSERT INTO {} AS t VALUES ($1, $2, 0) ON CONFLICT (id)"
+    " DO UPDATE SET version = excluded.version WHERE t.version < excluded.version",
+    "INSERT INTO {} VALUES ($1, $2, 0) ON CONFLICT (id) DO UPDATE SET version = excluded.version",
+    "UPDATE {} SET version = $2 WHERE id = $1",
+    "UPDATE {} SET version = version + $2 WHERE id = $1",
+    "UPDATE {} SET total = $2::int WHERE id = $1",
+    "DELETE FROM {} WHERE id = $1 AND version < $2",
+    "DELETE FROM {} WHERE id = $1 + 0 * $2",
+]
+OTHER_STATEMENTS = ["SELECT count(*), sum(version) FROM {}", "SAVEPOINT s", ""]
+RARE_VALUES = [b"13", b"2147483647", b"invalid", None]
+
+
+def read_results(connection):
+    """Returns a description of each result until the Sync."""
+    results = []
+    while True:
+        result = connection.pgconn.get_result()
+        if result is None:
+            continue
+        if result.status == ExecStatus.PIPELINE_SYNC:
+            return results
+        values = [result.get_value(0, column) for column in range(result.nfields)]
+        sqlstate = result.error_field(DiagnosticField.SQLSTATE)
+        results.append((result.status, result.command_status, sqlstate, values))
+
+
+def run_pipeline(connection, table_name, statements, prepares_statements=False):
+    """Sends pairs of a statement and its parameters. The statement None is a Flush."""
+    pgconn = connection.pgconn
+    names = {}
+    if prepares_statements:
+        connection.prepare_threshold = None
+        connection.execute("DEALLOCATE ALL")
+        for index, text in enumerate(WRITES):
+            names[text] = b"s%d" % index
+            pgconn.prepare(names[text], text.format(table_name).encode(), [23, 23])
+    pgconn.enter_pipeline_mode()
+    for text, parameters in statements:
+        if text is None:
+            pgconn.send_flush_request()
+        elif text in names:
+            pgconn.send_query_prepared(names[text], parameters)
+        else:
+            encoded = text.format(table_name).encode()
+            pgconn.send_query_params(encoded, parameters, [23] * len(parameters))
+    pgconn.pipeline_sync()
+    results = read_results(connection)
+    pgconn.exit_pipeline_mode()
+    return results
+
+
+def draw_statements(generator, key_count):
+    statements = []
+    error_probability = generator.choice([0, 0, 0.03])
+    for _ in range(generator.randint(1, 4)):
+        text = generator.choice(WRITES)
+        for _ in range(generator.choice([1, 2, 5, 30])):
+            value = b"%d" % generator.randrange(20, 100)
+            if generator.random() < error_probability:
+                value = generator.choice(RARE_VALUES)
+            statements.append((text, [b"%d" % generator.randrange(key_count), value]))
+        if generator.random() < 0.3:
+            statements.append((generator.choice([*OTHER_STATEMENTS, None]), []))
+    return statements
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_random_pipelines_match_postgresql(session, seed):
+    generator = random.Random(seed)
+    key_count = generator.choice([40, 400]) if seed else 10
+    session.execute(f"CREATE TABLE actual {COLUMNS}")
+    session.execute(f"CREATE TEMPORARY TABLE expected {COLUMNS}")
+    for _ in range(60):
+        statements = draw_statements(generator, key_count)
+        is_block, prepares_statements = generator.random() < 0.6, generator.random() < 0.5
+        if is_block:
+            statements.insert(0, ("BEGIN", []))
+        outcomes = []
+        for table_name in ("actual", "expected"):
+            results = run_pipeline(session, table_name, statements, prepares_statements)
+            status = session.pgconn.transaction_status
+            if is_block:
+                session.execute("COMMIT")
+            rows = session.execute(f"SELECT * FROM {table_name} ORDER BY id").fetchall()
+            outcomes.append((results, status, rows))
+        assert outcomes[0] == outcomes[1], statements
+
+
+@pytest.mark.parametrize(
+    ("later_statement", "sqlstate"),
+    [
+        ((WRITES[0], [b"9", b"invalid"]), b"22P02"),
+        ((WRITES[0], [b"9", None]), b"23502"),
+        (("SELECT 1 / 0", []), b"22012"),
+        (("SELEC", []), b"42601"),
+        (("COMMIT", []), None),
+    ],
+)
+@pytest.mark.parametrize("has_duplicate", [False, True])
+def test_the_first_failing_statement_gets_the_error(
+    session, later_statement, sqlstate, has_duplicate
+):
+    session.execute(f"CREATE TABLE actual {COLUMNS}")
+    session.execute("INSERT INTO actual VALUES (%s, 0, 0)", [2 if has_duplicate else 100])
+    inserts = [(WRITES[0], [b"%d" % key, b"0"]) for key in range(4)]
+    results = run_pipeline(session, "actual", [("BEGIN", []), *inserts, later_statement])
+    expected = [None, None, b"23505", None, None] if has_duplicate else [None] * 4 + [sqlstate]
+    assert [result[2] for result in results[1:]] == expected
+    if session.pgconn.transaction_status != psycopg.pq.TransactionStatus.IDLE:
+        session.execute("COMMIT")
+    is_committed = not has_duplicate and sqlstate is None
+    assert session.execute("SELECT count(*) FROM actual").fetchone() == (5 if is_committed else 1,)
+
+
+def test_the_counts_of_a_pipeline_hold_at_its_commit(open_session):
+    session, other = open_session(), open_session()
+    session.execute(f"CREATE TABLE actual {COLUMNS}")
+    session.execute("INSERT INTO actual VALUES (0, 0, 0), (2, 0, 0)")
+    updates = [(WRITES[5], [b"%d" % key, b"1"]) for key in range(4)]
+    results = run_pipeline(session, "actual", [("BEGIN", []), *updates])
+    assert [result[1] for result in results[1:]] == [b"UPDATE 1", b"UPDATE 0"] * 2
+    other.execute("DELETE FROM actual WHERE id = 2")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        session.execute("COMMIT")
+
+
+def test_a_rollback_to_a_savepoint_undoes_only_later_statements(session):
+    session.execute(f"CREATE TABLE actual {COLUMNS}")
+    inserts = [(WRITES[0], [b"%d" % key, b"0"]) for key in range(6)]
+    statements = [("BEGIN", []), *inserts[:3], ("SAVEPOINT s", []), *inserts[3:], inserts[0]]
+    assert run_pipeline(session, "actual", statements)[-1][2] == b"23505"
+    session.execute("ROLLBACK TO s")
+    session.execute("COMMIT")
+    assert session.execute("SELECT id FROM actual ORDER BY id").fetchall() == [(0,), (1,), (2,)]
+
+
+def test_a_batch_larger_than_a_group(session):
+    session.execute("CREATE TABLE actual (id serial PRIMARY KEY, version int)")
+    with session.transaction(), session.cursor() as cursor:
+        cursor.executemany("INSERT INTO actual (version) VALUES (%s)", [[n] for n in range(5000)])
+        assert cursor.rowcount == 5000
+        cursor.executemany("DELETE FROM actual WHERE id = %s", [[n] for n in range(4001, 9000)])
+        assert cursor.rowcount == 1000
+    assert session.execute("SELECT count(*), max(id) FROM actual").fetchone() == (4000, 4000)
