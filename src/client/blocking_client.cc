@@ -58,8 +58,8 @@ class BlockingClient::Impl {
     do {
       // is_interrupted may have made a call, which ended by suspending the time.
       get_context().scheduler.resume_time();
-      has_finished =
-          environment_->get_loop().run_until(is_done, polls_interrupts ? kInterruptInterval : 1h);
+      has_finished = polls_interrupts ? run_until_poll(is_done)
+                                      : environment_->get_loop().run_until(is_done, 1h);
     } while (!has_finished && !(polls_interrupts && options_.is_interrupted()));
     get_context().scheduler.suspend_time();
     return has_finished;
@@ -92,6 +92,16 @@ class BlockingClient::Impl {
 
  private:
   client_internal::Context& get_context() { return *client_.context_; }
+
+  /// Returns is_done(). With a shared client, a poll shares the wakeup of a tick if there is one.
+  bool run_until_poll(const std::function<bool()>& is_done) {
+    EventLoop& loop = environment_->get_loop();
+    if (!options_.client.shared_client) return loop.run_until(is_done, kInterruptInterval);
+    const MonotonicTime poll_time = loop.get_monotonic_time() + kInterruptInterval;
+    loop.run_until([&] { return is_done() || loop.get_monotonic_time() >= poll_time; },
+                   get_context().scheduler.get_tick_interval() + kInterruptInterval);
+    return is_done();
+  }
 
   std::unique_ptr<SnapshotLease> start_lease(client_internal::LeaseDescription lease) {
     if (!lease_thread_) {

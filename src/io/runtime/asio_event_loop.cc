@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMaxHandlerTime = std::chrono::microseconds(500);
 /// The timeout of epoll_wait is in milliseconds, so a shorter wait uses a timer.
 constexpr Duration kMinPollTimeout = std::chrono::milliseconds(2);
+/// A longer wait may end 1 ms late, which saves a second wakeup and its timer.
+constexpr Duration kMinInexactTimeout = std::chrono::milliseconds(20);
 /// Keeps a deadline representable when a caller passes Duration::max().
 constexpr Duration kMaxDelay = std::chrono::years(100);
 
@@ -109,7 +111,9 @@ void AsioEventLoop::finish_iteration() {
 
 void AsioEventLoop::wait_for_handler(MonotonicTime deadline) {
   const Duration delay = deadline - get_monotonic_time();
-  if (delay >= kMinPollTimeout) {
+  if (delay >= kMinInexactTimeout) {
+    context_.run_one_for(delay);
+  } else if (delay >= kMinPollTimeout) {
     // Unlike the timer, this timeout needs no system call and ends with the wait. It is rounded up.
     context_.run_one_for(delay - std::chrono::milliseconds(1));
   } else if (delay > Duration::zero()) {

@@ -37,7 +37,7 @@ class AsioEventLoop final : public EventLoop {
   void run_due_timers();
   void run_posted_tasks();
   void finish_iteration();
-  /// Runs one handler, or returns at or shortly before `deadline`.
+  /// Runs one handler, or returns within 1 ms of `deadline`.
   void wait_for_handler(MonotonicTime deadline);
   void arm_wakeup(MonotonicTime deadline);
 
