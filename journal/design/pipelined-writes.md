@@ -27,5 +27,4 @@ Decisions:
 
 Differences from PostgreSQL: statements after a failing one may have drawn sequence values. A simple Query that directly follows a Parse or Bind is answered with the group's error, where PostgreSQL would skip it until Sync.
 
-Not deferred: `RETURNING`, statements that evaluate stored values in the gateway, `REPEATABLE READ`, transactions with DDL, and batches that alternate between statements.
-`RETURNING` of an insert (JDBC's generated keys) is the most useful next step: its rows are known without the read, and would be held like the counts.
+Not deferred: `RETURNING` other than of a plain insert, statements that evaluate stored values in the gateway, `REPEATABLE READ`, transactions with DDL, and batches that alternate between statements.

@@ -336,7 +336,8 @@ void run_write(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next) 
   const bool has_no_rows =
       query->estate->es_processed == 0 && cpp_call(get_statistics).call_count == call_count;
   if (has_no_rows || query->plannedstmt->resultRelations != NIL ||
-      (query->plannedstmt->hasReturning && IsTransactionBlock())) {
+      (query->plannedstmt->hasReturning && IsTransactionBlock() &&
+       !get_transaction().has_deferred_writes())) {
     confirm_statement();
   }
 }
@@ -388,6 +389,10 @@ void reject_replaced_function(Oid function_id) {
 }
 
 }  // namespace
+
+void confirm_deferred_results() {
+  if (IsTransactionBlock()) confirm_statement();
+}
 
 void confirm_login() { begin_confirmed_statement(); }
 

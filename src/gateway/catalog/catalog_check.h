@@ -14,6 +14,8 @@ namespace nyala {
 
 /// Hook steps, which require PostgreSQL mode.
 void confirm_login();
+/// Must precede the rows that deferred writes return. Requires PostgreSQL mode.
+void confirm_deferred_results();
 /// Makes the session confirm the catalog before it sends an error that can depend on it.
 void confirm_later_errors();
 void begin_query_check(const ExecutorStartCall& call);

@@ -9,6 +9,7 @@ from psycopg.pq import DiagnosticField, ExecStatus
 COLUMNS = "(id int PRIMARY KEY, version int NOT NULL, total smallint CHECK (total <> 13))"
 WRITES = [
     "INSERT INTO {} VALUES ($1, $2, 0)",
+    "INSERT INTO {} VALUES ($1, $2, 0) RETURNING id, version",
     "INSERT INTO {} VALUES ($1, $2, 1) ON CONFLICT DO NOTHING",
     "INSERT INTO {} VALUES ($1, $2, 1), ($1 + 1, $2, 2) ON CONFLICT DO NOTHING",
     "INSERT INTO {} AS t VALUES ($1, $2, 0) ON CONFLICT (id)"
@@ -130,7 +131,7 @@ def test_the_counts_of_a_pipeline_hold_at_its_commit(open_session):
     session, other = open_session(), open_session()
     session.execute(f"CREATE TABLE actual {COLUMNS}")
     session.execute("INSERT INTO actual VALUES (0, 0, 0), (2, 0, 0)")
-    updates = [(WRITES[5], [b"%d" % key, b"1"]) for key in range(4)]
+    updates = [(WRITES[6], [b"%d" % key, b"1"]) for key in range(4)]
     results = run_pipeline(session, "actual", [("BEGIN", []), *updates])
     assert [result[1] for result in results[1:]] == [b"UPDATE 1", b"UPDATE 0"] * 2
     other.execute("DELETE FROM actual WHERE id = 2")

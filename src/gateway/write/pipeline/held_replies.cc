@@ -83,11 +83,11 @@ int put_message(char type, const char* data, size_t size_bytes) {
     if (type == PqMsg_ReadyForQuery) check_discarded_replies();
     return 0;
   } else if (replies.statement_count > 0) {
-    const bool can_hold =
-        type == PqMsg_CommandComplete
-            ? std::exchange(replies.expects_completion, false)
-            : type == PqMsg_NoticeResponse ||
-                  (type != PqMsg_ReadyForQuery && replies.size_bytes < kMaxHeldBytes);
+    const bool can_hold = type == PqMsg_CommandComplete
+                              ? std::exchange(replies.expects_completion, false)
+                              : type == PqMsg_NoticeResponse ||
+                                    (type != PqMsg_ReadyForQuery && type != PqMsg_PortalSuspended &&
+                                     replies.size_bytes < kMaxHeldBytes);
     if (can_hold) {
       cpp_call([&] { replies.messages.emplace_back(type, std::string(data, size_bytes)); });
       replies.size_bytes += sizeof(HeldReplies::Message) + size_bytes;
@@ -146,6 +146,8 @@ void release_completion(uint64_t row_count) {
 
 void discard_held_replies() {
   HeldReplies& replies = get_replies();
+  std::erase_if(replies.messages,
+                [](const auto& message) { return message.type == PqMsg_DataRow; });
   send_leading_messages();
   replies.messages.clear();
   replies.size_bytes = replies.statement_count = 0;

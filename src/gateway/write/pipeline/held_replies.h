@@ -12,7 +12,7 @@ void hold_completion(void (*resolve_statements)());
 /// Sends the replies through the oldest held completion, with `row_count` in that. If that is the
 /// running statement's, which then reports its own count, it sends all.
 void release_completion(uint64_t row_count);
-/// For an error of the oldest statement. Sends the replies before its completion, and discards all
+/// For an error of the oldest statement. Sends the replies before its results, and discards all
 /// others until the ErrorResponse.
 void discard_held_replies();
 /// Raises an error between discard_held_replies and the ErrorResponse, because a handler has then

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "gateway/catalog/catalog_check.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/ddl/replay/replay_conflict.h"
 #include "gateway/transaction/buffer/column_rows.h"
@@ -15,6 +16,10 @@
 #include "gateway/write/planner/function_calls.h"
 #include "gateway/write/retry/client_protocol.h"
 #include "gateway/write/retry/conflict_errors.h"
+
+extern "C" {
+#include <tcop/pquery.h>
+}
 
 namespace nyala {
 namespace {
@@ -32,6 +37,8 @@ struct StatementGroup {
   absl::flat_hash_set<std::string> keys;
   /// The index of each statement's first row, and the number of rows.
   std::vector<uint32_t> row_offsets{0};
+  /// A statement has RETURNING.
+  bool has_results = false;
   /// Of the last statement that was resolved.
   uint64_t last_row_count = 0;
 };
@@ -103,6 +110,7 @@ void resolve_statements(StatementGroup& group, Relation relation, size_t begin_i
     resolve_statements(group, relation, begin_index, middle_index);
     return resolve_statements(group, relation, middle_index, end_index);
   }
+  if (group.has_results) pg_call(confirm_deferred_results);
   for (size_t index = begin_index; index < end_index; ++index) {
     group.last_row_count =
         std::count(is_row_applied.begin() + (group.row_offsets[index] - first_row),
@@ -145,6 +153,7 @@ std::optional<uint64_t> defer_statement(const StatementWrites& writes, const Bat
                   BatchBuilder(writes.get_schema(), rows.batch.spec, rows.options));
   }
   group->origin = {writes.get_command_id(), writes.get_subtransaction_id()};
+  group->has_results |= ActivePortal->strategy == PORTAL_ONE_RETURNING;
   group->keys.insert(std::move_iterator(keys.begin()), std::move_iterator(keys.end()));
   append_statement(*group, rows);
   get_transaction().set_has_deferred_writes(true);

@@ -82,8 +82,8 @@ struct WritePlan {
   bool assigns_read_values = false;
   /// The source query finds the rows of an UPDATE, DELETE or MERGE in its snapshot.
   bool scans_target = false;
-  /// The statement is one blind write whose rows depend only on its parameters. It returns no row,
-  /// and a rollback undoes all but its use of sequences.
+  /// The statement is one blind write whose rows depend only on its parameters. So do its results,
+  /// apart from its count and errors, and a rollback undoes all but its use of sequences.
   bool is_deferrable = false;
   /// Read it with list_clauses. The source column after the key has the index of a row's clause, or
   /// NULL for a row that is not written. An inserted row's key is NULL.

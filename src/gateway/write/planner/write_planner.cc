@@ -205,7 +205,8 @@ Plan* finish_part(StatementPart& part, PlannedStmt* planned, Plan* source) {
   foreach_node(CommonTableExpr, input, part.inputs) {
     plan.input_writes = lappend_int(plan.input_writes, find_with_subplan(planned, input->ctename));
   }
-  plan.is_deferrable &= plan.is_blind;
+  plan.is_deferrable &=
+      plan.is_blind && (plan.returning == NIL || plan.command == WriteCommand::kInsert);
   table_close(part.relation, NoLock);
   return make_write_node(plan, source);
 }
@@ -242,8 +243,8 @@ PlannedStmt* plan_parts(const PlannerCall& call, const List* parts, NextPlanner 
           list_nth_cell(planned->subplans, find_with_subplan(planned, part->definition->ctename)));
       subplan = finish_part(*part, planned, static_cast<Plan*>(subplan));
     } else {
-      part->plan.is_deferrable = !has_side_effects && !has_nested_statements &&
-                                 part->plan.returning == NIL && has_constant_source(planned);
+      part->plan.is_deferrable =
+          !has_side_effects && !has_nested_statements && has_constant_source(planned);
       planned->planTree = finish_part(*part, planned, planned->planTree);
       planned->commandType = command_type;
       planned->hasReturning = part->plan.returning != NIL;
