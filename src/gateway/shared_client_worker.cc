@@ -21,6 +21,7 @@ extern "C" {
 #include <postmaster/interrupt.h>
 #include <storage/ipc.h>
 #include <storage/latch.h>
+#include <storage/pmsignal.h>
 #include <utils/wait_event.h>
 }
 
@@ -41,6 +42,7 @@ constexpr size_t kCpusPerCallThread = 8;
 constexpr size_t kCpusPerBulkThread = 8;
 /// At a shutdown, the sessions get their signal at the same time, and may have commits to finish.
 constexpr Duration kDrainTimeout = 3s;
+constexpr long kErrorDelayMicroseconds = 1'000'000;
 
 SharedClientLayout& get_layout() { return get_process_context().shared_client.get_state(); }
 
@@ -146,6 +148,13 @@ SharedClientAddresses choose_shared_client() {
 extern "C" PGDLLEXPORT void nyala_run_shared_client(Datum) {
   pqsignal(SIGTERM, SignalHandlerForShutdownRequest);
   BackgroundWorkerUnblockSignals();
+  // The postmaster restarts it at once, so a lasting error would otherwise be a busy loop.
+  before_shmem_exit(
+      [](int, Datum) {
+        if (!ShutdownRequestPending && PostmasterIsAlive())
+          pg_usleep(nyala::kErrorDelayMicroseconds);
+      },
+      0);
   nyala::cpp_call(nyala::run_shared_client);
   // The postmaster restarts a worker only after this exit code.
   proc_exit(1);

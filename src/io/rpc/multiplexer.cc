@@ -133,6 +133,8 @@ class RpcMultiplexer::Impl {
       return true;
     }
     if (header.kind != FrameKind::kRequest) return false;
+    // The caller may have learned it through another multiplexer, and the server may not know it.
+    environment_.get_version_gate().observe_cluster_version(header.cluster_version);
     const auto call = std::make_shared<MultiplexedCall>();
     call->address = channel.address;
     call->method = {header.method};
