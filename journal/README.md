@@ -44,6 +44,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The cost of a one-row log entry](design/one-row-entries.md)
 - [Which outages one ordinary fault causes](design/outage-triage.md)
 - [Page faults set the tail latency](design/page-faults.md)
+- [Pageable metadata](design/pageable-metadata.md)
 - [Driver batches of one-row statements](design/pipelined-writes.md)
 - [Misplaced tablets, and the capacity of a copy's target](design/placement-repair.md)
 - [Pushdown that may fail](design/pushdown-fallback.md)

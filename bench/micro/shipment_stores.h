@@ -2,6 +2,7 @@
 // Files go under TMPDIR.
 #pragma once
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -188,6 +189,22 @@ class ShipmentStores {
   /// Scans every store at `timestamp`, and returns the CPU nanoseconds.
   double scan_stores(const std::shared_ptr<const CompiledPlan>& plan, Timestamp timestamp) const {
     return measure_nanoseconds([&] { execute_plan(plan, timestamp).take_partial_result(); });
+  }
+
+  void evict_page_cache() const {
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory_)) {
+      const int descriptor = open(entry.path().c_str(), O_RDONLY);
+      posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+      close(descriptor);
+    }
+  }
+
+  void reopen_stores() {
+    for (size_t index = 0; index < stores.size(); ++index) {
+      stores[index].reset();
+      stores[index] =
+          check_ok(TabletStore::open_store(*context, directory_ / std::to_string(index)));
+    }
   }
 
   double sum_status(auto StoreStatus::* member) const {

@@ -16,16 +16,17 @@ double measure_scans(ShipmentStores& server, const std::shared_ptr<const Compile
   return get_median(times);
 }
 
-double measure_point_reads(ShipmentStores& server) {
-  constexpr size_t kReadCount = 20'000;
+double measure_point_reads(ShipmentStores& server, size_t read_count = 20'000) {
+  std::vector<ColumnId> columns;
+  for (const ColumnSchema& column : server.schema.columns) columns.push_back(column.id);
   return measure_nanoseconds([&] {
-           for (size_t count = 0; count < kReadCount; ++count) {
+           for (size_t count = 0; count < read_count; ++count) {
              std::string key;
              append_key_column(key, static_cast<int64_t>(server.random.draw_below(
                                         server.dataset.get_initial_row_count())));
              TabletStore& store = *server.stores[server.get_tablet_index(key)];
-             const auto cursor =
-                 check_ok(store.open_snapshot(server.now))->open_cursor({.keys = {&key, 1}});
+             const auto cursor = check_ok(store.open_snapshot(server.now))
+                                     ->open_cursor({.keys = {&key, 1}, .columns = columns});
              NYALA_CHECK(check_ok(cursor->advance_block()) != 0);
              benchmark::DoNotOptimize(check_ok(cursor->read_visible_rows()));
              for (const ColumnSchema& column : server.schema.columns) {
@@ -33,7 +34,7 @@ double measure_point_reads(ShipmentStores& server) {
              }
            }
          }) /
-         kReadCount;
+         static_cast<double>(read_count);
 }
 
 void load_and_read(benchmark::State& state, StoreShape shape) {
@@ -159,6 +160,35 @@ void write_uncached(benchmark::State& state, double active_share, bool is_scatte
   }
 }
 
+/// Reads a table that is 30 times the cache, and that the kernel's page cache lacks.
+void read_cold(benchmark::State& state) {
+  constexpr size_t kCacheBytes = 16 << 20;
+  constexpr size_t kPointReadCount = 200;
+  for (auto iteration : state) {
+    ShipmentStores server(kDenseShape, kCacheBytes);
+    server.prepare_rows();
+    const auto measure_cold = [&](const std::string& name, double count, auto function) {
+      server.evict_page_cache();
+      const double read_count = server.get_counter_value("file_reads");
+      const auto start = std::chrono::steady_clock::now();
+      state.counters[name + "_cpu_ns"] = measure_nanoseconds(function) / count;
+      const Duration elapsed = std::chrono::steady_clock::now() - start;
+      state.counters[name + "_wall_ns"] = static_cast<double>(elapsed.count()) / count;
+      state.counters[name + "_reads"] =
+          (server.get_counter_value("file_reads") - read_count) / count;
+    };
+    measure_cold("open", 1, [&] { server.reopen_stores(); });
+    state.counters["pinned_per_kb"] = 1000 * server.sum_status(&StoreStatus::metadata_bytes) /
+                                      server.sum_status(&StoreStatus::disk_bytes);
+    const auto plan = server.compile_status_board(0);
+    const auto row_count = static_cast<double>(server.dataset.get_initial_row_count());
+    measure_cold("scan", row_count, [&] { server.scan_stores(plan, server.now); });
+    state.counters["decoding_scan_ns"] = measure_scans(server, plan) / row_count;
+    measure_cold("point", kPointReadCount, [&] { measure_point_reads(server, kPointReadCount); });
+  }
+}
+
+BENCHMARK(read_cold)->Iterations(1);
 BENCHMARK_CAPTURE(write_uncached, scattered, 1.0 / 15, true)->Iterations(1);
 BENCHMARK_CAPTURE(write_uncached, most, 0.6, false)->Iterations(1);
 BENCHMARK_CAPTURE(write_uncached, newest, 1.0 / 15, false)->Iterations(1);

@@ -23,6 +23,11 @@ class File {
 
   /// Fills `output`. Returns kCorruption if the file ends first.
   virtual Result<void> read_bytes(uint64_t offset, std::span<char> output) const = 0;
+  /// Starts to read the range in the background, so that a later read_bytes waits less. Returns
+  /// true if it could fill `output` without waiting for the disk. Errors are left to read_bytes.
+  virtual bool start_read(uint64_t offset, std::span<char> output) const { return false; }
+  /// A hint that reads are not sequential, so that the system reads only what they request.
+  virtual void disable_read_ahead() {}
   virtual Result<void> write_bytes(uint64_t offset, std::string_view bytes) = 0;
   /// After an error the unsynced writes may be lost, and no later sync makes them durable.
   virtual Result<void> sync_data() = 0;

@@ -45,47 +45,86 @@ void OldVersionCache::clear_versions() {
   charge_.set_bytes(0);
 }
 
-Block::Block(MemoryAccounts& accounts, const ColumnLayout& layout, uint64_t id)
+std::vector<Slot> create_slots(const ColumnLayout& layout, const StoredPageList& pages) {
+  std::vector<Slot> slots(layout.get_slot_count());
+  for (size_t index = 0; index < slots.size(); ++index) {
+    const PageSummary summary = pages.get_summary(index, layout.get_default_bounds(index));
+    slots[index].bounds = summary.bounds;
+    slots[index].updated_at = summary.updated_at;
+  }
+  return slots;
+}
+
+Block::Block(MemoryAccounts& accounts, uint64_t id)
     : undo(accounts.undo),
       keys(accounts.cache),
       old_versions(accounts.cache),
       id(id),
       accounts_(accounts),
-      metadata_charge_(accounts.metadata) {
-  add_slots(layout);
-}
+      slot_charge_(accounts) {}
 
 Block::~Block() {
   for (Slot& slot : slots) release_page(slot);
+  set_rowset_share(0, false);
+}
+
+void Block::set_rowset_charge(PageableCharge& charge) {
+  rowset_charge_ = &charge;
+  update_metadata_charge();
 }
 
 void Block::add_slots(const ColumnLayout& layout) {
-  const size_t first_new_slot = slots.size();
   slots.reserve(layout.get_slot_count());
-  slots.resize(std::max(first_new_slot, layout.get_slot_count()));
-  for (const ColumnInfo& column : layout.get_columns()) {
-    if (column.slot < first_new_slot) continue;
-    slots[column.slot].bounds.add_value(column.default_value);
+  for (size_t index = slots.size(); index < layout.get_slot_count(); ++index) {
+    slots.emplace_back().bounds = layout.get_default_bounds(index);
     has_only_dirty_pages = false;
   }
   update_metadata_charge();
 }
 
-void Block::restore_from(std::shared_ptr<const StoredBlock> stored_block) {
-  stored = std::move(stored_block);
+void Block::restore_from(BlockImage image, const ColumnLayout& layout) {
+  stored = std::move(image.block);
   summary = stored->summary;
+  if (image.pages == nullptr) return;
+  std::vector<Slot> stored_slots = create_slots(layout, *image.pages);
+  // A merge has cached some of the pages that it wrote.
   for (size_t index = 0; index < slots.size(); ++index) {
-    if (const StoredPage page = stored->pages.get_page(index); page.base) {
-      slots[index].bounds = page.bounds;
-      slots[index].updated_at = page.updated_at;
-    }
+    stored_slots[index].page = std::move(slots[index].page);
+    stored_slots[index].charged_units = slots[index].charged_units;
   }
+  restore_slots(std::move(image.pages), std::move(stored_slots));
+}
+
+void Block::restore_slots(std::shared_ptr<const StoredPageList> pages,
+                          std::vector<Slot> stored_slots) {
+  stored_pages = std::move(pages);
+  slots = std::move(stored_slots);
+  if (deferred != nullptr) {
+    deferred->visit_all_cells([&](const ColumnInfo& column, const ValueView& value,
+                                  Timestamp time) { record_deferred_cell(column, value, time); });
+  }
+  slot_usage.record_use();
+  // The statistics of the rowset may have only its total for this block.
+  report_change();
   update_metadata_charge();
 }
 
-void Block::complete_flush(std::shared_ptr<const StoredBlock> stored_block,
-                           const ColumnLayout& layout, Timestamp flush_timestamp) {
-  stored = std::move(stored_block);
+void Block::try_evict_slots() {
+  if (!has_slots() || pin_count != 0 || cached_units_ != 0 || has_unsaved_slots() ||
+      slot_pin_count.load(std::memory_order_acquire) != 0) {
+    return;
+  }
+  std::vector<Slot>().swap(slots);
+  stored_pages.reset();
+  slot_usage = {};
+  update_metadata_charge();
+}
+
+void Block::complete_flush(const BlockImage& image, const ColumnLayout& layout,
+                           Timestamp flush_timestamp) {
+  stored = image.block;
+  summary.deleted_row_weight = stored->summary.deleted_row_weight;
+  if (has_slots() && image.pages != nullptr) stored_pages = image.pages;
   undo.discard_through(flush_timestamp);
   old_versions.clear_versions();
   report_change();
@@ -96,8 +135,8 @@ void Block::complete_flush(std::shared_ptr<const StoredBlock> stored_block,
     const bool is_unchanged = std::max(slot.updated_at, summary.appended_at) <= flush_timestamp;
     if (layout.find_column_in_slot(index) == nullptr) {
       if (index < layout.get_slot_count()) release_page(slot);
-    } else if ((slot.is_dirty || slot.has_deferred_cells) && stored->pages.has_page(index)) {
-      if (is_unchanged) slot.bounds = stored->pages.get_page(index).bounds;
+    } else if ((slot.is_dirty || slot.has_deferred_cells) && stored_pages->has_page(index)) {
+      if (is_unchanged) slot.bounds = stored_pages->get_summary(index, {}).bounds;
       // Without undo, every later change is deferred and has not reached the page.
       if (slot.is_dirty && (is_unchanged || undo.is_empty())) {
         slot.usage.record_use();
@@ -111,7 +150,8 @@ void Block::complete_flush(std::shared_ptr<const StoredBlock> stored_block,
 }
 
 void Block::discard_deferred_writes(Timestamp flush_timestamp) {
-  const std::vector<UndoChunk> chunks = deferred->collect_chunks();
+  const std::vector<UndoChunk> chunks =
+      has_slots() ? deferred->collect_chunks() : std::vector<UndoChunk>();
   for (const UndoRecord& record : split_chunks(chunks, {}, flush_timestamp)) {
     visit_cells(record.cells, [&](ColumnId id, const ValueView& value) {
       Slot& slot = slots[deferred->get_layout()->find_column(id)->slot];
@@ -144,16 +184,19 @@ void Block::add_dirty_page(size_t slot_index, Page page) {
 void Block::age_pages() {
   keys.age_cache();
   old_versions.age_versions();
-  if (pin_count != 0 || cached_units_ == 0) return;
-  for (Slot& slot : slots) {
+  if (pin_count != 0) return;
+  for (size_t index = 0; index < slots.size() && cached_units_ != 0; ++index) {
+    Slot& slot = slots[index];
     if (slot.page && !slot.is_dirty && slot.usage.advance_age()) release_page(slot);
   }
+  if (slot_usage.advance_age()) try_evict_slots();
 }
 
 void Block::evict_clean_pages() {
   for (Slot& slot : slots) {
     if (pin_count == 0 && !slot.is_dirty) release_page(slot);
   }
+  try_evict_slots();
 }
 
 void Block::update_charge(Slot& slot, bool is_dirty) {
@@ -171,7 +214,7 @@ void Block::update_charge(Slot& slot, bool is_dirty) {
   add_units(slot.is_dirty, -int64_t{slot.charged_units});
   slot.charged_units = units;
   slot.is_dirty = is_dirty;
-  has_dirty_page |= is_dirty;
+  if (is_dirty && !std::exchange(has_dirty_page, true)) update_metadata_charge();
 }
 
 void Block::release_page(Slot& slot) {
@@ -181,8 +224,20 @@ void Block::release_page(Slot& slot) {
 
 void Block::update_metadata_charge() {
   accounts_.record_block(summary.string_bytes);
-  metadata_charge_.set_bytes(sizeof(Block) + slots.size() * sizeof(Slot) + summary.min_key.size() +
-                             summary.max_key.size() + (stored ? stored->get_size_bytes() : 0));
+  slot_charge_.set_state(
+      slots.capacity() * sizeof(Slot) + (stored_pages ? stored_pages->get_size_bytes() : 0),
+      has_unsaved_slots() ? 1 : 0);
+  set_rowset_share(
+      sizeof(Block) + summary.get_heap_bytes() + (stored ? stored->get_size_bytes() : 0),
+      is_unsaved());
+}
+
+void Block::set_rowset_share(size_t size_bytes, bool is_unsaved) {
+  if (rowset_charge_ == nullptr) return;
+  rowset_charge_->add_state(static_cast<int64_t>(size_bytes) - charged_bytes_,
+                            int{is_unsaved} - int{is_counted_unsaved_});
+  charged_bytes_ = static_cast<uint32_t>(size_bytes);
+  is_counted_unsaved_ = is_unsaved;
 }
 
 }  // namespace nyala::storage

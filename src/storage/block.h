@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "storage/cache/memory_account.h"
+#include "storage/cache/metadata_pin.h"
 #include "storage/cache/stored_block.h"
 #include "storage/format/bitmap.h"
 #include "storage/format/column_layout.h"
@@ -73,12 +74,12 @@ struct KeyCache {
 
   KeyIndex index;
   std::string bloom_filter;
-  UsageCounter usage;
   /// What the absent index would have saved recently: probes of blocks for a rowset, and searches
   /// of the key page for a block.
   size_t excess_probe_count = 0;
   /// Nothing is evicted while this is positive.
   uint32_t pin_count = 0;
+  UsageCounter usage;
   MemoryCharge charge;
 };
 
@@ -100,6 +101,9 @@ struct alignas(64) Slot {
 };
 
 static_assert(sizeof(Slot) == 64);
+
+/// Returns the slots of a block that has `pages` and no later change.
+std::vector<Slot> create_slots(const ColumnLayout& layout, const StoredPageList& pages);
 
 /// The part of a block at an old snapshot that a reader has rebuilt from many undo records.
 struct OldVersion {
@@ -133,21 +137,39 @@ class OldVersionCache {
 };
 
 /// A row never moves within its block. Guarded by the mutex of the store that the block is in.
+///
+/// The object exists while its rowset is loaded. Its slots and page list can be evicted before
+/// that, if they follow from `stored` and `deferred`.
 class Block {
  public:
-  /// A block without rows, whose pages are absent and have default values.
-  Block(MemoryAccounts& accounts, const ColumnLayout& layout, uint64_t id);
+  /// A block without rows and slots.
+  Block(MemoryAccounts& accounts, uint64_t id);
   Block(const Block&) = delete;
   ~Block();
 
-  /// Adds slots for the columns that `layout` has added.
+  /// Charges this object to its rowset, and reports there whether it has unsaved changes.
+  void set_rowset_charge(PageableCharge& charge);
+  bool has_slots() const { return !slots.empty(); }
+  bool has_page(size_t slot_index) const { return has_slots() && slots[slot_index].page; }
+  BlockImage get_image() const { return {stored, stored_pages}; }
+  /// Adds the missing slots of `layout`, whose pages are absent and have default values. Requires
+  /// a new block or has_slots().
   void add_slots(const ColumnLayout& layout);
-  /// Takes the summary and the bounds of a new block from `stored_block`.
-  void restore_from(std::shared_ptr<const StoredBlock> stored_block);
-  /// Records that `stored_block` has the contents at `flush_timestamp`, which releases the pages,
-  /// undo and deferred writes that it covers, and the columns that `layout` has dropped.
-  void complete_flush(std::shared_ptr<const StoredBlock> stored_block, const ColumnLayout& layout,
+  /// Takes the summary of a new block from `image`, and the bounds if that has a page list.
+  void restore_from(BlockImage image, const ColumnLayout& layout);
+  /// Requires !has_slots(), the page list of `stored`, and create_slots of it.
+  void restore_slots(std::shared_ptr<const StoredPageList> pages, std::vector<Slot> stored_slots);
+  /// Has no effect if a page is present, or the slots are pinned or unsaved.
+  void try_evict_slots();
+  /// Records that `image` has the contents at `flush_timestamp`, which releases the pages, undo and
+  /// deferred writes that it covers, and the columns that `layout` has dropped. Its page list may
+  /// be null if that is unchanged.
+  void complete_flush(const BlockImage& image, const ColumnLayout& layout,
                       Timestamp flush_timestamp);
+  /// Returns true if the block differs from what its rowset's saved directory describes.
+  bool is_unsaved() const { return has_unsaved_slots() || deferred != nullptr; }
+  /// Recomputes the charges for this object and its slots.
+  void update_metadata_charge();
   /// The next change of the rows or their bounds appends `block_index` to `stale_block_indexes`.
   void report_next_change(std::vector<uint32_t>& stale_block_indexes, uint32_t block_index) {
     is_change_reported = false;
@@ -159,7 +181,7 @@ class Block {
   void cache_page(size_t slot_index, Page page);
   /// Requires an absent page. Takes the bounds from `page`.
   void add_dirty_page(size_t slot_index, Page page);
-  /// One step of the eviction policy for each clean page.
+  /// One step of the eviction policy for each clean page, and for the slots.
   void age_pages();
   /// Evicts them all, unless the block is pinned.
   void evict_clean_pages();
@@ -198,6 +220,7 @@ class Block {
     slot.bounds.add_value(value);
     slot.updated_at = timestamp;
     slot.has_deferred_cells = true;
+    if (!is_counted_unsaved_) set_rowset_share(charged_bytes_, true);
     report_change();
   }
   /// Returns the value that a deferred write gives the cell, if one does.
@@ -222,10 +245,13 @@ class Block {
     return summary.deleted_row_count != 0 && !slots[ColumnLayout::kDeletedSlot].page.is_null(row);
   }
 
-  /// By slot.
+  /// By slot. Empty while they are evicted.
   std::vector<Slot> slots;
   /// Nothing is evicted while this is positive.
   uint32_t pin_count = 0;
+  /// The slots, but not their pages, stay while this is positive.
+  PinCount slot_pin_count = 0;
+  UsageCounter slot_usage;
   /// Some page is dirty.
   bool has_dirty_page = false;
   /// Every page is dirty, and so present.
@@ -241,6 +267,8 @@ class Block {
   OldVersionCache old_versions;
   /// Null until the first flush. Only the maintenance operation replaces it.
   std::shared_ptr<const StoredBlock> stored;
+  /// The page list of `stored`. Null without that, and while the slots are evicted.
+  std::shared_ptr<const StoredPageList> stored_pages;
   /// In an inherited rowset: the rows that pass the key filter, once a scan has needed them.
   std::unique_ptr<const RowBitmap> contained_rows;
   /// Unique in the store.
@@ -264,15 +292,22 @@ class Block {
   void update_charge(Slot& slot, bool is_dirty);
   /// Applies the deferred writes that `stored` has to the pages that are present, and drops them.
   void discard_deferred_writes(Timestamp flush_timestamp);
-  void update_metadata_charge();
+  bool has_unsaved_slots() const {
+    return has_dirty_page || !undo.is_empty() || stored == nullptr || !stored->page_list;
+  }
+  void set_rowset_share(size_t size_bytes, bool is_unsaved);
 
   MemoryAccounts& accounts_;
   /// The charge of the clean pages, so that eviction can pass a block without any.
   int64_t cached_units_ = 0;
-  MemoryCharge metadata_charge_;
+  PageableCharge slot_charge_;
+  /// The argument of set_rowset_charge, and what has been added to it.
+  PageableCharge* rowset_charge_ = nullptr;
+  uint32_t charged_bytes_ : 31 = 0;
+  bool is_counted_unsaved_ : 1 = false;
   /// The arguments of report_next_change.
-  std::vector<uint32_t>* stale_block_indexes_ = nullptr;
   uint32_t block_index_ = 0;
+  std::vector<uint32_t>* stale_block_indexes_ = nullptr;
 };
 
 }  // namespace nyala::storage

@@ -5,19 +5,6 @@
 namespace nyala::storage {
 namespace {
 
-/// Distributes `segments` over as few sequences of disjoint, ascending segments as possible.
-std::vector<std::vector<KeySegment>> partition_into_layers(std::vector<KeySegment> segments) {
-  std::ranges::stable_sort(segments, {}, &KeySegment::get_min_key);
-  std::vector<std::vector<KeySegment>> layers;
-  for (const KeySegment& segment : segments) {
-    const auto layer = std::ranges::find_if(layers, [&](const std::vector<KeySegment>& candidate) {
-      return candidate.back().get_max_key() < segment.get_min_key();
-    });
-    (layer != layers.end() ? *layer : layers.emplace_back()).push_back(segment);
-  }
-  return layers;
-}
-
 /// Returns the index of the first element that is not below `prefix`, without a branch on the data.
 size_t find_lower_bound(const std::vector<uint64_t>& prefixes, uint64_t prefix) {
   size_t first = 0;
@@ -29,10 +16,67 @@ size_t find_lower_bound(const std::vector<uint64_t>& prefixes, uint64_t prefix) 
 
 }  // namespace
 
+Rowset::Rowset(MemoryAccounts& accounts)
+    : keys(accounts.cache),
+      statistics(*this, accounts.cache),
+      block_charge_(accounts),
+      pinned_charge_(accounts.metadata) {
+  pinned_charge_.set_bytes(sizeof(Rowset));
+}
+
+void Rowset::set_stored(std::shared_ptr<const StoredRowset> stored,
+                        std::shared_ptr<const ColumnLayout> layout) {
+  stored_ = std::move(stored);
+  stored_layout_ = std::move(layout);
+  if (!is_loaded()) {
+    row_count = stored_->shape.row_count;
+    min_key = stored_->shape.min_key;
+    max_key = stored_->shape.max_key;
+  }
+  pinned_charge_.set_bytes(sizeof(Rowset) + min_key.size() + max_key.size() +
+                           stored_->get_size_bytes());
+}
+
+void Rowset::restore_blocks(std::vector<std::unique_ptr<Block>> stored_blocks) {
+  row_count = 0;
+  blocks.reserve(stored_blocks.size());
+  for (std::unique_ptr<Block>& block : stored_blocks) add_block(std::move(block));
+}
+
+void Rowset::age_blocks() {
+  keys.age_cache();
+  const auto is_in_use = [](const auto& block) {
+    return block->has_slots() || block->keys.charge.get_bytes() != 0;
+  };
+  if (!usage.advance_age() || !is_loaded() || has_unsaved_blocks() ||
+      pin_count.load(std::memory_order_acquire) != 0 || std::ranges::any_of(blocks, is_in_use)) {
+    return;
+  }
+  statistics.clear_blocks();
+  decltype(blocks)().swap(blocks);
+  decltype(block_prefixes_)().swap(block_prefixes_);
+  decltype(running_max_prefixes_)().swap(running_max_prefixes_);
+}
+
+RowsetShape Rowset::get_shape() const {
+  if (!has_unsaved_blocks()) return stored_->shape;
+  std::vector<const BlockSummary*> summaries;
+  for (const auto& block : blocks) summaries.push_back(&block->summary);
+  RowsetShape shape = compute_shape(summaries);
+  for (const auto& block : blocks) {
+    if (block->summary.row_count <= 1) continue;
+    shape.max_splittable_string_bytes =
+        std::max(shape.max_splittable_string_bytes, block->get_max_string_bytes());
+  }
+  return shape;
+}
+
 Block& Rowset::add_block(std::unique_ptr<Block> block) {
   NYALA_CHECK(blocks.size() < KeyIndex::kMaxBlockCount);
   row_count += block->summary.row_count;
   block_prefixes_.emplace_back();
+  running_max_prefixes_.emplace_back();
+  block->set_rowset_charge(block_charge_);
   if (blocks.emplace_back(std::move(block))->summary.row_count != 0) update_key_bounds();
   return *blocks.back();
 }
@@ -41,7 +85,14 @@ void Rowset::update_key_bounds() {
   const BlockSummary& summary = blocks.back()->summary;
   if (min_key.empty() || summary.min_key < min_key) min_key = summary.min_key;
   if (summary.max_key > max_key) max_key = summary.max_key;
-  block_prefixes_.back() = {get_string_prefix(summary.min_key), get_string_prefix(summary.max_key)};
+  const uint64_t min = get_string_prefix(summary.min_key);
+  const uint64_t max = get_string_prefix(summary.max_key);
+  const size_t last = blocks.size() - 1;
+  block_prefixes_[last] = {min, max, min};
+  running_max_prefixes_[last] = std::max(max, last == 0 ? 0 : running_max_prefixes_[last - 1]);
+  for (size_t index = last; index > 0 && block_prefixes_[index - 1].later_min > min; --index) {
+    block_prefixes_[index - 1].later_min = min;
+  }
 }
 
 void Rowset::append_key(const HashedKey& key) {
@@ -55,6 +106,12 @@ void Rowset::append_key(const HashedKey& key) {
   if (is_least) summary.min_key = key.key;
   if (is_greatest) summary.max_key = key.key;
   if (is_least || is_greatest) update_key_bounds();
+  // The masters place replicas by their pinned memory, so the summary counts before it exists.
+  if (row_count == 1) {
+    constexpr size_t kKeyCopyCount = 5;
+    pinned_charge_.set_bytes(sizeof(Rowset) + kKeyCopyCount * key.key.size() +
+                             block.slots.size() * sizeof(StoredRowset::Column));
+  }
 
   block.keys.add_key(key.hash, row);
   const bool had_index = static_cast<bool>(keys.index);
@@ -69,8 +126,9 @@ void Rowset::collect_segments(std::string_view key, std::vector<KeySegment>& seg
   __builtin_prefetch(&blocks.back());
   const uint64_t prefix = get_string_prefix(key);
   size_t probe_count = 0;
-  for (size_t index = 0; index < block_prefixes_.size(); ++index) {
-    const auto [min, max] = block_prefixes_[index];
+  for (size_t index = find_lower_bound(running_max_prefixes_, prefix);
+       index < block_prefixes_.size() && block_prefixes_[index].later_min <= prefix; ++index) {
+    const auto [min, max, later_min] = block_prefixes_[index];
     if (prefix - min > max - min) continue;
     ++probe_count;
     Block& block = *blocks[index];
@@ -83,19 +141,13 @@ void Rowset::collect_segments(std::string_view key, std::vector<KeySegment>& seg
   keys.excess_probe_count += probe_count - std::min(probe_count, kMaxClusteredDepth);
 }
 
-size_t Rowset::get_overlap_depth() const {
-  std::vector<KeySegment> segments;
-  for (const auto& block : blocks) segments.push_back({.block = block.get()});
-  return partition_into_layers(std::move(segments)).size();
-}
-
 double Rowset::get_fullness(const StorageOptions& options) const {
-  int64_t string_bytes = 0;
+  int64_t string_bytes = is_loaded() ? 0 : stored_->shape.string_bytes;
   for (const auto& block : blocks) string_bytes += block->summary.string_bytes;
   const size_t max_block_count = std::clamp<size_t>(
       options.max_rowset_row_count / options.rows_per_block, 1, KeyIndex::kMaxBlockCount);
   return std::max(
-      static_cast<double>(blocks.size()) / static_cast<double>(max_block_count),
+      static_cast<double>(get_block_count()) / static_cast<double>(max_block_count),
       static_cast<double>(string_bytes) / static_cast<double>(options.max_rowset_string_bytes));
 }
 
@@ -106,47 +158,42 @@ size_t RowsetVersion::get_row_count() const {
 }
 
 void RowsetVersion::build_layers() {
-  std::vector<KeySegment> segments;
+  std::vector<Rowset*> rowsets;
   for (const auto& rowset : rowsets_) {
-    if (rowset.get() == tail_) continue;
-    if (rowset->is_clustered) {
-      for (const auto& block : rowset->blocks) segments.push_back({rowset.get(), block.get()});
-    } else {
-      segments.push_back({rowset.get()});
-    }
+    if (rowset.get() != tail_) rowsets.push_back(rowset.get());
   }
+  std::ranges::stable_sort(rowsets, {}, &Rowset::min_key);
   layers_.emplace();
-  for (std::vector<KeySegment>& layer_segments : partition_into_layers(std::move(segments))) {
-    Layer& layer = layers_->emplace_back(Layer{.segments = std::move(layer_segments)});
-    for (const KeySegment& segment : layer.segments) {
-      layer.min_key_prefixes.push_back(get_string_prefix(segment.get_min_key()));
-      layer.max_key_prefixes.push_back(get_string_prefix(segment.get_max_key()));
-    }
+  for (Rowset* rowset : rowsets) {
+    const auto found = std::ranges::find_if(*layers_, [&](const Layer& candidate) {
+      return candidate.rowsets.back()->max_key < rowset->min_key;
+    });
+    Layer& layer = found != layers_->end() ? *found : layers_->emplace_back();
+    layer.rowsets.push_back(rowset);
+    layer.min_key_prefixes.push_back(get_string_prefix(rowset->min_key));
+    layer.max_key_prefixes.push_back(get_string_prefix(rowset->max_key));
   }
 }
 
-void RowsetVersion::collect_segments(std::string_view key, std::vector<KeySegment>& segments) {
-  if (tail_ != nullptr) tail_->collect_segments(key, segments);
+absl::InlinedVector<Rowset*, 16> RowsetVersion::find_rowsets(std::string_view key) {
+  absl::InlinedVector<Rowset*, 16> rowsets;
+  if (tail_ != nullptr) rowsets.push_back(tail_);
   if (!layers_) build_layers();
   const uint64_t prefix = get_string_prefix(key);
   for (const Layer& layer : *layers_) {
     size_t index = find_lower_bound(layer.max_key_prefixes, prefix);
-    if (index < layer.segments.size() && layer.max_key_prefixes[index] == prefix) {
-      const auto segment = std::ranges::partition_point(
-          layer.segments.begin() + static_cast<ptrdiff_t>(index), layer.segments.end(),
-          [&](const KeySegment& candidate) { return candidate.get_max_key() < key; });
-      index = segment - layer.segments.begin();
+    if (index < layer.rowsets.size() && layer.max_key_prefixes[index] == prefix) {
+      const auto rowset = std::ranges::partition_point(
+          layer.rowsets.begin() + static_cast<ptrdiff_t>(index), layer.rowsets.end(),
+          [&](const Rowset* candidate) { return candidate->max_key < key; });
+      index = rowset - layer.rowsets.begin();
     }
-    if (index == layer.segments.size() || prefix < layer.min_key_prefixes[index]) continue;
-    const KeySegment& segment = layer.segments[index];
-    if (prefix == layer.min_key_prefixes[index] && key < segment.get_min_key()) continue;
-    if (segment.block != nullptr) {
-      segment.block->prefetch_write_state();
-      segments.push_back(segment);
-    } else {
-      segment.rowset->collect_segments(key, segments);
-    }
+    if (index == layer.rowsets.size() || prefix < layer.min_key_prefixes[index]) continue;
+    Rowset* rowset = layer.rowsets[index];
+    if (prefix != layer.min_key_prefixes[index] || key >= rowset->min_key)
+      rowsets.push_back(rowset);
   }
+  return rowsets;
 }
 
 }  // namespace nyala::storage

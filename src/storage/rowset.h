@@ -1,6 +1,8 @@
 // Rowsets, and the search for the ones that may hold a key.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <memory>
 #include <optional>
@@ -8,6 +10,7 @@
 #include <vector>
 
 #include "storage/block.h"
+#include "storage/cache/stored_rowset.h"
 #include "storage/read/rowset_statistics.h"
 #include "storage/unique_id.h"
 
@@ -20,11 +23,33 @@ inline constexpr size_t kMaxClusteredDepth = 4;
 struct KeySegment;
 
 /// A sequence of blocks: the unit that merges replace. A key occurs at most once in it.
-/// Guarded by the mutex of its store.
+/// Guarded by the mutex of its store. Its blocks are evicted together, once none has slots or
+/// unsaved changes, and load_rowset brings them back.
 struct Rowset {
-  explicit Rowset(MemoryAccounts& accounts)
-      : keys(accounts.cache), statistics(blocks, accounts.metadata) {}
+  explicit Rowset(MemoryAccounts& accounts);
+  ~Rowset() { blocks.clear(); }
 
+  bool is_loaded() const { return !blocks.empty(); }
+  size_t get_block_count() const {
+    return is_loaded() ? blocks.size() : stored_->shape.block_count;
+  }
+  /// May be true after writes that changed nothing, until the next flush.
+  bool has_unsaved_blocks() const { return block_charge_.is_unsaved(); }
+  /// Null until the first flush. Only the maintenance operation replaces these two.
+  const std::shared_ptr<const StoredRowset>& get_stored() const { return stored_; }
+  /// Has every column of get_stored(), and gives their slots.
+  const std::shared_ptr<const ColumnLayout>& get_stored_layout() const { return stored_layout_; }
+  /// A rowset that is not loaded takes its row count and key bounds from `stored`.
+  void set_stored(std::shared_ptr<const StoredRowset> stored,
+                  std::shared_ptr<const ColumnLayout> layout);
+  /// Requires !is_loaded(), and the blocks of get_stored().
+  void restore_blocks(std::vector<std::unique_ptr<Block>> stored_blocks);
+  /// One step of the eviction policy, after one for each block.
+  void age_blocks();
+  /// Counts deferred writes as strings in max_splittable_string_bytes.
+  RowsetShape get_shape() const;
+
+  // These require is_loaded(), or a new rowset.
   /// Takes the row count and the key bounds of `block`.
   Block& add_block(std::unique_ptr<Block> block);
   /// Counts a new row of the last block, and adds its key to the bounds and the cached indexes.
@@ -42,13 +67,15 @@ struct Rowset {
   bool is_visible_at(Timestamp timestamp) const {
     return created_at <= timestamp && timestamp < retired_at;
   }
-  /// Returns the greatest number of blocks whose key bounds include one key.
-  size_t get_overlap_depth() const;
   /// Returns the size relative to the limits on blocks and bytes. From 1 up it takes no further
   /// block.
   double get_fullness(const StorageOptions& options) const;
 
+  /// Empty unless is_loaded().
   std::vector<std::unique_ptr<Block>> blocks;
+  /// The blocks stay while this is positive.
+  PinCount pin_count = 0;
+  UsageCounter usage;
   /// Includes deleted rows.
   size_t row_count = 0;
   std::string min_key;
@@ -62,8 +89,6 @@ struct Rowset {
   /// keep their history and no longer change, and creates its outputs at the same timestamp.
   Timestamp created_at;
   Timestamp retired_at = kMaxTimestamp + 1;
-  /// The saved list of blocks. Only the maintenance operation uses it.
-  Extent directory;
   RowsetStatistics statistics;
   const uint64_t id = allocate_unique_id();
 
@@ -72,12 +97,20 @@ struct Rowset {
   struct PrefixRange {
     uint64_t min = 0;
     uint64_t max = 0;
+    /// The least `min` of this block and the later ones.
+    uint64_t later_min = 0;
   };
 
   void update_key_bounds();
 
   /// By block.
   std::vector<PrefixRange> block_prefixes_;
+  /// By block: the greatest PrefixRange::max of that block and the earlier ones.
+  std::vector<uint64_t> running_max_prefixes_;
+  std::shared_ptr<const StoredRowset> stored_;
+  std::shared_ptr<const ColumnLayout> stored_layout_;
+  PageableCharge block_charge_;
+  MemoryCharge pinned_charge_;
 };
 
 using RowsetList = std::vector<std::shared_ptr<Rowset>>;
@@ -88,12 +121,6 @@ struct KeySegment {
   /// Returns the block of an index position.
   Block& get_block(size_t position) const {
     return block != nullptr ? *block : *rowset->blocks[position / kMaxBlockRows];
-  }
-  const std::string& get_min_key() const {
-    return block ? block->summary.min_key : rowset->min_key;
-  }
-  const std::string& get_max_key() const {
-    return block ? block->summary.max_key : rowset->max_key;
   }
 
   Rowset* rowset = nullptr;
@@ -115,16 +142,16 @@ class RowsetVersion {
   size_t get_row_count() const;
   bool has_inherited_rowset() const { return has_inherited_rowset_; }
 
-  /// Appends the segments that may hold `key`.
-  void collect_segments(std::string_view key, std::vector<KeySegment>& segments);
+  /// Returns the tail, and the other rowsets whose key bounds include `key`.
+  absl::InlinedVector<Rowset*, 16> find_rowsets(std::string_view key);
 
  private:
-  /// Segments with disjoint key bounds, in key order.
+  /// Rowsets with disjoint key bounds, in key order.
   struct Layer {
     /// Searched first, because they are contiguous.
     std::vector<uint64_t> max_key_prefixes;
     std::vector<uint64_t> min_key_prefixes;
-    std::vector<KeySegment> segments;
+    std::vector<Rowset*> rowsets;
   };
 
   void build_layers();

@@ -61,6 +61,7 @@ class ModelRun {
   void run_steps(size_t step_count, bool has_faults, bool has_aggregations) {
     for (size_t step = 0; step < step_count && !::testing::Test::HasFailure(); ++step) {
       if (has_aggregations && random_.draw_bool(0.4)) check_aggregations();
+      evict_at_random();
       const uint64_t choice = random_.draw_below(has_faults ? 110 : 100);
       if (choice < 60) {
         write_rows();
@@ -84,6 +85,12 @@ class ModelRun {
   }
 
  private:
+  void evict_at_random() {
+    if (!random_.draw_bool(0.1)) return;
+    machine_.context->set_block_cache_limit(0);
+    machine_.context->set_block_cache_limit(machine_.options.block_cache_bytes);
+  }
+
   void append_entry(decltype(LoggedEntry::command) command) {
     log_.push_back({now_, std::move(command)});
     apply_entry(log_.back());
@@ -211,6 +218,7 @@ class ModelRun {
   Result<void> run_with_concurrent_writes(Maintain maintain) {
     const auto change_store = [this] {
       while (random_.draw_bool(0.5)) random_.draw_bool(0.02) ? alter_schema() : write_rows();
+      evict_at_random();
     };
     change_store();
     machine_.environment->before_file_operation = change_store;
@@ -295,6 +303,7 @@ class ModelRun {
     last_read_time_ = std::max(last_read_time_, timestamp);
     aggregations_.check_snapshot(*check_ok(store_->open_snapshot(timestamp)), [this] {
       if (random_.draw_bool(0.02)) write_rows();
+      evict_at_random();
     });
   }
 

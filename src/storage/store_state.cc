@@ -3,7 +3,7 @@
 namespace nyala::storage {
 namespace {
 
-constexpr size_t kBlocksPerSweep = 4;
+constexpr size_t kBlocksPerSweep = 16;
 
 }  // namespace
 
@@ -31,9 +31,11 @@ bool StoreState::sweep_cache() {
                        ? *retired[sweep_rowset_index_]
                        : *live_rowsets[sweep_rowset_index_ - retired.size()];
   const size_t end = std::min(sweep_block_index_ + kBlocksPerSweep, rowset.blocks.size());
+  // The statistics keep the bounds of the slots that are evicted.
+  rowset.statistics.refresh_changed_blocks();
   while (sweep_block_index_ < end) rowset.blocks[sweep_block_index_++]->age_pages();
   if (end == rowset.blocks.size()) {
-    rowset.keys.age_cache();
+    rowset.age_blocks();
     ++sweep_rowset_index_;
     sweep_block_index_ = 0;
   }
@@ -41,13 +43,22 @@ bool StoreState::sweep_cache() {
 }
 
 std::unique_ptr<Block> StoreState::create_block(const ColumnLayout& block_layout) {
-  return std::make_unique<Block>(accounts, block_layout, ++last_block_id_);
+  auto block = std::make_unique<Block>(accounts, ++last_block_id_);
+  block->add_slots(block_layout);
+  return block;
+}
+
+std::unique_ptr<Block> StoreState::create_block(BlockImage image,
+                                                const ColumnLayout& block_layout) {
+  auto block = std::make_unique<Block>(accounts, ++last_block_id_);
+  block->restore_from(std::move(image), block_layout);
+  return block;
 }
 
 void StoreState::seal_tail() {
   Rowset* tail = live->get_tail();
   if (tail == nullptr) return;
-  tail->is_clustered = tail->get_overlap_depth() <= kMaxClusteredDepth;
+  tail->is_clustered = tail->get_shape().overlap_depth <= kMaxClusteredDepth;
   if (tail->is_clustered && tail->keys.pin_count == 0) tail->keys.clear_cache();
   has_unordered_tail = false;
   live = std::make_shared<RowsetVersion>(live->get_rowsets(), nullptr);

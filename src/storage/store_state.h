@@ -38,7 +38,10 @@ struct StoreState final : CacheMember {
 
   bool sweep_cache() override;
 
+  /// Returns a block without rows.
   std::unique_ptr<Block> create_block(const ColumnLayout& block_layout);
+  /// See Block::restore_from.
+  std::unique_ptr<Block> create_block(BlockImage image, const ColumnLayout& block_layout);
   /// Stops the tail from growing, so that the next insert starts a rowset. Requires both mutexes.
   void observe_slice_time() {
     slice.observe_time(context.environment.get_loop().get_monotonic_time());
@@ -110,6 +113,7 @@ struct StoreState final : CacheMember {
   double merge_score ABSL_GUARDED_BY(mutex) = 0;
   size_t merge_backlog ABSL_GUARDED_BY(mutex) = 0;
   bool has_unordered_tail ABSL_GUARDED_BY(mutex) = false;
+  /// Also true while directories are of a format version below 5.
   bool has_unsaved_merge ABSL_GUARDED_BY(mutex) = false;
   /// Files that the manifest does not reference. A flush removes those that nothing else does.
   FileMap unreferenced_files ABSL_GUARDED_BY(mutex);

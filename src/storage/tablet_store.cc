@@ -95,7 +95,9 @@ class Store final : public TabletStore {
         state_->context.layouts.get_layout(std::move(schema), state_->get_writer_layout());
     const StoreLock lock(state_->mutex);
     for (const auto& rowset : state_->get_all_rowsets()) {
-      for (const auto& block : rowset->blocks) block->add_slots(*layout);
+      for (const auto& block : rowset->blocks) {
+        if (block->has_slots()) block->add_slots(*layout);
+      }
     }
     state_->layout = std::move(layout);
   }

@@ -52,13 +52,13 @@ struct StorageOptions {
 };
 
 struct StorageMemoryUsage {
-  /// Changed pages, deferred writes and undo in memory. A flush releases what has not changed again
-  /// since it began.
+  /// Changed pages, deferred writes and undo in memory, and the metadata of their blocks. A flush
+  /// releases what has not changed again since it began.
   size_t buffer_bytes = 0;
-  /// Page directories and dictionaries.
+  /// The summaries of rowsets, and dictionaries.
   size_t metadata_bytes = 0;
-  /// Unchanged pages, key indexes and Bloom filters, and the working memory of flushes and merges,
-  /// which displaces them.
+  /// Unchanged pages, the metadata of blocks, key indexes and Bloom filters, and the working memory
+  /// of flushes, merges and read-ahead, which displaces them.
   size_t block_cache_bytes = 0;
 };
 
@@ -93,6 +93,8 @@ struct RowSelection {
   /// With `keys`: see these two in ScanPlan.
   Timestamp absent_since;
   bool checks_all_writes = false;
+  /// A hint: the columns that will be read, so that a cache miss reads them in one batch.
+  std::span<const ColumnId> columns;
 };
 
 /// A tablet's rows at one timestamp, under the schema that was current when it was opened.

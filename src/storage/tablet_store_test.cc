@@ -338,6 +338,24 @@ TEST_F(TabletStoreTest, files_and_space_level_off_under_updates) {
   expect_model_contents(now_);
 }
 
+TEST_F(TabletStoreTest, deleting_few_rows_with_most_of_the_bytes_frees_them) {
+  write_rows(kInsert, make_keys(0, 5000));
+  std::vector<int64_t> keys;
+  for (int64_t key = 0; key < 5000; key += 10) keys.push_back(key);
+  write_rows(kUpdate, keys, 2000);
+  expire_history();
+  run_due_maintenance();
+  const uint64_t loaded_bytes = store_->get_status().disk_bytes;
+  write_rows(kDelete, keys);
+  flush_store();
+  check_ok(restart_store());
+  run_due_maintenance();
+  expire_history();
+  run_due_maintenance();
+  EXPECT_LT(store_->get_status().disk_bytes, loaded_bytes / 5);
+  expect_model_contents(now_);
+}
+
 TEST_F(TabletStoreTest, merges_bound_the_overlap_of_random_keys) {
   store_->set_history_policy({.window = 0s});
   std::vector<int64_t> keys = make_keys(0, 100'000);
@@ -407,6 +425,49 @@ TEST_F(TabletStoreTest, data_ten_times_larger_than_the_cache_stays_within_the_li
   EXPECT_TRUE(are_contents_equal(read_model(model_, model_.schema, now_), contents));
   EXPECT_LT(peak_bytes, kLimitBytes * 5 / 4);
   EXPECT_EQ(0, machine_.context->get_memory_usage().buffer_bytes);
+}
+
+TEST_F(FullSizeStoreTest, metadata_of_saved_blocks_is_neither_pinned_nor_read_at_a_restart) {
+  write_rows(kInsert, make_keys(0, 100 * kPreferredBlockRows), 20);
+  expire_history();
+  run_due_maintenance();
+  machine_.context->set_block_cache_limit(0);
+  const StorageMemoryUsage usage = machine_.context->get_memory_usage();
+  EXPECT_EQ(0, usage.block_cache_bytes + usage.buffer_bytes);
+  EXPECT_LT(store_->get_status().metadata_bytes, store_->get_status().disk_bytes * 3 / 4000);
+  check_ok(restart_store());
+  // The footer and the manifest.
+  EXPECT_EQ(2, machine_.get_counter_value("file_reads"));
+  flush_store();
+  EXPECT_EQ(2, machine_.get_counter_value("file_reads"));
+  write_rows(kUpdate, {5000});
+  flush_store();
+  EXPECT_EQ(2, machine_.get_counter_value("directory_loads"));
+  EXPECT_EQ(1, machine_.get_counter_value("page_list_loads"));
+  expect_model_contents(now_);
+}
+
+TEST_F(FullSizeStoreTest, cold_scan_reads_each_column_of_many_blocks_with_one_request) {
+  constexpr int64_t kBlockCount = 32;
+  write_rows(kInsert, make_keys(0, kBlockCount * kPreferredBlockRows));
+  flush_store();
+  check_ok(restart_store());
+  expect_model_contents(now_);
+  EXPECT_GE(machine_.get_counter_value("page_loads"), 3 * kBlockCount);
+  EXPECT_LE(machine_.get_counter_value("file_reads"), 10);
+}
+
+TEST_F(TabletStoreTest, scan_of_a_large_table_leaves_the_pages_in_use_cached) {
+  constexpr size_t kLimitBytes = 400'000;
+  write_rows(kInsert, make_keys(0, 60'000), 100);
+  flush_store();
+  ASSERT_GT(store_->get_status().disk_bytes, 8 * kLimitBytes);
+  check_ok(restart_store());
+  machine_.context->set_block_cache_limit(kLimitBytes);
+  const std::string keys[] = {encode_key(1000), encode_key(30'000)};
+  for (int count = 0; count < 8; ++count) check_ok(read_store(now_, {.keys = keys}));
+  expect_model_contents(now_);
+  EXPECT_TRUE(read_store(now_, {.keys = keys, .is_cached_only = true}));
 }
 
 TEST_F(TabletStoreTest, every_damaged_bit_gives_corruption_or_the_right_rows) {
@@ -484,17 +545,23 @@ TEST_F(TabletStoreTest, damaged_metadata_with_a_valid_checksum_is_rejected_or_de
   OpenFileCache open_files(*machine_.environment, 10);
   const Manifest manifest = check_ok(read_manifest(open_files, kDirectory, 1));
   MemoryAccount account;
-  const ColumnLayout layout(manifest.schema, nullptr, account);
+  const auto layout = std::make_shared<const ColumnLayout>(manifest.schema, nullptr, account);
   const std::string directory = check_ok(manifest.rowsets.at(0).directory.read_contents());
   const std::shared_ptr<const DataFile> file = manifest.files.at(1);
   const std::string encoded_manifest = encode_manifest(manifest, 1);
+  const StoredBlock block =
+      *check_ok(decode_directory(directory, layout, manifest.files, false)).at(0).block;
+  const std::string page_list = check_ok(block.page_list.read_contents());
   size_t rejected_count = 0;
   for (int attempt = 0; attempt < 10'000; ++attempt) {
-    rejected_count += !decode_directory(damage_bytes(random_, directory), layout, manifest.files);
+    rejected_count +=
+        !decode_directory(damage_bytes(random_, directory), layout, manifest.files, false);
+    rejected_count +=
+        !StoredPageList::decode_list(damage_bytes(random_, page_list), *layout, block.page_shares);
     rejected_count +=
         !decode_manifest(damage_bytes(random_, encoded_manifest), open_files, kDirectory, file);
   }
-  EXPECT_GT(rejected_count, 10'000);
+  EXPECT_GT(rejected_count, 15'000);
 }
 
 TEST_F(FullSizeStoreTest, sparse_update_writes_deltas_and_not_pages) {

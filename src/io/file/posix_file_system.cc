@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -82,6 +83,22 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
       offset += size;
     }
     return {};
+  }
+
+  bool start_read(uint64_t offset, std::span<char> output) const override {
+    const iovec buffer{output.data(), output.size()};
+    const auto position = static_cast<off_t>(offset);
+    // With RWF_NOWAIT, Linux starts to read the pages that are not cached.
+    const ssize_t size = preadv2(descriptor_.get_number(), &buffer, 1, position, RWF_NOWAIT);
+    if (std::cmp_equal(size, output.size())) return true;
+    if (size >= 0 || errno != EAGAIN) {
+      posix_fadvise(descriptor_.get_number(), position, std::ssize(output), POSIX_FADV_WILLNEED);
+    }
+    return false;
+  }
+
+  void disable_read_ahead() override {
+    posix_fadvise(descriptor_.get_number(), 0, 0, POSIX_FADV_RANDOM);
   }
 
   Result<void> write_bytes(uint64_t offset, std::string_view bytes) override {

@@ -61,12 +61,14 @@ struct MemoryAccounts {
   explicit MemoryAccounts(MemoryAccounts* parent)
       : dirty_pages(&parent->dirty_pages),
         undo(&parent->undo),
+        unsaved_metadata(&parent->unsaved_metadata),
         caller_buffers(&parent->caller_buffers),
         metadata(&parent->metadata),
         cache(&parent->cache) {}
 
   size_t get_buffer_bytes() const {
-    return dirty_pages.get_bytes() + undo.get_bytes() + caller_buffers.get_bytes();
+    return dirty_pages.get_bytes() + undo.get_bytes() + unsaved_metadata.get_bytes() +
+           caller_buffers.get_bytes();
   }
 
   void record_block(int64_t string_bytes) {
@@ -80,9 +82,43 @@ struct MemoryAccounts {
   std::atomic<int64_t> max_block_string_bytes = 0;
   MemoryAccount dirty_pages;
   MemoryAccount undo;
+  /// Directories and slots that cannot be evicted before the next flush.
+  MemoryAccount unsaved_metadata;
   MemoryAccount caller_buffers;
   MemoryAccount metadata;
   MemoryAccount cache;
+};
+
+/// The memory of pageable metadata. It is part of the cache, or of the buffers while it describes
+/// unsaved changes. Not thread-safe.
+class PageableCharge {
+ public:
+  explicit PageableCharge(MemoryAccounts& accounts) : accounts_(accounts) {}
+  PageableCharge(const PageableCharge&) = delete;
+  ~PageableCharge() { set_state(0, 0); }
+
+  void set_state(size_t size_bytes, size_t unsaved_count) {
+    if (is_unsaved() != (unsaved_count != 0)) {
+      get_account().add_bytes(-int64_t{std::exchange(size_bytes_, 0)});
+    }
+    unsaved_count_ = static_cast<uint32_t>(unsaved_count);
+    if (size_bytes == size_bytes_) return;
+    get_account().add_bytes(static_cast<int64_t>(size_bytes) - size_bytes_);
+    size_bytes_ = static_cast<uint32_t>(size_bytes);
+  }
+  void add_state(int64_t size_bytes, int unsaved_count) {
+    set_state(size_bytes_ + size_bytes, int64_t{unsaved_count_} + unsaved_count);
+  }
+  bool is_unsaved() const { return unsaved_count_ != 0; }
+
+ private:
+  MemoryAccount& get_account() {
+    return is_unsaved() ? accounts_.unsaved_metadata : accounts_.cache;
+  }
+
+  MemoryAccounts& accounts_;
+  uint32_t size_bytes_ = 0;
+  uint32_t unsaved_count_ = 0;
 };
 
 }  // namespace nyala::storage

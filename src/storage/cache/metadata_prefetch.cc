@@ -21,6 +21,7 @@ constexpr size_t kMaxBlockCount = 8;
                                                   const ColumnLayout& layout,
                                                   std::span<const ColumnId> columns) {
   if (depth == kBlock) return prefetch_range(&block, &block.summary.appended_at);
+  if (!block.has_slots()) return;
   __builtin_prefetch(&block.slots[ColumnLayout::kDeletedSlot]);
   for (const ColumnId column_id : columns) {
     if (const ColumnInfo* column = layout.find_column(column_id)) {

@@ -3,22 +3,12 @@
 
 #include <span>
 
-#include "storage/store_state.h"
+#include "storage/cache/metadata_loader.h"
+#include "storage/format/extent_buffer.h"
 
 namespace nyala::storage {
 
-enum class LoadMode : uint8_t {
-  kMayBlock,
-  /// Returns kUnavailable instead of loading anything.
-  kCachedOnly,
-};
-
 using ColumnSpan = std::span<const ColumnInfo* const>;
-
-/// Returns the error of LoadMode::kCachedOnly.
-inline std::unexpected<Error> make_not_cached_error() {
-  return std::unexpected(Error{ErrorCode::kUnavailable, "not cached"});
-}
 
 /// Takes the store's writer_mutex. With kCachedOnly it does not wait, and may return false.
 inline bool lock_writer(StoreState& state, LoadMode mode)
@@ -42,21 +32,30 @@ class ScopedPin {
   uint32_t& pin_count_;
 };
 
-/// Reads a page without caching it. If `block` is null or lacks the page, returns `row_count`
-/// default values. Blocks. Errors: kCorruption, kIoError.
-Result<Page> read_stored_page(SharedContext& context, const StoredBlock* block,
-                              const ColumnInfo& column, size_t row_count);
+/// Reads a page without caching it. If `image` has no page list or lacks the page, returns
+/// `row_count` default values. Blocks. Errors: kCorruption, kIoError.
+Result<Page> read_stored_page(SharedContext& context, const BlockImage& image,
+                              const ColumnInfo& column, size_t row_count,
+                              const ExtentBuffer& buffer);
 
-/// The slow path of load_pages.
+/// The same for one row of a saved block.
+Result<Value> read_stored_cell(SharedContext& context, const BlockImage& image,
+                               const ColumnInfo& column, size_t row, const ExtentBuffer& buffer);
+
+/// The slow path of load_pages. Without a `buffer`, it reads the pages in one batch.
 Result<void> load_absent_pages(StoreState& state, StoreLock& lock, Block& block, ColumnSpan columns,
-                               LoadMode mode) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
+                               LoadMode mode, const ExtentBuffer* buffer = nullptr)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
-/// On success, the pages of `columns` are present until `lock` is next released. It may release
-/// `lock` meanwhile, which invalidates references to slots.
-/// Errors: kCorruption, kIoError, and kSchemaMismatch if a flush has released a dropped column.
+/// On success, the slots and the pages of `columns` are present until `lock` is next released. It
+/// may release `lock` meanwhile, which invalidates references to slots. Errors: kCorruption,
+/// kIoError, and kSchemaMismatch if a flush has released a dropped column.
 inline Result<void> load_pages(StoreState& state, StoreLock& lock, Block& block, ColumnSpan columns,
                                LoadMode mode = LoadMode::kMayBlock)
     ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
+  if (!block.has_slots()) [[unlikely]] {
+    return load_absent_pages(state, lock, block, columns, mode);
+  }
   bool are_all_present = true;
   for (const ColumnInfo* column : columns) {
     Slot& slot = block.slots[column->slot];

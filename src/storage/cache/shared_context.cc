@@ -8,12 +8,25 @@ namespace {
 constexpr size_t kMaxSweepPassCount = 9;
 /// Other objects cannot displace this share of StorageOptions::heap_limit_bytes from the cache.
 constexpr size_t kMinCacheShareDivisor = 16;
+/// An eviction frees this share of the limit besides the excess, up to kMaxBatchBytes. Other
+/// threads may exceed the limit by as much meanwhile.
+constexpr size_t kBatchShareDivisor = 64;
+constexpr size_t kMaxBatchBytes = 2 << 20;
+/// A full cache admits one in this many of a scan's misses.
+constexpr uint64_t kAdmissionInterval = 16;
 
 }  // namespace
 
 StorageMetrics::StorageMetrics(MetricRegistry& registry)
     : page_loads(get_counter(registry, "nyala_storage_page_loads_total",
                              "Pages read and decoded after a block cache miss")),
+      cell_reads(
+          get_counter(registry, "nyala_storage_cell_reads_total",
+                      "Single values decoded from pages that were not admitted to the cache")),
+      page_list_loads(get_counter(registry, "nyala_storage_page_list_loads_total",
+                                  "Page lists of blocks read after a block cache miss")),
+      directory_loads(get_counter(registry, "nyala_storage_directory_loads_total",
+                                  "Directories of rowsets read after a block cache miss")),
       key_index_builds(get_counter(registry, "nyala_storage_key_index_builds_total",
                                    "Key indexes built from key columns")),
       deferred_writes(get_counter(registry, "nyala_storage_deferred_writes_total",
@@ -66,17 +79,41 @@ void SharedContext::remove_cache_member(MemberHandle handle) {
   members_.erase(handle);
 }
 
+bool SharedContext::draw_admission() {
+  // A plain counter would always choose the same blocks of a repeated scan.
+  const uint64_t count = admission_count_.fetch_add(1, std::memory_order_relaxed);
+  return hash_bytes({reinterpret_cast<const char*>(&count), sizeof count}) % kAdmissionInterval ==
+         0;
+}
+
+bool SharedContext::has_excess(int64_t slack_bytes) const {
+  const size_t limit_bytes = cache_limit_bytes_;
+  const size_t cache_bytes = accounts.cache.get_bytes();
+  const size_t used_bytes = cache_bytes + std::min(working_memory.get_bytes(), limit_bytes / 2);
+  return std::cmp_greater(static_cast<int64_t>(used_bytes) - slack_bytes, limit_bytes) ||
+         (cache_bytes > options.heap_limit_bytes / kMinCacheShareDivisor && has_excess_heap());
+}
+
 void SharedContext::evict_excess() {
-  const auto has_excess = [&] {
-    const size_t limit_bytes = cache_limit_bytes_;
-    const size_t cache_bytes = accounts.cache.get_bytes();
-    return cache_bytes + std::min(working_memory.get_bytes(), limit_bytes / 2) > limit_bytes ||
-           (cache_bytes > options.heap_limit_bytes / kMinCacheShareDivisor && has_excess_heap());
-  };
-  if (!has_excess()) return;
-  const StoreLock lock(members_mutex_);
+  if (environment.should_inject_fault("storage.evict_cache")) {
+    const StoreLock lock(members_mutex_);
+    return sweep_members([] { return true; });
+  }
+  if (!has_excess(0)) return;
+  const auto batch_bytes =
+      static_cast<int64_t>(std::min(cache_limit_bytes_ / kBatchShareDivisor, kMaxBatchBytes));
+  if (!members_mutex_.try_lock()) {
+    if (!has_excess(batch_bytes)) return;
+    members_mutex_.lock();
+  }
+  const StoreLock lock(members_mutex_, std::adopt_lock);
+  if (!has_excess(0)) return;
+  sweep_members([&] { return has_excess(-batch_bytes); });
+}
+
+void SharedContext::sweep_members(absl::FunctionRef<bool()> should_continue) {
   for (size_t swept_count = 0;
-       swept_count < kMaxSweepPassCount * members_.size() && has_excess();) {
+       swept_count < kMaxSweepPassCount * members_.size() && should_continue();) {
     if (members_.front()->sweep_cache()) {
       members_.splice(members_.end(), members_, members_.begin());
       ++swept_count;

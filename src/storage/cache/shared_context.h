@@ -1,6 +1,8 @@
 // The implementation of StorageContext.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <list>
 #include <mutex>
@@ -17,6 +19,9 @@ struct StorageMetrics {
   explicit StorageMetrics(MetricRegistry& registry);
 
   prometheus::Counter& page_loads;
+  prometheus::Counter& cell_reads;
+  prometheus::Counter& page_list_loads;
+  prometheus::Counter& directory_loads;
   prometheus::Counter& key_index_builds;
   prometheus::Counter& deferred_writes;
   prometheus::Counter& undo_reads;
@@ -53,7 +58,8 @@ class SharedContext final : public StorageContext {
 
   MemberHandle add_cache_member(CacheMember& member);
   void remove_cache_member(MemberHandle handle);
-  /// Evicts down to the limit, as far as pins allow. Requires that no store's mutex is held.
+  /// If the cache exceeds its limit, evicts to a little below, as far as pins allow. It waits for
+  /// another thread's eviction only if the excess is large. Requires that no store's mutex is held.
   void evict_excess();
   /// Sets `charge`, which is on working_memory, and evicts. Requires that no store's mutex is held.
   void charge_working_memory(MemoryCharge& charge, size_t size_bytes) {
@@ -64,6 +70,12 @@ class SharedContext final : public StorageContext {
   bool has_spare_cache() const {
     return accounts.cache.get_bytes() < cache_limit_bytes_ / 4 * 3 && !has_excess_heap();
   }
+  /// Returns true if a new page displaces another.
+  bool is_cache_full() const { return has_excess(-static_cast<int64_t>(cache_limit_bytes_ / 16)); }
+  /// Returns true for a pseudo-random share of the calls. See ReadAhead.
+  bool draw_admission();
+  /// Returns the limit of one ExtentBuffer.
+  size_t get_read_ahead_bytes() const { return std::min<size_t>(cache_limit_bytes_ / 32, 2 << 20); }
   bool has_excess_heap() const {
     return options.read_heap_bytes() + announced_memory.get_bytes() > options.heap_limit_bytes;
   }
@@ -88,6 +100,13 @@ class SharedContext final : public StorageContext {
   LayoutRegistry layouts;
 
  private:
+  /// Returns true if the cache exceeds its limit plus `slack_bytes`, or must yield to the heap.
+  bool has_excess(int64_t slack_bytes) const;
+  /// Ends at the latest when everything without a pin has been evicted.
+  void sweep_members(absl::FunctionRef<bool()> should_continue)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(members_mutex_);
+
+  std::atomic<uint64_t> admission_count_ = 0;
   std::atomic<size_t> cache_limit_bytes_;
   std::atomic<size_t> dirty_page_limit_bytes_;
   Mutex members_mutex_;

@@ -1,5 +1,7 @@
-// Where the pages of a block are saved, and the encoding of that in a rowset directory.
+// Where the pages of a block are saved, and the encoding of that in its page list.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <map>
 #include <memory>
@@ -9,6 +11,7 @@
 
 #include "common/bytes.h"
 #include "common/ids.h"
+#include "storage/format/column_layout.h"
 #include "storage/format/data_file.h"
 #include "storage/format/value_bounds.h"
 
@@ -32,32 +35,56 @@ struct StoredPage {
   ValueBounds bounds;
 };
 
-/// The pages of a block, by slot. They stay encoded as in the directory, which takes less than half
-/// the memory, and is what bounds the data per byte of memory. Immutable.
+/// Slot::bounds and Slot::updated_at of one page, or of several together.
+struct PageSummary {
+  void add_summary(const PageSummary& other) {
+    bounds.min = std::min(bounds.min, other.bounds.min);
+    bounds.max = std::max(bounds.max, other.bounds.max);
+    bounds.has_nulls |= other.bounds.has_nulls;
+    updated_at = std::max(updated_at, other.updated_at);
+  }
+
+  ValueBounds bounds;
+  Timestamp updated_at;
+};
+
+struct FileShare {
+  std::shared_ptr<const DataFile> file;
+  uint64_t size_bytes = 0;
+};
+
+/// Gets the slot and the summary of each page that is being decoded.
+using SummaryVisitor = absl::FunctionRef<void(size_t, const PageSummary&)>;
+
+/// The pages of a block, by slot. They stay encoded as in the file, which takes less than half the
+/// memory and spares a load their decoding. Immutable.
 class StoredPageList {
  public:
-  struct FileShare {
-    std::shared_ptr<const DataFile> file;
-    uint64_t size_bytes = 0;
-  };
-
   StoredPageList() = default;
   explicit StoredPageList(std::span<const StoredPage> pages);
 
+  /// Requires that `layout` has every column with a page.
+  std::string encode_list(const ColumnLayout& layout) const;
+  /// Rejects a column that `layout` lacks, a key column without a page, and an extent outside the
+  /// files of `file_shares`. Errors: kCorruption.
+  static Result<StoredPageList> decode_list(
+      std::string_view encoded, const ColumnLayout& layout, std::vector<FileShare> file_shares,
+      SummaryVisitor visit_summary = [](size_t, const PageSummary&) {});
+
   size_t get_slot_count() const { return entry_ends_.size(); }
   // These take any `slot`: the ones that the list lacks have no base.
-  bool has_page(size_t slot) const { return get_entry(slot) != kAbsentEntry; }
+  bool has_page(size_t slot) const { return !get_entry(slot).empty(); }
   StoredPage get_page(size_t slot) const;
-  std::string_view get_entry(size_t slot) const;
+  PageSummary get_summary(size_t slot, ValueBounds default_bounds) const;
+  bool has_key_pages(const ColumnLayout& layout) const;
 
   /// Returns how much of each file the bases and deltas take.
-  std::span<const FileShare> get_file_shares() const { return file_shares_; }
-  /// Excludes the object itself.
+  const std::vector<FileShare>& get_file_shares() const { return file_shares_; }
   size_t get_size_bytes() const;
 
  private:
-  static constexpr std::string_view kAbsentEntry{"\0", 1};
-
+  /// Empty for a page without a base.
+  std::string_view get_entry(size_t slot) const;
   void add_extent(const Extent& extent);
 
   std::string entries_;
@@ -68,6 +95,13 @@ class StoredPageList {
 // The readers mark `reader` failed on malformed input, and for an extent outside `files`.
 void write_extent(ByteWriter& writer, const Extent& extent);
 Extent read_extent(ByteReader& reader, const FileMap& files);
+void write_file_share(ByteWriter& writer, const FileShare& share);
+FileShare read_file_share(ByteReader& reader, const FileMap& files);
+void write_bounds(ByteWriter& writer, const ValueBounds& bounds);
+ValueBounds read_bounds(ByteReader& reader);
+/// The code of a column is short for hidden columns too.
+void write_column_code(ByteWriter& writer, ColumnId id);
+ColumnId read_column_code(ByteReader& reader);
 StoredPage read_page_entry(ByteReader& reader, const FileMap& files);
 
 inline Timestamp read_timestamp(ByteReader& reader) { return {reader.read_varint()}; }

@@ -50,12 +50,15 @@ ColumnLayout::ColumnLayout(Schema schema, const ColumnLayout* previous, MemoryAc
                                           : nullptr});
   }
   columns_by_slot_.resize(slot_count);
+  if (previous != nullptr) default_bounds_ = previous->default_bounds_;
+  default_bounds_.resize(slot_count);
   for (ColumnInfo& column : columns_) {
     if (const ColumnSchema* declared = schema_.find_column(column.id)) {
       column.is_nullable = declared->is_nullable;
       column.type = declared->type;
       column.default_value = view_value(declared->default_value);
     }
+    default_bounds_[column.slot].add_value(column.default_value);
     has_long_default_ |= column.has_long_default();
     column_pointers_.push_back(&column);
     columns_by_slot_[column.slot] = columns_by_id_[column.id.value] = &column;

@@ -10,6 +10,7 @@
 
 #include "common/data/schema.h"
 #include "storage/format/page.h"
+#include "storage/format/value_bounds.h"
 #include "storage/mutex.h"
 #include "storage/tablet_store.h"
 
@@ -85,6 +86,8 @@ class ColumnLayout {
   /// Includes the slots of dropped columns.
   size_t get_slot_count() const { return columns_by_slot_.size(); }
   bool has_long_default() const { return has_long_default_; }
+  /// Returns the bounds of a page of default values, also for the slot of a dropped column.
+  ValueBounds get_default_bounds(size_t slot) const { return default_bounds_[slot]; }
 
   /// Return nullptr if there is no such column.
   const ColumnInfo* find_column(ColumnId id) const {
@@ -103,6 +106,7 @@ class ColumnLayout {
   std::vector<const ColumnInfo*> column_pointers_;
   std::vector<const ColumnInfo*> key_columns_;
   std::vector<const ColumnInfo*> columns_by_slot_;
+  std::vector<ValueBounds> default_bounds_;
   absl::flat_hash_map<uint32_t, const ColumnInfo*> columns_by_id_;
 };
 

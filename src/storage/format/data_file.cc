@@ -20,7 +20,9 @@ OpenFileCache::OpenFileCache(Environment& environment, size_t max_file_count)
     : file_system_(environment.get_file_system()),
       max_file_count_(max_file_count),
       file_reads_(get_counter(environment.get_metrics(), "nyala_storage_file_reads_total",
-                              "Read requests to data files")) {}
+                              "Read requests to data files")),
+      file_read_bytes_(get_counter(environment.get_metrics(), "nyala_storage_file_read_bytes_total",
+                                   "Bytes requested from data files")) {}
 
 Result<std::shared_ptr<File>> OpenFileCache::open_file(const DataFile& file) {
   std::shared_ptr<File> evicted;  // Closed after the mutex is released.
@@ -36,6 +38,7 @@ Result<std::shared_ptr<File>> OpenFileCache::open_file(const DataFile& file) {
       return make_error(ErrorCode::kCorruption, "open_file: file is missing: path={}", file.path);
     }
     ASSIGN_OR_RETURN(std::shared_ptr<File> handle, std::move(opened));
+    handle->disable_read_ahead();
     lock.lock();
     if (file.handle_ != nullptr) return handle;
     if (!open_files_.empty() && open_files_.size() >= max_file_count_) {
@@ -77,19 +80,55 @@ Result<std::string> DataFile::read_range(uint64_t offset, size_t size) const {
   std::string contents;
   contents.resize_and_overwrite(size, [=](char*, size_t) { return size; });
   cache_.file_reads_.Increment();
+  cache_.file_read_bytes_.Increment(static_cast<double>(size));
   RETURN_IF_ERROR(handle->read_bytes(offset, contents));
   return contents;
 }
 
+Result<void> DataFile::read_ranges(std::span<FileRange> ranges) {
+  // One file is open at a time, so that a batch stays within the limit on descriptors.
+  const DataFile* current_file = nullptr;
+  std::shared_ptr<File> handle;
+  const auto switch_file = [&](const DataFile& file) -> Result<void> {
+    if (std::exchange(current_file, &file) == &file) return {};
+    handle.reset();
+    ASSIGN_OR_RETURN(handle, file.cache_.open_file(file));
+    return {};
+  };
+  std::vector<FileRange*> pending_ranges;
+  uint64_t size_bytes = 0;
+  for (FileRange& range : ranges) {
+    RETURN_IF_ERROR(switch_file(*range.file));
+    range.bytes = std::make_unique_for_overwrite<char[]>(range.size);
+    size_bytes += range.size;
+    if (ranges.size() == 1 || !handle->start_read(range.offset, {range.bytes.get(), range.size})) {
+      pending_ranges.push_back(&range);
+    }
+  }
+  if (current_file == nullptr) return {};
+  current_file->cache_.file_reads_.Increment(static_cast<double>(ranges.size()));
+  current_file->cache_.file_read_bytes_.Increment(static_cast<double>(size_bytes));
+  for (FileRange* range : pending_ranges) {
+    RETURN_IF_ERROR(switch_file(*range->file));
+    RETURN_IF_ERROR(handle->read_bytes(range->offset, {range->bytes.get(), range->size}));
+  }
+  return {};
+}
+
 Result<std::string> Extent::read_contents() const {
   ASSIGN_OR_RETURN(std::string contents, file->read_range(offset, size));
+  RETURN_IF_ERROR(verify_contents(contents));
+  return contents;
+}
+
+Result<void> Extent::verify_contents(std::string_view contents) const {
   if (const uint32_t actual = compute_checksum(contents); actual != checksum) {
     return make_error(
         ErrorCode::kCorruption,
         "read_contents: checksum mismatch: path={} offset={} expected={:#010x} actual={:#010x}",
         file->path, offset, checksum, actual);
   }
-  return contents;
+  return {};
 }
 
 DataFileWriter::DataFileWriter(FileSystem& file_system, std::shared_ptr<DataFile> file)

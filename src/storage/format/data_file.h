@@ -3,6 +3,7 @@
 
 #include <list>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -15,6 +16,14 @@
 namespace nyala::storage {
 
 class DataFile;
+
+/// A request of DataFile::read_ranges, which sets `bytes`.
+struct FileRange {
+  std::shared_ptr<const DataFile> file;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  std::unique_ptr<char[]> bytes;
+};
 
 /// Bounds the descriptors of a server's data files by closing the least recently used. Thread-safe.
 class OpenFileCache {
@@ -34,6 +43,7 @@ class OpenFileCache {
   FileSystem& file_system_;
   const size_t max_file_count_;
   prometheus::Counter& file_reads_;
+  prometheus::Counter& file_read_bytes_;
   Mutex mutex_;
   /// The most recently used file is first.
   std::list<const DataFile*> open_files_ ABSL_GUARDED_BY(mutex_);
@@ -63,6 +73,8 @@ class DataFile {
   /// These block. A missing or short file gives kCorruption.
   Result<uint64_t> read_size() const;
   Result<std::string> read_range(uint64_t offset, size_t size) const;
+  /// Starts every read before it waits for one. The ranges of a file should be adjacent.
+  static Result<void> read_ranges(std::span<FileRange> ranges);
 
   const uint64_t number;
   const FileKind kind;
@@ -84,6 +96,8 @@ struct Extent {
   explicit operator bool() const { return file != nullptr; }
   /// Blocks. Errors: kCorruption, kIoError.
   Result<std::string> read_contents() const;
+  /// Errors: kCorruption.
+  Result<void> verify_contents(std::string_view contents) const;
 
   std::shared_ptr<const DataFile> file;
   uint64_t offset = 0;

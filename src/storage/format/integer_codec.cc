@@ -185,20 +185,27 @@ PackedIntegers::PackedIntegers(ByteReader& reader, size_t count) : count_(count)
     const size_t run_count = std::min(reader.read_varint(), count);
     const std::vector<int64_t> run_values = PackedIntegers({}, reader, run_count).get_values();
     const std::vector<int64_t> run_lengths = PackedIntegers({}, reader, run_count).get_values();
-    adopt_values(expand_runs(reader, run_values, run_lengths, count));
+    std::vector<int64_t> values = expand_runs(reader, run_values, run_lengths, count);
+    if (!values.empty()) adopt_values(std::move(values), find_extremes(run_values));
   } else if (encoding == IntegerEncoding::kDifferences && count > 0) {
-    std::vector<int64_t> values(count, decode_zigzag(reader.read_varint()));
-    auto sum = static_cast<uint64_t>(values[0]);
+    std::vector<int64_t> values(count);
+    int64_t sum = values[0] = decode_zigzag(reader.read_varint());
+    int64_t min = sum;
+    int64_t max = sum;
     const PackedIntegers differences({}, reader, count - 1);
     differences.unpack_values(values.data() + 1, std::identity());
     for (int64_t& value : std::span(values).subspan(1)) {
-      value = static_cast<int64_t>(sum += static_cast<uint64_t>(value));
+      value = sum = static_cast<int64_t>(static_cast<uint64_t>(sum) + static_cast<uint64_t>(value));
+      min = std::min(min, sum);
+      max = std::max(max, sum);
     }
-    adopt_values(std::move(values));
+    adopt_values(std::move(values), {min, max});
   } else {
     reader.mark_failed();
   }
-  if (reader.has_failed()) max_element_ = bit_count_ = 0;
+  if (!reader.has_failed()) return;
+  max_element_ = bit_count_ = 0;
+  adopted_values_.clear();
 }
 
 PackedIntegers::PackedIntegers(FrameOnly, ByteReader& reader, size_t count) : count_(count) {
@@ -217,16 +224,11 @@ void PackedIntegers::read_frame(ByteReader& reader) {
   max_element_ = ~uint64_t{0} >> (64 - bit_count);
 }
 
-void PackedIntegers::adopt_values(std::vector<int64_t> values) {
-  if (values.empty()) return;
-  const auto [min, max] = find_extremes(values);
-  min_ = static_cast<uint64_t>(min);
-  max_element_ = static_cast<uint64_t>(max) - min_;
-  for (int64_t& value : values) value = static_cast<int64_t>(static_cast<uint64_t>(value) - min_);
-  adopted_elements_ = std::move(values);
-  bytes_ = {reinterpret_cast<const char*>(adopted_elements_.data()),
-            std::span(adopted_elements_).size_bytes()};
-  bit_count_ = 64;
+void PackedIntegers::adopt_values(std::vector<int64_t> values,
+                                  std::pair<int64_t, int64_t> extremes) {
+  min_ = static_cast<uint64_t>(extremes.first);
+  max_element_ = static_cast<uint64_t>(extremes.second) - min_;
+  adopted_values_ = std::move(values);
 }
 
 std::vector<int64_t> PackedIntegers::get_values() const {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "storage/format/bit_unpacking.h"
 
 namespace nyala::storage {
 
@@ -32,6 +33,9 @@ class PackedIntegers {
   /// Writes `convert(element)` for each element.
   template <class T, class Convert>
   void unpack_elements(T* output, Convert convert) const;
+  /// Writes offset + step * element, truncated to the unsigned T, for each element.
+  template <class T>
+  void unpack_scaled(T* output, uint64_t offset, uint64_t step) const;
   /// Writes `convert(value)` for each value.
   template <class T, class Convert>
   void unpack_values(T* output, Convert convert) const {
@@ -40,14 +44,18 @@ class PackedIntegers {
     });
   }
   std::vector<int64_t> get_values() const;
+  int64_t get_value(size_t index) const {
+    return static_cast<int64_t>(min_ + divisor_ * get_element(index));
+  }
 
  private:
   struct FrameOnly {};
 
   PackedIntegers(FrameOnly, ByteReader& reader, size_t count);
+  uint64_t get_element(size_t index) const;
   void read_frame(ByteReader& reader);
-  /// Takes values that another encoding has been decoded to.
-  void adopt_values(std::vector<int64_t> values);
+  /// Takes values that another encoding has been decoded to, which lie within `extremes`.
+  void adopt_values(std::vector<int64_t> values, std::pair<int64_t, int64_t> extremes);
   /// Unpacks the groups of kGroupSize elements that one whole 8-byte load covers, and returns the
   /// number of elements.
   template <size_t kGroupSize, class T, class Convert>
@@ -59,7 +67,8 @@ class PackedIntegers {
   uint64_t max_element_ = 0;
   size_t bit_count_ = 0;
   std::string_view bytes_;
-  std::vector<int64_t> adopted_elements_;
+  /// If not empty, it replaces bytes_.
+  std::vector<int64_t> adopted_values_;
 };
 
 template <size_t kGroupSize, class T, class Convert>
@@ -86,17 +95,44 @@ size_t PackedIntegers::unpack_groups(T* output, Convert convert) const {
 template <class T, class Convert>
 void PackedIntegers::unpack_elements(T* output, Convert convert) const {
   if (count_ == 0) return;
+  if (!adopted_values_.empty()) {
+    std::ranges::transform(adopted_values_, output, [=, min = min_](int64_t value) {
+      return convert(static_cast<uint64_t>(value) - min);
+    });
+    return;
+  }
   if (bit_count_ == 0) return std::fill(output, output + count_, convert(0));
   size_t index = bit_count_ <= 8    ? unpack_groups<8>(output, convert)
                  : bit_count_ <= 15 ? unpack_groups<4>(output, convert)
                  : bit_count_ <= 29 ? unpack_groups<2>(output, convert)
                                     : unpack_groups<1>(output, convert);
-  for (; index < count_; ++index) {
-    uint64_t word = 0;
-    bytes_.copy(reinterpret_cast<char*>(&word), sizeof word, index * bit_count_ / 8);
-    output[index] =
-        convert((word >> (index * bit_count_ % 8)) & (~uint64_t{0} >> (64 - bit_count_)));
+  for (; index < count_; ++index) output[index] = convert(get_element(index));
+}
+
+template <class T>
+void PackedIntegers::unpack_scaled(T* output, uint64_t offset, uint64_t step) const {
+  const auto convert = [=](uint64_t element) { return static_cast<T>(offset + step * element); };
+  size_t index = 0;
+  if constexpr (sizeof(T) <= sizeof(uint32_t)) {
+    index = unpack_bits(
+        {bytes_, bit_count_, static_cast<uint32_t>(offset), static_cast<uint32_t>(step)},
+        std::span(output, count_));
   }
+  if (index == 0) return unpack_elements(output, convert);
+  for (; index < count_; ++index) output[index] = convert(get_element(index));
+}
+
+inline uint64_t PackedIntegers::get_element(size_t index) const {
+  if (!adopted_values_.empty()) return static_cast<uint64_t>(adopted_values_[index]) - min_;
+  if (bit_count_ == 0) return 0;
+  uint64_t word = 0;
+  const size_t byte_offset = index * bit_count_ / 8;
+  if (byte_offset + sizeof word <= bytes_.size()) {
+    word = load_unaligned<uint64_t>(bytes_.data() + byte_offset);
+  } else {
+    bytes_.copy(reinterpret_cast<char*>(&word), sizeof word, byte_offset);
+  }
+  return (word >> (index * bit_count_ % 8)) & (~uint64_t{0} >> (64 - bit_count_));
 }
 
 }  // namespace nyala::storage

@@ -5,7 +5,7 @@
 namespace nyala::storage {
 namespace {
 
-constexpr uint32_t kFormatVersion = 4;
+constexpr uint32_t kFormatVersion = 5;
 constexpr uint64_t kFooterMagic = 0x424154414c41594e;  // "NYALATAB"
 
 struct Footer {
@@ -50,7 +50,7 @@ Result<Extent> read_footer(const std::shared_ptr<const DataFile>& file) {
   return Extent{file, footer.manifest_offset, footer.manifest_size, footer.manifest_checksum};
 }
 
-void write_stored_block(ByteWriter& writer, const ColumnLayout& layout, const StoredBlock& block) {
+void write_stored_block(ByteWriter& writer, const StoredBlock& block) {
   const BlockSummary& summary = block.summary;
   writer.write_varint(summary.row_count);
   writer.write_varint(summary.deleted_row_count);
@@ -61,9 +61,10 @@ void write_stored_block(ByteWriter& writer, const ColumnLayout& layout, const St
   writer.write_string(summary.min_key);
   writer.write_string(summary.max_key);
   write_extent(writer, block.bloom_filter);
-  for (const ColumnInfo& column : layout.get_columns()) {
-    writer.write_raw(block.pages.get_entry(column.slot));
-  }
+  writer.write_varint(summary.deleted_row_weight);
+  write_extent(writer, block.page_list);
+  writer.write_varint(block.page_shares.size());
+  for (const FileShare& share : block.page_shares) write_file_share(writer, share);
   writer.write_varint(block.undo_segments.size());
   for (const UndoSegment& segment : block.undo_segments) {
     write_extent(writer, segment.extent);
@@ -72,8 +73,25 @@ void write_stored_block(ByteWriter& writer, const ColumnLayout& layout, const St
   }
 }
 
-StoredBlock read_stored_block(ByteReader& reader, const ColumnLayout& layout,
-                              std::span<const ColumnInfo* const> columns, const FileMap& files) {
+StoredPageList read_inline_page_list(ByteReader& reader, const ColumnLayout& layout,
+                                     std::span<const ColumnInfo* const> columns,
+                                     const FileMap& files) {
+  std::vector<StoredPage> pages(layout.get_slot_count());
+  for (const ColumnInfo* column : columns) {
+    StoredPage page = read_page_entry(reader, files);
+    // A flush rewrites every directory that has a page of a dropped column.
+    if (column == nullptr && page.base) reader.mark_failed();
+    if (column != nullptr) pages[column->slot] = std::move(page);
+  }
+  StoredPageList list(pages);
+  if (!list.has_key_pages(layout)) reader.mark_failed();
+  return list;
+}
+
+/// `inline_columns` is null unless the page list is inline.
+BlockImage read_stored_block(ByteReader& reader, const std::shared_ptr<const ColumnLayout>& layout,
+                             const std::vector<const ColumnInfo*>* inline_columns,
+                             const FileMap& files) {
   StoredBlock block{.summary = {.row_count = read_uint32(reader),
                                 .deleted_row_count = read_uint32(reader),
                                 .created_at = read_timestamp(reader),
@@ -82,28 +100,27 @@ StoredBlock read_stored_block(ByteReader& reader, const ColumnLayout& layout,
                                 .is_sorted = read_flag(reader),
                                 .min_key = std::string(reader.read_string()),
                                 .max_key = std::string(reader.read_string())}};
+  block.layout = layout;
   block.bloom_filter = read_extent(reader, files);
-  std::vector<StoredPage> pages(layout.get_slot_count());
-  for (const ColumnInfo* column : columns) {
-    StoredPage page = read_page_entry(reader, files);
-    // A flush rewrites every directory that has a page of a dropped column.
-    if (column == nullptr && page.base) reader.mark_failed();
-    if (column != nullptr) pages[column->slot] = std::move(page);
+  std::shared_ptr<const StoredPageList> pages;
+  if (inline_columns != nullptr) {
+    pages = std::make_shared<const StoredPageList>(
+        read_inline_page_list(reader, *layout, *inline_columns, files));
+    block.page_shares = pages->get_file_shares();
+  } else {
+    block.summary.deleted_row_weight = read_uint32(reader);
+    block.page_list = read_extent(reader, files);
+    if (!block.page_list) reader.mark_failed();
+    block.page_shares.resize(reader.read_count());
+    for (FileShare& share : block.page_shares) share = read_file_share(reader, files);
   }
-  block.pages = StoredPageList(pages);
   block.undo_segments.resize(reader.read_count());
   for (UndoSegment& segment : block.undo_segments) {
     segment = {read_extent(reader, files), read_timestamp(reader), read_uint32(reader)};
     if (!segment.extent) reader.mark_failed();
   }
-  const auto is_stored = [&](const ColumnInfo* column) {
-    return block.pages.has_page(column->slot);
-  };
-  if (block.summary.row_count == 0 || block.summary.row_count > kMaxBlockRows ||
-      !std::ranges::all_of(layout.get_key_columns(), is_stored)) {
-    reader.mark_failed();
-  }
-  return block;
+  if (block.summary.row_count == 0 || block.summary.row_count > kMaxBlockRows) reader.mark_failed();
+  return {std::make_shared<const StoredBlock>(std::move(block)), std::move(pages)};
 }
 
 /// Reads what follows the schema.
@@ -136,6 +153,13 @@ void read_manifest_body(ByteReader& reader, OpenFileCache& open_files, const std
   // Format version 3 ends here.
   if (reader.is_at_end()) return;
   for (RowsetEntry& rowset : manifest.rowsets) rowset.is_inherited = read_flag(reader);
+  // Format version 4 ends here.
+  if (reader.is_at_end()) return;
+  for (RowsetEntry& rowset : manifest.rowsets) {
+    if (!read_flag(reader)) continue;
+    rowset.stored = std::make_shared<const StoredRowset>(
+        read_stored_rowset(reader, rowset.directory, manifest.files));
+  }
 }
 
 }  // namespace
@@ -171,6 +195,10 @@ std::string encode_manifest(const Manifest& manifest, uint64_t file_number) {
   manifest.timestamps.write_map(output);
   output.write_string(manifest.deleted_rows);
   for (const RowsetEntry& rowset : manifest.rowsets) output.write_fixed(rowset.is_inherited);
+  for (const RowsetEntry& rowset : manifest.rowsets) {
+    output.write_fixed(rowset.stored != nullptr);
+    if (rowset.stored != nullptr) write_stored_rowset(output, *rowset.stored);
+  }
   return encoded;
 }
 
@@ -207,33 +235,57 @@ Result<Manifest> decode_manifest(std::string_view encoded, OpenFileCache& open_f
   return manifest;
 }
 
-std::string encode_directory(const ColumnLayout& layout, const StoredBlockList& blocks) {
+std::string encode_directory(std::span<const BlockImage> blocks) {
   std::string encoded;
   ByteWriter writer(encoded);
-  writer.write_varint(layout.get_columns().size());
-  for (const ColumnInfo& column : layout.get_columns()) writer.write_varint(column.id.value);
   writer.write_varint(blocks.size());
-  for (const auto& block : blocks) write_stored_block(writer, layout, *block);
+  for (const BlockImage& image : blocks) write_stored_block(writer, *image.block);
   return encoded;
 }
 
-Result<StoredBlockList> decode_directory(std::string_view encoded, const ColumnLayout& layout,
-                                         const FileMap& files) {
+Result<std::vector<BlockImage>> decode_directory(std::string_view encoded,
+                                                 const std::shared_ptr<const ColumnLayout>& layout,
+                                                 const FileMap& files, bool has_inline_page_lists) {
   ByteReader reader(encoded);
-  std::vector<const ColumnInfo*> columns(reader.read_count());
-  for (const ColumnInfo*& column : columns) column = layout.find_column({read_uint32(reader)});
+  std::vector<const ColumnInfo*> columns(has_inline_page_lists ? reader.read_count() : 0);
+  for (const ColumnInfo*& column : columns) column = layout->find_column({read_uint32(reader)});
   const size_t block_count = reader.read_count();
   if (block_count == 0 || block_count > KeyIndex::kMaxBlockCount) reader.mark_failed();
-  StoredBlockList blocks;
+  std::vector<BlockImage> blocks;
   while (blocks.size() < block_count && !reader.has_failed()) {
     blocks.push_back(
-        std::make_shared<const StoredBlock>(read_stored_block(reader, layout, columns, files)));
+        read_stored_block(reader, layout, has_inline_page_lists ? &columns : nullptr, files));
   }
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kCorruption, "decode_directory: malformed directory: size={}",
                       encoded.size());
   }
   return blocks;
+}
+
+Result<std::vector<BlockImage>> read_directory(const StoredRowset& rowset,
+                                               const std::shared_ptr<const ColumnLayout>& layout) {
+  ASSIGN_OR_RETURN(const std::string encoded, rowset.directory.read_contents());
+  ASSIGN_OR_RETURN(
+      std::vector<BlockImage> blocks,
+      decode_directory(encoded, layout, rowset.get_files(), rowset.has_inline_page_lists));
+  if (blocks.size() != rowset.shape.block_count) {
+    return make_error(ErrorCode::kCorruption,
+                      "read_directory: wrong block count: path={} expected={} actual={}",
+                      rowset.directory.file->path, rowset.shape.block_count, blocks.size());
+  }
+  return blocks;
+}
+
+Result<std::shared_ptr<const StoredPageList>> read_page_list(const StoredBlock& block,
+                                                             const ExtentBuffer& buffer,
+                                                             SummaryVisitor visit_summary) {
+  std::string scratch;
+  ASSIGN_OR_RETURN(const std::string_view encoded, buffer.read_contents(block.page_list, scratch));
+  ASSIGN_OR_RETURN(
+      StoredPageList pages,
+      StoredPageList::decode_list(encoded, *block.layout, block.page_shares, visit_summary));
+  return std::make_shared<const StoredPageList>(std::move(pages));
 }
 
 }  // namespace nyala::storage

@@ -6,15 +6,14 @@
 #include <string>
 #include <vector>
 
-#include "storage/cache/stored_block.h"
+#include "storage/cache/stored_rowset.h"
 #include "storage/format/column_layout.h"
 #include "storage/format/data_file.h"
+#include "storage/format/extent_buffer.h"
 #include "storage/format/timestamp_map.h"
 #include "storage/history/history_retention.h"
 
 namespace nyala::storage {
-
-using StoredBlockList = std::vector<std::shared_ptr<const StoredBlock>>;
 
 struct RowsetEntry {
   Timestamp created_at;
@@ -23,6 +22,8 @@ struct RowsetEntry {
   bool is_tail = false;
   Extent directory;
   bool is_inherited = false;
+  /// Null if the directory is of a format version below 5.
+  std::shared_ptr<const StoredRowset> stored;
 };
 
 /// The root of the state at one flush.
@@ -54,10 +55,18 @@ Result<Manifest> decode_manifest(std::string_view encoded, OpenFileCache& open_f
                                  const std::string& directory,
                                  const std::shared_ptr<const DataFile>& file);
 
-/// Encodes the blocks of one rowset.
-std::string encode_directory(const ColumnLayout& layout, const StoredBlockList& blocks);
-/// Errors: kCorruption.
-Result<StoredBlockList> decode_directory(std::string_view encoded, const ColumnLayout& layout,
-                                         const FileMap& files);
+/// Encodes the blocks of one rowset. Requires that their page lists are saved.
+std::string encode_directory(std::span<const BlockImage> blocks);
+/// Returns the page lists too if `has_inline_page_lists`. Errors: kCorruption.
+Result<std::vector<BlockImage>> decode_directory(std::string_view encoded,
+                                                 const std::shared_ptr<const ColumnLayout>& layout,
+                                                 const FileMap& files, bool has_inline_page_lists);
+
+// These block. Errors: kCorruption, kIoError.
+Result<std::vector<BlockImage>> read_directory(const StoredRowset& rowset,
+                                               const std::shared_ptr<const ColumnLayout>& layout);
+Result<std::shared_ptr<const StoredPageList>> read_page_list(const StoredBlock& block,
+                                                             const ExtentBuffer& buffer,
+                                                             SummaryVisitor visit_summary);
 
 }  // namespace nyala::storage

@@ -89,10 +89,8 @@ IntegerFrame choose_frame_for(const PackedIntegers& integers, bool may_multiply)
 void fill_frame(Page& page, IntegerFrame frame, const PackedIntegers& integers, size_t count) {
   const uint64_t offset = (integers.get_min() - frame.base) / frame.multiplier;
   const uint64_t step = integers.get_divisor() / frame.multiplier;
-  page.fill_unsigned_elements(count, [&]<class Element>(Element* output) {
-    integers.unpack_elements(
-        output, [=](uint64_t element) { return static_cast<Element>(offset + step * element); });
-  });
+  page.fill_unsigned_elements(
+      count, [&]<class Element>(Element* output) { integers.unpack_scaled(output, offset, step); });
 }
 
 Page read_integers(ByteReader& reader, const NullMask& mask) {
@@ -168,15 +166,17 @@ void write_wide_integers(ByteWriter& writer, std::span<const Int128> values) {
   write_integers(writer, high_words);
 }
 
-Page read_wide_integers(ByteReader& reader, const NullMask& mask) {
+Int128 join_words(int64_t low, int64_t high) {
   using Uint128 = unsigned __int128;
+  return static_cast<Int128>((static_cast<Uint128>(high) << 64) + static_cast<Uint128>(low));
+}
+
+Page read_wide_integers(ByteReader& reader, const NullMask& mask) {
   const std::vector<int64_t> low_words = read_integer_vector(reader, mask.value_count);
   const std::vector<int64_t> high_words = read_integer_vector(reader, mask.value_count);
   Page page = Page::create_uninitialized(PageKind::kInt128, mask.row_count, mask.get_bitmap());
   page.fill_elements<Int128>(mask.value_count, [&](Int128* output) {
-    std::ranges::transform(low_words, high_words, output, [](int64_t low, int64_t high) {
-      return static_cast<Int128>((static_cast<Uint128>(high) << 64) + static_cast<Uint128>(low));
-    });
+    std::ranges::transform(low_words, high_words, output, join_words);
   });
   return page;
 }
@@ -293,6 +293,25 @@ std::vector<uint16_t> intern_strings(std::span<const std::string_view> values,
   return codes;
 }
 
+/// Requires `codes`. An index of a damaged page may exceed them.
+template <class Code>
+void expand_codes(const PackedIntegers& indexes, std::span<const uint16_t> codes,
+                  std::span<Code> output) {
+  if constexpr (sizeof(Code) == 1) {
+    if (ByteTable table; codes.size() <= table.size()) {
+      table.fill(static_cast<uint8_t>(codes.back()));
+      std::ranges::copy(codes, table.begin());
+      indexes.unpack_scaled(output.data(), indexes.get_min(), indexes.get_divisor());
+      return translate_bytes(output, table);
+    }
+  }
+  std::array<uint16_t, kMaxBlockRows> unpacked;
+  indexes.unpack_scaled(unpacked.data(), indexes.get_min(), indexes.get_divisor());
+  for (size_t index = 0; index < output.size(); ++index) {
+    output[index] = static_cast<Code>(codes[std::min<size_t>(unpacked[index], codes.size() - 1)]);
+  }
+}
+
 /// `indexes` is null if there is one entry per value.
 Page create_string_page(std::span<const std::string_view> entries, const PackedIntegers* indexes,
                         const NullMask& mask, StringDictionary* dictionary) {
@@ -310,8 +329,10 @@ Page create_string_page(std::span<const std::string_view> entries, const PackedI
       Page page =
           Page::create_uninitialized(*dictionary, codes.empty() ? 0 : std::ranges::max(codes),
                                      mask.row_count, mask.get_bitmap());
-      page.fill_unsigned_elements(mask.value_count,
-                                  [&](auto* output) { expand_entries(std::span(codes), output); });
+      page.fill_unsigned_elements(mask.value_count, [&]<class Code>(Code* output) {
+        if (indexes == nullptr || codes.empty()) return expand_entries(std::span(codes), output);
+        expand_codes(*indexes, codes, std::span(output, mask.value_count));
+      });
       return page;
     }
   }
@@ -355,7 +376,84 @@ Page read_page(ByteReader& reader, PhysicalType type, StringDictionary* dictiona
   std::unreachable();
 }
 
+Value read_double_cell(ByteReader& reader, size_t count, size_t index) {
+  const auto encoding = reader.read_fixed<uint8_t>();
+  const int64_t integer = PackedIntegers(reader, count).get_value(index);
+  if (encoding < kPowersOfTen.size()) return unscale_double(integer, encoding);
+  if (encoding == kFloatBitsEncoding) {
+    return double{std::bit_cast<float>(static_cast<int32_t>(integer))};
+  }
+  if (encoding != kDoubleBitsEncoding) reader.mark_failed();
+  return std::bit_cast<double>(integer);
+}
+
+Value read_string_cell(ByteReader& reader, size_t count, size_t index) {
+  const auto encoding = reader.read_fixed<StringEncoding>();
+  const bool is_indexed = encoding == StringEncoding::kDictionary;
+  const uint64_t entry_count = is_indexed ? reader.read_varint() : count;
+  if (entry_count == 0 || entry_count > count ||
+      (!is_indexed && encoding != StringEncoding::kPlain)) {
+    reader.mark_failed();
+    return {};
+  }
+  const PackedIntegers lengths(reader, entry_count);
+  std::string scratch;
+  ByteReader bytes(read_compressed(reader, scratch));
+  if (is_indexed) {
+    index = std::min<uint64_t>(PackedIntegers(reader, count).get_value(index), entry_count - 1);
+  }
+  uint64_t offset = 0;
+  for (size_t entry = 0; entry < index; ++entry) offset += lengths.get_value(entry);
+  bytes.read_raw(offset);
+  const std::string_view value = bytes.read_raw(lengths.get_value(index));
+  if (bytes.has_failed()) reader.mark_failed();
+  return std::string(value);
+}
+
+Value read_cell(ByteReader& reader, PhysicalType type, size_t row) {
+  const NullMask mask = read_null_mask(reader);
+  if (row >= mask.row_count) reader.mark_failed();
+  if (reader.has_failed() || is_bit_set(mask.bitmap.data(), row)) return {};
+  size_t index = row - std::popcount(mask.bitmap[row / 64] & ((uint64_t{1} << row % 64) - 1));
+  for (size_t word = 0; word < row / 64; ++word) index -= std::popcount(mask.bitmap[word]);
+  switch (type) {
+    case PhysicalType::kInt64:
+      return PackedIntegers(reader, mask.value_count).get_value(index);
+    case PhysicalType::kDouble:
+      return read_double_cell(reader, mask.value_count, index);
+    case PhysicalType::kInt128: {
+      const int64_t low = PackedIntegers(reader, mask.value_count).get_value(index);
+      return join_words(low, PackedIntegers(reader, mask.value_count).get_value(index));
+    }
+    case PhysicalType::kBytes:
+      return read_string_cell(reader, mask.value_count, index);
+  }
+  std::unreachable();
+}
+
 }  // namespace
+
+Result<Value> decode_cell(std::string_view base, std::string_view delta, PhysicalType type,
+                          size_t row) {
+  const auto make_result = [&](const ByteReader& reader, Value value) -> Result<Value> {
+    if (!reader.has_failed()) return value;
+    return make_error(ErrorCode::kCorruption,
+                      "decode_cell: malformed page: base_size={} delta_size={}", base.size(),
+                      delta.size());
+  };
+  if (!delta.empty()) {
+    ByteReader reader(delta);
+    const Page values = read_page(reader, type, nullptr);
+    const std::vector<int64_t> rows =
+        read_integer_vector(reader, values ? values.get_row_count() : 0);
+    const auto found = std::ranges::find(rows, static_cast<int64_t>(row));
+    if (reader.has_failed()) return make_result(reader, {});
+    if (found != rows.end()) return copy_value(values.get_value(found - rows.begin()));
+  }
+  ByteReader reader(base);
+  Value value = read_cell(reader, type, row);
+  return make_result(reader, std::move(value));
+}
 
 void encode_page(std::string& output, const Page& page, size_t row_count) {
   ByteWriter writer(output);

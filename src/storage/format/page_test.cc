@@ -108,6 +108,26 @@ TEST_F(PageTest, base_and_delta_decode_to_the_encoded_values) {
     Page decoded = check_ok(decode_page(base, get_physical_type(type), draw_dictionary()));
     check_ok(apply_delta(delta, get_physical_type(type), decoded));
     expect_values(values, type, decoded);
+    for (const size_t row : {size_t{0}, random_.draw_below(values.size()), values.size() - 1}) {
+      const Value cell = check_ok(decode_cell(base, delta, get_physical_type(type), row));
+      ASSERT_TRUE(is_same_value(view_value(values[row]), view_value(cell)));
+    }
+  }
+}
+
+TEST_F(PageTest, packed_integers_of_every_width_and_length_decode) {
+  constexpr Type kInteger{TypeKind::kInt64};
+  for (int bit_count = 1; bit_count <= 33; ++bit_count) {
+    for (size_t row_count = 1; row_count <= 200; ++row_count) {
+      std::vector<Value> values;
+      while (values.size() < row_count) {
+        values.emplace_back(3 * static_cast<int64_t>(random_() >> (64 - bit_count)) - 5);
+      }
+      std::string encoded;
+      encode_page(encoded, create_page(kInteger, values), row_count);
+      expect_values(values, kInteger,
+                    check_ok(decode_page(encoded, PhysicalType::kInt64, nullptr)));
+    }
   }
 }
 

@@ -32,6 +32,8 @@ Result<Timestamp> read_write_time(const Snapshot& snapshot, Rowset& rowset, cons
   StoreLock lock(state.mutex);
   if (key.key < rowset.min_key || key.key > rowset.max_key) return Timestamp();
   std::vector<KeySegment> segments;
+  RowsetPins pins;
+  RETURN_IF_ERROR(load_rowset(state, lock, rowset, pins));
   rowset.collect_segments(key.key, segments);
   ASSIGN_OR_RETURN(const RowLocation location,
                    find_row(state, lock, layout, segments, key, LoadMode::kMayBlock));

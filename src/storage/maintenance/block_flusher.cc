@@ -2,13 +2,14 @@
 
 #include "storage/allocation_scope.h"
 #include "storage/format/page_codec.h"
-#include "storage/index/key_lookup.h"
 
 namespace nyala::storage {
 namespace {
 
 /// A delta has at most this share of its page's rows.
 constexpr size_t kMaxDeltaShareDivisor = 3;
+/// Deleted rows are weighed by their size in a block of which strings take this share on disk.
+constexpr double kMinWeighedStringShare = 0.5;
 
 int64_t sum_string_sizes(const Page& page, std::span<const int64_t> rows) {
   if (page.get_kind() != PageKind::kString) return 0;
@@ -32,95 +33,84 @@ Result<void> write_base_page(DataFileWriter& writer, const Page& page, size_t ro
   return {};
 }
 
-bool BlockFlusher::must_rewrite(const StoredBlock& stored, bool may_grow) const {
-  bool is_stale = (!may_grow && !stored.bloom_filter) || target_.must_move(stored.bloom_filter);
-  for (const StoredPageList::FileShare& share : stored.pages.get_file_shares()) {
-    is_stale |= target_.must_empty(*share.file);
-  }
-  if (target_.layout.get_columns().size() < target_.layout.get_slot_count()) {
-    for (size_t slot = 0; slot < stored.pages.get_slot_count(); ++slot) {
-      is_stale |=
-          stored.pages.has_page(slot) && target_.layout.find_column_in_slot(slot) == nullptr;
-    }
-  }
-  return is_stale || undo_flusher_.must_rewrite(stored.undo_segments);
+Result<void> move_extent(const FlushTarget& target, const ExtentBuffer& buffer, Extent& extent) {
+  if (!target.must_move(extent)) return {};
+  std::string scratch;
+  ASSIGN_OR_RETURN(const std::string_view contents, buffer.read_contents(extent, scratch));
+  ASSIGN_OR_RETURN(extent, target.writer.append_extent(contents));
+  return {};
 }
 
-Result<std::shared_ptr<const StoredBlock>> BlockFlusher::flush_block(Block& block, bool may_grow) {
-  AllocationScope allocation_scope(state_.context);
-  const bool is_stale = block.stored == nullptr || must_rewrite(*block.stored, may_grow);
+Result<void> BlockFlusher::open_block(Block& block) {
   StoreLock lock(state_.mutex);
-  if (!is_stale && !block.has_dirty_page && block.undo.is_empty() &&
-      !block.has_deferred_write(target_.timestamp)) {
-    return block.stored;
-  }
   ASSIGN_OR_RETURN(const size_t row_count, reader_.open_block(lock, block));
-  BlockSummary summary = block.summary;
-  const std::vector<UndoChunk> deferred_chunks = capture_slots(block);
-  std::vector<UndoChunk> undo_chunks;
-  block.undo.collect_chunks({}, undo_chunks);
-  lock.unlock();
-
-  auto stored = std::make_shared<StoredBlock>(block.stored ? *block.stored : StoredBlock());
-  summary.row_count = static_cast<uint32_t>(row_count);
-  summary.deleted_row_count = stored->summary.deleted_row_count;
-  summary.appended_at = std::min(summary.appended_at, target_.timestamp);
-  stored->summary = std::move(summary);
-  written_rows_ = {};
-  ASSIGN_OR_RETURN(std::string deferred_undo, apply_deferred_writes(deferred_chunks, *stored));
-  if (!deferred_undo.empty()) {
-    undo_chunks.push_back(
-        {SharedBytes(std::move(deferred_undo)), deferred_chunks.front().first_timestamp});
-  }
-  RETURN_IF_ERROR(write_pages(*stored));
-  slots_.clear();
-  RETURN_IF_ERROR(move_extent(stored->bloom_filter));
-  if (!may_grow && !stored->bloom_filter) {
-    ASSIGN_OR_RETURN(stored->bloom_filter, write_bloom_filter(block));
-  }
-  ASSIGN_OR_RETURN(stored->undo_segments,
-                   undo_flusher_.flush_undo(stored->undo_segments, undo_chunks));
-  return stored;
-}
-
-std::vector<UndoChunk> BlockFlusher::capture_slots(const Block& block) {
+  previous_ = block.get_image();
+  summary_ = block.summary;
   const bool has_deferred_write = block.has_deferred_write(target_.timestamp);
-  slots_.assign(target_.layout.get_slot_count(), {});
+  slots_.resize(target_.layout.get_slot_count());
   for (const ColumnInfo& column : target_.layout.get_columns()) {
     const Slot& slot = block.slots[column.slot];
-    slots_[column.slot] = {slot.is_dirty, slot.updated_at, slot.bounds,
-                           has_deferred_write && slot.has_deferred_cells ? slot.page : Page()};
+    const bool has_deferred_cells = has_deferred_write && slot.has_deferred_cells;
+    slots_[column.slot] = {slot.is_dirty, slot.updated_at, slot.bounds, has_deferred_cells,
+                           has_deferred_cells ? slot.page : Page()};
   }
-  return has_deferred_write ? block.deferred->collect_chunks() : std::vector<UndoChunk>();
+  if (has_deferred_write) deferred_chunks_ = block.deferred->collect_chunks();
+  block.undo.collect_chunks({}, undo_chunks_);
+  lock.unlock();
+
+  summary_.row_count = static_cast<uint32_t>(row_count);
+  summary_.deleted_row_count = previous_.block ? previous_.block->summary.deleted_row_count : 0;
+  summary_.appended_at = std::min(summary_.appended_at, target_.timestamp);
+  pages_.resize(slots_.size());
+  if (previous_.pages == nullptr) return {};
+  for (const ColumnInfo& column : target_.layout.get_columns()) {
+    pages_[column.slot] = previous_.pages->get_page(column.slot);
+  }
+  return {};
 }
 
-Result<std::string> BlockFlusher::apply_deferred_writes(std::span<const UndoChunk> chunks,
-                                                        StoredBlock& stored) {
+size_t BlockFlusher::estimate_page_bytes() const {
+  size_t size_bytes = 0;
+  for (const UndoChunk& chunk : deferred_chunks_) size_bytes += 2 * chunk.records.get_size();
+  return size_bytes + std::ranges::count_if(slots_, &CapturedSlot::has_deferred_cells) *
+                          summary_.row_count * sizeof(int32_t);
+}
+
+void BlockFlusher::collect_deferred_extents(std::vector<Extent>& extents) const {
+  for (size_t index = 0; index < slots_.size(); ++index) {
+    if (!slots_[index].has_deferred_cells || slots_[index].page) continue;
+    extents.insert(extents.end(), {pages_[index].base, pages_[index].delta});
+  }
+}
+
+Result<void> BlockFlusher::apply_deferred_writes() {
   std::string undo_records;
   UndoRecordBuilder undo;
   Result<void> loaded;
-  for (const UndoRecord& record : split_chunks(chunks, {}, target_.timestamp)) {
+  for (const UndoRecord& record : split_chunks(deferred_chunks_, {}, target_.timestamp)) {
     visit_cells(record.cells, [&](ColumnId id, const ValueView& value) {
       const ColumnInfo* column = target_.layout.find_column(id);
       if (column == nullptr || !loaded) return;
       CapturedSlot& slot = slots_[column->slot];
       if (!slot.page) {
-        loaded = read_stored_page(state_.context, reader_.get_block().stored.get(), *column,
-                                  stored.summary.row_count)
+        loaded = read_stored_page(state_.context, previous_, *column, summary_.row_count, buffer_)
                      .transform([&](Page page) { slot.page = std::move(page); });
         if (!loaded) return;
       }
       const ValueView previous = slot.page.get_value(record.row);
       if (is_same_value(previous, value)) return;
       undo.add_cell(id, previous);
-      stored.summary.string_bytes += get_size_change(*column, previous, value);
+      summary_.string_bytes += get_size_change(*column, previous, value);
       slot.page.set_value(record.row, value);
       slot.is_changed = true;
     });
     if (undo.has_cells()) undo_records += undo.finish_record(record.timestamp, record.row);
   }
   RETURN_IF_ERROR(std::move(loaded));
-  return undo_records;
+  if (undo_records.empty()) return {};
+  undo_chunks_.push_back(
+      {SharedBytes(std::move(undo_records)), deferred_chunks_.front().first_timestamp});
+  return {};
 }
 
 Result<Page> BlockFlusher::read_page(const ColumnInfo& column) {
@@ -128,29 +118,75 @@ Result<Page> BlockFlusher::read_page(const ColumnInfo& column) {
   return page ? page : reader_.read_page(column);
 }
 
-Result<void> BlockFlusher::write_pages(StoredBlock& stored) {
-  std::vector<StoredPage> pages(target_.layout.get_slot_count());
+void BlockFlusher::collect_moved_extents(const ColumnInfo& column,
+                                         std::vector<Extent>& extents) const {
+  const StoredPage& page = pages_[column.slot];
+  if (target_.must_move(page.base)) extents.push_back(page.base);
+  if (target_.must_move(page.delta) && !slots_[column.slot].is_changed)
+    extents.push_back(page.delta);
+}
+
+Result<void> BlockFlusher::flush_column(const ColumnInfo& column) {
+  StoredPage& page = pages_[column.slot];
+  if (slots_[column.slot].is_changed) RETURN_IF_ERROR(write_column(column, page));
+  RETURN_IF_ERROR(move_extent(target_, buffer_, page.base));
+  return move_extent(target_, buffer_, page.delta);
+}
+
+Result<void> BlockFlusher::weigh_deleted_rows() {
+  if (!slots_[ColumnLayout::kDeletedSlot].is_changed) return {};
+  summary_.deleted_row_weight = 0;
+  const auto get_size = [&](const ColumnInfo& column) {
+    return static_cast<double>(pages_[column.slot].base.size) + pages_[column.slot].delta.size;
+  };
+  double total_bytes = 0;
+  double string_bytes = 0;
   for (const ColumnInfo& column : target_.layout.get_columns()) {
-    StoredPage& page = pages[column.slot] = stored.pages.get_page(column.slot);
-    if (slots_[column.slot].is_changed) RETURN_IF_ERROR(write_column(column, stored.summary, page));
-    RETURN_IF_ERROR(move_extent(page.base));
-    RETURN_IF_ERROR(move_extent(page.delta));
+    total_bytes += get_size(column);
+    if (column.physical_type == PhysicalType::kBytes) string_bytes += get_size(column);
   }
-  stored.pages = StoredPageList(pages);
+  // Otherwise the rows are too much alike to be worth reading their strings.
+  if (summary_.deleted_row_count == 0 || string_bytes < total_bytes * kMinWeighedStringShare)
+    return {};
+  ASSIGN_OR_RETURN(const Page deleted, read_page(target_.layout.get_deleted_column()));
+  double deleted_bytes =
+      (total_bytes - string_bytes) * summary_.deleted_row_count / summary_.row_count;
+  for (const ColumnInfo& column : target_.layout.get_columns()) {
+    if (column.physical_type != PhysicalType::kBytes || !pages_[column.slot].base) continue;
+    ASSIGN_OR_RETURN(const Page page, read_page(column));
+    // The addend weighs empty strings by their number.
+    double page_weight = 0;
+    double deleted_weight = 0;
+    for (size_t row = 0; row < summary_.row_count; ++row) {
+      const auto weight = static_cast<double>(get_string_size(page.get_value(row)) + 1);
+      page_weight += weight;
+      if (!deleted.is_null(row)) deleted_weight += weight;
+    }
+    deleted_bytes += get_size(column) * deleted_weight / page_weight;
+  }
+  summary_.deleted_row_weight =
+      static_cast<uint32_t>(summary_.row_count * deleted_bytes / total_bytes);
   return {};
 }
 
-Result<void> BlockFlusher::write_column(const ColumnInfo& column, BlockSummary& summary,
-                                        StoredPage& stored) {
+std::shared_ptr<const StoredPageList> BlockFlusher::finish_pages(StoredBlock& stored) {
+  slots_.clear();
+  auto pages = std::make_shared<const StoredPageList>(pages_);
+  stored.summary = std::move(summary_);
+  stored.page_shares = pages->get_file_shares();
+  return pages;
+}
+
+Result<void> BlockFlusher::write_column(const ColumnInfo& column, StoredPage& stored) {
   const CapturedSlot& slot = slots_[column.slot];
-  const size_t row_count = summary.row_count;
+  const size_t row_count = summary_.row_count;
   ASSIGN_OR_RETURN(const Page page, read_page(column));
   stored.bounds = slot.bounds;
   stored.updated_at = std::min(slot.updated_at, target_.timestamp);
 
   // A deletion and a lock do not set the last-write timestamp, so their columns never have a delta.
   if (column.id == kDeletedColumnId) {
-    uint32_t& deleted_row_count = summary.deleted_row_count = 0;
+    uint32_t& deleted_row_count = summary_.deleted_row_count = 0;
     for (size_t row = 0; row < row_count; ++row) deleted_row_count += page.is_null(row) ? 0 : 1;
   } else if (stored.base && column.id != kLastLockColumnId) {
     // A write may have followed the base at the same timestamp.
@@ -196,22 +232,6 @@ Result<std::optional<std::vector<int64_t>>> BlockFlusher::find_delta_rows(const 
   }
   if (rows.size() > row_count / kMaxDeltaShareDivisor) return std::nullopt;
   return rows;
-}
-
-Result<Extent> BlockFlusher::write_bloom_filter(Block& block) {
-  StoreLock lock(state_.mutex);
-  ASSIGN_OR_RETURN(KeyReader keys, KeyReader::open_reader(state_, lock, target_.layout, block));
-  lock.unlock();
-  std::vector<uint64_t> hashes(keys.get_row_count());
-  for (size_t row = 0; row < hashes.size(); ++row) hashes[row] = hash_bytes(keys.read_key(row));
-  return target_.writer.append_extent(build_bloom_filter(hashes));
-}
-
-Result<void> BlockFlusher::move_extent(Extent& extent) {
-  if (!target_.must_move(extent)) return {};
-  ASSIGN_OR_RETURN(const std::string contents, extent.read_contents());
-  ASSIGN_OR_RETURN(extent, target_.writer.append_extent(contents));
-  return {};
 }
 
 }  // namespace nyala::storage

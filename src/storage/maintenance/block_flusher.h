@@ -1,4 +1,4 @@
-// Writes the changed pages and the undo of blocks.
+// Writes the changed pages of a block.
 #pragma once
 
 #include <memory>
@@ -15,19 +15,37 @@ namespace nyala::storage {
 Result<void> write_base_page(DataFileWriter& writer, const Page& page, size_t row_count,
                              Timestamp timestamp, StoredPage& stored);
 
-/// Reads blocks as a snapshot does, so the writer continues meanwhile.
+/// Copies `extent` to the flush's file if its own file is being emptied.
+Result<void> move_extent(const FlushTarget& target, const ExtentBuffer& buffer, Extent& extent);
+
+/// Writes the pages of one block. Its methods are called in the order of their declaration, for
+/// several blocks in turn. It reads as a snapshot does, so the writer continues meanwhile.
 class BlockFlusher {
  public:
-  BlockFlusher(StoreState& state, const FlushTarget& target)
+  /// `buffer` spares reads of the extents that it has.
+  BlockFlusher(StoreState& state, const FlushTarget& target, const ExtentBuffer& buffer)
       : state_(state),
         target_(target),
-        reader_(state, target.layout, target.timestamp),
-        undo_flusher_(target) {}
+        buffer_(buffer),
+        reader_(state, target.layout, target.timestamp) {}
 
-  /// Returns the description of `block` at the flush's timestamp, which is block.stored if nothing
-  /// had to be written. `may_grow` says that rows may still be appended to it.
-  Result<std::shared_ptr<const StoredBlock>> flush_block(Block& block, bool may_grow);
-  uint64_t get_undo_bytes() const { return undo_flusher_.get_written_bytes(); }
+  Result<void> open_block(Block& block);
+  /// Returns about the size of the private pages that apply_deferred_writes creates.
+  size_t estimate_page_bytes() const;
+  /// Appends the extents that apply_deferred_writes reads.
+  void collect_deferred_extents(std::vector<Extent>& extents) const;
+  /// Applies the deferred writes up to the flush's timestamp to private pages. The block is
+  /// unchanged, so it pins no page until the flush completes.
+  Result<void> apply_deferred_writes();
+  /// Appends the extents that flush_column may copy.
+  void collect_moved_extents(const ColumnInfo& column, std::vector<Extent>& extents) const;
+  Result<void> flush_column(const ColumnInfo& column);
+  /// Sets BlockSummary::deleted_row_weight, if rows were deleted or reinserted.
+  Result<void> weigh_deleted_rows();
+  /// Sets the summary and the pages of `stored`, and returns the page list.
+  std::shared_ptr<const StoredPageList> finish_pages(StoredBlock& stored);
+  /// Returns the undo that no flush has saved.
+  std::span<const UndoChunk> get_undo_chunks() const { return undo_chunks_; }
 
  private:
   /// What the flush has captured of one slot.
@@ -36,6 +54,7 @@ class BlockFlusher {
     bool is_changed = false;
     Timestamp updated_at;
     ValueBounds bounds;
+    bool has_deferred_cells = false;
     /// Only for a block with deferred writes: a private copy to apply them to.
     Page page;
   };
@@ -46,30 +65,28 @@ class BlockFlusher {
     std::vector<int64_t> rows;
   };
 
-  bool must_rewrite(const StoredBlock& stored, bool may_grow) const;
-  /// Fills slots_, and returns the deferred writes if the flush covers any. Requires the mutex.
-  std::vector<UndoChunk> capture_slots(const Block& block);
-  /// Applies the deferred writes up to the flush's timestamp to the pages in slots_, and returns
-  /// their undo records. The block is unchanged, so it pins no page until the flush completes.
-  Result<std::string> apply_deferred_writes(std::span<const UndoChunk> chunks, StoredBlock& stored);
   /// Returns the values at the flush's timestamp.
   Result<Page> read_page(const ColumnInfo& column);
-  Result<void> write_pages(StoredBlock& stored);
-  Result<void> write_column(const ColumnInfo& column, BlockSummary& summary, StoredPage& stored);
+  Result<void> write_column(const ColumnInfo& column, StoredPage& stored);
   /// Returns the rows that may differ from the base of `stored`, or nullopt if they are too many
   /// for a delta.
   Result<std::optional<std::vector<int64_t>>> find_delta_rows(const StoredPage& stored,
                                                               size_t row_count);
-  Result<Extent> write_bloom_filter(Block& block);
-  Result<void> move_extent(Extent& extent);
 
   StoreState& state_;
   const FlushTarget& target_;
+  const ExtentBuffer& buffer_;
   BlockReader reader_;
-  UndoFlusher undo_flusher_;
-  /// Of the current block, by slot.
+  /// As the previous flush or the merge wrote the block.
+  BlockImage previous_;
+  /// At the flush's timestamp.
+  BlockSummary summary_;
+  std::vector<UndoChunk> deferred_chunks_;
+  std::vector<UndoChunk> undo_chunks_;
+  /// These two are by slot.
   std::vector<CapturedSlot> slots_;
-  /// Of the current block. Its pages usually share their base timestamp.
+  std::vector<StoredPage> pages_;
+  /// The pages usually share their base timestamp.
   WrittenRows written_rows_;
 };
 

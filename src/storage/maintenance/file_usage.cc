@@ -44,24 +44,17 @@ void FileUsage::add_history(const std::shared_ptr<const DataFile>& file, uint64_
   }
 }
 
-void FileUsage::add_rowset(const RowsetEntry& rowset, const StoredBlockList& blocks,
+void FileUsage::add_rowset(const RowsetEntry& rowset, const StoredRowset& stored,
                            const TimestampSet& retained) {
-  const auto add_data = [&](const std::shared_ptr<const DataFile>& file, uint64_t size_bytes) {
-    if (rowset.retired_at <= kMaxTimestamp) {
+  directory_bytes_ += stored.metadata_bytes;
+  for (const auto& [file, size_bytes, expires_at] : stored.usages) {
+    if (expires_at) {
+      add_history(file, size_bytes, expires_at, retained);
+    } else if (rowset.retired_at <= kMaxTimestamp) {
       add_history(file, size_bytes, rowset.retired_at, retained);
     } else {
       get_entry(file).data_bytes += size_bytes;
       if (!rowset.is_inherited) row_bytes_ += size_bytes;
-    }
-  };
-  add_data(rowset.directory.file, rowset.directory.size);
-  directory_bytes_ += rowset.directory.size;
-  for (const auto& block : blocks) {
-    for (const auto& [file, size_bytes] : block->pages.get_file_shares())
-      add_data(file, size_bytes);
-    if (block->bloom_filter) add_data(block->bloom_filter.file, block->bloom_filter.size);
-    for (const UndoSegment& segment : block->undo_segments) {
-      add_history(segment.extent.file, segment.extent.size, segment.last_timestamp, retained);
     }
   }
 }

@@ -16,7 +16,7 @@ class FileUsage {
  public:
   void add_file(const std::shared_ptr<const DataFile>& file);
   /// Counts the extents of a rowset, which are history as a whole if it is retired.
-  void add_rowset(const RowsetEntry& rowset, const StoredBlockList& blocks,
+  void add_rowset(const RowsetEntry& rowset, const StoredRowset& stored,
                   const TimestampSet& retained);
 
   /// Call after the last addition, once the size of every file is known.

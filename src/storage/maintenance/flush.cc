@@ -1,19 +1,10 @@
 #include "storage/maintenance/flush.h"
 
-#include "storage/maintenance/block_flusher.h"
 #include "storage/maintenance/merge.h"
+#include "storage/maintenance/rowset_flusher.h"
 
 namespace nyala::storage {
 namespace {
-
-/// A rowset and what the flush has written of it.
-struct FlushedRowset {
-  std::shared_ptr<Rowset> rowset;
-  /// The blocks that existed at the flush's timestamp are the first `block_count`.
-  size_t block_count = 0;
-  RowsetEntry entry;
-  StoredBlockList blocks;
-};
 
 class Flush final : public FlushJob {
  public:
@@ -23,8 +14,6 @@ class Flush final : public FlushJob {
 
  private:
   Result<void> write_file(DataFileWriter& writer);
-  Result<void> write_rowset(const FlushTarget& target, BlockFlusher& flusher,
-                            FlushedRowset& flushed);
   void install_result();
   void remove_obsolete_files();
 
@@ -75,12 +64,11 @@ Flush::Flush(std::shared_ptr<StoreState> shared_state, FlushMark mark,
   }
   for (const std::shared_ptr<Rowset>& rowset : state.get_all_rowsets()) {
     rowsets_.push_back({rowset,
-                        rowset->blocks.size(),
+                        rowset->get_block_count(),
                         {.created_at = rowset->created_at,
                          .retired_at = rowset->retired_at,
                          .is_clustered = rowset->is_clustered,
                          .is_tail = rowset.get() == state.live->get_tail(),
-                         .directory = rowset->directory,
                          .is_inherited = rowset->is_inherited}});
   }
 }
@@ -117,7 +105,7 @@ Result<void> Flush::write_file(DataFileWriter& writer) {
                            retained_,
                            state_->get_durable_state().file_usage.choose_files_to_empty(),
                            writer};
-  BlockFlusher flusher(*state_, target);
+  RowsetFlusher flusher(*state_, target, layout_, working_memory_);
   Manifest manifest{layout_->get_schema(), std::move(mark_), timestamp_, servable_,
                     timestamps_,           deleted_rows_};
   result_.log_time = timestamp_;
@@ -126,8 +114,8 @@ Result<void> Flush::write_file(DataFileWriter& writer) {
   result_.file_usage = {};
   result_.file_usage.add_file(writer.get_file());
   for (FlushedRowset& flushed : rowsets_) {
-    RETURN_IF_ERROR(write_rowset(target, flusher, flushed));
-    result_.file_usage.add_rowset(flushed.entry, flushed.blocks, retained_);
+    RETURN_IF_ERROR(flusher.flush_rowset(flushed));
+    result_.file_usage.add_rowset(flushed.entry, *flushed.entry.stored, retained_);
     manifest.rowsets.push_back(flushed.entry);
   }
   state_->context.metrics.flush_undo_bytes.Increment(static_cast<double>(flusher.get_undo_bytes()));
@@ -135,41 +123,25 @@ Result<void> Flush::write_file(DataFileWriter& writer) {
   return write_manifest(writer, manifest);
 }
 
-Result<void> Flush::write_rowset(const FlushTarget& target, BlockFlusher& flusher,
-                                 FlushedRowset& flushed) {
-  Extent& directory = flushed.entry.directory = flushed.rowset->directory;
-  bool is_changed = !directory || target.must_move(directory);
-  flushed.blocks.clear();
-  for (size_t index = 0; index < flushed.block_count; ++index) {
-    StoreLock lock(state_->mutex);
-    Block& block = *flushed.rowset->blocks[index];
-    lock.unlock();
-    const bool may_grow = flushed.entry.is_tail && index + 1 == flushed.block_count;
-    ASSIGN_OR_RETURN(auto stored, flusher.flush_block(block, may_grow));
-    if (stored != block.stored) {
-      is_changed = true;
-      state_->context.charge_working_memory(working_memory_,
-                                            working_memory_.get_bytes() + stored->get_size_bytes());
-    }
-    flushed.blocks.push_back(std::move(stored));
-  }
-  if (!is_changed) return {};
-  ASSIGN_OR_RETURN(directory,
-                   target.writer.append_extent(encode_directory(*layout_, flushed.blocks)));
-  return {};
-}
-
 void Flush::install_result() {
   StoreState& state = *state_;
-  for (FlushedRowset& flushed : std::exchange(rowsets_, {})) {
-    flushed.rowset->directory = flushed.entry.directory;
-    for (size_t index = 0; index < flushed.block_count; ++index) {
-      std::shared_ptr<const StoredBlock> replaced;  // Destroyed after the lock is released.
+  for (const FlushedRowset& flushed : std::exchange(rowsets_, {})) {
+    Rowset& rowset = *flushed.rowset;
+    // The summary comes first, because it stands in for the slots that are evicted afterwards.
+    if (flushed.entry.stored != rowset.get_stored()) {
       const StoreLock lock(state.mutex);
-      Block& block = *flushed.rowset->blocks[index];
-      if (block.stored == flushed.blocks[index]) continue;
-      replaced = block.stored;
-      block.complete_flush(flushed.blocks[index], *layout_, timestamp_);
+      rowset.set_stored(flushed.entry.stored, layout_);
+    }
+    for (size_t index = 0; index < flushed.blocks.size(); ++index) {
+      BlockImage replaced;  // Destroyed after the lock is released.
+      const StoreLock lock(state.mutex);
+      Block& block = *rowset.blocks[index];
+      replaced = block.get_image();
+      if (block.stored == flushed.blocks[index].block) {
+        block.update_metadata_charge();
+      } else {
+        block.complete_flush(flushed.blocks[index], *layout_, timestamp_);
+      }
     }
   }
   result_.file_usage.compute_totals();

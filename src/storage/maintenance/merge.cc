@@ -27,37 +27,38 @@ size_t get_split_threshold_bytes(const StorageOptions& options) {
                             8 * kMaxBlockStringBytes);
 }
 
-bool has_oversized_block(const Rowset& rowset, size_t limit_bytes) {
-  return std::ranges::any_of(rowset.blocks,
-                             [=](const auto& block) { return block->is_oversized(limit_bytes); });
+bool has_oversized_block(const RowsetShape& shape, size_t limit_bytes) {
+  return std::cmp_greater(shape.max_splittable_string_bytes, limit_bytes);
 }
 
 /// Returns true if so many blocks overlap that pruning is ineffective. The disorder of a parallel
 /// load of ascending keys stays below this, because sorting would double the cost of the load.
-bool is_unordered(const Rowset& rowset) {
+bool is_unordered(const Rowset& rowset, const RowsetShape& shape) {
   return !rowset.is_clustered &&
-         rowset.get_overlap_depth() > std::max(kMaxClusteredDepth, rowset.blocks.size() / 2);
+         shape.overlap_depth > std::max<size_t>(kMaxClusteredDepth, shape.block_count / 2);
 }
 
 bool is_tail_due(const StoreState& state) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
-  return state.has_unordered_tail &&
-         add_duration(state.live->get_tail()->blocks.back()->summary.appended_at, kTailIdleTime) <=
-             state.log_time;
+  if (!state.has_unordered_tail) return false;
+  const Rowset& tail = *state.live->get_tail();
+  const Timestamp appended_at = tail.is_loaded() ? tail.blocks.back()->summary.appended_at
+                                                 : tail.get_stored()->shape.appended_at;
+  return add_duration(appended_at, kTailIdleTime) <= state.log_time;
 }
 
-RowsetSummary summarize_rowset(const StoreState& state, const Rowset& rowset)
+RowsetSummary summarize_rowset(const StoreState& state, const Rowset& rowset,
+                               const RowsetShape& shape)
     ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   const StorageOptions& options = state.context.options;
   RowsetSummary summary{.fullness = rowset.get_fullness(options),
                         .is_tail = &rowset == state.live->get_tail()};
-  summary.needs_rewrite = summary.is_tail ? is_tail_due(state) : is_unordered(rowset);
-  summary.needs_rewrite |= has_oversized_block(rowset, get_split_threshold_bytes(options));
+  summary.needs_rewrite = summary.is_tail ? is_tail_due(state) : is_unordered(rowset, shape);
+  summary.needs_rewrite |= has_oversized_block(shape, get_split_threshold_bytes(options));
   summary.needs_rewrite |= rowset.is_inherited;
-  size_t deleted_row_count = 0;
-  for (const auto& block : rowset.blocks) deleted_row_count += block->summary.deleted_row_count;
   // A small tail is not worth sealing for a few deleted rows.
   const size_t row_count = std::max(rowset.row_count, summary.is_tail ? options.rows_per_block : 0);
-  summary.deleted_share = static_cast<double>(deleted_row_count) / static_cast<double>(row_count);
+  summary.deleted_share =
+      static_cast<double>(shape.deleted_row_weight) / static_cast<double>(row_count);
   return summary;
 }
 
@@ -77,13 +78,14 @@ MergePlan plan_merge(StoreState& state) {
   std::vector<std::string> sample_keys;
   std::shared_ptr<Rowset> oversized;
   for (const auto& rowset : rowsets) {
-    if (has_oversized_block(*rowset, state.context.options.max_block_string_bytes)) {
+    const RowsetShape shape = rowset->get_shape();
+    if (has_oversized_block(shape, state.context.options.max_block_string_bytes)) {
       oversized = rowset;
     }
-    summaries.push_back(summarize_rowset(state, *rowset));
+    summaries.push_back(summarize_rowset(state, *rowset, shape));
     key_bounds.emplace_back(rowset->min_key, rowset->max_key);
-    if (!is_unordered(*rowset)) {
-      for (const auto& block : rowset->blocks) sample_keys.push_back(block->summary.min_key);
+    if (!is_unordered(*rowset, shape)) {
+      sample_keys.append_range(shape.sample_keys);
       sample_keys.push_back(rowset->max_key);
     }
     run_unlocked(lock, [] {});
@@ -127,6 +129,8 @@ class Merge {
 
   StoreState& state_;
   std::shared_ptr<const Snapshot> snapshot_;
+  RowsetPins input_pins_;
+  /// Their blocks are unsaved, so they stay loaded.
   RowsetVersion outputs_{{}, nullptr};
   /// The outputs have the inputs' contents at this timestamp.
   Timestamp timestamp_;
@@ -150,7 +154,8 @@ Result<void> Merge::write_outputs() {
   SharedContext& context = state_.context;
   double fullness = 0;
   for (const auto& input : snapshot_->version->get_rowsets()) {
-    const StoreLock lock(state_.mutex);
+    StoreLock lock(state_.mutex);
+    RETURN_IF_ERROR(load_rowset(state_, lock, *input, input_pins_));
     fullness += input->get_fullness(context.options);
   }
   const size_t max_batch_row_count =
@@ -159,7 +164,7 @@ Result<void> Merge::write_outputs() {
 
   DataFileWriter writer(context.environment.get_file_system(),
                         state_.create_file(FileKind::kMerge));
-  RowsetBuilder builder(state_, *snapshot_->layout, timestamp_, &writer, base_timestamp_);
+  RowsetBuilder builder(state_, snapshot_->layout, timestamp_, &writer, base_timestamp_);
   KeyRange range;
   do {
     range.upper.clear();
@@ -208,7 +213,7 @@ Result<size_t> Merge::replay_changes() {
   if (state_.failure != nullptr) return std::unexpected(*state_.failure);
   const Timestamp target_timestamp = state_.log_time;
   lock.unlock();
-  RowsetBuilder reinserted(state_, *snapshot_->layout, target_timestamp, nullptr);
+  RowsetBuilder reinserted(state_, snapshot_->layout, target_timestamp, nullptr);
   size_t changed_row_count = 0;
   for (const auto& input : snapshot_->version->get_rowsets()) {
     for (const auto& block : input->blocks) {
@@ -232,7 +237,8 @@ Result<std::vector<RowLocation>> Merge::locate_rows(Block& block, std::span<cons
   for (const uint16_t row : rows) {
     const HashedKey key(keys.read_key(row));
     segments.clear();
-    outputs_.collect_segments(key.key, segments);
+    for (Rowset* output : outputs_.find_rowsets(key.key))
+      output->collect_segments(key.key, segments);
     StoreLock row_lock(state_.mutex);
     ASSIGN_OR_RETURN(locations[row],
                      find_row(state_, row_lock, layout, segments, key, LoadMode::kMayBlock));
@@ -243,6 +249,8 @@ Result<std::vector<RowLocation>> Merge::locate_rows(Block& block, std::span<cons
 Result<size_t> Merge::replay_block(Block& block, Timestamp target_timestamp,
                                    RowsetBuilder& reinserted) {
   const ColumnLayout& layout = *snapshot_->layout;
+  // No flush has run since the merge began, so every later write is unsaved.
+  if (const StoreLock lock(state_.mutex); !block.is_unsaved()) return 0;
   BlockReader previous(state_, layout, timestamp_);
   BlockReader target(state_, layout, target_timestamp);
   {
@@ -330,7 +338,7 @@ void update_merge_score(StoreState& state) {
   {
     const StoreLock lock(state.mutex);
     const Rowset* tail = state.live->get_tail();
-    state.has_unordered_tail = tail != nullptr && is_unordered(*tail);
+    state.has_unordered_tail = tail != nullptr && is_unordered(*tail, tail->get_shape());
   }
   const MergePlan plan = plan_merge(state);
   const StoreLock lock(state.mutex);

@@ -39,28 +39,40 @@ Result<uint64_t> find_manifest_number(std::span<const DirectoryEntry> entries,
   return make_error(ErrorCode::kNotFound, "open_store: no flush file: directory={}", directory);
 }
 
+/// Loads a directory of a format version below 5 whole. The next flush converts it.
+Result<void> load_unconverted_rowset(StoreState& state, const Manifest& manifest,
+                                     const RowsetEntry& entry, Timestamp horizon, Rowset& rowset) {
+  const std::shared_ptr<const ColumnLayout>& layout = state.get_writer_layout();
+  ASSIGN_OR_RETURN(const std::string encoded, entry.directory.read_contents());
+  ASSIGN_OR_RETURN(const std::vector<BlockImage> images,
+                   decode_directory(encoded, layout, manifest.files, true));
+  for (const BlockImage& image : images) rowset.add_block(state.create_block(image, *layout));
+  StoredRowset stored = summarize_blocks(*layout, entry.directory, images, nullptr, horizon);
+  stored.has_inline_page_lists = true;
+  rowset.set_stored(std::make_shared<const StoredRowset>(std::move(stored)), layout);
+  return {};
+}
+
 Result<void> restore_rowsets(StoreState& state, const Manifest& manifest) {
   const TimestampSet retained = manifest.timestamps.map_timestamps(manifest.servable);
-  const ColumnLayout& layout = *state.get_writer_layout();
+  const std::shared_ptr<const ColumnLayout>& layout = state.get_writer_layout();
   RowsetList live_rowsets;
   Rowset* tail = nullptr;
   for (const RowsetEntry& entry : manifest.rowsets) {
-    ASSIGN_OR_RETURN(const std::string encoded, entry.directory.read_contents());
-    ASSIGN_OR_RETURN(const StoredBlockList blocks,
-                     decode_directory(encoded, layout, manifest.files));
     const auto rowset = std::make_shared<Rowset>(state.accounts);
     rowset->created_at = entry.created_at;
     rowset->retired_at = entry.retired_at;
     rowset->is_clustered = entry.is_clustered;
     rowset->is_inherited = entry.is_inherited;
-    rowset->directory = entry.directory;
-    for (const auto& stored : blocks) {
-      std::unique_ptr<Block> block = state.create_block(layout);
-      block->restore_from(stored);
-      rowset->add_block(std::move(block));
+    if (entry.stored != nullptr) {
+      rowset->set_stored(entry.stored, layout);
+    } else {
+      RETURN_IF_ERROR(load_unconverted_rowset(state, manifest, entry, retained.horizon, *rowset));
     }
+    state.accounts.record_block(rowset->get_stored()->shape.max_block_string_bytes);
     const StoreLock lock(state.mutex);
-    state.durable.file_usage.add_rowset(entry, blocks, retained);
+    state.has_unsaved_merge |= entry.stored == nullptr;
+    state.durable.file_usage.add_rowset(entry, *rowset->get_stored(), retained);
     state.last_merge_time = std::max(state.last_merge_time, entry.created_at);
     if (entry.retired_at <= kMaxTimestamp) {
       state.last_merge_time = std::max(state.last_merge_time, entry.retired_at);

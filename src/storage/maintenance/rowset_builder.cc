@@ -162,8 +162,16 @@ Result<std::vector<Page>> RowsetBuilder::read_source_pages(const ColumnInfo& col
   std::vector<Page> pages;
   std::vector<std::vector<uint16_t>> rows_by_source;
   size_t page_bytes = 0;
+  std::vector<Block*> blocks;
+  for (const BlockReader& source : sources_) blocks.push_back(&source.get_block());
+  ReadAhead read_ahead(state_);
   for (BlockReader& source : sources_) {
-    ASSIGN_OR_RETURN(Page page, source.read_page(column));
+    read_ahead.count_block();
+    ASSIGN_OR_RETURN(Page page, source.read_page(column, [&](StoreLock& lock) {
+      const auto next_blocks = std::span(blocks).subspan(pages.size());
+      return read_ahead.load_page(
+          lock, next_blocks.first(std::min(next_blocks.size(), ReadAhead::kMaxBlockCount)), column);
+    }));
     // With unordered keys, a batch has a few rows of every block of the inputs.
     if (page.get_kind() == PageKind::kString &&
         page_bytes + page.get_size_bytes() > state_.context.options.max_rowset_string_bytes / 4) {
@@ -227,8 +235,11 @@ Result<void> RowsetBuilder::finish_block(OutputBlock& output) {
     for (const SourceRow& row : output.rows) hashes.push_back(hash_bytes(row.key));
     ASSIGN_OR_RETURN(output.stored.bloom_filter,
                      writer_->append_extent(build_bloom_filter(hashes)));
-    output.stored.pages = StoredPageList(output.pages);
-    output.block->restore_from(std::make_shared<const StoredBlock>(std::move(output.stored)));
+    auto pages = std::make_shared<const StoredPageList>(output.pages);
+    output.stored.page_shares = pages->get_file_shares();
+    output.stored.layout = shared_layout_;
+    output.block->restore_from(
+        {std::make_shared<const StoredBlock>(std::move(output.stored)), std::move(pages)}, layout_);
   }
   if (rowsets_.empty() || rowsets_.back()->get_fullness(state_.context.options) >= 1) {
     rowsets_.emplace_back(std::make_shared<Rowset>(state_.accounts))->is_clustered = true;

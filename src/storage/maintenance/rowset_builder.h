@@ -7,6 +7,7 @@
 
 #include "storage/format/string_arena.h"
 #include "storage/read/block_reader.h"
+#include "storage/read/read_ahead.h"
 
 namespace nyala::storage {
 
@@ -20,10 +21,11 @@ class RowsetBuilder {
  public:
   /// Writes the pages to `writer`, with `base_timestamp` as their StoredPage::base_timestamp, or
   /// leaves them in memory for the next flush if `writer` is null.
-  RowsetBuilder(StoreState& state, const ColumnLayout& layout, Timestamp timestamp,
+  RowsetBuilder(StoreState& state, std::shared_ptr<const ColumnLayout> layout, Timestamp timestamp,
                 DataFileWriter* writer, Timestamp base_timestamp = {})
       : state_(state),
-        layout_(layout),
+        shared_layout_(std::move(layout)),
+        layout_(*shared_layout_),
         timestamp_(timestamp),
         base_timestamp_(base_timestamp),
         writer_(writer) {}
@@ -72,6 +74,7 @@ class RowsetBuilder {
   void charge_memory(size_t page_bytes);
 
   StoreState& state_;
+  const std::shared_ptr<const ColumnLayout> shared_layout_;
   const ColumnLayout& layout_;
   const Timestamp timestamp_;
   const Timestamp base_timestamp_;

@@ -3,44 +3,68 @@
 namespace nyala::storage {
 namespace {
 
-/// Appends the extents of the block at `position`, and advances it. Returns false at the end.
-bool collect_next_extents(const StoreState& state, ScrubPosition& position,
-                          std::vector<Extent>& extents) {
-  const StoreLock lock(state.mutex);
-  const RowsetList rowsets = state.get_all_rowsets();
-  if (position.rowset_index >= rowsets.size()) return false;
-  const auto& blocks = rowsets[position.rowset_index]->blocks;
-  if (position.block_index >= blocks.size()) {
-    position = {position.rowset_index + 1};
-  } else if (const StoredBlock* stored = blocks[position.block_index++]->stored.get()) {
-    for (size_t slot = 0; slot < stored->pages.get_slot_count(); ++slot) {
-      const StoredPage page = stored->pages.get_page(slot);
-      extents.insert(extents.end(), {page.base, page.delta});
-    }
-    extents.push_back(stored->bloom_filter);
-    for (const UndoSegment& segment : stored->undo_segments) extents.push_back(segment.extent);
-  }
-  return true;
-}
-
-}  // namespace
-
-Result<bool> scrub_blocks(const StoreState& state, size_t target_bytes, ScrubPosition& position) {
-  std::vector<Extent> extents;
-  ScrubPosition next_position = position;
-  bool has_more_blocks = true;
-  for (size_t size_bytes = 0; size_bytes < target_bytes && has_more_blocks;) {
-    const size_t first_index = extents.size();
-    has_more_blocks = collect_next_extents(state, next_position, extents);
-    for (const Extent& extent : std::span(extents).subspan(first_index)) size_bytes += extent.size;
-  }
+Result<void> verify_extents(SharedContext& context, std::vector<Extent>& extents) {
   std::erase_if(extents, [](const Extent& extent) { return !extent; });
   std::ranges::sort(extents, {}, [](const Extent& extent) {
     return std::pair(extent.file->number, extent.offset);
   });
-  for (const Extent& extent : extents) RETURN_IF_ERROR(extent.read_contents());
-  position = has_more_blocks ? next_position : ScrubPosition{};
-  return !has_more_blocks;
+  ExtentBuffer buffer(context.working_memory);
+  std::string scratch;
+  for (std::span rest(extents); !rest.empty(); rest = rest.subspan(1)) {
+    if (!buffer.contains_extent(rest.front())) {
+      RETURN_IF_ERROR(buffer.load_extents(rest, context.get_read_ahead_bytes()));
+    }
+    RETURN_IF_ERROR(buffer.read_contents(rest.front(), scratch));
+  }
+  return {};
+}
+
+Result<void> collect_extents(SharedContext& context, BlockImage image,
+                             std::vector<Extent>& extents) {
+  if (image.pages == nullptr) {
+    ASSIGN_OR_RETURN(image.pages, read_page_list(*image.block, ExtentBuffer(context.working_memory),
+                                                 [](size_t, const PageSummary&) {}));
+  }
+  for (size_t slot = 0; slot < image.pages->get_slot_count(); ++slot) {
+    const StoredPage page = image.pages->get_page(slot);
+    extents.insert(extents.end(), {page.base, page.delta});
+  }
+  extents.push_back(image.block->bloom_filter);
+  for (const UndoSegment& segment : image.block->undo_segments) extents.push_back(segment.extent);
+  return {};
+}
+
+}  // namespace
+
+// It reads the metadata from the files too, which verifies it and leaves the cache alone.
+Result<bool> scrub_blocks(const StoreState& state, size_t target_bytes, ScrubPosition& position) {
+  ScrubPosition next = position;
+  for (size_t size_bytes = 0; size_bytes < target_bytes;) {
+    StoreLock lock(state.mutex);
+    const RowsetList rowsets = state.get_all_rowsets();
+    if (next.rowset_index >= rowsets.size()) {
+      position = {};
+      return true;
+    }
+    const std::shared_ptr<const StoredRowset> stored = rowsets[next.rowset_index]->get_stored();
+    const auto layout = rowsets[next.rowset_index]->get_stored_layout();
+    lock.unlock();
+    std::vector<BlockImage> blocks;
+    if (stored != nullptr) {
+      ASSIGN_OR_RETURN(blocks, read_directory(*stored, layout));
+    }
+    std::vector<Extent> extents;
+    while (next.block_index < blocks.size() && size_bytes < target_bytes) {
+      const size_t first_index = extents.size();
+      RETURN_IF_ERROR(collect_extents(state.context, blocks[next.block_index++], extents));
+      for (const Extent& extent : std::span(extents).subspan(first_index))
+        size_bytes += extent.size;
+    }
+    RETURN_IF_ERROR(verify_extents(state.context, extents));
+    if (next.block_index >= blocks.size()) next = {next.rowset_index + 1};
+  }
+  position = next;
+  return false;
 }
 
 }  // namespace nyala::storage

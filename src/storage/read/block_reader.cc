@@ -42,6 +42,9 @@ Result<std::string_view> read_undo_segment(const UndoSegment& segment, std::stri
 Result<size_t> BlockReader::open_block(StoreLock& lock, Block& block) {
   lock.assert_held(state_.mutex);
   block_ = &block;
+  slot_pin_ = MetadataPin(block.slot_pin_count);
+  RETURN_IF_ERROR(load_slots(state_, lock, block, load_mode_));
+  block.slot_usage.record_use();
   reset_reverts();
   expected_column_count_ = read_columns_.size();
   row_count_ = block.summary.row_count;
@@ -58,6 +61,14 @@ Result<size_t> BlockReader::open_block(StoreLock& lock, Block& block) {
 }
 
 Result<Page> BlockReader::read_page(const ColumnInfo& column) {
+  return read_page(column, [&](StoreLock& lock) -> Result<Page> {
+    lock.assert_held(state_.mutex);
+    RETURN_IF_ERROR(load_absent_pages(state_, lock, *block_, std::array{&column}, load_mode_));
+    return block_->slots[column.slot].page;
+  });
+}
+
+Result<Page> BlockReader::read_page(const ColumnInfo& column, PageLoader load_page) {
   if (read_columns_.size() <= kMaxSelectedColumnCount &&
       !std::ranges::contains(read_columns_, &column)) {
     read_columns_.push_back(&column);
@@ -69,18 +80,15 @@ Result<Page> BlockReader::read_page(const ColumnInfo& column) {
       return version->pages[column.slot];
     }
   }
-  const ColumnInfo* const columns[] = {&column};
-  RETURN_IF_ERROR(load_pages(state_, lock, *block_, columns, load_mode_));
-  const Slot& slot = block_->slots[column.slot];
-  Page page = slot.page;
+  Page page = block_->slots[column.slot].page;
+  if (!page) {
+    ASSIGN_OR_RETURN(page, load_page(lock));
+  }
+  Slot& slot = block_->slots[column.slot];
+  if (slot.page) slot.usage.record_use();
   if (!needs_reverts(slot)) return page;
-  if (!undo_version_) select_columns();
-  if (!reverts_.is_selected(column)) reset_reverts();
-  std::vector<UndoChunk> deferred;
-  if (!std::exchange(has_deferred_records_, true)) deferred = collect_deferred_chunks();
-  RETURN_IF_ERROR(update_reverts(lock));
+  RETURN_IF_ERROR(collect_reverts(lock, column));
   lock.unlock();
-  RETURN_IF_ERROR(add_deferred_records(deferred));
   revert_cells(column, reverts_.get_cells(column), page);
   if (is_worth_caching()) {
     state_.context.evict_excess();
@@ -88,6 +96,34 @@ Result<Page> BlockReader::read_page(const ColumnInfo& column) {
     block_->old_versions.add_page(timestamp_, row_count_, column.slot, page);
   }
   return page;
+}
+
+Result<Value> BlockReader::read_cell(const ColumnInfo& column, size_t row,
+                                     absl::FunctionRef<Result<Value>(StoreLock&)> load_cell) {
+  StoreLock lock(state_.mutex);
+  Value value;
+  if (Slot& slot = block_->slots[column.slot]; slot.page) {
+    slot.usage.record_use();
+    value = copy_value(slot.page.get_value(row));
+  } else {
+    ASSIGN_OR_RETURN(value, load_cell(lock));
+  }
+  if (!needs_reverts(block_->slots[column.slot])) return value;
+  RETURN_IF_ERROR(collect_reverts(lock, column));
+  lock.unlock();
+  const std::span<const RevertSet::Cell> cells = reverts_.get_cells(column);
+  const auto cell = std::ranges::find(cells, row, &RevertSet::Cell::row);
+  return cell != cells.end() ? copy_value(cell->value) : value;
+}
+
+Result<void> BlockReader::collect_reverts(StoreLock& lock, const ColumnInfo& column) {
+  if (!undo_version_) select_columns();
+  if (!reverts_.is_selected(column)) reset_reverts();
+  std::vector<UndoChunk> deferred;
+  if (!std::exchange(has_deferred_records_, true)) deferred = collect_deferred_chunks();
+  RETURN_IF_ERROR(update_reverts(lock));
+  if (deferred.empty()) return {};
+  return run_unlocked(lock, [&] { return add_deferred_records(deferred); });
 }
 
 Result<const RevertSet*> BlockReader::read_changes() {

@@ -23,7 +23,12 @@ class BlockReader {
               LoadMode load_mode = LoadMode::kMayBlock)
       : state_(state), timestamp_(timestamp), load_mode_(load_mode), reverts_(layout) {}
 
-  /// Moves to `block` and returns its row count at the timestamp. May release `lock` meanwhile.
+  /// Returns the latest page of the current block, whose slot lacks it. See ReadAhead::load_page.
+  using PageLoader = absl::FunctionRef<Result<Page>(StoreLock&)>;
+
+  /// Moves to `block`, loads and pins its slots, and returns its row count at the timestamp. May
+  /// release `lock` meanwhile. The block's rowset must be pinned during the call, and outlive the
+  /// reader.
   Result<size_t> open_block(StoreLock& lock, Block& block);
   LoadMode get_load_mode() const { return load_mode_; }
   Block& get_block() const { return *block_; }
@@ -36,12 +41,20 @@ class BlockReader {
 
   /// The page may have further rows, which were appended after the timestamp.
   Result<Page> read_page(const ColumnInfo& column);
+  Result<Page> read_page(const ColumnInfo& column, PageLoader load_page);
+  /// Returns one row of the page. If that is absent, `load_cell` returns the row's latest value.
+  Result<Value> read_cell(const ColumnInfo& column, size_t row,
+                          absl::FunctionRef<Result<Value>(StoreLock&)> load_cell);
   /// Returns the cells that have changed since the timestamp, with arbitrary values. Requires that
   /// the reader reads no page.
   Result<const RevertSet*> read_changes();
 
  private:
   std::vector<UndoChunk> collect_deferred_chunks() const;
+  /// Makes reverts_ complete for the values of `column` that were read in this hold of `lock`.
+  /// May release it meanwhile.
+  Result<void> collect_reverts(StoreLock& lock, const ColumnInfo& column)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
   void reset_reverts();
   /// Restricts reverts_ to the expected columns that need it, if any are expected.
   void select_columns();
@@ -58,6 +71,7 @@ class BlockReader {
   const Timestamp timestamp_;
   const LoadMode load_mode_;
   Block* block_ = nullptr;
+  MetadataPin slot_pin_;
   size_t row_count_ = 0;
   /// The columns that read_page was called for. A scan reads the same ones from most blocks.
   absl::InlinedVector<const ColumnInfo*, 8> read_columns_;

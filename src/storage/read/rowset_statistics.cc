@@ -2,83 +2,132 @@
 
 #include <algorithm>
 
-namespace nyala::storage {
+#include "storage/rowset.h"
 
-RowsetStatistics::SlotSummary RowsetStatistics::SlotColumn::summarize_blocks(
-    size_t first_block, size_t end_block) const {
-  SlotSummary summary;
+namespace nyala::storage {
+namespace {
+
+ValueBounds get_default_bounds(const ColumnInfo& column) {
+  ValueBounds bounds;
+  bounds.add_value(column.default_value);
+  return bounds;
+}
+
+}  // namespace
+
+PageSummary RowsetStatistics::SlotColumn::summarize_blocks(size_t first_block,
+                                                           size_t end_block) const {
+  PageSummary summary;
   for (size_t index = first_block; index < end_block; ++index) {
-    summary.bounds.min = std::min(summary.bounds.min, bounds[index].min);
-    summary.bounds.max = std::max(summary.bounds.max, bounds[index].max);
-    summary.bounds.has_nulls |= bounds[index].has_nulls;
-    summary.updated_at = std::max(summary.updated_at, update_times[index]);
+    summary.add_summary({bounds[index], update_times[index]});
   }
   return summary;
 }
 
-void RowsetStatistics::SlotColumn::copy_slot(const Block& block, size_t block_index) {
-  bounds[block_index] = block.slots[slot_index].bounds;
-  update_times[block_index] = block.slots[slot_index].updated_at;
+PageSummary RowsetStatistics::get_stored_summary(uint32_t slot_index,
+                                                 ValueBounds default_bounds) const {
+  const ColumnInfo* column = rowset_.get_stored_layout()->find_column_in_slot(slot_index);
+  if (column == nullptr) return {default_bounds};
+  return rowset_.get_stored()->get_column_summary(column->id, default_bounds);
 }
 
-RowsetStatistics::SlotSummary RowsetStatistics::summarize_slot(BlockRange range,
-                                                               uint32_t slot_index) {
+void RowsetStatistics::copy_slot(SlotColumn& column, size_t block_index) const {
+  const Block& block = *rowset_.blocks[block_index];
+  PageSummary summary;
+  if (block.has_slots()) {
+    summary = {block.slots[column.slot_index].bounds, block.slots[column.slot_index].updated_at};
+  } else {
+    summary = get_stored_summary(column.slot_index, column.default_bounds);
+    const auto add_cell = [&](const ColumnInfo& written, const ValueView& value, Timestamp time) {
+      if (written.slot != column.slot_index) return;
+      summary.bounds.add_value(value);
+      summary.updated_at = std::max(summary.updated_at, time);
+    };
+    if (block.deferred != nullptr) block.deferred->visit_all_cells(add_cell);
+  }
+  column.bounds[block_index] = summary.bounds;
+  column.update_times[block_index] = summary.updated_at;
+}
+
+PageSummary RowsetStatistics::summarize_column(BlockRange range, const ColumnInfo& column) {
+  if (!rowset_.is_loaded()) return get_stored_summary(column.slot, get_default_bounds(column));
   refresh_blocks();
-  const SlotColumn& column = load_column(slot_index);
-  if (range.get_block_count() == appends_.size()) return column.total;
-  return column.summarize_blocks(range.first_block, range.end_block);
+  const SlotColumn& copy = load_column(column);
+  if (range.get_block_count() == appends_.size()) return copy.total;
+  return copy.summarize_blocks(range.first_block, range.end_block);
 }
 
-void RowsetStatistics::read_versions(BlockRange range, std::span<const uint32_t> slot_indexes,
+void RowsetStatistics::read_versions(BlockRange range, std::span<const ColumnInfo* const> columns,
                                      std::span<BlockVersion> versions) {
+  if (!rowset_.is_loaded()) {
+    const RowsetShape& shape = rowset_.get_stored()->shape;
+    BlockVersion version{shape.appended_at, shape.row_count / shape.block_count};
+    for (const ColumnInfo* column : columns) {
+      version.changed_at =
+          std::max(version.changed_at, get_stored_summary(column->slot, {}).updated_at);
+    }
+    std::ranges::fill(versions, version);
+    return;
+  }
   refresh_blocks();
   const std::span appends = std::span(appends_).subspan(range.first_block, versions.size());
   std::ranges::copy(appends, versions.begin());
   const Timestamp first_append =
       std::ranges::min(appends, {}, &BlockVersion::changed_at).changed_at;
-  for (const uint32_t slot_index : slot_indexes) {
-    const SlotColumn& column = load_column(slot_index);
-    if (column.total.updated_at <= first_append) continue;
+  for (const ColumnInfo* column : columns) {
+    const SlotColumn& copy = load_column(*column);
+    if (copy.total.updated_at <= first_append) continue;
     for (size_t index = 0; index < versions.size(); ++index) {
       Timestamp& changed_at = versions[index].changed_at;
-      changed_at = std::max(changed_at, column.update_times[range.first_block + index]);
+      changed_at = std::max(changed_at, copy.update_times[range.first_block + index]);
     }
   }
 }
 
 void RowsetStatistics::refresh_blocks() {
-  if (appends_.size() != blocks_.size()) {
-    for (size_t index = appends_.size(); index < blocks_.size(); ++index) {
+  if (const size_t block_count = rowset_.blocks.size(); appends_.size() != block_count) {
+    for (size_t index = appends_.size(); index < block_count; ++index) {
       stale_block_indexes_.push_back(static_cast<uint32_t>(index));
     }
-    appends_.resize(blocks_.size());
+    appends_.resize(block_count);
     for (SlotColumn& column : columns_) {
-      column.bounds.resize(blocks_.size());
-      column.update_times.resize(blocks_.size());
+      column.bounds.resize(block_count);
+      column.update_times.resize(block_count);
     }
     update_charge();
   }
+  refresh_changed_blocks();
+}
+
+void RowsetStatistics::refresh_changed_blocks() {
   if (stale_block_indexes_.empty()) return;
   for (const uint32_t index : stale_block_indexes_) {
-    Block& block = *blocks_[index];
+    Block& block = *rowset_.blocks[index];
     appends_[index] = {block.summary.appended_at, block.summary.row_count};
-    for (SlotColumn& column : columns_) column.copy_slot(block, index);
+    for (SlotColumn& column : columns_) copy_slot(column, index);
     block.report_next_change(stale_block_indexes_, index);
   }
   stale_block_indexes_.clear();
-  for (SlotColumn& column : columns_) column.total = column.summarize_blocks(0, blocks_.size());
+  for (SlotColumn& column : columns_) column.total = column.summarize_blocks(0, appends_.size());
 }
 
-const RowsetStatistics::SlotColumn& RowsetStatistics::load_column(uint32_t slot_index) {
-  const auto found = std::ranges::find(columns_, slot_index, &SlotColumn::slot_index);
-  if (found != columns_.end()) return *found;
-  SlotColumn& column = columns_.emplace_back(slot_index);
-  column.bounds.resize(blocks_.size());
-  column.update_times.resize(blocks_.size());
-  for (size_t index = 0; index < blocks_.size(); ++index) column.copy_slot(*blocks_[index], index);
-  column.total = column.summarize_blocks(0, blocks_.size());
+void RowsetStatistics::clear_blocks() {
+  decltype(appends_)().swap(appends_);
+  decltype(stale_block_indexes_)().swap(stale_block_indexes_);
+  decltype(columns_)().swap(columns_);
   update_charge();
-  return column;
+}
+
+const RowsetStatistics::SlotColumn& RowsetStatistics::load_column(const ColumnInfo& column) {
+  const auto found = std::ranges::find(columns_, column.slot, &SlotColumn::slot_index);
+  if (found != columns_.end()) return *found;
+  SlotColumn& copy = columns_.emplace_back(column.slot, get_default_bounds(column));
+  copy.bounds.resize(appends_.size());
+  copy.update_times.resize(appends_.size());
+  for (size_t index = 0; index < appends_.size(); ++index) copy_slot(copy, index);
+  copy.total = copy.summarize_blocks(0, appends_.size());
+  update_charge();
+  return copy;
 }
 
 void RowsetStatistics::update_charge() {

@@ -10,46 +10,49 @@
 
 namespace nyala::storage {
 
+struct Rowset;
+
 /// A column is copied when a scan first asks for it. A block reports its first change after each
-/// copy, so a scan reads only the blocks that have changed, and a write pays one branch.
-/// Guarded by the mutex of its store.
+/// copy, so a scan reads only the blocks that have changed, and a write pays one branch. For a
+/// block whose slots it has not seen, it uses the rowset's saved summary, so it never reads a file.
+/// Guarded by the mutex of its store. The columns must not be released.
 class RowsetStatistics {
  public:
-  /// Slot::bounds and Slot::updated_at of some blocks together.
-  struct SlotSummary {
-    ValueBounds bounds;
-    Timestamp updated_at;
-  };
+  RowsetStatistics(const Rowset& rowset, MemoryAccount& account)
+      : rowset_(rowset), charge_(account) {}
 
-  /// `blocks` may grow.
-  RowsetStatistics(const std::vector<std::unique_ptr<Block>>& blocks, MemoryAccount& account)
-      : blocks_(blocks), charge_(account) {}
-
-  SlotSummary summarize_slot(BlockRange range, uint32_t slot_index);
-  /// The versions cover appends and the slots of `slot_indexes`.
-  void read_versions(BlockRange range, std::span<const uint32_t> slot_indexes,
+  PageSummary summarize_column(BlockRange range, const ColumnInfo& column);
+  /// The versions cover appends and `columns`.
+  void read_versions(BlockRange range, std::span<const ColumnInfo* const> columns,
                      std::span<BlockVersion> versions);
+  /// Copies the blocks that have reported a change.
+  void refresh_changed_blocks();
+  /// Call it before the rowset's blocks are evicted.
+  void clear_blocks();
 
  private:
   struct SlotColumn {
-    SlotSummary summarize_blocks(size_t first_block, size_t end_block) const;
-    void copy_slot(const Block& block, size_t block_index);
+    PageSummary summarize_blocks(size_t first_block, size_t end_block) const;
 
     uint32_t slot_index = 0;
+    ValueBounds default_bounds;
     /// Of all blocks.
-    SlotSummary total;
+    PageSummary total;
     /// These two are by block.
     std::vector<ValueBounds> bounds;
     std::vector<Timestamp> update_times;
   };
 
+  /// Returns a summary that covers the saved pages of a slot in all blocks.
+  PageSummary get_stored_summary(uint32_t slot_index, ValueBounds default_bounds) const;
+  void copy_slot(SlotColumn& column, size_t block_index) const;
   /// Copies the blocks that are new or have changed.
   void refresh_blocks();
   /// Adds the column if it is absent. Requires refreshed blocks.
-  const SlotColumn& load_column(uint32_t slot_index);
+  const SlotColumn& load_column(const ColumnInfo& column);
   void update_charge();
 
-  const std::vector<std::unique_ptr<Block>>& blocks_;
+  const Rowset& rowset_;
   /// By block: BlockSummary::appended_at and the row count.
   std::vector<BlockVersion> appends_;
   std::vector<uint32_t> stale_block_indexes_;

@@ -13,25 +13,17 @@ namespace {
 /// find_chunk_end samples at least this many keys, and at least every this-many-th key.
 constexpr size_t kChunkSampleFactor = 64;
 
+/// A block, or all blocks of a rowset if `block` is null.
 struct BlockStart {
   std::string min_key;
+  Rowset* rowset = nullptr;
   Block* block = nullptr;
 };
 
-/// Returns the blocks that may have keys from `start_key` on, as a heap with the least key on top.
-std::vector<BlockStart> collect_blocks_from(const Snapshot& snapshot, std::string_view start_key) {
-  std::vector<BlockStart> blocks;
-  for (const auto& rowset : snapshot.version->get_rowsets()) {
-    const StoreLock lock(snapshot.state->mutex);
-    if (rowset->max_key < start_key) continue;
-    for (const auto& block : rowset->blocks) {
-      const BlockSummary& summary = block->summary;
-      if (summary.max_key < start_key || summary.created_at > snapshot.timestamp) continue;
-      blocks.push_back({summary.min_key, block.get()});
-    }
-  }
-  std::ranges::make_heap(blocks, std::greater(), &BlockStart::min_key);
-  return blocks;
+/// `starts` is a heap with the least key on top.
+void push_start(std::vector<BlockStart>& starts, BlockStart start) {
+  starts.push_back(std::move(start));
+  std::ranges::push_heap(starts, std::greater(), &BlockStart::min_key);
 }
 
 }  // namespace
@@ -69,12 +61,27 @@ Result<std::string> Snapshot::find_chunk_end(std::string_view start_key, size_t 
   const auto is_below_end = [&](std::string_view key) {
     return least_samples.size() < sample_count || key < *least_samples.rbegin();
   };
-  std::vector<BlockStart> blocks = collect_blocks_from(*this, start_key);
-  for (; !blocks.empty() && is_below_end(blocks.front().min_key); blocks.pop_back()) {
-    std::ranges::pop_heap(blocks, std::greater(), &BlockStart::min_key);
+  std::vector<BlockStart> starts;
+  for (const auto& rowset : version->get_rowsets()) {
+    const StoreLock lock(state->mutex);
+    if (rowset->max_key >= start_key) push_start(starts, {rowset->min_key, rowset.get()});
+  }
+  RowsetPins pins;
+  while (!starts.empty() && is_below_end(starts.front().min_key)) {
+    std::ranges::pop_heap(starts, std::greater(), &BlockStart::min_key);
+    const BlockStart start = std::move(starts.back());
+    starts.pop_back();
     StoreLock lock(state->mutex);
-    ASSIGN_OR_RETURN(KeyReader keys,
-                     KeyReader::open_reader(*state, lock, *layout, *blocks.back().block));
+    if (start.block == nullptr) {
+      RETURN_IF_ERROR(load_rowset(*state, lock, *start.rowset, pins));
+      for (const auto& block : start.rowset->blocks) {
+        const BlockSummary& summary = block->summary;
+        if (summary.max_key < start_key || summary.created_at > timestamp) continue;
+        push_start(starts, {summary.min_key, start.rowset, block.get()});
+      }
+      continue;
+    }
+    ASSIGN_OR_RETURN(KeyReader keys, KeyReader::open_reader(*state, lock, *layout, *start.block));
     lock.unlock();
     for (size_t row = 0; row < keys.get_row_count(); row += stride) {
       const std::string_view key = keys.read_key(row);

@@ -73,29 +73,33 @@ Result<size_t> SnapshotCursor::advance_block() {
   return end_row_ - first_row_;
 }
 
-const Rowset& SnapshotCursor::get_current_rowset() const {
+Rowset& SnapshotCursor::get_current_rowset() const {
   const RowsetList& rowsets = snapshot_->version->get_rowsets();
   return *rowsets[selection_.is_descending ? rowsets.size() - 1 - rowset_index_ : rowset_index_];
 }
 
-void SnapshotCursor::enter_rowset() {
+Result<void> SnapshotCursor::enter_rowset(StoreLock& lock) {
+  read_ahead_.release_slots();
+  rowset_pins_.clear();
+  Rowset& rowset = get_current_rowset();
   if (range_) {
     first_block_index_ = range_->first_block;
     block_count_ = range_->get_block_count();
-    return;
+  } else {
+    first_block_index_ = (part_index_ + rowset_index_) % part_count_;
+    block_count_ = (rowset.get_block_count() + part_count_ - 1 - first_block_index_) / part_count_;
+    if (&rowset != snapshot_->version->get_tail() && !selection_.key_ranges.empty() &&
+        get_overlapping_ranges(rowset.min_key, rowset.max_key).empty()) {
+      block_count_ = 0;
+    }
   }
-  const Rowset& rowset = get_current_rowset();
-  first_block_index_ = (part_index_ + rowset_index_) % part_count_;
-  block_count_ = (rowset.blocks.size() + part_count_ - 1 - first_block_index_) / part_count_;
-  if (&rowset != snapshot_->version->get_tail() && !selection_.key_ranges.empty() &&
-      get_overlapping_ranges(rowset.min_key, rowset.max_key).empty()) {
-    block_count_ = 0;
-  }
+  if (block_count_ == 0) return {};
+  return load_rowset(state_, lock, rowset, rowset_pins_, reader_.get_load_mode());
 }
 
-Block* SnapshotCursor::find_next_block() {
+Result<Block*> SnapshotCursor::find_next_block(StoreLock& lock) {
   for (; rowset_index_ < end_rowset_index_; ++rowset_index_, block_index_ = 0) {
-    if (block_index_ == 0) enter_rowset();
+    if (block_index_ == 0) RETURN_IF_ERROR(enter_rowset(lock));
     while (block_index_++ < block_count_) {
       prefetch_metadata(block_index_ == 1);
       if (Block* block = peek_block(0); block->summary.created_at <= snapshot_->timestamp)
@@ -103,6 +107,20 @@ Block* SnapshotCursor::find_next_block() {
     }
   }
   return nullptr;
+}
+
+ReadAhead::BlockList SnapshotCursor::list_next_blocks(Block& current) const {
+  ReadAhead::BlockList blocks{&current};
+  if (!selection_.keys.empty()) return blocks;
+  for (size_t distance = 1; distance < ReadAhead::kMaxBlockCount; ++distance) {
+    Block* block = peek_block(distance);
+    if (block == nullptr) break;
+    if (selection_.key_ranges.empty() ||
+        !get_overlapping_ranges(block->summary.min_key, block->summary.max_key).empty()) {
+      blocks.push_back(block);
+    }
+  }
+  return blocks;
 }
 
 Block* SnapshotCursor::peek_block(size_t distance) const {
@@ -124,18 +142,22 @@ Block* SnapshotCursor::peek_block(size_t distance) const {
   if (!statistics_slot_) return;
   for (size_t distance = includes_nearer_blocks ? 0 : kPrefetchDistance;
        distance <= kPrefetchDistance; ++distance) {
-    if (const Block* block = peek_block(distance))
+    if (const Block* block = peek_block(distance); block != nullptr && block->has_slots()) {
       __builtin_prefetch(&block->slots[*statistics_slot_]);
+    }
   }
 }
 
 void SnapshotCursor::prefetch_columns(std::span<const ColumnId> column_ids) {
+  dense_columns_.assign(column_ids.begin(), column_ids.end());
   if (!selection_.keys.empty()) return;
   absl::InlinedVector<PageExtent, 16> extents;
   StoreLock lock(state_.mutex);
   const Block& block = reader_.get_block();
   const Block* next_block = peek_block(1);
   const Block* later_block = peek_block(2);
+  if (next_block != nullptr && !next_block->has_slots()) next_block = nullptr;
+  if (later_block != nullptr && !later_block->has_slots()) later_block = nullptr;
   const auto add_slot = [&](size_t slot) {
     if (&block != prefetched_block_) extents.push_back(block.slots[slot].page.get_extent());
     if (next_block != nullptr) extents.push_back(next_block->slots[slot].page.get_extent());
@@ -151,7 +173,7 @@ void SnapshotCursor::prefetch_columns(std::span<const ColumnId> column_ids) {
 }
 
 Result<bool> SnapshotCursor::advance_scan(StoreLock& lock) {
-  Block* block = find_next_block();
+  ASSIGN_OR_RETURN(Block* const block, find_next_block(lock));
   if (block == nullptr) return false;
   std::span<const KeyRange> ranges;
   if (!selection_.key_ranges.empty()) {
@@ -161,6 +183,10 @@ Result<bool> SnapshotCursor::advance_scan(StoreLock& lock) {
     if (ranges[0].contains_key(summary.min_key) && ranges[0].contains_key(summary.max_key)) {
       ranges = {};
     }
+  }
+  read_ahead_.count_block();
+  if (!block->has_slots() && !selection_.is_cached_only) {
+    RETURN_IF_ERROR(read_ahead_.load_slots(lock, get_current_rowset(), list_next_blocks(*block)));
   }
   ASSIGN_OR_RETURN(end_row_, reader_.open_block(lock, *block));
   if (!ranges.empty()) RETURN_IF_ERROR(select_rows_in_ranges(lock, ranges));
@@ -231,7 +257,8 @@ Result<void> SnapshotCursor::locate_keys(StoreLock& lock) {
   for (size_t index = begin; index < end; ++index) {
     const HashedKey key(selection_.keys[index]);
     segments.clear();
-    snapshot_->version->collect_segments(key.key, segments);
+    RETURN_IF_ERROR(collect_segments(state_, lock, *snapshot_->version, key.key, segments,
+                                     rowset_pins_, reader_.get_load_mode()));
     // A key that a merge has purged since the snapshot may be in the tail too.
     for (const KeySegment& segment : segments) {
       if (segment.rowset->is_inherited && !state_.contains_key(key.key)) continue;
@@ -256,12 +283,16 @@ Result<bool> SnapshotCursor::advance_key_list(StoreLock& lock) {
   if (!has_located_keys_) RETURN_IF_ERROR(locate_keys(lock));
   if (location_index_ == locations_.size()) return false;
   Block* block = locations_[location_index_].block;
+  read_ahead_.count_block();
   ASSIGN_OR_RETURN(const size_t row_count, reader_.open_block(lock, *block));
   clear_selection();
+  const size_t first_index = location_index_;
   for (; location_index_ < locations_.size() && locations_[location_index_].block == block;
        ++location_index_) {
     if (const size_t row = locations_[location_index_].row; row < row_count) select_row(row);
   }
+  reads_single_cells_ = location_index_ == first_index + 1 && !selection_.is_cached_only &&
+                        !read_ahead_.should_admit();
   // Otherwise each column of a point read would wait for its own cache misses.
   if (end_row_ != 0) {
     for (const Slot& slot : block->slots) {
@@ -287,6 +318,7 @@ BlockStatistics SnapshotCursor::get_statistics(ColumnId column_id) {
   const ColumnInfo* column = layout_.find_column(column_id);
   if (column == nullptr) return {};
   StoreLock lock(state_.mutex);
+  if (state_.is_column_released(*column)) return {};
   if (!std::exchange(has_block_statistics_, true) && statistics_slot_ != column->slot) {
     statistics_slot_ = column->slot;
     prefetch_metadata(true);
@@ -304,6 +336,37 @@ BlockStatistics SnapshotCursor::get_statistics(ColumnId column_id) {
       *string_bounds_.emplace_back(std::make_unique<ValueBounds::StringScratch>()));
 }
 
+void SnapshotCursor::forward_column_hints() {
+  const auto expect_columns = [&](std::span<const ColumnId> column_ids) {
+    for (const ColumnId id : column_ids) {
+      if (const ColumnInfo* expected = layout_.find_column(id))
+        read_ahead_.expect_column(*expected);
+    }
+  };
+  expect_columns(dense_columns_);
+  dense_columns_.clear();
+  if (!std::exchange(has_missed_, true)) expect_columns(selection_.columns);
+}
+
+Result<Page> SnapshotCursor::read_page(const ColumnInfo& column) {
+  return reader_.read_page(column, [&](StoreLock& lock) -> Result<Page> {
+    if (selection_.is_cached_only) return make_not_cached_error();
+    forward_column_hints();
+    return read_ahead_.load_page(lock, list_next_blocks(reader_.get_block()), column);
+  });
+}
+
+Result<Page> SnapshotCursor::read_last_row(const ColumnInfo& column) {
+  ASSIGN_OR_RETURN(const Value value, reader_.read_cell(column, end_row_ - 1, [&](StoreLock& lock) {
+    forward_column_hints();
+    return read_ahead_.load_cell(lock, reader_.get_block(), column, end_row_ - 1);
+  }));
+  Page page(column.physical_type, column.dictionary.get(), end_row_ - first_row_);
+  while (first_row_ + page.get_row_count() + 1 < end_row_) page.append_value({});
+  page.append_value(view_value(value));
+  return page;
+}
+
 Result<const uint64_t*> SnapshotCursor::read_visible_rows() {
   const uint64_t* selected = has_selected_rows_ ? &selected_rows_[first_row_ / 64] : nullptr;
   {
@@ -314,7 +377,7 @@ Result<const uint64_t*> SnapshotCursor::read_visible_rows() {
       return selected;
     }
   }
-  ASSIGN_OR_RETURN(Page page, reader_.read_page(layout_.get_deleted_column()));
+  ASSIGN_OR_RETURN(Page page, read_page(layout_.get_deleted_column()));
   const uint64_t* live_rows = pages_.emplace_back(std::move(page)).get_null_bitmap();
   if (live_rows == nullptr) {
     static constexpr RowBitmap kNoRows{};
@@ -334,7 +397,11 @@ Result<Vector> SnapshotCursor::read_column(ColumnId column_id, std::span<const u
                       "read_column: column_id={} is not in schema version {}", column_id,
                       layout_.get_schema().version);
   }
-  ASSIGN_OR_RETURN(Page page, reader_.read_page(*column));
+  if (reads_single_cells_) {
+    ASSIGN_OR_RETURN(Page page, read_last_row(*column));
+    return pages_.emplace_back(std::move(page)).get_vector(0);
+  }
+  ASSIGN_OR_RETURN(Page page, read_page(*column));
   return pages_.emplace_back(std::move(page)).get_vector(first_row_);
 }
 

@@ -8,6 +8,7 @@
 
 #include "storage/index/key_lookup.h"
 #include "storage/read/block_reader.h"
+#include "storage/read/read_ahead.h"
 #include "storage/read/snapshot.h"
 
 namespace nyala::storage {
@@ -36,9 +37,15 @@ class SnapshotCursor final : public BlockCursor {
   Result<bool> advance_scan(StoreLock& lock) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
   Result<bool> advance_key_list(StoreLock& lock) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
 
-  const Rowset& get_current_rowset() const;
-  void enter_rowset();
-  Block* find_next_block();
+  Rowset& get_current_rowset() const;
+  Result<void> enter_rowset(StoreLock& lock) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
+  Result<Block*> find_next_block(StoreLock& lock) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
+  /// Returns the current block, and the next ones that a scan selects in its rowset.
+  ReadAhead::BlockList list_next_blocks(Block& current) const;
+  void forward_column_hints();
+  Result<Page> read_page(const ColumnInfo& column);
+  /// Returns the current rows, of which only the last has its value.
+  Result<Page> read_last_row(const ColumnInfo& column);
   /// Returns the block of this part that is `distance` after the current one in its rowset, or
   /// null.
   Block* peek_block(size_t distance) const;
@@ -80,7 +87,15 @@ class SnapshotCursor final : public BlockCursor {
   bool has_located_keys_ = false;
   absl::InlinedVector<RowLocation, 2> locations_;
   size_t location_index_ = 0;
+  /// One row of the current block is selected, and its pages would not stay in the cache.
+  bool reads_single_cells_ = false;
 
+  /// The current rowset of a scan, or the rowsets of a key list.
+  RowsetPins rowset_pins_;
+  /// The last argument of prefetch_columns.
+  absl::InlinedVector<ColumnId, 8> dense_columns_;
+  bool has_missed_ = false;
+  ReadAhead read_ahead_{state_};
   BlockReader reader_;
   /// A multiple of 64.
   size_t first_row_ = 0;

@@ -25,13 +25,14 @@ SnapshotDirectory::SnapshotDirectory(std::shared_ptr<const Snapshot> snapshot,
 
 void SnapshotDirectory::add_selected_blocks(uint32_t rowset_index) {
   const Rowset& rowset = get_rowset(rowset_index);
-  const auto block_count = static_cast<uint32_t>(rowset.blocks.size());
+  const auto block_count = static_cast<uint32_t>(rowset.get_block_count());
   const std::span<const KeyRange> key_ranges = selection_.key_ranges;
   if (key_ranges.empty()) {
     if (block_count != 0) ranges_.push_back({rowset_index, 0, block_count});
     return;
   }
   if (!has_overlapping_range(key_ranges, rowset.min_key, rowset.max_key)) return;
+  if (!rowset.is_loaded()) return ranges_.push_back({rowset_index, 0, block_count});
   for (uint32_t index = 0; index < block_count; ++index) {
     const BlockSummary& summary = rowset.blocks[index]->summary;
     if (!has_overlapping_range(key_ranges, summary.min_key, summary.max_key)) continue;
@@ -52,8 +53,9 @@ BlockStatistics SnapshotDirectory::get_statistics(BlockRange range, ColumnId col
   const ColumnInfo* column = snapshot_->layout->find_column(column_id);
   if (column == nullptr) return {};
   const StoreLock lock(snapshot_->state->mutex);
-  const RowsetStatistics::SlotSummary summary =
-      get_rowset(range.rowset_index).statistics.summarize_slot(range, column->slot);
+  if (snapshot_->state->is_column_released(*column)) return {};
+  Rowset& rowset = get_rowset(range.rowset_index);
+  const PageSummary summary = rowset.statistics.summarize_column(range, *column);
   if (!snapshot_->is_within_bounds(summary.updated_at, snapshot_->state->flush_time)) return {};
   return summary.bounds.get_statistics(column->physical_type, scratch);
 }
@@ -61,18 +63,20 @@ BlockStatistics SnapshotDirectory::get_statistics(BlockRange range, ColumnId col
 void SnapshotDirectory::read_versions(BlockRange range, std::span<const ColumnId> columns,
                                       std::span<BlockVersion> versions) const {
   NYALA_CHECK(versions.size() == range.get_block_count());
-  absl::InlinedVector<uint32_t, 16> slot_indexes{ColumnLayout::kDeletedSlot};
+  absl::InlinedVector<const ColumnInfo*, 16> read_columns{&snapshot_->layout->get_deleted_column()};
+  const StoreLock lock(snapshot_->state->mutex);
   for (const ColumnId column_id : columns) {
     const ColumnInfo* column = snapshot_->layout->find_column(column_id);
-    if (column == nullptr) {
+    if (column == nullptr || snapshot_->state->is_column_released(*column)) {
       // Only a cursor reports the missing column.
       std::ranges::fill(versions, BlockVersion{.changed_at = kMaxTimestamp + 1});
       return;
     }
-    slot_indexes.push_back(column->slot);
+    read_columns.push_back(column);
   }
-  const StoreLock lock(snapshot_->state->mutex);
-  get_rowset(range.rowset_index).statistics.read_versions(range, slot_indexes, versions);
+  Rowset& rowset = get_rowset(range.rowset_index);
+  rowset.usage.record_use();
+  rowset.statistics.read_versions(range, read_columns, versions);
 }
 
 std::unique_ptr<BlockCursor> SnapshotDirectory::open_cursor(BlockRange range,

@@ -40,6 +40,16 @@ std::vector<UndoChunk> DeferredWrites::collect_chunks() const {
   return chunks;
 }
 
+void DeferredWrites::visit_all_cells(
+    absl::FunctionRef<void(const ColumnInfo&, const ValueView&, Timestamp)> visit) const {
+  const std::vector<UndoChunk> chunks = collect_chunks();
+  for (const UndoRecord& record : split_chunks(chunks, {}, kMaxTimestamp)) {
+    visit_cells(record.cells, [&](ColumnId id, const ValueView& value) {
+      visit(*layout_->find_column(id), value, record.timestamp);
+    });
+  }
+}
+
 std::vector<UndoRecord> split_chunks(std::span<const UndoChunk> chunks, Timestamp after,
                                      Timestamp through) {
   std::vector<UndoRecord> records;

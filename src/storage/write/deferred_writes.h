@@ -36,6 +36,10 @@ class DeferredWrites {
   /// Returns every record. The result stays valid whatever happens to this object.
   std::vector<UndoChunk> collect_chunks() const;
 
+  /// Calls `visit(column, value, timestamp)` for each cell, oldest first.
+  void visit_all_cells(
+      absl::FunctionRef<void(const ColumnInfo&, const ValueView&, Timestamp)> visit) const;
+
   const std::shared_ptr<const ColumnLayout>& get_layout() const { return layout_; }
   size_t get_record_count() const { return record_count_; }
   /// Requires a record.

@@ -8,6 +8,7 @@ Result<void> load_row_pages(StoreState& state, StoreLock& lock, RowLocation loca
   const auto is_absent = [&](const ColumnInfo* column) { return !block->slots[column->slot].page; };
   // A flush may take the deferred writes while a page loads, which changes the pages to load.
   while (true) {
+    RETURN_IF_ERROR(load_slots(state, lock, *block, mode));
     absl::InlinedVector<const ColumnInfo*, 8> needed(columns.begin(), columns.end());
     if (block->summary.deleted_row_count != 0) {
       needed.push_back(&state.layout->get_deleted_column());

@@ -90,7 +90,7 @@ class EntryApplier {
   }
   Result<void> locate_rows(LoadMode mode) {
     lock_.assert_held(state_.mutex);
-    RETURN_IF_ERROR(batch_.locate_rows(state_, lock_, mode));
+    RETURN_IF_ERROR(batch_.locate_rows(state_, lock_, rowset_pins_, mode));
     if (mode == LoadMode::kMayBlock) return {};
     for (const RowOperation& row : batch_.get_rows()) {
       RETURN_IF_ERROR(mutator_.load_operation_pages(row, mode));
@@ -108,6 +108,7 @@ class EntryApplier {
   const size_t first_row_index_;
   const bool is_sliced_;
   OperationBatch& batch_;
+  RowsetPins rowset_pins_;
   RowMutator mutator_;
   LockYielder lock_yielder_{state_.context.environment.get_loop()};
 };

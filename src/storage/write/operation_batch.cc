@@ -8,6 +8,7 @@ constexpr size_t kMaxCachedPlanCount = 16;
 constexpr size_t kMaxCachedProgramBytes = 32 << 10;
 
 [[gnu::always_inline]] inline void prefetch_slots(const Block& block, const WritePlan& plan) {
+  if (!block.has_slots()) return;
   for (const uint32_t slot : plan.prefetched_slots) __builtin_prefetch(&block.slots[slot]);
   block.undo.prefetch_end();
 }
@@ -100,7 +101,7 @@ void OperationBatch::prefetch_rows(const Rowset* tail) {
   }
   for (const Slot& slot : append_slots) __builtin_prefetch(&slot);
   for (const RowOperation& row : rows_) {
-    if (!row.location) continue;
+    if (!row.location || !row.location.block->has_slots()) continue;
     for (const uint32_t slot : row.plan->prefetched_slots) {
       const Page& page = row.location.block->slots[slot].page;
       if (page) page.prefetch_row(row.location.row);
@@ -111,11 +112,13 @@ void OperationBatch::prefetch_rows(const Rowset* tail) {
   }
 }
 
-Result<void> OperationBatch::locate_rows(StoreState& state, StoreLock& lock, LoadMode mode) {
+Result<void> OperationBatch::locate_rows(StoreState& state, StoreLock& lock, RowsetPins& pins,
+                                         LoadMode mode) {
+  pins.clear();
   segments_.clear();
   segment_offsets_.assign(1, 0);
   for (const RowOperation& row : rows_) {
-    state.live->collect_segments(row.key.key, segments_);
+    RETURN_IF_ERROR(collect_segments(state, lock, *state.live, row.key.key, segments_, pins, mode));
     segment_offsets_.push_back(segments_.size());
   }
   prefetch_rows(state.live->get_tail());

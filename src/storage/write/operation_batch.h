@@ -23,8 +23,9 @@ class OperationBatch {
   bool read_batch(const ColumnLayout& layout);
   bool has_failed() const { return reader_.has_failed(); }
 
-  /// Sets the location of each row. Also requires the store's writer_mutex.
-  Result<void> locate_rows(StoreState& state, StoreLock& lock, LoadMode mode)
+  /// Sets the location of each row, and replaces `pins` by those that keep the locations and the
+  /// tail's blocks valid. Also requires the store's writer_mutex.
+  Result<void> locate_rows(StoreState& state, StoreLock& lock, RowsetPins& pins, LoadMode mode)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
   std::span<RowOperation> get_rows() { return rows_; }

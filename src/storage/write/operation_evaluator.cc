@@ -198,7 +198,8 @@ Result<void> Evaluator::evaluate_batches(OperationBatch& batch, LoadMode mode,
   LockYielder lock_yielder(state_->context.environment.get_loop());
   while (batch.read_batch(*state_->get_writer_layout())) {
     StoreLock lock(state_->mutex);
-    RETURN_IF_ERROR(batch.locate_rows(*state_, lock, mode));
+    RowsetPins pins;
+    RETURN_IF_ERROR(batch.locate_rows(*state_, lock, pins, mode));
     for (const RowOperation& operation : batch.get_rows()) {
       if (!evaluated_range_.has_hash(operation.key.hash)) {
         outcomes.push_back(RowOutcome::kUnknown);

@@ -30,7 +30,7 @@ bool RowMutator::should_start_deferring(const Block& block, const WritePlan& pla
   SharedContext& context = state_.context;
   // The undo of all deferred writes is built at once, and would repeat a long default in each.
   if (&block == find_append_block() || layout_.has_long_default()) return false;
-  const auto is_absent = [&](const ColumnInfo* column) { return !block.slots[column->slot].page; };
+  const auto is_absent = [&](const ColumnInfo* column) { return !block.has_page(column->slot); };
   return context.has_excess_dirty_pages() ||
          (!context.has_spare_cache() && std::ranges::any_of(plan.live_row_columns, is_absent)) ||
          context.environment.should_inject_fault("storage.defer_write");
@@ -62,6 +62,8 @@ Result<void> RowMutator::load_operation_pages(const RowOperation& operation, Loa
 
 Result<void> RowMutator::apply_deferred_writes(Block& block, LoadMode mode) {
   if (mode == LoadMode::kCachedOnly) return make_not_cached_error();
+  RETURN_IF_ERROR(load_slots(state_, lock_, block, mode));
+  if (block.deferred == nullptr) return {};
   // Its layout, because an open snapshot or a running flush may still read a dropped column.
   const std::shared_ptr<const ColumnLayout> layout = block.deferred->get_layout();
   std::vector<const ColumnInfo*> columns;

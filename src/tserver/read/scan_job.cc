@@ -68,6 +68,7 @@ class ScanJob final : public ReadJob {
   /// With a key list: the keys of each target, and their morsels. Otherwise block_scan_ is set.
   std::vector<std::vector<std::string>> target_keys_;
   std::vector<Morsel> morsels_;
+  std::vector<ColumnId> read_columns_;
   std::optional<BlockScan> block_scan_;
 
   std::atomic<size_t> next_morsel_index_ = 0;
@@ -174,6 +175,8 @@ Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
 
 void ScanJob::add_morsels() {
   const ReadInput& input = get_input();
+  // The event loop reads no file.
+  if (!input.runs_on_event_loop) read_columns_ = get_referenced_columns(get_scan_plan(*plan_));
   target_keys_.reserve(input.targets.size());
   for (const ReadTarget& target : input.targets) {
     std::vector<std::string>& keys = target_keys_.emplace_back();
@@ -182,7 +185,8 @@ void ScanJob::add_morsels() {
     const RowSelection selection{.keys = keys,
                                  .is_cached_only = input.runs_on_event_loop,
                                  .absent_since = get_scan_plan(*plan_).absent_since,
-                                 .checks_all_writes = get_scan_plan(*plan_).checks_all_writes};
+                                 .checks_all_writes = get_scan_plan(*plan_).checks_all_writes,
+                                 .columns = read_columns_};
     const size_t part_count = divide_rounding_up(keys.size(), kMorselKeyCount);
     for (size_t part_index = 0; part_index < part_count; ++part_index) {
       morsels_.push_back({&target, selection, part_index, part_count});

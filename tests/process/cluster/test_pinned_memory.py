@@ -1,4 +1,4 @@
-"""Replicas, schemas and block metadata, which no flush releases, keep the memory limit."""
+"""Replicas, schemas and rowset summaries, which no flush releases, keep the memory limit."""
 
 import json
 from urllib.error import HTTPError
@@ -14,9 +14,9 @@ LIMIT_MIB = 256
 WIDE_COLUMNS = ", ".join(f"value_{index} bigint" for index in range(998))
 
 
-def create_wide_table(session, name, tablet_count):
+def create_wide_table(session, name, tablet_count, key_type="bigint"):
     session.execute(
-        f"CREATE TABLE {name} (id bigint PRIMARY KEY, {WIDE_COLUMNS}) "
+        f"CREATE TABLE {name} (id {key_type} PRIMARY KEY, {WIDE_COLUMNS}) "
         f"WITH (tablets = {tablet_count})"
     )
 
@@ -100,7 +100,7 @@ def test_server_with_too_many_wide_tablets_rejects_further_rows(create_cluster):
     restart_with_small_limit(cluster)
     assert_nodes_within(cluster, LIMIT_MIB)
 
-    # The first row of a tablet adds 100 kB of metadata.
+    # The first row of a tablet adds 32 kB of metadata.
     table = nyala.connect(cluster.directory, timeout_seconds=5).open_table("readings")
     for first_id in range(0, 10_000, 20):
         try:
@@ -125,9 +125,12 @@ def test_replicas_that_do_not_fit_wait_for_another_server(create_cluster, is_kil
     cluster = create_cluster(tservers=4, masters=1, memory_limit=f"{LIMIT_MIB}MiB")
     session = cluster.open_connection()
     session.execute("CREATE TABLE events (id bigint PRIMARY KEY)")
-    create_wide_table(session, "readings", 880)
+    # With these keys, the first row of a tablet adds 100 kB of metadata.
+    create_wide_table(session, "readings", 880, key_type="text")
     for first_id in range(0, 5000, 100):
-        session.execute(f"INSERT INTO readings SELECT {first_id} + generate_series(1, 100)")
+        session.execute(
+            f"INSERT INTO readings SELECT rpad(({first_id} + generate_series(1, 100))::text, 14000)"
+        )
 
     address = cluster.get_node("tserver-3")["address"]
     if is_killed:
