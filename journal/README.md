@@ -49,6 +49,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Misplaced tablets, and the capacity of a copy's target](design/placement-repair.md)
 - [Pushdown that may fail](design/pushdown-fallback.md)
 - [Private libraries for the Python module](design/python-library-isolation.md)
+- [Stages of distributed queries](design/query-stages.md)
 - [CREATE TABLE AS and materialized views](design/query-tables.md)
 - [The latest snapshot in one round, and closure in advance](design/quorum-snapshots.md)
 - [Raft without per-group heartbeats](design/raft-without-heartbeats.md)
@@ -122,6 +123,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A moved tablet is unreachable while the masters are down (open)](bugs/open/moved-tablet-is-unreachable-without-masters.md)
 - [Heavy packet loss restarts a large commit without end (open)](bugs/open/packet-loss-restarts-large-commit.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
+- [A distributed query can need the masters](bugs/open/query-stages-need-masters-for-new-sources.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
 - [An autocommit `setval` gives 40001 beside `ALTER TABLE` (open)](bugs/open/setval-conflicts-with-alter-table.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)

@@ -40,6 +40,11 @@ void QueryRunner::start_query(const Snapshot& snapshot) {
           workload.report_violation(checked.error().message);
         }
       });
+  if (process_.get_random().draw_bool(0.01)) {
+    const TableHandle& table =
+        workload.query_handles[process_.get_random().draw_below(workload.query_handles.size())];
+    process_.client.set_tablet_count(table->name, 5, [](const Result<void>&) {});
+  }
   if (process_.get_random().draw_bool(0.1)) {
     process_.schedule_task(3ms, [this, id] { process_.client.cancel_operation(id); });
   }

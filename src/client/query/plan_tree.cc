@@ -38,6 +38,32 @@ void rebind_expression(Expression& expression, std::vector<Expression>& columns)
   expression = make_input_reference(index, expression.type);
 }
 
+/// Makes the right input of a join that only tests for a match drop its duplicate keys, as far as
+/// that is cheap, before they are exchanged.
+void deduplicate_right_keys(PlanNode& node) {
+  constexpr double kMinRowCount = 100'000;
+  auto* join = std::get_if<JoinNode>(&node.operation);
+  if (join == nullptr || join->condition || join->keys.empty() ||
+      (join->kind != JoinKind::kSemi && join->kind != JoinKind::kAnti &&
+       join->kind != JoinKind::kMark)) {
+    return;
+  }
+  NodeHandle& right = node.inputs[1];
+  const ScanPlan* right_plan = find_scan_plan(*right);
+  if (right->max_row_count < kMinRowCount ||
+      (right_plan != nullptr && right_plan->is_aggregation)) {
+    return;
+  }
+  SelectNode select{{.is_aggregation = true}, true};
+  std::vector<Type> types;
+  for (JoinKey& key : join->keys) {
+    types.push_back(right->types[key.right_index]);
+    select.plan.projections.push_back(make_input_reference(key.right_index, types.back()));
+    key.right_index = static_cast<uint32_t>(types.size() - 1);
+  }
+  add_parent_node(right, std::move(select), std::move(types));
+}
+
 }  // namespace
 
 std::shared_ptr<Stage> build_plan_tree(const QueryPlan& plan) {
@@ -62,6 +88,7 @@ std::shared_ptr<Stage> build_plan_tree(const QueryPlan& plan) {
       node->is_filtered |= child.is_filtered;
       node->max_row_count = std::max(node->max_row_count, child.max_row_count);
     }
+    deduplicate_right_keys(*node);
     if (consumer_counts[index] > 1) {
       add_exchange(node, {});
       node->stage->is_shared = true;
@@ -129,7 +156,7 @@ size_t choose_first_side(PlanNode& node) {
   const auto& join = std::get<JoinNode>(node.operation);
   const PlanNode& left = *node.inputs[0];
   const PlanNode& right = *node.inputs[1];
-  bool is_left_first = left.row_count < right.row_count;
+  bool is_left_first = left.get_cautious_row_count() < right.get_cautious_row_count();
   if (join.kind != JoinKind::kInner) {
     // The left input cannot be broadcast, so it goes first only to filter the right one.
     is_left_first = join.kind != JoinKind::kFull && !list_strict_keys(join).empty() &&

@@ -1,6 +1,8 @@
 // A query as a tree that is rewritten while it runs. A subtree that is cut off becomes a stage.
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -25,6 +27,12 @@ enum class InputMode : uint8_t {
 
 struct PlanNode {
   bool is_input() const { return stage != nullptr; }
+  /// The estimate of a join is often far too low, while that of a table bounds its rows. So this is
+  /// the geometric mean of row_count and max_row_count, unless the rows have been counted.
+  double get_cautious_row_count() const {
+    return is_input() && distribution ? row_count
+                                      : std::sqrt(row_count * std::max(row_count, max_row_count));
+  }
 
   decltype(QueryNode::operation) operation;
   std::vector<NodeHandle> inputs;

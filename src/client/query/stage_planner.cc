@@ -5,6 +5,7 @@
 
 #include "client/query/join_filter.h"
 #include "common/data/type_categories.h"
+#include "exec/plan/plan_codec.h"
 #include "exec/plan/plan_validation.h"
 #include "exec/query/aggregation_split.h"
 #include "exec/query/query_validation.h"
@@ -346,8 +347,21 @@ bool StagePlanner::finish_first_side(PlanNode& node) {
   if (!input->is_input()) {
     add_exchange(input,
                  list_key_columns(list_strict_keys(std::get<JoinNode>(node.operation)), side));
+    share_table_stage(*input);
   }
   return place_node(input);
+}
+
+void StagePlanner::share_table_stage(PlanNode& input) {
+  const Stage& stage = *input.stage;
+  const auto* table = std::get_if<TableNode>(&stage.root->operation);
+  // Any other stage may wait, and get the filters of its own consumer meanwhile.
+  if (table == nullptr || table->plan.is_aggregation || table->plan.limit) return;
+  std::weak_ptr<Stage>& equal_stage =
+      table_stages_[{settings_.tables[table->table_index]->id, encode_scan_plan(table->plan),
+                     stage.partition_keys}];
+  if (equal_stage.expired()) equal_stage = input.stage;
+  input.stage = equal_stage.lock();
 }
 
 bool StagePlanner::place_join(NodeHandle& node) {
@@ -430,9 +444,9 @@ bool StagePlanner::try_replication(PlanNode& node, size_t moved_side) {
       task_bytes = std::max(task_bytes, size_bytes);
     }
   }
-  const bool is_cheap =
-      stage.row_count <= settings_.thresholds.broadcast_row_count ||
-      static_cast<double>(copied_row_count) <= kExchangeCostFactor * streamed.row_count;
+  const bool is_cheap = stage.row_count <= settings_.thresholds.broadcast_row_count ||
+                        static_cast<double>(copied_row_count) <=
+                            kExchangeCostFactor * streamed.get_cautious_row_count();
   const bool fits = target.replicated_bytes + task_bytes <= max_input_bytes_;
   const bool is_only_way = may_replicate && keys.empty();
   if (!is_only_way && !(is_cheap && fits)) {

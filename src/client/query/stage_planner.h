@@ -48,6 +48,8 @@ class StagePlanner {
   /// Starts the small inputs of the joins below `node`, which a filter would not speed up much.
   void start_small_stages(PlanNode& node);
   bool finish_first_side(PlanNode& node);
+  /// Makes a new InputNode read an equal scan that has already started, if there is one.
+  void share_table_stage(PlanNode& input);
   /// Tries to place a join so that the input `moved_side` goes to the tasks of the other.
   bool try_replication(PlanNode& node, size_t moved_side);
   bool place_partitioned_join(PlanNode& node);
@@ -59,6 +61,8 @@ class StagePlanner {
   /// The servers of the tables that have been placed.
   std::set<ServerIndex> servers_;
   std::vector<std::shared_ptr<Stage>> started_stages_;
+  /// By table, encoded plan and partition keys.
+  std::map<std::tuple<TableId, std::string, ColumnIndexes>, std::weak_ptr<Stage>> table_stages_;
   std::optional<Error> error_;
 };
 

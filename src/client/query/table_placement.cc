@@ -10,7 +10,8 @@ HashInterval get_hash_interval(const PartitionSchema& schema, const Partition& p
     return (position + schema.bucket_count - 1) / schema.bucket_count;
   };
   const uint64_t bucket_position = uint64_t{partition.bucket} << 32;
-  return {find_first_hash(bucket_position), find_first_hash(bucket_position + UINT32_MAX + 1)};
+  return {find_first_hash(bucket_position + partition.subbucket.get_first_offset()),
+          find_first_hash(bucket_position + partition.subbucket.get_last_offset() + 1)};
 }
 
 bool has_common_hashes(const ServerShare& left, const ServerShare& right) {

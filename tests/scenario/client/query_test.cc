@@ -38,6 +38,14 @@ TEST_P(RandomQueryTest, returns_the_rows_of_a_single_task) {
   const Snapshot snapshot = check_ok(run_operation<Snapshot>(
       [&](auto on_result) { client_->get_latest_snapshot(targets, on_result); }));
   for (size_t index = 0; index < 150; ++index) {
+    if (index >= 50 && index % 20 == 10) {
+      // The splits finish during later queries, whose snapshot and routes precede them.
+      check_ok(run_operation<void>([&](auto on_result) {
+        client_->set_tablet_count(handles[index / 20 % handles.size()]->name, index / 10,
+                                  on_result);
+      }));
+    }
+    if (index >= 50) get_simulation().run_for(100ms);
     const RandomQuery query = draw_query(tables, random);
     const Result<void> checked =
         run_operation<QueryResult>([&](auto on_result) {
@@ -159,6 +167,39 @@ TEST_F(QueryTest, survives_the_death_of_a_server_at_any_time) {
     get_simulation().run_for(3s);
   }
   EXPECT_GT(max_attempt_count, 1U);
+}
+
+TEST_F(QueryTest, avoids_a_server_that_is_paused_at_any_time) {
+  load_table(1000);
+  const Duration duration = measure_query();
+  for (int step = 0; step < 8; ++step) {
+    restart_client();
+    SimulatedMachine& machine =
+        cluster_->get_tservers()[step % cluster_options_.tserver_count].get_machine();
+    start_query(make_join_plan());
+    get_simulation().run_for(duration * step / 8);
+    machine.set_paused(true);
+    EXPECT_EQ(get_count(check_ok(wait_for_result())), 999) << "step=" << step;
+    machine.set_paused(false);
+    get_simulation().run_for(1s);
+  }
+}
+
+TEST_F(QueryTest, computes_equal_scans_once) {
+  load_table(1000);
+  QueryPlan plan = make_join_plan();
+  plan.nodes.resize(3);
+  plan.nodes[1].estimated_row_count = 1e6;
+  plan.nodes[2].estimated_row_count = 1e6;
+  plan.nodes.push_back(plan.nodes[0]);
+  plan.nodes.push_back({plan.nodes[2].operation, {2, 3}, 1e6});
+  const QueryResult result = check_ok(run_query(plan));
+  EXPECT_EQ(result.stages.back().output_row_count, 999U);
+  EXPECT_EQ(std::ranges::count_if(result.stages,
+                                  [](const StageStatistics& stage) {
+                                    return stage.node_index == 0 || stage.node_index == 3;
+                                  }),
+            1);
 }
 
 TEST_F(QueryTest, cancellation_frees_the_outputs) {

@@ -232,7 +232,7 @@ std::optional<NodeIndex> QueryGenerator::add_node(QueryNode node) {
   Result<ColumnBatch> rows = evaluate_node(std::move(local_node), std::move(inputs));
   if (!rows || rows->row_count > kMaxNodeRowCount) return std::nullopt;
   node.estimated_row_count =
-      static_cast<double>(rows->row_count) * std::pow(100.0, static_cast<int>(draw_index(4)) - 1);
+      static_cast<double>(rows->row_count) * std::pow(100.0, static_cast<int>(draw_index(5)) - 1);
   plan_.nodes.push_back(std::move(node));
   rows_.push_back(*std::move(rows));
   return rows_.size() - 1;
