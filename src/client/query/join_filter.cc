@@ -72,7 +72,9 @@ class FilterPusher {
         !map_plan_keys(keys, table->plan).empty() && is_selective(*node)) {
       separate_aggregation(node);
     }
-    if (!push_to_inputs(*node, keys, is_buffered) && is_buffered) add_semi_join(node, keys);
+    if (!push_to_inputs(*node, keys, is_buffered) && is_buffered && is_selective(*node)) {
+      add_semi_join(node, keys);
+    }
   }
   Result<void> take_status() { return std::move(status_); }
 
@@ -80,6 +82,8 @@ class FilterPusher {
   /// Returns false if the filter cannot go below `node`.
   bool push_to_inputs(PlanNode& node, const FilterKeys& keys, bool is_buffered);
   bool push_to_join(PlanNode& node, const FilterKeys& keys, bool is_buffered);
+  /// Filters the right input of a join that keeps unmatched left rows, by keys of the left input.
+  void push_to_outer_side(PlanNode& node, const FilterKeys& left_keys);
   Result<void> add_key_list(PlanNode& node, const FilterKeys& keys);
   void add_semi_join(NodeHandle& node, const FilterKeys& keys);
   double get_key_count() const { return static_cast<double>(source_.stage->row_count); }
@@ -135,8 +139,29 @@ bool FilterPusher::push_to_join(PlanNode& node, const FilterKeys& keys, bool is_
         (side == 1 && std::get<JoinNode>(node.operation).kind != JoinKind::kInner);
     push_filter(node.inputs[side], side_keys, is_buffered || is_exchanged);
     has_all_keys |= side_keys.size() == keys.size();
+    if (side == 0) push_to_outer_side(node, side_keys);
   }
   return has_all_keys;
+}
+
+void FilterPusher::push_to_outer_side(PlanNode& node, const FilterKeys& left_keys) {
+  const auto& join = std::get<JoinNode>(node.operation);
+  NodeHandle& right = node.inputs[1];
+  const bool has_started =
+      right->distribution || (right->is_input() && right->stage->state != Stage::State::kWaiting);
+  if (join.kind == JoinKind::kInner || join.kind == JoinKind::kSemi || has_started ||
+      !is_selective(*right)) {
+    return;
+  }
+  const std::vector<JoinKey> join_keys = list_strict_keys(join);
+  const FilterKeys right_keys = map_keys(left_keys, [&](uint32_t column) {
+    const auto key = std::ranges::find(join_keys, column, &JoinKey::left_index);
+    return key != join_keys.end() ? std::optional(key->right_index) : std::nullopt;
+  });
+  if (right_keys.empty()) return;
+  // A left row that has lost its matches must not reach the expressions above the join.
+  add_semi_join(node.inputs[0], left_keys);
+  push_filter(right, right_keys, true);
 }
 
 Result<void> FilterPusher::add_key_list(PlanNode& node, const FilterKeys& keys) {
@@ -176,7 +201,6 @@ Result<void> FilterPusher::add_key_list(PlanNode& node, const FilterKeys& keys) 
 }
 
 void FilterPusher::add_semi_join(NodeHandle& node, const FilterKeys& keys) {
-  if (!is_selective(*node)) return;
   JoinNode join{.kind = JoinKind::kSemi, .keys = keys};
   join.output_indexes.resize(node->types.size());
   std::ranges::iota(join.output_indexes, 0);
