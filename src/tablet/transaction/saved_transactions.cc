@@ -4,6 +4,9 @@
 
 namespace nyala {
 
+/// The mark of a waiting owner has kNone, which other enumerations of messages exclude.
+constexpr bool is_valid_value(MarkAction action) { return action <= get_last_value(action); }
+
 void visit_fields(auto& codec, MessageOf<ChunkLocation> auto& value) {
   codec.code_fields(value.offset, value.size_bytes, value.checksum);
 }
