@@ -24,11 +24,9 @@ constexpr uint64_t kRebuildsBeforeCombining = 8;
 constexpr size_t kMaxCombinedEntryCount = 8;
 /// A small entry is not combined with a much larger one, which its next change would invalidate.
 constexpr uint64_t kMaxCombinedSizeRatio = 4;
-
-/// Entries would each hold most of the distinct values, and merging them costs more than a scan.
-bool has_distinct_aggregate(const ScanPlan& plan) {
-  return std::ranges::contains(plan.aggregates, AggregateKind::kCountDistinct, &Aggregate::kind);
-}
+/// A result above both of these sizes is not stored.
+constexpr uint64_t kMaxBytesPerRow = 8;
+constexpr uint64_t kMinWastefulBytes = 64 << 10;
 
 uint64_t estimate_merge_cost(const CacheEntry& entry) {
   return kTaskCost + entry.get_result_bytes() / kMergedBytesPerCost;
@@ -86,8 +84,7 @@ std::optional<CacheMatch> BlockScan::match_cache(std::span<const SelectedRange> 
                                                  const BlockScanOptions& options) {
   const ScanPlan& source = plan_->source;
   if (cache_ == nullptr || ranges.empty() || !source.is_aggregation || !source.allows_scan_cache ||
-      source.keys || source.limit == 0U || plan_->conjuncts.size() > kMaxConjunctCount ||
-      has_distinct_aggregate(source)) {
+      source.keys || source.limit == 0U || plan_->conjuncts.size() > kMaxConjunctCount) {
     return std::nullopt;
   }
   const ConjunctSet conjuncts = choose_entry_conjuncts(ranges);
@@ -296,7 +293,13 @@ Result<void> BlockScan::Worker::finish_entry(ScanExecutor& executor) {
                                task->blocks.changed_at});
     entry->row_count += task->blocks.row_count;
   }
-  scan_.cache_->add_entry(*scan_.cached_plan_, entry);
+  // The entry lists about one group or distinct value per row, so a hit would save nothing.
+  if (entry->get_result_bytes() > std::max(kMinWastefulBytes, kMaxBytesPerRow * entry->row_count)) {
+    scan_.has_build_failed_ = true;
+    scan_.cache_->suspend_plan(*scan_.cached_plan_);
+  } else {
+    scan_.cache_->add_entry(*scan_.cached_plan_, entry);
+  }
   return scan_.entry_plan_->merge_entry(*entry, executor);
 }
 

@@ -161,12 +161,23 @@ TEST_F(BlockScanTest, stores_nothing_for_plans_that_do_not_repeat_or_opt_out) {
   EXPECT_EQ(0, cache_->get_size_bytes());
 }
 
-TEST_F(BlockScanTest, stores_nothing_for_distinct_counts) {
+TEST_F(BlockScanTest, combines_distinct_counts_without_growing_their_bitmaps) {
   ScanPlan plan = make_plan();
   plan.aggregates.push_back(
       {.kind = AggregateKind::kCountDistinct, .argument = get_column(kAmount)});
-  for (int round = 0; round < 3; ++round) EXPECT_EQ(0, count_cached_rows(plan));
-  EXPECT_EQ(0, cache_->get_size_bytes());
+  fill_cache(plan);
+  const size_t initial_bytes = cache_->get_size_bytes();
+  for (int round = 0; round < 100; ++round) EXPECT_EQ(kRowCount, count_cached_rows(plan));
+  EXPECT_LE(cache_->get_size_bytes(), initial_bytes);
+}
+
+TEST_F(BlockScanTest, stores_no_entry_that_lists_a_value_per_row) {
+  for (Row& row : table_.rows) row[kRegion] = fmt::format("{:0400}", std::get<int64_t>(row[kTime]));
+  create_cache(64 << 20);
+  ScanPlan plan = make_plan();
+  plan.aggregates.push_back(
+      {.kind = AggregateKind::kCountDistinct, .argument = get_column(kRegion)});
+  for (int round = 0; round < 4; ++round) EXPECT_LT(count_cached_rows(plan), 400);
 }
 
 TEST_F(BlockScanTest, stays_within_its_limit_and_evicts_only_idle_plans) {

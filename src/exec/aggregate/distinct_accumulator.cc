@@ -86,7 +86,8 @@ class DistinctAccumulator final : public Accumulator {
     const size_t chunk_count = words.size() * kWordBits / kMatrixChunkBits;
     const bool writes_matrix = chunk_count < count_set_bits(words.data(), words.size());
     writer.write_fixed<uint8_t>(writes_matrix);
-    if (writes_matrix) return write_bit_matrix(writer, matrix_);
+    // A merge adds a margin to the domain that it reads, so margins would grow exponentially.
+    if (writes_matrix) return write_bit_matrix(writer, trim_bit_matrix(matrix_));
     const PairList listed = list_all_pairs();
     writer.write_varint(listed.codes.size());
     write_integers(writer, listed.groups);

@@ -71,6 +71,28 @@ bool is_worth_encoding(std::span<const uint64_t> words) {
 
 }  // namespace
 
+BitMatrix trim_bit_matrix(const BitMatrix& matrix) {
+  size_t first_word = matrix.get_row_words();
+  size_t end_word = 0;
+  for (size_t row = 1; row < matrix.get_row_count(); ++row) {
+    const uint64_t* words = matrix.get_row(row);
+    first_word = std::find_if(words, words + first_word, std::identity()) - words;
+    for (size_t index = matrix.get_row_words(); index > end_word; --index) {
+      if (words[index - 1] != 0) end_word = index;
+    }
+  }
+  if (end_word == 0) return {};
+  const size_t row_words = end_word - first_word;
+  BitMatrix trimmed{.domain = {matrix.domain.min + static_cast<int64_t>(first_word),
+                               matrix.domain.min + static_cast<int64_t>(end_word - 1)}};
+  trimmed.words.reserve(row_words * matrix.get_row_count());
+  trimmed.words.resize(row_words);
+  for (size_t row = 1; row < matrix.get_row_count(); ++row) {
+    trimmed.words.append_range(std::span(matrix.get_row(row) + first_word, row_words));
+  }
+  return trimmed;
+}
+
 void write_bit_matrix(ByteWriter& writer, const BitMatrix& matrix) {
   writer.write_varint(encode_zigzag(matrix.domain.min));
   writer.write_varint(matrix.get_row_words());

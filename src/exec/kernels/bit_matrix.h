@@ -32,6 +32,9 @@ struct BitMatrix {
   }
 };
 
+/// Returns a copy whose domain is the least one with every set bit of the rows from 1 on.
+BitMatrix trim_bit_matrix(const BitMatrix& matrix);
+
 inline constexpr size_t kMatrixChunkBits = 256;
 
 /// Writes the rows from 1 on. If nearly all bits are clear or set, each kMatrixChunkBits take one
