@@ -22,6 +22,11 @@ constexpr Duration kHandshakeTimeout = std::chrono::seconds(10);
 constexpr Backoff<Duration> kEndpointTimeouts{std::chrono::milliseconds(200), kHandshakeTimeout,
                                               /*growth_permille=*/1250};
 constexpr int kIdleTimeoutSeconds = 10;
+/// TCP_RTO_MIN_US, which kernels before 6.15 reject and their headers lack.
+constexpr int kMinRetransmissionTimeoutOption = 45;
+constexpr int kMinRetransmissionTimeoutMicroseconds = 20'000;
+/// A shared suffix is copied in parts of this size, so that a large one does not block the loop.
+constexpr size_t kMaxCopiedSuffixBytes = 256 << 10;
 constexpr size_t kInputBufferBytes = 32 << 10;
 constexpr size_t kMaxFrameBytes = kMaxMessageBytes + 64;
 /// A peer that lets this much accumulate is disconnected.
@@ -44,6 +49,8 @@ void configure_socket(tcp::socket& socket) {
   set_tcp_option(TCP_KEEPIDLE, 3 * kIdleTimeoutSeconds);
   set_tcp_option(TCP_KEEPINTVL, kIdleTimeoutSeconds);
   set_tcp_option(TCP_USER_TIMEOUT, kIdleTimeoutSeconds * 1000);
+  // Most messages are one packet, whose loss only a timer detects: by default after 200 ms.
+  set_tcp_option(kMinRetransmissionTimeoutOption, kMinRetransmissionTimeoutMicroseconds);
 }
 
 }  // namespace
@@ -337,6 +344,20 @@ void SocketStream::advance_output(size_t size) {
   if (const auto source = source_.lock()) source->handle_destination_progress();
 }
 
+void SocketStream::activate_full_output() {
+  FullOutput& output = full_outputs_.front();
+  full_output_capacity_ -= output.get_capacity();
+  active_output_.clear();
+  if (!output.bytes.empty()) active_output_ = std::exchange(output.bytes, {});
+  const std::string_view part =
+      output.shared_suffix.get_view().substr(output.copied_suffix_bytes, kMaxCopiedSuffixBytes);
+  active_output_ += part;
+  output.copied_suffix_bytes += part.size();
+  if (output.copied_suffix_bytes == output.shared_suffix.get_size())
+    return full_outputs_.pop_front();
+  full_output_capacity_ += output.get_capacity();
+}
+
 void SocketStream::write_output() {
   if (state_ != State::kOpen) return;
   if (unwritten_output_.empty()) {
@@ -344,10 +365,7 @@ void SocketStream::write_output() {
       active_output_.clear();
       active_output_.swap(queued_output_);
     } else {
-      full_output_capacity_ -= full_outputs_.front().get_capacity();
-      active_output_.swap(full_outputs_.front().bytes);
-      active_output_ += full_outputs_.front().shared_suffix.get_view();
-      full_outputs_.pop_front();
+      activate_full_output();
     }
     unwritten_output_ = active_output_;
   }

@@ -70,6 +70,8 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   void finish_queued_output(SharedBytes shared_suffix);
   void advance_output(size_t size);
   void schedule_write();
+  /// Moves the next part of full_outputs_ into active_output_.
+  void activate_full_output();
   void write_output();
 
   /// Calls `operation` with the TLS stream if there is one, and otherwise with the socket.
@@ -86,6 +88,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
 
     std::string bytes;
     SharedBytes shared_suffix;
+    size_t copied_suffix_bytes = 0;
   };
 
   AsioEventLoop& loop_;
