@@ -54,9 +54,15 @@ void ReadWaiters::add_waiter(Waiter waiter) {
   waiter.start_tick = context_.tick_count;
   if (waiters_.size() >= kMaxWaiterCount) {
     reject_waiter(waiter, ErrorCode::kReplicaLagging);
-  } else if (!request_closure(waiter)) {
+  } else if (!request_closure(waiter) && !advance_promised_waiter(waiter)) {
     waiters_.push_back(waiter);
+    if (group_.is_leader()) context_.schedule_worker(owner_);
   }
+}
+
+bool ReadWaiters::advance_promised_waiter(Waiter& waiter) {
+  return waiter.request != nullptr && waiter.stage == Stage::kAwaitingRound && waiter.round == 0 &&
+         advance_waiter(waiter, /*confirmed_round=*/0);
 }
 
 void ReadWaiters::renew_closed_timestamp_limit() {
@@ -84,7 +90,6 @@ bool ReadWaiters::request_closure(Waiter& waiter) {
     waiter.stage = Stage::kAwaitingRound;
     waiter.round = is_promised(waiter) ? 0 : group_.request_round();
     waiter.closing_index = group_.find_closing_index(waiter.timestamp);
-    context_.schedule_worker(owner_);
     return false;
   }
   if (waiter.request == nullptr || waiter.request->needs_confirmation) {
@@ -112,6 +117,7 @@ bool ReadWaiters::advance_waiter(Waiter& waiter, uint64_t confirmed_round) {
   if (waiter.leader_epoch != group_.get_leader_epoch()) {
     // The timestamp was chosen or checked under the earlier leadership, so it may be stale.
     if (needs_confirmation) return reject_waiter(waiter, ErrorCode::kNotLeader);
+    if (group_.is_leader()) context_.schedule_worker(owner_);
     return request_closure(waiter);
   }
   if (waiter.stage == Stage::kAwaitingRound) {

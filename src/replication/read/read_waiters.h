@@ -77,6 +77,8 @@ class ReadWaiters {
   /// Each returns true if the waiter has been completed or rejected.
   bool request_closure(Waiter& waiter);
   bool advance_waiter(Waiter& waiter, uint64_t confirmed_round);
+  /// A leader serves most reads here, without a run of its worker.
+  bool advance_promised_waiter(Waiter& waiter);
   bool reject_waiter(const Waiter& waiter, ErrorCode code);
   void add_waiter(Waiter waiter);
   void send_message(ServerId target, MessageKind kind, Timestamp timestamp, LogIndex index = {});
