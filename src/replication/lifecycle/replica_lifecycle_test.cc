@@ -111,7 +111,9 @@ TEST(LogTrimming, the_replicas_that_pin_an_old_segment_do_not_flush_at_once) {
       return replica.get_state_machine().get_flushed_index() > LogIndex{};
     });
   };
-  ASSERT_TRUE(cluster.wait_until([&] { return count_flushed_replicas() > 0; }, 2min));
+  cluster.get_simulation().run_for(3min);
+  EXPECT_EQ(count_flushed_replicas(), 0);
+  ASSERT_TRUE(cluster.wait_until([&] { return count_flushed_replicas() > 0; }, 1min));
   cluster.get_simulation().run_for(10s);
   EXPECT_NEAR(count_flushed_replicas(), kGroupCount / 4, 3);
   EXPECT_TRUE(cluster.wait_until([&] { return count_flushed_replicas() == kGroupCount; }));

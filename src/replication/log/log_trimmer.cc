@@ -14,7 +14,10 @@ constexpr uint64_t kRetainedFractionDivisor = 16;
 constexpr Duration kMaxSegmentAge = std::chrono::seconds(60);
 /// The same holds above this number of segments, each of which keeps two descriptors.
 constexpr size_t kMaxRetainedSegmentCount = 32;
-/// Flushes that only age demands are spread, so that one of every replica takes this long. All
+/// Age alone demands a flush only after the tablets with writes have flushed on their own, which
+/// they do at independent times within three minutes.
+constexpr Duration kMaxPinnedSegmentAge = std::chrono::seconds(200);
+/// Such flushes are spread, so that one of every replica takes this long. All
 /// replicas pin the same segments, and would otherwise flush at once. See
 /// journal/design/failover-stalls.md.
 constexpr size_t kFlushRoundTicks = 40 * kTicksPerFailureTimeout;
@@ -98,6 +101,13 @@ bool LogTrimmer::trim_oldest_segment() {
   const WalPosition end = context_.wal->get_segments().front().end_position;
   const bool is_paced =
       !context_.wal->is_disk_full() && get_segment_bytes() <= context_.options.wal_target_bytes;
+  const std::deque<Segment>& segments = context_.wal->get_segments();
+  const auto needs_flush = [&](const auto& entry) { return entry.second->needs_flush_before(end); };
+  if (is_paced && segments.size() <= kMaxRetainedSegmentCount &&
+      context_.loop.get_monotonic_time() - segments.front().end_time < kMaxPinnedSegmentAge &&
+      std::ranges::any_of(replicas_, needs_flush)) {
+    return false;
+  }
   const bool awaits_flush = request_flushes(begin, end, is_paced);
   if (awaits_flush &&
       ++waiting_tick_count_ <= kMaxFlushWaitTicks + (is_paced ? kFlushRoundTicks : 0) &&
