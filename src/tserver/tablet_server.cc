@@ -96,6 +96,8 @@ class TabletServer final : public Server, public TabletService {
         scrubber_(environment, registry_, metrics_, options.maintenance.scrub_interval) {
     environment.get_network().limit_memory(budget_.get_network_limits());
     metrics_.memory_limit_bytes.Set(static_cast<double>(options.memory_limit_bytes));
+    metrics_.slow_reads.set_threshold(options.slow_request_threshold);
+    metrics_.slow_writes.set_threshold(options.slow_request_threshold);
   }
 
   Result<void> join_cluster(ServerOptions options, size_t max_unflushed_bytes) {

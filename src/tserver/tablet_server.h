@@ -9,6 +9,7 @@
 #include "server/server.h"
 #include "storage/tablet_store.h"
 #include "tserver/maintenance/maintenance_policy.h"
+#include "tserver/slow_request_log.h"
 
 namespace nyala {
 
@@ -22,6 +23,8 @@ struct TabletServerOptions {
   std::optional<size_t> scan_cache_bytes;
   /// Its limit_bytes is ignored.
   ScanCacheOptions scan_cache;
+  /// Reads and writes that take this long are logged.
+  Duration slow_request_threshold = SlowRequestLog::kDefaultThreshold;
   /// Returns the resident size of the process. Null where that says nothing about this server, as
   /// in simulation.
   std::function<size_t()> read_resident_bytes;

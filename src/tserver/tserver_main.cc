@@ -67,6 +67,10 @@ int main(int argc, char** argv) {
                    "Memory for cached partial aggregates; 0 turns the cache off (default: 1/32 of "
                    "the memory limit)")
         ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
+    app.add_option_function<uint32_t>(
+        "--slow-request-ms",
+        [&](uint32_t count) { options.slow_request_threshold = std::chrono::milliseconds(count); },
+        "Log the stages of reads and writes that take this long (default: 250)");
     app.add_option("--min-copy-rate", replication.min_copy_bytes_per_second,
                    "Bytes per second that replica copies may always use (default: 8MiB)")
         ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));

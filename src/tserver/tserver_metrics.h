@@ -3,6 +3,7 @@
 
 #include "common/ids.h"
 #include "common/process/metrics.h"
+#include "tserver/slow_request_log.h"
 
 namespace nyala {
 
@@ -52,6 +53,10 @@ struct TabletServerMetrics {
   prometheus::Gauge& scan_memory_bytes;
   prometheus::Gauge& scan_cache_bytes;
   prometheus::Gauge& write_pressure;
+
+  /// Only the event loop uses these two.
+  SlowRequestLog slow_reads{"read"};
+  SlowRequestLog slow_writes{"write"};
 };
 
 inline double convert_to_seconds(Duration duration) {

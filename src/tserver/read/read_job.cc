@@ -64,10 +64,14 @@ void ReadJob::add_worker(std::unique_ptr<ReadWorker> worker) {
   submit_worker(make_worker_state(std::move(worker)));
 }
 
+TaskPriority ReadJob::get_priority() const {
+  const Duration remaining_time(remaining_nanoseconds_.load());
+  const Duration limit = remaining_time > Duration() ? kMaxEstimatedCpuTime : kShortScanCpuTime;
+  return get_cpu_time() + remaining_time < limit ? initial_priority_ : TaskPriority::kLongScan;
+}
+
 MonotonicTime ReadJob::get_due_time() const {
-  Duration cpu_time = get_cpu_time() + Duration(remaining_nanoseconds_.load());
-  if (get_priority() == TaskPriority::kShortScan) cpu_time = std::min(cpu_time, kShortScanCpuTime);
-  return start_time_ + kDueTimeFactor * cpu_time;
+  return start_time_ + kDueTimeFactor * (get_cpu_time() + Duration(remaining_nanoseconds_.load()));
 }
 
 ReadQueue& ReadJob::get_queue() const {
@@ -78,6 +82,11 @@ ReadQueue& ReadJob::get_queue() const {
 bool ReadJob::is_executor_saturated() const {
   return get_queue().get_waiting_count() >=
          resources_.environment.get_executor().get_thread_count();
+}
+
+size_t ReadJob::count_idle_threads() const {
+  const size_t thread_count = resources_.environment.get_executor().get_thread_count();
+  return thread_count - std::min(thread_count, get_queue().get_task_count());
 }
 
 void ReadJob::submit_worker(WorkerState state) {
@@ -133,6 +142,7 @@ Result<void> ReadJob::check_call() const {
 }
 
 Result<bool> ReadJob::start_first_worker(WorkerState& state) {
+  queue_wait_ = get_elapsed_time();
   RETURN_IF_ERROR(check_call());
   if (plan_bytes_ == 0) {
     open_snapshots();
@@ -212,9 +222,11 @@ bool ReadJob::reserve_memory(WorkerState& state) {
   }
   reserved_bytes_ = get_worker_bytes();
   waiting_worker_ = std::move(state);
-  const bool is_reserved = resources_.memory.reserve_bytes(
-      reserved_bytes_,
-      [self = shared_from_this()] { self->submit_worker(std::move(self->waiting_worker_)); });
+  const bool is_reserved =
+      resources_.memory.reserve_bytes(reserved_bytes_, [self = shared_from_this()] {
+        self->queue_wait_ = self->get_elapsed_time();
+        self->submit_worker(std::move(self->waiting_worker_));
+      });
   if (is_reserved) state = std::move(waiting_worker_);
   return is_reserved;
 }
@@ -312,7 +324,9 @@ void ReadJob::add_counters(const ScanCounters& counters) {
 void ReadJob::finish_job() {
   Outcome outcome{.response = error_ ? std::unexpected(*std::move(error_)) : encode_response(),
                   .damaged_tablet = damaged_tablet_,
-                  .cpu_time = get_cpu_time()};
+                  .cpu_time = get_cpu_time(),
+                  .queue_wait = queue_wait_,
+                  .run_time = get_elapsed_time() - queue_wait_};
   // The last reference to a snapshot may free much memory, which the event loop should not do.
   for (ReadTarget& target : input_.targets) target.snapshot.reset();
   outcome.input = std::move(input_);

@@ -90,11 +90,13 @@ class ReadWorker {
 };
 
 /// A job holds no thread for more than about two milliseconds at a time, and drops to
-/// TaskPriority::kLongScan once it has used kShortScanCpuTime. A job with one worker that ends
+/// TaskPriority::kLongScan once it expects to need kMaxEstimatedCpuTime in all or, without an
+/// estimate, has used kShortScanCpuTime. A job with one worker that ends
 /// within its first task costs one hand-off to the executor and one back.
 class ReadJob : public std::enable_shared_from_this<ReadJob> {
  public:
   static constexpr Duration kShortScanCpuTime = std::chrono::milliseconds(50);
+  static constexpr Duration kMaxEstimatedCpuTime = std::chrono::milliseconds(250);
 
   struct Outcome {
     Result<std::string> response;
@@ -104,6 +106,9 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
     ReadInput input;
     /// Without the last step of the last worker.
     Duration cpu_time{};
+    /// The times until the first step, and from then until the response was encoded.
+    Duration queue_wait{};
+    Duration run_time{};
   };
   using OutcomeCallback = std::move_only_function<void(Outcome)>;
 
@@ -118,9 +123,7 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   /// `on_done` runs on the event loop.
   void start_job(OutcomeCallback on_done);
   /// These three are thread-safe. The priority is that of the job's next task.
-  TaskPriority get_priority() const {
-    return get_cpu_time() < kShortScanCpuTime ? initial_priority_ : TaskPriority::kLongScan;
-  }
+  TaskPriority get_priority() const;
   /// Tasks run in this order: the job's start, plus a multiple of its estimated CPU time. So a
   /// light job overtakes a heavy one, but not indefinitely, and equal jobs finish one after
   /// another.
@@ -156,9 +159,13 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   void set_remaining_time(Duration time) { remaining_nanoseconds_ = time.count(); }
   /// True if so many tasks wait for a thread that a further worker would only add a merge.
   bool is_executor_saturated() const;
+  /// The threads of the job's pool for which there is no task.
+  size_t count_idle_threads() const;
   Duration get_elapsed_time() const {
     return resources_.environment.get_loop().get_monotonic_time() - start_time_;
   }
+  /// The time until the first step, which includes any wait for memory.
+  Duration get_queue_wait() const { return queue_wait_; }
   /// The CPU time of the steps that have ended.
   Duration get_cpu_time() const { return Duration(cpu_nanoseconds_.load()); }
 
@@ -203,6 +210,7 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   ReadInput input_;
   const TaskPriority initial_priority_;
   const MonotonicTime start_time_;
+  Duration queue_wait_{};
   OutcomeCallback on_done_;
   /// The first worker, while it waits for its reservation.
   WorkerState waiting_worker_;

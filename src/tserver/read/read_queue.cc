@@ -10,13 +10,17 @@ bool ReadQueue::is_later(const QueuedTask& left, const QueuedTask& right) {
 }
 
 void ReadQueue::submit_task(MonotonicTime due_time, Task task) {
+  ++task_count_;
   {
     const std::scoped_lock lock(mutex_);
     tasks_.emplace_back(due_time, ++last_sequence_, std::move(task));
     std::ranges::push_heap(tasks_, is_later);
     waiting_count_ = tasks_.size();
   }
-  executor_.submit_task(priority_, [this] { take_first_task()(); });
+  executor_.submit_task(priority_, [this] {
+    take_first_task()();
+    --task_count_;
+  });
 }
 
 Task ReadQueue::take_first_task() {

@@ -17,6 +17,8 @@ class ReadQueue {
   void submit_task(MonotonicTime due_time, Task task);
   /// The tasks that wait for a thread.
   size_t get_waiting_count() const { return waiting_count_; }
+  /// Those and the running ones.
+  size_t get_task_count() const { return task_count_; }
 
  private:
   struct QueuedTask {
@@ -32,6 +34,7 @@ class ReadQueue {
   Executor& executor_;
   const TaskPriority priority_;
   std::atomic<size_t> waiting_count_ = 0;
+  std::atomic<size_t> task_count_ = 0;
   std::mutex mutex_;
   /// A heap. The executor has one task for each element. Guarded by mutex_.
   std::vector<QueuedTask> tasks_;

@@ -361,9 +361,17 @@ void ReadService::finish_job(std::unique_ptr<Read> read, Result<std::string> res
 }
 
 void ReadService::log_outcome(const Read& read, const ReadJob::Outcome& outcome) const {
+  const MonotonicTime now = resources_.environment.get_loop().get_monotonic_time();
+  const Duration total_time = now - read.arrival_time;
+  const SlowRequestLog::Stage stages[] = {
+      {"snapshot_wait", read.snapshot_wait},
+      {"queue_wait", outcome.queue_wait},
+      {"scan", outcome.run_time},
+      {"response_wait", total_time - read.snapshot_wait - outcome.queue_wait - outcome.run_time},
+      {"scan_cpu", outcome.cpu_time}};
+  resources_.metrics.slow_reads.record_request(read.arrival_time, now, "tablets",
+                                               read.request.tablets.size(), stages);
   if (!spdlog::should_log(spdlog::level::debug)) return;
-  const Duration total_time =
-      resources_.environment.get_loop().get_monotonic_time() - read.arrival_time;
   spdlog::debug(
       "read: snapshot={} tablets={} refused_tablets={} wait_seconds={:.4f} total_seconds={:.4f} "
       "cpu_seconds={:.4f} response_bytes={}",

@@ -18,6 +18,12 @@ constexpr size_t kMaxEventLoopKeyCount = 4;
 /// A step ends after this many blocks, or when it has opened kStepMorselCount morsels of keys.
 constexpr size_t kStepBlockCount = 32;
 constexpr size_t kStepMorselCount = 8;
+/// A step that is expected to take longer has fewer blocks. Before the cost of a block is known, a
+/// step has kFirstStepBlockCount.
+constexpr Duration kMaxStepTime = std::chrono::milliseconds(1);
+constexpr size_t kFirstStepBlockCount = 8;
+/// On an idle server, a scan starts with one worker for this many rows, which take about 0.3 ms.
+constexpr uint64_t kRowsPerInitialWorker = 100'000;
 /// Another worker costs a wake-up and a merge, so it must have at least this much to do.
 constexpr Duration kMinWorkerCpuTime = std::chrono::microseconds(800);
 /// The first step spends about this long on cold caches, which says nothing about the later ones.
@@ -57,10 +63,14 @@ class ScanJob final : public ReadJob {
   BlockScan::Progress get_progress() const;
   /// Starts workers until each has about kMinWorkerCpuTime of the estimated remaining work.
   void adjust_worker_count(size_t state_bytes);
+  /// Uses only idle threads, since a worker that had to wait would merely add a merge.
+  void raise_worker_count(size_t worker_count);
+  /// The CPU time per unit of BlockScan::Progress so far.
+  std::chrono::duration<double, std::nano> measure_unit_time() const;
+  size_t choose_step_block_count() const;
   Result<void> merge_state(ScanExecutor executor);
 
   const SharedBytes encoded_plan_;
-  Duration queue_wait_{};
   std::shared_ptr<const CompiledPlan> plan_;
   /// No other job has a part of this one's groups.
   bool has_whole_groups_ = false;
@@ -73,6 +83,8 @@ class ScanJob final : public ReadJob {
 
   std::atomic<size_t> next_morsel_index_ = 0;
   std::atomic<size_t> started_worker_count_ = 1;
+  /// The cost of the steps of block_scan_ that have ended.
+  std::atomic<uint64_t> finished_cost_ = 0;
   std::mutex merge_mutex_;
   /// The state of the workers that have finished. Guarded by merge_mutex_.
   std::optional<ScanExecutor> merged_state_;
@@ -87,7 +99,7 @@ class ScanJob::Worker final : public ReadWorker {
   Result<bool> run_step() override {
     if (!executor_) executor_.emplace(job_.plan_, job_.get_resources().get_max_state_bytes());
     job_.adjust_worker_count(executor_->get_size_bytes() + get_builder_bytes());
-    const size_t step_block_count = job_.get_step_block_count(kStepBlockCount);
+    const size_t step_block_count = job_.choose_step_block_count();
     return block_worker_ ? read_blocks(step_block_count) : read_morsels(step_block_count);
   }
 
@@ -103,6 +115,7 @@ class ScanJob::Worker final : public ReadWorker {
 
   Result<bool> read_blocks(size_t step_block_count) {
     Result<bool> is_finished = block_worker_->run_step(*executor_, step_block_count);
+    job_.finished_cost_ += step_block_count * kMaxBlockRows;
     if (is_finished) return *is_finished ? finish_scan() : false;
     return job_.attribute_error(job_.get_input().targets[block_worker_->get_directory_index()],
                                 std::move(is_finished).error());
@@ -146,7 +159,6 @@ class ScanJob::Worker final : public ReadWorker {
 };
 
 Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
-  queue_wait_ = get_elapsed_time();
   const std::vector<ReadTarget>& targets = get_input().targets;
   const Schema& schema = targets.front().snapshot->get_schema();
   ASSIGN_OR_RETURN(ScanPlan plan, decode_scan_plan(encoded_plan_.get_view()));
@@ -215,6 +227,13 @@ void ScanJob::start_block_scan(bool is_whole_table) {
   if (uses_small_tasks) options.max_task_block_count = 1;
   block_scan_.emplace(plan_, std::move(directories), options);
   if (uses_small_tasks) add_worker(std::make_unique<Worker>(*this));
+  const ScanPlan& plan = get_scan_plan(*plan_);
+  const bool may_end_early = plan.limit && plan.sort_keys.empty() && !plan.is_aggregation;
+  const size_t thread_count = get_resources().environment.get_executor().get_thread_count();
+  if (is_background || may_end_early || count_idle_threads() + 1 < thread_count) return;
+  const BlockScan::Progress progress = get_progress();
+  raise_worker_count(
+      std::min(progress.unclaimed_cost / kRowsPerInitialWorker, progress.unclaimed_task_count));
 }
 
 const Morsel* ScanJob::claim_morsel() {
@@ -228,20 +247,37 @@ BlockScan::Progress ScanJob::get_progress() const {
   return {claimed_count, morsels_.size() - claimed_count, morsels_.size() - claimed_count};
 }
 
+std::chrono::duration<double, std::nano> ScanJob::measure_unit_time() const {
+  const uint64_t finished_cost = block_scan_ ? finished_cost_.load() : get_progress().claimed_cost;
+  return std::max(get_cpu_time() - kStartupCpuTime, {}) /
+         static_cast<double>(std::max<uint64_t>(finished_cost, 1));
+}
+
+size_t ScanJob::choose_step_block_count() const {
+  if (!block_scan_) return get_step_block_count(kStepBlockCount);
+  if (finished_cost_ == 0) return get_step_block_count(kFirstStepBlockCount);
+  const auto block_time = measure_unit_time() * kMaxBlockRows;
+  if (block_time * kStepBlockCount <= kMaxStepTime) return get_step_block_count(kStepBlockCount);
+  return get_step_block_count(std::max<size_t>(static_cast<size_t>(kMaxStepTime / block_time), 1));
+}
+
 void ScanJob::adjust_worker_count(size_t state_bytes) {
   const BlockScan::Progress progress = get_progress();
-  const size_t unclaimed_count = progress.unclaimed_task_count;
-  if (progress.claimed_cost == 0 || unclaimed_count == 0) return;
+  if (progress.unclaimed_task_count == 0) return;
+  if (block_scan_ ? finished_cost_ == 0 : progress.claimed_cost == 0) return;
   const auto remaining_time = std::chrono::duration_cast<Duration>(
-      std::max(get_cpu_time() - kStartupCpuTime, {}) *
-      (static_cast<double>(progress.unclaimed_cost) / static_cast<double>(progress.claimed_cost)));
+      measure_unit_time() * static_cast<double>(progress.unclaimed_cost));
   set_remaining_time(remaining_time);
-  if (is_executor_saturated()) return;
   const auto worker_time = kMinWorkerCpuTime + kMergeTimePerByte * state_bytes;
-  const size_t useful_count =
-      std::min({static_cast<size_t>(remaining_time / worker_time), unclaimed_count,
-                get_resources().environment.get_executor().get_thread_count()});
+  raise_worker_count(
+      std::min(static_cast<size_t>(remaining_time / worker_time), progress.unclaimed_task_count));
+}
+
+void ScanJob::raise_worker_count(size_t worker_count) {
   size_t started_count = started_worker_count_;
+  const size_t useful_count =
+      std::min({worker_count, started_count + count_idle_threads(),
+                get_resources().environment.get_executor().get_thread_count()});
   if (useful_count <= started_count ||
       !started_worker_count_.compare_exchange_strong(started_count, useful_count)) {
     return;
@@ -291,8 +327,8 @@ Result<std::string> ScanJob::encode_response() {
                       response.partial_result.get_size(), kMaxResultBytes);
   }
   response.snapshot_wait = input.snapshot_wait;
-  response.queue_wait = queue_wait_;
-  response.scan_time = get_elapsed_time() - queue_wait_;
+  response.queue_wait = get_queue_wait();
+  response.scan_time = get_elapsed_time() - get_queue_wait();
   return encode_message(response);
 }
 

@@ -126,10 +126,14 @@ void WriteService::reject_write(const ReceivedWrite& write, const Error& error) 
   write.responder.send_response(encode_message(response));
 }
 
-void WriteService::record_latency(MonotonicTime arrival_time, uint64_t row_count) {
+void WriteService::record_latency(const WriteTimes& times, uint64_t row_count) {
+  const MonotonicTime now = environment_.get_loop().get_monotonic_time();
   metrics_.written_rows.Increment(static_cast<double>(row_count));
-  metrics_.write_latency.Observe(
-      convert_to_seconds(environment_.get_loop().get_monotonic_time() - arrival_time));
+  metrics_.write_latency.Observe(convert_to_seconds(now - times.arrival_time));
+  const SlowRequestLog::Stage stages[] = {{"throttle", times.admission_time - times.arrival_time},
+                                          {"prepare", times.proposal_time - times.admission_time},
+                                          {"commit", now - times.proposal_time}};
+  metrics_.slow_writes.record_request(times.arrival_time, now, "rows", row_count, stages);
 }
 
 bool WriteService::has_single_voter(const ReceivedWrite& write) const {
@@ -163,10 +167,12 @@ void WriteService::propose_request(ReceivedWrite write) {
     return write.responder.send_error(current.error());
   }
   const bool needs_fetch = has_single_voter(write);
+  const WriteTimes times{write.arrival_time, write.admission_time,
+                         environment_.get_loop().get_monotonic_time()};
   if (const auto* request = std::get_if<TransactionRequest>(&write.request)) {
     auto on_results = [this, needs_fetch, responder = std::move(write.responder),
-                       arrival_time = write.arrival_time](const TransactionResponse& response) {
-      record_latency(arrival_time, count_executed_rows(response));
+                       times](const TransactionResponse& response) {
+      record_latency(times, count_executed_rows(response));
       // A commit timestamp is that of one of its prepares. A rejection shows the earlier entries.
       Timestamp timestamp;
       for (const TransactionReply& reply : response.replies) {
@@ -180,14 +186,14 @@ void WriteService::propose_request(ReceivedWrite write) {
                             request->timeout);
   }
   auto send_response = [this, needs_fetch, responder = std::move(write.responder),
-                        arrival_time = write.arrival_time](std::vector<TabletWriteResult> results) {
+                        times](std::vector<TabletWriteResult> results) {
     size_t row_count = 0;
     Timestamp timestamp;
     for (const TabletWriteResult& result : results) {
       row_count += result.outcomes.size();
       timestamp = std::max(timestamp, result.commit_timestamp);
     }
-    record_latency(arrival_time, row_count);
+    record_latency(times, row_count);
     send_ordered_response(responder, timestamp, needs_fetch,
                           encode_message(WriteResponse{host_.read_clock(), std::move(results)}));
   };

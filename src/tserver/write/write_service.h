@@ -29,6 +29,12 @@ class WriteService {
   size_t get_throttled_bytes() const { return queue_.get_queued_bytes(); }
 
  private:
+  struct WriteTimes {
+    MonotonicTime arrival_time;
+    MonotonicTime admission_time;
+    MonotonicTime proposal_time;
+  };
+
   /// Returns the free disk space without which `write` is rejected, or 0 if it stages nothing.
   uint64_t get_required_disk_bytes(const ReceivedWrite& write) const;
   template <class Request>
@@ -44,7 +50,7 @@ class WriteService {
   /// Sends `response` once `timestamp` is issued, or at once if that is zero.
   void send_ordered_response(RpcResponder responder, Timestamp timestamp, bool needs_fetch,
                              std::string response);
-  void record_latency(MonotonicTime arrival_time, uint64_t row_count);
+  void record_latency(const WriteTimes& times, uint64_t row_count);
   void handle_lease(const SharedBytes& encoded, RpcResponder responder);
 
   Environment& environment_;
