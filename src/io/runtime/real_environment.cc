@@ -23,7 +23,7 @@ class PriorityExecutor final : public Executor {
       : thread_count_(thread_count),
         pools_{{"write", std::max<size_t>(2, thread_count), 0},
                {"short-scan", thread_count, 0},
-               {"long-scan", (thread_count + 1) / 2, 5},
+               {"long-scan", thread_count, 5},
                {"maintenance", std::max<size_t>(2, thread_count / 2), 10}} {}
 
   void submit_task(TaskPriority priority, Task task) override {

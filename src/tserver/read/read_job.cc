@@ -33,6 +33,14 @@ size_t find_max_string_bytes(std::span<const ReadTarget> targets) {
 
 }  // namespace
 
+size_t ReadResources::get_long_thread_limit() const {
+  constexpr Duration kShortScanInterval = std::chrono::milliseconds(200);
+  const size_t thread_count = environment.get_executor().get_thread_count();
+  const MonotonicTime now = environment.get_loop().get_monotonic_time();
+  return last_short_scan_time.load() > now - kShortScanInterval ? (thread_count + 1) / 2
+                                                                : thread_count;
+}
+
 void ReadJob::start_job(OutcomeCallback on_done) {
   on_done_ = std::move(on_done);
   // A rejection must not wait in the queue of an overloaded executor.
@@ -82,11 +90,6 @@ ReadQueue& ReadJob::get_queue() const {
 bool ReadJob::is_executor_saturated() const {
   return get_queue().get_waiting_count() >=
          resources_.environment.get_executor().get_thread_count();
-}
-
-size_t ReadJob::count_idle_threads() const {
-  const size_t thread_count = resources_.environment.get_executor().get_thread_count();
-  return thread_count - std::min(thread_count, get_queue().get_task_count());
 }
 
 void ReadJob::submit_worker(WorkerState state) {

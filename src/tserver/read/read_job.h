@@ -29,7 +29,14 @@ struct ReadResources {
   /// Null if it is turned off.
   ScanCache* scan_cache = nullptr;
   ReadQueue short_queue{environment.get_executor(), TaskPriority::kShortScan};
-  ReadQueue long_queue{environment.get_executor(), TaskPriority::kLongScan};
+  ReadQueue long_queue{environment.get_executor(), TaskPriority::kLongScan,
+                       [this] { return get_long_thread_limit(); }};
+  /// When the last scan ended that needed less than ReadJob::kShortScanCpuTime.
+  std::atomic<MonotonicTime> last_short_scan_time = MonotonicTime::min();
+
+  /// Long scans leave half of the CPUs idle while short ones keep arriving, because a lower
+  /// priority alone would make each of their wake-ups wait for a time slice.
+  size_t get_long_thread_limit() const;
 
   /// The limit on the state of one read, which needs as much again to grow or to be encoded.
   size_t get_max_state_bytes() const { return memory.get_limit_bytes() / 2; }
@@ -160,7 +167,7 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   /// True if so many tasks wait for a thread that a further worker would only add a merge.
   bool is_executor_saturated() const;
   /// The threads of the job's pool for which there is no task.
-  size_t count_idle_threads() const;
+  size_t count_idle_threads() const { return get_queue().count_idle_threads(); }
   Duration get_elapsed_time() const {
     return resources_.environment.get_loop().get_monotonic_time() - start_time_;
   }

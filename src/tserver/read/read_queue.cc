@@ -9,18 +9,37 @@ bool ReadQueue::is_later(const QueuedTask& left, const QueuedTask& right) {
   return std::tie(left.due_time, left.sequence) > std::tie(right.due_time, right.sequence);
 }
 
+size_t ReadQueue::count_idle_threads() const {
+  const size_t limit = get_thread_limit_ ? get_thread_limit_() : executor_.get_thread_count();
+  return limit - std::min(limit, task_count_.load());
+}
+
 void ReadQueue::submit_task(MonotonicTime due_time, Task task) {
+  std::unique_lock lock(mutex_);
+  tasks_.emplace_back(due_time, ++last_sequence_, std::move(task));
+  std::ranges::push_heap(tasks_, is_later);
+  waiting_count_ = tasks_.size();
   ++task_count_;
-  {
-    const std::scoped_lock lock(mutex_);
-    tasks_.emplace_back(due_time, ++last_sequence_, std::move(task));
-    std::ranges::push_heap(tasks_, is_later);
-    waiting_count_ = tasks_.size();
+  dispatch_tasks(std::move(lock));
+}
+
+void ReadQueue::dispatch_tasks(std::unique_lock<std::mutex> lock) {
+  const size_t target_count =
+      std::min(task_count_.load(), get_thread_limit_ ? get_thread_limit_() : SIZE_MAX);
+  size_t added_count = target_count - std::min(target_count, dispatched_count_);
+  dispatched_count_ += added_count;
+  lock.unlock();
+  for (; added_count > 0; --added_count) {
+    executor_.submit_task(priority_, [this] { run_first_task(); });
   }
-  executor_.submit_task(priority_, [this] {
-    take_first_task()();
-    --task_count_;
-  });
+}
+
+void ReadQueue::run_first_task() {
+  take_first_task()();
+  std::unique_lock lock(mutex_);
+  --task_count_;
+  --dispatched_count_;
+  dispatch_tasks(std::move(lock));
 }
 
 Task ReadQueue::take_first_task() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 #include <vector>
 
@@ -12,13 +13,17 @@ namespace nyala {
 /// Runs the task with the earliest due time first, within one TaskPriority. Thread-safe.
 class ReadQueue {
  public:
-  ReadQueue(Executor& executor, TaskPriority priority) : executor_(executor), priority_(priority) {}
+  /// `get_thread_limit` returns how many tasks may run at a time, at least 1. It runs on any
+  /// thread, when a task is submitted or ends. If it is null, only the executor limits them.
+  ReadQueue(Executor& executor, TaskPriority priority,
+            std::function<size_t()> get_thread_limit = nullptr)
+      : executor_(executor), priority_(priority), get_thread_limit_(std::move(get_thread_limit)) {}
 
   void submit_task(MonotonicTime due_time, Task task);
   /// The tasks that wait for a thread.
   size_t get_waiting_count() const { return waiting_count_; }
-  /// Those and the running ones.
-  size_t get_task_count() const { return task_count_; }
+  /// The threads that it may use and for which there is no task.
+  size_t count_idle_threads() const;
 
  private:
   struct QueuedTask {
@@ -29,15 +34,22 @@ class ReadQueue {
   };
 
   static bool is_later(const QueuedTask& left, const QueuedTask& right);
+  /// Passes as many tasks to the executor as the limit allows, and releases `lock`.
+  void dispatch_tasks(std::unique_lock<std::mutex> lock);
+  void run_first_task();
   Task take_first_task();
 
   Executor& executor_;
   const TaskPriority priority_;
+  const std::function<size_t()> get_thread_limit_;
   std::atomic<size_t> waiting_count_ = 0;
+  /// The waiting and the running tasks.
   std::atomic<size_t> task_count_ = 0;
   std::mutex mutex_;
-  /// A heap. The executor has one task for each element. Guarded by mutex_.
+  /// A heap. Guarded by mutex_.
   std::vector<QueuedTask> tasks_;
+  /// The tasks that the executor has, waiting or running. Guarded by mutex_.
+  size_t dispatched_count_ = 0;
   uint64_t last_sequence_ = 0;  ///< Guarded by mutex_.
 };
 

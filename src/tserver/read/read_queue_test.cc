@@ -13,6 +13,11 @@ class ManualExecutor final : public Executor {
   size_t get_thread_count() const override { return 1; }
   Duration get_thread_cpu_time() const override { return {}; }
 
+  size_t get_task_count() const { return tasks_.size(); }
+  void run_task() {
+    tasks_.front()();
+    tasks_.pop_front();
+  }
   void run_tasks() {
     for (; !tasks_.empty(); tasks_.pop_front()) tasks_.front()();
   }
@@ -37,6 +42,26 @@ TEST(ReadQueueTest, runs_tasks_by_due_time_and_then_by_submission) {
   executor.run_tasks();
   EXPECT_THAT(order, testing::ElementsAre(2, 4, 1, 3));
   EXPECT_EQ(queue.get_waiting_count(), 0);
+}
+
+TEST(ReadQueueTest, follows_a_changing_thread_limit) {
+  ManualExecutor executor;
+  size_t thread_limit = 2;
+  ReadQueue queue(executor, TaskPriority::kLongScan, [&] { return thread_limit; });
+  EXPECT_EQ(queue.count_idle_threads(), 2);
+  size_t finished_count = 0;
+  for (int count = 0; count < 10; ++count) queue.submit_task({}, [&] { ++finished_count; });
+  EXPECT_EQ(executor.get_task_count(), 2);
+  EXPECT_EQ(queue.count_idle_threads(), 0);
+  thread_limit = 4;
+  executor.run_task();
+  EXPECT_EQ(executor.get_task_count(), 4);
+  thread_limit = 1;
+  for (int count = 0; count < 4; ++count) executor.run_task();
+  EXPECT_EQ(executor.get_task_count(), 1);
+  executor.run_tasks();
+  EXPECT_EQ(finished_count, 10);
+  EXPECT_EQ(queue.count_idle_threads(), 1);
 }
 
 }  // namespace

@@ -168,7 +168,9 @@ void ReadService::handle_read_chunk(const SharedBytes& encoded, RpcResponder res
   Result<ReadChunkRequest> request = decode_message<ReadChunkRequest>(encoded);
   if (!request) return responder.send_error(request.error());
   record_row_stream(*request);
-  Read read{.request = request->scan, .responder = std::move(responder)};
+  Read read{.request = request->scan,
+            .continues_stream = !std::ranges::all_of(request->start_keys, &std::string::empty),
+            .responder = std::move(responder)};
   read.create_job = [this, request = *std::move(request)](ReadInput input) {
     return create_chunk_job(resources_, std::move(input), request);
   };
@@ -335,6 +337,10 @@ void ReadService::start_job(std::unique_ptr<Read> read, ReadInput input) {
   if (is_tracked) admission_.track_job(job);
   job->start_job([this, is_tracked, read = std::move(read)](ReadJob::Outcome outcome) mutable {
     if (is_tracked) admission_.handle_job_end();
+    if (read->has_plan && outcome.cpu_time < ReadJob::kShortScanCpuTime &&
+        !read->continues_stream) {
+      resources_.last_short_scan_time = resources_.environment.get_loop().get_monotonic_time();
+    }
     if (!outcome.response && std::exchange(outcome.input.runs_on_event_loop, false)) {
       return start_job(std::move(read), std::move(outcome.input));
     }

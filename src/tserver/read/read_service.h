@@ -65,6 +65,7 @@ class ReadService {
     /// False for a checksum or a task, which take tablets of any table and schema version.
     bool has_plan = true;
     bool may_be_point_read = false;
+    bool continues_stream = false;
     std::function<std::shared_ptr<ReadJob>(ReadInput)> create_job;
     RpcResponder responder;
     std::weak_ptr<void> call_token;
