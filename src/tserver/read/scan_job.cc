@@ -24,6 +24,10 @@ constexpr Duration kMaxStepTime = std::chrono::milliseconds(1);
 constexpr size_t kFirstStepBlockCount = 8;
 /// On an idle server, a scan starts with one worker for this many rows, which take about 0.3 ms.
 constexpr uint64_t kRowsPerInitialWorker = 100'000;
+/// Such a server has ended no scan for this long.
+constexpr Duration kMinIdleTime = std::chrono::milliseconds(3);
+/// A longer wake-up of the first worker shows that other processes are using the CPUs.
+constexpr Duration kMaxIdleQueueWait = std::chrono::microseconds(200);
 /// Another worker costs a wake-up and a merge, so it must have at least this much to do.
 constexpr Duration kMinWorkerCpuTime = std::chrono::microseconds(800);
 /// The first step spends about this long on cold caches, which says nothing about the later ones.
@@ -58,6 +62,8 @@ class ScanJob final : public ReadJob {
 
   void add_morsels();
   void start_block_scan(bool is_whole_table);
+  /// True if further workers would use CPU time that nothing else needs.
+  bool is_server_idle() const;
   /// Returns null if there is none left.
   const Morsel* claim_morsel();
   BlockScan::Progress get_progress() const;
@@ -229,11 +235,18 @@ void ScanJob::start_block_scan(bool is_whole_table) {
   if (uses_small_tasks) add_worker(std::make_unique<Worker>(*this));
   const ScanPlan& plan = get_scan_plan(*plan_);
   const bool may_end_early = plan.limit && plan.sort_keys.empty() && !plan.is_aggregation;
-  const size_t thread_count = get_resources().environment.get_executor().get_thread_count();
-  if (is_background || may_end_early || count_idle_threads() + 1 < thread_count) return;
+  if (is_background || may_end_early || !is_server_idle()) return;
   const BlockScan::Progress progress = get_progress();
   raise_worker_count(
       std::min(progress.unclaimed_cost / kRowsPerInitialWorker, progress.unclaimed_task_count));
+}
+
+bool ScanJob::is_server_idle() const {
+  Environment& environment = get_resources().environment;
+  return get_queue_wait() < kMaxIdleQueueWait &&
+         count_idle_threads() + 1 >= environment.get_executor().get_thread_count() &&
+         get_resources().last_short_scan_time.load() <
+             environment.get_loop().get_monotonic_time() - kMinIdleTime;
 }
 
 const Morsel* ScanJob::claim_morsel() {
