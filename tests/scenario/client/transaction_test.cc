@@ -367,6 +367,26 @@ TEST_F(TransactionTest, a_mark_of_values_waits_for_a_blind_write_and_precedes_la
   EXPECT_TRUE(is_marked(MarkAction::kMarkValues, 2));
 }
 
+TEST_F(TransactionTest, every_kind_of_mark_is_readable_after_a_flush) {
+  cluster_options_.tserver.maintenance.flush_threshold_bytes = 1000;
+  start_cluster();
+  uint64_t owner_id = 0;
+  // The second mark waits for the first, which gives it a form of its own.
+  for (const MarkAction action :
+       {MarkAction::kMarkExistence, MarkAction::kMarkValues, MarkAction::kMarkAbsence}) {
+    WriteBatch batch = make_marks(owner_id / 2, owner_id / 2 + 1, owner_id + 1);
+    batch.spec.mark.action = action;
+    EXPECT_EQ(check_ok(commit_batches({batch})).rejected_row.has_value(), ++owner_id == 2);
+  }
+  increment_rows(10'000, 11'000);
+  get_simulation().run_for(5s);
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    node.get_machine().cut_power();
+    check_ok(node.start_server());
+  }
+  EXPECT_EQ(check_ok(read_counts()).size(), 1000);
+}
+
 TEST_F(TransactionTest, a_mark_that_rejects_a_commit_keeps_its_priority_until_its_own_commit) {
   start_cluster();
   const Timestamp first_time = check_ok(commit_batches({make_marks(0, 1, 1)})).commit_timestamp;
