@@ -49,6 +49,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Misplaced tablets, and the capacity of a copy's target](design/placement-repair.md)
 - [Pushdown that may fail](design/pushdown-fallback.md)
 - [Private libraries for the Python module](design/python-library-isolation.md)
+- [The operators of distributed queries](design/query-operators.md)
 - [Stages of distributed queries](design/query-stages.md)
 - [CREATE TABLE AS and materialized views](design/query-tables.md)
 - [The latest snapshot in one round, and closure in advance](design/quorum-snapshots.md)

@@ -63,7 +63,8 @@ class ExecutorCursor : public OperandCursor {
 };
 
 /// An aggregation returns its groups when they take too much memory. If it has hardly reduced the
-/// rows, it then passes rows through for a while, because the merge has to hash them in any case.
+/// rows, and is unlikely to, it then passes rows through for a while, because the merge has to hash
+/// them in any case.
 class PartialCursor final : public ExecutorCursor {
  public:
   /// single_row_plan is null if the state is bounded without that.
@@ -77,7 +78,9 @@ class PartialCursor final : public ExecutorCursor {
   static constexpr size_t kSampleGroupCount = 32 << 10;
   static constexpr double kMinRowsPerGroup = 1.25;
   static constexpr size_t kPassedRowsPerSampleRow = 32;
-  static constexpr size_t kMaxStateBytes = 32 << 20;
+  static constexpr size_t kMaxStateBytes = 64 << 20;
+  /// A worker rarely sees enough rows to repeat more groups than this.
+  static constexpr size_t kMaxUsefulGroupCount = 512 << 10;
 
   Result<size_t> consume_input() override {
     if (has_ended_) return 0;
@@ -90,15 +93,20 @@ class PartialCursor final : public ExecutorCursor {
   }
 
   bool decide_flush() {
-    const size_t group_count = executor_->get_group_count();
-    const uint64_t row_count = executor_->get_counters().matched_row_count;
     const TaskOptions& options = context_.options;
     const bool is_full = executor_->get_size_bytes() >
                          std::min(context_.scale_threshold(kMaxStateBytes),
-                                  options.memory_limit_bytes / (8 * options.max_worker_count));
+                                  options.memory_limit_bytes / (3 * options.max_worker_count));
+    const size_t group_count = executor_->get_group_count();
     if (!is_full && group_count < context_.scale_threshold(kSampleGroupCount)) return false;
-    if (static_cast<double>(row_count) >= kMinRowsPerGroup * static_cast<double>(group_count)) {
-      return is_full;
+    const uint64_t row_count = executor_->get_counters().matched_row_count;
+    const auto rows = static_cast<double>(row_count);
+    const auto groups = static_cast<double>(group_count);
+    if (rows >= kMinRowsPerGroup * groups) return is_full;
+    // Few rows of many equally frequent groups have about rows^2 / (2 * groups) duplicates.
+    const double estimated_group_count = rows * rows / (2 * (rows - groups) + 1);
+    if (!is_full && estimated_group_count < context_.scale_threshold(kMaxUsefulGroupCount)) {
+      return false;
     }
     remaining_passed_count_ = row_count * kPassedRowsPerSampleRow;
     return true;

@@ -13,7 +13,9 @@ namespace nyala::exec {
 using CursorPointer = std::unique_ptr<BlockCursor>;
 
 /// Column ID N is output N - 1. An operator does a bounded amount of work per block: if that yields
-/// no row, it returns a block without visible rows. After the end, it returns 0 again.
+/// no row, it returns a block without visible rows. After the end, it returns 0 again. Unlike in
+/// storage, a dictionary may repeat a string, and values of kInt128 that fit may be
+/// kFrameOfReference.
 class OperandCursor : public BlockCursor {
  public:
   Result<size_t> advance_block() final;

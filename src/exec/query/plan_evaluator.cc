@@ -30,6 +30,24 @@ ColumnFilters map_filters(const ScanPlan& plan, const ColumnFilters& filters) {
   return input_filters;
 }
 
+size_t measure_depth(const Expression& expression) {
+  size_t depth = 0;
+  for (const Expression& argument : expression.arguments)
+    depth = std::max(depth, measure_depth(argument));
+  return depth + 1;
+}
+
+/// The calls that are nested when a consumer reads an output of `node`, in levels of expressions.
+size_t measure_lazy_depth(const QueryNode& node) {
+  constexpr size_t kCursorDepth = 2;
+  size_t depth = 0;
+  if (const auto* select = std::get_if<SelectNode>(&node.operation)) {
+    for (const Expression& output : select->plan.projections)
+      depth = std::max(depth, measure_depth(output));
+  }
+  return depth + kCursorDepth;
+}
+
 double limit_row_count(double row_count, std::optional<uint64_t> limit) {
   return std::min(row_count, static_cast<double>(limit.value_or(kNoRowLimit)));
 }
@@ -47,7 +65,12 @@ PlanEvaluator::PlanEvaluator(const TaskPlan& plan, const TaskInputs& inputs, Tas
   for (std::vector<Type>& types : get_query_types(plan.plan)) {
     const QueryNode& node = plan.plan.nodes[states_.size()];
     states_.push_back({std::move(types), estimate_row_count(node)});
-    for (const NodeIndex input : node.inputs) ++states_[input].consumer_count;
+    size_t input_depth = 0;
+    for (const NodeIndex input : node.inputs) {
+      ++states_[input].consumer_count;
+      if (!states_[input].is_too_deep()) input_depth = std::max(input_depth, states_[input].depth);
+    }
+    states_.back().depth = input_depth + measure_lazy_depth(node);
   }
 }
 
@@ -123,8 +146,8 @@ Phases PlanEvaluator::evaluate_node(NodeIndex index, ColumnFilters filters, Stre
         },
         node.operation));
     stream.add_counter(row_counts_[index]);
+    if (is_shared || state.is_too_deep()) YIELD_ALL(stream.store_rows(context_));
     if (!is_shared) co_return;
-    YIELD_ALL(stream.store_rows(context_));
     state.shared_rows = std::move(stream);
   }
   stream = *state.shared_rows;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/limits.h"
 #include "exec/join/key_filter.h"
 #include "exec/pipeline/stream.h"
 #include "exec/query/query_plan.h"
@@ -29,6 +30,11 @@ class PlanEvaluator {
     size_t consumer_count = 0;
     /// Of a node with several consumers: its rows, until the last one has them.
     std::optional<Stream> shared_rows;
+    /// Of the calls that reading the node's rows nests.
+    size_t depth = 0;
+
+    /// The rows of such a node are stored, which bounds the stack of a pipeline.
+    bool is_too_deep() const { return depth > kMaxExpressionDepth; }
   };
 
   /// The node's operation, and the filters of its outputs.

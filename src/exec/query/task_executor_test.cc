@@ -133,6 +133,34 @@ TEST(TaskExecutorTest, builds_the_smaller_input_despite_the_estimates) {
   EXPECT_EQ(list_run_rows(*runs).size(), 10);
 }
 
+TEST(TaskExecutorTest, passes_rows_through_a_partial_aggregation_only_if_groups_hardly_repeat) {
+  const auto count_partial_rows = [](uint64_t group_count) {
+    Random random(1);
+    ColumnBatch batch = exec::make_empty_batch({&kInteger, 1});
+    for (; batch.row_count < 800'000; ++batch.row_count) {
+      batch.columns[0].append_int64(random.draw_below(group_count) << 20);
+    }
+    const ScanPlan grouping{.projections = {make_column(0)}, .is_aggregation = true};
+    return count_node_rows(
+        {{{{ValuesNode{batch}}, {SelectNode{grouping, /*is_partial=*/true}, {0}}}}}, {})[1];
+  };
+  EXPECT_LE(count_partial_rows(200'000), 200'000);
+  // Aggregating all of these rows would leave 700,000.
+  EXPECT_GT(count_partial_rows(3'000'000), 790'000);
+}
+
+TEST(TaskExecutorTest, bounds_the_stack_of_a_long_chain_of_deep_expressions) {
+  Expression expression = make_column(0);
+  for (int depth = 0; depth < 150; ++depth) {
+    expression = make_operation(ExpressionKind::kCoalesce, kInteger, {std::move(expression)});
+  }
+  TaskPlan plan{{{{InputNode{0, kTypes}}}}};
+  for (NodeIndex input = 0; input + 1 < kMaxQueryNodeCount; ++input) {
+    plan.plan.nodes.push_back({SelectNode{{.projections = {expression}}}, {input}});
+  }
+  EXPECT_EQ(count_node_rows(std::move(plan), {.runs = {make_input(10)}}).back(), 10);
+}
+
 TEST(TaskExecutorTest, stops_reading_at_a_limit) {
   const TaskPlan plan = make_plan({SortNode{.offset = 5, .limit = 3}, {1}});
   const std::vector<uint64_t> row_counts = count_node_rows(plan, {.runs = {make_input(100'000)}});
