@@ -112,6 +112,11 @@ class Tablet final : public StateMachine {
   const SplitCommand* find_split() const {
     return is_writer_busy_ ? summary_.split.get() : state_.find_split();
   }
+  /// True if the tablet is known to have been split before any step of the attempt.
+  bool was_split_before_attempt(const TransactionHeader& header) const {
+    return !is_writer_busy_ && state_.find_split() != nullptr &&
+           !state_.get_transactions().may_have_seen_attempt(header, state_.get_summary().log_time);
+  }
   bool has_flushed_split() const { return has_flushed_split_; }
   /// A split has to flush, and so would wait for a compaction. None should start while this is set.
   void set_split_expected(bool is_expected) { is_split_expected_ = is_expected; }

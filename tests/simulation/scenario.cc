@@ -125,9 +125,6 @@ void draw_splits(Random& random, Scenario& scenario) {
   if (random.draw_bool(0.4)) return;
   scenario.max_tablet_count = draw_element<uint32_t>(random, {4, 8, 12});
   scenario.master.split_tablet_retention = draw_element<Duration>(random, {0s, 2s, 2min, 2min});
-  // A commit in flight at the deletion of a split tablet has an unknown outcome, which only faults
-  // excuse.
-  if (scenario.faults.empty()) scenario.master.split_tablet_retention = 2min;
 }
 
 std::string describe_link(const LastingLink& link) {

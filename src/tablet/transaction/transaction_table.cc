@@ -189,6 +189,13 @@ std::optional<CommandReply> TransactionTable::find_early_reply(const Transaction
   return std::nullopt;
 }
 
+bool TransactionTable::may_have_seen_attempt(const TransactionHeader& header,
+                                             Timestamp log_time) const {
+  const auto entry = records_.find(header.id.coordinator_id);
+  return (entry != records_.end() && entry->second.sequence >= header.id.sequence) ||
+         log_time > add_duration(header.attempt_time, kRetryWindow);
+}
+
 Result<bool> TransactionTable::dispatch_step(const Step& step) {
   switch (step.header.step) {
     case TransactionStep::kStage:

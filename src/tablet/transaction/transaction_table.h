@@ -103,6 +103,8 @@ class TransactionTable {
   /// cannot change whether the attempt has committed.
   std::optional<CommandReply> find_early_reply(const TransactionHeader& header,
                                                LogIndex index) const;
+  /// False if no entry up to `log_time` was a step of the attempt that could have an effect.
+  bool may_have_seen_attempt(const TransactionHeader& header, Timestamp log_time) const;
 
   /// Returns the last few, the newest first, or null.
   const std::shared_ptr<const std::vector<AbortedBody>>& get_aborted_bodies() const {

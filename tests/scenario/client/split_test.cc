@@ -273,6 +273,29 @@ TEST_F(SplitTest, ends_and_redirects_clients_while_the_masters_are_down) {
   EXPECT_EQ(client_->get_newest_table(table_)->tablets.size(), 2);
 }
 
+TEST_F(SplitTest, a_first_commit_on_the_parent_has_a_known_outcome_during_its_deletion) {
+  cluster_options_.master.split_tablet_retention = 2s;
+  start_split_cluster();
+  split_table(2);
+  for (const SimulatedNode& node : cluster_->get_tservers())
+    get_simulation().set_send_delay(node.get_host_name(), 20ms, 1);
+  std::deque<Client> clients;
+  std::vector<std::unique_ptr<Transaction>> transactions;
+  size_t finished_count = 0;
+  for (const MonotonicTime end_time = get_time() + 3s; get_time() < end_time;) {
+    Client& client = clients.emplace_back(*environment_, client_options_);
+    Transaction& transaction = *transactions.emplace_back(client.create_transaction());
+    check_ok(transaction.add_writes(table_, make_increments(0, 1)));
+    transaction.commit_writes({}, [&](const Result<CommitResult>& result) {
+      EXPECT_EQ(get_error_code(result), std::nullopt);
+      ++finished_count;
+    });
+    get_simulation().run_for(10ms);
+  }
+  wait_until([&] { return finished_count == transactions.size(); });
+  EXPECT_EQ(read_counts(), make_counts(0, 1, std::ssize(transactions)));
+}
+
 TEST_F(SplitTest, waits_until_every_master_has_the_plan) {
   cluster_options_.master_count = 3;
   start_split_cluster();
