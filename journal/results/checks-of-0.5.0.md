@@ -48,8 +48,8 @@ A model that had not written them read [tablet splits](../design/tablet-splits.m
 | Splits | Distributed queries, written at the same time, compared a successor's ID with the origins of a snapshot, and so skipped it in a table with ranges. Found by reading the merge | Fixed |
 | Splits | After the loss of a transaction's home, its participant asked planned successors that did not exist. Its split waited for that transaction, so the tablet took no write again | Fixed |
 | Splits | With a planned split, a truncation waited until an unavailable tablet of another table had confirmed a commit | Fixed |
-| Splits | A one-tablet commit with old routes had an unknown outcome, without any fault, if it reached the parent during its deletion. Seeds 7720040 and 7730230 of 550 showed it | Fixed: the parent rejects an attempt that it has no record of without a log entry |
-| Splits | Executed staged rows count until the next flush, so a table with a large transaction every 2 s took 65 s from 1 tablet to 4 | A delay only |
+| Splits | A one-tablet commit with old routes had an unknown outcome, without any fault, if it reached the parent during its deletion. Seeds 7720040 and 7730230, of 550, failed with that error | Fixed: the parent rejects an attempt that it has no record of without a log entry |
+| Splits | Executed staged rows counted until the next flush, so a table with a large transaction every 2 s took 65 s from 1 tablet to 4 | Fixed |
 | Migrations | 40 schedules of a write, a conflicting commit on another gateway, and then a rewrite or a new check lost no update | None |
 | Row marks' capacity, the `fence` file, 23505 for two inserts, moves | Only read | None |
 

@@ -15,7 +15,9 @@ constexpr Duration kPreparationLifetime = 3s;
 constexpr Duration kRetryDelay = 200ms;
 
 bool is_busy(const Tablet& tablet) {
-  return tablet.get_summary().staged_bytes != 0 || tablet.has_long_work() ||
+  // staged_bytes includes executed chunks until the next flush.
+  const StateSummary& summary = tablet.get_summary();
+  return (summary.staged_bytes != 0 && summary.has_open_transactions) || tablet.has_long_work() ||
          tablet.get_store()->get_status().has_inherited_rows;
 }
 

@@ -255,6 +255,22 @@ TEST_F(SplitTest, waits_for_the_staged_rows_of_a_transaction) {
   EXPECT_EQ(read_counts(), make_counts(0, kKeyCount, 1));
 }
 
+TEST_F(SplitTest, proceeds_between_transactions_with_staged_rows) {
+  client_options_.max_transaction_buffer_bytes = 1;
+  start_split_cluster();
+  for (int count = 0; count < 4; ++count) {
+    const auto transaction = client_->create_transaction();
+    check_ok(transaction->add_writes(table_, make_increments(0, kKeyCount)));
+    check_ok(run_operation<void>([&](auto on_result) { transaction->stage_writes(on_result); }));
+    check_ok(run_operation<CommitResult>(
+        [&](auto on_result) { transaction->commit_writes({}, on_result); }));
+    if (count == 0) request_tablets(2);
+    get_simulation().run_for(2s);
+  }
+  EXPECT_EQ(fetch_routes().tablets_size(), 2);
+  EXPECT_EQ(read_counts(), make_counts(0, kKeyCount, 4));
+}
+
 TEST_F(SplitTest, ends_and_redirects_clients_while_the_masters_are_down) {
   start_split_cluster();
   increment_rows(0, kKeyCount);
