@@ -51,7 +51,8 @@ A model that had not written them read [tablet splits](../design/tablet-splits.m
 | Splits | A one-tablet commit with old routes had an unknown outcome, without any fault, if it reached the parent during its deletion. Seeds 7720040 and 7730230, of 550, failed with that error | Fixed: the parent rejects an attempt that it has no record of without a log entry |
 | Splits | Executed staged rows counted until the next flush, so a table with a large transaction every 2 s took 65 s from 1 tablet to 4 | Fixed |
 | Migrations | 40 schedules of a write, a conflicting commit on another gateway, and then a rewrite or a new check lost no update | None |
-| Row marks' capacity, the `fence` file, 23505 for two inserts, moves | Only read | None |
+| Row marks' capacity | Only read. This review missed that the saved mark of a waiting owner did not decode, which failed every replica at a restart | Fixed in 2973da88 |
+| The `fence` file, 23505 for two inserts, moves | Only read | None |
 
 Two guesses were wrong. A truncation does start its tablets while unlisted successors serve, but the masters withhold the new routes until those are fenced.
 A step that follows the split does change the parent's capacity for marks, but every later vote sets it again.
