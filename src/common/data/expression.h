@@ -86,7 +86,9 @@ enum class ExpressionKind : uint8_t {
   /// finite or exceeds kMaxDecimalPrecision digits is a kNumericOverflow error.
   kNumericArithmetic,
   kParseNumeric,  ///< Rounds a text to a decimal or kFloat64, with the same error.
-  kFormatNumber,  ///< The text of a decimal, an integer or an interval.
+  /// The text of a decimal, an integer or an interval. A second, integer argument limits the
+  /// fractional digits of a decimal, which it rounds.
+  kFormatNumber,
   /// True if an element of an array is one of `values`, which are quoted as in the array's text.
   kHasArrayElement,
 };

@@ -256,6 +256,13 @@ bool is_valid_node(const Expression& expression) {
                               std::to_underlying(kModulo)) &&
              is_unlimited_text(expression.type) &&
              std::ranges::all_of(arguments, is_text, &Expression::type);
+    case kFormatNumber:
+      if (arguments.size() == 2 &&
+          !(is_decimal(arguments[0].type) && is_integer(arguments[1].type))) {
+        return false;
+      }
+      return (arguments.size() == 1 || arguments.size() == 2) &&
+             is_valid_unary_operation(expression);
     case kCopyIndex:
       return arguments.empty() && !has_values && can_hold_int32(expression.type);
     case kCase:

@@ -201,8 +201,10 @@ Result<Operand> TextFunction::compute_rows(const Operand& left, const Operand& r
   if (expression_.kind == kFormatInteger) return format_integers(left, batch.rows, batch.arena);
   if (expression_.kind == kParseNumeric)
     return parse_numerics(expression_.type, left, batch.rows, batch.arena);
-  if (expression_.kind == kFormatNumber)
-    return format_numbers(expression_.arguments[0].type, left, batch.rows, batch.arena);
+  if (expression_.kind == kFormatNumber) {
+    const Operand* max_scales = expression_.arguments.size() == 2 ? &right : nullptr;
+    return format_numbers(expression_.arguments[0].type, left, max_scales, batch.rows, batch.arena);
+  }
   if (array_search_) return array_search_->search_rows(left, batch.rows, batch.arena);
   return compute_texts(left, right, batch);
 }

@@ -149,8 +149,8 @@ Result<Operand> parse_numerics(Type result_type, const Operand& texts, const Row
              : convert_texts<Int128>(texts, rows, Layout::kWideIntegers, arena, parse_text);
 }
 
-Operand format_numbers(Type argument_type, const Operand& numbers, const RowSet& rows,
-                       ScratchArena& arena) {
+Operand format_numbers(Type argument_type, const Operand& numbers, const Operand* max_scales,
+                       const RowSet& rows, ScratchArena& arena) {
   auto* texts = arena.allocate_array<std::string_view>(rows.get_batch_size());
   rows.for_each_row([&](size_t row) {
     if (argument_type.kind == TypeKind::kInterval) {
@@ -159,8 +159,13 @@ Operand format_numbers(Type argument_type, const Operand& numbers, const RowSet&
       texts[row] = {begin, std::ranges::copy(text, begin).out};
       return;
     }
+    Decimal number{numbers.get_wide_integer(row), argument_type.scale};
+    if (max_scales != nullptr) {
+      const int64_t scale = std::clamp<int64_t>(max_scales->get_integer(row), 0, number.scale);
+      number = rescale_decimal(number, static_cast<int>(scale)).value_or(number);
+    }
     char* const begin = arena.allocate_characters(kMaxDecimalTextBytes);
-    char* const end = format_decimal({numbers.get_wide_integer(row), argument_type.scale}, begin);
+    char* const end = format_decimal(number, begin);
     arena.return_characters(end);
     texts[row] = {begin, end};
   });

@@ -35,7 +35,8 @@ class TypedTextFunction {
 /// These compute kParseNumeric and kFormatNumber for `rows`, which have no NULL.
 Result<Operand> parse_numerics(Type result_type, const Operand& texts, const RowSet& rows,
                                ScratchArena& arena);
-Operand format_numbers(Type argument_type, const Operand& numbers, const RowSet& rows,
-                       ScratchArena& arena);
+/// `max_scales` is null without a second argument.
+Operand format_numbers(Type argument_type, const Operand& numbers, const Operand* max_scales,
+                       const RowSet& rows, ScratchArena& arena);
 
 }  // namespace nyala::exec

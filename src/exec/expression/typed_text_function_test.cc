@@ -84,6 +84,11 @@ TEST(TypedTextFunctionTest, converts_between_texts_and_decimals) {
   const Expression text =
       make_operation(kFormatNumber, kString, {make_constant(kTenths, int64_t{-5})});
   EXPECT_EQ(scan_first_value({.projections = {text}}), Value("-0.5"));
+  for (const auto& [max_scale, expected] : {std::pair{0, "-1"}, {-3, "-1"}, {9, "-0.5"}}) {
+    Expression limited = text;
+    limited.arguments.push_back(make_constant({TypeKind::kInt64}, int64_t{max_scale}));
+    EXPECT_EQ(scan_first_value({.projections = {limited}}), Value(expected));
+  }
 }
 
 TEST(TypedTextFunctionTest, array_search_matches_only_whole_elements) {

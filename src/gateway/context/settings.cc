@@ -27,6 +27,10 @@ void assign_pushdown_setting(bool is_enabled, void* /*extra*/) {
   if (is_enabled != settings.is_pushdown_enabled) ResetPlanCache();
 }
 
+void assign_distribution_setting(int row_count, void* /*extra*/) {
+  if (row_count != settings.distributed_query_rows) ResetPlanCache();
+}
+
 std::optional<Timestamp> parse_timestamp(std::string_view text) {
   Timestamp timestamp;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), timestamp.value);
@@ -66,6 +70,11 @@ void define_read_settings() {
       "Evaluates filters, aggregates and limits on the tablet servers instead of the gateway.",
       nullptr, &settings.is_pushdown_enabled, true, PGC_USERSET, GUC_EXPLAIN, nullptr,
       assign_pushdown_setting, nullptr);
+  DefineCustomIntVariable("nyala.distributed_query_rows",
+                          "A query runs on the tablet servers as a whole if the gateway would "
+                          "receive this many rows. -1 turns that off.",
+                          nullptr, &settings.distributed_query_rows, 20'000, -1, INT_MAX,
+                          PGC_USERSET, GUC_EXPLAIN, nullptr, assign_distribution_setting, nullptr);
   DefineCustomBoolVariable(
       "nyala.prefer_followers", "Sends scans to follower replicas instead of leaders.", nullptr,
       &settings.prefers_followers, false, PGC_USERSET, 0, nullptr, nullptr, nullptr);

@@ -15,6 +15,8 @@ struct GatewaySettings {
   bool is_primary_gateway = false;
 
   bool is_pushdown_enabled = true;
+  /// -1 disables distributed queries.
+  int distributed_query_rows = -1;
   bool prefers_followers = false;
   bool allows_scan_cache = true;
   /// Zero selects the latest snapshot.

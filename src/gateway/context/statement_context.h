@@ -30,6 +30,8 @@ struct ScanPlanningOptions {
   bool is_pushdown_enabled = true;
   /// The statement's nested loops will get NyalaReadAhead nodes. This affects only costs.
   bool can_read_ahead = false;
+  /// The plan is for distributed queries, so it neither looks up rows nor pushes joins.
+  bool is_distributed = false;
 };
 
 /// A query, function call or utility statement under whose PostgreSQL snapshot nested statements

@@ -458,6 +458,11 @@ std::optional<Snapshot> get_scan_snapshot(EState* statement) {
   return shared.snapshot;
 }
 
+Snapshot get_leased_snapshot(EState* statement) {
+  take_statement_snapshot(get_statement(statement));
+  return *get_scan_snapshot(statement);
+}
+
 void adopt_scan_timestamp(EState* statement, Timestamp timestamp) {
   QuerySnapshot& state = get_statement(statement);
   if (!timestamp) return take_statement_snapshot(state);

@@ -64,6 +64,8 @@ void register_updated_rows(EState* statement);
 /// scan: it then reads the latest snapshot, which saves a round trip, and must call
 /// adopt_scan_timestamp before it returns a row.
 std::optional<Snapshot> get_scan_snapshot(EState* statement);
+/// The same for a reader that needs the snapshot in advance, and leased.
+Snapshot get_leased_snapshot(EState* statement);
 void adopt_scan_timestamp(EState* statement, Timestamp timestamp);
 /// Returns the timestamp of the statement's scans, or 0 before the first.
 Timestamp find_statement_timestamp(EState* statement);

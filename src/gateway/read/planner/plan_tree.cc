@@ -34,6 +34,11 @@ void visit_nodes(Plan* plan, absl::FunctionRef<void(Plan*)> visit) {
   visit(plan);
 }
 
+void visit_statement_nodes(const PlannedStmt& statement, absl::FunctionRef<void(Plan*)> visit) {
+  visit_nodes(statement.planTree, visit);
+  foreach_ptr(Plan, subplan, statement.subplans) visit_nodes(subplan, visit);
+}
+
 bool contains_node(Plan* plan, absl::FunctionRef<bool(Plan*)> is_match) {
   bool has_match = false;
   visit_nodes(plan, [&](Plan* node) { has_match = has_match || is_match(node); });

@@ -11,6 +11,8 @@ namespace nyala {
 void visit_children(Plan* plan, absl::FunctionRef<void(Plan*&)> visit);
 /// Calls `visit` for the nodes of `plan`, children first. `plan` may be null.
 void visit_nodes(Plan* plan, absl::FunctionRef<void(Plan*)> visit);
+/// The same for the main plan and all subplans.
+void visit_statement_nodes(const PlannedStmt& statement, absl::FunctionRef<void(Plan*)> visit);
 bool contains_node(Plan* plan, absl::FunctionRef<bool(Plan*)> is_match);
 bool is_custom_node(const Plan* plan, const CustomScanMethods& methods);
 

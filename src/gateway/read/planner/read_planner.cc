@@ -3,6 +3,8 @@
 #include "gateway/catalog/function_privileges.h"
 #include "gateway/context/settings.h"
 #include "gateway/context/statement_context.h"
+#include "gateway/read/distributed/query_node.h"
+#include "gateway/read/distributed/query_selection.h"
 #include "gateway/read/executor/aggregate_node.h"
 #include "gateway/read/executor/read_ahead.h"
 #include "gateway/read/executor/rewind_node.h"
@@ -28,12 +30,14 @@ PlannedStmt* plan_with_pushdown(const PlannerCall& call, NextPlanner plan_next) 
   if (!is_pushdown_planned() || !has_joins) {
     return plan_next(call);
   }
+  const bool is_distributed = get_statement_context().planning.is_distributed;
   rewrite_for_pushdown(query);
   const bool reads_ahead = can_read_ahead(query);
   get_mutable_statement_context().planning.can_read_ahead = reads_ahead;
-  PlannedStmt* planned = plan_cheaper_form(query, [&](Query* form) {
-    return plan_next({form, call.query_string, call.cursor_options, call.parameters});
-  });
+  PlannedStmt* planned =
+      is_distributed ? plan_next(call) : plan_cheaper_form(query, [&](Query* form) {
+        return plan_next({form, call.query_string, call.cursor_options, call.parameters});
+      });
   if (reads_ahead) add_read_ahead_nodes(planned, (call.cursor_options & CURSOR_OPT_FAST_PLAN) != 0);
   return planned;
 }
@@ -46,9 +50,16 @@ PlannedStmt* plan_reads(const PlannerCall& call, NextPlanner plan_next) {
   // Without pushdown, the executor rejects exactly the aggregates that it would compute.
   get_mutable_statement_context().planning.is_pushdown_enabled =
       get_settings().is_pushdown_enabled && privileges != AggregatePrivileges::kDenied;
-  PlannedStmt* planned = plan_with_pushdown(call, plan_next);
+  const auto plan_query = [&](Query* query, bool is_distributed) {
+    get_mutable_statement_context().planning.is_distributed = is_distributed;
+    PlannedStmt* planned = plan_with_pushdown(
+        {query, call.query_string, call.cursor_options, call.parameters}, plan_next);
+    add_rewind_nodes(planned, call.cursor_options);
+    return planned;
+  };
+  PlannedStmt* planned = is_pushdown_planned() ? plan_best_placement(call, plan_query)
+                                               : plan_query(call.query, /*is_distributed=*/false);
   planned->dependsOnRole |= privileges != AggregatePrivileges::kDefault;
-  add_rewind_nodes(planned, call.cursor_options);
   return planned;
 }
 
@@ -60,7 +71,8 @@ void plan_table_scan(PlannerInfo* root, RelOptInfo* table) {
 
 void plan_join_pushdown(PlannerInfo* root, RelOptInfo* join, RelOptInfo* outer, RelOptInfo* inner,
                         JoinType type, JoinPathExtraData* details) {
-  if (is_pushdown_planned()) analyze_join(root, join, outer, inner, type, *details);
+  if (!is_pushdown_planned() || get_statement_context().planning.is_distributed) return;
+  analyze_join(root, join, outer, inner, type, *details);
 }
 
 void plan_upper_pushdown(PlannerInfo* root, UpperRelationKind stage, RelOptInfo* input,
@@ -79,6 +91,7 @@ void register_read_nodes() {
   RegisterCustomScanMethods(&kGroupScanMethods);
   RegisterCustomScanMethods(&kReadAheadMethods);
   RegisterCustomScanMethods(&kRewindMethods);
+  RegisterCustomScanMethods(&kQueryMethods);
 }
 
 }  // namespace nyala

@@ -5,6 +5,7 @@
 // expressions (scan_description.h). Each execution translates them into a ScanPlan with the current
 // parameters and time zone (expression_translator.h). If that is impossible for those values, or a
 // speculative expression fails on the servers, the node evaluates in PostgreSQL instead.
+// A statement that would still process many rows in the gateway is distributed (query_selection.h).
 //
 // All functions require PostgreSQL mode.
 #pragma once

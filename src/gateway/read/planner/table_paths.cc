@@ -315,7 +315,7 @@ void replace_table_paths(PlannerInfo* root, RelOptInfo* table, ScanPlanningOptio
       std::max(table->rows, clamp_row_est(std::min(examined_rows, kMinFilteredRowEstimate)));
   List* const columns = find_output_columns(root, table);
   add_row_path(root, table, columns, table->lateral_relids, options);
-  if (!options.is_pushdown_enabled) return;
+  if (!options.is_pushdown_enabled || options.is_distributed) return;
   foreach_ptr(Bitmapset, source, find_lookup_sources(root, table)) {
     add_row_path(root, table, columns, source, options);
   }

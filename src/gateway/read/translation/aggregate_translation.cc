@@ -98,35 +98,6 @@ void add_text_aggregate(ScanPlan& plan, ExpressionTranslator& translator, const 
       AggregateKind::kNumericSum, make_numeric_arithmetic(ExpressionKind::kMultiply, text, text));
 }
 
-/// Returns the SQL value of `output` as an expression over the outputs of a plan, if it has one.
-std::optional<Operand> translate_output(const OutputColumn& output, std::span<const Type> types) {
-  const auto refer_to_output = [&](uint32_t index) {
-    return Expression{
-        .kind = ExpressionKind::kColumn, .type = types[index], .column = ColumnId{index + 1}};
-  };
-  Operand value{refer_to_output(output.value_index)};
-  if (output.function == AggregateFunction::kVariance ||
-      output.function == AggregateFunction::kPercentile || output.day_count_index ||
-      output.is_stored_text) {
-    return {};
-  }
-  if (output.display_scale_index)
-    value.display_scale = refer_to_output(*output.display_scale_index);
-  if (output.function == AggregateFunction::kSum && output.type != NUMERICOID) {
-    return Operand{cast_expression(std::move(value.value), get_pushed_type(output.type))};
-  }
-  if (output.function != AggregateFunction::kAverage) return value;
-  Expression count = refer_to_output(*output.count_index);
-  if (output.type == FLOAT8OID) {
-    return Operand{make_node(ExpressionKind::kDivide, kDoubleType, std::move(value.value),
-                             cast_expression(std::move(count), kDoubleType))};
-  }
-  if (value.display_scale) return {};
-  const Type count_type = make_decimal_type(get_integer_digit_count(kBigintType), 0);
-  return make_decimal_arithmetic(ExpressionKind::kDivide, std::move(value),
-                                 {cast_expression(std::move(count), count_type)});
-}
-
 template <class Integer>
 Integer narrow_sum(Int128 sum, int sqlstate, const char* type_name) {
   const auto narrow = static_cast<Integer>(sum);
@@ -157,6 +128,17 @@ Datum make_value_datum(const Column& column, size_t row) {
   return IntervalPGetDatum(interval);
 }
 
+/// Requires a display_scale_index.
+Datum make_scaled_datum(const OutputColumn& output, const ColumnBatch& batch, size_t row) {
+  const Column& values = batch.columns[output.value_index];
+  const Type type = values.get_type();
+  const auto scale = static_cast<int>(batch.columns[*output.display_scale_index].get_int64(row));
+  if (scale > type.scale || get_physical_type(type) != PhysicalType::kInt128) {
+    return DirectFunctionCall2(numeric_round, make_datum(values, row), Int32GetDatum(scale));
+  }
+  return make_numeric_datum(values.get_int128(row) / get_power_of_ten(type.scale - scale), scale);
+}
+
 Datum make_sum_datum(const OutputColumn& output, const ColumnBatch& batch, size_t row) {
   const Column& sums = batch.columns[output.value_index];
   switch (output.type) {
@@ -173,13 +155,7 @@ Datum make_sum_datum(const OutputColumn& output, const ColumnBatch& batch, size_
     default:
       break;
   }
-  if (!output.display_scale_index) return make_datum(sums, row);
-  const auto scale = static_cast<int>(batch.columns[*output.display_scale_index].get_int64(row));
-  if (scale > sums.get_type().scale) {
-    return DirectFunctionCall2(numeric_round, make_datum(sums, row), Int32GetDatum(scale));
-  }
-  return make_numeric_datum(sums.get_int128(row) / get_power_of_ten(sums.get_type().scale - scale),
-                            scale);
+  return output.display_scale_index ? make_scaled_datum(output, batch, row) : make_datum(sums, row);
 }
 
 /// Divides as the final functions of PostgreSQL's avg do.
@@ -321,6 +297,34 @@ std::vector<OutputColumn> add_groups(ScanPlan& plan, ExpressionTranslator& trans
   return outputs;
 }
 
+std::optional<Operand> translate_output(const OutputColumn& output, std::span<const Type> types) {
+  const auto refer_to_output = [&](uint32_t index) {
+    return Expression{
+        .kind = ExpressionKind::kColumn, .type = types[index], .column = ColumnId{index + 1}};
+  };
+  Operand value{refer_to_output(output.value_index)};
+  if (output.function == AggregateFunction::kVariance ||
+      output.function == AggregateFunction::kPercentile || output.day_count_index ||
+      output.is_stored_text) {
+    return {};
+  }
+  if (output.display_scale_index)
+    value.display_scale = refer_to_output(*output.display_scale_index);
+  if (output.function == AggregateFunction::kSum && output.type != NUMERICOID) {
+    return Operand{cast_expression(std::move(value.value), get_pushed_type(output.type))};
+  }
+  if (output.function != AggregateFunction::kAverage) return value;
+  Expression count = refer_to_output(*output.count_index);
+  if (output.type == FLOAT8OID) {
+    return Operand{make_node(ExpressionKind::kDivide, kDoubleType, std::move(value.value),
+                             cast_expression(std::move(count), kDoubleType))};
+  }
+  if (value.display_scale) return {};
+  const Type count_type = make_decimal_type(get_integer_digit_count(kBigintType), 0);
+  return make_decimal_arithmetic(ExpressionKind::kDivide, std::move(value),
+                                 {cast_expression(std::move(count), count_type)});
+}
+
 Expression translate_group_filter(const ScanPlan& plan, ExpressionTranslator translator,
                                   const ScanDescription& description,
                                   std::span<const OutputColumn> outputs) {
@@ -352,7 +356,10 @@ NullableDatum make_output_datum(const OutputColumn& output, const ColumnBatch& b
         make_value_datum(batch.columns[output.percentile.second_index], row))};
   }
   if (output.function == AggregateFunction::kSum) return {make_sum_datum(output, batch, row)};
-  if (output.function != AggregateFunction::kAverage) return {make_value_datum(values, row)};
+  if (output.function != AggregateFunction::kAverage) {
+    return {output.display_scale_index ? make_scaled_datum(output, batch, row)
+                                       : make_value_datum(values, row)};
+  }
   return {make_average_datum(output.type, make_sum_datum(output, batch, row),
                              batch.columns[*output.count_index].get_int64(row))};
 }

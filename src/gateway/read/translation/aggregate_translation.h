@@ -67,6 +67,9 @@ OutputColumn add_aggregate(ScanPlan& plan, ExpressionTranslator& translator, con
 /// Adds the group keys and the aggregates of `description`, and returns their outputs.
 std::vector<OutputColumn> add_groups(ScanPlan& plan, ExpressionTranslator& translator,
                                      const ScanDescription& description);
+/// Returns the SQL value of `output` as an expression over columns of the given types, if it has
+/// one. Requires C++ mode.
+std::optional<Operand> translate_output(const OutputColumn& output, std::span<const Type> types);
 /// Returns the ScanPlan::group_filter for the arguments and the result of add_groups. Requires C++
 /// mode.
 Expression translate_group_filter(const ScanPlan& plan, ExpressionTranslator translator,

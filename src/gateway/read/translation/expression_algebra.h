@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <source_location>
 #include <utility>
 #include <vector>
 
@@ -15,10 +16,14 @@
 
 namespace nyala {
 
-struct UnsupportedExpression {};
+struct UnsupportedExpression {
+  /// For the debug log.
+  std::source_location location = std::source_location::current();
+};
 
-inline void require_support(bool is_supported) {
-  if (!is_supported) throw UnsupportedExpression{};
+inline void require_support(bool is_supported,
+                            std::source_location location = std::source_location::current()) {
+  if (!is_supported) throw UnsupportedExpression{location};
 }
 
 inline constexpr Type kBigintType{TypeKind::kInt64};

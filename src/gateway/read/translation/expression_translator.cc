@@ -200,6 +200,7 @@ std::vector<Operand> ExpressionTranslator::translate_operands(const List* expres
 Operand ExpressionTranslator::dispatch_node(const Node* node) {
   switch (nodeTag(node)) {
     case T_Var:
+      if (is_computed_variable(node)) return translate_variable_(get_node<Var>(node));
       require_support(!resolve_type(node).is_stored_as_text());
       return {translate_column(get_node<Var>(node))};
     case T_RelabelType: {
@@ -256,6 +257,7 @@ Operand ExpressionTranslator::dispatch_node(const Node* node) {
 
 Expression ExpressionTranslator::translate_column(const Var& column) const {
   require_support(group_outputs_.empty());
+  if (translate_variable_) return translate_variable_(column).value;
   if (column.varno == relation_index_) {
     const std::optional<Type> type = resolve_type(&column).stored_type;
     require_support(column.varattno > 0 && type.has_value());

@@ -24,6 +24,11 @@ void require_bytewise_order(Oid collation);
 /// Returns the name of a function or aggregate that is part of PostgreSQL, and otherwise "".
 std::string_view get_builtin_function_name(Oid function);
 
+/// The range table indexes of the variables of a distributed query. The first kind has the
+/// representation of a column of its type, and the second that of a pushed expression.
+inline constexpr int kStoredRelation = 1;
+inline constexpr int kComputedRelation = 2;
+
 /// Allocates temporary data in the current memory context. The methods are defined in
 /// expression_translator.cc, predicate_translation.cc, function_translation.cc, text_functions.cc,
 /// stored_text_functions.cc, array_functions.cc and typed_text_translation.cc.
@@ -70,6 +75,11 @@ class ExpressionTranslator {
   /// Defines a column of a joined input as an expression over the scanned relation.
   void add_joined_column(const Var& column, Expression lookup);
 
+  /// Makes every Var a variable of a distributed query. A char(n) then has no trailing spaces.
+  void set_variable_source(std::function<Operand(const Var&)> translate_variable) {
+    translate_variable_ = std::move(translate_variable);
+  }
+
   /// Makes `value` the translation of the nodes that equal `node`, and leaves no column available.
   /// That translates an expression over group keys and aggregates.
   void add_group_output(const Node* node, std::optional<Operand> value);
@@ -83,6 +93,12 @@ class ExpressionTranslator {
   /// The same, but the result only has the order of the values. With `appends_text`, which requires
   /// typed text, a space and that text follow.
   Expression translate_sort_key(const void* expression, bool appends_text = false);
+
+  /// The same, but the result has the equality of the values, and with `needs_order` their order.
+  /// It accepts whatever a comparison does.
+  Expression translate_comparable_value(const void* expression, bool needs_order);
+  /// Returns the text of any expression of type char, with its trailing spaces.
+  Operand translate_characters(const void* expression);
 
   /// Typed text is a numeric, an interval or an enum value that derives from a column which stores
   /// it as text. Returns kNone for any other expression.
@@ -110,6 +126,10 @@ class ExpressionTranslator {
   };
 
   bool is_reached(int runtime_value_index) const;
+  bool is_computed_variable(const void* expression) const {
+    return translate_variable_ && IsA(expression, Var) &&
+           static_cast<const Var*>(expression)->varno == kComputedRelation;
+  }
   Operand translate_operand(const void* expression);
   Expression translate_value(const void* expression) { return translate_operand(expression).value; }
   std::vector<Operand> translate_operands(const List* expressions);
@@ -166,6 +186,8 @@ class ExpressionTranslator {
 
   /// Returns the form of the first of `expressions` that is typed text, or kNone.
   TextForm find_common_text_form(const List* expressions) const;
+  /// True if one of the numeric `expressions` has the scale of a quotient or of such a variable.
+  bool has_varying_scale(const List* expressions) const;
   Expression translate_numeric_operator(const OpExpr& operation);
   /// Rounds typed text to `type`, a decimal or a double, and translates any other number as it is.
   Expression translate_number(const void* expression, Type type);
@@ -181,6 +203,7 @@ class ExpressionTranslator {
 
   int relation_index_;
   ValueSource read_runtime_value_;
+  std::function<Operand(const Var&)> translate_variable_;
   std::optional<SubqueryProbe> probe_;
   /// Kept only with a probe. A condition on groups cannot be probed, and has no value.
   std::vector<std::optional<Expression>> guards_;
@@ -197,6 +220,8 @@ class ExpressionTranslator {
 /// Returns the type of the pushed values of a column of a joined input, if it has one.
 std::optional<Type> find_joined_column_type(const Var& column);
 
+/// Returns the typed text of a number or an interval.
+Expression format_number(Operand number);
 /// Returns the stored text of a constant.
 Expression translate_typed_constant(const TypedDatum& constant);
 /// Returns the operand with which the operator `name` compares typed text of the given base type.

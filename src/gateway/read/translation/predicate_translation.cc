@@ -3,6 +3,7 @@
 #include <array>
 #include <ranges>
 
+#include "common/data/expression_validation.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/translation/comparisons.h"
 #include "gateway/read/translation/datetime_functions.h"
@@ -92,6 +93,14 @@ Expression ExpressionTranslator::translate_compared_value(const void* expression
   // A comparison drops the cast of a date, but an explicit one must fail if it overflows.
   const Type type = value.type;
   return make_node(kCoalesce, type, std::move(value), make_constant(type, {}));
+}
+
+Expression ExpressionTranslator::translate_comparable_value(const void* expression,
+                                                            bool needs_order) {
+  Expression value = translate_compared_value(expression, find_typed_text_form(expression),
+                                              needs_order ? "<" : "=");
+  require_support(validate_expression(value).has_value());
+  return value;
 }
 
 Expression ExpressionTranslator::translate_predicate(std::string_view name, Oid collation,

@@ -79,8 +79,22 @@ Expression ExpressionTranslator::translate_stored_text(const void* expression) {
         pg_call([&] { return resolve_expression_type(argument).is_stored_as_text(); });
     return is_stored_text ? translate_stored_text(argument) : translate_value(argument);
   }
-  require_support(IsA(expression, Var));
-  return translate_column(*static_cast<const Var*>(expression));
+  if (IsA(expression, Var)) return translate_column(*static_cast<const Var*>(expression));
+  auto* node = static_cast<Node*>(const_cast<void*>(expression));
+  require_support(pg_call([&] {
+    check_stack_depth();
+    return exprType(node) == BPCHAROID;
+  }));
+  constexpr Translation kTranslateResult = &ExpressionTranslator::translate_characters;
+  if (IsA(node, CaseExpr)) return translate_case(*castNode(CaseExpr, node), kTranslateResult).value;
+  require_support(IsA(node, CoalesceExpr));
+  return translate_coalesce(*castNode(CoalesceExpr, node), kTranslateResult).value;
+}
+
+Operand ExpressionTranslator::translate_characters(const void* expression) {
+  const std::optional<TypedDatum> constant = find_constant(expression);
+  return {constant ? translate_constant({TEXTOID, constant->datum})
+                   : translate_padded_text(expression)};
 }
 
 Expression ExpressionTranslator::translate_padded_text(const void* expression) {
@@ -98,7 +112,11 @@ Expression ExpressionTranslator::translate_padded_text(const void* expression) {
 }
 
 Expression ExpressionTranslator::translate_trimmed_text(const void* expression) {
-  return make_node(kTrimSpaces, kTextType, translate_stored_text(expression));
+  Expression text = translate_stored_text(expression);
+  const bool is_trimmed =
+      translate_variable_ && IsA(expression, Var) &&
+      pg_call([&] { return resolve_expression_type(expression).find_padded_length().has_value(); });
+  return is_trimmed ? text : make_node(kTrimSpaces, kTextType, std::move(text));
 }
 
 void ExpressionTranslator::compare_padded_key(Expression& predicate) const {

@@ -1,6 +1,7 @@
 // The text functions of ExpressionTranslator.
 #include <algorithm>
 
+#include "gateway/postgres/error_bridge.h"
 #include "gateway/read/translation/expression_translator.h"
 #include "gateway/read/translation/text_matching.h"
 
@@ -42,9 +43,14 @@ Expression ExpressionTranslator::translate_concatenation(const List* arguments, 
   std::optional<Expression> result;
   foreach_ptr(Node, argument, arguments) {
     const std::optional<TypedDatum> constant = find_constant(argument);
-    Expression text = constant && constant->type == UNKNOWNOID
-                          ? translate_literal(constant->datum)
-                          : convert_to_text(translate_value(argument));
+    Expression text;
+    if (constant && constant->type == UNKNOWNOID) {
+      text = translate_literal(constant->datum);
+    } else if (pg_call([&] { return exprType(argument); }) == BPCHAROID) {
+      text = translate_characters(argument).value;
+    } else {
+      text = convert_to_text(translate_value(argument));
+    }
     if (skips_nulls) {
       text = make_node(kCoalesce, kTextType, std::move(text), make_constant(kTextType, ""));
     }

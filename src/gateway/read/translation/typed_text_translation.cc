@@ -22,6 +22,10 @@ bool is_absolute_value(const Node* node) {
   return IsA(node, FuncExpr) && reinterpret_cast<const FuncExpr*>(node)->funcid == F_ABS_NUMERIC;
 }
 
+bool is_numeric_division(const Node* node) {
+  return IsA(node, OpExpr) && reinterpret_cast<const OpExpr*>(node)->opfuncid == F_NUMERIC_DIV;
+}
+
 /// Returns the arguments whose typed text makes `node` typed text. Requires PostgreSQL mode.
 List* list_value_arguments(Node* node) {
   check_stack_depth();
@@ -73,6 +77,13 @@ Expression make_numeric_arithmetic(ExpressionKind kind, Expression left, Express
                         {int64_t{std::to_underlying(kind)}});
 }
 
+Expression format_number(Operand number) {
+  require_support(is_exact(number.value.type) || number.value.type == kIntervalType);
+  Expression text = make_node(kFormatNumber, kTextType, std::move(number.value));
+  if (number.display_scale) text.arguments.push_back(*std::move(number.display_scale));
+  return text;
+}
+
 Expression translate_typed_constant(const TypedDatum& constant) {
   if (constant.datum.isnull) return make_constant(kTextType, {});
   return make_constant(kTextType, std::string(pg_call([&] {
@@ -90,10 +101,29 @@ Expression make_comparable_text(Expression text, Oid type_id, std::string_view n
 
 TextForm ExpressionTranslator::find_typed_text_form(const void* expression) const {
   auto* node = static_cast<Node*>(const_cast<void*>(expression));
+  if (is_computed_variable(node)) return TextForm::kNone;
+  // kDivide takes the scales of its operands from their types.
+  if (translate_variable_ && is_numeric_division(node) &&
+      has_varying_scale(castNode(OpExpr, node)->args)) {
+    return TextForm::kNumeric;
+  }
   if (!IsA(node, Var))
     return find_common_text_form(pg_call([&] { return list_value_arguments(node); }));
   const ColumnType type = pg_call([&] { return resolve_expression_type(node); });
   return type.has_sort_key() ? type.text_form : TextForm::kNone;
+}
+
+bool ExpressionTranslator::has_varying_scale(const List* expressions) const {
+  foreach_ptr(Node, node, expressions) {
+    if (is_numeric_division(node) ||
+        (is_computed_variable(node) && translate_variable_(*castNode(Var, node)).display_scale) ||
+        has_varying_scale(IsA(node, NullIfExpr)
+                              ? reinterpret_cast<NullIfExpr*>(node)->args
+                              : pg_call([&] { return list_value_arguments(node); }))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 TextForm ExpressionTranslator::find_common_text_form(const List* expressions) const {
@@ -105,6 +135,7 @@ TextForm ExpressionTranslator::find_common_text_form(const List* expressions) co
 }
 
 bool ExpressionTranslator::has_stored_text(const void* expression) const {
+  if (is_computed_variable(expression)) return false;
   if (!IsA(expression, Var)) return find_typed_text_form(expression) != TextForm::kNone;
   return pg_call([&] { return resolve_expression_type(expression).is_stored_as_text(); });
 }
@@ -126,10 +157,7 @@ Operand ExpressionTranslator::translate_typed_text(const void* expression) {
   const absl::Cleanup restore_depth = [this] { depth_ -= 2; };
   require_support(depth_ < kMaxDepth);
   if (find_typed_text_form(node) == TextForm::kNone) {
-    Operand number = translate_expression(node);
-    require_support(!number.display_scale &&
-                    (is_exact(number.value.type) || number.value.type == kIntervalType));
-    return {make_node(kFormatNumber, kTextType, std::move(number.value))};
+    return {format_number(translate_expression(node))};
   }
   constexpr Translation kTranslateResult = &ExpressionTranslator::translate_typed_text;
   switch (nodeTag(node)) {

@@ -235,7 +235,8 @@ PlannedStmt* plan_parts(const PlannerCall& call, const List* parts, NextPlanner 
   Query* const statement = query->hasModifyingCTE ? castNode(Query, copyObjectImpl(query)) : query;
   foreach_ptr(StatementPart, part, parts) split_part(*part, statement);
 
-  const int cursor_options = command_type == CMD_SELECT ? call.cursor_options : 0;
+  const int cursor_options =
+      command_type == CMD_SELECT ? call.cursor_options & ~CURSOR_OPT_PARALLEL_OK : 0;
   PlannedStmt* planned = plan_next({query, call.query_string, cursor_options, call.parameters});
   foreach_ptr(StatementPart, part, parts) {
     if (part->definition != nullptr) {

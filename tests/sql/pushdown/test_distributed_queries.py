@@ -1,0 +1,258 @@
+"""Distributed queries agree with PostgreSQL's own tables. NYALA_QUERY_SEEDS sets the seed count."""
+
+import os
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+import psycopg
+import pytest
+from cluster_control import wait_until
+from sql.distributed_cases import DISTRIBUTED_QUERIES, JOINED, STORED_TEXT_QUERIES
+from sql.pushdown.test_pushdown_generated import assert_error_is_not_lost
+from sql.query_generator import AGGREGATED_JOIN_QUERIES, COMPOSITE_QUERIES, QueryGenerator
+from sql.read.test_read_scans import use_new_role
+
+SEED_COUNT = int(os.environ.get("NYALA_QUERY_SEEDS", 2))
+QUERY_COUNT = 30
+GENERATED_QUERIES = {
+    **COMPOSITE_QUERIES,
+    "aggregated_join": AGGREGATED_JOIN_QUERIES,
+    "expressions": [
+        "SELECT s.id, <decimal>, <text> FROM samples s LEFT JOIN tariffs t"
+        " ON t.depot_id = s.depot_id AND <boolean>",
+        "SELECT k, sum(v), count(*) FROM (SELECT <integer> k, <decimal> v FROM samples s"
+        " UNION ALL SELECT <integer>, <decimal> FROM samples s WHERE <boolean> OFFSET 0) u"
+        " JOIN depots ON k % 20 = depot_id GROUP BY 1",
+        "SELECT id, sum(<decimal>) OVER w, count(<text>) OVER w, rank() OVER w FROM samples s"
+        " WINDOW w AS (PARTITION BY <boolean> ORDER BY <integer>)",
+        "SELECT k, a, country FROM (SELECT <integer> k, <aggregate> a FROM samples s GROUP BY 1) g"
+        " RIGHT JOIN depots ON k = depot_id",
+        "SELECT depot_id, (SELECT <aggregate> FROM samples s WHERE s.small < d.fee AND <boolean>)"
+        " FROM depots d",
+    ],
+}
+
+
+@pytest.fixture
+def tables(sample_tables):
+    with sample_tables.use_setting("nyala.distributed_query_rows", "0"):
+        yield sample_tables
+
+
+def find_query_nodes(nodes):
+    return [node for node in nodes if node.get("Custom Plan Provider") == "NyalaQuery"]
+
+
+def assert_distributed(tables, query):
+    """Asserts the right result, and that no other node has scanned a table."""
+    assert not isinstance(tables.assert_same_outcome(query), str), query
+    nodes = tables.explain_query(query)
+    (node,) = find_query_nodes(nodes)
+    assert "Fallbacks" not in node, query
+    assert not any(node["Actual Loops"] for node in nodes if "Relation Name" in node), query
+
+
+def count_fallbacks(tables, query):
+    return sum(node.get("Fallbacks", 0) for node in find_query_nodes(tables.explain_query(query)))
+
+
+@pytest.mark.parametrize("kind", DISTRIBUTED_QUERIES)
+def test_queries_run_on_the_servers(tables, kind):
+    for query in DISTRIBUTED_QUERIES[kind]:
+        assert_distributed(tables, query)
+
+
+def test_types_that_are_stored_as_text(tables):
+    names = ["a", "a b", "é", "", None]
+    amounts = ["1.0", "1.00", "-3", "1e-20", None, "25.5", "0"]
+    durations = ["1 day", "24 hours", "1 month", None]
+    tables.create_table(
+        "parcels",
+        "id integer PRIMARY KEY, short char(3), long char(6), amount numeric, duration interval,"
+        " details jsonb, tags text[]",
+        (
+            (n, names[n % 5], names[n // 3 % 5], amounts[n % 7], durations[n % 4], f"[{n}]", "{x}")
+            for n in range(60)
+        ),
+    )
+    for query in STORED_TEXT_QUERIES:
+        assert_distributed(tables, query)
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+@pytest.mark.parametrize("kind", GENERATED_QUERIES)
+def test_generated_queries_agree_with_heap_tables(tables, kind, seed):
+    generator = QueryGenerator(1000 + seed)
+    outcomes = Counter()
+    for _ in range(QUERY_COUNT):
+        query = generator.generate_composite_query(GENERATED_QUERIES[kind])
+        expected = tables.get_expected_outcome(query)
+        if isinstance(expected, str):
+            assert_error_is_not_lost(tables, query)
+        else:
+            tables.assert_same_outcome(query, expected)
+        outcomes[isinstance(expected, str)] += 1
+    assert outcomes[False] > QUERY_COUNT / 4
+
+
+def test_uncommitted_writes_use_the_fallback(tables):
+    with tables.connection.transaction(force_rollback=True):
+        for schema in ("pg_temp", tables.schema):
+            tables.connection.execute(f"UPDATE {schema}.samples SET small = 1 WHERE id < 40")
+            tables.connection.execute(f"DELETE FROM {schema}.tariffs WHERE depot_id = 3")
+        for queries in DISTRIBUTED_QUERIES.values():
+            for query in queries:
+                tables.assert_same_outcome(query)
+        assert count_fallbacks(tables, f"SELECT id, country FROM {JOINED}") == 1
+
+
+def test_representation_limits_use_the_fallback(tables):
+    query = f"SELECT country, sum(wide * wide * fee) FROM {JOINED} GROUP BY 1"
+    assert not isinstance(tables.assert_same_outcome(query), str)
+    assert count_fallbacks(tables, query) == 1
+
+
+@pytest.mark.parametrize(
+    ("query", "sqlstate"),
+    [
+        (f"SELECT id / small FROM {JOINED}", "22012"),
+        (f"SELECT sum(id / small) FROM {JOINED}", "22012"),
+        (f"SELECT id FROM {JOINED} ORDER BY id LIMIT (SELECT min(small) FROM samples)", "2201W"),
+        (f"SELECT id FROM {JOINED} WHERE small = (SELECT depot_id FROM tariffs)", "21000"),
+        ("SELECT (SELECT country FROM tariffs t WHERE t.depot_id = small) FROM samples", "21000"),
+    ],
+)
+def test_errors_are_those_of_postgres(tables, query, sqlstate):
+    with pytest.raises(psycopg.Error) as error:
+        tables.connection.execute(query)
+    assert error.value.sqlstate == sqlstate
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"SELECT id FROM {JOINED} WHERE id < 0 AND small = (SELECT depot_id FROM tariffs)",
+        f"SELECT id FROM {JOINED} WHERE id < 0 AND small = (SELECT 1 / min(id) FROM samples)",
+        f"SELECT CASE WHEN small <> 0 THEN (SELECT sum(tariff_id / small) FROM tariffs) END"
+        f" FROM {JOINED}",
+    ],
+)
+def test_unreached_subquery_raises_no_error(tables, query):
+    assert not isinstance(tables.assert_same_outcome(query), str)
+
+
+def test_with_query_runs_once(tables):
+    # Each run of the WITH query can select other rows.
+    query = """
+        WITH chosen AS (SELECT id FROM samples JOIN depots USING (depot_id) LIMIT 5)
+        SELECT (SELECT array_agg(id ORDER BY id) FROM chosen), count(*), sum(id)
+        FROM chosen JOIN samples USING (id)"""
+    for _ in range(10):
+        ids, row_count, total = tables.connection.execute(query).fetchone()
+        assert (len(ids), sum(ids)) == (row_count, total)
+    scans = [node for node in tables.explain_query(query) if node["Node Type"] == "CTE Scan"]
+    assert [node["Actual Loops"] for node in scans] == [1, 1]
+
+
+def test_prepared_statement_uses_each_parameter(tables):
+    query = f"SELECT count(*) FROM {JOINED} WHERE small > %s AND country <> %s"
+    with tables.use_setting("plan_cache_mode", "force_generic_plan"):
+        for small, country in [(0, "Chile"), (3, "Japan"), (None, "")]:
+            expected = tables.get_expected_outcome(
+                psycopg.ClientCursor(tables.connection).mogrify(query, [small, country])
+            )
+            (count,) = tables.connection.execute(query, [small, country], prepare=True).fetchone()
+            assert count == int(expected[1][0][0])
+
+
+def test_explain_analyze_shows_stages(tables):
+    query = f"SELECT id, country FROM {JOINED}"
+    (node,) = find_query_nodes(tables.explain_query(query))
+    assert node["Rows Received"] == node["Stages"][-1]["Rows"] == node["Actual Rows"]
+    assert all(stage["Time"] >= 0 for stage in node["Stages"])
+    assert node["Stages"][-1]["Bytes"] > 0
+    operators = " ".join(stage["Operators"] for stage in node["Stages"])
+    assert all(name in operators for name in ("samples", "depots", "Join"))
+
+
+def test_small_statements_keep_their_plans(sample_tables):
+    for query in DISTRIBUTED_QUERIES["groups"]:
+        assert not find_query_nodes(sample_tables.explain_query(query)), query
+
+
+def test_privileges_are_checked(tables):
+    with use_new_role(tables, "GRANT SELECT ON samples TO {role}") as connection:
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute(f"SELECT count(*) FROM {JOINED}")
+
+
+@pytest.mark.parametrize(
+    ("policy", "is_distributed"),
+    [("id % 3 <> 0", True), ("depot_id IN (SELECT depot_id FROM tariffs)", False)],
+)
+def test_row_security_is_applied_first(tables, policy, is_distributed):
+    query = "SELECT id, country FROM samples s JOIN depots d ON d.depot_id = s.small"
+    visible_rows = f"(SELECT * FROM samples WHERE {policy} OFFSET 0) s"
+    expected = tables.get_expected_outcome(query.replace("samples s", visible_rows))
+    try:
+        with use_new_role(
+            tables,
+            "GRANT SELECT ON samples, depots, tariffs TO {role}",
+            "ALTER TABLE samples ENABLE ROW LEVEL SECURITY",
+            f"CREATE POLICY visible ON samples USING ({policy})",
+        ):
+            tables.assert_same_outcome(query, expected)
+            assert bool(find_query_nodes(tables.explain_query(query))) == is_distributed
+    finally:
+        tables.connection.execute(
+            "DROP POLICY IF EXISTS visible ON samples;"
+            " ALTER TABLE samples DISABLE ROW LEVEL SECURITY"
+        )
+
+
+def test_killed_server_costs_only_time(create_cluster):
+    """Each transfer keeps the sum of the balances, so every snapshot has the same answer."""
+    cluster = create_cluster(masters=1)
+    row_count = 60_000
+    query = """
+        SELECT count(*), sum(total) FROM (
+            SELECT a.peer_id, sum(b.balance) total
+            FROM accounts a JOIN accounts b ON b.id = a.peer_id GROUP BY 1) totals"""
+    answers = []
+    is_finished = Event()
+
+    def run_queries():
+        with cluster.open_connection() as reader:
+            while not is_finished.is_set():
+                answers.append(reader.execute(query).fetchone())
+
+    with cluster.open_connection() as writer, ThreadPoolExecutor() as pool:
+        writer.execute(
+            "CREATE TABLE accounts (id integer PRIMARY KEY, peer_id integer, balance int)"
+        )
+        writer.execute(
+            f"INSERT INTO accounts SELECT n, n * 7 % {row_count}, 10"
+            f" FROM generate_series(0, {row_count - 1}) n"
+        )
+        wait_until(lambda: "NyalaQuery" in str(writer.execute(f"EXPLAIN {query}").fetchall()))
+        reader = pool.submit(run_queries)
+
+        def transfer_until_more_answers():
+            expected_count = len(answers) + 5
+            while len(answers) < expected_count and not reader.done():
+                writer.execute(
+                    "UPDATE accounts SET balance = balance + CASE WHEN id < 8 THEN 1 ELSE -1 END"
+                    " WHERE id < 16"
+                )
+
+        try:
+            for name in cluster.list_node_names("tserver")[:2]:
+                transfer_until_more_answers()
+                cluster.kill_nodes(name)
+                transfer_until_more_answers()
+                cluster.start_nodes(name)
+        finally:
+            is_finished.set()
+        reader.result()
+    assert set(answers) == {(row_count, 10 * row_count)}
