@@ -199,9 +199,9 @@ class ShipmentStores {
     }
   }
 
-  void reopen_stores() {
+  /// Requires that they are null.
+  void open_stores() {
     for (size_t index = 0; index < stores.size(); ++index) {
-      stores[index].reset();
       stores[index] =
           check_ok(TabletStore::open_store(*context, directory_ / std::to_string(index)));
     }

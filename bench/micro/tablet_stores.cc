@@ -177,7 +177,8 @@ void read_cold(benchmark::State& state) {
       state.counters[name + "_reads"] =
           (server.get_counter_value("file_reads") - read_count) / count;
     };
-    measure_cold("open", 1, [&] { server.reopen_stores(); });
+    std::ranges::fill(server.stores, nullptr);
+    measure_cold("open", 1, [&] { server.open_stores(); });
     state.counters["pinned_per_kb"] = 1000 * server.sum_status(&StoreStatus::metadata_bytes) /
                                       server.sum_status(&StoreStatus::disk_bytes);
     const auto plan = server.compile_status_board(0);
@@ -185,6 +186,9 @@ void read_cold(benchmark::State& state) {
     measure_cold("scan", row_count, [&] { server.scan_stores(plan, server.now); });
     state.counters["decoding_scan_ns"] = measure_scans(server, plan) / row_count;
     measure_cold("point", kPointReadCount, [&] { measure_point_reads(server, kPointReadCount); });
+    workload::EventGenerator generator = server.create_generator(1.0 / 15, true);
+    const TabletEntries entries = server.encode_events(generator.generate_batch(0));
+    measure_cold("write", kDenseShape.batch_row_count, [&] { server.apply_entries(entries); });
   }
 }
 

@@ -457,6 +457,19 @@ TEST_F(FullSizeStoreTest, cold_scan_reads_each_column_of_many_blocks_with_one_re
   EXPECT_LE(machine_.get_counter_value("file_reads"), 10);
 }
 
+TEST_F(FullSizeStoreTest, lookups_of_one_write_share_their_reads) {
+  constexpr int64_t kRowCount = 20 * kPreferredBlockRows;
+  write_rows(kInsert, make_keys(0, kRowCount));
+  flush_store();
+  check_ok(restart_store());
+  machine_.context->set_dirty_page_limit(0);
+  std::vector<int64_t> keys;
+  for (int64_t key = 7; key < kRowCount; key += kPreferredBlockRows) keys.push_back(key);
+  write_rows(kUpdate, keys);
+  EXPECT_LE(machine_.get_counter_value("file_reads"), 10);
+  expect_model_contents(now_);
+}
+
 TEST_F(TabletStoreTest, scan_of_a_large_table_leaves_the_pages_in_use_cached) {
   constexpr size_t kLimitBytes = 400'000;
   write_rows(kInsert, make_keys(0, 60'000), 100);

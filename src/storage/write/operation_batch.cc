@@ -1,5 +1,7 @@
 #include "storage/write/operation_batch.h"
 
+#include "storage/write/candidate_loader.h"
+
 namespace nyala::storage {
 namespace {
 
@@ -112,6 +114,20 @@ void OperationBatch::prefetch_rows(const Rowset* tail) {
   }
 }
 
+Result<void> OperationBatch::load_absent_candidates(StoreState& state, StoreLock& lock) {
+  std::vector<KeyCandidate> candidates;
+  for (size_t index = 0; index < rows_.size(); ++index) {
+    const RowOperation& row = rows_[index];
+    for (const KeySegment& segment : get_segments(index)) {
+      const KeyCandidate candidate{segment.block, row.key.hash, row.plan->input_columns};
+      if (segment.block != nullptr && needs_loading(*state.layout, candidate)) {
+        candidates.push_back(candidate);
+      }
+    }
+  }
+  return load_candidates(state, lock, std::move(candidates));
+}
+
 Result<void> OperationBatch::locate_rows(StoreState& state, StoreLock& lock, RowsetPins& pins,
                                          LoadMode mode) {
   pins.clear();
@@ -122,6 +138,7 @@ Result<void> OperationBatch::locate_rows(StoreState& state, StoreLock& lock, Row
     segment_offsets_.push_back(segments_.size());
   }
   prefetch_rows(state.live->get_tail());
+  if (mode == LoadMode::kMayBlock) RETURN_IF_ERROR(load_absent_candidates(state, lock));
   for (size_t index = 0; index < rows_.size(); ++index) {
     RowOperation& row = rows_[index];
     ASSIGN_OR_RETURN(row.location,

@@ -41,6 +41,9 @@ class OperationBatch {
   }
   /// Each step prefetches for all rows what the next step reads.
   void prefetch_rows(const Rowset* tail);
+  /// The same for the disk.
+  Result<void> load_absent_candidates(StoreState& state, StoreLock& lock)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
   OperationReader reader_;
   std::deque<WritePlan> plans_;

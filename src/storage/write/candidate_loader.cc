@@ -1,0 +1,113 @@
+#include "storage/write/candidate_loader.h"
+
+namespace nyala::storage {
+namespace {
+
+/// A smaller cache would evict the first pages of a batch before they are used.
+constexpr size_t kMinReadAheadBytes = 256 << 10;
+
+bool is_excluded(const KeyCandidate& candidate) {
+  const KeyCache& keys = candidate.block->keys;
+  if (!keys.index) return !may_contain_hash(keys.bloom_filter, candidate.key_hash);
+  bool has_match = false;
+  keys.index.visit_candidates(candidate.key_hash, [&](size_t) { return has_match = true; });
+  return !has_match;
+}
+
+bool lacks_filter(const Block& block) {
+  return !block.keys.index && block.keys.bloom_filter.empty() && block.stored != nullptr &&
+         block.stored->bloom_filter;
+}
+
+Result<void> load_filters(StoreState& state, StoreLock& lock,
+                          std::span<const KeyCandidate> candidates, ExtentBuffer& buffer)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
+  std::vector<Block*> blocks;
+  std::vector<Extent> extents;
+  for (const KeyCandidate& candidate : candidates) {
+    if (!lacks_filter(*candidate.block)) continue;
+    blocks.push_back(candidate.block);
+    extents.push_back(candidate.block->stored->bloom_filter);
+  }
+  if (blocks.empty()) return {};
+  std::vector<std::string> filters;
+  RETURN_IF_ERROR(run_unlocked(lock, [&]() -> Result<void> {
+    state.context.evict_excess();
+    RETURN_IF_ERROR(buffer.load_extents(extents, state.context.get_read_ahead_bytes()));
+    for (std::string scratch; const Extent& extent : extents) {
+      if (!buffer.contains_extent(extent)) break;
+      ASSIGN_OR_RETURN(filters.emplace_back(), buffer.read_contents(extent, scratch));
+    }
+    return {};
+  }));
+  for (size_t index = 0; index < filters.size(); ++index) {
+    if (!lacks_filter(*blocks[index])) continue;
+    KeyCache& keys = blocks[index]->keys;
+    keys.bloom_filter = std::move(filters[index]);
+    keys.usage.record_use();
+    keys.update_charge();
+  }
+  return {};
+}
+
+struct AbsentPage {
+  Block* block = nullptr;
+  const ColumnInfo* column = nullptr;
+  Extent base;
+};
+
+Result<void> load_candidate_pages(StoreState& state, StoreLock& lock,
+                                  std::span<const KeyCandidate> candidates, ExtentBuffer& buffer)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
+  std::vector<AbsentPage> pages;
+  std::vector<Extent> extents;
+  for (const KeyCandidate& candidate : candidates) {
+    Block& block = *candidate.block;
+    const auto add_page = [&](const ColumnInfo* column) {
+      if (block.stored_pages == nullptr || block.has_page(column->slot)) return;
+      const StoredPage page = block.stored_pages->get_page(column->slot);
+      pages.push_back({&block, column, page.base});
+      extents.insert(extents.end(), {page.base, page.delta});
+    };
+    std::ranges::for_each(state.layout->get_key_columns(), add_page);
+    std::ranges::for_each(candidate.columns, add_page);
+    if (block.summary.deleted_row_count != 0) add_page(&state.layout->get_deleted_column());
+  }
+  if (pages.empty()) return {};
+  RETURN_IF_ERROR(run_unlocked(
+      lock, [&] { return buffer.load_extents(extents, state.context.get_read_ahead_bytes()); }));
+  for (const auto& [block, column, base] : pages) {
+    if (!buffer.contains_extent(base)) break;
+    RETURN_IF_ERROR(
+        load_absent_pages(state, lock, *block, std::array{column}, LoadMode::kMayBlock, &buffer));
+    block->slots[column->slot].usage.record_use();
+  }
+  return {};
+}
+
+}  // namespace
+
+bool needs_loading(const ColumnLayout& layout, const KeyCandidate& candidate) {
+  const Block& block = *candidate.block;
+  if (lacks_filter(block)) return true;
+  const auto is_absent = [&](const ColumnInfo* column) { return !block.has_page(column->slot); };
+  return (std::ranges::any_of(layout.get_key_columns(), is_absent) ||
+          std::ranges::any_of(candidate.columns, is_absent)) &&
+         !is_excluded(candidate);
+}
+
+Result<void> load_candidates(StoreState& state, StoreLock& lock,
+                             std::vector<KeyCandidate> candidates) {
+  if (candidates.size() < 2 || state.context.get_read_ahead_bytes() < kMinReadAheadBytes) return {};
+  ExtentBuffer buffer(state.context.working_memory);
+  RETURN_IF_ERROR(load_filters(state, lock, candidates, buffer));
+  std::erase_if(candidates, is_excluded);
+  std::vector<Block*> blocks;
+  for (const KeyCandidate& candidate : candidates) {
+    if (!std::ranges::contains(blocks, candidate.block)) blocks.push_back(candidate.block);
+  }
+  RETURN_IF_ERROR(try_load_slots(state, lock, blocks));
+  return load_candidate_pages(state, lock, candidates, buffer);
+}
+
+}  // namespace nyala::storage

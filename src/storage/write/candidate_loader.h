@@ -1,0 +1,29 @@
+// Loads what several key lookups will read, in three batches of reads instead of four per key.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "storage/cache/page_loader.h"
+
+namespace nyala::storage {
+
+/// A block whose key bounds include a key.
+struct KeyCandidate {
+  Block* block = nullptr;
+  uint64_t key_hash = 0;
+  /// Needed besides the key columns, if the block has the key.
+  ColumnSpan columns;
+};
+
+/// Returns true if the lookup of `candidate` would read a file.
+bool needs_loading(const ColumnLayout& layout, const KeyCandidate& candidate);
+
+/// Caches the Bloom filters of the candidates, and the slots and pages of those that pass theirs.
+/// It pins nothing, so it is only a hint. Requires writer_mutex, and that the rowsets are pinned.
+/// May release `lock` meanwhile. Errors: kCorruption, kIoError.
+Result<void> load_candidates(StoreState& state, StoreLock& lock,
+                             std::vector<KeyCandidate> candidates)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
+
+}  // namespace nyala::storage
