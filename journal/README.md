@@ -16,6 +16,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The client's requests: failure detection, ordering and the single-round read](design/client-requests.md)
 - [Cluster time](design/cluster-time.md)
 - [A cluster version and rolling upgrades](design/cluster-version.md)
+- [Reads of data that is not in memory](design/cold-reads.md)
 - [Fixed against adaptive limits on copies](design/copy-throttling.md)
 - [Copyset placement](design/copyset-placement.md)
 - [Deferring the follower that no majority waits for](design/deferred-follower.md)

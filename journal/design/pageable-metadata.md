@@ -28,12 +28,12 @@ Only the last was built. `Block` stays the object that readers and the writer po
 
 ## Results
 
-`read_cold` in `bench/micro/tablet_stores.cc`: 12 stores with 465 MB, in CPU time on a busy machine.
+`read_cold` in `bench/micro/tablet_stores.cc`: 12 stores with 465 MB. No server has run with 100 times its memory limit yet.
 
 | | Before | After |
 |---|---|---|
 | Pinned bytes per KB stored | 23.5 | 0.22 |
-| Opening the stores | 27 ms, every directory | 5 ms, two reads per store |
+| Reads to open the stores | 60, with every directory | 24, the footers and manifests |
 
 A manifest still grows by about 1 KB per rowset, or 60 MB per TB, and every flush of a tablet writes all of its own.
 Narrow tables pin more per byte, since a rowset has at most 262,144 rows, and a quarter of that under a limit of 256 MiB.
