@@ -87,8 +87,28 @@ the rest, and otherwise the rate adapts slowly, because its effect shows up to a
 The two builds also differ by unrelated changes. The price: a backlog drains on about 3.5 of the 8 cores,
 where the servers used 5.2 without admission and with 25 connections.
 
+## Admission on completion
+
+The adaptive rate above recovered slowly: on separate machines, saturated servers used 2.1 of 4 cores, and nothing was ever rejected. It is gone, with its five constants.
+Each scan that ends now admits two queries, one or none, depending on how late the running scans are. Lateness is a time, so it accounts for the cost of scans and the available CPU time without estimating either.
+
+| Option | Result |
+|---|---|
+| Each server rejects by itself, without a queue | Not built. A query needs all of 60 servers, so independent rejections leave almost none |
+| A query waits only at the server that rejected it | Not built. Each of 60 servers would admit its own window, so all together 60 times too many |
+| A window per client | Not built. Sessions have separate clients |
+| **A query waits at all its servers, in order of arrival, and a full queue rejects** | The slowest server sets the rate, and its queue never runs empty |
+
+Admission has its own request, since the earlier one also confirmed the leadership of every tablet. A client that was delayed asks first, which saves the other servers a wasted scan.
+A queue below 128 queries rejects nothing, so that a connection pool on a starved machine only slows down.
+
+In the model of `query_admission_test.cc`, at three times the capacity, the server completes its capacity within 2% and no query waits over 600 ms. On real processes, with three servers confined to four CPUs
+of a heavily loaded machine, 500 connections and 1,200 uncached queries/s offered, about 370 scans a second completed, against 235 before. Those are single runs at load averages of 146 and 163, so they show
+only that nothing collapses.
+
 ## Limits
 
-Reads at a given timestamp and long scans need no admission, so enough of them can still overload a server in
-this way, or hold the other queries at two a second. One server that is slow for most clients delays the queries of
-all tablets that it leads.
+- That run rejected only 29 queries, and scans still waited up to 730 ms for a thread. Clients avoided servers that looked slow, so one server got all 24 tablets in turn. An avoided server is idle and releases its
+  queue, whose queries the others had admitted earlier. The overshoot is bounded by the queues. Suppressing hedges during admission would end it, but hedges are the only way around one stuck server.
+- Reads at a given timestamp and long scans need no admission, so enough of them can still overload a server, or hold the other queries at two a second.
+- A statement with several scans waits at one server per table, and is never rejected.

@@ -79,9 +79,11 @@ about 325 queries/s without a collapse. Scans then used only 0.33 to 0.52 cores 
 - Entries of single blocks that change every few scans.
 - Sharing one pass among concurrent scans.
 
-## Distinct counts are not cached
+## Distinct counts
 
 The model of one server showed `depot_join` five times cheaper with the cache. On 60 machines with 3 billion rows it was slower: 89 to 115 ms
 against 38 to 65 ms without writes, alternating `nyala.scan_cache` in one connection, and a p50 of 556 ms against 50 ms in runs with writes.
 The likely cause is that every entry holds most of the 90,000 trucks for its groups. That was not profiled, and why the model
-differs is not known. Such plans now bypass the cache.
+differs was not known, and such plans bypassed the cache.
+
+The cause was that a merge adds a margin to the range of a bitmap, so each generation of combined entries was up to twice as wide. Bitmaps are now written without margins, and [cached again](query-capacity.md#changes).
