@@ -143,6 +143,12 @@ class Simulator {
     }
     RETURN_IF_ERROR(check_operations());
     RETURN_IF_ERROR(convergence.and_then([&] { return verify_ledger(); }));
+    Result<void> queried = verify_queries();
+    if (!queried && queried.error().code == ErrorCode::kSnapshotTooOld &&
+        scenario_.has_wrong_clocks()) {
+      queried = verify_queries();  // As in scan_table.
+    }
+    RETURN_IF_ERROR(queried);
     RETURN_IF_ERROR(verify_repair());
     RETURN_IF_ERROR(verify_timestamp_recovery());
     return check_ddl_enforcement(cluster_, *process_);
@@ -417,6 +423,29 @@ class Simulator {
   }
 
   /// Reads every row from followers, increments it, and reads it from the leaders.
+  /// Queries may fail during the faults, but not after them.
+  Result<void> verify_queries() {
+    if (workload_.query_tables.empty()) return {};
+    Client& client = process_->client;
+    std::vector<SnapshotTarget> targets;
+    for (const TableHandle& table : workload_.query_handles) targets.push_back({table});
+    ASSIGN_OR_RETURN(const Snapshot snapshot,
+                     run_operation<Snapshot>("the final queries' snapshot", [&](auto on_result) {
+                       client.get_latest_snapshot(targets, on_result);
+                     }));
+    for (int index = 0; index < 4; ++index) {
+      const RandomQuery query = draw_query(workload_.query_tables, process_->get_random());
+      ASSIGN_OR_RETURN(const QueryResult result,
+                       run_operation<QueryResult>("a final query", [&](auto on_result) {
+                         client.run_query(workload_.query_handles, query.plan,
+                                          {.snapshot = snapshot, .thresholds = query.thresholds},
+                                          on_result);
+                       }));
+      RETURN_IF_ERROR(check_query_result(query, result));
+    }
+    return {};
+  }
+
   Result<void> verify_service() {
     injector_->break_lasting_link({"admin"});
     ASSIGN_OR_RETURN(process_->table,

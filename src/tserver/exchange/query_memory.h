@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 
 #include "common/result.h"
 #include "tserver/read/read_memory.h"
@@ -13,21 +14,31 @@ class MemoryCharge;
 /// Outputs get a quarter of ReadMemory, and running tasks another. Thread-safe.
 class QueryMemory {
  public:
-  explicit QueryMemory(ReadMemory& memory) : memory_(memory) {}
+  explicit QueryMemory(ReadMemory& memory) : totals_(std::make_shared<Totals>(&memory)) {}
+  QueryMemory(const QueryMemory&) = delete;
+  /// Requires that no task runs. The charges of queued jobs may be destroyed later, even by the
+  /// ReadMemory, and then release nothing.
+  ~QueryMemory() { totals_->memory = nullptr; }
 
   /// The limit on the fetched inputs and the state of one task.
-  size_t get_max_task_bytes() const { return memory_.get_limit_bytes() / 4; }
+  size_t get_max_task_bytes() const { return totals_->get_share_bytes(); }
   /// True if further outputs must go to disk.
-  bool should_spill() const { return output_bytes_ > memory_.get_limit_bytes() / 4; }
+  bool should_spill() const { return totals_->output_bytes > totals_->get_share_bytes(); }
 
  private:
   friend class MemoryCharge;
 
-  ReadMemory& memory_;
-  std::atomic<size_t> task_bytes_ = 0;
-  std::atomic<size_t> output_bytes_ = 0;
-  /// The task that may grow while the memory is exhausted, which ensures progress.
-  std::atomic<const MemoryCharge*> priority_task_ = nullptr;
+  struct Totals {
+    size_t get_share_bytes() const { return memory->get_limit_bytes() / 4; }
+
+    ReadMemory* memory = nullptr;
+    std::atomic<size_t> task_bytes = 0;
+    std::atomic<size_t> output_bytes = 0;
+    /// The task that may grow while the memory is exhausted, which ensures progress.
+    std::atomic<const MemoryCharge*> priority_task = nullptr;
+  };
+
+  const std::shared_ptr<Totals> totals_;
 };
 
 /// Bytes that count toward a QueryMemory and its ReadMemory until it is destroyed. Thread-safe.
@@ -36,8 +47,8 @@ class MemoryCharge {
   enum class Kind : uint8_t { kTask, kOutput };
 
   MemoryCharge(QueryMemory& memory, Kind kind)
-      : memory_(memory),
-        total_bytes_(kind == Kind::kTask ? memory.task_bytes_ : memory.output_bytes_) {}
+      : totals_(memory.totals_),
+        total_bytes_(kind == Kind::kTask ? totals_->task_bytes : totals_->output_bytes) {}
   MemoryCharge(const MemoryCharge&) = delete;
   ~MemoryCharge();
 
@@ -49,7 +60,7 @@ class MemoryCharge {
   Result<void> check_task_limit() const;
 
  private:
-  QueryMemory& memory_;
+  const std::shared_ptr<QueryMemory::Totals> totals_;
   std::atomic<size_t>& total_bytes_;
   std::atomic<size_t> size_bytes_ = 0;
 };

@@ -17,7 +17,7 @@ size_t count_pages(size_t payload_bytes) {
 class SpillDirectory::PagedFile final : public SpillFile {
  public:
   explicit PagedFile(SpillDirectory& directory) : directory_(directory) {}
-  ~PagedFile() override { directory_.used_bytes_ -= page_count_ * kPageBytes; }
+  ~PagedFile() override { *used_bytes_ -= page_count_ * kPageBytes; }
 
   Result<uint64_t> append_bytes(std::string_view bytes) override {
     const size_t page_count = count_pages(bytes.size());
@@ -68,6 +68,7 @@ class SpillDirectory::PagedFile final : public SpillFile {
   }
 
   SpillDirectory& directory_;
+  const std::shared_ptr<std::atomic<uint64_t>> used_bytes_ = directory_.used_bytes_;
   std::atomic<uint64_t> page_count_ = 0;
   std::mutex mutex_;
   std::shared_ptr<File> file_;  ///< Guarded by mutex_.
@@ -87,9 +88,9 @@ Result<std::shared_ptr<File>> SpillDirectory::open_unnamed_file() {
 
 Result<void> SpillDirectory::reserve_bytes(uint64_t size_bytes) {
   ASSIGN_OR_RETURN(const uint64_t free_bytes, file_system_.get_free_bytes(path_));
-  const uint64_t used_bytes = used_bytes_ += size_bytes;
+  const uint64_t used_bytes = *used_bytes_ += size_bytes;
   if (used_bytes + size_bytes + kReserveBytes <= free_bytes) return {};
-  used_bytes_ -= size_bytes;
+  *used_bytes_ -= size_bytes;
   return make_error(ErrorCode::kLimitExceeded,
                     "the queries' spill files exceed their quota: spilled_bytes={} free_bytes={}",
                     used_bytes, free_bytes);

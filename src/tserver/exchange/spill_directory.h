@@ -32,7 +32,9 @@ class SpillDirectory {
 
   FileSystem& file_system_;
   const std::string path_;
-  std::atomic<uint64_t> used_bytes_ = 0;
+  /// Shared, because the files of queued jobs are destroyed after the directory.
+  const std::shared_ptr<std::atomic<uint64_t>> used_bytes_ =
+      std::make_shared<std::atomic<uint64_t>>();
   /// All files have one name while they are created.
   std::mutex creation_mutex_;
 };

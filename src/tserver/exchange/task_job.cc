@@ -77,7 +77,8 @@ class TaskJob final : public ReadJob {
   std::vector<NodeIndex> table_nodes_;
   const std::unique_ptr<SpillFile> spill_file_ = task_resources_.spill_directory.create_file();
   std::unique_ptr<TaskExecutor> executor_;
-  std::atomic<size_t> active_worker_count_ = 0;
+  const std::shared_ptr<std::atomic<size_t>> active_worker_count_ =
+      std::make_shared<std::atomic<size_t>>();
   /// Those of them that are in TaskExecutor::run_step.
   std::atomic<size_t> stepping_worker_count_ = 0;
 
@@ -88,8 +89,8 @@ class TaskJob final : public ReadJob {
 
 class TaskJob::Worker final : public ReadWorker {
  public:
-  explicit Worker(TaskJob& job) : job_(job) { ++job_.active_worker_count_; }
-  ~Worker() override { --job_.active_worker_count_; }
+  explicit Worker(TaskJob& job) : job_(job) { ++*active_count_; }
+  ~Worker() override { --*active_count_; }
 
   Result<bool> run_step() override { return job_.run_step(); }
   /// The job accounts for its memory in QueryMemory.
@@ -98,6 +99,8 @@ class TaskJob::Worker final : public ReadWorker {
 
  private:
   TaskJob& job_;
+  /// A worker that waits for memory is destroyed after the members of TaskJob.
+  const std::shared_ptr<std::atomic<size_t>> active_count_ = job_.active_worker_count_;
 };
 
 Result<std::unique_ptr<ReadWorker>> TaskJob::prepare_job() {
@@ -204,7 +207,7 @@ Result<void> TaskJob::collect_runs() {
 
 void TaskJob::add_workers() {
   const size_t thread_count = get_resources().environment.get_executor().get_thread_count();
-  const size_t active_count = active_worker_count_;
+  const size_t active_count = *active_worker_count_;
   if (active_count >= thread_count || get_cpu_time() < kMinParallelCpuTime ||
       is_executor_saturated()) {
     return;
@@ -212,7 +215,7 @@ void TaskJob::add_workers() {
   const size_t useful_count = std::min(
       stepping_worker_count_ + std::min(executor_->get_available_parallelism(), thread_count),
       thread_count);
-  for (size_t count = active_count; count < useful_count && active_worker_count_ < useful_count;
+  for (size_t count = active_count; count < useful_count && *active_worker_count_ < useful_count;
        ++count) {
     add_worker(std::make_unique<Worker>(*this));
   }
