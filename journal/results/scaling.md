@@ -36,7 +36,7 @@ The traffic is 250,000 upserts/s and 20 queries/s through 8 gateways. Each colum
 
 - The last two runs each recomputed 14 answers and found no error. The first used a table that earlier runs had changed, so it is
   unchecked, and many of its upserts lost to the version guard. At that commit `depot_join` still used the cache, which made it
-  slower ([the journal](../design/scan-cache.md#distinct-counts-are-not-cached)).
+  slower ([the journal](../design/scan-cache.md#distinct-counts)).
 - The versions were not run alternately, and shared machines vary, so the gain is approximate. A TCP connect from a gateway's machine to all 60 servers took 6 / 16 during the run without
   the cache. The run of 0.2.0 has no comparable floor. On 15 servers with a quarter of the rows and writes, and without the cache, `status_board` took 23 / 47 against 33 / 102.
 - The one run with the cache on a freshly loaded table used a slightly earlier build, and is unchecked. `status_board` took 32 / 172 in its first 50 s, and was slowest in the first 7 s of

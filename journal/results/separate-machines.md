@@ -187,7 +187,7 @@ together; they were not measured apart. The runs at 300 queries/s and with fault
   one ended. The reported answers hold event times up to 40 s later than expected, which fits that run's writes.
 - The floor of 0.2.0 on 60 servers, 28 / 98, was taken on the machine that sent all writes, and says little about the queries' path. The later ones were taken on a gateway's machine.
 - At 300 queries/s the cluster completed 136 to 219 a second while the writes ran, and up to 361 after them. Two sampled servers used 1.8 of their 4 cores, so the limit is not their average CPU.
-  It was not identified: query admission and the slowest server are suspects, and so are cached distinct counts, [since removed](../design/scan-cache.md#distinct-counts-are-not-cached).
+  It was not identified: query admission and the slowest server are suspects, and so are cached distinct counts, [since removed](../design/scan-cache.md#distinct-counts).
 
 One run of 150 s had default settings, a freshly loaded table and three faults, each on another server. Only these summaries remain of it: its files were lost before the check of its answers was read.
 The windows are short, so each query p99 is among the three slowest samples.
