@@ -71,6 +71,13 @@ SUBQUERIES = [
     "WITH totals AS (SELECT depot_id, avg(price) mean, count(*) n FROM samples GROUP BY 1)"
     " SELECT a.*, b.mean FROM totals a JOIN totals b ON a.depot_id = b.depot_id + 1"
     " AND a.mean > b.mean",
+    "WITH totals AS (SELECT s.small, country, count(*) n FROM samples s LEFT JOIN depots"
+    " USING (depot_id) GROUP BY 1, 2 UNION ALL SELECT depot_id, country, 1 FROM tariffs)"
+    " SELECT * FROM totals a JOIN totals b USING (country) WHERE a.small = 1 AND b.small IN (2, 3)"
+    " AND a.country < 'Japan' AND a.n > 1 AND b.n > 0",
+    "WITH ranked AS (SELECT id, small, code, rank() OVER (PARTITION BY small ORDER BY medium) r"
+    " FROM samples) SELECT a.id, b.id FROM ranked a JOIN ranked b USING (r)"
+    " WHERE a.small = 1 AND b.small = 2 AND a.code = 'a' AND b.code > 'a' AND a.r < 99",
 ]
 
 JOINED = "samples JOIN depots USING (depot_id)"

@@ -80,6 +80,58 @@ def test_types_that_are_stored_as_text(tables):
         assert_distributed(tables, query)
 
 
+def count_table_stages(tables, query, table_name):
+    (node,) = find_query_nodes(tables.explain_query(query))
+    return sum(stage["Operators"].count(table_name) for stage in node["Stages"])
+
+
+@pytest.fixture(scope="session")
+def contacts(sample_tables):
+    """Several rows have the same texts."""
+    sample_tables.create_table(
+        "contacts",
+        "site smallint, line integer, name text, city char(5), zip varchar(4),"
+        " floor_number integer, PRIMARY KEY (site, line)",
+        (
+            (n // 2, n % 2, f"n{n % 3}", ["Lyon", None][n % 5 == 0], str(n % 2), n % 4)
+            for n in range(30)
+        ),
+    )
+
+
+@pytest.mark.usefixtures("contacts")
+@pytest.mark.parametrize("join", ["JOIN", "LEFT JOIN", "FULL JOIN"])
+@pytest.mark.parametrize("keys", ["{}", "ROLLUP ({})"])
+def test_text_keys_of_one_table_are_read_after_grouping(tables, join, keys):
+    columns = "name, flag, city, zip, floor_number"
+    query = (
+        f"SELECT {columns}, count(*), count(label), avg(price), min(day)"
+        f" FROM samples {join} contacts ON site = depot_id GROUP BY {keys.format(columns)}"
+    )
+    assert_distributed(tables, query)
+    assert count_table_stages(tables, query, "contacts") >= 2
+
+
+def test_filters_of_all_readers_reach_the_scan_of_a_with_query(tables):
+    query = """
+        WITH next AS (SELECT small, medium + 1 n FROM samples)
+        SELECT * FROM next a JOIN next b USING (n) WHERE a.small = 1 AND b.small = 2"""
+    assert_distributed(tables, query)
+    (node,) = find_query_nodes(tables.explain_query(query))
+    (row_count,) = tables.connection.execute(
+        "SELECT count(*) FROM samples WHERE small IN (1, 2)"
+    ).fetchone()
+    assert sum(stage["Scanned Rows"] for stage in node["Stages"]) == row_count
+
+
+def test_join_on_a_composite_key_is_estimated_as_one_match_per_row(tables, contacts):
+    nodes = tables.explain_query(
+        "SELECT id FROM samples JOIN contacts ON site = depot_id AND line = small"
+    )
+    (scan,) = (node for node in nodes if node.get("Relation Name") == "samples")
+    assert nodes[0]["Plan Rows"] == scan["Plan Rows"]
+
+
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 @pytest.mark.parametrize("kind", GENERATED_QUERIES)
 def test_generated_queries_agree_with_heap_tables(tables, kind, seed):

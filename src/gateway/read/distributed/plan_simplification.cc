@@ -5,6 +5,7 @@
 
 #include "exec/plan/plan_validation.h"
 #include "exec/query/query_validation.h"
+#include "gateway/read/distributed/shared_filters.h"
 #include "gateway/read/translation/expression_algebra.h"
 
 namespace nyala {
@@ -247,7 +248,9 @@ QueryPlan simplify_plan(QueryPlan plan, std::span<const std::vector<Type>> types
     }
   }
   const std::vector<std::vector<Type>> merged_types = get_query_types(plan);
-  return remove_unused_nodes(std::move(plan), merged_types);
+  plan = remove_unused_nodes(std::move(plan), merged_types);
+  push_shared_filters(plan, count_consumers(plan));
+  return plan;
 }
 
 }  // namespace nyala

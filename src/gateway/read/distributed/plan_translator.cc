@@ -60,6 +60,18 @@ bool is_subquery_or_parameter(const Node* node) {
   return IsA(node, SubPlan) || is_executor_parameter(node);
 }
 
+QueryTable describe_table(uint32_t index, Oid relation_id) {
+  const OpenRelation relation(relation_id, NoLock);
+  QueryTable table{.index = index,
+                   .row_count = get_row_count_estimate(relation.get_relation()),
+                   .allows_scan_cache = get_settings().allows_scan_cache};
+  const std::shared_ptr<const RelationTable> stored = get_relation_table(relation.get_relation());
+  for (const ColumnId id : stored->schema.key_columns) {
+    table.key_columns.push_back(make_column_reference(*stored->schema.find_column(id)));
+  }
+  return table;
+}
+
 QueryBuilder::ValueEvaluator make_evaluator(TranslationSource* source) {
   if (source == nullptr) return {};
   return std::bind_front(&TranslationSource::evaluate_value, source);
@@ -228,9 +240,7 @@ QueryRows PlanTranslator::translate_table_scan(const CustomScan& scan) {
   const size_t table_index = std::ranges::find(relation_indexes_, relation_id, get_relation_id) -
                              relation_indexes_.begin();
   if (table_index == relation_indexes_.size()) relation_indexes_.push_back(scan.scan.scanrelid);
-  QueryRows rows = builder_.scan_table(table_index, columns, get_settings().allows_scan_cache);
-  builder_.set_row_estimate(
-      rows, get_row_count_estimate(OpenRelation(relation_id, NoLock).get_relation()));
+  QueryRows rows = builder_.scan_table(describe_table(table_index, relation_id), columns);
 
   NodeInputs inputs{.rows = &rows};
   for (const auto [column, variable] : std::views::zip(columns, rows.columns)) {

@@ -132,10 +132,10 @@ Node* QueryBuilder::add_variable(QueryRows& rows, const Node* expression,
                       /*is_computed=*/!value.is_stored_text);
 }
 
-QueryRows QueryBuilder::scan_table(uint32_t table_index, std::span<Var* const> columns,
-                                   bool allows_scan_cache) {
+QueryRows QueryBuilder::scan_table(const QueryTable& table, std::span<Var* const> columns) {
   QueryRows rows;
-  ScanPlan plan{.allows_scan_cache = allows_scan_cache};
+  const int first_variable = variable_count_ + 1;
+  ScanPlan plan{.allows_scan_cache = table.allows_scan_cache};
   for (const Var* column : columns) {
     const ColumnType type = resolve_type(reinterpret_cast<const Node*>(column));
     require_support(column->varattno > 0 && type.stored_type.has_value());
@@ -152,8 +152,16 @@ QueryRows QueryBuilder::scan_table(uint32_t table_index, std::span<Var* const> c
     rows.columns.push_back(add_variable(rows, column->vartype, column->vartypmod, column->varcollid,
                                         layout, /*is_computed=*/false));
   }
+  for (const Expression& column : table.key_columns) {
+    add_variable(rows, InvalidOid, -1, InvalidOid,
+                 {.value_index = static_cast<uint32_t>(plan.projections.size())},
+                 /*is_computed=*/false);
+    plan.projections.push_back(column);
+  }
   std::vector<Type> types = get_output_types(plan);
-  rows.node = add_node({TableNode{table_index, std::move(plan)}}, std::move(types));
+  rows.node =
+      add_node({TableNode{table.index, std::move(plan)}, {}, table.row_count}, std::move(types));
+  table_scans_.push_back({rows.node, first_variable, table.key_columns.size(), table.row_count});
   return rows;
 }
 

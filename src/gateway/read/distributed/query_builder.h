@@ -52,6 +52,14 @@ struct QueryRows {
   bool has_variables_of(const void* expression) const;
 };
 
+struct QueryTable {
+  /// For TableNode::table_index.
+  uint32_t index = 0;
+  std::vector<Expression> key_columns;
+  double row_count = 0;
+  bool allows_scan_cache = true;
+};
+
 struct Aggregation {
   std::vector<Node*> keys;
   /// Expressions whose values are equal within a group.
@@ -88,7 +96,7 @@ class QueryBuilder {
       : evaluate_value_(std::move(evaluate_value)) {}
 
   /// The result's columns correspond to `columns`, which are Vars of the table.
-  QueryRows scan_table(uint32_t table_index, std::span<Var* const> columns, bool allows_scan_cache);
+  QueryRows scan_table(const QueryTable& table, std::span<Var* const> columns);
   /// `columns` give the types. Each row has one value per column.
   QueryRows add_values(std::span<Node* const> columns, std::span<const NullableDatum> values,
                        size_t row_count);
@@ -135,6 +143,13 @@ class QueryBuilder {
     /// Positive for a char(n) without its trailing spaces.
     int32 type_modifier = -1;
   };
+  /// The variables of a scan are its projections, of which the last are the primary key.
+  struct TableScan {
+    NodeIndex node = 0;
+    int first_variable = 0;
+    size_t key_count = 0;
+    double row_count = 0;
+  };
   /// Collects the outputs of a SelectNode that returns its input and further columns.
   class Extension;
 
@@ -161,7 +176,14 @@ class QueryBuilder {
   void make_columns_nullable(QueryRows& rows);
   /// Makes the counts among `variables` 0 where they are NULL.
   void replace_null_counts(QueryRows& rows, const QueryRows& variables);
-  NodeIndex add_grouping_sets(NodeIndex input, const ScanPlan& plan, size_t key_count,
+  /// Returns the node of an aggregation of `rows`. `keys` correspond to the leading projections.
+  NodeIndex add_aggregation(const QueryRows& rows, ScanPlan plan, std::span<Node* const> keys);
+  /// Groups by the primary key of `scan` instead of its columns, then reads those for each group,
+  /// and groups again. `scan_columns` has the projection of `scan` for each key that is one.
+  NodeIndex add_late_keys(const QueryRows& rows, const ScanPlan& plan, const TableScan& scan,
+                          std::span<const std::optional<size_t>> scan_columns);
+  NodeIndex add_grouping_sets(const QueryRows& rows, const ScanPlan& plan,
+                              std::span<Node* const> keys,
                               std::span<const std::vector<size_t>> sets);
   Node* add_window_function(QueryRows& result, Extension& arguments, WindowNode& window,
                             WindowFrame frame, Node* call);
@@ -170,6 +192,7 @@ class QueryBuilder {
   QueryPlan plan_;
   /// Of each node.
   std::vector<std::vector<Type>> types_;
+  std::vector<TableScan> table_scans_;
   int variable_count_ = 0;
   const QueryRows* outer_rows_ = nullptr;
 };

@@ -9,6 +9,7 @@
 #include "gateway/read/executor/aggregate_node.h"
 #include "gateway/read/executor/row_scan_node.h"
 #include "gateway/read/planner/plan_tree.h"
+#include "gateway/read/planner/scan_path.h"
 
 extern "C" {
 #include <optimizer/clauses.h>
@@ -61,7 +62,8 @@ bool has_subquery(const Plan* plan) {
   return !find_nodes(plan->targetlist, [](const Node* node) { return IsA(node, SubPlan); }).empty();
 }
 
-/// Estimates the rows that the gateway receives from the servers in one execution of `plan`.
+/// Estimates the rows that the gateway receives from the servers in one execution of `plan`. A row
+/// that it sends back to each server counts as several.
 double estimate_received_rows(Plan* plan) {
   if (is_custom_node(plan, kQueryMethods)) return 0;
   double row_count = 0;
@@ -74,7 +76,7 @@ double estimate_received_rows(Plan* plan) {
     foreach_ptr(Plan, input, scan.custom_plans) {
       // The first input of an aggregation is its fallback.
       if (!is_aggregate || foreach_current_index(input) > 0) {
-        row_count += estimate_received_rows(input);
+        row_count += estimate_received_rows(input) * kJoinedRowCost / DEFAULT_CPU_TUPLE_COST;
       }
     }
     return row_count;

@@ -8,6 +8,7 @@
 #include "gateway/read/executor/read_ahead.h"
 #include "gateway/read/executor/row_scan_node.h"
 #include "gateway/read/hidden_key_slot.h"
+#include "gateway/read/planner/composite_keys.h"
 #include "gateway/read/planner/join_analysis.h"
 #include "gateway/read/planner/scan_path.h"
 #include "gateway/read/planner/system_columns.h"
@@ -37,14 +38,6 @@ constexpr double kRowsPerPageEstimate = 100;
 /// Without column statistics, a few conditions reduce any estimate to one row, and the planner then
 /// repeats a remote scan for every row of what may be a large result.
 constexpr double kMinFilteredRowEstimate = 100;
-
-const IndexOptInfo* find_primary_key(const RelOptInfo* table) {
-  foreach_node(IndexOptInfo, index, table->indexlist) {
-    // The unique index of a materialized view has no constraint.
-    if (index->unique && OidIsValid(get_index_constraint(index->indexoid))) return index;
-  }
-  return nullptr;
-}
 
 /// The members are offset by FirstLowInvalidHeapAttributeNumber.
 Bitmapset* find_attributes(const void* expression, const RelOptInfo* table) {
@@ -273,6 +266,14 @@ Plan* create_row_plan(PlannerInfo* root, RelOptInfo* table, CustomPath* path, Li
 const CustomPathMethods kRowPathMethods = {.CustomName = "NyalaScan",
                                            .PlanCustomPath = create_row_plan};
 
+const IndexOptInfo* find_primary_key(const RelOptInfo* table) {
+  foreach_node(IndexOptInfo, index, table->indexlist) {
+    // The unique index of a materialized view has no constraint.
+    if (index->unique && OidIsValid(get_index_constraint(index->indexoid))) return index;
+  }
+  return nullptr;
+}
+
 bool is_key_condition(const RestrictInfo* condition, const RelOptInfo* table) {
   const IndexOptInfo* key = find_primary_key(table);
   const Bitmapset* attributes = find_attributes(condition->clause, table);
@@ -315,6 +316,7 @@ void replace_table_paths(PlannerInfo* root, RelOptInfo* table, ScanPlanningOptio
       std::max(table->rows, clamp_row_est(std::min(examined_rows, kMinFilteredRowEstimate)));
   List* const columns = find_output_columns(root, table);
   add_row_path(root, table, columns, table->lateral_relids, options);
+  if (options.is_distributed) add_implied_foreign_keys(root, table);
   if (!options.is_pushdown_enabled || options.is_distributed) return;
   foreach_ptr(Bitmapset, source, find_lookup_sources(root, table)) {
     add_row_path(root, table, columns, source, options);

@@ -20,6 +20,8 @@ void set_table_estimates(Oid relation_id, RelOptInfo* table);
 /// Replaces all paths by a NyalaScan and by its variants that take values from outer rows.
 void replace_table_paths(PlannerInfo* root, RelOptInfo* table, ScanPlanningOptions options);
 
+/// Returns null if `table` has none.
+const IndexOptInfo* find_primary_key(const RelOptInfo* table);
 /// True if the columns of `table` in `condition` are some of its primary key.
 bool is_key_condition(const RestrictInfo* condition, const RelOptInfo* table);
 
