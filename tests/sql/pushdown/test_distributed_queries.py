@@ -233,6 +233,13 @@ def test_small_statements_keep_their_plans(sample_tables):
         assert not find_query_nodes(sample_tables.explain_query(query)), query
 
 
+def test_limit_before_a_lookup_keeps_its_plan(sample_tables):
+    query = """SELECT a.id, b.label FROM samples a LEFT JOIN samples b ON b.id = a.medium
+        ORDER BY a.id LIMIT 2"""
+    with sample_tables.use_setting("nyala.distributed_query_rows", "500"):
+        assert not find_query_nodes(sample_tables.explain_query(query))
+
+
 def test_privileges_are_checked(tables):
     with use_new_role(tables, "GRANT SELECT ON samples TO {role}") as connection:
         with pytest.raises(psycopg.errors.InsufficientPrivilege):

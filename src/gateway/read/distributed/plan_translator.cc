@@ -338,6 +338,7 @@ QueryRows PlanTranslator::translate_join(Join& join) {
   QueryRows rows = builder_.join_rows(std::move(left), std::move(right),
                                       is_aggregate_subquery ? JoinKind::kLeft : kind,
                                       std::move(conditions), is_aggregate_subquery);
+  if (rows.correlated_conditions.empty()) builder_.set_row_estimate(rows, join.plan.plan_rows);
   const auto right_begin = rows.columns.begin() + std::ssize(inputs.columns);
   inputs.columns.assign(rows.columns.begin(), right_begin);
   if (kind == JoinKind::kAnti) {

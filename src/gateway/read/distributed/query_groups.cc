@@ -13,6 +13,8 @@ namespace {
 /// With fewer texts of one table among the keys, a second aggregation costs more than it saves.
 /// See journal/design/plan-translation.md.
 constexpr size_t kMinLateTextCount = 3;
+/// From this ratio on, a subquery waits for the outer rows, and aggregates only for their keys.
+constexpr double kMinRowsPerOuterRow = 8;
 
 /// Returns the aggregate that combines the results of `kind` for parts of a group, if there is one.
 std::optional<AggregateKind> find_combining_kind(AggregateKind kind) {
@@ -189,7 +191,12 @@ QueryRows QueryBuilder::aggregate_rows(QueryRows rows, const Aggregation& aggreg
   for (std::vector<Node*>* nodes : {&keys, &dependent_values, &calls}) {
     for (Node*& node : *nodes) expressions.push_back(&node);
   }
-  std::vector<Node*> partition_keys = find_equated_variables(rows);
+  const bool has_few_outer_rows =
+      outer_rows_ != nullptr &&
+      plan_.nodes[outer_rows_->node].estimated_row_count * kMinRowsPerOuterRow <
+          plan_.nodes[rows.node].estimated_row_count;
+  std::vector<Node*> partition_keys;
+  if (!has_few_outer_rows) partition_keys = find_equated_variables(rows);
   if (partition_keys.empty() || !std::ranges::all_of(expressions, [&](Node** expression) {
         return rows.has_variables_of(*expression);
       })) {

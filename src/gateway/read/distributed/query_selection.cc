@@ -83,11 +83,13 @@ double estimate_received_rows(Plan* plan) {
   }
   // A limit per group still returns a row of each group.
   if (IsA(plan, Unique)) return std::max(plan->plan_rows, estimate_received_rows(plan->lefttree));
-  const bool repeats_inner = IsA(plan, NestLoop) && castNode(NestLoop, plan)->nestParams != NIL;
-  visit_children(plan, [&](Plan* child) {
-    const bool is_repeated = repeats_inner && child == plan->righttree;
-    row_count += estimate_received_rows(child) * (is_repeated ? plan->lefttree->plan_rows : 1);
-  });
+  if (IsA(plan, NestLoop) && castNode(NestLoop, plan)->nestParams != NIL) {
+    // The outer input's own estimate ignores a pushed limit.
+    row_count = estimate_received_rows(plan->lefttree);
+    return row_count +
+           std::min(row_count, plan->lefttree->plan_rows) * estimate_received_rows(plan->righttree);
+  }
+  visit_children(plan, [&](Plan* child) { row_count += estimate_received_rows(child); });
   return row_count;
 }
 
