@@ -102,7 +102,14 @@ TEST_P(QueryDifferentialTest, agrees_with_reference) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(seeds, QueryDifferentialTest, ::testing::Range<uint64_t>(0, 8));
+// The reference is about ten times slower when it is instrumented.
+#ifdef NYALA_DCHECK
+constexpr uint64_t kSeedCount = 3;
+#else
+constexpr uint64_t kSeedCount = 8;
+#endif
+
+INSTANTIATE_TEST_SUITE_P(seeds, QueryDifferentialTest, ::testing::Range<uint64_t>(0, kSeedCount));
 
 }  // namespace
 }  // namespace nyala::testing
