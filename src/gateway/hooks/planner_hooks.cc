@@ -27,6 +27,7 @@ namespace {
 
 /// The steps change different nodes, so their order does not matter.
 void dispatch_analyzed_query(ParseState* state, Query* query, JumbleState* jumble_state) {
+  resolve_before_preparing();
   assign_range_parameter_types(state, query);
   previous_hook<post_parse_analyze_hook>(state, query, jumble_state);
   wrap_sql_function_results(state, query);

@@ -108,6 +108,7 @@ def test_random_pipelines_match_postgresql(session, seed):
         ((WRITES[0], [b"9", None]), b"23502"),
         (("SELECT 1 / 0", []), b"22012"),
         (("SELEC", []), b"42601"),
+        ((WRITES[0], [b"9"]), b"08P01"),
         (("COMMIT", []), None),
     ],
 )
@@ -125,6 +126,28 @@ def test_the_first_failing_statement_gets_the_error(
         session.execute("COMMIT")
     is_committed = not has_duplicate and sqlstate is None
     assert session.execute("SELECT count(*) FROM actual").fetchone() == (5 if is_committed else 1,)
+
+
+@pytest.mark.parametrize("message", ["Parse", "Close"])
+@pytest.mark.parametrize("has_duplicate", [False, True])
+def test_a_skipped_message_changes_no_prepared_statement(session, message, has_duplicate):
+    session.execute(f"CREATE TABLE actual {COLUMNS}")
+    session.execute("INSERT INTO actual VALUES (%s, 0, 0)", [2 if has_duplicate else 100])
+    pgconn = session.pgconn
+    pgconn.prepare(b"earlier", b"SELECT 1")
+    pgconn.enter_pipeline_mode()
+    for key in range(4):
+        pgconn.send_query_params(WRITES[0].format("actual").encode(), [b"%d" % key, b"0"])
+    pgconn.send_prepare(b"later" if message == "Parse" else b"", b"SELECT 2")
+    if message == "Close":
+        pgconn.send_close_prepared(b"earlier")
+    pgconn.pipeline_sync()
+    last_status = read_results(session)[-1][0]
+    pgconn.exit_pipeline_mode()
+    assert last_status == (ExecStatus.PIPELINE_ABORTED if has_duplicate else ExecStatus.COMMAND_OK)
+    names = {name for (name,) in session.execute("SELECT name FROM pg_prepared_statements")}
+    names_after_success = {"earlier", "later"} if message == "Parse" else set()
+    assert names == ({"earlier"} if has_duplicate else names_after_success)
 
 
 def test_the_counts_of_a_pipeline_hold_at_its_commit(open_session):

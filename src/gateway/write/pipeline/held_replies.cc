@@ -7,6 +7,7 @@
 #include "gateway/context/backend_context.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/write_errors.h"
+#include "gateway/write/retry/client_protocol.h"
 
 extern "C" {
 #include <libpq/libpq.h>
@@ -59,7 +60,17 @@ bool is_statement_error() {
       ERRCODE_TRANSACTION_ROLLBACK,  ERRCODE_INSUFFICIENT_RESOURCES,
       ERRCODE_OPERATOR_INTERVENTION, ERRCODE_SYSTEM_ERROR,
       ERRCODE_INTERNAL_ERROR};
-  return !std::ranges::contains(kSessionCategories, ERRCODE_TO_CATEGORY(geterrcode()));
+  // Bind reports a wrong number or size of parameters as a protocol violation.
+  return geterrcode() == ERRCODE_PROTOCOL_VIOLATION ||
+         !std::ranges::contains(kSessionCategories, ERRCODE_TO_CATEGORY(geterrcode()));
+}
+
+/// True if the message after the one with this reply may be Close. No rollback would undo that.
+bool may_precede_close(char reply_type) {
+  constexpr std::array kFinalReplyTypes = {PqMsg_ParseComplete, PqMsg_BindComplete,
+                                           PqMsg_RowDescription, PqMsg_NoData,
+                                           PqMsg_EmptyQueryResponse};
+  return std::ranges::contains(kFinalReplyTypes, reply_type) && !is_statement_message_next();
 }
 
 /// An error of an earlier statement replaces the one that is being sent.
@@ -83,11 +94,12 @@ int put_message(char type, const char* data, size_t size_bytes) {
     if (type == PqMsg_ReadyForQuery) check_discarded_replies();
     return 0;
   } else if (replies.statement_count > 0) {
-    const bool can_hold = type == PqMsg_CommandComplete
-                              ? std::exchange(replies.expects_completion, false)
-                              : type == PqMsg_NoticeResponse ||
-                                    (type != PqMsg_ReadyForQuery && type != PqMsg_PortalSuspended &&
-                                     replies.size_bytes < kMaxHeldBytes);
+    const bool can_hold =
+        type == PqMsg_CommandComplete
+            ? std::exchange(replies.expects_completion, false)
+            : type == PqMsg_NoticeResponse ||
+                  (type != PqMsg_ReadyForQuery && type != PqMsg_PortalSuspended &&
+                   replies.size_bytes < kMaxHeldBytes && !may_precede_close(type));
     if (can_hold) {
       cpp_call([&] { replies.messages.emplace_back(type, std::string(data, size_bytes)); });
       replies.size_bytes += sizeof(HeldReplies::Message) + size_bytes;

@@ -23,6 +23,7 @@ std::optional<uint64_t> defer_statement(const StatementWrites& writes, const Bat
 void resolve_pipelined_writes();
 
 /// Hook steps that do so unless the statement can join the group. They require PostgreSQL mode.
+void resolve_before_preparing();
 PlannedStmt* resolve_before_planning(const PlannerCall& call, NextPlanner plan_next);
 void resolve_before_start(const ExecutorStartCall& call);
 void resolve_before_run(const ExecutorRunCall& call);

@@ -126,6 +126,19 @@ int peek_message_type() {
   return message_type;
 }
 
+/// Returns EOF if the next message has not arrived in time, or if is_sync_next has consumed it.
+int poll_message_type() {
+  const ClientReplies& replies = get_replies();
+  if (replies.has_consumed_flush || replies.consumed_close_messages != NIL) return EOF;
+  pollfd input{.fd = MyProcPort->sock, .events = POLLIN};
+  if (pq_buffer_remaining_data() == 0 && poll(&input, 1, kNextStatementTimeoutMilliseconds) != 1)
+    return EOF;
+  pq_startmsgread();
+  const int message_type = peek_message_type();
+  pq_endmsgread();
+  return message_type;
+}
+
 void send_copy_output(BufFile* output) {
   if (BufFileSeek(output, 0, 0, SEEK_SET) != 0) {
     ereport(ERROR, errcode_for_file_access(), errmsg("could not rewind the output of COPY"));
@@ -192,15 +205,14 @@ bool is_sync_next() {
 }
 
 bool is_statement_next() {
-  const ClientReplies& replies = get_replies();
-  if (replies.has_consumed_flush || replies.consumed_close_messages != NIL) return false;
-  pollfd input{.fd = MyProcPort->sock, .events = POLLIN};
-  if (pq_buffer_remaining_data() == 0 && poll(&input, 1, kNextStatementTimeoutMilliseconds) != 1)
-    return false;
-  pq_startmsgread();
-  const int message_type = peek_message_type();
-  pq_endmsgread();
+  const int message_type = poll_message_type();
   return message_type == PqMsg_Bind || message_type == PqMsg_Parse;
+}
+
+bool is_statement_message_next() {
+  const int message_type = poll_message_type();
+  return message_type == PqMsg_Bind || message_type == PqMsg_Parse ||
+         message_type == PqMsg_Describe || message_type == PqMsg_Execute;
 }
 
 // The portal of a simple query has the message's own text, and that of Execute a copy.

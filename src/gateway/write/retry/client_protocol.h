@@ -25,6 +25,8 @@ bool is_sync_next();
 /// True if the client has sent Parse or Bind, and so awaits no reply yet. Call it during Execute.
 /// It waits at most 1 ms.
 bool is_statement_next();
+/// The same for Parse, Bind, Describe or Execute, after any message.
+bool is_statement_message_next();
 /// True if `planned` is the whole statement of the current Execute message. Raises no error.
 bool is_executed_by_message(const PlannedStmt* planned);
 
