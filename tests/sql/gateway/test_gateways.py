@@ -132,6 +132,19 @@ def test_a_large_commit_follows_a_truncation_on_another_gateway(create_cluster):
             writer.execute("TRUNCATE t")
 
 
+def test_a_large_insert_conflicts_with_a_truncation_on_another_gateway(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1, gateways=2)
+    with cluster.open_connection("gateway-0") as writer:
+        writer.execute("CREATE TABLE t (id int PRIMARY KEY, note text) WITH (tablets = 2)")
+        writer.execute("BEGIN")
+        writer.execute("INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 40000) n")
+        with cluster.open_connection("gateway-1") as other:
+            other.execute("TRUNCATE t")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            writer.execute("COMMIT")
+        assert fetch_value(writer, "SELECT count(*) FROM t") == 0
+
+
 def test_new_sessions_work_while_every_master_is_down(create_cluster):
     cluster = create_cluster()
     with cluster.open_connection() as connection:
