@@ -59,3 +59,19 @@ A step that follows the split does change the parent's capacity for marks, but e
 
 Nine SQL sessions on two gateways ran transfers, inserts, cursors, aggregates and a backup while three tables went from 1 tablet to 40, and a master and a tablet server were killed.
 One of three runs also rewrote and truncated tables during their splits. No answer was wrong.
+
+## Review of the shared client, driver batches and admission
+
+A model that had not written them read the [shared client](../design/shared-client.md), [pipelined writes](../design/pipelined-writes.md), query admission and the fixes of the review above.
+
+| Change | Finding | State |
+|---|---|---|
+| Pipelined writes | After a deferred statement failed, a later Parse or Close was reported as skipped, but had prepared or closed its named statement | Fixed: the group is resolved before both |
+| Pipelined writes | 08P01 for the parameters of a later Bind was reported for the group's first statement | Fixed |
+| Pipelined writes | A skipped Parse still replaces the unnamed statement, or prepares an empty one. Resolving before each Parse would end the grouping of unprepared batches | Documented |
+| Shared client | Six sessions committed 2,174 transactions of three batches each, and two checked 1,898 snapshots. In 80 s the shared process was restarted and paused, sessions were cancelled and terminated, tablet servers were killed, and three tables split to 13 tablets | None |
+| Distinct counts | 960 results with the scan cache equalled those without it, under updates and deletes, with the least and greatest `bigint` | None |
+| Admission, promised snapshots, the age of WAL segments, frames copied in parts, the last fixes of splits and marks | Only read | None |
+| Three changed tests | One no longer covered a plain `INSERT` that a truncation overtakes | It has its own test |
+
+The history checker found no violation in 38,002 operations under 12 faults (seed 50541, 120 s, at 709159a0).
