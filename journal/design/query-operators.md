@@ -76,7 +76,8 @@ The last three are the best of six alternating runs. The others are single compa
   cache: 42% of the time was in one comparison function. Copying the rows into ranges halved the time, and made the external sort the same code.
 - **Prefetching the next partition's arrays** showed no gain in six alternating runs (20 to 34 ns before, 28 to 33 after), and was removed.
 - **Judging a partial aggregation by its first 32,768 groups.** Random rows of 190,000 groups look distinct at first. TPC-DS q04 therefore exchanged 2.6 million
-  wide rows instead of 190,000 per worker. The number of duplicates in the sample now estimates the number of groups.
+  wide rows instead of 190,000 per worker. The number of duplicates in the sample now estimates the number of groups. q04 went from
+  1,892 to 349 ms in single runs, but the gateway narrowed its keys at the same time, so the share of this change is unknown.
 - **A fixed range of 32,768 rows** exceeded a memory limit of 8 MiB in the first test of spilling. Ranges, runs and the number of workers now follow the limit.
 - **Lazy columns nest calls** through every operator of a pipeline, so a long plan of deep expressions could overflow the stack. Such a pipeline is now cut.
 
@@ -86,4 +87,5 @@ The last three are the best of six alternating runs. The others are single compa
 2. Runs have no dictionaries, so a low-cardinality text is sent and hashed once per row.
 3. A key filter is built only for integers, and only from rows in memory.
 4. Spilling has one level: 1/256 of the rows, and all rows of one key, must fit. A window without `PARTITION BY` is evaluated in one step.
-5. Joins keep the plan's order. Only the key filters compensate for a bad one.
+5. Workers do not merge their partial groups before an exchange: TPC-DS q39 sends 2.1 of its 2.3 million rows.
+6. Joins keep the plan's order. Only the key filters compensate for a bad one.
