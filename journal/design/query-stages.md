@@ -36,6 +36,16 @@ and seven TPC-DS queries that took long, were left out. Differences below 3% are
 | The second input does not wait for a filter that is estimated to be useless | 44.1 | 38.3 | None, in elapsed time either. Dropped |
 | All four | 41.9 | 35.7 | |
 
+With 384 MiB and 2 threads per server, on TPC-H's tables at scale 1, and a load average above 100. These are single runs, whose rows were DuckDB's. No server's resident size passed 323 MiB.
+
+| Query | Spilled outputs | Tasks of the largest stage | Seconds |
+|---|---|---|---|
+| `lineitem` joined to `orders` on other columns than their hashed ones | 57 MB | 18 | 0.5 |
+| The groups of `l_comment` | 116 MB | 33 | 1.4 |
+| The same, with a server stopped after 150 ms | | | 3.4 |
+| The same, with a server killed | | | 2.6 |
+| `lineitem` joined to itself, with both comments | 338 MB | 256 | 6.7 |
+
 ## Wrong guesses
 
 - "The smaller estimate goes first, and an error costs little." In TPC-H q09 a join of 319,000 rows was estimated below the 25 rows of `nation`, so
@@ -45,8 +55,9 @@ and seven TPC-DS queries that took long, were left out. Differences below 3% are
 ## Next steps
 
 - TPC-DS q04 groups 5 million joined rows by 190 bytes of customer columns. Its partial aggregations passed 92% of the rows on, which made 987 MB, although
-  there are 384,000 groups. Grouping by the join key before the join would avoid that.
-- After 50 ms of CPU time a task has only the long scans' threads, which are half of a server's.
+  there are 384,000 groups. That was before partial aggregations predicted whether groups repeat. Grouping by the join key before the join would avoid most of the rest.
+- The self-join above started again twice for lack of memory, and then ran one partition per task. A spilled run is read 8 partitions at a time, so each task read 8 times its rows.
+  Which limit the first attempts met was not examined.
 - A slow server that answers pings is not hedged.
 - Where every server has all replicas of a small table, each task could read it directly, which saves a round trip of about 1 ms per level of joins.
 - A final sort, and a window without partition columns, run in one task. Partitions are not split for a frequent key.
