@@ -95,11 +95,11 @@ class BlockingClient::Impl {
 
   /// Returns is_done(). With a shared client, a poll shares the wakeup of a tick if there is one.
   bool run_until_poll(const std::function<bool()>& is_done) {
-    EventLoop& loop = get_context().environment.get_loop();
+    EventLoop& loop = environment_->get_loop();
     if (!options_.client.shared_client) return loop.run_until(is_done, kInterruptInterval);
     const MonotonicTime poll_time = loop.get_monotonic_time() + kInterruptInterval;
     loop.run_until([&] { return is_done() || loop.get_monotonic_time() >= poll_time; },
-                   client_internal::Scheduler::kTickInterval + kInterruptInterval);
+                   get_context().scheduler.get_tick_interval() + kInterruptInterval);
     return is_done();
   }
 

@@ -16,8 +16,8 @@ struct ConnectOptions {
   ClientOptions client;
   /// See RealEnvironmentOptions::credentials_directory.
   std::string credentials_directory;
-  /// Polled at least every 10 ms while a call waits, or 35 to 435 ms with a shared client, and must
-  /// not throw. If it returns true, the call cancels its operation and returns kCancelled.
+  /// Polled at least every 10 ms while a call waits, or 110 ms with a shared client, and must not
+  /// throw. If it returns true, the call cancels its operation and returns kCancelled.
   std::function<bool()> is_interrupted;
 };
 

@@ -91,6 +91,7 @@ struct Context {
         start_lease(
             [this](LeaseDescription lease) { return start_renewal(*this, std::move(lease)); }),
         operations(environment.get_loop()) {
+    if (options.shared_client) scheduler.enable_adaptive_ticks();
     servers.set_generation_source(options.get_gateway_generation);
     const auto pin = options.cluster_pin ? options.cluster_pin : std::make_shared<ClusterPin>();
     master.set_cluster_pin(pin);

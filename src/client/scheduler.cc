@@ -26,7 +26,7 @@ void Scheduler::resume_time() {
 
 void Scheduler::schedule_tick() {
   if (tick_timer_ || tickers_.empty()) return;
-  tick_timer_ = loop_.start_timer(kTickInterval, [this] { run_tick(); });
+  tick_timer_ = loop_.start_timer(tick_interval_, [this] { run_tick(); });
 }
 
 void Scheduler::run_tick() {
@@ -39,6 +39,12 @@ void Scheduler::run_tick() {
     next = tickers_.upper_bound(id);
   }
   schedule_tick();
+}
+
+// One slow request, as in a failover, only doubles the interval.
+void Scheduler::record_latency(Duration latency) {
+  tick_interval_ =
+      std::clamp(latency, kTickInterval, std::min(2 * tick_interval_, kMaxTickInterval));
 }
 
 void Timer::start_timer(Duration delay, Task task) {
@@ -61,12 +67,23 @@ void Timer::handle_expiry() {
 }
 
 Ticker::Ticker(Scheduler& scheduler, std::function<void()> on_tick)
-    : scheduler_(scheduler), id_(++scheduler.last_ticker_id_), on_tick_(std::move(on_tick)) {
+    : scheduler_(scheduler),
+      id_(++scheduler.last_ticker_id_),
+      start_time_(scheduler.has_adaptive_ticks_ ? scheduler.get_time() : MonotonicTime()),
+      on_tick_(std::move(on_tick)) {
   scheduler_.tickers_.emplace_hint(scheduler_.tickers_.end(), id_, this);
   scheduler_.schedule_tick();
 }
 
-Ticker::~Ticker() { scheduler_.tickers_.erase(id_); }
+Ticker::~Ticker() {
+  scheduler_.tickers_.erase(id_);
+  if (!scheduler_.has_adaptive_ticks_) return;
+  scheduler_.record_latency(scheduler_.get_time() - start_time_);
+  // The client is idle, and its next request must not wake for this one's tick.
+  if (scheduler_.tickers_.empty() && scheduler_.tick_timer_) {
+    scheduler_.loop_.cancel_timer(std::exchange(scheduler_.tick_timer_, {}));
+  }
+}
 
 Duration get_retry_delay(Duration elapsed) { return std::clamp<Duration>(elapsed / 8, 2ms, 100ms); }
 

@@ -20,6 +20,7 @@ class Ticker;
 class Scheduler {
  public:
   static constexpr Duration kTickInterval = std::chrono::milliseconds(25);
+  static constexpr Duration kMaxTickInterval = std::chrono::milliseconds(100);
 
   explicit Scheduler(EventLoop& loop) : loop_(loop) {}
   ~Scheduler();
@@ -28,12 +29,18 @@ class Scheduler {
   MonotonicTime get_time() const;
   void suspend_time();
   void resume_time();
+  /// Lets the interval of ticks follow the latency of recent requests, up to kMaxTickInterval. It
+  /// is for one of thousands of clients on a machine, whose wakeups would otherwise grow with the
+  /// overload that delays them.
+  void enable_adaptive_ticks() { has_adaptive_ticks_ = true; }
+  Duration get_tick_interval() const { return tick_interval_; }
 
  private:
   friend class Ticker;
 
   void schedule_tick();
   void run_tick();
+  void record_latency(Duration latency);
 
   EventLoop& loop_;
   Duration suspended_duration_{};
@@ -41,6 +48,8 @@ class Scheduler {
   std::map<uint64_t, Ticker*> tickers_;
   uint64_t last_ticker_id_ = 0;
   TimerId tick_timer_;
+  bool has_adaptive_ticks_ = false;
+  Duration tick_interval_ = kTickInterval;
 };
 
 /// A one-shot timer in the scheduler's time. Its task may destroy it.
@@ -66,7 +75,7 @@ class Timer {
   Task task_;
 };
 
-/// Calls `on_tick`, which may destroy the ticker, every kTickInterval. All tickers share one timer,
+/// Calls `on_tick`, which may destroy the ticker, at every tick. All tickers share one timer,
 /// so a short request costs no timer operation.
 class Ticker {
  public:
@@ -80,6 +89,7 @@ class Ticker {
 
   Scheduler& scheduler_;
   uint64_t id_;
+  const MonotonicTime start_time_;
   std::function<void()> on_tick_;
 };
 

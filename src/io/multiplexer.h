@@ -20,8 +20,7 @@ struct MultiplexerRoutes {
 
 /// Returns `environment` with a network that connects only to the multiplexers, whatever server an
 /// RpcClient calls. Errors keep their meaning: the failure of a multiplexer is kConnectionLost if
-/// it may have forwarded a call. One-way messages are dropped. While many callers wait, timers of
-/// 20 ms or more are up to 400 ms late. `environment` must outlive the
+/// it may have forwarded a call. One-way messages are dropped. `environment` must outlive the
 /// result, and the result its connections.
 std::unique_ptr<Environment> create_multiplexed_environment(Environment& environment,
                                                             MultiplexerRoutes routes);

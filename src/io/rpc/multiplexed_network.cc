@@ -14,53 +14,11 @@ enum Lane : uint8_t { kCallLane, kBulkLane, kLaneCount };
 
 class Channel;
 
-/// Aligns long timers to multiples of a period that grows with the number of waiting callers. Their
-/// wakeups would otherwise use the CPUs that they wait for. See journal/design/shared-client.md.
-class CoalescingLoop final : public EventLoop {
- public:
-  explicit CoalescingLoop(EventLoop& base) : base_(base), origin_(base.get_monotonic_time()) {}
-
-  void set_waiting_caller_count(uint32_t count) {
-    period_ = std::min(kPeriodPerCaller * count, kMaxPeriod);
-  }
-
-  TimerId start_timer(Duration delay, Task task) override {
-    return base_.start_timer(align_delay(delay), std::move(task));
-  }
-  bool run_until(const std::function<bool()>& is_done, Duration timeout) override {
-    return base_.run_until(is_done, align_delay(timeout));
-  }
-
-  MonotonicTime get_monotonic_time() const override { return base_.get_monotonic_time(); }
-  std::chrono::microseconds get_wall_time() const override { return base_.get_wall_time(); }
-  void post_task(Task task) override { base_.post_task(std::move(task)); }
-  void defer_task(Task task) override { base_.defer_task(std::move(task)); }
-  void cancel_timer(TimerId timer) override { base_.cancel_timer(timer); }
-
- private:
-  static constexpr Duration kPeriodPerCaller = std::chrono::microseconds(400);
-  /// The pings of a transaction's coordinator still arrive within kCoordinatorTimeout.
-  static constexpr Duration kMaxPeriod = std::chrono::milliseconds(400);
-  /// Shorter delays and periods have no effect, and neither has a period on a very long delay.
-  static constexpr Duration kMinDelay = std::chrono::milliseconds(20);
-  static constexpr Duration kMaxDelay = std::chrono::hours(1);
-
-  Duration align_delay(Duration delay) const {
-    if (period_ < kMinDelay || delay < kMinDelay || delay > kMaxDelay) return delay;
-    return delay + period_ - (get_monotonic_time() - origin_ + delay) % period_;
-  }
-
-  EventLoop& base_;
-  /// Differs between callers, so that they do not wake at once.
-  const MonotonicTime origin_;
-  Duration period_{};
-};
-
 /// Has one connection, the link, to the multiplexer of each lane.
 class MultiplexedNetwork final : public Network {
  public:
-  MultiplexedNetwork(Environment& environment, CoalescingLoop& loop, MultiplexerRoutes routes)
-      : environment_(environment), loop_(loop), routes_(std::move(routes)) {}
+  MultiplexedNetwork(Environment& environment, MultiplexerRoutes routes)
+      : environment_(environment), routes_(std::move(routes)) {}
 
   std::unique_ptr<Connection> open_connection(const Address& address,
                                               ConnectionCallbacks callbacks) override;
@@ -77,7 +35,6 @@ class MultiplexedNetwork final : public Network {
   void handle_link_failure(Lane lane, const Error& error);
 
   Environment& environment_;
-  CoalescingLoop& loop_;
   const MultiplexerRoutes routes_;
   std::array<std::unique_ptr<Connection>, kLaneCount> links_;
   absl::btree_map<uint64_t, Channel*> channels_;
@@ -180,7 +137,6 @@ Connection& MultiplexedNetwork::get_link(Lane lane) {
 
 void MultiplexedNetwork::handle_event(Lane lane, SharedBytes frame) {
   const ChannelHeader header = split_channel_header(frame);
-  if (lane == kCallLane) loop_.set_waiting_caller_count(header.waiting_caller_count);
   const auto found = channels_.find(uint64_t{header.channel_id});
   if (found == channels_.end()) return;
   if (header.event == ChannelEvent::kFrame) return found->second->deliver_frame(std::move(frame));
@@ -211,11 +167,11 @@ void MultiplexedNetwork::handle_link_failure(Lane lane, const Error& error) {
 class MultiplexedEnvironment final : public Environment {
  public:
   MultiplexedEnvironment(Environment& base, MultiplexerRoutes routes)
-      : base_(base), loop_(base.get_loop()), network_(base, loop_, std::move(routes)) {}
+      : base_(base), network_(base, std::move(routes)) {}
 
   Network& get_network() override { return network_; }
-  EventLoop& get_loop() override { return loop_; }
 
+  EventLoop& get_loop() override { return base_.get_loop(); }
   Executor& get_executor() override { return base_.get_executor(); }
   FileSystem& get_file_system() override { return base_.get_file_system(); }
   Random& get_random() override { return base_.get_random(); }
@@ -230,7 +186,6 @@ class MultiplexedEnvironment final : public Environment {
 
  private:
   Environment& base_;
-  CoalescingLoop loop_;
   MultiplexedNetwork network_;
 };
 

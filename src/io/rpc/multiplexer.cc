@@ -12,9 +12,6 @@ namespace nyala {
 namespace {
 
 struct Caller {
-  /// Of the multiplexer.
-  uint32_t* waiting_caller_count = nullptr;
-  size_t pending_call_count = 0;
   std::unique_ptr<Connection> link;
   absl::btree_map<uint64_t, std::unique_ptr<MultiplexedChannel>> channels;
 };
@@ -31,7 +28,6 @@ struct MultiplexedChannel {
     call->channel_ = this;
     call->call_id_ = call_id;
     calls.emplace(call_id, call);
-    if (caller.pending_call_count++ == 0) ++*caller.waiting_caller_count;
   }
 
   /// Returns null if the call is not pending.
@@ -39,7 +35,6 @@ struct MultiplexedChannel {
     auto node = calls.extract(call_id);
     if (node.empty()) return nullptr;
     node.mapped()->channel_ = nullptr;
-    if (--caller.pending_call_count == 0) --*caller.waiting_caller_count;
     return std::move(node.mapped());
   }
 
@@ -61,15 +56,14 @@ void MultiplexedCall::send_response(std::string_view response, uint64_t server_c
   send_channel_frame(*channel_->caller.link, channel_->id,
                      {FrameKind::kResponse, 0, call_id_, 0, server_cluster_id,
                       channel_->version_gate.get_cluster_version()},
-                     response, *channel_->caller.waiting_caller_count);
+                     response);
   channel_->remove_call(call_id_);
 }
 
 void MultiplexedCall::send_error(const Error& error) {
   if (!is_pending()) return;
   send_channel_frame(*channel_->caller.link, channel_->id, {FrameKind::kError, 0, call_id_},
-                     static_cast<char>(error.code) + error.message,
-                     *channel_->caller.waiting_caller_count);
+                     static_cast<char>(error.code) + error.message);
   channel_->remove_call(call_id_);
 }
 
@@ -97,7 +91,6 @@ class RpcMultiplexer::Impl {
       const uint64_t caller_id = ++last_id_;
       Caller& caller = callers_[caller_id];
       caller.link = std::move(link);
-      caller.waiting_caller_count = &waiting_caller_count_;
       return ConnectionCallbacks{
           .on_frame =
               [this, caller_id, &caller](SharedBytes frame) {
@@ -156,7 +149,6 @@ class RpcMultiplexer::Impl {
 
   Environment& environment_;
   const CallHandler on_call_;
-  uint32_t waiting_caller_count_ = 0;
   std::map<uint64_t, Caller> callers_;
   uint64_t last_id_ = 0;
   std::unique_ptr<Listener> listener_;

@@ -20,8 +20,6 @@ struct [[gnu::packed]] ChannelHeader {
   ChannelEvent event;
   /// Never reused by one caller.
   uint64_t channel_id = 0;
-  /// From the multiplexer: the callers that have a pending call.
-  uint32_t waiting_caller_count = 0;
 };
 
 inline void send_channel_event(Connection& link, ChannelHeader header, std::string_view body) {
@@ -29,11 +27,11 @@ inline void send_channel_event(Connection& link, ChannelHeader header, std::stri
 }
 
 inline void send_channel_frame(Connection& link, uint64_t channel_id, FrameHeader header,
-                               std::string_view body, uint32_t waiting_caller_count = 0) {
+                               std::string_view body) {
   const struct [[gnu::packed]] {
     ChannelHeader channel;
     FrameHeader frame;
-  } headers{{ChannelEvent::kFrame, channel_id, waiting_caller_count}, header};
+  } headers{{ChannelEvent::kFrame, channel_id}, header};
   link.send_frame({reinterpret_cast<const char*>(&headers), sizeof headers}, body);
 }
 

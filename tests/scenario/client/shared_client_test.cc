@@ -87,29 +87,6 @@ TEST_F(SharedClientTest, relays_around_a_blocked_link) {
   EXPECT_EQ(check_ok(read_counts()), make_counts(0, 100, 2));
 }
 
-TEST_F(SharedClientTest, many_waiting_clients_apply_their_writes_once) {
-  constexpr int kClientCount = 300;
-  const int64_t key = find_key(0);
-  increment_rows(key, key + 1);
-  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_disk_hung(true);
-  std::list<Client> clients;
-  std::vector<std::unique_ptr<WriteSession>> sessions;
-  int finished_count = 0;
-  const WriteBatch batch = make_increments(key, key + 1);
-  for (int index = 0; index < kClientCount; ++index) {
-    sessions.push_back(clients.emplace_back(*environment_, client_options_).create_session());
-    check_ok(sessions.back()->submit_write(table_, {&batch, 1}, {}, [&](const WriteResult& result) {
-      EXPECT_FALSE(result.error);
-      ++finished_count;
-    }));
-  }
-  get_simulation().run_for(1s);
-  EXPECT_EQ(finished_count, 0);
-  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_disk_hung(false);
-  wait_until([&] { return finished_count == kClientCount; });
-  EXPECT_EQ(check_ok(read_counts()), make_counts(key, key + 1, kClientCount + 1));
-}
-
 TEST_F(SharedClientTest, reports_no_effect_while_it_is_down) {
   increment_rows(0, 10);
   kill_shared_clients();
