@@ -130,6 +130,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A distributed query can need the masters](bugs/open/query-stages-need-masters-for-new-sources.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
 - [An autocommit `setval` gives 40001 beside `ALTER TABLE` (open)](bugs/open/setval-conflicts-with-alter-table.md)
+- [Thousands of busy sessions stall a gateway](bugs/open/thousands-of-busy-sessions-collapse.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)
 - [A write with a short timeout fails across a broken link and a truncation (open)](bugs/open/write-times-out-across-broken-link-and-truncate.md)
