@@ -161,6 +161,8 @@ void ClusterView::apply_report(ServerId server_id, const pb::TabletReport& repor
                       .unsplit_membership_index = report.unsplit_membership_index()};
   for (const uint64_t id : report.caught_up_ids()) replica.caught_up_ids.push_back({id});
   TabletView& tablet = tablets_[tablet_id];
+  if (report.state() == pb::REPLICA_STATE_RUNNING && (!tablet.origin || report.origin_id() != 0))
+    tablet.origin = {{report.origin_id()}, {report.subbucket()}};
   if (!report.membership().members().empty()) {
     replica.membership_index = LogIndex{report.membership().index()};
     const uint64_t recovery_epoch = get_recovery_epoch(replica.last_term);

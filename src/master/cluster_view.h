@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "common/data/partition.h"
 #include "common/ids.h"
 #include "master/catalog/catalog.pb.h"
 #include "master/master_options.h"
@@ -33,11 +34,19 @@ struct ReplicaView {
   uint64_t unsplit_membership_index = 0;
 };
 
+struct TabletOrigin {
+  /// 0 unless a split has created the tablet.
+  TabletId tablet_id;
+  Subbucket subbucket;
+};
+
 struct TabletView {
   std::vector<ReplicaView> replicas;
   /// The committed membership with the highest recovery epoch and index that was reported.
   pb::Membership newest_membership;
   uint64_t recovery_epoch = 0;
+  /// Absent until a running replica is reported.
+  std::optional<TabletOrigin> origin;
   uint64_t row_count = 0;
   uint64_t disk_bytes = 0;
   uint64_t pinned_bytes = 0;

@@ -22,6 +22,9 @@ struct TabletSummary {
   uint64_t pinned_bytes = 0;
   uint64_t applied_bytes = 0;
   uint64_t row_bytes = 0;
+  /// See pb::TabletReport.
+  TabletId origin_id;
+  uint32_t subbucket = 0;
 };
 
 /// What the tablet server supplies to ClusterMember. These methods run on the event loop.

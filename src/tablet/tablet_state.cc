@@ -11,8 +11,8 @@ namespace {
 
 /// Version 2 added the transactions and the pending descriptor, version 3 the last write time,
 /// version 4 the position within partly applied operations, version 5 the producers' files,
-/// version 6 the aborted bodies, and version 7 the split.
-constexpr uint8_t kFormatVersion = 7;
+/// version 6 the aborted bodies, version 7 the split, and version 8 the origin.
+constexpr uint8_t kFormatVersion = 8;
 /// Smaller records of producers stay in memory, and are part of each flush.
 constexpr size_t kMinSpilledBytes = 16 << 10;
 /// The cost of executing held work, apart from its operations.
@@ -28,6 +28,7 @@ struct StatePrefix {
   std::vector<RecordFile> producer_files;
   std::shared_ptr<const SplitCommand> split;
   bool is_split = false;
+  TabletId origin_id;
 };
 
 Result<StatePrefix> read_prefix(ByteReader& reader) {
@@ -54,6 +55,7 @@ Result<StatePrefix> read_prefix(ByteReader& reader) {
     prefix.split = std::make_shared<const SplitCommand>(*split);
     prefix.is_split = reader.read_fixed<uint8_t>() != 0;
   }
+  if (version >= 8) prefix.origin_id = reader.read_fixed<TabletId>();
   return prefix;
 }
 
@@ -69,6 +71,7 @@ void write_prefix(ByteWriter& writer, const StatePrefix& prefix,
   write_record_files(writer, prefix.producer_files);
   writer.write_string(prefix.split ? encode_command(*prefix.split).get_view() : "");
   if (prefix.split) writer.write_fixed<uint8_t>(prefix.is_split);
+  writer.write_fixed(prefix.origin_id);
 }
 
 bool has_row_dependent_result(const TabletCommand& command) {
@@ -140,7 +143,7 @@ Result<void> TabletState::create_state(StorageContext& context, FileSystem& file
 
 Result<void> TabletState::create_successor_state(StorageContext& context, FileSystem& file_system,
                                                  const std::string& parent_directory,
-                                                 const std::string& directory,
+                                                 const std::string& directory, TabletId parent_id,
                                                  uint32_t half_index) {
   const auto convert_mark = [&](const FlushMark& parent_mark) -> Result<FlushMark> {
     ByteReader reader(parent_mark.caller_state);
@@ -162,7 +165,8 @@ Result<void> TabletState::create_successor_state(StorageContext& context, FileSy
                  {.descriptor = encode_descriptor(descriptor),
                   .catalog_commit_time = parent.catalog_commit_time,
                   .last_write_time = parent.last_write_time,
-                  .producer_files = parent.producer_files},
+                  .producer_files = parent.producer_files,
+                  .origin_id = parent.origin_id ? parent.origin_id : parent_id},
                  parent.transactions.make_successor_table());
     // The parent's log time has advanced since the split, by another amount on each replica.
     reader.read_fixed<Timestamp>();
@@ -199,6 +203,7 @@ Result<TabletState> TabletState::open_state(StorageContext& context, FileSystem&
   state.catalog_commit_time_ = prefix->catalog_commit_time;
   state.split_ = prefix->split;
   state.is_split_ = prefix->is_split;
+  state.origin_id_ = prefix->origin_id;
   state.applied_index_ = mark.applied_index;
   state.log_time_ = reader.read_fixed<Timestamp>();
   state.last_write_time_ = prefix->last_write_time.value_or(state.log_time_);
@@ -287,7 +292,8 @@ StateFlush TabletState::begin_flush(bool must_spill) {
        .last_write_time = last_write_time_,
        .producer_files = producer_files_->list_files(),
        .split = split_,
-       .is_split = is_split_},
+       .is_split = is_split_,
+       .origin_id = origin_id_},
       transactions_);
   writer.write_fixed(log_time_);
   writer.write_fixed(empty_until_);
@@ -578,6 +584,7 @@ StateSummary TabletState::get_summary() const {
       .catalog_commit_time = catalog_commit_time_,
       .close_time = transactions_.get_close_time(),
       .split = is_split_ ? split_ : nullptr,
+      .origin_id = origin_id_,
       .held_bytes = queue.get_memory_bytes(),
       .mark_bytes = transactions_.get_mark_bytes(),
       .staged_bytes = staged_bytes_,

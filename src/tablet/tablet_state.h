@@ -47,6 +47,8 @@ struct StateSummary {
   Timestamp close_time = kMaxTimestamp;
   /// Set once the split has taken effect.
   std::shared_ptr<const SplitCommand> split;
+  /// The tablet that was created empty and has been split into this one, or 0.
+  TabletId origin_id;
   size_t held_bytes = 0;
   /// The part of retry_record_bytes that row marks take.
   size_t mark_bytes = 0;
@@ -101,7 +103,8 @@ class TabletState {
   /// Blocks. kUnavailable unless the tablet in `parent_directory` has flushed since its split.
   static Result<void> create_successor_state(StorageContext& context, FileSystem& file_system,
                                              const std::string& parent_directory,
-                                             const std::string& directory, uint32_t half_index);
+                                             const std::string& directory, TabletId parent_id,
+                                             uint32_t half_index);
   /// These two return the files besides the store's to which the flush with `mark` refers.
   static Result<std::vector<StagingFile>> list_staging_files(const FlushMark& mark);
   static Result<std::vector<RecordFile>> list_producer_files(const FlushMark& mark);
@@ -213,6 +216,7 @@ class TabletState {
   /// that every later flush of any replica gives the successors the same state.
   std::shared_ptr<const SplitCommand> split_;
   bool is_split_ = false;
+  TabletId origin_id_;
   bool has_staged_files_ = false;
   bool is_staged_work_allowed_ = true;
   bool may_hold_unwritten_chunks_ = true;

@@ -34,9 +34,11 @@ TabletRegistry::TabletRegistry(Environment& environment, StorageContext& storage
 Result<void> TabletRegistry::create_state(TabletId tablet_id, const std::string& directory,
                                           std::string_view metadata) {
   if (metadata.starts_with(kSuccessorMetadataKind)) {
+    ByteReader reader(metadata.substr(2));
+    const auto parent_id = reader.read_fixed<TabletId>();
     return TabletState::create_successor_state(storage_, environment_.get_file_system(),
-                                               std::string(metadata.substr(2)), directory,
-                                               metadata[1]);
+                                               std::string(reader.get_remaining()), directory,
+                                               parent_id, metadata[1]);
   }
   ASSIGN_OR_RETURN(TabletDescriptor descriptor, decode_descriptor(metadata));
   Result<void> created = TabletState::create_state(storage_, environment_.get_file_system(),
@@ -161,8 +163,10 @@ void TabletRegistry::resume_applies() {
   for (auto entry = tablets_.begin(); entry != first; ++entry) entry->second->resume_apply();
 }
 
-std::string encode_successor_metadata(const std::string& parent_directory, uint32_t half_index) {
-  return std::string{kSuccessorMetadataKind, static_cast<char>(half_index)} + parent_directory;
+std::string encode_successor_metadata(const Tablet& parent, uint32_t half_index) {
+  std::string metadata{kSuccessorMetadataKind, static_cast<char>(half_index)};
+  ByteWriter(metadata).write_fixed(parent.get_tablet_id());
+  return metadata + parent.get_directory();
 }
 
 std::optional<TabletError> find_split_error(const Tablet* tablet) {

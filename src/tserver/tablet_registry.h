@@ -95,7 +95,7 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
 
 /// Returns the `metadata` with which TabletRegistry::create_state creates one half of a split
 /// tablet.
-std::string encode_successor_metadata(const std::string& parent_directory, uint32_t half_index);
+std::string encode_successor_metadata(const Tablet& parent, uint32_t half_index);
 
 /// Returns the rejection of any request for the rows of `tablet`, if that is split. It may be null.
 std::optional<TabletError> find_split_error(const Tablet* tablet);

@@ -212,7 +212,9 @@ class TabletServer final : public Server, public TabletService {
             closed_ids_.contains(tablet.get_tablet_id()),
             estimate_pinned_bytes(tablet, status),
             tablet.get_applied_bytes(),
-            status.row_bytes};
+            status.row_bytes,
+            tablet.get_summary().origin_id,
+            tablet.get_descriptor()->partition.subbucket.node};
   }
 
   pb::ServerCapacity get_capacity() const override {

@@ -4,7 +4,6 @@
 
 | Limit | Cause | Possible fix |
 |---|---|---|
-| Masters that are all restored from images older than a split delete its successors | They retire every tablet ID that their catalog lacks. A split waits until every master has its plan, which covers the recovery from one surviving master only | Adopt a successor from its replicas' reports |
 | A tablet serves nothing while a majority of its voters cannot create the successors, as on disks that filled up after the preparation | The closed parent must flush, and each successor writes a manifest | Let these writes use the reserved space |
 | A split waits for staged chunks, for up to 5 minutes after each election if their client is gone | Their files are not divided | Filter the chunks when they are applied |
 | A resend of over 1 MiB that a release before splits delivered has an unknown outcome after a split | Its fingerprint depends on the tablets' bounds | None planned |

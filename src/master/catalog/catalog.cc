@@ -305,6 +305,8 @@ Catalog::Catalog(const pb::CatalogState& state)
       gateways_(state.gateways()),
       undrained_tablet_ids_(std::from_range, state.undrained_tablet_ids()) {
   sql_objects_ = state.sql_objects();
+  for (const pb::IdRange& range : state.skipped_ids())
+    skipped_ids_.add_range(range.first(), range.end());
   raise_cluster_versions(state.cluster_versions());
   for (const pb::TableRecord& table : state.tables()) {
     const TableId table_id{table.definition().table_id()};
@@ -355,6 +357,11 @@ pb::CatalogState Catalog::make_state() const {
   pb::CatalogState state = make_initial_state(cluster_id_);
   *state.mutable_cluster_versions() = cluster_versions_;
   state.set_next_id(next_id_);
+  for (const auto& [first, end] : skipped_ids_.get_ranges()) {
+    pb::IdRange& range = *state.add_skipped_ids();
+    range.set_first(first);
+    range.set_end(end);
+  }
   state.set_is_bootstrapped(is_bootstrapped_);
   state.set_is_balancing_paused(is_balancing_paused_);
   state.set_recovery_position(recovery_position_);
@@ -760,21 +767,30 @@ void Catalog::store_table(TableId table_id, pb::TableRecord* table,
 
 bool Catalog::is_id_retired(TabletId tablet_id) const {
   return tablet_id.value < next_id_ && !tablets_.contains(tablet_id) &&
-         tablet_id.value != get_timestamp_tablet().tablet_id();
+         tablet_id.value != get_timestamp_tablet().tablet_id() &&
+         !skipped_ids_.contains_id(tablet_id.value);
 }
 
 uint64_t Catalog::count_retired_ids() const {
-  return next_id_ - kFirstId - tablets_.size() - (get_timestamp_tablet().tablet_id() != 0);
+  return next_id_ - kFirstId - tablets_.size() - (get_timestamp_tablet().tablet_id() != 0) -
+         skipped_ids_.count_ids();
 }
 
 std::vector<pb::IdRange> Catalog::list_retired_ids() const {
   std::vector<pb::IdRange> ranges;
   uint64_t first = kFirstId;
+  const auto add_range = [&](uint64_t end) {
+    if (first >= end) return;
+    ranges.emplace_back().set_first(first);
+    ranges.back().set_end(end);
+  };
+  auto skipped = skipped_ids_.get_ranges().begin();
   const auto end_range = [&](uint64_t end) {
-    if (first < end) {
-      ranges.emplace_back().set_first(first);
-      ranges.back().set_end(end);
+    for (; skipped != skipped_ids_.get_ranges().end() && skipped->first < end; ++skipped) {
+      add_range(skipped->first);
+      first = skipped->second;
     }
+    add_range(end);
     first = end + 1;
   };
   auto tablet_ids = tablets_ | std::views::keys | std::ranges::to<std::vector>();
@@ -890,7 +906,7 @@ bool Catalog::fence_tablet(TabletId tablet_id, uint64_t timestamp) {
 void Catalog::record_recovery(uint64_t skipped_id_count) {
   recovery_position_ = get_version();
   ++recovery_count_;
-  next_id_ += skipped_id_count;
+  skip_ids(skipped_id_count);
   // The lost changes may have used epochs too, and may have placed the timestamp tablet.
   pb::FenceRecord skipped_epochs;
   skipped_epochs.set_epoch(get_fence().epoch() + skipped_id_count);
@@ -910,9 +926,14 @@ void Catalog::record_recovery(uint64_t skipped_id_count) {
 void Catalog::skip_to_version(uint64_t version) {
   // One change allocates at most kMaxTabletsPerCluster IDs.
   while (get_version() < version) {
-    next_id_ += kMaxTabletsPerCluster;
+    skip_ids(kMaxTabletsPerCluster);
     append_ddl_entry({});
   }
+}
+
+void Catalog::skip_ids(uint64_t id_count) {
+  skipped_ids_.add_range(next_id_, next_id_ + id_count);
+  next_id_ += id_count;
 }
 
 bool is_membership_newer(const pb::Membership& membership, uint64_t recovery_epoch,

@@ -16,6 +16,7 @@
 #include "master/catalog/checkpoint_store.h"
 #include "master/catalog/range_layout.h"
 #include "master/catalog/reused_names.h"
+#include "master/catalog/skipped_ids.h"
 
 namespace nyala {
 
@@ -49,7 +50,9 @@ class Catalog {
   bool is_bootstrapped() const { return is_bootstrapped_; }
   bool is_balancing_paused() const { return is_balancing_paused_; }
   TabletId get_next_tablet_id() const { return {next_id_}; }
-  /// Retired IDs are the allocated ones that belong to no tablet. The ranges are ascending.
+  const SkippedIds& get_skipped_ids() const { return skipped_ids_; }
+  /// Retired IDs are the allocated ones that belong to no tablet and are not skipped. The ranges
+  /// are ascending.
   bool is_id_retired(TabletId tablet_id) const;
   uint64_t count_retired_ids() const;
   std::vector<pb::IdRange> list_retired_ids() const;
@@ -132,11 +135,13 @@ class Catalog {
   bool fence_tablet(TabletId tablet_id, uint64_t timestamp);
   void record_recovery(uint64_t skipped_id_count);
   void skip_to_version(uint64_t version);
+  void skip_ids(uint64_t id_count);
 
   // In catalog_splits.cc.
   void update_splits(const pb::CatalogEntry::UpdateCluster& entry);
   void plan_split(pb::TabletRecord& parent);
   void complete_split(pb::TabletRecord& parent);
+  void adopt_split(pb::TabletRecord& parent, const pb::CatalogEntry::AdoptSplit& adoption);
 
   // In catalog_servers.cc.
   Result<void> register_server(const pb::RegisterServerRequest& request);
@@ -159,6 +164,7 @@ class Catalog {
   ClusterId cluster_id_;
   pb::ClusterVersions cluster_versions_;
   uint64_t next_id_;
+  SkippedIds skipped_ids_;
   bool is_bootstrapped_;
   bool is_balancing_paused_;
   uint64_t recovery_position_;

@@ -183,9 +183,8 @@ void Catalog::extend_fence(const pb::FenceRecord& addition) {
 void Catalog::update_fence(const pb::CatalogEntry::UpdateFence& update) {
   if (!includes_fence_record(get_fence(), update.addition())) {
     if (update.addition().epoch() > get_fence().epoch()) {
-      // The lost changes include a recovery, which has retired as many IDs as it has skipped
-      // epochs.
-      next_id_ += update.addition().epoch() - get_fence().epoch() + kMaxTabletsPerCluster;
+      // The lost changes include a recovery, which has skipped as many IDs as epochs.
+      skip_ids(update.addition().epoch() - get_fence().epoch() + kMaxTabletsPerCluster);
     }
     extend_fence(update.addition());
     // They may have registered in a lost epoch.
@@ -222,7 +221,7 @@ void Catalog::allocate_timestamp_tablet(TabletId reported_id) {
   // The new epoch has the tablet log the record and the masters' positions.
   get_fence().epoch() == 0 ? create_fence() : extend_fence({});
   timestamp_record_.set_has_predecessor(reported_id || get_timestamp_tablet().tablet_id() != 0);
-  next_id_ = std::max(next_id_, reported_id.value + 1);
+  if (reported_id.value >= next_id_) skip_ids(reported_id.value + 1 - next_id_);
   timestamp_record_.clear_tablet();
   timestamp_record_.mutable_tablet()->set_tablet_id(next_id_++);
 }

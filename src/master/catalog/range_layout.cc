@@ -70,4 +70,21 @@ bool replace_split_tablet(pb::RangeRecord& range, TabletId parent_id, TabletId f
   return true;
 }
 
+bool replace_adopted_tablet(pb::RangeRecord& range, const pb::CatalogEntry::AdoptSplit& adoption) {
+  if (!std::ranges::contains(range.tablets(), adoption.parent_id(), &pb::RangeTablet::tablet_id))
+    return false;
+  for (pb::RangeTablet& listed : std::exchange(*range.mutable_tablets(), {})) {
+    if (listed.tablet_id() != adoption.parent_id()) {
+      *range.add_tablets() = listed;
+      continue;
+    }
+    for (const auto& successor : adoption.successors()) {
+      listed.set_tablet_id(successor.tablet_id());
+      listed.set_subbucket(successor.subbucket());
+      *range.add_tablets() = listed;
+    }
+  }
+  return true;
+}
+
 }  // namespace nyala

@@ -32,4 +32,7 @@ void renumber_tablets(pb::RangeRecord& range, uint64_t& next_id);
 /// Replaces the tablet with `parent_id` by its halves. Returns false if the range lacks it.
 bool replace_split_tablet(pb::RangeRecord& range, TabletId parent_id, TabletId first_successor_id);
 
+/// Like replace_split_tablet, for the parent and the successors of `adoption`.
+bool replace_adopted_tablet(pb::RangeRecord& range, const pb::CatalogEntry::AdoptSplit& adoption);
+
 }  // namespace nyala

@@ -7,6 +7,7 @@
 #include "master/placement/membership_steps.h"
 #include "master/placement/placement.h"
 #include "master/placement/timestamp_placement.h"
+#include "master/split/split_adoption.h"
 #include "master/split/split_planner.h"
 #include "raft/recovery_epoch.h"
 
@@ -62,6 +63,7 @@ class ReconciliationPass {
     std::erase_if(state_.drop_times, [this](const auto& entry) {
       return !catalog_.get_tablets().contains(entry.first);
     });
+    plan_adoptions(catalog_, view_, plan_.update);
     drop_orphan_replicas();
     continue_recoveries();
     plan_.needs_next_pass = is_view_complete_ && planner.plan_moves();
@@ -555,7 +557,8 @@ class ReconciliationPass {
     command.set_is_split(is_split);
   }
 
-  /// A tablet ID that this catalog has not allocated is left alone: the catalog may be stale.
+  /// A tablet ID that this catalog has skipped or not reached is left alone: the catalog may be
+  /// stale.
   void drop_orphan_replicas() {
     std::vector<TabletId> orphan_ids;
     for (const auto& [tablet_id, tablet_view] : view_.get_tablets()) {

@@ -4,6 +4,7 @@
 
 #include "common/limits.h"
 #include "master/catalog/table_change.h"
+#include "master/split/split_adoption.h"
 
 namespace nyala {
 namespace {
@@ -136,17 +137,9 @@ class SplitPlanner {
     plan_.update.add_planned_split_ids(tablet_id.value);
   }
 
-  /// True if the tablet's rows no longer depend on its parent.
   bool is_established(TabletId tablet_id) const {
-    const TabletView& tablet_view = view_.get_tablet(tablet_id);
-    const pb::Membership& membership = catalog_.get_tablets().at(tablet_id).membership();
-    const size_t running_count =
-        std::ranges::count_if(membership.members(), [&](const pb::Member& member) {
-          return !member.is_learner() &&
-                 view_.is_replica_healthy(tablet_view, {member.server_id()});
-        });
-    return 2 * running_count > count_voters(membership) &&
-           view_.find_leader(tablet_view) != nullptr;
+    return is_tablet_established(view_, tablet_id,
+                                 catalog_.get_tablets().at(tablet_id).membership());
   }
 
   void advance_split(const pb::TabletRecord& tablet, const TabletView& tablet_view) {
@@ -167,9 +160,10 @@ class SplitPlanner {
       }
       return;
     }
-    // Masters that are recovered without the plan would delete the successors.
+    // Masters that are recovered without the plan list the parent until they adopt both successors.
+    // For the fence, see Catalog::update_splits.
     if (TabletId{tablet.first_successor_id()} >= state_.unreplicated_successor_id ||
-        !is_ready(tablet, tablet_view))
+        !catalog_.is_fence_enforced() || !is_ready(tablet, tablet_view))
       return;
     const auto is_prepared = [&](const pb::Member& member) {
       return tablet_view.find_replica({member.server_id()})->split_state ==

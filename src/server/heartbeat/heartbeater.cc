@@ -177,6 +177,10 @@ void Heartbeater::add_report(pb::HeartbeatRequest& request, const ReplicaStatus&
     const TabletSummary summary = service_.get_tablet_summary(*replica);
     report.set_schema_version(summary.schema_version);
     report.set_is_closed(summary.is_closed);
+    if (summary.origin_id) {
+      report.set_origin_id(summary.origin_id.value);
+      report.set_subbucket(summary.subbucket);
+    }
     report.set_split_state(service_.report_split_state(status.tablet_id));
     if ((report.split_state() == pb::SPLIT_STATE_IDLE ||
          report.split_state() == pb::SPLIT_STATE_PREPARED) &&

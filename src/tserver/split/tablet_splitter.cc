@@ -142,7 +142,7 @@ bool TabletSplitter::create_successors(const Tablet& tablet, WatchedTablet& watc
     const TabletId successor_id = split.first_successor_id + half_index;
     if (host_.has_had_replica(successor_id)) continue;
     host_.create_replica(successor_id, split.configuration,
-                         encode_successor_metadata(tablet.get_directory(), half_index),
+                         encode_successor_metadata(tablet, half_index),
                          start_operation(tablet.get_tablet_id(), watched));
   }
   return watched.running_operation_count != 0;
