@@ -132,6 +132,18 @@ WINDOWS = [
     " GROUP BY 1, 2",
     "SELECT * FROM (SELECT id, rank() OVER (PARTITION BY country ORDER BY small) a,"
     f" row_number() OVER (ORDER BY id) b FROM {JOINED}) r WHERE a <= 3 AND b < 900",
+    # Peers keep the order of the input.
+    "SELECT id, row_number() OVER (), lag(id) OVER (), first_value(id) OVER ()"
+    f" FROM (SELECT id FROM {JOINED} ORDER BY id DESC) s",
+    "SELECT id, sum(id) OVER (ROWS UNBOUNDED PRECEDING) FROM (SELECT id FROM samples"
+    " ORDER BY id DESC) s",
+    "SELECT id, ntile(9) OVER w, rank() OVER w, last_value(id) OVER w, count(*) OVER w"
+    " FROM (SELECT id, flag, small FROM samples ORDER BY flag, small, id DESC) s"
+    " WINDOW w AS (PARTITION BY flag ORDER BY small)",
+    "SELECT id, last_value(id) OVER (ORDER BY small RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING)"
+    " FROM (SELECT id, small FROM samples ORDER BY small, id DESC) s",
+    "SELECT id, n FROM samples JOIN (SELECT id, row_number() OVER () n"
+    " FROM unnest(ARRAY[5, 3, 9, 1]) id) u USING (id)",
 ]
 
 LIMITS = [

@@ -35,7 +35,7 @@ void visit_fields(T& value, Visit visit) {
   } else if constexpr (std::same_as<Struct, SortKey>) {
     visit(value.output_index, value.is_descending, value.has_nulls_first);
   } else if constexpr (std::same_as<Struct, WindowNode>) {
-    visit(value.partition_indexes, value.order_keys, value.functions);
+    visit(value.partition_indexes, value.order_keys, value.functions, value.tie_keys);
   } else if constexpr (std::same_as<Struct, WindowFunction>) {
     visit(value.kind, value.argument_index, value.parameter, value.default_index, value.frame.unit,
           value.frame.start_offset, value.frame.end_offset);

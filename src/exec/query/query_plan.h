@@ -137,6 +137,8 @@ struct WindowNode {
   std::vector<uint32_t> partition_indexes;
   std::vector<SortKey> order_keys;
   std::vector<WindowFunction> functions;
+  /// The order among peers, which are the rows with equal `order_keys`.
+  std::vector<SortKey> tie_keys;
 };
 
 struct QueryNode {

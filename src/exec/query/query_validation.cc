@@ -199,7 +199,8 @@ struct NodeValidation {
     RETURN_IF_ERROR(inputs.check_count(1));
     const Types& types = inputs.get_types(0);
     RETURN_IF_ERROR(check_rule(are_indexes_below(node.partition_indexes, types.size()) &&
-                                   are_keys_below(node.order_keys, types.size()),
+                                   are_keys_below(node.order_keys, types.size()) &&
+                                   are_keys_below(node.tie_keys, types.size()),
                                "window keys are out of range"));
     const auto is_valid = [&](const WindowFunction& function) {
       return is_valid_function(function, node, types);

@@ -12,6 +12,13 @@
 namespace nyala::exec {
 namespace {
 
+/// Returns the order of the rows within a partition.
+std::vector<SortKey> list_sort_keys(const WindowNode& window) {
+  std::vector<SortKey> keys = window.order_keys;
+  keys.append_range(window.tie_keys);
+  return keys;
+}
+
 class WindowCursor final : public OperandCursor {
  public:
   WindowCursor(PartitionQueue& queue, const WindowNode& window, std::span<const Type> input_types,
@@ -53,7 +60,8 @@ class WindowCursor final : public OperandCursor {
         row_count * (RowOrder::kSortBytesPerRow + window_.functions.size() * sizeof(Int128))));
     std::vector<SortKey> keys;
     for (const uint32_t index : window_.partition_indexes) keys.push_back({index});
-    keys.append_range(window_.order_keys);
+    const size_t peer_key_count = keys.size() + window_.order_keys.size();
+    keys.append_range(list_sort_keys(window_));
     RowOrder order(table_->get_columns(), keys);
     order.skip_common_prefixes(row_count);
     rows_.resize(row_count);
@@ -73,7 +81,7 @@ class WindowCursor final : public OperandCursor {
       for (size_t position = first + 1; position < row_count; ++position) {
         const size_t key_index = order.find_different_key(rows_[position - 1], rows_[position]);
         if (key_index < window_.partition_indexes.size()) break;
-        peer_groups.push_back(peer_groups.back() + (key_index < keys.size() ? 1 : 0));
+        peer_groups.push_back(peer_groups.back() + (key_index < peer_key_count ? 1 : 0));
       }
       const WindowPartition partition{
           table_->get_columns(), std::span(rows_).subspan(first, peer_groups.size()), peer_groups};
@@ -103,12 +111,13 @@ Phases add_window_functions(Stream& stream, const WindowNode& window, TaskContex
   if (!is_ready_for_keys(stream, window.partition_indexes, context)) {
     YIELD_ALL(stream.store_rows(context, window.partition_indexes));
   }
-  if (window.partition_indexes.empty() && !window.order_keys.empty() &&
+  const SortNode sort{list_sort_keys(window)};
+  if (window.partition_indexes.empty() && !sort.keys.empty() &&
       context.options.max_worker_count > 1 &&
       stream.get_stored_rows()->get_row_count() >
           choose_range_row_count(*stream.get_stored_rows())) {
     // One worker evaluates all rows, but it then finds them in order.
-    YIELD_ALL(sort_stream(stream, {window.order_keys}, context));
+    YIELD_ALL(sort_stream(stream, sort, context));
   }
   const auto queue =
       std::make_shared<PartitionQueue>(stream.get_stored_rows(), window.partition_indexes);

@@ -196,6 +196,7 @@ class QueryGenerator {
     }
     const bool has_ties = random_.draw_bool(0.5);
     if (has_ties) window.order_keys.resize(std::min<size_t>(types.size(), (draw_index(4) + 1) / 2));
+    if (has_ties && random_.draw_bool(0.5)) window.tie_keys = draw_total_order(types.size());
     const auto draw_offset = [&] -> std::optional<int64_t> {
       if (random_.draw_bool(0.3)) return std::nullopt;
       return (static_cast<int64_t>(draw_index(7)) - 3) * (random_.draw_bool(0.8) ? 1 : 40);
@@ -215,7 +216,8 @@ class QueryGenerator {
       const bool has_range_key =
           window.order_keys.size() == 1 &&
           get_physical_type(types[window.order_keys[0].output_index]) == PhysicalType::kInt64;
-      if ((has_ties && sees_ties) || (function.frame.unit == FrameUnit::kRange && !has_range_key) ||
+      if ((has_ties && window.tie_keys.empty() && sees_ties) ||
+          (function.frame.unit == FrameUnit::kRange && !has_range_key) ||
           (function.kind == kSum && !is_summable(rows, argument, types[argument]))) {
         continue;
       }

@@ -87,7 +87,9 @@ class ReferenceWindow {
  public:
   ReferenceWindow(const WindowNode& window, std::span<const Type> types, Rows rows)
       : window_(window), types_(types), rows_(std::move(rows)) {
-    sort_by_keys(rows_, window.order_keys);
+    std::vector<SortKey> keys = window.order_keys;
+    keys.append_range(window.tie_keys);
+    sort_by_keys(rows_, keys);
     for (size_t index = 0; index < rows_.size(); ++index) {
       const bool is_peer =
           index > 0 && compare_by_keys(rows_[index - 1], rows_[index], window.order_keys) == 0;

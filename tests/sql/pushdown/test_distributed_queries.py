@@ -80,6 +80,21 @@ def test_types_that_are_stored_as_text(tables):
         assert_distributed(tables, query)
 
 
+@pytest.mark.parametrize("keys", ["ORDER BY n % 3", "PARTITION BY n % 2 ORDER BY n % 3"])
+@pytest.mark.parametrize(
+    ("call", "equivalent_call", "frame"),
+    [("row_number()", "count(*)", "1000000"), ("lag(n)", "first_value(n)", "1")],
+)
+def test_windows_with_equal_keys_see_one_order_of_peers(tables, keys, call, equivalent_call, frame):
+    # Several workers sort this many rows.
+    query = f"""
+        SELECT count(*) FROM (
+            SELECT {call} OVER ({keys}) a, {equivalent_call} OVER ({keys} ROWS {frame} PRECEDING) b
+            FROM (SELECT a.id * 200 + b.id n FROM samples a, samples b WHERE b.id < 200) pairs) s
+        WHERE a <> b"""
+    assert_distributed(tables, query)
+
+
 def count_table_stages(tables, query, table_name):
     (node,) = find_query_nodes(tables.explain_query(query))
     return sum(stage["Operators"].count(table_name) for stage in node["Stages"])

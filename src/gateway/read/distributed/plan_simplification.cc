@@ -49,6 +49,7 @@ void visit_input_indexes(QueryNode& node, IndexVisitor visit) {
   } else if (auto* window = std::get_if<WindowNode>(&node.operation)) {
     for (uint32_t& index : window->partition_indexes) visit(index);
     for (SortKey& key : window->order_keys) visit(key.output_index);
+    for (SortKey& key : window->tie_keys) visit(key.output_index);
     for (WindowFunction& function : window->functions) {
       if (function.argument_index) visit(*function.argument_index);
       if (function.default_index) visit(*function.default_index);

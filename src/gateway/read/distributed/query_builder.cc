@@ -11,6 +11,7 @@
 #include "gateway/read/distributed/plan_simplification.h"
 
 extern "C" {
+#include <catalog/pg_operator.h>
 #include <utils/typcache.h>
 }
 
@@ -187,6 +188,15 @@ QueryRows QueryBuilder::add_values(std::span<Node* const> columns,
     }
     const PhysicalValue value{.is_stored_text = type.is_stored_as_text()};
     rows.columns.push_back(add_variable(rows, columns[index], value, {.value_index = index}));
+  }
+  if (!columns.empty()) {
+    const OutputColumn layout{.value_index = static_cast<uint32_t>(types.size())};
+    Column& row_indexes = batch.columns.emplace_back(types.emplace_back(kBigintType));
+    for (size_t row = 0; row < row_count; ++row)
+      row_indexes.append_value(static_cast<int64_t>(row));
+    Node* const row_index =
+        add_variable(rows, INT8OID, -1, InvalidOid, layout, /*is_computed=*/true);
+    rows.order.emplace().push_back({row_index, Int8LessOperator});
   }
   rows.node = add_node({ValuesNode{std::move(batch)}, {}, static_cast<double>(row_count)},
                        std::move(types));

@@ -74,6 +74,8 @@ struct Aggregation {
 struct WindowDefinition {
   std::vector<Node*> partition_keys;
   std::vector<OrderKey> order;
+  /// The order among the rows that are equal in `order`.
+  std::vector<OrderKey> tie_order;
   WindowFrame frame;
 };
 
@@ -97,7 +99,7 @@ class QueryBuilder {
 
   /// The result's columns correspond to `columns`, which are Vars of the table.
   QueryRows scan_table(const QueryTable& table, std::span<Var* const> columns);
-  /// `columns` give the types. Each row has one value per column.
+  /// `columns` give the types. Each row has one value per column. The rows keep their order.
   QueryRows add_values(std::span<Node* const> columns, std::span<const NullableDatum> values,
                        size_t row_count);
   /// Returns the same rows with new variables, for another consumer.
@@ -118,6 +120,10 @@ class QueryBuilder {
   /// Appends a column for each WindowFunc of `calls`.
   void add_window_functions(QueryRows& rows, const WindowDefinition& window,
                             std::span<Node* const> calls);
+  /// The same, but the rows that `window` does not order keep the order of `rows`. Ties in that are
+  /// then broken in one way, for the calls and for all later operations.
+  void add_ordered_window_functions(QueryRows& rows, WindowDefinition window,
+                                    std::vector<Node*> calls);
   /// Keeps a range of the rows of each partition, in their order.
   void limit_rows(QueryRows& rows, uint64_t offset, std::optional<uint64_t> limit,
                   std::vector<Node*> partition_keys = {});

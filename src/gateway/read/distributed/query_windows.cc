@@ -8,6 +8,7 @@
 
 extern "C" {
 #include <catalog/pg_aggregate.h>
+#include <catalog/pg_operator.h>
 #include <utils/fmgroids.h>
 }
 
@@ -63,6 +64,16 @@ Node* make_row_number_call() {
   call->winfnoid = F_ROW_NUMBER;
   call->wintype = INT8OID;
   return reinterpret_cast<Node*>(call);
+}
+
+std::vector<OrderKey> remove_order_keys(std::vector<OrderKey> order,
+                                        std::span<Node* const> expressions) {
+  std::erase_if(order, [&](const OrderKey& key) {
+    return std::ranges::any_of(expressions, [&](const Node* expression) {
+      return are_nodes_equal(expression, key.expression);
+    });
+  });
+  return order;
 }
 
 }  // namespace
@@ -140,10 +151,12 @@ void QueryBuilder::add_window_functions(QueryRows& rows, const WindowDefinition&
   require_support(rows.local_conditions.empty());
   std::vector<Node*> partition_keys = definition.partition_keys;
   std::vector<OrderKey> order = definition.order;
+  std::vector<OrderKey> tie_order = definition.tie_order;
   std::vector<Node*> calls(original_calls.begin(), original_calls.end());
   std::vector<Node**> expressions;
   for (Node*& key : partition_keys) expressions.push_back(&key);
   for (OrderKey& key : order) expressions.push_back(&key.expression);
+  for (OrderKey& key : tie_order) expressions.push_back(&key.expression);
   for (Node*& call : calls) expressions.push_back(&call);
   partition_keys.append_range(decorrelate_rows(rows, expressions));
 
@@ -155,6 +168,7 @@ void QueryBuilder::add_window_functions(QueryRows& rows, const WindowDefinition&
         arguments.add_column(translate_key(rows, key, /*needs_order=*/false)));
   }
   for (const OrderKey& key : order) window.order_keys.push_back(add_sort_key(arguments, key));
+  for (const OrderKey& key : tie_order) window.tie_keys.push_back(add_sort_key(arguments, key));
   QueryRows results;
   for (Node* call : calls) {
     rows.columns.push_back(add_window_function(results, arguments, window, definition.frame, call));
@@ -174,6 +188,26 @@ void QueryBuilder::add_window_functions(QueryRows& rows, const WindowDefinition&
   rows.is_sorted = false;
 }
 
+void QueryBuilder::add_ordered_window_functions(QueryRows& rows, WindowDefinition window,
+                                                std::vector<Node*> calls) {
+  if (!rows.order) throw UnsupportedExpression{};
+  std::vector<Node*> window_keys = window.partition_keys;
+  window_keys.append_range(window.order | std::views::transform(&OrderKey::expression));
+  window.tie_order = remove_order_keys(*rows.order, window_keys);
+  const auto is_row_number = [](Node* call) {
+    return castNode(WindowFunc, call)->winfnoid == F_ROW_NUMBER;
+  };
+  const size_t number_index = std::ranges::find_if(calls, is_row_number) - calls.begin();
+  const size_t first_result_index = rows.columns.size();
+  const size_t call_count = calls.size();
+  if (number_index == call_count) calls.push_back(pg_call(make_row_number_call));
+  std::vector<OrderKey> order = *rows.order;
+  add_window_functions(rows, window, calls);
+  order.push_back({rows.columns[first_result_index + number_index], Int8LessOperator});
+  rows.order = std::move(order);
+  rows.columns.resize(first_result_index + call_count);
+}
+
 void QueryBuilder::limit_rows(QueryRows& rows, uint64_t offset, std::optional<uint64_t> limit,
                               std::vector<Node*> partition_keys) {
   require_support(rows.local_conditions.empty());
@@ -182,13 +216,7 @@ void QueryBuilder::limit_rows(QueryRows& rows, uint64_t offset, std::optional<ui
     return sort_rows(rows, offset, limit);
   }
   WindowDefinition window{.partition_keys = std::move(partition_keys)};
-  for (const OrderKey& key : *rows.order) {
-    if (std::ranges::none_of(window.partition_keys, [&](const Node* partition_key) {
-          return are_nodes_equal(partition_key, key.expression);
-        })) {
-      window.order.push_back(key);
-    }
-  }
+  window.order = remove_order_keys(*rows.order, window.partition_keys);
   Node* const call = pg_call(make_row_number_call);
   add_window_functions(rows, window, {&call, 1});
   const OutputColumn& layout = rows.variables.at(castNode(Var, rows.columns.back())->varattno);

@@ -5,11 +5,6 @@
 #include "gateway/read/distributed/expression_trees.h"
 #include "gateway/read/distributed/plan_translator.h"
 
-extern "C" {
-#include <catalog/pg_operator.h>
-#include <utils/fmgroids.h>
-}
-
 namespace nyala {
 namespace {
 
@@ -67,6 +62,14 @@ std::vector<Node*> find_output_nodes(const Plan& plan, NodePredicate is_match) {
   std::vector<Node*> nodes = find_nodes(plan.targetlist, is_match);
   nodes.append_range(find_nodes(plan.qual, is_match));
   return nodes;
+}
+
+/// True if the result can change with the order of the rows that the window's keys do not order.
+bool depends_on_peer_order(const WindowFunc& call, const WindowFrame& frame) {
+  if (call.winagg)
+    return frame.unit == FrameUnit::kRows && (frame.start_offset || frame.end_offset);
+  const std::string_view name = get_builtin_function_name(call.winfnoid);
+  return name != "rank" && name != "dense_rank" && name != "percent_rank" && name != "cume_dist";
 }
 
 }  // namespace
@@ -257,15 +260,16 @@ QueryRows PlanTranslator::translate_window(const WindowAgg& window) {
     copy.runCondition = NIL;
     bound_calls.push_back(bind_expression(&copy, inputs));
   }
-  builder_.add_window_functions(rows, definition, bound_calls);
+  if (std::ranges::any_of(calls, [&](Node* call) {
+        return depends_on_peer_order(*castNode(WindowFunc, call), definition.frame);
+      })) {
+    builder_.add_ordered_window_functions(rows, definition, bound_calls);
+  } else {
+    builder_.add_window_functions(rows, definition, bound_calls);
+  }
   for (const auto [call, result] :
        std::views::zip(calls, rows.columns | std::views::drop(inputs.columns.size()))) {
     inputs.calls.emplace(call, result);
-    // Rows with equal keys appear in the order of their numbers.
-    if (castNode(WindowFunc, call)->winfnoid == F_ROW_NUMBER && rows.order &&
-        std::ssize(*rows.order) == window.partNumCols + window.ordNumCols) {
-      rows.order->push_back({result, Int8LessOperator});
-    }
   }
   apply_outputs(plan, inputs);
   // The condition refers to the node's own outputs. That of a lower window is in the top's `qual`.
