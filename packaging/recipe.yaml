@@ -31,6 +31,7 @@ requirements:
     - libarrow 23.0.*
     - libarrow-compute 23.0.*
     - libhwy 1.4.*
+    - re2 2025.11.*
     - libparquet 23.0.*
     - libpq 18.*
     - libprotobuf 6.33.*

@@ -62,4 +62,3 @@ The analyst's queries on a million shipments, old and new plans alternately, in 
 - Writes, cursors, temporary tables and tables with uncommitted writes are not distributed.
 - `join_analysis`, `joined_input`, `copy_count`, `join_aggregation` and `union_aggregation` remain. They serve those statements, and joins with small
   tables, whose partial aggregates the scan cache keeps.
-- Regular expressions and most text and math functions are not pushed.

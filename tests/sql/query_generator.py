@@ -122,6 +122,7 @@ GRAMMAR = {
             "<text> LIKE '%a_%'",
             "<text> ILIKE '%É_'",
             "<text> ~ '^[aA]'",
+            "<text> ~ '(?s)^[aA]'",
             "<decimal> IS DISTINCT FROM <integer>",
             "<instant> IS NULL",
             "(<integer>, <text>) > (<integer>, <text>)",
@@ -565,7 +566,7 @@ class QueryGenerator:
     def generate_policy(self):
         """Returns a condition on `samples` that hides some of its rows."""
         restriction = self.random.choice(
-            ["id % 3 <> 0", "label ~ '^[ad]'", "depot_id IN (SELECT depot_id FROM depots)"]
+            ["id % 3 <> 0", "label ~ '(?s)^[ad]'", "depot_id IN (SELECT depot_id FROM depots)"]
         )
         condition = self.expand_template("<boolean> IS NOT FALSE", 1)
         return f"{restriction} AND {condition.replace('s.depot_id', 'depot_id')}"

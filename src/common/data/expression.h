@@ -91,7 +91,32 @@ enum class ExpressionKind : uint8_t {
   kFormatNumber,
   /// True if an element of an array is one of `values`, which are quoted as in the array's text.
   kHasArrayElement,
+  // These search a text for the constant values[0].
+  kRegexMatch,  ///< True if a part of the text matches. The pattern has RE2's syntax.
+  /// Replaces the first match by values[1], in which a backslash precedes a literal byte or the
+  /// number of a group. If values[2] is 1, it replaces all matches up to the first empty one.
+  kRegexReplace,
+  kPosition,   ///< From 1, or 0 if it is absent.
+  kSplitPart,  ///< Field values[1], from 1, with that delimiter, or "".
+  kTrim,  ///< Removes leading characters that are in values[0], and trailing ones in values[1].
+  kReplaceText,  ///< Replaces each occurrence by values[1].
+  /// The MathFunction values[0] of doubles. Except in kRound, an argument or a result that is not
+  /// finite is a kNumericOverflow error, as is an underflow.
+  kMathFunction,
 };
+
+/// Only kPower has two arguments. The values are part of the wire format: append only.
+enum class MathFunction : uint8_t {
+  kRound = 1,  ///< To the nearest integer, with ties to even.
+  kSquareRoot,
+  kNaturalLogarithm,
+  kDecimalLogarithm,
+  kExponential,
+  kPower,
+};
+
+/// The replacement of a kReplaceText has at most this many bytes per replaced byte.
+inline constexpr size_t kMaxReplacementGrowth = 4;
 
 struct Expression {
   ExpressionKind kind = ExpressionKind::kConstant;

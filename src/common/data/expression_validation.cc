@@ -136,6 +136,39 @@ bool is_valid_sort_key(const Expression& expression) {
                                           : values.size() == 1);
 }
 
+/// For the functions whose first value is a text to search for.
+bool is_valid_text_search(const Expression& expression) {
+  const std::vector<Value>& values = expression.values;
+  const auto is_text_value = [](const Value& value) {
+    return !is_null(value) && is_valid_value(value, {TypeKind::kText});
+  };
+  if (!is_text(expression.arguments[0].type) || values.empty() || !is_text_value(values[0])) {
+    return false;
+  }
+  if (expression.kind == kRegexMatch) return values.size() == 1 && is_boolean(expression.type);
+  if (expression.kind == kPosition) return values.size() == 1 && can_hold_int32(expression.type);
+  if (expression.kind == kRegexReplace) {
+    return values.size() == 3 && is_unlimited_text(expression.type) && is_text_value(values[1]) &&
+           is_int64_between(values[2], 0, 1);
+  }
+  if (values.size() != 2 || !is_unlimited_text(expression.type)) return false;
+  if (expression.kind == kTrim) return is_text_value(values[1]);
+  const size_t size_bytes = std::get<std::string>(values[0]).size();
+  if (size_bytes == 0) return false;
+  if (expression.kind == kSplitPart) return is_int64_between(values[1], 1, INT32_MAX);
+  return is_text_value(values[1]) &&
+         std::get<std::string>(values[1]).size() <= kMaxReplacementGrowth * size_bytes;
+}
+
+bool is_valid_math_function(const Expression& expression) {
+  constexpr int64_t kPower = std::to_underlying(MathFunction::kPower);
+  const std::vector<Value>& values = expression.values;
+  return values.size() == 1 && is_int64_between(values[0], 1, kPower) &&
+         expression.arguments.size() == (values[0] == Value(kPower) ? 2 : 1) &&
+         expression.type.kind == TypeKind::kFloat64 &&
+         std::ranges::all_of(expression.arguments, is_float, &Expression::type);
+}
+
 bool is_valid_unary_operation(const Expression& expression) {
   const Type type = expression.type;
   const Type operand = expression.arguments[0].type;
@@ -196,6 +229,13 @@ bool is_valid_unary_operation(const Expression& expression) {
     case kFormatNumber:
       return values.empty() && is_unlimited_text(type) &&
              (is_exact(operand) || is_interval(operand));
+    case kRegexMatch:
+    case kRegexReplace:
+    case kPosition:
+    case kSplitPart:
+    case kTrim:
+    case kReplaceText:
+      return is_valid_text_search(expression);
     case kLookup:
     case kRangeLookup:
       return is_valid_lookup(expression);
@@ -263,6 +303,8 @@ bool is_valid_node(const Expression& expression) {
       }
       return (arguments.size() == 1 || arguments.size() == 2) &&
              is_valid_unary_operation(expression);
+    case kMathFunction:
+      return is_valid_math_function(expression);
     case kCopyIndex:
       return arguments.empty() && !has_values && can_hold_int32(expression.type);
     case kCase:

@@ -175,7 +175,7 @@ Result<Operand> BatchEvaluator::compute_strict_operation(NodeIndex index, const 
     ASSIGN_OR_RETURN(result, node.lookup_table->look_up_ranges(left, valid_rows, arena_));
     if (!result.is_constant()) return result;
   } else if (node.text_function) {
-    const TextFunction::Batch batch{valid_rows, states_[index].dictionary_id, arena_,
+    const TextFunction::Batch batch{valid_rows, states_[index].text_state, arena_,
                                     memory_limit_bytes_};
     ASSIGN_OR_RETURN(result, node.text_function->compute_rows(left, right, batch));
   } else if (node.returns_bin_index) {

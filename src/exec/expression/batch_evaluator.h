@@ -61,7 +61,7 @@ class BatchEvaluator {
     DictionaryCache<uint8_t> flag_cache;
     DictionaryCache<uint32_t> code_cache;
     BranchMerger branch_merger;
-    DerivedDictionaryId dictionary_id;
+    TextFunction::State text_state;
   };
 
   void select_visible_rows();

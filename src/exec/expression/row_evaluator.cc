@@ -256,9 +256,9 @@ Result<ValueView> RowEvaluator::Interpreter::run_kernel(const Node& node, const 
     if (result.is_null(0)) return ValueView();
   } else if (node.text_function) {
     // The arena's size depends on earlier rows, so it must not decide the outcome.
-    DerivedDictionaryId dictionary_id;
+    TextFunction::State text_state;
     ASSIGN_OR_RETURN(result, node.text_function->compute_rows(
-                                 first, second, {rows, dictionary_id, arena_, SIZE_MAX}));
+                                 first, second, {rows, text_state, arena_, SIZE_MAX}));
     if (expression.kind == kConcatenate || expression.kind == kReplaceCharacters) {
       text_bytes_ += result.get_string(0).size();
     }

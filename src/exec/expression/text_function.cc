@@ -7,6 +7,7 @@
 #include "common/data/json_text.h"
 #include "common/data/utf8.h"
 #include "exec/expression/json_members.h"
+#include "exec/expression/text_operations.h"
 #include "exec/kernels/kernels.h"
 
 namespace nyala::exec {
@@ -26,33 +27,32 @@ uint32_t pack_character(std::string_view character) {
   return packed;
 }
 
-/// Returns the byte offset of character `position`, which counts from the end if it is negative.
-size_t find_offset(std::string_view text, int64_t position) {
-  if (position >= std::ssize(text)) return text.size();
-  if (position < 0) position += static_cast<int64_t>(count_characters(text));
-  std::string_view remainder = text;
-  for (; position > 0 && !remainder.empty(); --position) remove_first_character(remainder);
-  return text.size() - remainder.size();
-}
-
 /// True if computing a result for each dictionary entry is cheaper than for each row.
 bool has_few_entries(const Operand& strings, const RowSet& rows) {
   return strings.layout == Layout::kDictionary &&
          strings.dictionary.entries.size() <= rows.count_rows();
 }
 
-Operand compute_lengths(const Operand& strings, const RowSet& rows, ScratchArena& arena) {
-  auto* lengths = arena.allocate_array<uint32_t>(rows.get_batch_size());
+/// Applies `uint32_t compute(std::string_view)`.
+template <class Compute>
+Operand compute_integers(const Operand& strings, const RowSet& rows, ScratchArena& arena,
+                         Compute compute) {
+  auto* results = arena.allocate_array<uint32_t>(rows.get_batch_size());
   if (has_few_entries(strings, rows)) {
     const std::span entries = strings.dictionary.entries;
     const std::span table(arena.allocate_array<uint32_t>(entries.size()), entries.size());
-    std::ranges::transform(entries, table.begin(), count_characters);
-    look_up_indexes(strings, table, rows.get_batch_size(), lengths);
+    std::ranges::transform(entries, table.begin(), compute);
+    look_up_indexes(strings, table, rows.get_batch_size(), results);
   } else {
-    rows.for_each_row(
-        [&](size_t row) { lengths[row] = count_characters(strings.get_string(row)); });
+    rows.for_each_row([&](size_t row) { results[row] = compute(strings.get_string(row)); });
   }
-  return make_array_operand(lengths);
+  return make_array_operand(results);
+}
+
+std::unexpected<Error> make_search_error(const RegularExpression& pattern) {
+  return make_error(ErrorCode::kLimitExceeded,
+                    "a text is too long for its regular expression: max_text_bytes={}",
+                    pattern.get_max_text_bytes());
 }
 
 Operand compute_hashes(const Operand& values, const RowSet& rows, ScratchArena& arena) {
@@ -121,22 +121,52 @@ std::string_view TextFunction::replace_characters(std::string_view text,
 }
 
 std::string_view TextFunction::compute_text(std::string_view left, std::string_view right,
-                                            ScratchArena& arena) const {
-  if (typed_function_)
-    return typed_function_->compute_text(left, right, arena).value_or(kFailedResult);
-  if (expression_.kind == kReplaceCharacters) return replace_characters(left, arena);
-  if (expression_.kind == kTrimSpaces) return left.substr(0, left.find_last_not_of(' ') + 1);
-  if (expression_.kind == kUnquoteJson) return unquote_json(left, arena);
-  if (expression_.kind == kJsonMember) {
-    return find_json_member(left, std::get<std::string>(expression_.values[0]), arena);
+                                            Batch batch) const {
+  ScratchArena& arena = batch.arena;
+  const auto concatenate_texts = [&](std::string_view first, std::string_view second) {
+    char* const begin = arena.allocate_characters(first.size() + second.size());
+    return std::string_view(begin,
+                            std::ranges::copy(second, std::ranges::copy(first, begin).out).out);
+  };
+  switch (expression_.kind) {
+    case kReplaceCharacters:
+      return replace_characters(left, arena);
+    case kTrimSpaces:
+      return left.substr(0, left.find_last_not_of(' ') + 1);
+    case kUnquoteJson:
+      return unquote_json(left, arena);
+    case kJsonMember:
+      return find_json_member(left, get_text(0), arena);
+    case kSubstring:
+      return take_substring(left, get_integer(0), get_integer(1));
+    case kSplitPart:
+      return take_field(left, get_text(0), get_integer(1));
+    case kTrim:
+      return trim_characters(left, get_text(0), get_text(1));
+    case kReplaceText:
+      return replace_text(left, get_text(0), get_text(1), arena);
+    case kRegexReplace: {
+      std::string& text = batch.state.replaced_text;
+      return batch.state.pattern->replace_matches(left, get_text(1), get_integer(2) == 1, text)
+                 ? concatenate_texts(text, "")
+                 : kFailedResult;
+    }
+    case kConcatenate:
+      return concatenate_texts(left, right);
+    default:
+      return typed_function_->compute_text(left, right, arena).value_or(kFailedResult);
   }
-  if (expression_.kind == kSubstring) {
-    const size_t begin = find_offset(left, std::get<int64_t>(expression_.values[0]));
-    const size_t end = find_offset(left, std::get<int64_t>(expression_.values[1]));
-    return left.substr(begin, std::max(begin, end) - begin);
-  }
-  char* const begin = arena.allocate_characters(left.size() + right.size());
-  return {begin, std::ranges::copy(right, std::ranges::copy(left, begin).out).out};
+}
+
+Result<Operand> TextFunction::match_pattern(const Operand& strings, Batch batch) const {
+  const RegularExpression& pattern = *batch.state.pattern;
+  bool has_long_text = false;
+  Operand matches = compute_integers(strings, batch.rows, batch.arena, [&](std::string_view text) {
+    has_long_text |= text.size() > pattern.get_max_text_bytes();
+    return !has_long_text && pattern.is_match(text);
+  });
+  if (has_long_text) return make_search_error(pattern);
+  return matches;
 }
 
 Result<Operand> TextFunction::compute_texts(const Operand& left, const Operand& right,
@@ -167,7 +197,7 @@ Result<Operand> TextFunction::compute_texts(const Operand& left, const Operand& 
     if (batch.arena.get_size_bytes() > batch.memory_limit_bytes) return;
     const std::string_view text = get_argument(left, index);
     has_invalid_json |= validates_json && !text.empty() && !validate_jsonb(text);
-    results[index] = compute_text(text, is_unary ? "" : get_argument(right, index), batch.arena);
+    results[index] = compute_text(text, is_unary ? "" : get_argument(right, index), batch);
     has_failed_result |= results[index].data() == &kFailureMarker;
   });
   if (batch.arena.get_size_bytes() > batch.memory_limit_bytes) {
@@ -185,18 +215,34 @@ Result<Operand> TextFunction::compute_texts(const Operand& left, const Operand& 
       has_failed_result |= results[varying.get_integer(row)].data() == &kFailureMarker;
     });
   }
-  if (has_failed_result) return std::unexpected(typed_function_->get_error());
+  if (has_failed_result) {
+    return typed_function_ ? std::unexpected(typed_function_->get_error())
+                           : make_search_error(*batch.state.pattern);
+  }
   if (!maps_entries) return make_array_operand(results, Layout::kStrings);
   Operand mapped = varying;
-  const uint64_t id = batch.dictionary_id.derive_id(first_dictionary_id_, left.dictionary.id,
-                                                    (is_unary ? left : right).dictionary.id);
+  const uint64_t id = batch.state.dictionary_id.derive_id(first_dictionary_id_, left.dictionary.id,
+                                                          (is_unary ? left : right).dictionary.id);
   mapped.dictionary = {id, {results, count}};
   return mapped;
 }
 
 Result<Operand> TextFunction::compute_rows(const Operand& left, const Operand& right,
                                            Batch batch) const {
-  if (expression_.kind == kLength) return compute_lengths(left, batch.rows, batch.arena);
+  if ((expression_.kind == kRegexMatch || expression_.kind == kRegexReplace) &&
+      !batch.state.pattern) {
+    ASSIGN_OR_RETURN(batch.state.pattern, RegularExpression::compile_pattern(get_text(0)));
+  }
+  if (expression_.kind == kRegexMatch) return match_pattern(left, batch);
+  if (expression_.kind == kLength) {
+    return compute_integers(left, batch.rows, batch.arena,
+                            [](std::string_view text) { return count_characters(text); });
+  }
+  if (expression_.kind == kPosition) {
+    return compute_integers(left, batch.rows, batch.arena, [needle = get_text(0)](auto text) {
+      return find_position(text, needle);
+    });
+  }
   if (expression_.kind == kHashBytes) return compute_hashes(left, batch.rows, batch.arena);
   if (expression_.kind == kFormatInteger) return format_integers(left, batch.rows, batch.arena);
   if (expression_.kind == kParseNumeric)

@@ -9,6 +9,7 @@
 #include "common/result.h"
 #include "exec/expression/array_search.h"
 #include "exec/expression/operand.h"
+#include "exec/expression/regular_expression.h"
 #include "exec/expression/typed_text_function.h"
 #include "exec/kernels/scratch_arena.h"
 #include "exec/scan_plan.h"
@@ -17,7 +18,7 @@ namespace nyala::exec {
 
 constexpr bool is_text_function(ExpressionKind kind) {
   using enum ExpressionKind;
-  return kind >= kLength && kind <= kHasArrayElement && kind != kCopyIndex;
+  return kind >= kLength && kind <= kReplaceText && kind != kCopyIndex;
 }
 
 /// Names the dictionaries that one node derives from those of its argument.
@@ -41,9 +42,15 @@ class TextFunction {
   /// Requires is_text_function. Text results may form dictionaries with IDs from the given one on.
   TextFunction(const Expression& expression, uint64_t first_dictionary_id);
 
+  /// What one thread keeps between batches.
+  struct State {
+    DerivedDictionaryId dictionary_id;
+    std::optional<RegularExpression> pattern;
+    std::string replaced_text;
+  };
   struct Batch {
     const RowSet& rows;  ///< Not empty, and without a NULL.
-    DerivedDictionaryId& dictionary_id;
+    State& state;
     ScratchArena& arena;
     /// If `arena` outgrows it, the result is a kLimitExceeded error.
     size_t memory_limit_bytes;
@@ -55,8 +62,12 @@ class TextFunction {
   /// The bytes of a character, as a big-endian number, and its replacement.
   using Replacement = std::pair<uint32_t, std::string_view>;
 
-  std::string_view compute_text(std::string_view left, std::string_view right,
-                                ScratchArena& arena) const;
+  std::string_view compute_text(std::string_view left, std::string_view right, Batch batch) const;
+  Result<Operand> match_pattern(const Operand& strings, Batch batch) const;
+  std::string_view get_text(size_t index) const {
+    return std::get<std::string>(expression_.values[index]);
+  }
+  int64_t get_integer(size_t index) const { return std::get<int64_t>(expression_.values[index]); }
   std::string_view replace_characters(std::string_view text, ScratchArena& arena) const;
   Result<Operand> compute_texts(const Operand& left, const Operand& right, Batch batch) const;
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "common/data/type_categories.h"
+#include "exec/expression/math_functions.h"
 #include "exec/expression/operand_operations.h"
 #include "exec/expression/scalar_operations.h"
 #include "exec/expression/time_bins.h"
@@ -310,6 +311,9 @@ Result<Operand> compute_operation(const Expression& expression, const Operand& l
                                   const Operand& right, const RowSet& rows, ScratchArena& arena) {
   const Batch batch{rows, arena};
   const Type source = expression.arguments[0].type;
+  if (expression.kind == kMathFunction) {
+    return compute_math_function(expression, left, right, rows, arena);
+  }
   if (expression.kind == kMonthNumber) return compute_bin_indexes(expression, left, rows, arena);
   if (expression.kind == kDateBin || expression.kind == kMonthBin) {
     ASSIGN_OR_RETURN(const Operand indexes, compute_bin_indexes(expression, left, rows, arena));

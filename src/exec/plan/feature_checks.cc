@@ -25,6 +25,12 @@ Feature get_feature(ExpressionKind kind) {
     case kParseNumeric:
     case kFormatNumber:
     case kHasArrayElement:
+    case kRegexMatch:
+    case kRegexReplace:
+    case kPosition:
+    case kSplitPart:
+    case kTrim:
+    case kReplaceText:
       return Feature::kTextExpressions;
     case kColumn:
     case kConstant:
@@ -58,6 +64,7 @@ Feature get_feature(ExpressionKind kind) {
     case kAddMonths:
     case kCopyIndex:
     case kHashBytes:
+    case kMathFunction:
       break;
   }
   return Feature::kScalarExpressions;

@@ -141,16 +141,16 @@ def test_pushes_grouping(sample_tables, query):
         " FROM samples WHERE to_char(started, 'MI') > '10' GROUP BY 1, 2",
         "SELECT started, to_char(started, 'Dy'), count(*) FROM samples GROUP BY 1, 2",
         "SELECT coalesce(rate, 9), count(*) FROM samples GROUP BY 1",
-        "SELECT count(*), sum(price), now() > '2000-01-01' FROM samples WHERE label ~* '^A'",
-        "SELECT count(*), avg(price) FROM samples WHERE label ~ 'no match'",
+        "SELECT count(*), sum(price), now() > '2000-01-01' FROM samples WHERE label ~* '(?s)^A'",
+        "SELECT count(*), avg(price) FROM samples WHERE label ~ '(?s)no match'",
         "SELECT initcap(code), count(*) FROM samples WHERE initcap(code) = 'A' GROUP BY 1",
         "SELECT flag, sum(DISTINCT small), count(DISTINCT reverse(label)), count(*) FROM samples"
         " GROUP BY 1 HAVING max(initcap(code)) > 'A'",
         "SELECT string_agg(DISTINCT code, ',' ORDER BY code), sum(price) FROM samples",
         "SELECT flag, sum(ascii(label)), avg(ascii(label)), count(initcap(code)),"
         " sum(sign(price) / 3), avg(sign(price) / 60.0), sum(sign(small)) FROM samples GROUP BY 1",
-        "SELECT count(*) FILTER (WHERE code ~ 'b'), min(price) FILTER (WHERE code ~ 'b'),"
-        " avg(finished - started) FILTER (WHERE code ~ 'b') FROM samples",
+        "SELECT count(*) FILTER (WHERE code ~ '(?s)b'), min(price) FILTER (WHERE code ~ '(?s)b'),"
+        " avg(finished - started) FILTER (WHERE code ~ '(?s)b') FROM samples",
         "SELECT avg(sign(price) / rate) FILTER (WHERE rate <> 0),"
         " count(DISTINCT 1 / rate) FILTER (WHERE rate <> 0) FROM samples",
         "SELECT DISTINCT reverse(label), flag FROM samples",
@@ -189,7 +189,7 @@ def test_aggregates_other_queries_in_postgres(sample_tables, query):
     "query",
     [
         f"SELECT d.country, sum(s.price * d.fee), max(d.depot_id) FROM {JOINED} GROUP BY 1",
-        f"SELECT count(*) FROM {JOINED} WHERE d.country ~ '^[A-F]' AND s.price > d.fee",
+        f"SELECT count(*) FROM {JOINED} WHERE d.country ~ '(?s)^[A-F]' AND s.price > d.fee",
         f"SELECT count(*), max(d.fee) FROM {JOINED} WHERE d.country = 'none'",
         f"SELECT d.country, count(*) FROM {JOINED} WHERE depot_id = 3 GROUP BY 1",
         "SELECT d.country, count(*) FROM samples s LEFT JOIN depots d USING (depot_id)"
@@ -266,7 +266,7 @@ def test_rescan_alternates_between_pushdown_and_fallback(sample_tables):
         ("SELECT small FROM samples GROUP BY 1 ORDER BY avg(price) LIMIT 2", 12),
         ("SELECT small FROM samples GROUP BY 1 HAVING stddev(id) > 3 ORDER BY 1 LIMIT 2", 12),
         ("SELECT small FROM samples GROUP BY 1 HAVING count(*) / 7e15 > 0 ORDER BY 1 LIMIT 2", 12),
-        ("SELECT id FROM samples WHERE id < 90 AND label ~ 'a' ORDER BY id LIMIT 2", 90),
+        ("SELECT id FROM samples WHERE id < 90 AND label ~ '(?s)a' ORDER BY id LIMIT 2", 90),
         ("SELECT id FROM samples WHERE id < 90 ORDER BY reverse(label), id LIMIT 2", 90),
         ("SELECT id FROM samples WHERE id < 90 ORDER BY id LIMIT NULL", 90),
         ("SELECT id, count(*) OVER () FROM samples WHERE id < 90 ORDER BY id LIMIT 2", 90),

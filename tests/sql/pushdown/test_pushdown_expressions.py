@@ -249,7 +249,7 @@ def test_converts_times_in_every_named_zone(sample_tables):
     "predicate",
     [
         "label ILIKE 'A%' COLLATE \"C\"",
-        "label ~ '^a.b'",
+        "label ~ '(?s)^a.b'",
         "label > 'a' COLLATE \"und-x-icu\"",
         "coalesce(price, 0) / 3 > 10",
         "substr(label, small) = 'a'",

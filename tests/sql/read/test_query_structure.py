@@ -191,7 +191,7 @@ def test_cheaper_condition_guards_a_later_one(assert_same_rows):
     conditions = [
         "split_part(tag, ':', 1) = 'weight' AND split_part(tag, ':', 2)::int > 100",
         "code::int > 10 AND code ~ '^[0-9]+$'",
-        f"tag ~ '^late' AND weight > {late_weight}",
+        f"tag ~ '(?s)^late' AND weight > {late_weight}",
     ]
     assert_same_rows(
         [

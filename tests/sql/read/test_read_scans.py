@@ -178,7 +178,7 @@ def test_session_is_usable_after_cancelled_and_abandoned_scans(event_tables):
         with pytest.raises(psycopg.errors.QueryCanceled), connection.transaction():
             connection.execute("SET LOCAL statement_timeout = 20")
             connection.execute(query)
-        connection.execute("SELECT * FROM events WHERE body ~ 'x' LIMIT 1")
+        connection.execute("SELECT * FROM events WHERE body ~ '(?s)x' LIMIT 1")
         assert connection.execute("SELECT count(*) FROM events").fetchone() == (EVENT_COUNT,)
 
 
@@ -221,7 +221,7 @@ def test_pushdown_respects_column_privileges(sample_tables, query):
             connection.execute(query)
 
 
-@pytest.mark.parametrize("policy", ["tenant = 'mine'", "tenant ~ '^mine'"])
+@pytest.mark.parametrize("policy", ["tenant = 'mine'", "tenant ~ '(?s)^mine'"])
 def test_row_level_security_hides_rows_and_their_errors(reference_tables, policy):
     table = f"accounts_{uuid.uuid4().hex[:12]}"
     rows = [(1, "mine", 5, "a"), (2, "mine", 10, "a"), (3, "other", 0, "b1"), (4, None, 0, "b1")]

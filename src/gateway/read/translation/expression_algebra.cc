@@ -41,11 +41,14 @@ ErrorRisk get_operation_risk(const Expression& expression) {
     case ExpressionKind::kAddMonths:
     case ExpressionKind::kDateBin:
     case ExpressionKind::kEnumSortKey:  // The snapshot can be newer than the translation.
+    case ExpressionKind::kMathFunction:
     case ExpressionKind::kMonthBin:
     case ExpressionKind::kMonthNumber:
     case ExpressionKind::kNumericArithmetic:
     case ExpressionKind::kParseNumeric:
     case ExpressionKind::kRangeLookup:
+    case ExpressionKind::kRegexMatch:
+    case ExpressionKind::kRegexReplace:
       return ErrorRisk::kSpeculative;
     default:
       return ErrorRisk::kNone;
@@ -208,6 +211,7 @@ bool allocates_text(const Expression& expression) {
   return expression.kind == ExpressionKind::kConcatenate ||
          expression.kind == ExpressionKind::kReplaceCharacters ||
          expression.kind == ExpressionKind::kJsonMember ||
+         expression.kind == ExpressionKind::kReplaceText ||
          std::ranges::any_of(expression.arguments, allocates_text);
 }
 

@@ -28,6 +28,35 @@ std::optional<Rounding> find_rounding(std::string_view name) {
   return name == "trunc" ? std::optional(Rounding::kTowardZero) : std::nullopt;
 }
 
+std::optional<MathFunction> find_math_function(Oid function) {
+  switch (function) {
+    case F_ROUND_FLOAT8:
+      return MathFunction::kRound;
+    case F_SQRT_FLOAT8:
+      return MathFunction::kSquareRoot;
+    case F_LN_FLOAT8:
+      return MathFunction::kNaturalLogarithm;
+    case F_LOG_FLOAT8:
+    case F_LOG10_FLOAT8:
+      return MathFunction::kDecimalLogarithm;
+    case F_EXP_FLOAT8:
+      return MathFunction::kExponential;
+    case F_DPOW:
+    case F_POW_FLOAT8_FLOAT8:
+    case F_POWER_FLOAT8_FLOAT8:
+      return MathFunction::kPower;
+    default:
+      return std::nullopt;
+  }
+}
+
+Operand make_math_function(MathFunction function, std::vector<Operand> operands) {
+  Expression call =
+      make_operation(kMathFunction, kDoubleType, {}, {int64_t{std::to_underlying(function)}});
+  for (Operand& operand : operands) call.arguments.push_back(std::move(operand.value));
+  return {std::move(call)};
+}
+
 Operand make_arithmetic(ExpressionKind kind, Type type, Operand left, Operand right) {
   if (is_decimal(type)) return make_decimal_arithmetic(kind, std::move(left), std::move(right));
   return {make_node(kind, type, std::move(left.value), std::move(right.value))};
@@ -55,6 +84,9 @@ Operand ExpressionTranslator::translate_operator(const OpExpr& operation) {
   }
   if (std::optional<Expression> value = translate_array_operator(operation))
     return {*std::move(value)};
+  if (const std::optional<MathFunction> function = find_math_function(operation.opfuncid)) {
+    return make_math_function(*function, translate_operands(operation.args));
+  }
   const std::string_view name = get_builtin_operator_name(operation.opno);
   const Type type = get_pushed_type(operation.opresulttype);
   if (list_length(operation.args) == 1) {
@@ -100,6 +132,9 @@ Operand ExpressionTranslator::translate_function(const FuncExpr& call) {
   const std::string_view name = get_builtin_function_name(call.funcid);
   require_support(call.args != NIL);
   if (std::optional<Expression> value = translate_text_function(call)) return {*std::move(value)};
+  if (const std::optional<MathFunction> function = find_math_function(call.funcid)) {
+    return make_math_function(*function, translate_operands(call.args));
+  }
   if (std::ranges::contains(kCastNames, name)) return translate_cast(call);
   if (name == "abs") return make_absolute_value(translate_operand(linitial(call.args)));
   if (name == "mod") {

@@ -1,6 +1,7 @@
 // The text functions of ExpressionTranslator.
 #include <algorithm>
 
+#include "common/data/expression_validation.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/translation/expression_translator.h"
 #include "gateway/read/translation/text_matching.h"
@@ -65,7 +66,44 @@ std::optional<Expression> ExpressionTranslator::translate_text_function(const Fu
   const auto get_integer = [&](int index) -> int64_t {
     return DatumGetInt32(require_constant(list_nth(call.args, index)).datum.value);
   };
+  const auto get_text = [&](int index) { return require_text(list_nth(call.args, index)); };
+  const auto make_search = [&](ExpressionKind kind, Type type, std::vector<Value> values) {
+    require_bytewise_equality(call.inputcollid);
+    Expression search =
+        make_operation(kind, type, make_arguments(translate_text()), std::move(values));
+    require_support(call.inputcollid != InvalidOid && validate_expression(search));
+    return search;
+  };
+  const auto make_trim = [&](bool trims_start, bool trims_end) {
+    const std::string characters = list_length(call.args) == 2 ? get_text(1) : " ";
+    return make_search(kTrim, kTextType,
+                       {trims_start ? characters : "", trims_end ? characters : ""});
+  };
   switch (call.funcid) {
+    case F_STRPOS:
+    case F_POSITION_TEXT_TEXT:
+      return make_search(kPosition, {TypeKind::kInt32}, {get_text(1)});
+    case F_SPLIT_PART:
+      return make_search(kSplitPart, kTextType, {get_text(1), get_integer(2)});
+    case F_REPLACE:
+      return make_search(kReplaceText, kTextType, {get_text(1), get_text(2)});
+    case F_BTRIM_TEXT:
+    case F_BTRIM_TEXT_TEXT:
+      return make_trim(true, true);
+    case F_LTRIM_TEXT:
+    case F_LTRIM_TEXT_TEXT:
+      return make_trim(true, false);
+    case F_RTRIM_TEXT:
+    case F_RTRIM_TEXT_TEXT:
+      return make_trim(false, true);
+    case F_REGEXP_LIKE_TEXT_TEXT:
+      return translate_predicate("~", call.inputcollid, linitial(call.args), lsecond(call.args));
+    case F_REGEXP_REPLACE_TEXT_TEXT_TEXT:
+    case F_REGEXP_REPLACE_TEXT_TEXT_TEXT_TEXT:
+      return make_regex_replacement(call.inputcollid, translate_text(), get_text(1), get_text(2),
+                                    list_length(call.args) == 4 ? get_text(3) : "");
+    case F_SUBSTRING_TEXT_TEXT:
+      return make_regex_substring(call.inputcollid, translate_text(), get_text(1));
     case F_LOWER_TEXT:
       return make_case_conversion(CaseConversion::kLower, call.inputcollid, translate_text());
     case F_UPPER_TEXT:

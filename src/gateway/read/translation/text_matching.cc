@@ -5,6 +5,7 @@
 #include <string>
 
 #include "gateway/postgres/error_bridge.h"
+#include "gateway/read/translation/regex_translation.h"
 
 extern "C" {
 #include <catalog/pg_collation.h>
@@ -91,10 +92,16 @@ class CaseMap {
   std::string all_targets_;
 };
 
-const CaseMap& get_case_map(CaseConversion conversion, Oid collation) {
+/// Requires the character classes and the case conversion of the default collation.
+void require_simple_unicode(Oid collation) {
+  require_support(collation != InvalidOid);
   const pg_locale_t locale = pg_call([&] { return pg_newlocale_from_collation(collation); });
   require_support(locale->provider == COLLPROVIDER_BUILTIN && !locale->ctype_is_c &&
                   !locale->info.builtin.casemap_full);
+}
+
+const CaseMap& get_case_map(CaseConversion conversion, Oid collation) {
+  require_simple_unicode(collation);
   if (conversion == CaseConversion::kUpper) {
     static const CaseMap upper_case(unicode_uppercase_simple);
     return upper_case;
@@ -103,10 +110,67 @@ const CaseMap& get_case_map(CaseConversion conversion, Oid collation) {
   return lower_case;
 }
 
+std::u32string decode_pattern(std::string_view pattern, Oid collation) {
+  require_simple_unicode(collation);
+  return {std::from_range, decode_characters(std::string(pattern))};
+}
+
+Expression make_regex_match(std::string_view name, Oid collation, Expression operand,
+                            const Expression& pattern) {
+  if (is_null_constant(pattern)) {
+    return preserve_errors(std::move(operand), make_constant(kBooleanType, {}));
+  }
+  Expression match =
+      make_predicate(ExpressionKind::kRegexMatch, make_arguments(std::move(operand)),
+                     {translate_regular_expression(
+                         decode_pattern(std::get<std::string>(pattern.values[0]), collation),
+                         /*ignores_case=*/name.ends_with('*'))});
+  return name.starts_with('!') ? negate_predicate(std::move(match)) : match;
+}
+
+/// In PostgreSQL, \& is the match, and a backslash before anything but that, a digit from 1 or
+/// another backslash is literal.
+std::string translate_replacement(std::string_view replacement) {
+  std::string translation;
+  for (size_t index = 0; index < replacement.size(); ++index) {
+    translation.push_back(replacement[index]);
+    if (replacement[index] != '\\') continue;
+    const char next = index + 1 < replacement.size() ? replacement[index + 1] : ' ';
+    const bool is_escape = next == '&' || next == '\\' || (next >= '1' && next <= '9');
+    translation.push_back(!is_escape ? '\\' : next == '&' ? '0' : next);
+    if (is_escape) ++index;
+  }
+  return translation;
+}
+
 }  // namespace
 
+Expression make_regex_replacement(Oid collation, Expression text, std::string_view pattern,
+                                  std::string_view replacement, std::string_view flags) {
+  require_support(flags.find_first_not_of("gi") == std::string_view::npos);
+  const bool replaces_all = flags.contains('g');
+  CapturingPattern translated =
+      translate_capturing_pattern(decode_pattern(pattern, collation), flags.contains('i'));
+  require_support(!replaces_all || !translated.can_be_empty);
+  return make_operation(ExpressionKind::kRegexReplace, kTextType, make_arguments(std::move(text)),
+                        {std::move(translated.translation), translate_replacement(replacement),
+                         int64_t{replaces_all}});
+}
+
+Expression make_regex_substring(Oid collation, Expression text, std::string_view pattern) {
+  const CapturingPattern translated =
+      translate_capturing_pattern(decode_pattern(pattern, collation), /*ignores_case=*/false);
+  Expression is_match =
+      make_predicate(ExpressionKind::kRegexMatch, make_arguments(text), {translated.translation});
+  Expression part =
+      make_operation(ExpressionKind::kRegexReplace, kTextType, make_arguments(std::move(text)),
+                     {"(?s)\\A.*?(" + translated.translation + ").*",
+                      translated.group_count == 0 ? "\\1" : "\\2", int64_t{0}});
+  return make_node(ExpressionKind::kCase, kTextType, std::move(is_match), std::move(part),
+                   make_constant(kTextType, {}));
+}
+
 Expression make_case_conversion(CaseConversion conversion, Oid collation, Expression text) {
-  require_support(collation != InvalidOid);
   return make_operation(ExpressionKind::kReplaceCharacters, kTextType,
                         make_arguments(std::move(text)),
                         get_case_map(conversion, collation).list_all_replacements());
@@ -114,11 +178,14 @@ Expression make_case_conversion(CaseConversion conversion, Oid collation, Expres
 
 Expression make_text_match(std::string_view name, Oid collation, CaseConversion conversion,
                            Expression operand, const Expression& pattern) {
+  require_support(is_text(operand.type) && is_constant(pattern));
+  if (name == "~" || name == "~*" || name == "!~" || name == "!~*") {
+    return make_regex_match(name, collation, std::move(operand), pattern);
+  }
   const bool is_negated = name == "!~~" || name == "!~~*" || name == "<>";
   const bool is_literal = name == "=" || name == "<>" || name == "^@";
   const bool ignores_case = name == "~~*" || name == "!~~*";
   require_support((is_literal || ignores_case || name == "~~" || name == "!~~") &&
-                  is_text(operand.type) && is_constant(pattern) &&
                   !(ignores_case && conversion == CaseConversion::kUpper));
   if (is_null_constant(pattern)) return make_constant(kBooleanType, {});
   std::string text = std::get<std::string>(pattern.values[0]);
