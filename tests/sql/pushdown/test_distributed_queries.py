@@ -255,6 +255,15 @@ def test_limit_before_a_lookup_keeps_its_plan(sample_tables):
         assert not find_query_nodes(sample_tables.explain_query(query))
 
 
+def test_group_key_keeps_its_domain(tables):
+    tables.connection.execute("CREATE DOMAIN site_number AS integer")
+    tables.create_table("sites", "id site_number PRIMARY KEY", ([n] for n in range(9)))
+    assert_distributed(
+        tables,
+        "SELECT pg_typeof(t.id), count(*) FROM sites t JOIN samples ON t.id = small GROUP BY t.id",
+    )
+
+
 def test_privileges_are_checked(tables):
     with use_new_role(tables, "GRANT SELECT ON samples TO {role}") as connection:
         with pytest.raises(psycopg.errors.InsufficientPrivilege):

@@ -128,9 +128,16 @@ Node* QueryBuilder::add_variable(QueryRows& rows, const Node* expression,
                                  const PhysicalValue& value, OutputColumn layout) {
   layout.type = resolve_type(expression).base.oid;
   layout.is_stored_text = value.is_stored_text;
-  return add_variable(rows, layout.type, value.type_modifier,
-                      pg_call([&] { return exprCollation(expression); }), layout,
-                      /*is_computed=*/!value.is_stored_text);
+  const Oid collation = pg_call([&] { return exprCollation(expression); });
+  Node* variable = add_variable(rows, layout.type, value.type_modifier, collation, layout,
+                                /*is_computed=*/!value.is_stored_text);
+  // A polymorphic function can tell a domain from its base type.
+  return pg_call([&] {
+    if (exprType(expression) == layout.type) return variable;
+    return reinterpret_cast<Node*>(makeRelabelType(reinterpret_cast<Expr*>(variable),
+                                                   exprType(expression), -1, collation,
+                                                   COERCE_IMPLICIT_CAST));
+  });
 }
 
 QueryRows QueryBuilder::scan_table(const QueryTable& table, std::span<Var* const> columns) {
