@@ -52,6 +52,9 @@ The analyst's queries on a million shipments, old and new plans alternately, in 
   parameters are now NULL outside their branch.
 - Dividing averages seemed rare, but seven TPC-DS queries do it. `kDivide` takes its operands' scales from their types, so such a division uses the
   arithmetic of numerics that are stored as text.
+- A computed column had its base type, which `pg_typeof` of a domain revealed.
+- RE2 prefers the longest first quantifier and PostgreSQL the longest match, so their groups can differ. `regexp_replace` is pushed only for sequences of
+  character sets, for which both agree. Random patterns check that. Its speed has not been measured.
 - DuckDB's answers differ on TPC-DS q78, where it rounds a double, and on q84, where it does not pad `char(n)`.
 
 ## Next steps
