@@ -22,10 +22,11 @@ Planning with the trial translation takes 0.2 to 6 ms on TPC-DS, and 29 ms for q
 
 Scale factor 1, three servers, and DuckDB with 6 threads, on a machine with a load of 60 to 280 on 32 cores. Each time is one run after a warm-up,
 so only large differences mean anything. The first version gave geometric means of 0.62 of DuckDB's time on both suites, with one timeout each.
+After the changes below, they were 0.30 on TPC-H (at worst 0.72) and 0.38 on TPC-DS, where q39 and q24 (2.4) exceeded 1.5. ClickBench was not run.
 
 | Change | Query | Before | After |
 |---|---|---|---|
-| A subquery in a scan's filter rules out the test by cost, which ignores it | TPC-H Q2 | Over 10 s | 50 ms |
+| A subquery in a scan's filter rules out the test by cost, which ignores it | TPC-H Q2 | Over 10 s | 33 ms |
 | The same | TPC-DS q41 | 246 ms | 17 ms |
 | A correlated aggregate groups by its own integer keys, without the distinct outer keys | TPC-H Q20 | 118 ms | 34 ms |
 | Text keys are read after grouping, and shared filters reach the scans (measured only together) | TPC-DS q11; q04 | 1,078 ms; over 3 s | 179; 310 ms |
@@ -47,7 +48,7 @@ The analyst's queries on a million shipments, old and new plans alternately, in 
 ## Wrong guesses
 
 - The join with the distinct outer keys looked always better. It shares the outer rows, and no join filter passes a shared node, so Q20 aggregated for all
-  800,000 of them. Without it, Q17 went from 22 to 135 ms, because nothing waited for its 204 parts. The estimates now choose, at a ratio of 8.
+  800,000 of them. Without it, Q17 went from 22 to 135 ms, because nothing waited for its 204 parts. The estimates now choose, at a ratio of 8, and Q17 takes 30 ms.
 - A subquery inside `CASE` was joined to all rows, so `CASE WHEN x > 0 THEN (SELECT ... 900 / x) END` failed on the servers and fell back. Its
   parameters are now NULL outside their branch.
 - Dividing averages seemed rare, but seven TPC-DS queries do it. `kDivide` takes its operands' scales from their types, so such a division uses the
