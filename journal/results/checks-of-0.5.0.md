@@ -72,6 +72,10 @@ A model that had not written them read the [shared client](../design/shared-clie
 | Shared client | Six sessions committed 2,174 transactions of three batches each, and two checked 1,898 snapshots. In 80 s the shared process was restarted and paused, sessions were cancelled and terminated, tablet servers were killed, and three tables split to 13 tablets | None |
 | Distinct counts | 960 results with the scan cache equalled those without it, under updates and deletes, with the least and greatest `bigint` | None |
 | Admission, promised snapshots, the age of WAL segments, frames copied in parts, the last fixes of splits and marks | Only read | None |
+| The adoption of missed splits (44ce2a94) | Only read | None |
 | Three changed tests | One no longer covered a plain `INSERT` that a truncation overtakes | It has its own test |
 
 The history checker found no violation in 38,002 operations under 12 faults (seed 50541, 120 s, at 709159a0).
+
+Seed 7200017 did not converge on a build shortly before 94bcc586, and reported no loss or wrong answer. A rebooted voter [waited for a destroyed one](../bugs/open/limits-of-disk-checks.md), which needs `nyala trust-disk`.
+The simulated operator gives that only if every waiting replica of the server awaits a down member. A [removed replica of a split parent](../bugs/open/limits-of-splits.md) was listed too, until 6 s before the timeout.
