@@ -68,6 +68,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Expressions run on narrow vectors and row bitmaps](design/scan-kernels.md)
 - [Scans wait for memory, not for arithmetic](design/scan-memory-access.md)
 - [Threads per scan](design/scan-parallelism.md)
+- [Secondary indexes](design/secondary-indexes.md)
 - [Sequences](design/sequences.md)
 - [Server identity and old disks](design/server-identity.md)
 - [One shared client per gateway](design/shared-client.md)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -18,6 +19,9 @@ struct BlockRange {
   uint32_t first_block = 0;
   uint32_t end_block = 0;
 };
+
+/// By block index within a rowset.
+using BlockSet = std::bitset<128>;
 
 /// Unique in the process. Under one ID, a block index always denotes the same block, and a column
 /// ID the same type and default value.
@@ -40,7 +44,7 @@ struct BlockVersion {
   uint32_t row_count = 0;
 };
 
-/// The blocks of a tablet at one snapshot. Thread-safe. No method reads a file.
+/// The blocks of a tablet at one snapshot. Thread-safe. Only find_indexed_blocks reads files.
 class BlockDirectory {
  public:
   /// Holds the bytes of the bounds of a kBytes column.
@@ -60,6 +64,13 @@ class BlockDirectory {
   /// Stores one element per block of `range`.
   virtual void read_versions(BlockRange range, std::span<const ColumnId> columns,
                              std::span<BlockVersion> versions) const = 0;
+  virtual bool is_indexed(ColumnId /*column*/) const { return false; }
+  /// Returns a superset of the blocks in which an indexed `column` has a value with one of the
+  /// sorted `hashes`, which come from hash_indexed_value. An unreadable index gives all blocks.
+  virtual BlockSet find_indexed_blocks(uint32_t /*rowset_index*/, ColumnId /*column*/,
+                                       std::span<const uint32_t> /*hashes*/) const {
+    return ~BlockSet();
+  }
   /// If `reads_all_keys`, the cursor ignores the selection's keys. It must not outlive this object.
   virtual std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const = 0;
 };

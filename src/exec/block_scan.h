@@ -36,7 +36,7 @@ class BlockScan {
     size_t unclaimed_task_count = 0;
   };
 
-  /// The directories are of different tablets. A null one has no rows. Reads no file.
+  /// The directories are of different tablets. A null one has no rows. May read indexes.
   BlockScan(std::shared_ptr<const CompiledPlan> plan, exec::DirectoryList directories,
             const BlockScanOptions& options);
   BlockScan(const BlockScan&) = delete;

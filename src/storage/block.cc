@@ -68,7 +68,9 @@ Block::~Block() {
   set_rowset_share(0, false);
 }
 
-void Block::set_rowset_charge(PageableCharge& charge) {
+void Block::join_rowset(PageableCharge& charge, RowsetIndexes& indexes, size_t block_index) {
+  indexes_ = &indexes;
+  block_index_ = static_cast<uint32_t>(block_index);
   rowset_charge_ = &charge;
   update_metadata_charge();
 }

@@ -8,12 +8,14 @@
 #include "storage/cache/memory_account.h"
 #include "storage/cache/metadata_pin.h"
 #include "storage/cache/stored_block.h"
+#include "storage/cache/usage_counter.h"
 #include "storage/format/bitmap.h"
 #include "storage/format/column_layout.h"
 #include "storage/format/page.h"
 #include "storage/format/value_bounds.h"
 #include "storage/history/undo_log.h"
 #include "storage/index/key_index.h"
+#include "storage/index/rowset_index.h"
 #include "storage/write/deferred_writes.h"
 
 namespace nyala::storage {
@@ -34,25 +36,6 @@ inline int64_t get_size_change(const ColumnInfo& column, const ValueView& previo
   return get_string_size(value) -
          (column.is_long_default(previous) ? 0 : get_string_size(previous));
 }
-
-/// The state of the CLOCK eviction policy for one cached object.
-class UsageCounter {
- public:
-  void record_use() {
-    if (count_ < kMaxCount) ++count_;
-  }
-  /// Returns true if the object has aged enough to be evicted.
-  bool advance_age() {
-    if (count_ == 0) return true;
-    --count_;
-    return false;
-  }
-
- private:
-  static constexpr uint8_t kMaxCount = 7;
-
-  uint8_t count_ = 0;
-};
 
 /// The evictable key lookup structures of a block or of a whole rowset.
 struct KeyCache {
@@ -147,8 +130,9 @@ class Block {
   Block(const Block&) = delete;
   ~Block();
 
-  /// Charges this object to its rowset, and reports there whether it has unsaved changes.
-  void set_rowset_charge(PageableCharge& charge);
+  /// Makes this block number `block_index` of a rowset. It charges this object to `charge`, reports
+  /// there whether it has unsaved changes, and adds the values that it gets to `indexes`.
+  void join_rowset(PageableCharge& charge, RowsetIndexes& indexes, size_t block_index);
   bool has_slots() const { return !slots.empty(); }
   bool has_page(size_t slot_index) const { return has_slots() && slots[slot_index].page; }
   BlockImage get_image() const { return {stored, stored_pages}; }
@@ -170,11 +154,11 @@ class Block {
   bool is_unsaved() const { return has_unsaved_slots() || deferred != nullptr; }
   /// Recomputes the charges for this object and its slots.
   void update_metadata_charge();
-  /// The next change of the rows or their bounds appends `block_index` to `stale_block_indexes`.
-  void report_next_change(std::vector<uint32_t>& stale_block_indexes, uint32_t block_index) {
+  /// The next change of the rows or their bounds appends the block's index to
+  /// `stale_block_indexes`.
+  void report_next_change(std::vector<uint32_t>& stale_block_indexes) {
     is_change_reported = false;
     stale_block_indexes_ = &stale_block_indexes;
-    block_index_ = block_index;
   }
 
   /// Requires an absent page, and that `page` has the stored values.
@@ -207,12 +191,20 @@ class Block {
       summary.deleted_row_count += int{slot.page.is_null(row)} - int{is_null(value)};
     }
     slot.updated_at = timestamp;
+    add_to_index(column, value);
     record_write(slot, value, slot.page.set_value(row, value));
   }
   [[gnu::always_inline]] void append_cell(const ColumnInfo& column, const ValueView& value) {
     Slot& slot = slots[column.slot];
     summary.string_bytes += get_string_size(value);
+    add_to_index(column, value);
     record_write(slot, value, slot.page.append_value(value));
+  }
+  /// Call it for each value that is being added to `deferred`, too.
+  [[gnu::always_inline]] void add_to_index(const ColumnInfo& column, const ValueView& value) {
+    if (column.is_indexed) [[unlikely]] {
+      indexes_->add_value(column.id, value, block_index_);
+    }
   }
   /// Accounts for a cell that is being added to `deferred`.
   void record_deferred_cell(const ColumnInfo& column, const ValueView& value, Timestamp timestamp) {
@@ -301,12 +293,14 @@ class Block {
   /// The charge of the clean pages, so that eviction can pass a block without any.
   int64_t cached_units_ = 0;
   PageableCharge slot_charge_;
-  /// The argument of set_rowset_charge, and what has been added to it.
+  /// An argument of join_rowset, and what has been added to it.
   PageableCharge* rowset_charge_ = nullptr;
   uint32_t charged_bytes_ : 31 = 0;
   bool is_counted_unsaved_ : 1 = false;
-  /// The arguments of report_next_change.
+  /// The other two.
   uint32_t block_index_ = 0;
+  RowsetIndexes* indexes_ = nullptr;
+  /// The argument of report_next_change.
   std::vector<uint32_t>* stale_block_indexes_ = nullptr;
 };
 

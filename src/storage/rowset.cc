@@ -16,12 +16,13 @@ size_t find_lower_bound(const std::vector<uint64_t>& prefixes, uint64_t prefix) 
 
 }  // namespace
 
-Rowset::Rowset(MemoryAccounts& accounts)
+Rowset::Rowset(MemoryAccounts& accounts, const ColumnLayout& layout, bool is_new)
     : keys(accounts.cache),
       statistics(*this, accounts.cache),
       block_charge_(accounts),
       pinned_charge_(accounts.metadata) {
   pinned_charge_.set_bytes(sizeof(Rowset));
+  indexes.apply_layout(accounts, layout, is_new);
 }
 
 void Rowset::set_stored(std::shared_ptr<const StoredRowset> stored,
@@ -45,6 +46,7 @@ void Rowset::restore_blocks(std::vector<std::unique_ptr<Block>> stored_blocks) {
 
 void Rowset::age_blocks() {
   keys.age_cache();
+  for (const auto& index : indexes.get_indexes()) index->age_runs();
   const auto is_in_use = [](const auto& block) {
     return block->has_slots() || block->keys.charge.get_bytes() != 0;
   };
@@ -76,7 +78,7 @@ Block& Rowset::add_block(std::unique_ptr<Block> block) {
   row_count += block->summary.row_count;
   block_prefixes_.emplace_back();
   running_max_prefixes_.emplace_back();
-  block->set_rowset_charge(block_charge_);
+  block->join_rowset(block_charge_, indexes, blocks.size());
   if (blocks.emplace_back(std::move(block))->summary.row_count != 0) update_key_bounds();
   return *blocks.back();
 }

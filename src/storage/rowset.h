@@ -26,7 +26,8 @@ struct KeySegment;
 /// Guarded by the mutex of its store. Its blocks are evicted together, once none has slots or
 /// unsaved changes, and load_rowset brings them back.
 struct Rowset {
-  explicit Rowset(MemoryAccounts& accounts);
+  /// It gets the indexes of `layout`, which are complete only if `is_new`.
+  Rowset(MemoryAccounts& accounts, const ColumnLayout& layout, bool is_new);
   ~Rowset() { blocks.clear(); }
 
   bool is_loaded() const { return !blocks.empty(); }
@@ -85,6 +86,7 @@ struct Rowset {
   /// See TabletStore::clone_store. Such a rowset does not grow.
   bool is_inherited = false;
   KeyCache keys;
+  RowsetIndexes indexes;
   /// The rowset serves the snapshots in [created_at, retired_at). A merge retires its inputs, which
   /// keep their history and no longer change, and creates its outputs at the same timestamp.
   Timestamp created_at;

@@ -20,7 +20,8 @@ constexpr double kMinBusyCleanupBytes = 32 << 20;
 
 double get_cleanup_score(const StoreState& state) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   const auto is_removable = [](const auto& entry) { return entry.second.use_count() == 1; };
-  if (state.has_unsaved_merge || std::ranges::any_of(state.unreferenced_files, is_removable)) {
+  if (state.has_unsaved_merge || state.has_unsaved_index_change ||
+      std::ranges::any_of(state.unreferenced_files, is_removable)) {
     return 1;
   }
   const TimestampMap& timestamps = state.timestamps;
@@ -95,6 +96,8 @@ class Store final : public TabletStore {
         state_->context.layouts.get_layout(std::move(schema), state_->get_writer_layout());
     const StoreLock lock(state_->mutex);
     for (const auto& rowset : state_->get_all_rowsets()) {
+      state_->has_unsaved_index_change |=
+          rowset->indexes.apply_layout(state_->accounts, *layout, /*is_rowset_empty=*/false);
       for (const auto& block : rowset->blocks) {
         if (block->has_slots()) block->add_slots(*layout);
       }

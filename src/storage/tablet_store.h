@@ -164,7 +164,7 @@ struct StoreStatus {
   /// A block exceeds max_block_string_bytes, so the next slice should wait for run_compaction.
   bool needs_split = false;
   /// From 1 up, a flush is due even without new writes: it would save the result of a compaction,
-  /// or free expired history or unreferenced file space.
+  /// build or drop an index, or free expired history or unreferenced file space.
   double cleanup_score = 0;
 };
 

@@ -46,6 +46,8 @@ struct ReadRecord {
   std::vector<RowKey> keys;
   /// The plan selects only rows whose counter is at least this.
   std::optional<int64_t> min_counter;
+  /// Unless this is empty, it selects only rows whose counter is one of these.
+  std::vector<Value> counters;
   /// The projected columns, other than the primary key.
   std::vector<ColumnSchema> columns;
   /// The snapshot had to cover every write acknowledged before start_time.

@@ -247,6 +247,7 @@ class KeyChecker {
     const ReadRecord& read = *event.read;
     text += fmt::format("read{} of {} keys", read.is_latest ? " latest" : "", read.keys.size());
     if (read.min_counter) text += fmt::format(" with c3>={}", *read.min_counter);
+    if (!read.counters.empty()) text += fmt::format(" with one of {} c3", read.counters.size());
     if (read.aggregate) return text + " -> aggregate";
     const auto row = read.rows.find(key_);
     if (row == read.rows.end()) return text + " -> absent";

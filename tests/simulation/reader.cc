@@ -18,6 +18,21 @@ std::vector<RowKey> make_key_interval(RowKey first, RowKey end) {
   return std::views::iota(first, end) | std::ranges::to<std::vector>();
 }
 
+/// Returns some counters that the latest reads have seen, so that an index lookup finds rows.
+std::vector<Value> draw_recent_counters(Random& random, const History& history) {
+  constexpr size_t kReadCount = 8;
+  std::vector<Value> counters;
+  for (const ReadRecord& read :
+       history.reads | std::views::reverse | std::views::take(kReadCount)) {
+    const auto column = std::ranges::find(read.columns, kCounterColumn, &ColumnSchema::id);
+    if (read.rows.empty() || column == read.columns.end()) continue;
+    const auto row =
+        std::next(read.rows.begin(), static_cast<ptrdiff_t>(random.draw_below(read.rows.size())));
+    counters.push_back(row->second[column - read.columns.begin()]);
+  }
+  return counters;
+}
+
 }  // namespace
 
 RecordedScan::RecordedScan(ClientProcess& process, Request request, Callback<void> on_done)
@@ -47,6 +62,10 @@ ScanPlan RecordedScan::make_plan() const {
   if (record.min_counter) {
     conditions.push_back(
         make_comparison(ExpressionKind::kGreaterOrEqual, counter, *record.min_counter));
+  }
+  if (!record.counters.empty()) {
+    conditions.push_back(make_predicate(ExpressionKind::kIn, {counter}));
+    conditions.back().values = record.counters;
   }
   if (!conditions.empty()) plan.filter = make_predicate(ExpressionKind::kAnd, conditions);
   if (record.aggregate) {
@@ -159,6 +178,8 @@ RecordedScan::Request Reader::draw_request() {
     record.keys = make_key_interval(first, first + 1 + random_.draw_below(key_count - first));
   }
   if (random_.draw_bool(0.2)) record.min_counter = random_.draw_below(2'000'000);
+  if (!request.uses_key_list && random_.draw_bool(0.25))
+    record.counters = draw_recent_counters(random_, workload_.history);
   if (random_.draw_bool(0.3)) request.options.replica_preference = ReplicaPreference::kFollower;
   if (random_.draw_bool(request.uses_key_list ? 0.1 : 0.5)) {
     record.aggregate.emplace();

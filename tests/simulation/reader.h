@@ -12,7 +12,7 @@ namespace nyala::simulation {
 class RecordedScan {
  public:
   struct Request {
-    /// Needs keys, min_counter, columns, is_latest, start_time and, to aggregate, an `aggregate`.
+    /// Needs keys, the filters, columns, is_latest, start_time and, to aggregate, an `aggregate`.
     ReadRecord record;
     /// Selects the keys by a key list instead of a filter. Otherwise they must be consecutive.
     bool uses_key_list = false;

@@ -1,5 +1,6 @@
 #include "simulation/row_model.h"
 
+#include <algorithm>
 #include <array>
 
 namespace nyala::simulation {
@@ -63,7 +64,10 @@ int64_t get_integer(const RowState& row, ColumnId column) {
 }
 
 bool is_selected(const RowState& row, const ReadRecord& read) {
-  return row.exists && (!read.min_counter || get_integer(row, kCounterColumn) >= *read.min_counter);
+  if (!row.exists) return false;
+  const int64_t counter = get_integer(row, kCounterColumn);
+  return (!read.min_counter || counter >= *read.min_counter) &&
+         (read.counters.empty() || std::ranges::contains(read.counters, Value(counter)));
 }
 
 std::vector<Value> project_row(const RowState& row, const ReadRecord& read) {

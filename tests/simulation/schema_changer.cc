@@ -56,6 +56,11 @@ pb::TableChange SchemaChanger::draw_change() {
     }
   } else if (std::exchange(lacks_first_range_, false)) {
     *change.mutable_add_range() = convert_to_message(make_range(scenario, 0));
+  } else if (random.draw_bool(0.3)) {
+    pb::TableChange::ColumnIdList& indexed = *change.mutable_set_indexed_columns();
+    for (const ColumnSchema& column : process_.table->schema.columns) {
+      if (random.draw_bool(0.6)) indexed.add_column_ids(column.id.value);
+    }
   } else if (column_names_.empty() || random.draw_bool(0.5)) {
     const ColumnSchema column{.type = draw_type(random)};
     pb::AddColumn& addition = *change.mutable_add_column();

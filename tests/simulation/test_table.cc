@@ -22,12 +22,13 @@ CreateTable make_table_definition(const Scenario& scenario) {
                          .history_window = scenario.history_window,
                          .replication_factor = scenario.replication_factor};
   Schema& schema = definition.schema;
-  schema.columns = {{kIdColumn, "id", {TypeKind::kInt64}, false},
-                    {kCounterColumn, "counter", {TypeKind::kInt64}, false, int64_t{0}},
-                    {kVersionColumn, "version", {TypeKind::kInt64}, false, int64_t{0}},
-                    {{5}, "note", {TypeKind::kText}},
-                    {{6}, "weight", {TypeKind::kFloat64}},
-                    {kLastPermanentColumn, "price", kDecimalType, true, Int128{100}}};
+  schema.columns = {
+      {kIdColumn, "id", {TypeKind::kInt64}, false},
+      {kCounterColumn, "counter", {TypeKind::kInt64}, false, int64_t{0}, /*is_indexed=*/true},
+      {kVersionColumn, "version", {TypeKind::kInt64}, false, int64_t{0}},
+      {{5}, "note", {TypeKind::kText}},
+      {{6}, "weight", {TypeKind::kFloat64}},
+      {kLastPermanentColumn, "price", kDecimalType, true, Int128{100}}};
   schema.key_columns = {kIdColumn};
   if (scenario.key_layout != KeyLayout::kId) {
     schema.columns.push_back({kZoneColumn, "zone", {TypeKind::kText}, false});

@@ -10,7 +10,8 @@
 namespace nyala {
 namespace {
 
-constexpr uint8_t kSchemaFormatVersion = 1;
+/// Only a schema with an index has this version. The others have version 1, without is_indexed.
+constexpr uint8_t kSchemaFormatVersion = 2;
 
 Result<void> validate_column(const ColumnSchema& column) {
   if (!column.id || column.name.empty() || !validate_value({TypeKind::kText}, column.name)) {
@@ -84,7 +85,8 @@ Result<void> validate_schema(const Schema& schema) {
 std::string encode_schema(const Schema& schema) {
   std::string encoded;
   ByteWriter writer(encoded);
-  writer.write_fixed(kSchemaFormatVersion);
+  const bool has_index = std::ranges::any_of(schema.columns, &ColumnSchema::is_indexed);
+  writer.write_fixed<uint8_t>(has_index ? kSchemaFormatVersion : 1);
   writer.write_fixed(schema.version);
   writer.write_varint(schema.columns.size());
   for (const ColumnSchema& column : schema.columns) {
@@ -93,6 +95,7 @@ std::string encode_schema(const Schema& schema) {
     write_type(writer, column.type);
     writer.write_fixed<uint8_t>(column.is_nullable);
     write_value(writer, view_value(column.default_value));
+    if (has_index) writer.write_fixed<uint8_t>(column.is_indexed);
   }
   writer.write_varint(schema.key_columns.size());
   writer.write_array<ColumnId>(schema.key_columns);
@@ -101,7 +104,8 @@ std::string encode_schema(const Schema& schema) {
 
 Result<Schema> decode_schema(std::string_view encoded) {
   ByteReader reader(encoded);
-  if (const auto version = reader.read_fixed<uint8_t>(); version > kSchemaFormatVersion) {
+  const auto version = reader.read_fixed<uint8_t>();
+  if (version > kSchemaFormatVersion) {
     return make_error(ErrorCode::kUnsupported, "decode_schema: format_version={} maximum={}",
                       version, kSchemaFormatVersion);
   }
@@ -111,7 +115,8 @@ Result<Schema> decode_schema(std::string_view encoded) {
                               .name = std::string(reader.read_string()),
                               .type = read_type(reader),
                               .is_nullable = reader.read_fixed<uint8_t>() != 0,
-                              .default_value = read_value(reader)});
+                              .default_value = read_value(reader),
+                              .is_indexed = version >= 2 && reader.read_fixed<uint8_t>() != 0});
   }
   for (size_t count = reader.read_count(); count > 0; --count) {
     schema.key_columns.push_back(reader.read_fixed<ColumnId>());

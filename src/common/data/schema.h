@@ -19,6 +19,8 @@ struct ColumnSchema {
   /// Stored when an insert omits the column, and read from rows older than the column.
   /// It never changes after the column is created.
   Value default_value;
+  /// Each tablet keeps a secondary index of the column. No result depends on it.
+  bool is_indexed = false;
 
   friend bool operator==(const ColumnSchema&, const ColumnSchema&) = default;
 };

@@ -1,6 +1,7 @@
 #include "exec/plan/range_pruning.h"
 
 #include <bit>
+#include <utility>
 
 #include "exec/plan/block_pruning.h"
 
@@ -8,19 +9,38 @@ namespace nyala::exec {
 
 void RangePruner::select_ranges(const BlockDirectory& directory, uint32_t directory_index,
                                 std::vector<SelectedRange>& ranges) {
+  if (directory_ == nullptr) {
+    index_filter_ = IndexFilter(plan_.source.filter,
+                                [&](ColumnId column) { return directory.is_indexed(column); });
+  }
   directory_ = &directory;
+  candidate_rowset_index_.reset();
   const ConjunctSet all_conjuncts = plan_.conjuncts.size() >= kMaxConjunctCount
                                         ? ~ConjunctSet{0}
                                         : (ConjunctSet{1} << plan_.conjuncts.size()) - 1;
-  for (const BlockRange range : directory.get_ranges()) {
+  for (BlockRange range : directory.get_ranges()) {
     const std::optional<ConjunctSet> undecided = decide_conjuncts(range, all_conjuncts);
     if (!undecided) {
       pruned_block_count_ += range.get_block_count();
       continue;
     }
+    if (!index_filter_.is_empty()) range = narrow_range(range);
+    if (range.get_block_count() == 0) continue;
     const ConjunctSet undecidable = find_undecidable_conjuncts(range, *undecided);
     split_range({directory_index, range, undecidable}, *undecided & ~undecidable, ranges);
   }
+}
+
+BlockRange RangePruner::narrow_range(BlockRange range) {
+  if (std::exchange(candidate_rowset_index_, range.rowset_index) != range.rowset_index) {
+    candidate_blocks_ = index_filter_.find_blocks(*directory_, range.rowset_index);
+  }
+  const uint32_t block_count = range.get_block_count();
+  if (candidate_blocks_.none()) range.end_block = range.first_block;
+  while (range.get_block_count() != 0 && !candidate_blocks_[range.first_block]) ++range.first_block;
+  while (range.get_block_count() != 0 && !candidate_blocks_[range.end_block - 1]) --range.end_block;
+  pruned_block_count_ += block_count - range.get_block_count();
+  return range;
 }
 
 std::optional<ConjunctSet> RangePruner::decide_conjuncts(BlockRange range, ConjunctSet conjuncts) {
@@ -75,6 +95,19 @@ void RangePruner::split_range(SelectedRange range, ConjunctSet open_conjuncts,
     return;
   }
   range.undecided_conjuncts |= open_conjuncts;
+  if (index_filter_.is_empty()) return append_range(range, ranges);
+  for (uint32_t block = blocks.first_block; block < blocks.end_block; ++block) {
+    range.blocks = {blocks.rowset_index, block, block + 1};
+    if (candidate_blocks_[block]) {
+      append_range(range, ranges);
+    } else {
+      ++pruned_block_count_;
+    }
+  }
+}
+
+void RangePruner::append_range(const SelectedRange& range, std::vector<SelectedRange>& ranges) {
+  const BlockRange blocks = range.blocks;
   if (!ranges.empty()) {
     SelectedRange& last = ranges.back();
     if (last.directory_index == range.directory_index &&

@@ -1,4 +1,4 @@
-// Decides a filter for whole ranges of blocks, from their statistics.
+// Decides a filter for whole ranges of blocks, from their statistics and indexes.
 #pragma once
 
 #include <deque>
@@ -7,6 +7,7 @@
 
 #include "exec/block_directory.h"
 #include "exec/plan/compiled_plan.h"
+#include "exec/plan/index_filter.h"
 
 namespace nyala::exec {
 
@@ -28,11 +29,16 @@ class RangePruner {
   explicit RangePruner(const CompiledPlan& plan) : plan_(plan) {}
 
   /// Appends the parts of the directory's ranges that may have a matching row, in their order.
+  /// May read index files. All directories must be of one table.
   void select_ranges(const BlockDirectory& directory, uint32_t directory_index,
                      std::vector<SelectedRange>& ranges);
   uint64_t get_pruned_block_count() const { return pruned_block_count_; }
 
  private:
+  /// Sets candidate_blocks_, and returns the part of `range` from its first to its last candidate.
+  BlockRange narrow_range(BlockRange range);
+  /// Extends the last of `ranges` instead, if `range` continues it.
+  static void append_range(const SelectedRange& range, std::vector<SelectedRange>& ranges);
   /// Returns those of `conjuncts` that are undecided, or nothing if one of them cannot be true.
   std::optional<ConjunctSet> decide_conjuncts(BlockRange range, ConjunctSet conjuncts);
   /// Returns those of `conjuncts` that are undecided in the first and the last block of `range`.
@@ -43,6 +49,11 @@ class RangePruner {
 
   const CompiledPlan& plan_;
   const BlockDirectory* directory_ = nullptr;
+  /// Derived for the first directory.
+  IndexFilter index_filter_;
+  /// With an index filter: its result for the rowset candidate_rowset_index_ of directory_.
+  BlockSet candidate_blocks_;
+  std::optional<uint32_t> candidate_rowset_index_;
   /// The conjunct that last pruned a range. It is tried first.
   ConjunctSet pruning_conjunct_ = 0;
   uint64_t pruned_block_count_ = 0;

@@ -235,6 +235,12 @@ Result<void> apply_change(pb::TableRecord& table, Schema& schema, const pb::Tabl
       return set_replication_factor(definition, change.set_replication_factor());
     case pb::TableChange::kSetTabletCount:
       return set_tablet_count(table, change.set_tablet_count());
+    case pb::TableChange::kSetIndexedColumns:
+      for (ColumnSchema& column : schema.columns) {
+        column.is_indexed =
+            std::ranges::contains(change.set_indexed_columns().column_ids(), column.id.value);
+      }
+      return {};
     case pb::TableChange::kSetSqlRules:
       *definition.mutable_sql_rules() = remove_shared_defaults(change.set_sql_rules(), schema);
       return {};

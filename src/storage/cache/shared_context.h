@@ -23,6 +23,8 @@ struct StorageMetrics {
   prometheus::Counter& page_list_loads;
   prometheus::Counter& directory_loads;
   prometheus::Counter& key_index_builds;
+  prometheus::Counter& index_builds;
+  prometheus::Counter& index_chunk_reads;
   prometheus::Counter& deferred_writes;
   prometheus::Counter& undo_reads;
   prometheus::Counter& flushes;

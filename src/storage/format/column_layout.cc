@@ -55,6 +55,7 @@ ColumnLayout::ColumnLayout(Schema schema, const ColumnLayout* previous, MemoryAc
   for (ColumnInfo& column : columns_) {
     if (const ColumnSchema* declared = schema_.find_column(column.id)) {
       column.is_nullable = declared->is_nullable;
+      column.is_indexed = declared->is_indexed;
       column.type = declared->type;
       column.default_value = view_value(declared->default_value);
     }

@@ -49,6 +49,7 @@ struct ColumnInfo {
   uint32_t slot = 0;
   PhysicalType physical_type = PhysicalType::kInt64;
   bool is_nullable = true;
+  bool is_indexed = false;
   Type type;
   /// Null unless the physical type is kBytes and the column is not the whole key.
   std::shared_ptr<StringDictionary> dictionary;

@@ -160,6 +160,12 @@ void read_manifest_body(ByteReader& reader, OpenFileCache& open_files, const std
     rowset.stored = std::make_shared<const StoredRowset>(
         read_stored_rowset(reader, rowset.directory, manifest.files));
   }
+  // Without an index, the manifest ends here.
+  if (reader.is_at_end()) return;
+  for (RowsetEntry& rowset : manifest.rowsets) {
+    rowset.indexes.resize(reader.read_count());
+    for (StoredIndex& index : rowset.indexes) index = read_stored_index(reader, manifest.files);
+  }
 }
 
 }  // namespace
@@ -198,6 +204,11 @@ std::string encode_manifest(const Manifest& manifest, uint64_t file_number) {
   for (const RowsetEntry& rowset : manifest.rowsets) {
     output.write_fixed(rowset.stored != nullptr);
     if (rowset.stored != nullptr) write_stored_rowset(output, *rowset.stored);
+  }
+  if (std::ranges::none_of(manifest.schema.columns, &ColumnSchema::is_indexed)) return encoded;
+  for (const RowsetEntry& rowset : manifest.rowsets) {
+    output.write_varint(rowset.indexes.size());
+    for (const StoredIndex& index : rowset.indexes) write_stored_index(output, index);
   }
   return encoded;
 }

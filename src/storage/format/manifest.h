@@ -12,6 +12,7 @@
 #include "storage/format/extent_buffer.h"
 #include "storage/format/timestamp_map.h"
 #include "storage/history/history_retention.h"
+#include "storage/index/index_run.h"
 
 namespace nyala::storage {
 
@@ -24,6 +25,8 @@ struct RowsetEntry {
   bool is_inherited = false;
   /// Null if the directory is of a format version below 5.
   std::shared_ptr<const StoredRowset> stored;
+  /// Lacks the indexes that are not built yet.
+  std::vector<StoredIndex> indexes;
 };
 
 /// The root of the state at one flush.

@@ -40,6 +40,7 @@ class BlockFlusher {
   /// Appends the extents that flush_column may copy.
   void collect_moved_extents(const ColumnInfo& column, std::vector<Extent>& extents) const;
   Result<void> flush_column(const ColumnInfo& column);
+  bool is_column_changed(const ColumnInfo& column) const { return slots_[column.slot].is_changed; }
   /// Sets BlockSummary::deleted_row_weight, if rows were deleted or reinserted.
   Result<void> weigh_deleted_rows();
   /// Sets the summary and the pages of `stored`, and returns the page list.

@@ -47,7 +47,8 @@ void FileUsage::add_history(const std::shared_ptr<const DataFile>& file, uint64_
 void FileUsage::add_rowset(const RowsetEntry& rowset, const StoredRowset& stored,
                            const TimestampSet& retained) {
   directory_bytes_ += stored.metadata_bytes;
-  for (const auto& [file, size_bytes, expires_at] : stored.usages) {
+  const auto add_usage = [&](const StoredRowset::Usage& usage) {
+    const auto& [file, size_bytes, expires_at] = usage;
     if (expires_at) {
       add_history(file, size_bytes, expires_at, retained);
     } else if (rowset.retired_at <= kMaxTimestamp) {
@@ -55,6 +56,12 @@ void FileUsage::add_rowset(const RowsetEntry& rowset, const StoredRowset& stored
     } else {
       get_entry(file).data_bytes += size_bytes;
       if (!rowset.is_inherited) row_bytes_ += size_bytes;
+    }
+  };
+  std::ranges::for_each(stored.usages, add_usage);
+  for (const StoredIndex& index : rowset.indexes) {
+    for (const IndexRun* run : {&index.base, &index.delta}) {
+      if (run->chunk_table) add_usage({run->chunk_table.file, run->get_size_bytes()});
     }
   }
 }

@@ -1,7 +1,7 @@
 #include "storage/maintenance/flush.h"
 
+#include "storage/maintenance/index_flusher.h"
 #include "storage/maintenance/merge.h"
-#include "storage/maintenance/rowset_flusher.h"
 
 namespace nyala::storage {
 namespace {
@@ -70,6 +70,10 @@ Flush::Flush(std::shared_ptr<StoreState> shared_state, FlushMark mark,
                          .is_clustered = rowset->is_clustered,
                          .is_tail = rowset.get() == state.live->get_tail(),
                          .is_inherited = rowset->is_inherited}});
+    for (const std::shared_ptr<RowsetIndex>& index : rowset->indexes.get_indexes()) {
+      index->begin_flush();
+      rowsets_.back().indexes.push_back({index});
+    }
   }
 }
 
@@ -106,6 +110,7 @@ Result<void> Flush::write_file(DataFileWriter& writer) {
                            state_->get_durable_state().file_usage.choose_files_to_empty(),
                            writer};
   RowsetFlusher flusher(*state_, target, layout_, working_memory_);
+  IndexFlusher index_flusher(*state_, target);
   Manifest manifest{layout_->get_schema(), std::move(mark_), timestamp_, servable_,
                     timestamps_,           deleted_rows_};
   result_.log_time = timestamp_;
@@ -115,6 +120,7 @@ Result<void> Flush::write_file(DataFileWriter& writer) {
   result_.file_usage.add_file(writer.get_file());
   for (FlushedRowset& flushed : rowsets_) {
     RETURN_IF_ERROR(flusher.flush_rowset(flushed));
+    RETURN_IF_ERROR(index_flusher.flush_indexes(flushed));
     result_.file_usage.add_rowset(flushed.entry, *flushed.entry.stored, retained_);
     manifest.rowsets.push_back(flushed.entry);
   }
@@ -131,6 +137,10 @@ void Flush::install_result() {
     if (flushed.entry.stored != rowset.get_stored()) {
       const StoreLock lock(state.mutex);
       rowset.set_stored(flushed.entry.stored, layout_);
+    }
+    for (const FlushedIndex& changed : flushed.indexes) {
+      const StoreLock lock(state.mutex);
+      changed.index->complete_flush(changed.stored);
     }
     for (size_t index = 0; index < flushed.blocks.size(); ++index) {
       BlockImage replaced;  // Destroyed after the lock is released.
@@ -151,6 +161,11 @@ void Flush::install_result() {
   for (const auto& [number, file] : referenced_files) state.unreferenced_files.erase(number);
   state.durable = std::move(result_);
   state.has_unsaved_merge = false;
+  // After a schema change during the flush, another one must examine the indexes.
+  state.has_unsaved_index_change &=
+      state.layout != layout_ ||
+      !std::ranges::all_of(state.live->get_rowsets(), &RowsetIndexes::is_complete,
+                           &Rowset::indexes);
 }
 
 void Flush::remove_obsolete_files() {

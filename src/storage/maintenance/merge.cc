@@ -177,10 +177,11 @@ Result<void> Merge::write_outputs() {
     // Where long rows end a batch early, the next one would measure the same rows again.
     batch_row_count = std::min(max_batch_row_count, builder.get_preferred_row_count());
   } while (!range.lower.empty());
+  ASSIGN_OR_RETURN(RowsetList outputs, builder.finish_rowsets());
   RETURN_IF_ERROR(write_merge_footer(writer));
   RETURN_IF_ERROR(state_.commit_file(writer));
   context.metrics.merge_bytes.Increment(static_cast<double>(writer.get_file()->size_bytes));
-  add_outputs(builder.take_rowsets());
+  add_outputs(std::move(outputs));
   return {};
 }
 
@@ -222,7 +223,8 @@ Result<size_t> Merge::replay_changes() {
     }
   }
   RETURN_IF_ERROR(reinserted.write_batch(true));
-  add_outputs(reinserted.take_rowsets());
+  ASSIGN_OR_RETURN(RowsetList outputs, reinserted.finish_rowsets());
+  add_outputs(std::move(outputs));
   timestamp_ = target_timestamp;
   return changed_row_count;
 }

@@ -59,7 +59,7 @@ Result<void> restore_rowsets(StoreState& state, const Manifest& manifest) {
   RowsetList live_rowsets;
   Rowset* tail = nullptr;
   for (const RowsetEntry& entry : manifest.rowsets) {
-    const auto rowset = std::make_shared<Rowset>(state.accounts);
+    const auto rowset = std::make_shared<Rowset>(state.accounts, *layout, /*is_new=*/false);
     rowset->created_at = entry.created_at;
     rowset->retired_at = entry.retired_at;
     rowset->is_clustered = entry.is_clustered;
@@ -68,6 +68,16 @@ Result<void> restore_rowsets(StoreState& state, const Manifest& manifest) {
       rowset->set_stored(entry.stored, layout);
     } else {
       RETURN_IF_ERROR(load_unconverted_rowset(state, manifest, entry, retained.horizon, *rowset));
+    }
+    for (const StoredIndex& stored : entry.indexes) {
+      RowsetIndex* index = rowset->indexes.find_index(stored.column);
+      if (index == nullptr) {
+        return make_error(ErrorCode::kCorruption,
+                          "open_store: column_id={} has a saved index but is not indexed: "
+                          "directory={}",
+                          stored.column, state.directory);
+      }
+      index->complete_flush(stored);
     }
     state.accounts.record_block(rowset->get_stored()->shape.max_block_string_bytes);
     const StoreLock lock(state.mutex);
@@ -79,6 +89,7 @@ Result<void> restore_rowsets(StoreState& state, const Manifest& manifest) {
       state.retired.push_back(rowset);
     } else {
       live_rowsets.push_back(rowset);
+      state.has_unsaved_index_change |= !rowset->indexes.is_complete();
       if (entry.is_tail) tail = rowset.get();
     }
   }

@@ -1,5 +1,6 @@
 #include "storage/maintenance/rowset_builder.h"
 
+#include "exec/plan/index_filter.h"
 #include "storage/allocation_scope.h"
 #include "storage/index/key_lookup.h"
 #include "storage/maintenance/block_flusher.h"
@@ -91,8 +92,11 @@ Result<void> RowsetBuilder::measure_rows(std::span<SourceRow> rows) {
 }
 
 void RowsetBuilder::charge_memory(size_t page_bytes) {
-  const size_t batch_bytes = rows_.capacity() * sizeof(SourceRow) + keys_.get_size_bytes() +
-                             sources_.size() * sizeof(BlockReader);
+  // For each index, a hash in its output block and an entry of the last rowset.
+  const size_t index_bytes = (sizeof(uint32_t) + sizeof(IndexEntry)) *
+                             std::ranges::count_if(layout_.get_columns(), &ColumnInfo::is_indexed);
+  const size_t batch_bytes = rows_.capacity() * (sizeof(SourceRow) + index_bytes) +
+                             keys_.get_size_bytes() + sources_.size() * sizeof(BlockReader);
   state_.context.charge_working_memory(
       working_memory_,
       batch_bytes + page_bytes + (writer_ != nullptr ? DataFileWriter::kMaxBufferBytes : 0));
@@ -206,6 +210,12 @@ Result<void> RowsetBuilder::copy_column(const ColumnInfo& column,
       values.push_back(source_pages[source.source_index].get_value(source.row));
       output.stored.summary.string_bytes += get_own_size(column, values.back());
     }
+    if (column.is_indexed) {
+      std::vector<uint32_t>& hashes = output.value_hashes[column.id];
+      for (const ValueView& value : values) {
+        if (!is_null(value)) hashes.push_back(exec::hash_indexed_value(value));
+      }
+    }
     // A page that is not stored has the default in every row.
     if (writer_ != nullptr && !is_key &&
         std::ranges::all_of(values, std::bind_front(is_shared_default, std::cref(column))))
@@ -242,10 +252,41 @@ Result<void> RowsetBuilder::finish_block(OutputBlock& output) {
         {std::make_shared<const StoredBlock>(std::move(output.stored)), std::move(pages)}, layout_);
   }
   if (rowsets_.empty() || rowsets_.back()->get_fullness(state_.context.options) >= 1) {
-    rowsets_.emplace_back(std::make_shared<Rowset>(state_.accounts))->is_clustered = true;
+    RETURN_IF_ERROR(write_indexes());
+    rowsets_.push_back(std::make_shared<Rowset>(state_.accounts, layout_, /*is_new=*/true));
+    rowsets_.back()->is_clustered = true;
   }
   rowsets_.back()->add_block(std::move(output.block));
+  index_last_block(output);
   return {};
+}
+
+void RowsetBuilder::index_last_block(const OutputBlock& output) {
+  const Rowset& rowset = *rowsets_.back();
+  const size_t block_index = rowset.blocks.size() - 1;
+  for (const auto& [column, hashes] : output.value_hashes) {
+    if (writer_ == nullptr) {
+      RowsetIndex& index = *rowset.indexes.find_index(column);
+      for (const uint32_t hash : hashes) index.add_entry(make_index_entry(hash, block_index));
+    } else {
+      std::vector<IndexEntry>& entries = index_entries_[column];
+      for (const uint32_t hash : hashes) entries.push_back(make_index_entry(hash, block_index));
+    }
+  }
+}
+
+Result<void> RowsetBuilder::write_indexes() {
+  for (auto& [column, entries] : std::exchange(index_entries_, {})) {
+    StoredIndex stored{.column = column};
+    ASSIGN_OR_RETURN(stored.base, write_index_run(*writer_, entries));
+    rowsets_.back()->indexes.find_index(column)->complete_flush(stored);
+  }
+  return {};
+}
+
+Result<RowsetList> RowsetBuilder::finish_rowsets() {
+  RETURN_IF_ERROR(write_indexes());
+  return std::move(rowsets_);
 }
 
 }  // namespace nyala::storage

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -41,7 +42,8 @@ class RowsetBuilder {
   /// Returns how many rows are worth adding to the next batch, judged by the last one's strings.
   size_t get_preferred_row_count() const { return preferred_row_count_; }
 
-  RowsetList take_rowsets() { return std::move(rowsets_); }
+  /// Call it after the last batch, and before the writer's file ends.
+  Result<RowsetList> finish_rowsets();
 
  private:
   struct SourceRow {
@@ -57,6 +59,8 @@ class RowsetBuilder {
     StoredBlock stored;
     /// By slot.
     std::vector<StoredPage> pages;
+    /// The hashes of the values of each indexed column.
+    std::map<ColumnId, std::vector<uint32_t>> value_hashes;
   };
 
   /// Adds the true size of their strings to `rows`, which are of the last source.
@@ -70,6 +74,10 @@ class RowsetBuilder {
                                               std::span<const OutputBlock> outputs);
   Result<void> copy_column(const ColumnInfo& column, std::vector<OutputBlock>& outputs);
   Result<void> finish_block(OutputBlock& output);
+  /// Adds the values of the last block to the indexes of its rowset.
+  void index_last_block(const OutputBlock& output);
+  /// Saves index_entries_ as the indexes of the last rowset.
+  Result<void> write_indexes();
   /// Charges the batch's keys, the writer's buffer and `page_bytes`.
   void charge_memory(size_t page_bytes);
 
@@ -85,6 +93,8 @@ class RowsetBuilder {
   StringArena keys_;
   size_t preferred_row_count_ = SIZE_MAX;
   RowsetList rowsets_;
+  /// With a writer: the entries of the last rowset.
+  std::map<ColumnId, std::vector<IndexEntry>> index_entries_;
   MemoryCharge working_memory_{state_.context.working_memory};
 };
 

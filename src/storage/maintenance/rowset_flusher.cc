@@ -91,8 +91,9 @@ Result<void> RowsetFlusher::flush_rowset(FlushedRowset& flushed) {
     }
   }
   for (std::span<ChangedBlock* const> rest = paged_blocks; !rest.empty();) {
-    ASSIGN_OR_RETURN(const size_t count,
-                     write_group(rest.first(std::min(rest.size(), ReadAhead::kMaxBlockCount))));
+    ASSIGN_OR_RETURN(
+        const size_t count,
+        write_group(rest.first(std::min(rest.size(), ReadAhead::kMaxBlockCount)), flushed.indexes));
     rest = rest.subspan(count);
   }
   // The page lists are together, so that a scan reads them with one request.
@@ -121,7 +122,8 @@ Result<void> RowsetFlusher::flush_rowset(FlushedRowset& flushed) {
   return {};
 }
 
-Result<size_t> RowsetFlusher::write_group(std::span<ChangedBlock* const> blocks) {
+Result<size_t> RowsetFlusher::write_group(std::span<ChangedBlock* const> blocks,
+                                          std::span<FlushedIndex> indexes) {
   const AllocationScope allocation_scope(state_.context);
   std::vector<MetadataPin> slot_pins;
   std::vector<Block*> loaded_blocks;
@@ -158,6 +160,10 @@ Result<size_t> RowsetFlusher::write_group(std::span<ChangedBlock* const> blocks)
   }
   for (size_t index = 0; index < flushers.size(); ++index) {
     ChangedBlock& changed = *blocks[index];
+    for (FlushedIndex& flushed : indexes) {
+      flushed.changed_blocks[changed.index] =
+          flushers[index].is_column_changed(*layout_->find_column(flushed.index->get_column()));
+    }
     RETURN_IF_ERROR(flushers[index].weigh_deleted_rows());
     changed.pages = flushers[index].finish_pages(*changed.stored);
     RETURN_IF_ERROR(write_filter_and_undo(changed, flushers[index].get_undo_chunks()));

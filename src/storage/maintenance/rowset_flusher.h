@@ -8,6 +8,15 @@
 
 namespace nyala::storage {
 
+/// An index of a rowset and what a flush has written of it.
+struct FlushedIndex {
+  std::shared_ptr<RowsetIndex> index;
+  /// The blocks in which the column has changed since the last flush.
+  BlockSet changed_blocks;
+  /// Absent if the index stays incomplete.
+  std::optional<StoredIndex> stored;
+};
+
 /// A rowset and what a flush has written of it.
 struct FlushedRowset {
   std::shared_ptr<Rowset> rowset;
@@ -17,6 +26,8 @@ struct FlushedRowset {
   /// Empty if the flush did not have to examine them. An unchanged element has Block::stored.
   std::vector<BlockImage> blocks;
   RowsetPins pins;
+  /// The indexes that it had when the flush began.
+  std::vector<FlushedIndex> indexes;
 };
 
 /// Reads only the metadata of the blocks that change. Requires being the maintenance operation.
@@ -26,7 +37,8 @@ class RowsetFlusher {
   RowsetFlusher(StoreState& state, const FlushTarget& target,
                 std::shared_ptr<const ColumnLayout> layout, MemoryCharge& charge);
 
-  /// Sets the directory and the summary in `flushed.entry`, and the members after it.
+  /// Sets the directory and the summary in `flushed.entry`, its blocks and pins, and
+  /// FlushedIndex::changed_blocks.
   Result<void> flush_rowset(FlushedRowset& flushed);
   uint64_t get_undo_bytes() const { return undo_flusher_.get_written_bytes(); }
 
@@ -48,7 +60,8 @@ class RowsetFlusher {
   /// Also fills flushed.blocks with the previous images.
   std::vector<ChangedBlock> find_changed_blocks(FlushedRowset& flushed) const;
   /// Writes the pages, Bloom filters and undo of some leading `blocks`, and returns their number.
-  Result<size_t> write_group(std::span<ChangedBlock* const> blocks);
+  Result<size_t> write_group(std::span<ChangedBlock* const> blocks,
+                             std::span<FlushedIndex> indexes);
   Result<void> write_filter_and_undo(ChangedBlock& changed, std::span<const UndoChunk> chunks);
   Result<Extent> write_bloom_filter(Block& block);
 

@@ -34,6 +34,24 @@ Result<void> collect_extents(SharedContext& context, BlockImage image,
   return {};
 }
 
+/// Returns the size of the saved indexes of `rowset`.
+Result<size_t> verify_indexes(const StoreState& state, const Rowset& rowset) {
+  std::vector<StoredIndex> indexes;
+  StoreLock lock(state.mutex);
+  for (const auto& index : rowset.indexes.get_indexes()) {
+    if (index->is_complete()) indexes.push_back(index->get_stored());
+  }
+  lock.unlock();
+  size_t size_bytes = 0;
+  for (const StoredIndex& index : indexes) {
+    std::vector<IndexEntry> entries;
+    RETURN_IF_ERROR(read_index_run(index.base, entries));
+    RETURN_IF_ERROR(read_index_run(index.delta, entries));
+    size_bytes += index.base.get_size_bytes() + index.delta.get_size_bytes();
+  }
+  return size_bytes;
+}
+
 }  // namespace
 
 // It reads the metadata from the files too, which verifies it and leaves the cache alone.
@@ -61,7 +79,10 @@ Result<bool> scrub_blocks(const StoreState& state, size_t target_bytes, ScrubPos
         size_bytes += extent.size;
     }
     RETURN_IF_ERROR(verify_extents(state.context, extents));
-    if (next.block_index >= blocks.size()) next = {next.rowset_index + 1};
+    if (next.block_index < blocks.size()) continue;
+    ASSIGN_OR_RETURN(const size_t index_bytes, verify_indexes(state, *rowsets[next.rowset_index]));
+    size_bytes += index_bytes;
+    next = {next.rowset_index + 1};
   }
   position = next;
   return false;

@@ -105,7 +105,7 @@ void RowsetStatistics::refresh_changed_blocks() {
     Block& block = *rowset_.blocks[index];
     appends_[index] = {block.summary.appended_at, block.summary.row_count};
     for (SlotColumn& column : columns_) copy_slot(column, index);
-    block.report_next_change(stale_block_indexes_, index);
+    block.report_next_change(stale_block_indexes_);
   }
   stale_block_indexes_.clear();
   for (SlotColumn& column : columns_) column.total = column.summarize_blocks(0, appends_.size());

@@ -1,5 +1,6 @@
 #include "storage/read/snapshot_directory.h"
 
+#include "storage/index/index_lookup.h"
 #include "storage/read/snapshot_cursor.h"
 
 namespace nyala::storage {
@@ -77,6 +78,19 @@ void SnapshotDirectory::read_versions(BlockRange range, std::span<const ColumnId
   Rowset& rowset = get_rowset(range.rowset_index);
   rowset.usage.record_use();
   rowset.statistics.read_versions(range, read_columns, versions);
+}
+
+bool SnapshotDirectory::is_indexed(ColumnId column_id) const {
+  const ColumnInfo* column = snapshot_->layout->find_column(column_id);
+  return column != nullptr && column->is_indexed;
+}
+
+BlockSet SnapshotDirectory::find_indexed_blocks(uint32_t rowset_index, ColumnId column,
+                                                std::span<const uint32_t> hashes) const {
+  // The pages have the same values, and the scrub reports the damage.
+  return find_candidate_blocks(*snapshot_->state, get_rowset(rowset_index), column,
+                               snapshot_->timestamp, hashes)
+      .value_or(~BlockSet());
 }
 
 std::unique_ptr<BlockCursor> SnapshotDirectory::open_cursor(BlockRange range,

@@ -21,6 +21,9 @@ class SnapshotDirectory final : public BlockDirectory {
                                  StringScratch& scratch) const override;
   void read_versions(BlockRange range, std::span<const ColumnId> columns,
                      std::span<BlockVersion> versions) const override;
+  bool is_indexed(ColumnId column) const override;
+  BlockSet find_indexed_blocks(uint32_t rowset_index, ColumnId column,
+                               std::span<const uint32_t> hashes) const override;
   std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const override;
 
  private:

@@ -101,6 +101,7 @@ class WorkloadGenerator {
  public:
   explicit WorkloadGenerator(uint64_t seed)
       : random_(seed),
+        index_random_(~seed),
         style_offset_(random_()),
         key_count_(size_t{20} << random_.draw_below(7)),
         has_ascending_keys_(random_.draw_bool(0.5)),
@@ -116,6 +117,7 @@ class WorkloadGenerator {
       schema.columns.push_back({last_column_id_, fmt::format("k{}", last_column_id_), type, false});
     }
     for (size_t count = random_.draw_below(7); count > 0; --count) add_column();
+    toggle_indexes();
   }
 
   void alter_schema() {
@@ -128,6 +130,7 @@ class WorkloadGenerator {
     } else {
       add_column();
     }
+    toggle_indexes();
   }
 
   /// `recent_timestamp` is used for compare-and-set.
@@ -169,6 +172,10 @@ class WorkloadGenerator {
   Schema schema;
 
  private:
+  void toggle_indexes() {
+    for (ColumnSchema& column : schema.columns) column.is_indexed ^= index_random_.draw_bool(0.4);
+  }
+
   void add_column() {
     last_column_id_ = last_column_id_ + (random_.draw_bool(0.1) ? 200 : 1);
     ColumnSchema column{last_column_id_, fmt::format("c{}", last_column_id_),
@@ -305,6 +312,7 @@ class WorkloadGenerator {
   }
 
   Random random_;
+  Random index_random_;
   uint64_t style_offset_;
   uint64_t key_count_;
   bool has_ascending_keys_;

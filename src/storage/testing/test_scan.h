@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "exec/plan/index_filter.h"
 #include "storage/format/bitmap.h"
 #include "storage/testing/test_model.h"
 
@@ -91,6 +92,43 @@ inline Result<void> read_cursor(
   }
 }
 
+/// Checks that the index of `column` returns `block` for each value that a visible row has there.
+inline Result<void> check_index_entries(const BlockDirectory& directory, BlockRange block,
+                                        const ColumnSchema& column,
+                                        const std::function<void()>& between_calls) {
+  const auto cursor = directory.open_cursor(block, /*reads_all_keys=*/true);
+  ASSIGN_OR_RETURN(const size_t row_count, cursor->advance_block());
+  if (row_count == 0) return {};
+  ASSIGN_OR_RETURN(const uint64_t* visible_rows, cursor->read_visible_rows());
+  ASSIGN_OR_RETURN(const Vector vector, cursor->read_column(column.id, {}));
+  between_calls();
+  for (size_t row = 0; row < row_count; ++row) {
+    const ValueView value = read_vector_value(vector, get_physical_type(column.type), row);
+    if (is_null(value) || (visible_rows != nullptr && !is_bit_set(visible_rows, row))) continue;
+    const std::array hashes{exec::hash_indexed_value(value)};
+    EXPECT_TRUE(
+        directory.find_indexed_blocks(block.rowset_index, column.id, hashes)[block.first_block])
+        << "column_id=" << column.id.value << " block=" << block.first_block << " row=" << row;
+  }
+  return {};
+}
+
+inline Result<void> check_indexes(const TabletSnapshot& snapshot,
+                                  const std::function<void()>& between_calls) {
+  for (const ColumnSchema& column : snapshot.get_schema().columns) {
+    if (!column.is_indexed) continue;
+    const auto directory = snapshot.open_directory({});
+    for (const auto [rowset_index, first_block, end_block] : directory->get_ranges()) {
+      for (uint32_t block = first_block; block < end_block; ++block) {
+        RETURN_IF_ERROR(check_index_entries(*directory, {rowset_index, block, block + 1}, column,
+                                            between_calls));
+      }
+    }
+  }
+  return {};
+}
+
+/// Without a selection, it checks the indexes too.
 inline Result<TableContents> read_snapshot(
     const TabletSnapshot& snapshot, RowSelection selection = {}, size_t part_count = 1,
     const std::function<void()>& between_calls = [] {}) {
@@ -100,6 +138,8 @@ inline Result<TableContents> read_snapshot(
     RETURN_IF_ERROR(read_cursor(*snapshot.open_cursor(selection, part, part_count),
                                 snapshot.get_schema(), contents, between_calls));
   }
+  if (selection.keys.empty() && selection.key_ranges.empty())
+    RETURN_IF_ERROR(check_indexes(snapshot, between_calls));
   return contents;
 }
 

@@ -146,6 +146,7 @@ Result<RowOutcome> RowMutator::apply_operation(RowOperation& operation) {
   }
   undo_.add_cell(column.id, value);
   location.block->record_deferred_cell(column, value, timestamp_);
+  location.block->add_to_index(column, value);
   if (track_overwrite(state_.deferred_cells, location, column, value) &&
       location.block->deferred != nullptr) {
     location.block->deferred->mark_full();
@@ -223,7 +224,8 @@ Block& RowMutator::add_append_block() {
   }
   if (state_.live->get_tail() == nullptr) {
     RowsetList rowsets = state_.live->get_rowsets();
-    Rowset& tail = *rowsets.emplace_back(std::make_shared<Rowset>(state_.accounts));
+    Rowset& tail =
+        *rowsets.emplace_back(std::make_shared<Rowset>(state_.accounts, layout_, /*is_new=*/true));
     tail.created_at = timestamp_;
     state_.live = std::make_shared<RowsetVersion>(std::move(rowsets), &tail);
   }

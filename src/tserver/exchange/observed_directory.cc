@@ -53,6 +53,11 @@ class ObservedDirectory final : public BlockDirectory {
                      std::span<BlockVersion> versions) const override {
     directory_->read_versions(range, columns, versions);
   }
+  bool is_indexed(ColumnId column) const override { return directory_->is_indexed(column); }
+  BlockSet find_indexed_blocks(uint32_t rowset_index, ColumnId column,
+                               std::span<const uint32_t> hashes) const override {
+    return directory_->find_indexed_blocks(rowset_index, column, hashes);
+  }
   std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const override {
     return std::make_unique<ObservedCursor>(directory_->open_cursor(range, reads_all_keys),
                                             on_error_);

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "common/limits.h"
+#include "exec/block_scan.h"
 #include "exec/plan/feature_checks.h"
+#include "exec/plan/index_filter.h"
 #include "exec/plan/key_selection.h"
 #include "exec/plan/plan_codec.h"
 #include "exec/plan/plan_validation.h"
@@ -99,6 +101,8 @@ class ChunkJob final : public ReadJob {
   const size_t target_bytes_;
   std::shared_ptr<const CompiledPlan> plan_;
   KeySelection selection_;
+  /// A secondary index serves the filter, which selects no key list.
+  bool uses_index_ = false;
   /// One per target.
   std::vector<TabletChunk> chunks_;
 };
@@ -112,11 +116,13 @@ class ChunkJob::Worker final : public ReadWorker {
     const ReadTarget& target = job_.get_input().targets[target_index_];
     Result<bool> is_interval_read = read_interval(target);
     if (!is_interval_read) {
-      if (is_interval_read.error().code != ErrorCode::kLimitExceeded || interval_row_count_ == 1) {
+      if (is_interval_read.error().code != ErrorCode::kLimitExceeded ||
+          (interval_row_count_ == 1 && !is_whole_tablet_)) {
         return job_.attribute_error(target, std::move(is_interval_read).error());
       }
-      cursor_.reset();
-      interval_row_count_ = std::max<size_t>(1, interval_row_count_ / 8);
+      close_interval();
+      may_read_whole_tablet_ = false;
+      if (!is_whole_tablet_) interval_row_count_ = std::max<size_t>(1, interval_row_count_ / 8);
       return false;
     }
     if (!*is_interval_read) return false;
@@ -135,13 +141,14 @@ class ChunkJob::Worker final : public ReadWorker {
  private:
   /// Returns true at the end of the interval.
   Result<bool> read_interval(const ReadTarget& target) {
-    if (!cursor_) {
+    if (!cursor_ && !block_scan_) {
       const KeySelection& selection = job_.selection_;
       const std::string& start_key = *job_.chunks_[target_index_].next_key;
+      is_whole_tablet_ = start_key.empty() && try_open_whole_tablet(target);
       if (selection.keys) {
         interval_ =
             select_keys(*selection.keys, *target.descriptor, start_key, interval_row_count_);
-      } else {
+      } else if (!is_whole_tablet_) {
         ASSIGN_OR_RETURN(interval_, select_ranges(selection.ranges, *target.snapshot, start_key,
                                                   interval_row_count_));
       }
@@ -150,16 +157,47 @@ class ChunkJob::Worker final : public ReadWorker {
                           ? std::max(job_.get_resources().get_max_state_bytes(), kMinRowLimitBytes)
                           : std::max(kMinIntervalLimitBytes, 2 * job_.target_bytes_));
       if (interval_.is_empty()) return true;
-      cursor_ = target.snapshot->open_cursor({interval_.ranges, interval_.keys});
+      if (!job_.uses_index_) {
+        cursor_ = target.snapshot->open_cursor({interval_.ranges, interval_.keys});
+      } else if (!is_whole_tablet_) {
+        open_block_scan(target);
+      }
     }
-    ASSIGN_OR_RETURN(
-        const ScanProgress progress,
-        executor_->consume_blocks(*cursor_, job_.get_step_block_count(kStepBlockCount)));
+    const size_t block_count = job_.get_step_block_count(kStepBlockCount);
+    if (block_worker_) return block_worker_->run_step(*executor_, block_count);
+    ASSIGN_OR_RETURN(const ScanProgress progress, executor_->consume_blocks(*cursor_, block_count));
     return progress != ScanProgress::kPaused;
   }
 
-  void finish_interval() {
+  /// Makes the whole selection one interval if an index leaves few blocks of it, because dividing
+  /// it would read the keys of all the others.
+  bool try_open_whole_tablet(const ReadTarget& target) {
+    if (!job_.uses_index_ || !may_read_whole_tablet_) return false;
+    interval_ = {.ranges = job_.selection_.ranges};
+    open_block_scan(target);
+    if (block_scan_->get_progress().unclaimed_cost <= kMaxIntervalRowCount) return true;
+    close_interval();
+    return false;
+  }
+
+  void open_block_scan(const ReadTarget& target) {
+    RowSelection selection;
+    if (interval_.ranges.front() != KeyRange{}) selection.key_ranges = interval_.ranges;
+    exec::DirectoryList directories;
+    directories.push_back(target.snapshot->open_directory(selection));
+    block_worker_.emplace(
+        block_scan_.emplace(job_.plan_, std::move(directories), BlockScanOptions()));
+  }
+
+  void close_interval() {
     cursor_.reset();
+    block_worker_.reset();
+    block_scan_.reset();
+  }
+
+  void finish_interval() {
+    if (block_scan_) job_.add_counters(block_scan_->get_counters());
+    close_interval();
     TabletChunk& chunk = job_.chunks_[target_index_];
     job_.add_counters(executor_->get_counters());
     const ColumnBatch rows = executor_->take_rows();
@@ -192,7 +230,13 @@ class ChunkJob::Worker final : public ReadWorker {
   size_t response_bytes_ = 0;
   KeyInterval interval_;
   std::optional<ScanExecutor> executor_;
+  /// An open interval has either a cursor or, with an index, a block scan.
   std::unique_ptr<BlockCursor> cursor_;
+  std::optional<BlockScan> block_scan_;
+  std::optional<BlockScan::Worker> block_worker_;
+  bool is_whole_tablet_ = false;
+  /// False once an interval has returned too much.
+  bool may_read_whole_tablet_ = true;
 };
 
 Result<std::unique_ptr<ReadWorker>> ChunkJob::prepare_job() {
@@ -209,6 +253,12 @@ Result<std::unique_ptr<ReadWorker>> ChunkJob::prepare_job() {
                                     get_block_bytes() / kMaxBlockRows);
   ASSIGN_OR_RETURN(plan_, compile_scan_plan(std::move(plan), schema));
   selection_ = derive_key_selection(get_scan_plan(*plan_), schema);
+  const auto is_indexed = [&](ColumnId id) {
+    const ColumnSchema* column = schema.find_column(id);
+    return column != nullptr && column->is_indexed;
+  };
+  uses_index_ = !selection_.keys && !selection_.is_empty() &&
+                !exec::IndexFilter(get_scan_plan(*plan_).filter, is_indexed).is_empty();
   for (const ReadTarget& target : targets) {
     chunks_.push_back({target.tablet_id, request_.start_keys[target.request_index]});
   }

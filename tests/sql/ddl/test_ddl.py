@@ -44,7 +44,7 @@ REFUSED_STATEMENTS = [
     "CREATE VIEW u AS SELECT NULL::scratch",
     "CREATE SCHEMA refused CREATE TABLE u (id int UNIQUE)",
     "CREATE UNIQUE INDEX ON t (value)",
-    "CREATE INDEX CONCURRENTLY ON t (value)",
+    "CREATE UNIQUE INDEX CONCURRENTLY ON t (value)",
     "CREATE DATABASE u",
     "CREATE EXTENSION hstore",
     "CREATE TYPE u AS (a int)",

@@ -94,8 +94,19 @@ void RestoredRules::create_rules() {
     if (table.rules.is_restored())
       execute_sql(fmt::format(kRevokeDefaultPrivileges, table.relation_id));
   }
+  for (const RestoredTable& table : tables_) create_indexes(table);
   tables_.clear();
   new_literals_.clear();
+}
+
+void RestoredRules::create_indexes(const RestoredTable& table) {
+  for (const ColumnSchema& column : table.schema.columns) {
+    if (!column.is_indexed) continue;
+    try_definition(fmt::format("the index of column \"{}\" was not restored", column.name), [&] {
+      execute_sql(fmt::format("CREATE INDEX ON {} ({})", get_relation_sql(table.relation_id),
+                              quote_sql_identifier(column.name)));
+    });
+  }
 }
 
 void RestoredRules::create_sequences(const RestoredTable& table, bool is_owned) {

@@ -1,4 +1,4 @@
-// Gives restored tables their sequences, constraints and defaults. Requires C++ mode.
+// Gives restored tables their sequences, constraints, defaults and indexes. Requires C++ mode.
 #pragma once
 
 #include "protocol/master.pb.h"
@@ -32,6 +32,8 @@ class RestoredRules {
 
   void create_sequences(const RestoredTable& table, bool is_owned);
   void create_constraints_and_defaults(const RestoredTable& table) const;
+  /// Creates one index for each indexed column, since the table's definition has no more of them.
+  static void create_indexes(const RestoredTable& table);
 
   std::vector<RestoredTable> tables_;
   /// Maps the regclass literal of each sequence in the backup to that in this cluster.

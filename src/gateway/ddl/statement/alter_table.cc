@@ -13,6 +13,7 @@
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/statement/added_defaults.h"
 #include "gateway/ddl/statement/check_validation.h"
+#include "gateway/ddl/statement/index_statements.h"
 #include "gateway/ddl/statement/sql_rules.h"
 #include "gateway/ddl/statement/table_options.h"
 #include "gateway/ddl/statement/table_rewrite.h"
@@ -39,6 +40,7 @@ struct TableDescription {
   Schema schema;
   /// Empty in the catalog worker, whose table changes are discarded.
   std::string sql_rules;
+  std::set<ColumnId> indexed_columns;
 };
 
 TableDescription describe_table(Oid relation_id) {
@@ -46,7 +48,8 @@ TableDescription describe_table(Oid relation_id) {
   check_table_definition(table.get_relation());
   return {relation_id, get_table_name(relation_id),
           get_relation_table(table.get_relation())->schema,
-          is_catalog_worker() ? "" : describe_sql_rules(table.get_relation())};
+          is_catalog_worker() ? "" : describe_sql_rules(table.get_relation()),
+          list_indexed_columns(relation_id)};
 }
 
 pb::TableChange make_column_addition(const ColumnSchema& column) {
@@ -94,6 +97,8 @@ void record_differences(const TableDescription& before) {
     if (before.schema.find_column(column.id) == nullptr)
       record_change(make_column_addition(column));
   }
+  if (after.indexed_columns != before.indexed_columns)
+    record_indexed_columns(before.relation_id, before.name, after.indexed_columns);
   if (after.sql_rules != before.sql_rules) {
     pb::TableChange change;
     *change.mutable_set_sql_rules() =

@@ -11,7 +11,7 @@
 #include "gateway/catalog/user_types.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
-#include "gateway/ddl/statement/materialized_views.h"
+#include "gateway/ddl/statement/index_statements.h"
 #include "gateway/ddl/statement/range_partitions.h"
 #include "gateway/ddl/statement/sql_rules.h"
 #include "gateway/ddl/statement/table_options.h"
@@ -23,7 +23,6 @@
 extern "C" {
 #include <catalog/namespace.h>
 #include <catalog/pg_collation.h>
-#include <parser/parse_utilcmd.h>
 }
 
 namespace nyala {
@@ -126,16 +125,6 @@ bool has_user_function(Node* node, void*) {
          expression_tree_walker(node, has_user_function, nullptr);
 }
 
-/// Requires PostgreSQL mode, and a lock on the index's table.
-bool calls_user_function(const IndexStmt* statement) {
-  const IndexStmt* index = transformIndexStmt(RangeVarGetRelid(statement->relation, NoLock, false),
-                                              castNode(IndexStmt, copyObjectImpl(statement)), "");
-  foreach_node(IndexElem, element, index->indexParams) {
-    if (has_user_function(element->expr, nullptr)) return true;
-  }
-  return has_user_function(index->whereClause, nullptr);
-}
-
 }  // namespace
 
 bool is_builtin_expression(Node* expression) { return !has_user_function(expression, nullptr); }
@@ -196,7 +185,9 @@ void record_created_table(Relation relation, const TableOptions& options,
                           std::span<const KeyRange> ranges) {
   const Oid relation_id = RelationGetRelid(relation);
   Schema schema = get_relation_table(relation)->schema;
+  const std::set<ColumnId> indexed_columns = list_indexed_columns(relation_id);
   for (ColumnSchema& column : schema.columns) {
+    column.is_indexed = indexed_columns.contains(column.id);
     if (!schema.is_key_column(column.id)) {
       column.default_value = find_constant_default(relation, column).value_or(Value());
     }
@@ -256,23 +247,6 @@ void create_table(CreateStmt* statement, const RunStatement& run_statement) {
   const std::vector<KeyRange> ranges = define_ranges(table.get_relation(), options);
   check_table_definition(table.get_relation());
   record_created_table(table.get_relation(), options, ranges);
-}
-
-void create_index(const IndexStmt* statement, const RunStatement& run_statement) {
-  run_statement();
-  if (statement->unique) {
-    if (is_catalog_worker()) return;
-    return check_unique_indexes(
-        pg_call([&] { return RangeVarGetRelid(statement->relation, NoLock, false); }));
-  }
-  // PostgreSQL evaluates the constant parts of an index, and that must not fail in a replay.
-  if (!is_catalog_worker() && pg_call([&] { return calls_user_function(statement); })) {
-    throw_unsupported("an index of a Nyala table cannot call a user-defined function",
-                      "Omit the index. Queries do not use indexes.");
-  }
-  pg_call([] {
-    ereport(NOTICE, errmsg("Nyala keeps the definition of the index, but queries do not use it"));
-  });
 }
 
 }  // namespace nyala

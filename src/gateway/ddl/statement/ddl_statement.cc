@@ -18,6 +18,7 @@
 #include "gateway/ddl/replay/redundant_entries.h"
 #include "gateway/ddl/replay/replay_checks.h"
 #include "gateway/ddl/statement/dependent_rules.h"
+#include "gateway/ddl/statement/index_statements.h"
 #include "gateway/ddl/statement/materialized_views.h"
 #include "gateway/ddl/statement/sequence_statements.h"
 #include "gateway/ddl/statement/statement_policy.h"
@@ -98,6 +99,8 @@ void run_cluster_statement(Node* statement, const RunStatement& run_statement) {
       return record_password_change(castNode(AlterRoleStmt, statement));
     case T_IndexStmt:
       return create_index(castNode(IndexStmt, statement), run_statement);
+    case T_DropStmt:
+      return drop_objects(castNode(DropStmt, statement), run_statement);
     case T_CreateTableAsStmt:
       return create_materialized_view(castNode(CreateTableAsStmt, statement), run_statement);
     case T_RefreshMatViewStmt:
@@ -289,6 +292,7 @@ void run_ddl_statement(const UtilityCall& call, NextStep<UtilityCall> run_next) 
 
   PlannedStmt* const planned = castNode(PlannedStmt, copyObjectImpl(call.planned));
   cpp_call([&] {
+    remove_concurrently(planned->utilityStmt, call.context == PROCESS_UTILITY_TOPLEVEL);
     const auto run_planned = [&](PlannedStmt* statement) {
       pg_call([&] { run_next(call.replace_statement(statement)); });
     };

@@ -28,8 +28,8 @@ constexpr std::array kSharedObjectTypes = {
 const char* get_rejection_hint(Node* statement) {
   switch (nodeTag(statement)) {
     case T_IndexStmt:
-      return "Only the PRIMARY KEY is unique. CREATE INDEX is accepted without UNIQUE and "
-             "CONCURRENTLY. A materialized view can have a unique index of plain columns, without "
+      return "Only the PRIMARY KEY is unique. CREATE INDEX is accepted without UNIQUE. "
+             "A materialized view can have a unique index of plain columns, without "
              "WHERE.";
     case T_CreatedbStmt:
       return "A cluster has one database. Use schemas to separate tables.";
@@ -371,7 +371,7 @@ bool is_cluster_statement(Node* statement) {
       return true;
     case T_IndexStmt: {
       const IndexStmt* index = castNode(IndexStmt, statement);
-      return !index->concurrent && (!index->unique || is_verifiable_index(index));
+      return !index->unique || is_verifiable_index(index);
     }
     case T_CreateFunctionStmt:
       return has_supported_language(castNode(CreateFunctionStmt, statement));
@@ -382,8 +382,7 @@ bool is_cluster_statement(Node* statement) {
     case T_CommentStmt:
       return is_shared(castNode(CommentStmt, statement)->objtype);
     case T_DropStmt:
-      return is_shared(castNode(DropStmt, statement)->removeType) &&
-             !castNode(DropStmt, statement)->concurrent;
+      return is_shared(castNode(DropStmt, statement)->removeType);
     case T_RenameStmt:
       return is_shared(castNode(RenameStmt, statement)->renameType);
     default:

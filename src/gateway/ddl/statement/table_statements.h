@@ -16,8 +16,6 @@ using RunStatement = std::function<void()>;
 
 void create_table(CreateStmt* statement, const RunStatement& run_statement);
 void alter_table(AlterTableStmt* statement, const RunStatement& run_statement);
-/// The index exists only in the catalog. Only that of a materialized view can be unique.
-void create_index(const IndexStmt* statement, const RunStatement& run_statement);
 void truncate_tables(TruncateStmt* statement, const RunStatement& run_statement);
 /// For ALTER ... RENAME and ALTER ... SET SCHEMA of any object.
 void rename_objects(Node* statement, const RunStatement& run_statement);

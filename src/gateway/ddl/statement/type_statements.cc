@@ -11,6 +11,7 @@
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/statement/dependent_rules.h"
+#include "gateway/ddl/statement/index_statements.h"
 #include "gateway/postgres/catalog_scan.h"
 #include "gateway/transaction/gateway_transaction.h"
 
@@ -146,6 +147,9 @@ void record_cascaded_column_drops(Node* statement, const RunStatement& run_state
     pb::TableChange change;
     change.set_drop_column(column.name);
     record_table_change(column.relation_id, table_name, std::move(change));
+    // A dropped index may have had other columns too.
+    record_indexed_columns(column.relation_id, table_name,
+                           list_indexed_columns(column.relation_id));
     pg_call([&] { report_changed_rules(column.relation_id); });
   }
 }

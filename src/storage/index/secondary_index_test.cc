@@ -1,0 +1,206 @@
+// The selectivity and the costs of secondary indexes. StoreModelTest checks that they miss nothing.
+#include <gtest/gtest.h>
+
+#include <ranges>
+
+#include "storage/format/manifest.h"
+#include "storage/testing/test_generator.h"
+#include "storage/testing/test_machine.h"
+#include "storage/testing/test_scan.h"
+
+namespace nyala::storage::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ColumnId kKeyColumn{1};
+constexpr ColumnId kCodeColumn{2};
+constexpr const char* kDirectory = "/data/tablet";
+constexpr int64_t kBlockRowCount = 128;
+constexpr int64_t kRowsetRowCount = 32 * kBlockRowCount;
+
+class SecondaryIndexTest : public ::testing::Test {
+ protected:
+  void set_index(bool is_indexed) {
+    ++schema_.version;
+    schema_.columns[1].is_indexed = is_indexed;
+    store_->alter_schema(schema_);
+  }
+
+  /// Gives each of `keys` the code key + `code_offset`.
+  void write_codes(std::ranges::range auto keys, int64_t code_offset = 0) {
+    const Type type{TypeKind::kInt64};
+    WriteBatch batch{{.kind = OperationKind::kUpsert, .assignments = {{kCodeColumn}}},
+                     {0, {Column(type), Column(type)}}};
+    for (const int64_t key : keys) {
+      batch.rows.columns[0].append_int64(key);
+      batch.rows.columns[1].append_int64(key + code_offset);
+      ++batch.rows.row_count;
+    }
+    std::vector<RowOutcome> outcomes;
+    now_ = add_duration(now_, 10ms);
+    check_ok(store_->apply_operations(now_, encode_batch(batch), outcomes));
+  }
+  static auto list_keys(int64_t begin, int64_t end) { return std::views::iota(begin, end); }
+
+  void flush_store() { check_ok(store_->begin_flush({})->run_flush()); }
+  size_t run_due_flushes() {
+    size_t flush_count = 0;
+    for (; store_->get_status().cleanup_score >= 1; ++flush_count) flush_store();
+    return flush_count;
+  }
+  void restart_store() {
+    store_.reset();
+    machine_.restart_process(true);
+    store_ = check_ok(TabletStore::open_store(*machine_.context, kDirectory));
+  }
+
+  /// Returns the number of blocks that a lookup of `code` reads, at `timestamp` or else now.
+  size_t count_candidates(int64_t code, Timestamp timestamp = {}) {
+    const auto snapshot = check_ok(store_->open_snapshot(timestamp ? timestamp : now_));
+    const auto directory = snapshot->open_directory({});
+    const std::array hashes{exec::hash_indexed_value(code)};
+    size_t count = 0;
+    for (const BlockRange range : directory->get_ranges()) {
+      const BlockSet blocks =
+          directory->find_indexed_blocks(range.rowset_index, kCodeColumn, hashes);
+      for (size_t block = range.first_block; block < range.end_block; ++block)
+        count += blocks[block];
+    }
+    return count;
+  }
+  void check_all_entries() { check_ok(read_snapshot(*check_ok(store_->open_snapshot(now_)))); }
+
+  Schema schema_{.columns = {{kKeyColumn, "key", {TypeKind::kInt64}, false},
+                             {.id = kCodeColumn,
+                              .name = "code",
+                              .type = {TypeKind::kInt64},
+                              .is_indexed = true}},
+                 .key_columns = {kKeyColumn}};
+  TestMachine machine_{1,
+                       {.rows_per_block = kBlockRowCount, .max_rowset_row_count = kRowsetRowCount}};
+  std::unique_ptr<TabletStore> store_ =
+      TabletStore::create_store(*machine_.context, kDirectory, schema_);
+  Timestamp now_ = make_timestamp(1000s);
+};
+
+TEST_F(SecondaryIndexTest, lookup_reads_one_block_before_and_after_flush_and_restart) {
+  write_codes(list_keys(0, 3 * kRowsetRowCount + 5));
+  const auto expect_selective_lookups = [&] {
+    EXPECT_EQ(1, count_candidates(77));
+    EXPECT_EQ(1, count_candidates(3 * kRowsetRowCount + 4));
+    EXPECT_EQ(0, count_candidates(-1));
+    check_all_entries();
+  };
+  expect_selective_lookups();
+  flush_store();
+  expect_selective_lookups();
+  EXPECT_EQ(0, machine_.get_counter_value("index_builds"));
+  restart_store();
+  EXPECT_EQ(0, count_candidates(-1));
+  EXPECT_EQ(4, machine_.get_counter_value("index_chunk_reads"));
+  EXPECT_EQ(0, count_candidates(-1));
+  EXPECT_EQ(4, machine_.get_counter_value("index_chunk_reads"));
+  EXPECT_EQ(0, machine_.get_counter_value("directory_loads"));
+  expect_selective_lookups();
+  machine_.context->set_block_cache_limit(0);
+  EXPECT_EQ(0, machine_.context->get_memory_usage().block_cache_bytes);
+  expect_selective_lookups();
+}
+
+TEST_F(SecondaryIndexTest, flushes_build_the_index_of_existing_rows_and_resume_after_restart) {
+  set_index(false);
+  write_codes(list_keys(0, 20 * kRowsetRowCount));
+  flush_store();
+  set_index(true);
+  EXPECT_EQ(20 * 32, count_candidates(77));
+  ASSERT_GE(store_->get_status().cleanup_score, 1);
+  flush_store();
+  EXPECT_EQ(1 + 4 * 32, count_candidates(77));
+  restart_store();
+  EXPECT_GE(run_due_flushes(), 1);
+  EXPECT_EQ(4, machine_.get_counter_value("index_builds"));
+  EXPECT_EQ(1, count_candidates(77));
+
+  const uint64_t row_bytes = store_->get_status().row_bytes;
+  set_index(false);
+  EXPECT_GE(run_due_flushes(), 1);
+  EXPECT_GE(row_bytes - store_->get_status().row_bytes,
+            20 * kRowsetRowCount * IndexRun::kEntryBytes);
+}
+
+TEST_F(SecondaryIndexTest, index_recreated_during_flush_has_the_writes_between_drop_and_creation) {
+  write_codes(list_keys(0, kRowsetRowCount));
+  const auto job = store_->begin_flush({});
+  set_index(false);
+  write_codes(list_keys(0, 1), 1'000'000);
+  set_index(true);
+  check_ok(job->run_flush());
+  check_all_entries();
+  run_due_flushes();
+  EXPECT_EQ(1, count_candidates(1'000'000));
+}
+
+TEST_F(SecondaryIndexTest, rebuild_drops_overwritten_values_but_old_snapshot_finds_them) {
+  write_codes(list_keys(0, kRowsetRowCount));
+  flush_store();
+  const Timestamp old_timestamp = now_;
+  write_codes(list_keys(0, 100), 1'000'000);
+  flush_store();
+  EXPECT_EQ(1, count_candidates(77));
+  EXPECT_EQ(1, count_candidates(77, old_timestamp));
+  EXPECT_EQ(1, count_candidates(1'000'077));
+  write_codes(list_keys(0, kRowsetRowCount), 2'000'000);
+  flush_store();
+  EXPECT_EQ(0, count_candidates(77));
+  EXPECT_EQ(32, count_candidates(77, old_timestamp));
+}
+
+TEST_F(SecondaryIndexTest, deferred_writes_are_found_and_add_entries_only_for_new_values) {
+  write_codes(list_keys(0, 2 * kRowsetRowCount + 1));
+  flush_store();
+  machine_.context->set_block_cache_limit(0);
+  const auto scattered_keys = list_keys(0, 2 * kRowsetRowCount) | std::views::stride(50);
+  write_codes(scattered_keys);
+  flush_store();
+  const double read_count = machine_.get_counter_value("index_chunk_reads");
+  EXPECT_EQ(0, count_candidates(-1));
+  EXPECT_EQ(read_count + 3, machine_.get_counter_value("index_chunk_reads")) << "no delta";
+
+  write_codes(scattered_keys, 1'000'000);
+  EXPECT_EQ(2 * scattered_keys.size(), machine_.get_counter_value("deferred_writes"));
+  EXPECT_EQ(1, count_candidates(1'000'050));
+  flush_store();
+  EXPECT_EQ(1, count_candidates(1'000'050));
+}
+
+TEST_F(SecondaryIndexTest, outputs_of_a_merge_are_indexed_before_the_next_flush) {
+  for (const int64_t first_key : {0, 1, 2, 3}) {
+    write_codes(list_keys(first_key, 4 * kRowsetRowCount) | std::views::stride(4));
+  }
+  write_codes(list_keys(-1, 0));
+  flush_store();
+  machine_.environment->before_file_operation = [&] { write_codes(list_keys(5, 6), 1'000'000); };
+  check_ok(store_->run_compaction());
+  machine_.environment->before_file_operation = [] {};
+  ASSERT_EQ(1, machine_.get_counter_value("merges"));
+  EXPECT_EQ(1, count_candidates(77));
+  EXPECT_EQ(1, count_candidates(1'000'005));
+  check_all_entries();
+}
+
+TEST_F(SecondaryIndexTest, damaged_chunk_makes_lookups_scan_and_the_scrub_fail) {
+  write_codes(list_keys(0, 4 * kBlockRowCount));
+  flush_store();
+  OpenFileCache open_files(*machine_.environment, 1);
+  const Manifest manifest = check_ok(read_manifest(open_files, kDirectory, 1));
+  const Extent& table = manifest.rowsets.at(0).indexes.at(0).base.chunk_table;
+  const auto file =
+      check_ok(machine_.get_file_system().open_file(table.file->path, OpenMode::kReadWrite));
+  check_ok(file->write_bytes(table.offset - 1, "\x7f"));
+  EXPECT_EQ(4, count_candidates(77));
+  EXPECT_EQ(ErrorCode::kCorruption, store_->scrub_files(SIZE_MAX).error().code);
+}
+
+}  // namespace
+}  // namespace nyala::storage::testing
