@@ -260,6 +260,10 @@ bool StagePlanner::place_grouped(NodeHandle& node, const ColumnIndexes& columns)
 
 bool StagePlanner::place_sort(PlanNode& node) {
   const auto& sort = std::get<SortNode>(node.operation);
+  if (sort.limit == 0) {
+    replace_by_empty_values(node);
+    return true;
+  }
   NodeHandle& input = node.inputs[0];
   if (!place_node(input)) return false;
   const uint64_t kept_row_count =

@@ -95,6 +95,11 @@ def test_windows_with_equal_keys_see_one_order_of_peers(tables, keys, call, equi
     assert_distributed(tables, query)
 
 
+def count_scanned_rows(tables, query):
+    (node,) = find_query_nodes(tables.explain_query(query))
+    return sum(stage["Scanned Rows"] for stage in node["Stages"])
+
+
 def count_table_stages(tables, query, table_name):
     (node,) = find_query_nodes(tables.explain_query(query))
     return sum(stage["Operators"].count(table_name) for stage in node["Stages"])
@@ -132,11 +137,89 @@ def test_filters_of_all_readers_reach_the_scan_of_a_with_query(tables):
         WITH next AS (SELECT small, medium + 1 n FROM samples)
         SELECT * FROM next a JOIN next b USING (n) WHERE a.small = 1 AND b.small = 2"""
     assert_distributed(tables, query)
-    (node,) = find_query_nodes(tables.explain_query(query))
     (row_count,) = tables.connection.execute(
         "SELECT count(*) FROM samples WHERE small IN (1, 2)"
     ).fetchone()
-    assert sum(stage["Scanned Rows"] for stage in node["Stages"]) == row_count
+    assert count_scanned_rows(tables, query) == row_count
+
+
+@pytest.mark.parametrize(
+    "clauses", ["GROUP BY 1 ORDER BY 2 LIMIT 0", "WHERE now() < '2000-01-01' GROUP BY 1"]
+)
+def test_query_that_is_known_to_be_empty_reads_no_rows(tables, clauses):
+    query = f"SELECT country, count(*) FROM {JOINED} {clauses}"
+    assert_distributed(tables, query)
+    assert count_scanned_rows(tables, query) == 0
+
+
+def test_condition_on_outer_values_precedes_the_join_of_a_subquery(tables):
+    query = """SELECT (SELECT count(*) FROM samples s WHERE s.id < d.depot_id AND d.fee > 100)
+        FROM depots d"""
+    assert_distributed(tables, query)
+    assert count_scanned_rows(tables, query) == len(tables.get_outcome("TABLE depots")[1])
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"SELECT small + fee, count(*) FROM {JOINED} WHERE small + fee = 4 GROUP BY 1",
+        f"SELECT small + fee, flag FROM {JOINED} WHERE small + fee = 4 GROUP BY 1, 2",
+        "SELECT tariff_id, small + s.depot_id, rank() OVER (ORDER BY count(*))"
+        " FROM samples s JOIN tariffs ON tariff_id = small + s.depot_id GROUP BY 1, 2",
+        "SELECT round(x), count(*) FROM (SELECT CASE WHEN flag THEN 0.75 ELSE 1 END x"
+        f" FROM {JOINED} OFFSET 0) s WHERE round(x) = 1 GROUP BY 1",
+    ],
+)
+def test_group_key_that_a_condition_makes_redundant_keeps_its_value(tables, query):
+    assert_distributed(tables, query)
+
+
+@pytest.fixture(scope="session")
+def visits(sample_tables):
+    """Several workers scan this many rows."""
+    sample_tables.create_table(
+        "visits", "id integer PRIMARY KEY, site integer", ((n, n % 20) for n in range(150_000))
+    )
+
+
+@pytest.mark.usefixtures("visits")
+def test_copies_of_a_subquery_choose_the_same_row_among_ties(tables):
+    # The planner copies the subquery for each reference to `chosen`.
+    query = """
+        SELECT count(*) FROM (
+            SELECT (SELECT a.id FROM visits a JOIN visits b ON b.id = a.id + 1
+                    WHERE a.site = d.depot_id LIMIT 1) chosen
+            FROM depots d) s
+        WHERE chosen <> chosen"""
+    for _ in range(10):
+        assert_distributed(tables, query)
+
+
+@pytest.fixture(scope="session")
+def indirectly_volatile_functions(sample_tables):
+    """The planner adds the default arguments, and inlines the body."""
+    sample_tables.connection.execute("""
+        CREATE FUNCTION get_token(token uuid DEFAULT uuidv4()) RETURNS uuid STABLE RETURN token;
+        CREATE FUNCTION list_tokens() RETURNS TABLE (id bigint, token uuid) LANGUAGE sql STABLE
+            AS 'SELECT id, uuidv4() FROM samples'""")
+
+
+@pytest.mark.usefixtures("indirectly_volatile_functions")
+@pytest.mark.parametrize("source", ["id, get_token() token FROM samples", "* FROM list_tokens()"])
+def test_volatile_call_that_planning_adds_runs_once_per_row(tables, source):
+    tables.assert_same_outcome(f"""
+        WITH tokens AS MATERIALIZED (SELECT {source})
+        SELECT id, a.token = b.token FROM tokens a JOIN tokens b USING (id) JOIN samples USING (id)
+        """)
+
+
+@pytest.mark.usefixtures("indirectly_volatile_functions", "visits")
+def test_volatile_default_argument_prevents_aggregation_before_a_join(sample_tables):
+    query = """SELECT depot_id, count(id) BETWEEN 1 AND 7499
+        FROM depots LEFT JOIN visits ON site = depot_id AND {} GROUP BY 1"""
+    with sample_tables.use_setting("nyala.distributed_query_rows", "-1"):
+        wait_until(lambda: sample_tables.classify_execution(query.format("true")) == "pushed")
+        sample_tables.assert_same_outcome(query.format("get_token()::text < '8'"))
 
 
 def test_join_on_a_composite_key_is_estimated_as_one_match_per_row(tables, contacts):
@@ -292,6 +375,34 @@ def test_row_security_is_applied_first(tables, policy, is_distributed):
             "DROP POLICY IF EXISTS visible ON samples;"
             " ALTER TABLE samples DISABLE ROW LEVEL SECURITY"
         )
+
+
+@pytest.mark.parametrize("source", ["visible_samples", "list_visible_samples()"])
+def test_barrier_view_is_not_distributed(tables, source):
+    tables.connection.execute(f"""
+        CREATE OR REPLACE VIEW visible_samples WITH (security_barrier) AS SELECT id FROM {JOINED};
+        CREATE OR REPLACE FUNCTION list_visible_samples() RETURNS SETOF visible_samples
+            LANGUAGE sql STABLE AS 'SELECT * FROM visible_samples'""")
+    query = f"SELECT count(*) FROM {source} JOIN tariffs ON id = tariff_id"
+    assert not find_query_nodes(tables.explain_query(query))
+
+
+@pytest.mark.usefixtures("contacts")
+def test_no_stage_returns_rows_that_a_policy_hides(tables):
+    query = (
+        "SELECT name, city, zip, count(*) FROM samples JOIN contacts ON site = depot_id"
+        " GROUP BY 1, 2, 3"
+    )
+    try:
+        with use_new_role(
+            tables,
+            "GRANT SELECT ON samples, contacts TO {role}",
+            "ALTER TABLE contacts ENABLE ROW LEVEL SECURITY",
+            "CREATE POLICY visible ON contacts USING (floor_number <> 1)",
+        ):
+            assert count_table_stages(tables, query, "contacts") == 1
+    finally:
+        tables.connection.execute("ALTER TABLE contacts DISABLE ROW LEVEL SECURITY")
 
 
 def test_killed_server_costs_only_time(create_cluster):

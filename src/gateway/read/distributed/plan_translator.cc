@@ -5,6 +5,7 @@
 
 #include "gateway/catalog/relation_table.h"
 #include "gateway/context/settings.h"
+#include "gateway/postgres/default_arguments.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/distributed/expression_trees.h"
 #include "gateway/read/distributed/query_node.h"
@@ -60,6 +61,13 @@ bool is_subquery_or_parameter(const Node* node) {
   return IsA(node, SubPlan) || is_executor_parameter(node);
 }
 
+/// The translation repeats or drops expressions. A volatile call gets here if the planner has
+/// inlined a SQL function that is declared STABLE.
+void require_stable_expression(const void* expression) {
+  require_support(
+      !pg_call([&] { return may_call_volatile_function(const_cast<void*>(expression)); }));
+}
+
 QueryTable describe_table(uint32_t index, Oid relation_id) {
   const OpenRelation relation(relation_id, NoLock);
   QueryTable table{.index = index,
@@ -93,6 +101,7 @@ TranslatedQuery PlanTranslator::translate_query(Plan* plan, bool needs_order) &&
 }
 
 Node* PlanTranslator::bind_expression(const void* expression, const NodeInputs& inputs) {
+  require_stable_expression(expression);
   const auto is_input = [&](const Node* node) {
     return IsA(node, Var) || is_subquery_or_parameter(node) || inputs.calls.contains(node) ||
            (IsA(node, CaseExpr) && reinterpret_cast<const CaseExpr*>(node)->arg == nullptr &&
@@ -225,8 +234,9 @@ QueryRows PlanTranslator::dispatch_node(Plan* plan) {
 
 QueryRows PlanTranslator::translate_table_scan(const CustomScan& scan) {
   const Plan& plan = scan.scan.plan;
-  // The row counts of the stages would reveal facts about hidden rows.
-  require_support(plan.qual == NIL || !unpack_description(scan).has_security_order);
+  const bool has_hidden_rows = unpack_description(scan).has_security_order;
+  // The row counts of the stages would reveal facts about those.
+  require_support(plan.qual == NIL || !has_hidden_rows);
   List* const conditions = lsecond_node(List, scan.custom_exprs);
   std::vector<Var*> columns = find_variables(conditions);
   columns.append_range(find_variables(plan.targetlist));
@@ -240,7 +250,9 @@ QueryRows PlanTranslator::translate_table_scan(const CustomScan& scan) {
   const size_t table_index = std::ranges::find(relation_indexes_, relation_id, get_relation_id) -
                              relation_indexes_.begin();
   if (table_index == relation_indexes_.size()) relation_indexes_.push_back(scan.scan.scanrelid);
-  QueryRows rows = builder_.scan_table(describe_table(table_index, relation_id), columns);
+  QueryTable table = describe_table(table_index, relation_id);
+  table.has_hidden_rows = has_hidden_rows;
+  QueryRows rows = builder_.scan_table(table, columns);
 
   NodeInputs inputs{.rows = &rows};
   for (const auto [column, variable] : std::views::zip(columns, rows.columns)) {
@@ -260,6 +272,7 @@ QueryRows PlanTranslator::translate_values(const ValuesScan& scan) {
       return reinterpret_cast<Node*>(makeNullConst(exprType(value), -1, exprCollation(value)));
     }));
   }
+  require_stable_expression(scan.values_lists);
   require_support(find_nodes(scan.values_lists, is_subquery_or_parameter).empty());
   std::vector<NullableDatum> values;
   foreach_node(List, row, statement_.source != nullptr ? scan.values_lists : NIL) {

@@ -169,7 +169,9 @@ QueryRows QueryBuilder::scan_table(const QueryTable& table, std::span<Var* const
   std::vector<Type> types = get_output_types(plan);
   rows.node =
       add_node({TableNode{table.index, std::move(plan)}, {}, table.row_count}, std::move(types));
-  table_scans_.push_back({rows.node, first_variable, table.key_columns.size(), table.row_count});
+  if (!table.has_hidden_rows) {
+    table_scans_.push_back({rows.node, first_variable, table.key_columns.size(), table.row_count});
+  }
   return rows;
 }
 
@@ -310,7 +312,10 @@ void QueryBuilder::filter_rows(QueryRows& rows, Node* condition, bool allows_loc
       ScanPlan plan = make_identity_plan(types_[rows.node]);
       plan.filter = translate_value(rows, condition).operand.value;
       if (plan.filter == make_boolean(true)) return;
-      rows.node = add_select(rows.node, std::move(plan));
+      // The input of a limit of 0 is not computed.
+      rows.node = is_constant(*plan.filter)
+                      ? add_node({SortNode{.limit = 0}, {rows.node}}, types_[rows.node])
+                      : add_select(rows.node, std::move(plan));
       rows.is_sorted = false;
       return;
     } catch (const UnsupportedExpression&) {

@@ -58,6 +58,8 @@ struct QueryTable {
   std::vector<Expression> key_columns;
   double row_count = 0;
   bool allows_scan_cache = true;
+  /// A policy will filter the scan, so no other node may read the table.
+  bool has_hidden_rows = false;
 };
 
 struct Aggregation {

@@ -210,7 +210,18 @@ std::vector<Node*> QueryBuilder::decorrelate_rows(QueryRows& rows,
           return index < partition_keys.size() ? partition_keys[index] : variable;
         });
   }
-  rows = join_rows(std::move(rows), std::move(partitions), JoinKind::kInner, std::move(conditions));
+  // In a join without keys, a condition on the outer values alone would be tested for every pair.
+  std::vector<JoinCondition> join_conditions;
+  for (const JoinCondition& condition : conditions) {
+    if (condition.null_comparison == NullComparison::kNullIsDistinct &&
+        partitions.has_variables_of(condition.expression)) {
+      filter_rows(partitions, condition.expression, /*allows_local=*/false);
+    } else {
+      join_conditions.push_back(condition);
+    }
+  }
+  rows = join_rows(std::move(rows), std::move(partitions), JoinKind::kInner,
+                   std::move(join_conditions));
   rows.correlated_conditions = std::move(partition_conditions);
   return partition_keys;
 }

@@ -2,6 +2,7 @@
 
 #include "gateway/catalog/relation_table.h"
 #include "gateway/context/settings.h"
+#include "gateway/postgres/default_arguments.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/distributed/expression_trees.h"
 #include "gateway/read/distributed/plan_translator.h"
@@ -28,14 +29,12 @@ constexpr double kMaxLookupRowCount = 99;
 struct StatementSurvey {
   int table_count = 0;
   double row_count = 0;
-  bool has_barrier_view = false;
 };
 
 bool survey_statement(Node* node, StatementSurvey* survey) {
   if (node == nullptr) return false;
   if (IsA(node, RangeTblEntry)) {
     const RangeTblEntry* entry = castNode(RangeTblEntry, node);
-    survey->has_barrier_view |= entry->security_barrier;
     if (entry->rtekind != RTE_RELATION || !is_nyala_relation(entry->relid)) return false;
     ++survey->table_count;
     survey->row_count += cpp_call(
@@ -249,6 +248,14 @@ class SubtreeSelection {
   double remaining_row_count_ = 0;
 };
 
+/// Only the plan has the views that an inlined SQL function reads.
+bool has_barrier_view(const PlannedStmt& planned) {
+  foreach_node(RangeTblEntry, entry, planned.rtable) {
+    if (entry->security_barrier) return true;
+  }
+  return false;
+}
+
 /// Returns null if too little of the statement can be distributed.
 PlannedStmt* plan_distributed(Query* query, QueryPlanner plan_query, double max_row_count) {
   // The servers only hash, so the join order must be the best for hash joins.
@@ -258,6 +265,8 @@ PlannedStmt* plan_distributed(Query* query, QueryPlanner plan_query, double max_
   }
   PlannedStmt* planned = plan_query(query, /*is_distributed=*/true);
   AtEOXact_GUC(true, setting_level);
+  // The row counts of the stages would reveal facts about the rows that a barrier view hides.
+  if (has_barrier_view(*planned)) return nullptr;
   const bool is_distributed = planned->rowMarks == NIL && cpp_call([&] {
                                 return SubtreeSelection(*planned, max_row_count).add_query_nodes();
                               });
@@ -265,6 +274,16 @@ PlannedStmt* plan_distributed(Query* query, QueryPlanner plan_query, double max_
 }
 
 }  // namespace
+
+void restore_group_expressions(PlannerInfo* root) {
+  foreach_node(SortGroupClause, clause, root->parse->groupClause) {
+    List*& kept_clauses = root->processed_groupClause;
+    if (get_sortgroupref_clause_noerr(clause->tleSortGroupRef, kept_clauses) != nullptr) continue;
+    Node* const key = get_sortgroupclause_expr(clause, root->processed_tlist);
+    if (IsA(key, Var) || !contain_var_clause(key)) continue;
+    kept_clauses = lappend(list_copy(kept_clauses), clause);
+  }
+}
 
 PlannedStmt* plan_best_placement(const PlannerCall& call, QueryPlanner plan_query) {
   Query* const query = call.query;
@@ -276,9 +295,8 @@ PlannedStmt* plan_best_placement(const PlannerCall& call, QueryPlanner plan_quer
   }
   StatementSurvey survey;
   survey_statement(reinterpret_cast<Node*>(query), &survey);
-  // The row counts of the stages would reveal facts about the rows that a barrier view hides.
-  if (survey.table_count == 0 || survey.row_count < max_row_count || survey.has_barrier_view ||
-      contain_volatile_functions(reinterpret_cast<Node*>(query))) {
+  if (survey.table_count == 0 || survey.row_count < max_row_count ||
+      may_call_volatile_function(query)) {
     return plan_query(query, /*is_distributed=*/false);
   }
   Query* const copy = castNode(Query, copyObjectImpl(query));

@@ -76,6 +76,19 @@ std::vector<OrderKey> remove_order_keys(std::vector<OrderKey> order,
   return order;
 }
 
+/// Returns keys in which two rows are equal only if their columns are.
+std::vector<SortKey> list_value_keys(const QueryRows& rows) {
+  std::vector<SortKey> keys;
+  for (const Node* column : rows.columns) {
+    for (const Var* variable : find_variables(column)) {
+      if (!rows.variables.contains(variable->varattno)) continue;
+      OutputColumn layout = rows.variables.at(variable->varattno);
+      visit_output_indexes(layout, [&](uint32_t index) { keys.push_back({index}); });
+    }
+  }
+  return keys;
+}
+
 }  // namespace
 
 Node* QueryBuilder::add_window_function(QueryRows& result, Extension& arguments, WindowNode& window,
@@ -218,7 +231,11 @@ void QueryBuilder::limit_rows(QueryRows& rows, uint64_t offset, std::optional<ui
   WindowDefinition window{.partition_keys = std::move(partition_keys)};
   window.order = remove_order_keys(*rows.order, window.partition_keys);
   Node* const call = pg_call(make_row_number_call);
+  std::vector<SortKey> tie_keys;
+  // The planner may have copied the subquery, and all copies must return the same values.
+  if (!rows.correlated_conditions.empty()) tie_keys = list_value_keys(rows);
   add_window_functions(rows, window, {&call, 1});
+  std::get<WindowNode>(plan_.nodes[rows.node].operation).tie_keys = std::move(tie_keys);
   const OutputColumn& layout = rows.variables.at(castNode(Var, rows.columns.back())->varattno);
   rows.columns.pop_back();
   const auto compare_position = [&](ExpressionKind kind, uint64_t bound) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "gateway/postgres/default_arguments.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/executor/aggregate_node.h"
 #include "gateway/read/executor/buffered_row_source.h"
@@ -126,7 +127,7 @@ List* list_outer_parameters(Plan* plan) {
 
 bool has_volatile_subquery(Node* node, void* /*context*/) {
   if (node == nullptr) return false;
-  if (IsA(node, Query)) return contain_volatile_functions(node);
+  if (IsA(node, Query)) return may_call_volatile_function(node);
   return expression_tree_walker(node, has_volatile_subquery, nullptr);
 }
 
@@ -174,7 +175,7 @@ bool can_read_ahead(const Query* query) {
   Query inputs = *query;
   inputs.targetList = NIL;
   return query->commandType == CMD_SELECT && query->rowMarks == NIL &&
-         !contain_volatile_functions(reinterpret_cast<Node*>(&inputs)) &&
+         !may_call_volatile_function(&inputs) &&
          !has_volatile_subquery(reinterpret_cast<Node*>(query->targetList), nullptr);
 }
 

@@ -8,6 +8,7 @@
 
 #include "gateway/catalog/relation_table.h"
 #include "gateway/postgres/datum_conversion.h"
+#include "gateway/postgres/default_arguments.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/planner/aggregate_rewrite.h"
 #include "gateway/read/planner/partial_aggregation.h"
@@ -244,7 +245,7 @@ bool may_aggregate_before_joins(const Query* query) {
 bool aggregate_before_joins(Query* original) {
   if (!may_aggregate_before_joins(original)) return false;
   TableGrouping grouping{.query = original, .table_index = find_largest_table(original)};
-  if (grouping.table_index == 0 || contain_volatile_functions(reinterpret_cast<Node*>(original))) {
+  if (grouping.table_index == 0 || may_call_volatile_function(original)) {
     return false;
   }
   const RangeTblEntry* table = rt_fetch(grouping.table_index, original->rtable);

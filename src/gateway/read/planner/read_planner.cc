@@ -64,6 +64,7 @@ PlannedStmt* plan_reads(const PlannerCall& call, NextPlanner plan_next) {
 }
 
 void plan_table_scan(PlannerInfo* root, RelOptInfo* table) {
+  if (get_statement_context().planning.is_distributed) restore_group_expressions(root);
   if (is_nyala_table(root, table)) {
     replace_table_paths(root, table, get_statement_context().planning);
   }

@@ -1,5 +1,6 @@
 // Defines aggregate_union_branches of query_rewrites.h.
 #include "gateway/catalog/relation_table.h"
+#include "gateway/postgres/default_arguments.h"
 #include "gateway/read/planner/aggregate_rewrite.h"
 #include "gateway/read/planner/partial_aggregation.h"
 #include "gateway/read/planner/query_rewrites.h"
@@ -138,8 +139,7 @@ bool has_default_equality(const Query* query) {
 
 void aggregate_union_branches(Query* query) {
   Query* operation = find_aggregated_union(query);
-  if (operation == nullptr || contain_volatile_functions(reinterpret_cast<Node*>(query)) ||
-      !has_default_equality(query)) {
+  if (operation == nullptr || may_call_volatile_function(query) || !has_default_equality(query)) {
     return;
   }
   // Outside of aggregates, the query refers to its keys through this range table entry.

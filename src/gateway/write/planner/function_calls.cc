@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "gateway/postgres/default_arguments.h"
+
 extern "C" {
 #include <catalog/pg_language.h>
 #include <catalog/pg_proc.h>
@@ -51,6 +53,7 @@ bool has_matching_call(Node* node, void* predicate) {
     return (*static_cast<FunctionPredicate*>(argument))(function_id);
   };
   return check_functions_in_node(node, is_match, predicate) ||
+         has_matching_call(find_default_arguments(node), predicate) ||
          expression_tree_walker(node, has_matching_call, predicate);
 }
 

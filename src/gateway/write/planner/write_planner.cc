@@ -3,6 +3,7 @@
 #include "gateway/catalog/function_privileges.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/ddl/statement/materialized_views.h"
+#include "gateway/postgres/default_arguments.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/planner/plan_tree.h"
 #include "gateway/sequence/sequence_functions.h"
@@ -165,8 +166,8 @@ void classify_function_calls(WritePlan& plan, Query* source, const List* with_cl
                           !may_run_queries(row_parts) &&
                           !contain_mutable_functions(reinterpret_cast<Node*>(row_parts));
   } else {
-    plan.can_queue_rows = !calls_stateful_function(row_parts) ||
-                          !contain_volatile_functions(reinterpret_cast<Node*>(source_parts));
+    plan.can_queue_rows =
+        !calls_stateful_function(row_parts) || !may_call_volatile_function(source_parts);
   }
 }
 
