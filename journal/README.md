@@ -128,7 +128,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A moved tablet is unreachable while the masters are down (open)](bugs/open/moved-tablet-is-unreachable-without-masters.md)
 - [Heavy packet loss restarts a large commit without end (open)](bugs/open/packet-loss-restarts-large-commit.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
-- [A distributed query can need the masters](bugs/open/query-stages-need-masters-for-new-sources.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
 - [An autocommit `setval` gives 40001 beside `ALTER TABLE` (open)](bugs/open/setval-conflicts-with-alter-table.md)
 - [Thousands of busy sessions stall a gateway](bugs/open/thousands-of-busy-sessions-collapse.md)

@@ -96,6 +96,9 @@ class ClusterMemberImpl final : public ClusterMember {
   }
 
   MasterClient& get_master_client() override { return master_client_; }
+  bool is_tablet_server(const Address& address) const override {
+    return core_->is_tablet_server(address);
+  }
   TimestampMembership& get_timestamp_membership() override { return fence_store_; }
 
   bool is_ready() const override {

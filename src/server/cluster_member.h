@@ -74,6 +74,8 @@ class ClusterMember : public Server {
   /// Reports the tablet to the master soon. Call it after applying a schema change.
   virtual void report_tablet(TabletId tablet_id) = 0;
   virtual MasterClient& get_master_client() = 0;
+  /// False also for a server that no heartbeat response has listed yet.
+  virtual bool is_tablet_server(const Address& address) const = 0;
   virtual TimestampMembership& get_timestamp_membership() = 0;
   /// Final once start_service has been called.
   virtual ServerId get_server_id() const = 0;

@@ -53,6 +53,9 @@ class ServerCore {
   void relay_to_tablet_servers(std::function<bool(const Address&)> is_tablet_server) {
     is_tablet_server_ = std::move(is_tablet_server);
   }
+  bool is_tablet_server(const Address& address) const {
+    return is_tablet_server_ && is_tablet_server_(address);
+  }
   /// Continues with a new identity and an empty host. Requires that the host is passive.
   Result<void> replace_identity(std::string_view reason);
 

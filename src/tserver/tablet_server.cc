@@ -135,8 +135,7 @@ class TabletServer final : public Server, public TabletService {
                            *timestamps_);
     read_service_.emplace(environment_, rpc_server, host, registry_, read_memory_,
                           scan_cache_.get(), metrics_, *timestamps_);
-    exchange_service_.emplace(rpc_server, host, member_->get_master_client(), *read_service_,
-                              data_directory_);
+    exchange_service_.emplace(rpc_server, host, *member_, *read_service_, data_directory_);
     producer_transfer_.emplace(environment_, rpc_server, host, registry_,
                                member_->get_master_client(), member_->get_server_id(),
                                data_directory_ + "/removed-tablets");

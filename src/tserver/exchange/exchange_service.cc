@@ -4,7 +4,7 @@
 
 namespace nyala {
 
-ExchangeService::ExchangeService(RpcServer& rpc_server, ReplicaHost& host, MasterClient& master,
+ExchangeService::ExchangeService(RpcServer& rpc_server, ReplicaHost& host, ClusterMember& member,
                                  ReadService& reads, const std::string& data_directory)
     : environment_(reads.get_resources().environment),
       host_(host),
@@ -12,7 +12,7 @@ ExchangeService::ExchangeService(RpcServer& rpc_server, ReplicaHost& host, Maste
       resources_{QueryMemory(reads.get_resources().memory),
                  SpillDirectory(environment_.get_file_system(), data_directory),
                  OutputStore(environment_)},
-      peers_(environment_, host, master) {
+      peers_(environment_, host, member) {
   const auto register_handler = [&](RpcMethod method, auto handler) {
     rpc_server.register_handler(method, PeerRole::kReadOnly, std::bind_front(handler, this));
   };

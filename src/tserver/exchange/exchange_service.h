@@ -13,7 +13,7 @@ namespace nyala {
 class ExchangeService {
  public:
   /// Registers its handlers with `rpc_server`. Spill files go to `data_directory`.
-  ExchangeService(RpcServer& rpc_server, ReplicaHost& host, MasterClient& master,
+  ExchangeService(RpcServer& rpc_server, ReplicaHost& host, ClusterMember& member,
                   ReadService& reads, const std::string& data_directory);
 
  private:

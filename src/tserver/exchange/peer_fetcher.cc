@@ -14,13 +14,14 @@ constexpr Duration kMinRefreshInterval = 1s;
 
 }  // namespace
 
-PeerFetcher::PeerFetcher(Environment& environment, ReplicaHost& host, MasterClient& master)
-    : environment_(environment), host_(host), master_(master), rpc_client_(environment) {
+PeerFetcher::PeerFetcher(Environment& environment, ReplicaHost& host, ClusterMember& member)
+    : environment_(environment), host_(host), member_(member), rpc_client_(environment) {
   rpc_client_.enable_relays([this](const Address&) { return host_.list_relay_addresses(); });
 }
 
 bool PeerFetcher::is_known_server(const Address& address) const {
-  return connections_.contains(address) || listed_addresses_.contains(address) ||
+  return connections_.contains(address) || member_.is_tablet_server(address) ||
+         listed_addresses_.contains(address) ||
          std::ranges::contains(host_.get_peers(), address, &PeerStatus::address);
 }
 
@@ -29,7 +30,8 @@ void PeerFetcher::fetch_output(const Address& address, const FetchOutputRequest&
   if (is_known_server(address)) return send_call(address, request, std::move(on_response));
   refresh_servers([this, address, request, on_response = std::move(on_response)] mutable {
     if (is_known_server(address)) return send_call(address, request, std::move(on_response));
-    on_response(make_error(ErrorCode::kUnavailable, "{} is no known tablet server", address));
+    on_response(make_error(has_refresh_failed_ ? ErrorCode::kUnsupported : ErrorCode::kUnavailable,
+                           "{} is no known tablet server", address));
   });
 }
 
@@ -40,17 +42,19 @@ void PeerFetcher::refresh_servers(Task on_done) {
   if (refresh_waiters_.size() > 1) return;
   pb::GetClusterStatusRequest request;
   request.set_accepts_missing_reports(true);
-  master_.send_call(kGetClusterStatusMethod, request, kRefreshTimeout,
-                    [this, &loop](const Result<pb::GetClusterStatusResponse>& response) {
-                      next_refresh_time_ = loop.get_monotonic_time() + kMinRefreshInterval;
-                      if (response) {
-                        listed_addresses_.clear();
-                        for (const pb::ServerStatus& server : response->servers()) {
-                          listed_addresses_.insert(server.address());
-                        }
-                      }
-                      for (Task& waiter : std::exchange(refresh_waiters_, {})) waiter();
-                    });
+  member_.get_master_client().send_call(
+      kGetClusterStatusMethod, request, kRefreshTimeout,
+      [this, &loop](const Result<pb::GetClusterStatusResponse>& response) {
+        next_refresh_time_ = loop.get_monotonic_time() + kMinRefreshInterval;
+        has_refresh_failed_ = !response;
+        if (response) {
+          listed_addresses_.clear();
+          for (const pb::ServerStatus& server : response->servers()) {
+            listed_addresses_.insert(server.address());
+          }
+        }
+        for (Task& waiter : std::exchange(refresh_waiters_, {})) waiter();
+      });
 }
 
 void PeerFetcher::send_call(const Address& address, const FetchOutputRequest& request,

@@ -8,6 +8,7 @@
 #include "protocol/master_client.h"
 #include "protocol/query_protocol.h"
 #include "replication/replica_host.h"
+#include "server/cluster_member.h"
 
 namespace nyala {
 
@@ -16,9 +17,10 @@ namespace nyala {
 /// Thread ownership: the event loop.
 class PeerFetcher {
  public:
-  PeerFetcher(Environment& environment, ReplicaHost& host, MasterClient& master);
+  PeerFetcher(Environment& environment, ReplicaHost& host, ClusterMember& member);
 
-  /// `on_response` runs exactly once, and may run inside this call.
+  /// `on_response` runs exactly once, and may run inside this call. It gets kUnsupported if
+  /// `address` is unknown and the masters do not answer.
   void fetch_output(const Address& address, const FetchOutputRequest& request,
                     RpcCallback on_response);
 
@@ -36,8 +38,10 @@ class PeerFetcher {
 
   Environment& environment_;
   ReplicaHost& host_;
-  MasterClient& master_;
+  ClusterMember& member_;
+  /// From the last refresh, which can be newer than the list of the heartbeats.
   std::set<Address> listed_addresses_;
+  bool has_refresh_failed_ = false;
   std::vector<Task> refresh_waiters_;
   MonotonicTime next_refresh_time_;
   std::map<Address, PeerConnection> connections_;

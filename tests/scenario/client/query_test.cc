@@ -60,8 +60,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RandomQueryTest, testing::Range<uint64_t>(0, 10)
 
 class QueryTest : public ClientTest {
  protected:
-  void load_table(int64_t row_count) {
-    start_cluster();
+  void load_table(int64_t row_count, CreateTable definition = make_count_table(6)) {
+    start_cluster(std::move(definition));
     row_count_ = row_count;
     for (int64_t key = 0; key < row_count; key += 10'000) {
       increment_rows(key, std::min(key + 10'000, row_count));
@@ -115,6 +115,18 @@ class QueryTest : public ClientTest {
     const MonotonicTime start_time = get_time();
     check_ok(run_query(make_join_plan()));
     return get_time() - start_time;
+  }
+
+  void kill_masters() {
+    for (SimulatedNode& master : cluster_->get_masters()) master.get_machine().kill_process();
+  }
+  Result<SharedBytes> run_task_with_source(const Address& source) {
+    RpcClient rpc_client(*environment_);
+    const RunTaskRequest request{.inputs = {{.sources = {{source}}}}};
+    return run_operation<SharedBytes>([&](auto on_result) {
+      rpc_client.send_call(cluster_->get_tservers()[0].get_address(), kRunTaskMethod,
+                           encode_message(request), 1min, on_result);
+    });
   }
 
   int64_t row_count_ = 0;
@@ -271,14 +283,29 @@ TEST_F(QueryTest, server_fetches_only_from_servers_of_its_cluster) {
   other_server.register_handler(kFetchOutputMethod, PeerRole::kReadOnly,
                                 [&](const SharedBytes&, const RpcResponder&) { is_called = true; });
   check_ok(other_server.start_listening("other:1"));
-  RpcClient rpc_client(*environment_);
-  const RunTaskRequest request{.inputs = {{.sources = {{"other:1"}}}}};
-  const SharedBytes response = check_ok(run_operation<SharedBytes>([&](auto on_result) {
-    rpc_client.send_call(cluster_->get_tservers()[0].get_address(), kRunTaskMethod,
-                         encode_message(request), 1min, on_result);
-  }));
+  const SharedBytes response = check_ok(run_task_with_source("other:1"));
   EXPECT_EQ(check_ok(decode_message<RunTaskResponse>(response)).failed_source, "other:1");
   EXPECT_FALSE(is_called);
+}
+
+TEST_F(QueryTest, servers_without_a_common_tablet_exchange_rows_while_the_masters_are_down) {
+  cluster_options_.tserver_count = 7;
+  CreateTable definition = make_count_table(14);
+  definition.replication_factor = 1;
+  load_table(1000, definition);
+  // Heartbeats list the servers about twice a minute.
+  get_simulation().run_for(1min);
+  options_.snapshot = get_latest_snapshot();
+  kill_masters();
+  EXPECT_EQ(run_query(make_join_plan()).transform(get_count).value_or(0), 999);
+}
+
+TEST_F(QueryTest, source_that_no_master_can_confirm_is_not_a_transient_error) {
+  start_cluster();
+  kill_masters();
+  const Result<SharedBytes> response = run_task_with_source("other:1");
+  ASSERT_FALSE(response);
+  EXPECT_EQ(response.error().code, ErrorCode::kUnsupported);
 }
 
 }  // namespace
