@@ -1,5 +1,6 @@
 // Runs random histories against a store and a model.
 // NYALA_STORAGE_SEEDS=FIRST:COUNT chooses other seeds.
+#include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
 #include <cstdio>
@@ -63,8 +64,12 @@ class ModelRun {
       if (has_aggregations && random_.draw_bool(0.4)) check_aggregations();
       evict_at_random();
       const uint64_t choice = random_.draw_below(has_faults ? 110 : 100);
-      if (choice < 60) {
+      if (choice < 55) {
         write_rows();
+      } else if (choice < 59) {
+        finish_flush_during_writes();
+      } else if (choice < 60) {
+        clone_store();
       } else if (choice < 72) {
         check_snapshot();
       } else if (choice < 90) {
@@ -86,9 +91,52 @@ class ModelRun {
 
  private:
   void evict_at_random() {
-    if (!random_.draw_bool(0.1)) return;
+    if (random_.draw_bool(0.1)) evict_cache();
+  }
+
+  void evict_cache() {
     machine_.context->set_block_cache_limit(0);
     machine_.context->set_block_cache_limit(machine_.options.block_cache_bytes);
+  }
+
+  /// Runs `action`, and `hook` after each file read of it.
+  auto run_with_read_hook(std::function<void()> hook, const auto& action) {
+    std::function<void()>& after_read = machine_.environment->after_read;
+    const absl::Cleanup restore = [&, previous = std::exchange(after_read, std::move(hook))] {
+      after_read = previous;
+    };
+    return action();
+  }
+
+  /// Returns a hook that runs `action` at a few of its calls, which are spread over the first 500.
+  std::function<void()> make_rare_hook(std::function<void()> action) {
+    const double probability = 1.0 / (1 << random_.draw_below(9));
+    return [=, this, remaining_count = random_.draw_below(3)] mutable {
+      if (remaining_count == 0 || !random_.draw_bool(probability)) return;
+      --remaining_count;
+      action();
+    };
+  }
+  std::function<void()> make_eviction_hook() {
+    return make_rare_hook([this] { evict_cache(); });
+  }
+
+  /// The flush completes while a write waits for metadata or a page.
+  void finish_flush_during_writes() {
+    const LogIndex index{log_.size()};
+    auto job = store_->begin_flush({index, fmt::format("state {}", index)});
+    const auto finish_flush = [&] {
+      if (job != nullptr) check_ok(std::exchange(job, nullptr)->run_flush());
+    };
+    const auto change_store = make_rare_hook([&] {
+      finish_flush();
+      if (random_.draw_bool(0.5)) evict_cache();
+    });
+    run_with_read_hook(change_store, [&] {
+      for (size_t count = 0; count < 3; ++count) write_rows();
+    });
+    finish_flush();
+    flushed_index_ = index;
   }
 
   void append_entry(decltype(LoggedEntry::command) command) {
@@ -217,7 +265,9 @@ class ModelRun {
   template <class Maintain>
   Result<void> run_with_concurrent_writes(Maintain maintain) {
     const auto change_store = [this] {
-      while (random_.draw_bool(0.5)) random_.draw_bool(0.02) ? alter_schema() : write_rows();
+      run_with_read_hook(make_eviction_hook(), [this] {
+        while (random_.draw_bool(0.5)) random_.draw_bool(0.02) ? alter_schema() : write_rows();
+      });
       evict_at_random();
     };
     change_store();
@@ -231,14 +281,22 @@ class ModelRun {
     const LogIndex index{log_.size()};
     const auto job = store_->begin_flush({index, fmt::format("state {}", index)});
     if (random_.draw_bool(0.03)) return {};
-    RETURN_IF_ERROR(run_with_concurrent_writes([&] { return job->run_flush(); }));
+    const auto change_store = make_rare_hook([this] {
+      write_rows();
+      evict_cache();
+    });
+    RETURN_IF_ERROR(run_with_concurrent_writes(
+        [&] { return run_with_read_hook(change_store, [&] { return job->run_flush(); }); }));
     flushed_index_ = index;
     EXPECT_EQ(index, check_ok(store_->get_checkpoint()).mark.applied_index);
     return {};
   }
 
   Result<void> compact_store() {
-    return run_with_concurrent_writes([&] { return store_->run_compaction(); });
+    // The last replay of a merge excludes writes.
+    return run_with_concurrent_writes([&] {
+      return run_with_read_hook(make_eviction_hook(), [&] { return store_->run_compaction(); });
+    });
   }
 
   void check_snapshot() {
@@ -309,13 +367,20 @@ class ModelRun {
 
   void check_selection(const OpenSnapshot& open, const RowSelection& selection) {
     size_t interruption_count = random_.draw_below(4);
-    const Result<TableContents> actual =
-        read_snapshot(*open.snapshot, selection, 1 + random_.draw_below(3), [&] {
-          if (interruption_count == 0 || !random_.draw_bool(0.05)) return;
-          --interruption_count;
-          if (random_.draw_bool(0.7)) return write_rows();
-          check_ok(random_.draw_bool(0.5) ? flush_store() : compact_store());
-        });
+    const auto change_store = [&] {
+      if (interruption_count == 0 || !random_.draw_bool(0.05)) return;
+      --interruption_count;
+      const auto make_change = [&] {
+        if (random_.draw_bool(0.8)) write_rows();
+        if (random_.draw_bool(0.3))
+          check_ok(random_.draw_bool(0.7) ? flush_store() : compact_store());
+        evict_at_random();
+      };
+      run_with_read_hook(nullptr, make_change);
+    };
+    const Result<TableContents> actual = run_with_read_hook(change_store, [&] {
+      return read_snapshot(*open.snapshot, selection, 1 + random_.draw_below(3), change_store);
+    });
     const Schema& schema = open.snapshot->get_schema();
     const auto is_dropped = [&](const ColumnSchema& column) {
       return generator_.schema.find_column(column.id) == nullptr;
@@ -330,6 +395,7 @@ class ModelRun {
   }
 
   void replay_log() {
+    store_->set_key_filter([](std::string_view) { return true; });
     const FlushMark mark = store_->get_checkpoint().value_or({}).mark;
     ASSERT_GE(mark.applied_index, flushed_index_);
     flushed_index_ = mark.applied_index;
@@ -370,6 +436,21 @@ class ModelRun {
         TabletStore::install_checkpoint(*machine_.context, directory_, checkpoint->manifest));
     flushed_index_ = checkpoint->mark.applied_index;
     replay_log();
+  }
+
+  /// As for a successor of a split that keeps every key. The source goes on to delete its links.
+  void clone_store() {
+    check_ok(flush_store());
+    if (!store_->get_checkpoint()) return;
+    const std::string source = std::exchange(directory_, directory_ + "s");
+    check_ok(machine_.get_file_system().create_directories(directory_));
+    check_ok(TabletStore::clone_store(*machine_.context, source, directory_,
+                                      [](const FlushMark& mark) { return mark; }));
+    const LogIndex cloned_index = flushed_index_;
+    check_ok(compact_store());
+    check_ok(flush_store());
+    flushed_index_ = cloned_index;
+    restart_store();
   }
 
   void lose_power_during_maintenance() {

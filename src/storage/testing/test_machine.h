@@ -11,6 +11,37 @@
 
 namespace nyala::storage::testing {
 
+/// Forwards to another file, and runs `after_read`, which must outlive it, after each read.
+class HookedFile final : public File {
+ public:
+  HookedFile(std::shared_ptr<File> base, std::function<void()>& after_read)
+      : base_(std::move(base)), after_read_(after_read) {}
+
+  Result<void> read_bytes(uint64_t offset, std::span<char> output) const override {
+    RETURN_IF_ERROR(base_->read_bytes(offset, output));
+    // The hook's own reads do not run it.
+    if (std::function<void()> hook = std::exchange(after_read_, nullptr)) {
+      hook();
+      after_read_ = std::move(hook);
+    }
+    return {};
+  }
+  Result<void> write_bytes(uint64_t offset, std::string_view bytes) override {
+    return base_->write_bytes(offset, bytes);
+  }
+  Result<void> sync_data() override { return base_->sync_data(); }
+  Result<uint64_t> get_size() const override { return base_->get_size(); }
+  Result<void> resize_file(uint64_t size_bytes) override { return base_->resize_file(size_bytes); }
+  void write_durably(uint64_t offset, SharedBytes bytes,
+                     std::move_only_function<void(Result<void>)> on_durable) override {
+    base_->write_durably(offset, std::move(bytes), std::move(on_durable));
+  }
+
+ private:
+  const std::shared_ptr<File> base_;
+  std::function<void()>& after_read_;
+};
+
 /// Forwards to another environment, and runs a hook before each creation, rename and directory
 /// sync. That lets a single-threaded test write in the middle of a flush or merge.
 class HookedEnvironment final : public Environment, private FileSystem {
@@ -31,11 +62,14 @@ class HookedEnvironment final : public Environment, private FileSystem {
   }
 
   std::function<void()> before_file_operation = [] {};
+  /// May be null. The reader has released the store's mutex.
+  std::function<void()> after_read;
 
  private:
   Result<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) override {
     if (mode == OpenMode::kCreate) before_file_operation();
-    return files_.open_file(path, mode);
+    ASSIGN_OR_RETURN(std::shared_ptr<File> file, files_.open_file(path, mode));
+    return std::make_shared<HookedFile>(std::move(file), after_read);
   }
   Result<void> rename_file(const std::string& source, const std::string& target) override {
     before_file_operation();
