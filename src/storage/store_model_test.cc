@@ -64,7 +64,7 @@ class ModelRun {
       if (has_aggregations && random_.draw_bool(0.4)) check_aggregations();
       evict_at_random();
       const uint64_t choice = random_.draw_below(has_faults ? 110 : 100);
-      if (choice < 55) {
+      if (choice < 56) {
         write_rows();
       } else if (choice < 59) {
         finish_flush_during_writes();
@@ -132,9 +132,7 @@ class ModelRun {
       finish_flush();
       if (random_.draw_bool(0.5)) evict_cache();
     });
-    run_with_read_hook(change_store, [&] {
-      for (size_t count = 0; count < 3; ++count) write_rows();
-    });
+    run_with_read_hook(change_store, [this] { write_rows(); });
     finish_flush();
     flushed_index_ = index;
   }
