@@ -36,11 +36,15 @@ struct OpenSnapshot {
 
 StorageOptions draw_options(Random& random) {
   const size_t rows_per_block = size_t{8} << random.draw_below(6);
-  return {.block_cache_bytes = random.draw_bool(0.5) ? random.draw_below(100000) : size_t{1} << 30,
+  const bool has_small_cache = random.draw_bool(0.5);
+  // While the pins exceed the cache, each miss sweeps all rowsets, so there must not be thousands.
+  const size_t min_rowset_row_count = has_small_cache ? 128 : 0;
+  return {.block_cache_bytes = has_small_cache ? random.draw_below(100000) : size_t{1} << 30,
           .dirty_page_limit_bytes = random.draw_bool(0.5) ? random.draw_below(20000) : SIZE_MAX,
           .max_open_file_count = 1 + random.draw_below(8),
           .rows_per_block = rows_per_block,
-          .max_rowset_row_count = rows_per_block * (1 + random.draw_below(8))};
+          .max_rowset_row_count =
+              std::max(min_rowset_row_count, rows_per_block * (1 + random.draw_below(8)))};
 }
 
 /// Plays the tablet layer: it keeps a log, and replays it after a restart or a copy.
