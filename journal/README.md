@@ -63,6 +63,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Retry records](design/retry-records.md)
 - [Expressions over the stored row](design/row-programs.md)
 - [The size limit of a stored row](design/row-size-limit.md)
+- [Correcting cached aggregates from the undo log](design/scan-cache-corrections.md)
 - [Scanning only what changed](design/scan-cache.md)
 - [Groups: bitmaps, an array or a hash table](design/scan-grouping.md)
 - [Expressions run on narrow vectors and row bitmaps](design/scan-kernels.md)

@@ -1,4 +1,4 @@
-// The CPU time of the benchmark's queries on one server of the `full` profile, during its writes,
+// The CPU time of the benchmark's queries on one server of a profile, during its writes,
 // on one thread. It compares plain cursors, a BlockScan, and a BlockScan with a scan cache at the
 // same snapshots, and checks that their answers agree. It needs about 3 GB of memory.
 #include <benchmark/benchmark.h>
@@ -20,9 +20,17 @@ using enum ExpressionKind;
 using enum AggregateKind;
 using workload::QueryKind;
 
+/// The tablets that one server leads.
+struct Profile {
+  StoreShape shape;
+  double active_share = 0;
+};
+
 /// A sixtieth of 3 billion rows and of 250,000 writes per second.
-constexpr StoreShape kFullShape{50, 1'000'000, 17};
-constexpr double kActiveShare = 0.006;
+constexpr Profile kFull{{50, 1'000'000, 17}, 0.006};
+/// A sixth and a sixtieth of 30 million rows, of which 2 million are active.
+constexpr Profile kDense{{8, 625'000, 167}, 2.0 / 30};
+constexpr Profile kWide{{50, 10'000, 17}, 2.0 / 30};
 
 /// Leaves the columns that no query reads NULL, which shortens the load.
 void load_queried_columns(ShipmentStores& server) {
@@ -177,7 +185,9 @@ struct Scenario {
 
 class DashboardServer {
  public:
-  DashboardServer() { load_queried_columns(server_); }
+  explicit DashboardServer(const Profile& profile) : profile_(profile), server_(profile.shape) {
+    load_queried_columns(server_);
+  }
 
   /// The first fifth of the time fills the cache, and is not measured.
   std::map<QueryKind, QuerySamples> run_scenario(const Scenario& scenario) {
@@ -185,7 +195,7 @@ class DashboardServer {
     const double queries_per_batch =
         scenario.queries_per_second * std::chrono::duration<double>(server_.kBatchInterval).count();
     workload::EventGenerator generator =
-        server_.create_generator(kActiveShare, scenario.is_scattered);
+        server_.create_generator(profile_.active_share, scenario.is_scattered);
     ScanCache cache({.limit_bytes = size_t{384} << 20});
     std::map<QueryKind, QuerySamples> samples;
     const size_t batch_count = scenario.duration / ShipmentStores::kBatchInterval;
@@ -196,7 +206,7 @@ class DashboardServer {
       server_.apply_entries(server_.encode_events(generator.generate_batch(batch_index_)));
       if (batch_index_ % kBatchesPerFlush == 0) server_.run_maintenance();
       const uint64_t next_id =
-          generator.get_next_shipment_id(batch_index_ * kFullShape.batch_row_count);
+          generator.get_next_shipment_id(batch_index_ * server_.shape.batch_row_count);
       for (due_query_count += queries_per_batch; due_query_count >= 1; --due_query_count) {
         const QueryKind kind =
             workload::draw_query_kind(workload::QueryMix::kDashboard, server_.random);
@@ -262,13 +272,22 @@ class DashboardServer {
     NYALA_CHECK(finalize_rows(source, uncached_result) == expected);
   }
 
-  ShipmentStores server_{kFullShape};
+  const Profile profile_;
+  ShipmentStores server_;
   size_t batch_index_ = 0;
   int64_t unique_weight_ = 1000;
 };
 
-void run_dashboards(benchmark::State& state, Scenario scenario) {
-  static DashboardServer server;
+/// Returns the server of the previous scenario, if that has the same profile.
+DashboardServer& load_server(const Profile* profile) {
+  static const Profile* loaded_profile = nullptr;
+  static std::optional<DashboardServer> server;
+  if (std::exchange(loaded_profile, profile) != profile) server.emplace(*profile);
+  return *server;
+}
+
+void run_dashboards(benchmark::State& state, const Profile* profile, Scenario scenario) {
+  DashboardServer& server = load_server(profile);
   for (auto iteration : state) {
     fmt::println("{:<16}{:>8}{:>10}{:>10}{:>10}{:>10}{:>10}{:>10}{:>10}", "CPU us", "count",
                  "cursors", "no cache", "compared", "cache", "p50", "p99", "hit rate");
@@ -287,16 +306,35 @@ void run_dashboards(benchmark::State& state, Scenario scenario) {
   }
 }
 
-// The scenarios share one table, and the scattered one changes it for those that follow.
-BENCHMARK_CAPTURE(run_dashboards, pruning_all, {100, 2s, Parameters::kPruningAll})->Iterations(1);
-BENCHMARK_CAPTURE(run_dashboards, rate_20, {20, 60s, Parameters::kBenchmark, false, 8})
+// The scenarios of a profile share one table, and the scattered one changes it for those that
+// follow.
+BENCHMARK_CAPTURE(run_dashboards, pruning_all, &kFull, {100, 2s, Parameters::kPruningAll})
     ->Iterations(1);
-BENCHMARK_CAPTURE(run_dashboards, rate_600, {600, 10s, Parameters::kBenchmark, false, 50})
+BENCHMARK_CAPTURE(run_dashboards, rate_20, &kFull, {20, 60s, Parameters::kBenchmark, false, 8})
     ->Iterations(1);
-BENCHMARK_CAPTURE(run_dashboards, unique, {20, 20s, Parameters::kUnique})->Iterations(1);
-BENCHMARK_CAPTURE(run_dashboards, random_window, {20, 40s, Parameters::kRandomWindow, false, 3})
+BENCHMARK_CAPTURE(run_dashboards, rate_600, &kFull, {600, 10s, Parameters::kBenchmark, false, 50})
     ->Iterations(1);
-BENCHMARK_CAPTURE(run_dashboards, scattered, {20, 40s, Parameters::kBenchmark, true, 2})
+BENCHMARK_CAPTURE(run_dashboards, unique, &kFull, {20, 20s, Parameters::kUnique})->Iterations(1);
+BENCHMARK_CAPTURE(run_dashboards, random_window, &kFull,
+                  {20, 40s, Parameters::kRandomWindow, false, 3})
+    ->Iterations(1);
+BENCHMARK_CAPTURE(run_dashboards, scattered, &kFull, {20, 40s, Parameters::kBenchmark, true, 2})
+    ->Iterations(1);
+BENCHMARK_CAPTURE(run_dashboards, dense_100, &kDense, {100, 10s, Parameters::kBenchmark, false, 10})
+    ->Iterations(1);
+BENCHMARK_CAPTURE(run_dashboards, dense_4000, &kDense,
+                  {4000, 3s, Parameters::kBenchmark, false, 100})
+    ->Iterations(1);
+BENCHMARK_CAPTURE(run_dashboards, dense_scattered, &kDense,
+                  {4000, 2s, Parameters::kBenchmark, true, 100})
+    ->Iterations(1);
+BENCHMARK_CAPTURE(run_dashboards, wide_100, &kWide, {100, 10s, Parameters::kBenchmark, false, 10})
+    ->Iterations(1);
+BENCHMARK_CAPTURE(run_dashboards, wide_1000, &kWide,
+                  {1000, 10s, Parameters::kBenchmark, false, 100})
+    ->Iterations(1);
+BENCHMARK_CAPTURE(run_dashboards, wide_scattered, &kWide,
+                  {1000, 10s, Parameters::kBenchmark, true, 100})
     ->Iterations(1);
 
 }  // namespace

@@ -55,7 +55,7 @@ almost as long, so the event loop or the machine was the cause, and not the scan
 
 | Step | Estimate |
 |---|---|
-| Correct cached counts and sums from the undo log, and an extreme unless its row has changed | The only design found that changes the order of magnitude: a scan would cost its changed rows, about 1,000 of 400,000 in `dense`. It also covers scattered updates. It needs retraction in the accumulators and row reads without page copies |
+| Correct cached counts and sums from the undo log, and an extreme unless its row has changed | Built: [scan-cache-corrections.md](scan-cache-corrections.md). The only design found that changes the order of magnitude: a scan would cost its changed rows, about 1,000 of 400,000 in `dense`. It also covers scattered updates. It needs retraction in the accumulators and row reads without page copies |
 | Entries of single recent blocks | In `full` a block changes about 17 times a second, against 400 scans: 3 times less for those blocks, about 20% of the mix. Nothing in `dense` and `wide`, where a build costs more than its hits save |
 | Tell `BlockReader` its columns before a cursor's first block | A task in `wide` has one or two blocks, so it parses the undo of every column: up to 10% |
 | Send a large response without copying it on the event loop | Up to 64 MiB are copied at once. `Connection::send_shared_frame` already copies in parts; `RpcResponder` cannot use it yet |

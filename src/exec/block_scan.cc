@@ -15,6 +15,8 @@ constexpr uint32_t kMaxBuildBlockCount = 16;
 /// To open a cursor, or to start a merge.
 constexpr uint64_t kTaskCost = 512;
 constexpr uint64_t kMergedBytesPerCost = 4;
+/// A correction decodes and encodes the entry, before the scan merges it.
+constexpr uint64_t kMergesPerCorrection = 3;
 /// An entry is large enough once it has this many rows per byte of its result. Merging it then
 /// takes a small part of the time to scan it.
 constexpr uint64_t kRowsPerResultByte = 16;
@@ -29,32 +31,42 @@ constexpr uint64_t kMaxBytesPerRow = 8;
 constexpr uint64_t kMinWastefulBytes = 64 << 10;
 
 uint64_t estimate_merge_cost(const CacheEntry& entry) {
-  return kTaskCost + entry.get_result_bytes() / kMergedBytesPerCost;
+  return kTaskCost + entry.partial_result.size() / kMergedBytesPerCost;
 }
 
-/// Returns no entry, or small entries of similar size that are due for combining.
-/// `hits` are in descending order of row count.
-CacheEntryList choose_combined_entries(const CacheEntryList& hits, uint64_t entry_row_count) {
-  CacheEntryList chosen;
+uint64_t estimate_hit_cost(const CacheHit& hit) {
+  const uint64_t merge_cost = estimate_merge_cost(*hit.entry);
+  if (hit.changed_blocks.empty()) return merge_cost;
+  return kMergesPerCorrection * merge_cost + hit.changed_blocks.size() * kTaskCost;
+}
+
+/// Moves small entries of similar size that are due for combining to the end of `hits`, which are
+/// in descending order of row count. Returns their number, which is not 1.
+size_t choose_combined_entries(std::span<CacheHit> hits, uint64_t entry_row_count) {
+  std::vector<CacheHit*> chosen;
   uint64_t row_count = 0;
-  for (const auto& entry : std::views::reverse(hits)) {
+  for (CacheHit& hit : std::views::reverse(hits)) {
+    const CacheEntry& entry = *hit.entry;
     const uint64_t target_row_count =
-        std::max(entry_row_count / 2, kRowsPerResultByte * entry->get_result_bytes());
-    if (entry->row_count >= target_row_count || entry->hit_count * estimate_merge_cost(*entry) <
-                                                    kRebuildsBeforeCombining * entry->row_count) {
+        std::max(entry_row_count / 2, kRowsPerResultByte * entry.partial_result.size());
+    if (entry.row_count >= target_row_count ||
+        entry.hit_count * estimate_hit_cost(hit) < kRebuildsBeforeCombining * entry.row_count) {
       continue;
     }
-    if (entry->row_count > kMaxCombinedSizeRatio * row_count) {
+    if (entry.row_count > kMaxCombinedSizeRatio * row_count) {
       if (chosen.size() > 1) break;
       chosen.clear();
       row_count = 0;
     }
-    chosen.push_back(entry);
-    row_count += entry->row_count;
+    chosen.push_back(&hit);
+    row_count += entry.row_count;
     if (row_count >= target_row_count || chosen.size() == kMaxCombinedEntryCount) break;
   }
-  if (chosen.size() == 1) chosen.clear();
-  return chosen;
+  if (chosen.size() == 1) return 0;
+  for (size_t index = 0; index < chosen.size(); ++index) {
+    std::swap(*chosen[index], hits[hits.size() - 1 - index]);
+  }
+  return chosen.size();
 }
 
 }  // namespace
@@ -67,7 +79,7 @@ BlockScan::BlockScan(std::shared_ptr<const CompiledPlan> plan, DirectoryList dir
   for (uint32_t index = 0; index < directories_.size(); ++index) {
     if (directories_[index] != nullptr) pruner.select_ranges(*directories_[index], index, ranges);
   }
-  counters_.pruned_block_count = pruner.get_pruned_block_count();
+  pruned_block_count_ = pruner.get_pruned_block_count();
   if (std::optional<CacheMatch> match = match_cache(ranges, options)) {
     add_cache_tasks(*std::move(match), options);
   } else {
@@ -101,7 +113,7 @@ std::optional<CacheMatch> BlockScan::match_cache(std::span<const SelectedRange> 
       {.directories = directories_,
        .ranges = ranges,
        .entry_conjuncts = conjuncts,
-       .columns = get_referenced_columns(source),
+       .columns = get_referenced_columns(entry_plan_->get_plan()),
        .min_block_age = cache_->get_options().min_block_age,
        .max_block_count = std::min(kMaxBuildBlockCount, options.max_task_block_count)},
       lookup);
@@ -110,29 +122,35 @@ std::optional<CacheMatch> BlockScan::match_cache(std::span<const SelectedRange> 
 void BlockScan::add_cache_tasks(CacheMatch match, const BlockScanOptions& options) {
   hits_ = std::move(match.hits);
   CacheUsage usage;
-  for (const auto& entry : hits_) {
-    usage.hit_row_count += entry->row_count;
-    usage.merge_cost += entry->get_result_bytes() / kMergedBytesPerCost;
-    tasks_.push_back({.kind = Task::Kind::kMerge, .entry = entry.get()});
+  for (const CacheHit& hit : hits_) {
+    usage.hit_row_count += hit.row_count;
+    usage.merge_cost += hit.entry->partial_result.size() / kMergedBytesPerCost;
   }
   for (const MissedRange& missed : match.missed_ranges) usage.missed_row_count += missed.row_count;
-  counters_.cached_row_count = usage.hit_row_count;
+  cached_row_count_ = usage.hit_row_count;
 
   const std::optional<uint64_t> allowed_row_count =
       has_build_failed_ ? std::nullopt : cache_->start_build(*cached_plan_, usage);
+  size_t combined_count = 0;
   if (allowed_row_count) {
-    combined_entries_ = choose_combined_entries(hits_, cache_->get_options().entry_row_count);
-    if (!combined_entries_.empty()) tasks_.push_back({.kind = Task::Kind::kCombine});
-    if (*allowed_row_count != 0) build_plan_ = entry_plan_->compile_build_plan();
-    is_building_ = build_plan_ != nullptr || !combined_entries_.empty();
+    combined_count = choose_combined_entries(hits_, cache_->get_options().entry_row_count);
+    is_building_ = *allowed_row_count != 0 || combined_count != 0;
     if (!is_building_) ScanCache::finish_build(*cached_plan_);
+  }
+  for (const CacheHit& hit : std::span(hits_).first(hits_.size() - combined_count)) {
+    const Task::Kind kind = hit.changed_blocks.empty() ? Task::Kind::kMerge : Task::Kind::kCorrect;
+    tasks_.push_back({.kind = kind, .hits = {&hit, 1}});
+  }
+  if (combined_count != 0) {
+    tasks_.push_back({.kind = Task::Kind::kCorrect, .hits = std::span(hits_).last(combined_count)});
   }
   uint64_t built_row_count = 0;
   std::vector<SelectedRange>& scanned_ranges = match.uncacheable_ranges;
   for (const MissedRange& missed : match.missed_ranges) {
     if (built_row_count < allowed_row_count.value_or(0)) {
       built_row_count += missed.row_count;
-      tasks_.push_back({.kind = Task::Kind::kBuild, .blocks = missed});
+      const Task::Kind kind = missed.is_recent ? Task::Kind::kBuildRecent : Task::Kind::kBuild;
+      tasks_.push_back({.kind = kind, .blocks = missed});
     } else {
       scanned_ranges.push_back(missed.range);
     }
@@ -169,6 +187,7 @@ void BlockScan::order_tasks(bool is_descending) {
   const auto get_group = [](const Task& task) {
     return std::pair(task.kind, task.blocks.range.directory_index);
   };
+  std::ranges::stable_sort(tasks_, {}, &Task::kind);
   for (size_t index = 1; index < tasks_.size(); ++index) {
     const Task& previous = tasks_[index - 1];
     if (get_group(previous) == get_group(tasks_[index])) tasks_[index].rank = previous.rank + 1;
@@ -177,9 +196,10 @@ void BlockScan::order_tasks(bool is_descending) {
                            [](const Task& task) { return std::pair(task.kind, task.rank); });
   uint64_t total_cost = 0;
   for (Task& task : tasks_) {
-    total_cost += task.entry != nullptr
-                      ? estimate_merge_cost(*task.entry)
-                      : kTaskCost + task.blocks.range.blocks.get_block_count() * kMaxBlockRows;
+    for (const CacheHit& hit : task.hits) total_cost += estimate_hit_cost(hit);
+    if (task.hits.empty()) {
+      total_cost += kTaskCost + task.blocks.range.blocks.get_block_count() * kMaxBlockRows;
+    }
     task.total_cost = total_cost;
   }
 }
@@ -197,17 +217,10 @@ BlockScan::Progress BlockScan::get_progress() const {
 }
 
 ScanCounters BlockScan::get_counters() const {
-  ScanCounters counters = counters_;
-  counters.scanned_row_count = built_row_count_;
-  return counters;
-}
-
-void BlockScan::combine_entries() {
-  if (auto entry = entry_plan_->combine_entries(combined_entries_, get_max_builder_bytes())) {
-    cache_->add_entry(*cached_plan_, *std::move(entry), combined_entries_);
-  } else {
-    cache_->suspend_plan(*cached_plan_);
-  }
+  return {.pruned_block_count = pruned_block_count_,
+          .scanned_row_count = built_row_count_,
+          .cached_row_count = cached_row_count_,
+          .corrected_row_count = corrected_row_count_};
 }
 
 Result<bool> BlockScan::Worker::run_step(ScanExecutor& executor, size_t max_block_count) {
@@ -216,11 +229,13 @@ Result<bool> BlockScan::Worker::run_step(ScanExecutor& executor, size_t max_bloc
     Result<uint64_t> added_cost = 0;
     if (cursor_ != nullptr) {
       added_cost = read_blocks(executor, (max_cost - cost + kMaxBlockRows - 1) / kMaxBlockRows);
-    } else if (!abandoned_tasks_.empty()) {
-      added_cost = start_task(*abandoned_tasks_.back(), /*may_build=*/false, executor);
-      abandoned_tasks_.pop_back();
+    } else if (corrector_ != nullptr) {
+      added_cost = continue_correction(executor, max_cost - cost);
+    } else if (!abandoned_ranges_.empty()) {
+      added_cost = open_cursor(abandoned_ranges_.back(), /*is_building=*/false);
+      abandoned_ranges_.pop_back();
     } else if (const Task* task = scan_.claim_task()) {
-      added_cost = start_task(*task, !scan_.has_build_failed_, executor);
+      added_cost = start_task(*task, executor);
     } else if (builder_) {
       RETURN_IF_ERROR(finish_entry(executor));
     } else {
@@ -232,25 +247,73 @@ Result<bool> BlockScan::Worker::run_step(ScanExecutor& executor, size_t max_bloc
   return false;
 }
 
-Result<uint64_t> BlockScan::Worker::start_task(const Task& task, bool may_build,
-                                               ScanExecutor& executor) {
+Result<uint64_t> BlockScan::Worker::start_task(const Task& task, ScanExecutor& executor) {
+  if (builder_ && built_tasks_.back()->kind != task.kind) RETURN_IF_ERROR(finish_entry(executor));
   if (task.kind == Task::Kind::kMerge) {
-    RETURN_IF_ERROR(scan_.entry_plan_->merge_entry(*task.entry, executor));
-    return estimate_merge_cost(*task.entry);
+    RETURN_IF_ERROR(scan_.entry_plan_->merge_entry(*task.hits[0].entry, executor));
+    return estimate_merge_cost(*task.hits[0].entry);
   }
-  if (task.kind == Task::Kind::kCombine) {
-    scan_.combine_entries();
+  if (task.kind == Task::Kind::kCorrect) {
+    corrected_hits_ = task.hits;
+    corrector_ = std::make_unique<EntryCorrector>(*scan_.entry_plan_, scan_.directories_, task.hits,
+                                                  scan_.get_max_builder_bytes());
     return kTaskCost;
   }
-  is_cursor_building_ = may_build && task.kind == Task::Kind::kBuild;
-  if (is_cursor_building_) {
-    if (!builder_) builder_.emplace(scan_.build_plan_, scan_.get_max_builder_bytes());
+  const bool is_building = task.kind != Task::Kind::kScan && !scan_.has_build_failed_;
+  if (is_building) {
+    if (!builder_) {
+      builder_.emplace(scan_.entry_plan_->compile_build_plan(), scan_.get_max_builder_bytes());
+    }
     built_tasks_.push_back(&task);
   }
-  directory_index_ = task.blocks.range.directory_index;
-  cursor_ = scan_.directories_[directory_index_]->open_cursor(
-      task.blocks.range.blocks, /*reads_all_keys=*/is_cursor_building_);
+  return open_cursor(task.blocks.range, is_building);
+}
+
+uint64_t BlockScan::Worker::open_cursor(const SelectedRange& range, bool is_building) {
+  is_cursor_building_ = is_building;
+  directory_index_ = range.directory_index;
+  cursor_ = scan_.directories_[directory_index_]->open_cursor(range.blocks,
+                                                              /*reads_all_keys=*/is_building);
   return kTaskCost;
+}
+
+Result<uint64_t> BlockScan::Worker::continue_correction(ScanExecutor& executor, uint64_t max_cost) {
+  const uint64_t previous_cost = corrector_->get_cost();
+  const Result<bool> is_finished = corrector_->run_step(max_cost);
+  uint64_t cost = corrector_->get_cost() - previous_cost;
+  if (is_finished == false) return cost;
+  scan_.built_row_count_ += corrector_->get_scanned_row_count();
+  if (!is_finished) {
+    abandon_correction();
+    return cost;
+  }
+  for (const CacheHit& hit : corrected_hits_) {
+    cost += kMergesPerCorrection * estimate_merge_cost(*hit.entry);
+  }
+  RETURN_IF_ERROR(finish_correction(executor));
+  return cost;
+}
+
+Result<void> BlockScan::Worker::finish_correction(ScanExecutor& executor) {
+  const std::unique_ptr<EntryCorrector> corrector = std::move(corrector_);
+  scan_.corrected_row_count_ += corrector->get_corrected_row_count();
+  const std::shared_ptr<const CacheEntry>& entry = corrector->get_entry();
+  if (entry != corrected_hits_[0].entry && !corrector->reverts_entries()) {
+    CacheEntryList replaced;
+    for (const CacheHit& hit : corrected_hits_) replaced.push_back(hit.entry);
+    scan_.cache_->add_entry(*scan_.cached_plan_, entry, replaced);
+  }
+  return scan_.entry_plan_->merge_entry(*entry, executor);
+}
+
+void BlockScan::Worker::abandon_correction() {
+  const std::unique_ptr<EntryCorrector> corrector = std::move(corrector_);
+  for (const CacheHit& hit : corrected_hits_) {
+    abandoned_ranges_.append_range(hit.ranges);
+    scan_.cached_row_count_ -= hit.row_count;
+    // An entry that is newer than this snapshot still serves the later ones.
+    if (!corrector->reverts_entries()) scan_.cache_->discard_entry(*scan_.cached_plan_, *hit.entry);
+  }
 }
 
 Result<uint64_t> BlockScan::Worker::read_blocks(ScanExecutor& executor, size_t max_block_count) {
@@ -262,14 +325,18 @@ Result<uint64_t> BlockScan::Worker::read_blocks(ScanExecutor& executor, size_t m
                         kMaxBlockRows / 16 * (after.pruned_block_count - before.pruned_block_count);
   if (is_cursor_building_) {
     scan_.built_row_count_ += after.scanned_row_count - before.scanned_row_count;
+    if (!progress || scan_.entry_plan_->has_excess_groups(builder_->get_group_count(),
+                                                          /*row_count=*/UINT64_MAX)) {
+      cursor_.reset();
+      abandon_entry();
+      return cost;
+    }
   }
   if (progress == ScanProgress::kPaused) return cost;
   cursor_.reset();
   if (!is_cursor_building_) {
     if (!progress) return std::unexpected(std::move(progress).error());
     if (*progress == ScanProgress::kLimitReached) scan_.next_task_index_ = scan_.tasks_.size();
-  } else if (!progress) {
-    abandon_entry();
   } else if (after.scanned_row_count >= scan_.cache_->get_options().entry_row_count) {
     RETURN_IF_ERROR(finish_entry(executor));
   }
@@ -277,24 +344,23 @@ Result<uint64_t> BlockScan::Worker::read_blocks(ScanExecutor& executor, size_t m
 }
 
 Result<void> BlockScan::Worker::finish_entry(ScanExecutor& executor) {
-  Result<std::shared_ptr<CacheEntry>> built =
-      scan_.entry_plan_->make_entry(*std::exchange(builder_, std::nullopt));
-  if (!built) {
-    abandon_entry();
-    return {};
-  }
-  const std::shared_ptr<CacheEntry> entry = *std::move(built);
+  const size_t group_count = builder_->get_group_count();
+  const auto entry = std::make_shared<CacheEntry>();
+  entry->partial_result = std::exchange(builder_, std::nullopt)->take_partial_result();
+  entry->partial_result.shrink_to_fit();
   entry->segments.reserve(built_tasks_.size());
   for (const Task* task : std::exchange(built_tasks_, {})) {
     const SelectedRange& range = task->blocks.range;
     const BlockDirectory& directory = *scan_.directories_[range.directory_index];
     entry->segments.push_back({directory.get_rowset_id(range.blocks.rowset_index),
                                range.blocks.first_block, range.blocks.end_block,
-                               task->blocks.changed_at});
+                               directory.get_timestamp().value});
     entry->row_count += task->blocks.row_count;
   }
   // The entry lists about one group or distinct value per row, so a hit would save nothing.
-  if (entry->get_result_bytes() > std::max(kMinWastefulBytes, kMaxBytesPerRow * entry->row_count)) {
+  if (entry->partial_result.size() >
+          std::max(kMinWastefulBytes, kMaxBytesPerRow * entry->row_count) ||
+      scan_.entry_plan_->has_excess_groups(group_count, entry->row_count)) {
     scan_.has_build_failed_ = true;
     scan_.cache_->suspend_plan(*scan_.cached_plan_);
   } else {
@@ -305,13 +371,15 @@ Result<void> BlockScan::Worker::finish_entry(ScanExecutor& executor) {
 
 void BlockScan::Worker::abandon_entry() {
   builder_.reset();
-  abandoned_tasks_.append_range(std::exchange(built_tasks_, {}));
+  for (const Task* task : std::exchange(built_tasks_, {}))
+    abandoned_ranges_.push_back(task->blocks.range);
   scan_.has_build_failed_ = true;
   scan_.cache_->suspend_plan(*scan_.cached_plan_);
 }
 
 size_t BlockScan::Worker::get_size_bytes() const {
-  return builder_ ? builder_->get_size_bytes() : 0;
+  return (builder_ ? builder_->get_size_bytes() : 0) +
+         (corrector_ ? corrector_->get_size_bytes() : 0);
 }
 
 }  // namespace nyala

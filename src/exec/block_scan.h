@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "exec/cache/cache_matching.h"
+#include "exec/cache/entry_corrector.h"
 #include "exec/cache/entry_plan.h"
 #include "exec/cache/scan_cache.h"
 #include "exec/scan_executor.h"
@@ -23,8 +24,8 @@ struct BlockScanOptions {
   uint32_t max_task_block_count = 32;
 };
 
-/// Prunes ranges of blocks, merges the cache entries that are valid, and reads the other blocks.
-/// It adds those to new entries where the cache allows it. Thread-safe.
+/// Prunes ranges of blocks, corrects and merges the cache entries that hit, and reads the other
+/// blocks. It adds those to new entries where the cache allows it. Thread-safe.
 class BlockScan {
  public:
   class Worker;
@@ -48,13 +49,13 @@ class BlockScan {
 
  private:
   struct Task {
-    enum class Kind : uint8_t { kScan, kBuild, kMerge, kCombine };
+    enum class Kind : uint8_t { kCorrect, kScan, kBuild, kBuildRecent, kMerge };
 
     Kind kind = Kind::kScan;
     /// For kScan, only its `range`.
     exec::MissedRange blocks;
-    /// For kMerge.
-    const exec::CacheEntry* entry = nullptr;
+    /// One for kMerge. kCorrect makes one entry of them.
+    std::span<const exec::CacheHit> hits;
     /// The position among its tablet's tasks of one kind, in the order of claiming.
     uint32_t rank = 0;
     /// Of this task and those before it.
@@ -69,7 +70,6 @@ class BlockScan {
   void order_tasks(bool is_descending);
   /// Returns null if there is none left.
   const Task* claim_task();
-  void combine_entries();
   size_t get_max_builder_bytes() const { return cache_->get_options().limit_bytes / 4; }
 
   const std::shared_ptr<const CompiledPlan> plan_;
@@ -80,15 +80,15 @@ class BlockScan {
   ScanCache* const cache_;
   std::optional<exec::EntryPlan> entry_plan_;
   std::shared_ptr<exec::CachedPlan> cached_plan_;
-  exec::CacheEntryList hits_;
-  /// The inputs of the kCombine task.
-  exec::CacheEntryList combined_entries_;
-  std::shared_ptr<const CompiledPlan> build_plan_;
+  std::vector<exec::CacheHit> hits_;
   /// ScanCache::finish_build is due.
   bool is_building_ = false;
   std::atomic<bool> has_build_failed_ = false;
 
-  ScanCounters counters_;
+  uint64_t pruned_block_count_ = 0;
+  std::atomic<uint64_t> cached_row_count_ = 0;
+  std::atomic<uint64_t> corrected_row_count_ = 0;
+  /// The rows that were read for entries.
   std::atomic<uint64_t> built_row_count_ = 0;
 };
 
@@ -103,14 +103,19 @@ class BlockScan::Worker {
   Result<bool> run_step(ScanExecutor& executor, size_t max_block_count);
   /// The index of the directory that was read last.
   size_t get_directory_index() const { return directory_index_; }
-  /// The memory of the entry that is being built.
+  /// The memory of the entry that is being built or corrected.
   size_t get_size_bytes() const;
 
  private:
   /// These return their cost.
-  Result<uint64_t> start_task(const Task& task, bool may_build, ScanExecutor& executor);
+  Result<uint64_t> start_task(const Task& task, ScanExecutor& executor);
+  uint64_t open_cursor(const exec::SelectedRange& range, bool is_building);
   Result<uint64_t> read_blocks(ScanExecutor& executor, size_t max_block_count);
+  Result<uint64_t> continue_correction(ScanExecutor& executor, uint64_t max_cost);
 
+  Result<void> finish_correction(ScanExecutor& executor);
+  /// The scan reads the blocks of the entries instead.
+  void abandon_correction();
   Result<void> finish_entry(ScanExecutor& executor);
   /// An entry reads more rows than the scan needs, and has a lower memory limit. So its errors are
   /// not the scan's, which then reads the blocks again.
@@ -123,7 +128,10 @@ class BlockScan::Worker {
   bool is_cursor_building_ = false;
   std::optional<ScanExecutor> builder_;
   std::vector<const Task*> built_tasks_;
-  std::vector<const Task*> abandoned_tasks_;
+  std::unique_ptr<exec::EntryCorrector> corrector_;
+  std::span<const exec::CacheHit> corrected_hits_;
+  /// Blocks that this worker must read with the scan's plan.
+  std::vector<exec::SelectedRange> abandoned_ranges_;
 };
 
 }  // namespace nyala

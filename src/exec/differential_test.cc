@@ -168,32 +168,68 @@ bool needs_every_operand(const Expression& filter) {
          range.max == Truth::kTrue;
 }
 
-/// Returns true if the plan has a result, which was compared.
-bool check_plan(const ScanPlan& plan, const Table& table, Random& random) {
-  const ReferenceResult expected = execute_reference(plan, table.rows);
+void check_result(const ScanPlan& plan, const Result<std::vector<Row>>& actual,
+                  const ReferenceResult& expected, bool may_prune_error) {
   const bool has_error = expected.has_filter_error || expected.has_output_error;
   // A limit or a group filter may skip the row that has the error, and a constant may decide a
   // filter without it.
   const bool is_error_certain = !plan.limit && !plan.group_filter &&
                                 (expected.has_output_error ||
                                  (expected.has_filter_error && needs_every_operand(*plan.filter)));
-  const auto check_result = [&](const Result<std::vector<Row>>& actual, bool may_prune_error) {
-    if (!actual) {
-      EXPECT_TRUE(has_error || expected.is_order_dependent) << format_as(actual.error());
-      EXPECT_TRUE(actual.error().code >= ErrorCode::kNumericOverflow &&
-                  actual.error().code <= ErrorCode::kDatetimeOverflow);
-    } else if (has_error) {
-      EXPECT_FALSE(is_error_certain && !may_prune_error);
-    } else if (!expected.is_order_dependent) {
-      expect_same_rows(plan, *actual, expected.rows);
+  if (!actual) {
+    EXPECT_TRUE(has_error || expected.is_order_dependent) << format_as(actual.error());
+    EXPECT_TRUE(actual.error().code >= ErrorCode::kNumericOverflow &&
+                actual.error().code <= ErrorCode::kDatetimeOverflow);
+  } else if (has_error) {
+    EXPECT_FALSE(is_error_certain && !may_prune_error);
+  } else if (!expected.is_order_dependent) {
+    expect_same_rows(plan, *actual, expected.rows);
+  }
+}
+
+/// Returns new versions of a few rows, with values of other rows.
+std::map<size_t, Row> draw_updates(const Table& table, Random& random) {
+  std::map<size_t, Row> rows;
+  for (size_t count = 1 + random.draw_below(12); count > 0; --count) {
+    const size_t index = random.draw_below(table.rows.size());
+    Row& row = rows[index] = table.rows[index];
+    const double changed_share = random.draw_fraction();
+    for (size_t column = 0; column < row.size(); ++column) {
+      if (random.draw_bool(changed_share)) row[column] = draw_element(table.rows, random)[column];
     }
-  };
+  }
+  return rows;
+}
+
+/// Updates rows under the entries of `cache`, and scans the new snapshots and then an earlier one.
+void check_corrections(const ScanPlan& plan, Table table, BlockLayout layout, ScanCache& cache,
+                       Random& random) {
+  constexpr int kUpdateCount = 4;
+  for (int round = 0; round <= kUpdateCount; ++round) {
+    SCOPED_TRACE(fmt::format("correction_round={}", round));
+    if (round < kUpdateCount) {
+      update_rows(draw_updates(table, random), table, layout);
+    } else {
+      std::tie(layout.snapshot, table.rows) =
+          *std::next(layout.history.begin(), 1 + random.draw_below(kUpdateCount - 1));
+    }
+    const ReferenceResult expected = execute_reference(plan, table.rows);
+    check_result(plan, run_scan(plan, table, {.seed = random(), .block_scan = {{&layout, &cache}}}),
+                 expected, /*may_prune_error=*/!expected.has_output_error);
+  }
+}
+
+/// Returns true if the plan has a result, which was compared.
+bool check_plan(const ScanPlan& plan, const Table& table, Random& random) {
+  constexpr size_t kMaxUpdatedTableRowCount = 1000;
+  const ReferenceResult expected = execute_reference(plan, table.rows);
+  const bool has_error = expected.has_filter_error || expected.has_output_error;
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     SCOPED_TRACE(hwy::TargetName(target));
     hwy::SetSupportedTargetsForTest(target);
     const auto actual = run_scan(plan, table, {random(), !has_error && random.draw_bool(0.7)});
     hwy::SetSupportedTargetsForTest(0);
-    check_result(actual, /*may_prune_error=*/false);
+    check_result(plan, actual, expected, /*may_prune_error=*/false);
   }
   // The rounds of an aggregation record the plan, build entries, combine them and use the result.
   Random cache_random(table.rows.size() + format_plan(plan).size());
@@ -203,8 +239,12 @@ bool check_plan(const ScanPlan& plan, const Table& table, Random& random) {
   const BlockLayout layout{.block_row_count = 1 + table.rows.size() / 20, .tablet_count = 2};
   for (int round = 0; round < (plan.is_aggregation ? 4 : 1); ++round) {
     SCOPED_TRACE(fmt::format("cache_round={}", round));
-    check_result(run_scan(plan, table, {.seed = cache_random(), .block_scan = {{&layout, &cache}}}),
-                 /*may_prune_error=*/!expected.has_output_error);
+    check_result(plan,
+                 run_scan(plan, table, {.seed = cache_random(), .block_scan = {{&layout, &cache}}}),
+                 expected, /*may_prune_error=*/!expected.has_output_error);
+  }
+  if (plan.is_aggregation && !table.rows.empty() && table.rows.size() <= kMaxUpdatedTableRowCount) {
+    check_corrections(plan, table, layout, cache, cache_random);
   }
   return !has_error;
 }

@@ -68,10 +68,7 @@ class ScanExecutor::Implementation {
   }
   Result<void> keep_result_groups() { return aggregation_->keep_result_groups(); }
 
-  Result<std::vector<PartialSlice>> take_slices(size_t slice_key_count, size_t max_slice_count) {
-    return aggregation_->take_slices(plan_->source, slice_key_count, max_slice_count);
-  }
-  Result<void> merge_slice(const PartialSlice& slice) { return aggregation_->merge_slice(slice); }
+  AggregationState& get_aggregation() { return *aggregation_; }
 
   ColumnBatch take_rows() {
     NYALA_CHECK(is_streaming_plan(plan_->source));
@@ -230,14 +227,7 @@ std::string ScanExecutor::take_partial_result() {
   return implementation_->get_state().take_partial_result();
 }
 
-Result<std::vector<PartialSlice>> ScanExecutor::take_slices(size_t slice_key_count,
-                                                            size_t max_slice_count) {
-  return implementation_->take_slices(slice_key_count, max_slice_count);
-}
-
-Result<void> ScanExecutor::merge_slice(const PartialSlice& slice) {
-  return implementation_->merge_slice(slice);
-}
+AggregationState& ScanExecutor::get_aggregation() { return implementation_->get_aggregation(); }
 
 ColumnBatch ScanExecutor::take_rows() { return implementation_->take_rows(); }
 

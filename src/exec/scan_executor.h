@@ -11,10 +11,13 @@
 #include "common/result.h"
 #include "exec/aggregate/group_pruning.h"
 #include "exec/block_cursor.h"
-#include "exec/result/partial_slice.h"
 #include "exec/scan_plan.h"
 
 namespace nyala {
+
+namespace exec {
+class AggregationState;
+}  // namespace exec
 
 /// Immutable, and shared by the executors of one request.
 struct CompiledPlan;
@@ -40,7 +43,8 @@ struct ScanCounters {
   uint64_t pruned_block_count = 0;
   uint64_t scanned_row_count = 0;  ///< In blocks that were not pruned.
   uint64_t matched_row_count = 0;
-  uint64_t cached_row_count = 0;  ///< In blocks that cache entries replaced.
+  uint64_t cached_row_count = 0;     ///< In blocks that cache entries replaced.
+  uint64_t corrected_row_count = 0;  ///< Row versions that were added to entries or retracted.
 };
 
 /// Accumulates the result of any number of cursors. One thread uses it at a time, and that thread
@@ -83,13 +87,8 @@ class ScanExecutor {
   /// Requires an aggregation.
   size_t get_group_count() const;
 
-  /// Like take_partial_result, with one slice per value of the last slice_key_count group keys.
-  /// Requires an aggregation without allows_group_pruning. More than max_slice_count slices are
-  /// kLimitExceeded.
-  Result<std::vector<exec::PartialSlice>> take_slices(size_t slice_key_count,
-                                                      size_t max_slice_count);
-  /// Requires the slice's other group keys and its aggregates, and that no group has been dropped.
-  Result<void> merge_slice(const exec::PartialSlice& slice);
+  /// Requires an aggregation.
+  exec::AggregationState& get_aggregation();
 
   /// The memory that the state occupies. For a streaming plan, about the size of the result.
   size_t get_size_bytes() const;

@@ -61,7 +61,7 @@ class ModelRun {
     change_policy();
   }
 
-  uint64_t get_cached_row_count() const { return aggregations_.cached_row_count; }
+  const AggregationChecker& get_aggregations() const { return aggregations_; }
 
   void run_steps(size_t step_count, bool has_faults, bool has_aggregations) {
     for (size_t step = 0; step < step_count && !::testing::Test::HasFailure(); ++step) {
@@ -518,14 +518,18 @@ void run_seeds(bool has_faults, bool has_aggregations = false, unsigned first_se
     ASSERT_EQ(2, std::sscanf(seeds, "%u:%u", &first_seed, &seed_count));
   }
   uint64_t cached_row_count = 0;
+  uint64_t corrected_row_count = 0;
   for (unsigned index = 0; index < seed_count && !::testing::Test::HasFailure(); ++index) {
     SCOPED_TRACE(fmt::format("seed={}", first_seed + index));
     ModelRun run(2 * uint64_t{first_seed + index} + has_faults);
     run.run_steps(300, has_faults, has_aggregations);
-    cached_row_count += run.get_cached_row_count();
+    cached_row_count += run.get_aggregations().cached_row_count;
+    corrected_row_count += run.get_aggregations().corrected_row_count;
   }
   if (has_aggregations) {
     EXPECT_GT(cached_row_count, 0);
+    EXPECT_GT(corrected_row_count, 0);
+    ::testing::Test::RecordProperty("corrected_row_count", corrected_row_count);
     ::testing::Test::RecordProperty("cached_row_count", cached_row_count);
   }
 }

@@ -21,6 +21,7 @@ struct TabletServerMetrics {
   prometheus::Counter& scanned_rows;
   prometheus::Counter& pruned_blocks;
   prometheus::Counter& scan_cache_hit_rows;
+  prometheus::Counter& scan_cache_corrected_rows;
   prometheus::Counter& scan_cpu_seconds;
   prometheus::Counter& warming_scans;
   prometheus::Counter& cancelled_scans;

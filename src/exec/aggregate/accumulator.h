@@ -51,8 +51,13 @@ class Accumulator {
 
   /// Writes the state of groups 1 and up.
   virtual void write_state(ByteWriter& writer) const = 0;
-  /// Adds such a state, whose group i + 1 is groups[i] here. Malformed input fails `reader`.
+  /// Adds such a state, whose group i + 1 is groups[i] here, which may be 0 or repeat. Malformed
+  /// input fails `reader`.
   virtual Result<void> merge_state(ByteReader& reader, std::span<const uint32_t> groups) = 0;
+  /// The inverse of merge_state, for the accumulators of counts and exact sums.
+  virtual void subtract_state(ByteReader& reader, std::span<const uint32_t> groups) {
+    std::unreachable();
+  }
 
   /// Appends the result of each of `groups`, and NULL for group 0.
   virtual Result<void> append_results(std::span<const uint32_t> groups, Column& column) const = 0;

@@ -1,8 +1,8 @@
 // The methods of AggregationState that finalize, filter, order and drop groups.
 #include <cmath>
-#include <numeric>
 
 #include "exec/aggregate/aggregation_state.h"
+#include "exec/aggregate/number_list.h"
 #include "exec/result/row_sorting.h"
 
 namespace nyala::exec {
@@ -10,13 +10,6 @@ namespace {
 
 /// With more candidates, a second round is hardly cheaper than reading all groups.
 constexpr size_t kMaxCandidateCount = 10'000;
-
-template <class Number>
-std::vector<Number> list_numbers(Number first, size_t count) {
-  std::vector<Number> numbers(count);
-  std::iota(numbers.begin(), numbers.end(), first);
-  return numbers;
-}
 
 std::vector<uint32_t> select_groups(std::span<const uint32_t> groups, std::vector<uint32_t> rows) {
   for (uint32_t& row : rows) row = groups[row];

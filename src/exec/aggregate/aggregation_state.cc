@@ -194,9 +194,9 @@ Result<void> AggregationState::add_input(size_t aggregate_index, AggregateInput&
   return aggregate.accumulator->add_rows(groups, input.values, input.rows, arena);
 }
 
-void AggregationState::take_groups(ByteWriter& writer, size_t key_count) {
+void AggregationState::take_state(ByteWriter& writer) {
   const size_t group_count = grouping_.get_group_count();
-  grouping_.take_keys(writer, key_count);
+  grouping_.take_keys(writer);
   if (pruning_record_) pruning_record_->take_record(writer, group_count);
   for (const AggregateState& aggregate : aggregates_) {
     if (aggregate.is_nullable()) {
@@ -211,8 +211,14 @@ Result<void> AggregationState::merge_state(ByteReader& reader) {
   const size_t first_new_group = grouping_.get_group_count() + 1;
   const std::vector<uint32_t> groups = grouping_.merge_keys(reader);
   RETURN_IF_ERROR(check_reader(reader));
-  RETURN_IF_ERROR(resize_aggregates());
   if (pruning_record_) pruning_record_->merge_record(reader, groups, grouping_.get_group_count());
+  return merge_aggregates(reader, groups, first_new_group);
+}
+
+Result<void> AggregationState::merge_aggregates(ByteReader& reader,
+                                                std::span<const uint32_t> groups,
+                                                size_t first_new_group) {
+  RETURN_IF_ERROR(resize_aggregates());
   for (AggregateState& aggregate : aggregates_) {
     if (aggregate.is_nullable()) {
       const Operand flags = read_integers(reader, groups.size());

@@ -204,8 +204,10 @@ class DistinctAccumulator final : public Accumulator {
       };
       const Operand local_groups = translate(groups, source.groups);
       const Operand local_codes = translate(codes, source.codes);
-      if (!source.reader.has_failed())
-        add_pairs(local_groups, local_codes, slice.rows, slice.arena);
+      if (source.reader.has_failed()) return;
+      RowSet rows = slice.rows;
+      keep_within_bounds(local_groups, {1, static_cast<int64_t>(group_count_)}, rows);
+      add_pairs(local_groups, local_codes, rows, slice.arena);
     });
   }
 

@@ -169,7 +169,9 @@ class StringExtremeAccumulator final : public Accumulator {
 
   Result<void> merge_state(ByteReader& reader, std::span<const uint32_t> groups) override {
     for (const uint32_t group : groups) {
-      if (reader.read_fixed<uint8_t>() != 0) add_value(group, reader.read_string());
+      if (reader.read_fixed<uint8_t>() == 0) continue;
+      const std::string_view value = reader.read_string();
+      if (group != 0) add_value(group, value);
     }
     return {};
   }

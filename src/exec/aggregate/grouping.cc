@@ -5,6 +5,39 @@
 #include "exec/result/partial_format.h"
 
 namespace nyala::exec {
+namespace {
+
+/// Reads one key of group_count groups, and clears the bits of those that `filter` rejects.
+void filter_groups(ByteReader& reader, const KeyFilter& filter, size_t group_count,
+                   std::span<uint64_t> accepted_groups) {
+  absl::InlinedVector<int64_t, 8> accepted_codes;
+  if (get_physical_type(filter.type) == PhysicalType::kBytes) {
+    const auto get_string = [](const Value& value) -> std::string_view {
+      return std::get<std::string>(value);
+    };
+    // The format is that of KeyEncoder::write_interned.
+    const auto string_count = static_cast<int64_t>(reader.read_count());
+    for (int64_t code = 1; code <= string_count; ++code) {
+      if (std::ranges::contains(filter.accepted_values, reader.read_string(), get_string)) {
+        accepted_codes.push_back(code);
+      }
+    }
+  } else {
+    for (const Value& value : filter.accepted_values) {
+      accepted_codes.push_back(std::get<int64_t>(value));
+    }
+  }
+  const Operand null_flags = read_integers(reader, group_count);
+  const Operand codes = read_integers(reader, group_count);
+  for (size_t index = 0; index < group_count; ++index) {
+    if (null_flags.get_integer(index) != 0 ||
+        !std::ranges::contains(accepted_codes, codes.get_integer(index))) {
+      accepted_groups[index / kWordBits] &= ~(uint64_t{1} << index % kWordBits);
+    }
+  }
+}
+
+}  // namespace
 
 Grouping::Grouping(std::span<const Expression> keys, size_t memory_limit_bytes)
     : memory_limit_bytes_(memory_limit_bytes) {
@@ -87,10 +120,10 @@ void Grouping::keep_groups(std::span<const uint32_t> groups) {
   add_keys(source_keys, groups.size(), unused_reader);
 }
 
-void Grouping::take_keys(ByteWriter& writer, size_t key_count) {
+void Grouping::take_keys(ByteWriter& writer) {
   if (!index_) return;
-  if (key_count != 0) writer.write_varint(get_group_count());
-  for (size_t index = 0; index < key_count; ++index) {
+  writer.write_varint(get_group_count());
+  for (size_t index = 0; index < keys_.size(); ++index) {
     const GroupIndex::KeyColumn& column = index_->get_key_column(index);
     std::exchange(keys_[index].encoder, KeyEncoder(keys_[index].type)).write_interned(writer);
     write_integers(writer, std::span(column.null_flags).subspan(1));
@@ -107,33 +140,45 @@ void Grouping::take_keys(ByteWriter& writer, size_t key_count) {
   index_.emplace(keys_.size(), memory_limit_bytes_);
 }
 
-std::vector<uint32_t> Grouping::merge_keys(ByteReader& reader) {
-  if (!index_) return {1};
+std::vector<uint32_t> Grouping::merge_keys(ByteReader& reader, std::span<const KeyFilter> filters) {
+  if (!index_ && filters.empty()) return {1};
   const size_t group_count = reader.read_count();
   std::vector<SourceKey> source_keys;
   for (Key& key : keys_) {
     source_keys.push_back({key.encoder.read_interned(reader), read_integers(reader, group_count),
                            read_integers(reader, group_count)});
   }
-  return add_keys(source_keys, group_count, reader);
+  if (filters.empty()) return add_keys(source_keys, group_count, reader);
+  std::vector<uint64_t> accepted_groups(count_words(group_count), ~uint64_t{0});
+  for (const KeyFilter& filter : filters)
+    filter_groups(reader, filter, group_count, accepted_groups);
+  if (index_) return add_keys(source_keys, group_count, reader, accepted_groups.data());
+  std::vector<uint32_t> groups(group_count);
+  for (size_t index = 0; index < group_count; ++index) {
+    groups[index] = is_bit_set(accepted_groups.data(), index) ? 1 : 0;
+  }
+  return groups;
 }
 
 std::vector<uint32_t> Grouping::add_keys(std::span<const SourceKey> source_keys, size_t group_count,
-                                         ByteReader& reader) {
+                                         ByteReader& reader, const uint64_t* accepted_groups) {
   std::vector<uint32_t> groups(group_count);
   index_->expect_rows(group_count);
   std::vector<Operand> keys(keys_.size());
   for_each_slice(groups.size(), [&](const Slice& slice) {
+    RowSet rows = slice.rows;
+    if (accepted_groups != nullptr) rows.keep_rows(accepted_groups + slice.first_index / kWordBits);
+    if (rows.is_empty()) return;
     for (size_t index = 0; index < keys.size(); ++index) {
       const SourceKey& source = source_keys[index];
-      RowSet valid_rows = slice.rows;
+      RowSet valid_rows = rows;
       keep_within_bounds(slice.copy_integers(source.null_flags), {0, 0}, valid_rows);
       keys[index] = KeyEncoder::translate_codes(
           slice.copy_integers(source.codes), source.translation, valid_rows, reader, slice.arena);
-      keys[index].null_bitmap = make_null_bitmap(slice.rows, valid_rows, slice.arena);
+      keys[index].null_bitmap = make_null_bitmap(rows, valid_rows, slice.arena);
     }
     if (reader.has_failed()) return;
-    std::copy_n(index_->find_groups(keys, slice.rows, slice.arena), slice.rows.get_batch_size(),
+    std::copy_n(index_->find_groups(keys, rows, slice.arena), rows.get_batch_size(),
                 &groups[slice.first_index]);
   });
   return groups;

@@ -13,6 +13,12 @@
 
 namespace nyala::exec {
 
+/// Selects groups by a key of physical type kInt64 or kBytes.
+struct KeyFilter {
+  Type type;
+  std::span<const Value> accepted_values;
+};
+
 /// Groups are numbered as in GroupIndex. Without keys, group 1 exists and is the only one.
 class Grouping {
  public:
@@ -33,10 +39,12 @@ class Grouping {
 
   /// Removes all but the ascending `groups`, which become groups 1 and up. Requires keys.
   void keep_groups(std::span<const uint32_t> groups);
-  /// Writes the first key_count keys of every group, and removes the groups.
-  void take_keys(ByteWriter& writer, size_t key_count);
-  /// Adds such keys, and returns the local group of each. Malformed input fails `reader`.
-  std::vector<uint32_t> merge_keys(ByteReader& reader);
+  /// Writes the keys of every group, and removes the groups.
+  void take_keys(ByteWriter& writer);
+  /// Adds such keys, and returns the local group of each. Malformed input fails `reader`. The
+  /// source has one further key for each of `filters`, and the groups that those reject get group
+  /// 0.
+  std::vector<uint32_t> merge_keys(ByteReader& reader, std::span<const KeyFilter> filters = {});
   void append_keys(size_t key_index, std::span<const uint32_t> groups, Column& column) const;
 
  private:
@@ -53,8 +61,9 @@ class Grouping {
     Operand codes;
   };
 
+  /// If `accepted_groups` is not null, it has a bit for each source group that is to be added.
   std::vector<uint32_t> add_keys(std::span<const SourceKey> source_keys, size_t group_count,
-                                 ByteReader& reader);
+                                 ByteReader& reader, const uint64_t* accepted_groups = nullptr);
   const uint32_t* find_groups(std::span<Operand> keys, const RowSet& rows);
   void find_partition_groups();
 

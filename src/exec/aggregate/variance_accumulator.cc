@@ -54,7 +54,7 @@ class VarianceAccumulator final : public Accumulator {
   Result<void> merge_state(ByteReader& reader, std::span<const uint32_t> groups) override {
     bool is_valid = true;
     for (const uint32_t group : groups) {
-      is_valid &= moments_[group].add_moments(reader.read_fixed<Moments>());
+      is_valid &= moments_[group].add_moments(reader.read_fixed<Moments>()) || group == 0;
     }
     return check_overflow(is_valid);
   }

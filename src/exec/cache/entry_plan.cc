@@ -1,9 +1,8 @@
 #include "exec/cache/entry_plan.h"
 
 #include <algorithm>
-#include <map>
 
-#include "exec/aggregate/aggregation_state.h"
+#include "exec/expression_builder.h"
 #include "exec/plan/plan_codec.h"
 
 namespace nyala::exec {
@@ -13,9 +12,17 @@ using enum ExpressionKind;
 
 constexpr size_t kMaxSlicingConjunctCount = 3;
 constexpr size_t kMaxSliceFilterValueCount = 64;
-/// With more, slicing costs more than the shared entries save. The build then fails.
-constexpr size_t kMaxSliceCount = 256;
+/// A sliced entry may have kMinSlicedGroupLimit groups, or one per kMinRowsPerSlicedGroup rows, up
+/// to kMaxSlicedGroupCount.
+constexpr uint64_t kMinSlicedGroupLimit = 256;
+constexpr uint64_t kMinRowsPerSlicedGroup = 16;
 constexpr uint64_t kMaxSlicedGroupCount = 4096;
+
+/// A merge of such a state takes the values of all its groups, also of those that it rejects.
+bool has_interned_values(const Aggregate& aggregate) {
+  return aggregate.kind == AggregateKind::kCountDistinct &&
+         get_physical_type(aggregate.argument->type) >= PhysicalType::kInt128;
+}
 
 /// Returns the values that `conjunct` accepts for its first argument, if that is a column for which
 /// the equality of Value is that of SQL. Otherwise it returns none.
@@ -50,20 +57,22 @@ EntryPlan::EntryPlan(const CompiledPlan& plan, ConjunctSet conjuncts, bool allow
             .is_aggregation = true,
             .max_group_count = plan.source.max_group_count,
             .copy_count = plan.source.copy_count} {
+  allows_slicing &= std::ranges::none_of(plan_.aggregates, has_interned_values);
   Expression filter{.kind = kAnd, .type = {TypeKind::kBoolean}};
   for (size_t index = 0; index < plan.conjuncts.size(); ++index) {
     if ((conjuncts >> index & 1) == 0) continue;
     const Node& conjunct = plan.nodes[plan.conjuncts[index]];
     const std::span<const Value> values = find_accepted_values(plan, conjunct);
     if (allows_slicing && !values.empty() && slice_filters_.size() < kMaxSlicingConjunctCount) {
-      slice_filters_.push_back(values);
+      slice_filters_.push_back({conjunct.expression->arguments[0].type, values});
       plan_.projections.push_back(conjunct.expression->arguments[0]);
     } else {
       filter.arguments.push_back(*conjunct.expression);
     }
   }
   if (!filter.arguments.empty()) plan_.filter = std::move(filter);
-  if (has_slices()) plan_.max_group_count = kMaxSlicedGroupCount;
+  if (has_slices()) plan_.max_group_count.reset();
+  retraction_counts_ = add_retraction_counts(plan_);
 }
 
 std::string EntryPlan::encode_key(TableId table_id) const {
@@ -74,50 +83,38 @@ std::string EntryPlan::encode_key(TableId table_id) const {
   return key;
 }
 
-std::shared_ptr<const CompiledPlan> EntryPlan::compile_build_plan() const {
-  return std::make_shared<const CompiledPlan>(plan_);
+const std::shared_ptr<const CompiledPlan>& EntryPlan::compile_build_plan() const {
+  std::call_once(build_plan_flag_,
+                 [&] { build_plan_ = std::make_shared<const CompiledPlan>(plan_); });
+  return build_plan_;
 }
 
-Result<std::shared_ptr<CacheEntry>> EntryPlan::make_entry(ScanExecutor builder) const {
-  auto entry = std::make_shared<CacheEntry>();
-  ASSIGN_OR_RETURN(entry->slices, builder.take_slices(slice_filters_.size(), kMaxSliceCount));
-  for (PartialSlice& slice : entry->slices) slice.partial_result.shrink_to_fit();
-  return entry;
+std::shared_ptr<const CompiledPlan> EntryPlan::compile_group_plan(const ColumnBatch& keys) const {
+  Expression any_group = make_predicate(kOr, {});
+  for (size_t row = 0; row < keys.row_count; ++row) {
+    Expression& group = any_group.arguments.emplace_back(make_predicate(kAnd, {}));
+    for (size_t index = 0; index < plan_.projections.size(); ++index) {
+      const Expression& key = plan_.projections[index];
+      const ValueView value = keys.columns[index].get_value(row);
+      group.arguments.push_back(is_null(value) ? make_predicate(kIsNull, {key})
+                                               : make_comparison(kEqual, key, copy_value(value)));
+    }
+  }
+  ScanPlan plan = plan_;
+  if (!plan.filter) plan.filter = make_predicate(kAnd, {});
+  // Top-level conjuncts prune blocks, and each evaluates only the rows that passed the others.
+  plan.filter->arguments.push_back(keys.row_count == 1 ? std::move(any_group.arguments[0])
+                                                       : std::move(any_group));
+  return std::make_shared<const CompiledPlan>(std::move(plan));
 }
 
-Result<std::shared_ptr<CacheEntry>> EntryPlan::combine_entries(const CacheEntryList& entries,
-                                                               size_t memory_limit_bytes) const {
-  auto combined = std::make_shared<CacheEntry>();
-  std::map<std::vector<Value>, std::vector<std::string_view>> results_by_key;
-  for (const auto& entry : entries) {
-    combined->segments.append_range(entry->segments);
-    combined->row_count += entry->row_count;
-    for (const PartialSlice& slice : entry->slices) {
-      results_by_key[slice.key].push_back(slice.partial_result);
-    }
-  }
-  ScanPlan slice_plan = plan_;
-  slice_plan.projections.resize(plan_.projections.size() - slice_filters_.size());
-  AggregationState state(slice_plan, memory_limit_bytes);
-  for (const auto& [key, results] : results_by_key) {
-    for (const std::string_view result : results) {
-      RETURN_IF_ERROR(state.merge_partial_result(result));
-    }
-    combined->slices.emplace_back(key, state.take_partial_result()).partial_result.shrink_to_fit();
-  }
-  return combined;
+bool EntryPlan::has_excess_groups(size_t group_count, uint64_t row_count) const {
+  return has_slices() && group_count > std::clamp(row_count / kMinRowsPerSlicedGroup,
+                                                  kMinSlicedGroupLimit, kMaxSlicedGroupCount);
 }
 
 Result<void> EntryPlan::merge_entry(const CacheEntry& entry, ScanExecutor& executor) const {
-  const auto is_accepted = [](const Value& value, std::span<const Value> accepted_values) {
-    return std::ranges::contains(accepted_values, value);
-  };
-  for (const PartialSlice& slice : entry.slices) {
-    if (std::ranges::equal(slice.key, slice_filters_, is_accepted)) {
-      RETURN_IF_ERROR(executor.merge_slice(slice));
-    }
-  }
-  return {};
+  return executor.get_aggregation().merge_filtered_result(entry.partial_result, slice_filters_);
 }
 
 }  // namespace nyala::exec

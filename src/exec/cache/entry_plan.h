@@ -2,20 +2,22 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "exec/aggregate/aggregation_state.h"
 #include "exec/cache/scan_cache.h"
 #include "exec/plan/range_pruning.h"
 
 namespace nyala::exec {
 
-/// It has the scan's group keys and aggregates, without its group filter, order and limit. Each
-/// conjunct of the scan is in one of three sets:
+/// It has the scan's group keys and aggregates and the counts that retractions need, without its
+/// group filter, order and limit. Each conjunct of the scan is in one of three sets:
 /// - *Applied* conjuncts are the filter of an entry.
-/// - The column of a *slicing* conjunct, an equality or IN, splits an entry into one slice per
-///   value. A scan merges the slices that match, so its constants are not part of the key.
+/// - The column of a *slicing* conjunct, an equality or IN, is a further group key. A scan merges
+///   the groups that match, so its constants are not part of the key.
 /// - The others must be true for every row of an entry's blocks.
 class EntryPlan {
  public:
@@ -26,22 +28,29 @@ class EntryPlan {
   /// Equal keys mean that entries over the same rows are interchangeable.
   std::string encode_key(TableId table_id) const;
 
-  /// Returns the plan of the executors that build entries.
-  std::shared_ptr<const CompiledPlan> compile_build_plan() const;
-  /// Returns the entry of a build executor's rows, without segments.
-  Result<std::shared_ptr<CacheEntry>> make_entry(ScanExecutor builder) const;
-  /// Requires entries with disjoint blocks.
-  Result<std::shared_ptr<CacheEntry>> combine_entries(const CacheEntryList& entries,
-                                                      size_t memory_limit_bytes) const;
+  const ScanPlan& get_plan() const { return plan_; }
+  /// Returns nothing if rows cannot be retracted from an entry.
+  const std::optional<RetractionCounts>& get_retraction_counts() const {
+    return retraction_counts_;
+  }
+  /// Returns the plan of the executors that build entries. It compiles it once. Thread-safe.
+  const std::shared_ptr<const CompiledPlan>& compile_build_plan() const;
+  /// Returns a plan that builds only the groups with `keys`, which has one column per group key.
+  std::shared_ptr<const CompiledPlan> compile_group_plan(const ColumnBatch& keys) const;
+  /// True if the slicing keys make so many groups that separate entries per constant are cheaper.
+  bool has_excess_groups(size_t group_count, uint64_t row_count) const;
 
-  /// Adds the matching slices of `entry` to an executor of the scan's plan.
+  /// Adds the matching groups of `entry` to an executor of the scan's plan.
   Result<void> merge_entry(const CacheEntry& entry, ScanExecutor& executor) const;
 
  private:
   /// Its projections end with one column per slice filter.
   ScanPlan plan_;
-  /// The accepted values of each slicing conjunct.
-  std::vector<std::span<const Value>> slice_filters_;
+  std::optional<RetractionCounts> retraction_counts_;
+  /// One for each slicing conjunct.
+  std::vector<KeyFilter> slice_filters_;
+  mutable std::once_flag build_plan_flag_;
+  mutable std::shared_ptr<const CompiledPlan> build_plan_;
 };
 
 }  // namespace nyala::exec

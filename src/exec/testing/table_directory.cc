@@ -2,10 +2,21 @@
 
 #include <algorithm>
 
+#include "common/data/value_identity.h"
 #include "exec/testing/random_cursor.h"
 #include "exec/testing/reference_evaluator.h"
 
 namespace nyala::testing {
+
+void update_rows(const std::map<size_t, Row>& rows, Table& table, BlockLayout& layout) {
+  layout.history.try_emplace({}, table.rows);
+  layout.snapshot = add_duration(layout.snapshot, std::chrono::milliseconds(60));
+  for (const auto& [index, row] : rows) {
+    table.rows[index] = row;
+    layout.change_times[index / layout.block_row_count] = layout.snapshot;
+  }
+  layout.history[layout.snapshot] = table.rows;
+}
 
 TableDirectory::TableDirectory(const Table& table, const BlockLayout& layout, size_t tablet_index,
                                uint64_t seed)
@@ -51,6 +62,26 @@ void TableDirectory::read_versions(BlockRange range, std::span<const ColumnId>,
         change != layout_.change_times.end() ? change->second : Timestamp{},
         static_cast<uint32_t>(get_rows({range.rowset_index, block, block + 1}).size())};
   }
+}
+
+Result<bool> TableDirectory::read_changes(uint32_t rowset_index, uint32_t block_index,
+                                          Timestamp origin, RowChanges& changes) const {
+  const auto later_version = layout_.history.upper_bound(origin);
+  if (later_version == layout_.history.begin()) return false;
+  const auto append_row = [&](const Row& row, ColumnBatch& batch) {
+    for (size_t index = 0; index < changes.columns.size(); ++index) {
+      batch.columns[index].append_value(view_value(row[changes.columns[index].value - 1]));
+    }
+    ++batch.row_count;
+  };
+  for (const Row& row : get_rows({rowset_index, block_index, block_index + 1})) {
+    const Row& old_row = std::prev(later_version)->second[&row - table_.rows.data()];
+    if (std::ranges::equal(row, old_row, is_same_value, view_value, view_value)) continue;
+    append_row(old_row, changes.removed_rows);
+    append_row(row, changes.added_rows);
+    ++changes.cost;
+  }
+  return changes.cost <= changes.max_cost;
 }
 
 std::unique_ptr<BlockCursor> TableDirectory::open_cursor(BlockRange range, bool) const {

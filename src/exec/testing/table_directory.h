@@ -18,7 +18,12 @@ struct BlockLayout {
   Timestamp snapshot{1};
   /// By the block's index in the table. The other blocks have never changed.
   std::map<size_t, Timestamp> change_times;
+  /// The table's rows from each timestamp on. There is no history before the first.
+  std::map<Timestamp, std::vector<Row>> history;
 };
+
+/// Replaces the rows of `table` that `rows` has by index, at a new snapshot and with history.
+void update_rows(const std::map<size_t, Row>& rows, Table& table, BlockLayout& layout);
 
 class TableDirectory final : public BlockDirectory {
  public:
@@ -32,6 +37,8 @@ class TableDirectory final : public BlockDirectory {
                                  StringScratch& scratch) const override;
   void read_versions(BlockRange range, std::span<const ColumnId> columns,
                      std::span<BlockVersion> versions) const override;
+  Result<bool> read_changes(uint32_t rowset_index, uint32_t block_index, Timestamp origin,
+                            RowChanges& changes) const override;
   std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const override;
 
  private:

@@ -10,6 +10,7 @@
 
 #include "common/check.h"
 #include "common/data/types.h"
+#include "common/data/value_identity.h"
 #include "exec/block_cursor.h"
 #include "storage/format/bitmap.h"
 #include "storage/format/numeric_frame.h"
@@ -350,18 +351,6 @@ template <class Visit>
   }
   set_any_value(row, value);
   return true;
-}
-
-/// Compares representations: NULL equals NULL, and doubles are compared by their bits.
-[[gnu::always_inline]] inline bool is_same_value(const ValueView& left, const ValueView& right) {
-  if (left.index() != right.index()) return false;
-  if (const auto* integer = std::get_if<int64_t>(&left)) {
-    return *integer == *std::get_if<int64_t>(&right);
-  }
-  if (const auto* real = std::get_if<double>(&left)) {
-    return std::bit_cast<uint64_t>(*real) == std::bit_cast<uint64_t>(*std::get_if<double>(&right));
-  }
-  return left == right;
 }
 
 }  // namespace nyala::storage

@@ -90,6 +90,21 @@ void UndoLog::visit_row_backward(size_t row,
   }
 }
 
+bool UndoLog::collect_records(Timestamp timestamp, size_t max_count,
+                              std::vector<UndoRecord>& records) const {
+  if (last_timestamp_ <= timestamp) return true;
+  for (const Buffer& buffer : std::views::reverse(buffers_)) {
+    for (const char* end = &buffer == &buffers_.back() ? end_ : buffer.end; end != buffer.begin;) {
+      const auto trailer = load_unaligned<RecordTrailer>(end - sizeof(RecordTrailer));
+      if (trailer.timestamp <= timestamp.value) return true;
+      if (records.size() >= max_count) return false;
+      end -= sizeof(RecordTrailer) + trailer.cells_size;
+      records.push_back({{trailer.timestamp}, trailer.row, {end, trailer.cells_size}});
+    }
+  }
+  return true;
+}
+
 Timestamp get_last_timestamp(std::string_view records) {
   return {
       load_unaligned<RecordTrailer>(&records[records.size() - sizeof(RecordTrailer)]).timestamp};

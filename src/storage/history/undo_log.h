@@ -83,6 +83,12 @@ struct UndoChunk {
   Timestamp first_timestamp;
 };
 
+struct UndoRecord {
+  Timestamp timestamp;
+  uint16_t row = 0;
+  std::string_view cells;
+};
+
 /// The records of one block that no flush has saved yet. Not thread-safe.
 class UndoLog {
  public:
@@ -97,6 +103,10 @@ class UndoLog {
 
   /// Calls `visit(cells)` for the records of `row`, newest first, until it returns true.
   void visit_row_backward(size_t row, absl::FunctionRef<bool(std::string_view)> visit) const;
+  /// Appends the records above `timestamp` to `records`, newest first. They are valid until
+  /// discard_through. Returns false, and stops, if `records` would exceed max_count elements.
+  bool collect_records(Timestamp timestamp, size_t max_count,
+                       std::vector<UndoRecord>& records) const;
 
   size_t get_size_bytes() const { return charge_.get_bytes(); }
   bool is_empty() const { return buffers_.empty(); }
@@ -125,12 +135,6 @@ class UndoLog {
   uint64_t version_ = 0;
   std::vector<Buffer> buffers_;
   MemoryCharge charge_;
-};
-
-struct UndoRecord {
-  Timestamp timestamp;
-  uint16_t row = 0;
-  std::string_view cells;
 };
 
 /// Replaces `output` with the records above `timestamp`, oldest first, and returns the size of the

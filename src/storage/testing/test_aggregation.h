@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 
+#include "common/data/type_categories.h"
 #include "exec/block_scan.h"
 #include "exec/scan_merger.h"
 #include "storage/testing/test_generator.h"
@@ -46,10 +47,12 @@ class AggregationChecker {
                 take_groups(get_scan_plan(*plan), actual))
           << "shape=" << shape;
       cached_row_count += scan.get_counters().cached_row_count;
+      corrected_row_count += scan.get_counters().corrected_row_count;
     }
   }
 
   uint64_t cached_row_count = 0;
+  uint64_t corrected_row_count = 0;
 
  private:
   /// `shape` selects the columns and operations, and the constants are random.
@@ -62,10 +65,12 @@ class AggregationChecker {
     };
     ScanPlan plan{.aggregates = {{AggregateKind::kCount}}, .is_aggregation = true};
     if (shape_random.draw_bool(0.7)) plan.projections.push_back(draw_column());
-    for (const AggregateKind kind : {AggregateKind::kCountDistinct, AggregateKind::kMax}) {
+    using enum AggregateKind;
+    for (const AggregateKind kind : {kCountDistinct, kMin, kMax, kCount, kSum, kSum}) {
       const Expression column = draw_column();
-      // The sign of a zero maximum depends on the order of the rows.
-      if (shape_random.draw_bool(0.5) && !is_float(column.type)) {
+      // The sign of a zero extreme depends on the order of the rows.
+      const bool is_deterministic = kind == kSum ? is_exact(column.type) : !is_float(column.type);
+      if (shape_random.draw_bool(kind == kCountDistinct ? 0.25 : 0.5) && is_deterministic) {
         plan.aggregates.push_back({kind, column});
       }
     }
@@ -83,7 +88,9 @@ class AggregationChecker {
   static std::multiset<std::string> take_groups(const ScanPlan& plan, ScanExecutor& executor) {
     ScanMerger merger(plan);
     check_ok(merger.add_partial_result(executor.take_partial_result()));
-    const ColumnBatch batch = check_ok(merger.take_result());
+    const Result<ColumnBatch> result = merger.take_result();
+    if (!result && result.error().code == ErrorCode::kNumericOverflow) return {"overflow"};
+    const ColumnBatch batch = check_ok(result);
     std::multiset<std::string> groups;
     for (size_t row = 0; row < batch.row_count; ++row) {
       std::string group;

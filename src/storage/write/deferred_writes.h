@@ -35,6 +35,10 @@ class DeferredWrites {
   std::optional<ValueView> find_value(ColumnId column, size_t row) const;
   /// Returns every record. The result stays valid whatever happens to this object.
   std::vector<UndoChunk> collect_chunks() const;
+  /// Appends every record, as UndoLog::collect_records does.
+  bool collect_records(size_t max_count, std::vector<UndoRecord>& records) const {
+    return log_.collect_records({}, max_count, records);
+  }
 
   /// Calls `visit(column, value, timestamp)` for each cell, oldest first.
   void visit_all_cells(

@@ -322,6 +322,8 @@ void ReadJob::add_counters(const ScanCounters& counters) {
   resources_.metrics.scanned_rows.Increment(static_cast<double>(counters.scanned_row_count));
   resources_.metrics.pruned_blocks.Increment(static_cast<double>(counters.pruned_block_count));
   resources_.metrics.scan_cache_hit_rows.Increment(static_cast<double>(counters.cached_row_count));
+  resources_.metrics.scan_cache_corrected_rows.Increment(
+      static_cast<double>(counters.corrected_row_count));
 }
 
 void ReadJob::finish_job() {

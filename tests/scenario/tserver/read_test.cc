@@ -104,7 +104,7 @@ TEST_F(ReadTest, accounts_for_each_tablet_exactly_once) {
   EXPECT_THAT(covered_tablets, testing::UnorderedElementsAreArray(tablets_));
 }
 
-TEST_F(ReadTest, reads_only_the_changed_blocks_of_a_repeated_aggregate) {
+TEST_F(ReadTest, reads_only_the_changed_rows_of_a_repeated_aggregate) {
   constexpr std::string_view kHitMetric = "nyala_scan_cache_hit_rows_total";
   start_cluster();
   const Timestamp first_timestamp = write_keys(0, 1000);
@@ -121,7 +121,8 @@ TEST_F(ReadTest, reads_only_the_changed_blocks_of_a_repeated_aggregate) {
 
   write_keys(0, 1);
   for (int round = 0; round < 2; ++round) EXPECT_EQ(scan_totals(leader), (Totals{1000, 1001}));
-  EXPECT_GT(leader.get_metric(kHitMetric), 1000);
+  EXPECT_EQ(leader.get_metric(kHitMetric), 3000);
+  EXPECT_EQ(leader.get_metric("nyala_scan_cache_corrected_rows_total"), 2);
   EXPECT_EQ(scan_totals(leader, first_timestamp), (Totals{1000, 1000}));
 }
 
@@ -375,7 +376,9 @@ TEST_F(ReadTest, repeats_a_sample_of_the_scans_on_its_followers) {
   SimulatedNode& node = find_leader();
   const auto latest =
       check_ok(run_call<ScanResponse>(node, kScanMethod, make_scan(make_totals_plan())));
-  ScanRequest request = make_scan(make_totals_plan(), latest.snapshot);
+  ScanPlan plan = make_totals_plan();
+  plan.allows_scan_cache = false;
+  ScanRequest request = make_scan(plan, latest.snapshot);
   request.tablets = latest.covered_tablets;
   const double initial_row_count = node.get_metric("nyala_scanned_rows_total");
   constexpr int kScanCount = 300;
