@@ -179,6 +179,22 @@ TEST_F(BlockScanTest, reverts_an_entry_for_an_earlier_snapshot_without_replacing
   }
 }
 
+TEST_F(BlockScanTest, corrects_an_entry_that_a_later_scan_finds_valid_again_during_the_lookup) {
+  const ScanPlan plan = make_plan();
+  fill_cache(plan);
+  const Row cached_row = table_.rows[0];
+  update_cell(0, kAmount, int64_t{-1});
+  Table later_table = table_;
+  BlockLayout later_layout = layout_;
+  update_rows({{0, cached_row}}, later_table, later_layout);
+  layout_.after_read_versions = [&] {
+    if (std::exchange(layout_.change_times, later_layout.change_times) == later_layout.change_times)
+      return;
+    check_ok(run_scan(plan, later_table, {.block_scan = {{&later_layout, &*cache_}}}));
+  };
+  expect_correction(plan, 2);
+}
+
 TEST_F(BlockScanTest, adds_rows_to_a_distinct_count_but_does_not_retract_them) {
   ScanPlan plan = make_plan({make_comparison(kGreater, get_column(kStatus), int64_t{0})});
   plan.aggregates = {{AggregateKind::kCountDistinct, get_column(kTime)}};

@@ -45,8 +45,10 @@ class EntryMatcher {
     }
   }
 
-  /// Covers the blocks of `entry`, if they are all uncovered.
-  std::optional<CacheHit> cover_entry(const std::shared_ptr<const CacheEntry>& entry) {
+  /// Covers the blocks of `entry`, if they are all uncovered. `origins` starts with the timestamps
+  /// that its segments had before this object was constructed.
+  std::optional<CacheHit> cover_entry(const std::shared_ptr<const CacheEntry>& entry,
+                                      std::span<const Timestamp> origins) {
     segment_rowsets_.clear();
     for (const CachedSegment& segment : entry->segments) {
       const auto found = rowsets_.find(segment.rowset_id);
@@ -62,7 +64,9 @@ class EntryMatcher {
     }
     CacheHit hit{entry};
     hit.ranges.reserve(entry->segments.size());
-    for (const RowsetBlocks* rowset : segment_rowsets_) cover_next_segment(*rowset, hit);
+    for (const auto& [rowset, origin] : std::views::zip(segment_rowsets_, origins)) {
+      cover_next_segment(*rowset, origin, hit);
+    }
     return hit;
   }
 
@@ -114,13 +118,12 @@ class EntryMatcher {
     uint32_t end_block = 0;
   };
 
-  void cover_next_segment(const RowsetBlocks& rowset, CacheHit& hit) {
+  void cover_next_segment(const RowsetBlocks& rowset, Timestamp origin, CacheHit& hit) {
     const auto segment_index = static_cast<uint32_t>(hit.ranges.size());
     const CachedSegment& segment = hit.entry->segments[segment_index];
     hit.ranges.push_back(
         {rowset.directory_index, {rowset.rowset_index, segment.first_block, segment.end_block}});
     const Timestamp timestamp = request_.directories[rowset.directory_index]->get_timestamp();
-    const Timestamp origin = segment.get_timestamp();
     bool has_changed = false;
     for (uint32_t block = segment.first_block; block < segment.end_block; ++block) {
       const size_t index = rowset.get_index(block);
@@ -168,10 +171,17 @@ ConjunctSet choose_entry_conjuncts(std::span<const SelectedRange> ranges) {
 }
 
 CacheMatch match_entries(const MatchRequest& request, const PlanLookup& lookup) {
+  // The matcher's versions must cover every write up to each origin. Another scan may advance a
+  // segment past later writes that restore its contents, so the origins are read first.
+  std::vector<Timestamp> origins;
+  for (const auto& entry : lookup.entries) {
+    for (const CachedSegment& segment : entry->segments) origins.push_back(segment.get_timestamp());
+  }
   EntryMatcher matcher(request);
   CacheMatch match;
-  for (const auto& entry : lookup.entries) {
-    std::optional<CacheHit> hit = matcher.cover_entry(entry);
+  for (std::span remaining_origins(origins); const auto& entry : lookup.entries) {
+    std::optional<CacheHit> hit = matcher.cover_entry(entry, remaining_origins);
+    remaining_origins = remaining_origins.subspan(entry->segments.size());
     if (!hit) continue;
     ++entry->hit_count;
     entry->last_lookup_number = lookup.number;

@@ -62,6 +62,7 @@ void TableDirectory::read_versions(BlockRange range, std::span<const ColumnId>,
         change != layout_.change_times.end() ? change->second : Timestamp{},
         static_cast<uint32_t>(get_rows({range.rowset_index, block, block + 1}).size())};
   }
+  layout_.after_read_versions();
 }
 
 Result<bool> TableDirectory::read_changes(uint32_t rowset_index, uint32_t block_index,

@@ -1,6 +1,7 @@
 // A BlockDirectory over the rows of a test table.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -20,6 +21,8 @@ struct BlockLayout {
   std::map<size_t, Timestamp> change_times;
   /// The table's rows from each timestamp on. There is no history before the first.
   std::map<Timestamp, std::vector<Row>> history;
+  /// Runs at the end of each TableDirectory::read_versions, in place of another thread.
+  std::function<void()> after_read_versions = [] {};
 };
 
 /// Replaces the rows of `table` that `rows` has by index, at a new snapshot and with history.
