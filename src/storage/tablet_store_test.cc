@@ -338,6 +338,23 @@ TEST_F(TabletStoreTest, files_and_space_level_off_under_updates) {
   expect_model_contents(now_);
 }
 
+TEST_F(FullSizeStoreTest, unchanged_pages_are_moved_only_once) {
+  const std::vector<int64_t> keys = make_keys(0, 20'000);
+  write_rows(kInsert, keys, 30);
+  std::vector<double> flush_sizes;
+  for (int round = 0; round < 10; ++round) {
+    expire_history();
+    write_rows(kUpdate, keys);
+    const double written_bytes = machine_.get_counter_value("flush_bytes");
+    flush_store();
+    if (round >= 4)
+      flush_sizes.push_back(machine_.get_counter_value("flush_bytes") - written_bytes);
+  }
+  EXPECT_LT(std::ranges::max(flush_sizes), 1.1 * std::ranges::min(flush_sizes));
+  check_ok(restart_store());
+  expect_model_contents(now_);
+}
+
 TEST_F(TabletStoreTest, deleting_few_rows_with_most_of_the_bytes_frees_them) {
   write_rows(kInsert, make_keys(0, 5000));
   std::vector<int64_t> keys;

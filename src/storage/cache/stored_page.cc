@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "storage/cache/memory_account.h"
+#include "storage/format/compression.h"
 
 namespace nyala::storage {
 namespace {
@@ -141,13 +142,17 @@ StoredPageList::StoredPageList(std::span<const StoredPage> pages) {
 }
 
 std::string StoredPageList::encode_list(const ColumnLayout& layout) const {
-  std::string encoded;
-  ByteWriter writer(encoded);
+  std::string entries;
+  ByteWriter writer(entries);
   for (size_t slot = 0; slot < get_slot_count(); ++slot) {
     if (!has_page(slot)) continue;
     write_column_code(writer, layout.find_column_in_slot(slot)->id);
     writer.write_raw(get_entry(slot));
   }
+  // The pages of a block share most of their timestamps and row counts.
+  std::string encoded;
+  ByteWriter output(encoded);
+  write_compressed(output, entries, Compression::kLz4);
   return encoded;
 }
 
@@ -160,7 +165,11 @@ Result<StoredPageList> StoredPageList::decode_list(std::string_view encoded,
     return share != nullptr && extent.is_within(*share->file);
   };
   std::vector<std::string_view> entries(layout.get_slot_count());
-  ByteReader reader(encoded);
+  ByteReader input(encoded);
+  std::string scratch;
+  const std::string_view contents = read_compressed(input, scratch);
+  ByteReader reader(contents);
+  if (input.has_failed() || !input.is_at_end()) reader.mark_failed();
   while (!reader.is_at_end()) {
     const ColumnInfo* column = layout.find_column(read_column_code(reader));
     const std::string_view start = reader.get_remaining();
@@ -174,7 +183,7 @@ Result<StoredPageList> StoredPageList::decode_list(std::string_view encoded,
     entries[column->slot] = start.substr(0, start.size() - reader.get_remaining().size());
   }
   StoredPageList list;
-  list.entries_.reserve(encoded.size());
+  list.entries_.reserve(contents.size());
   list.entry_ends_.reserve(entries.size());
   for (const std::string_view entry : entries) {
     list.entry_ends_.push_back(static_cast<uint32_t>(list.entries_.append(entry).size()));

@@ -25,6 +25,8 @@ struct FlushTarget {
   /// The numbers of the files that the new manifest must not reference.
   std::set<uint64_t> emptied_files;
   DataFileWriter& writer;
+  /// For the bases and Bloom filters that are likely to outlive the next flush. It may be `writer`.
+  DataFileWriter& survivor_writer;
 };
 
 /// Keeps every record after the horizon. Of the earlier records, it keeps the first change of each

@@ -33,11 +33,12 @@ Result<void> write_base_page(DataFileWriter& writer, const Page& page, size_t ro
   return {};
 }
 
-Result<void> move_extent(const FlushTarget& target, const ExtentBuffer& buffer, Extent& extent) {
+Result<void> move_extent(const FlushTarget& target, const ExtentBuffer& buffer,
+                         DataFileWriter& writer, Extent& extent) {
   if (!target.must_move(extent)) return {};
   std::string scratch;
   ASSIGN_OR_RETURN(const std::string_view contents, buffer.read_contents(extent, scratch));
-  ASSIGN_OR_RETURN(extent, target.writer.append_extent(contents));
+  ASSIGN_OR_RETURN(extent, writer.append_extent(contents));
   return {};
 }
 
@@ -129,8 +130,8 @@ void BlockFlusher::collect_moved_extents(const ColumnInfo& column,
 Result<void> BlockFlusher::flush_column(const ColumnInfo& column) {
   StoredPage& page = pages_[column.slot];
   if (slots_[column.slot].is_changed) RETURN_IF_ERROR(write_column(column, page));
-  RETURN_IF_ERROR(move_extent(target_, buffer_, page.base));
-  return move_extent(target_, buffer_, page.delta);
+  RETURN_IF_ERROR(move_extent(target_, buffer_, target_.survivor_writer, page.base));
+  return move_extent(target_, buffer_, target_.writer, page.delta);
 }
 
 Result<void> BlockFlusher::weigh_deleted_rows() {
@@ -208,8 +209,9 @@ Result<void> BlockFlusher::write_column(const ColumnInfo& column, StoredPage& st
   }
   // Only an overwritten value can have left the bounds too wide.
   if (slot.updated_at) stored.bounds = compute_bounds(page, row_count);
-  return write_base_page(target_.writer, page, row_count, target_.timestamps.get_log_time(),
-                         stored);
+  const bool is_long_lived = !slot.updated_at || stored.delta_bytes_written > stored.delta.size;
+  return write_base_page(is_long_lived ? target_.survivor_writer : target_.writer, page, row_count,
+                         target_.timestamps.get_log_time(), stored);
 }
 
 Result<std::optional<std::vector<int64_t>>> BlockFlusher::find_delta_rows(const StoredPage& stored,

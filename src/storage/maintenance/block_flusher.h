@@ -15,8 +15,9 @@ namespace nyala::storage {
 Result<void> write_base_page(DataFileWriter& writer, const Page& page, size_t row_count,
                              Timestamp timestamp, StoredPage& stored);
 
-/// Copies `extent` to the flush's file if its own file is being emptied.
-Result<void> move_extent(const FlushTarget& target, const ExtentBuffer& buffer, Extent& extent);
+/// Copies `extent` to `writer` if its own file is being emptied.
+Result<void> move_extent(const FlushTarget& target, const ExtentBuffer& buffer,
+                         DataFileWriter& writer, Extent& extent);
 
 /// Writes the pages of one block. Its methods are called in the order of their declaration, for
 /// several blocks in turn. It reads as a snapshot does, so the writer continues meanwhile.

@@ -6,21 +6,27 @@
 namespace nyala::storage {
 namespace {
 
-/// A file is emptied when less than this share of it is referenced. Space amplification is thereby
-/// at most 1.5, and a byte that a flush frees costs at most two bytes of copying.
-constexpr double kMinLiveShare = 2.0 / 3;
+/// A file is emptied when less than this share of both it and the store is referenced. Space
+/// amplification is thereby at most 1.5, and a freed byte costs at most two bytes of copying.
+constexpr double kMinStoreLiveShare = 2.0 / 3;
+/// Below this share of the file, the rest of the store does not matter.
+constexpr double kMinLiveShare = 1.0 / 3;
 /// The same for a file with expiring history, which copying would usually only delay.
 constexpr double kMinLiveShareWithHistory = 0.2;
 /// Bounds the duration of a flush. One file is emptied whatever its size.
 constexpr uint64_t kMaxMovedBytes = 64 << 20;
 constexpr uint64_t kSmallFileBytes = 8 << 20;
+/// A store may have this many small files, and one more for each kSmallFileBytes of its size.
 constexpr size_t kMaxSmallFileCount = 12;
 
 }  // namespace
 
-bool FileUsage::Entry::is_mostly_unreferenced() const {
-  const double min_share = expiring_bytes > data_bytes ? kMinLiveShareWithHistory : kMinLiveShare;
-  return static_cast<double>(get_live_bytes()) < min_share * static_cast<double>(file->size_bytes);
+bool FileUsage::is_mostly_unreferenced(const Entry& entry) const {
+  const double min_share = entry.expiring_bytes > entry.data_bytes ? kMinLiveShareWithHistory
+                           : is_store_sparse_                      ? kMinStoreLiveShare
+                                                                   : kMinLiveShare;
+  return static_cast<double>(entry.get_live_bytes()) <
+         min_share * static_cast<double>(entry.file->size_bytes);
 }
 
 FileUsage::Entry& FileUsage::get_entry(const std::shared_ptr<const DataFile>& file) {
@@ -73,11 +79,17 @@ FileMap FileUsage::get_files() const {
 }
 
 void FileUsage::compute_totals() {
+  uint64_t live_bytes = 0;
   for (const auto& [number, entry] : files_) {
     disk_bytes_ += entry.file->size_bytes;
+    live_bytes += entry.get_live_bytes();
+  }
+  is_store_sparse_ =
+      static_cast<double>(live_bytes) < kMinStoreLiveShare * static_cast<double>(disk_bytes_);
+  for (const auto& [number, entry] : files_) {
     if (entry.expiring_bytes != 0) next_expiry_ = std::min(next_expiry_, entry.expires_at);
     // The newest file always holds the manifest, which is not counted as referenced.
-    if (entry.is_mostly_unreferenced() && number != files_.rbegin()->first) {
+    if (is_mostly_unreferenced(entry) && number != files_.rbegin()->first) {
       reclaimable_bytes_ += entry.file->size_bytes - entry.get_live_bytes();
     }
   }
@@ -103,16 +115,23 @@ std::set<uint64_t> FileUsage::choose_files_to_empty() const {
   };
   const size_t small_file_count = std::ranges::count_if(entries, is_small);
   // Emptying the smaller half at once keeps the copying logarithmic, as in a size-tiered merge.
-  const size_t surplus_count = small_file_count > kMaxSmallFileCount ? small_file_count / 2 : 0;
+  const bool has_surplus = small_file_count > kMaxSmallFileCount + disk_bytes_ / kSmallFileBytes;
+  const size_t surplus_count = has_surplus ? small_file_count / 2 : 0;
 
   std::set<uint64_t> numbers;
   uint64_t moved_bytes = 0;
   for (size_t index = 0; index < entries.size() && moved_bytes < kMaxMovedBytes; ++index) {
-    if (index >= surplus_count && !entries[index]->is_mostly_unreferenced()) continue;
+    if (index >= surplus_count && !is_mostly_unreferenced(*entries[index])) continue;
     numbers.insert(entries[index]->file->number);
     moved_bytes += entries[index]->get_live_bytes();
   }
   return numbers;
+}
+
+uint64_t FileUsage::sum_data_bytes(const std::set<uint64_t>& file_numbers) const {
+  uint64_t size_bytes = 0;
+  for (const uint64_t number : file_numbers) size_bytes += files_.at(number).data_bytes;
+  return size_bytes;
 }
 
 }  // namespace nyala::storage

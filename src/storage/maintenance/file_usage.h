@@ -33,16 +33,17 @@ class FileUsage {
   /// Returns the size of other history that a flush with `horizon` would discard or thin, at least.
   uint64_t get_expired_bytes(Timestamp horizon) const;
 
-  /// Returns the numbers of the files whose extents the next flush should move to its own file,
-  /// because they are mostly unreferenced, or small and numerous.
+  /// Returns the numbers of the files whose extents the next flush should move, because they are
+  /// mostly unreferenced, or small and numerous.
   std::set<uint64_t> choose_files_to_empty() const;
+  /// Returns the referenced bytes of those files, without expiring history.
+  uint64_t sum_data_bytes(const std::set<uint64_t>& file_numbers) const;
   /// Returns how much space emptying the mostly unreferenced files would free, at least.
   uint64_t get_reclaimable_bytes() const { return reclaimable_bytes_; }
 
  private:
   struct Entry {
     uint64_t get_live_bytes() const { return data_bytes + expiring_bytes; }
-    bool is_mostly_unreferenced() const;
 
     std::shared_ptr<const DataFile> file;
     uint64_t data_bytes = 0;
@@ -51,6 +52,7 @@ class FileUsage {
     Timestamp expires_at;
   };
 
+  bool is_mostly_unreferenced(const Entry& entry) const;
   Entry& get_entry(const std::shared_ptr<const DataFile>& file);
   void add_history(const std::shared_ptr<const DataFile>& file, uint64_t size_bytes,
                    Timestamp expires_at, const TimestampSet& retained);
@@ -62,6 +64,8 @@ class FileUsage {
   uint64_t row_bytes_ = 0;
   uint64_t disk_bytes_ = 0;
   uint64_t reclaimable_bytes_ = 0;
+  /// The files together exceed the bound on space amplification.
+  bool is_store_sparse_ = false;
   /// The least expires_at of a file with expiring history.
   Timestamp next_expiry_ = kMaxTimestamp;
 };

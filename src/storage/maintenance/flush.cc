@@ -6,6 +6,11 @@
 namespace nyala::storage {
 namespace {
 
+/// Most of a flush's file is obsolete after the next flush, and the rest then has to be moved. So
+/// long-lived pages get a separate file, which is worth its syncs from either of these sizes.
+constexpr uint64_t kMinSurvivorBytes = 256 << 10;
+constexpr uint64_t kMinStoreBytesForSurvivors = 64 << 20;
+
 class Flush final : public FlushJob {
  public:
   Flush(std::shared_ptr<StoreState> state, FlushMark mark, CallerStateEncoder finish_state);
@@ -13,7 +18,10 @@ class Flush final : public FlushJob {
   Result<void> run_flush() override;
 
  private:
-  Result<void> write_file(DataFileWriter& writer);
+  Result<void> write_files();
+  /// Returns the manifest, which is not written yet.
+  Result<Manifest> write_rowsets(const FlushTarget& target);
+  Result<void> commit_file(DataFileWriter& writer);
   void install_result();
   void remove_obsolete_files();
 
@@ -86,13 +94,7 @@ Result<void> Flush::run_flush() {
   if (state_->get_durable_state().manifest_file_number == 0) {
     RETURN_IF_ERROR(file_system.create_directories(state_->directory));
   }
-  context.charge_working_memory(working_memory_, DataFileWriter::kMaxBufferBytes);
-  {
-    DataFileWriter writer(file_system, state_->create_file(FileKind::kFlush));
-    RETURN_IF_ERROR(write_file(writer));
-    RETURN_IF_ERROR(state_->commit_file(writer));
-    context.metrics.flush_bytes.Increment(static_cast<double>(writer.get_file()->size_bytes));
-  }
+  RETURN_IF_ERROR(write_files());
   install_result();
   working_memory_.set_bytes(0);
   remove_obsolete_files();
@@ -102,13 +104,45 @@ Result<void> Flush::run_flush() {
   return {};
 }
 
-Result<void> Flush::write_file(DataFileWriter& writer) {
+Result<void> Flush::write_files() {
+  SharedContext& context = state_->context;
+  FileSystem& file_system = context.environment.get_file_system();
+  const FileUsage& usage = state_->get_durable_state().file_usage;
+  std::set<uint64_t> emptied_files = usage.choose_files_to_empty();
+  // It is created first, because the file with the manifest must have the highest number.
+  std::optional<DataFileWriter> survivor_writer;
+  if (usage.sum_data_bytes(emptied_files) >= kMinSurvivorBytes ||
+      usage.get_disk_bytes() >= kMinStoreBytesForSurvivors ||
+      context.environment.should_inject_fault("storage.survivor_file")) {
+    survivor_writer.emplace(file_system, state_->create_file(FileKind::kMerge));
+  }
+  context.charge_working_memory(working_memory_,
+                                (survivor_writer ? 2 : 1) * DataFileWriter::kMaxBufferBytes);
+  DataFileWriter writer(file_system, state_->create_file(FileKind::kFlush));
   const FlushTarget target{*layout_,
                            timestamp_,
                            timestamps_,
                            retained_,
-                           state_->get_durable_state().file_usage.choose_files_to_empty(),
-                           writer};
+                           std::move(emptied_files),
+                           writer,
+                           survivor_writer ? *survivor_writer : writer};
+  ASSIGN_OR_RETURN(const Manifest manifest, write_rowsets(target));
+  if (survivor_writer && manifest.files.contains(survivor_writer->get_file()->number)) {
+    RETURN_IF_ERROR(write_merge_footer(*survivor_writer));
+    RETURN_IF_ERROR(commit_file(*survivor_writer));
+  }
+  RETURN_IF_ERROR(write_manifest(writer, manifest));
+  return commit_file(writer);
+}
+
+Result<void> Flush::commit_file(DataFileWriter& writer) {
+  RETURN_IF_ERROR(state_->commit_file(writer));
+  state_->context.metrics.flush_bytes.Increment(static_cast<double>(writer.get_file()->size_bytes));
+  return {};
+}
+
+Result<Manifest> Flush::write_rowsets(const FlushTarget& target) {
+  const DataFileWriter& writer = target.writer;
   RowsetFlusher flusher(*state_, target, layout_, working_memory_);
   IndexFlusher index_flusher(*state_, target);
   Manifest manifest{layout_->get_schema(), std::move(mark_), timestamp_, servable_,
@@ -126,7 +160,7 @@ Result<void> Flush::write_file(DataFileWriter& writer) {
   }
   state_->context.metrics.flush_undo_bytes.Increment(static_cast<double>(flusher.get_undo_bytes()));
   manifest.files = result_.file_usage.get_files();
-  return write_manifest(writer, manifest);
+  return manifest;
 }
 
 void Flush::install_result() {

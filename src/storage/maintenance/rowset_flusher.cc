@@ -174,7 +174,7 @@ Result<size_t> RowsetFlusher::write_group(std::span<ChangedBlock* const> blocks,
 Result<void> RowsetFlusher::write_filter_and_undo(ChangedBlock& changed,
                                                   std::span<const UndoChunk> chunks) {
   StoredBlock& stored = *changed.stored;
-  RETURN_IF_ERROR(move_extent(target_, buffer_, stored.bloom_filter));
+  RETURN_IF_ERROR(move_extent(target_, buffer_, target_.survivor_writer, stored.bloom_filter));
   if (!changed.may_grow && !stored.bloom_filter) {
     ASSIGN_OR_RETURN(stored.bloom_filter, write_bloom_filter(*changed.block));
   }
