@@ -72,6 +72,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Secondary indexes](design/secondary-indexes.md)
 - [Sequences](design/sequences.md)
 - [Server identity and old disks](design/server-identity.md)
+- [Several disks in one tablet server](design/several-disks.md)
 - [One shared client per gateway](design/shared-client.md)
 - [The cost of a short request through the gateway](design/short-requests.md)
 - [The whole-cluster simulator and its checker](design/simulation.md)

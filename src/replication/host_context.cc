@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "io/resource_errors.h"
-
 namespace nyala {
 namespace {
 
@@ -44,6 +42,7 @@ HostContext::HostContext(Environment& environment, StateMachineFactory& factory,
       loop(environment.get_loop()),
       factory(factory),
       options(std::move(options)),
+      disks(environment, this->options),
       retired_tablets(environment, this->options.directory),
       copy_throttle(this->options.min_copy_bytes_per_second,
                     this->options.max_copy_bytes_per_second),
@@ -51,11 +50,13 @@ HostContext::HostContext(Environment& environment, StateMachineFactory& factory,
                                 "Times that a replica on this server became leader.")),
       replica_failures(
           get_counter(environment.get_metrics(), "nyala_replica_failures_total",
-                      "Times that a replica stopped or did not open because of an error.")) {}
+                      "Times that a replica stopped or did not open because of an error.")),
+      disk_moves(get_counter(environment.get_metrics(), "nyala_disk_moves_total",
+                             "Replicas that were moved between the disks of this server.")) {}
 
 void HostContext::attach_handler(PeerTransport::Handler& handler,
                                  std::function<void()> before_send) {
-  transport = std::make_unique<PeerTransport>(environment, options, *clock, *wal, handler);
+  transport = std::make_unique<PeerTransport>(environment, options, *clock, *wal, disks, handler);
   before_send_ = std::move(before_send);
 }
 
@@ -149,19 +150,9 @@ void HostContext::retry_sends() {
   }
 }
 
-std::string HostContext::get_replica_directory(TabletId tablet_id, DirectoryId directory_id) const {
-  return fmt::format("{}/{}", get_replicas_directory(is_system_directory(directory_id)),
-                     make_directory_name(tablet_id, directory_id));
-}
-
-DirectoryId HostContext::draw_directory_id(std::string_view metadata) {
+DirectoryId HostContext::draw_directory_id(bool is_system) {
   const uint64_t odd_value = environment.get_random().draw_uint64() | 1;
-  return {factory.is_system_state(metadata) ? odd_value << kSystemDirectoryZeroBitCount
-                                            : odd_value};
-}
-
-void HostContext::remove_directory(std::string path) {
-  remove_path_in_background(environment, kReplicaFilePriority, std::move(path));
+  return {is_system ? odd_value << kSystemDirectoryZeroBitCount : odd_value};
 }
 
 }  // namespace nyala

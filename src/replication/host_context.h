@@ -7,14 +7,10 @@
 #include <vector>
 
 #include "replication/copy/copy_throttle.h"
-#include "replication/log/wal_records.h"
+#include "replication/disk/replica_disks.h"
 #include "replication/peer/peer_transport.h"
 
 namespace nyala {
-
-/// For creating, opening, copying and removing replicas: it must neither delay applies nor wait
-/// behind compactions.
-inline constexpr TaskPriority kReplicaFilePriority = TaskPriority::kLongScan;
 
 /// Something whose work is done once per loop iteration, however many events it had.
 class BatchedWorker {
@@ -77,14 +73,7 @@ class HostContext {
         });
   }
 
-  std::string get_replicas_directory(bool is_system) const {
-    return options.directory + (is_system ? "/system-replicas" : "/replicas");
-  }
-  std::string get_replica_directory(TabletId tablet_id, DirectoryId directory_id) const;
-  /// `metadata` is that of the creation or the checkpoint. The result selects the parent directory.
-  DirectoryId draw_directory_id(std::string_view metadata);
-  /// Removes a directory that no record names, on the executor.
-  void remove_directory(std::string path);
+  DirectoryId draw_directory_id(bool is_system);
   void raise_entry_timestamp_floor(Timestamp timestamp) {
     clock->observe_timestamp(timestamp);
     entry_timestamp_floor = std::max(entry_timestamp_floor, timestamp);
@@ -96,6 +85,7 @@ class HostContext {
   EventLoop& loop;
   StateMachineFactory& factory;
   const ReplicaHostOptions options;
+  ReplicaDisks disks;
   std::unique_ptr<WriteAheadLog> wal;
   std::unique_ptr<ServerClock> clock;
   std::unique_ptr<PeerTransport> transport;
@@ -103,6 +93,7 @@ class HostContext {
   CopyThrottle copy_throttle;
   prometheus::Counter& elections_won;
   prometheus::Counter& replica_failures;
+  prometheus::Counter& disk_moves;
 
   uint64_t tick_count = 0;
   /// The host is shutting down, and its replicas no longer campaign.

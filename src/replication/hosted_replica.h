@@ -15,6 +15,12 @@ namespace nyala {
 /// Thread ownership: the event loop.
 class HostedReplica final : public Replica, public BatchedWorker, private RaftDriver {
  public:
+  /// Keeps this object alive and, until the state machine stops, the base of its log where it is.
+  struct LogPin {
+    std::shared_ptr<bool> callback_token;
+    std::shared_ptr<bool> checkpoint_token;
+  };
+
   /// A new replica is a RecoveredReplica with only a tablet ID.
   HostedReplica(HostContext& context, CopyTarget& copy_target, RecoveredReplica recovered);
 
@@ -59,7 +65,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   }
   const RaftGroup& get_group() const { return group_; }
   const LogStore& get_log_store() const { return store_; }
-  DirectoryId get_directory_id() const { return directory_id_; }
+  DirectoryName get_directory_name() const { return {tablet_id_, directory_id_}; }
   /// Increases each time a state machine is started.
   uint64_t get_start_count() const { return start_count_; }
   /// Null unless a state machine runs.
@@ -99,6 +105,11 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void rewrite_record_before(WalPosition position);
   /// Waits a few seconds at most for a flush of what is applied.
   void create_checkpoint(CheckpointCallback on_done);
+  /// Requires is_running().
+  LogPin pin_log() const { return {callback_token_, phase_.find_runtime()->checkpoint_token}; }
+  bool is_pin_valid(const LogPin& pin) const {
+    return is_running() && pin.checkpoint_token == phase_.find_runtime()->checkpoint_token;
+  }
 
   // Changes of the replica's data, in replica_lifecycle.cc. They run one at a time, in order.
   void open_replica();
@@ -107,6 +118,9 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void remove_replica(LogIndex configuration_index, CompletionCallback on_done);
   void discard_replica(CompletionCallback on_done);
   void drop_replica(CompletionCallback on_done);
+  /// Restarts the state machine from `directory_id`, which holds a checkpoint that was created
+  /// after `pin`. If the pin is no longer valid, it removes that directory instead.
+  void switch_directory(DirectoryId directory_id, LogPin pin);
 
  private:
   /// The parts of ReplicaStatus whose changes are reported.
@@ -267,6 +281,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   /// A leader's term and commit index, from a gap before its entries until the log is near its end.
   EntryId catch_up_target_;
   size_t copy_count_ = 0;
+  uint64_t next_copy_tick_ = 0;
   SlidingVector<Task> operations_;
   /// Counts removals, each of which cancels a copy.
   uint64_t deletion_count_ = 0;

@@ -3,8 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <set>
 
+#include "replication/disk/disk_balancer.h"
 #include "replication/log/log_trimmer.h"
 #include "replication/read/read_coordinator.h"
 
@@ -46,7 +46,9 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
                              "nyala_copy_limit_bytes_per_second",
                              "The current limit on replica copy traffic.")),
         failed_replicas_(get_gauge(context_->environment.get_metrics(), "nyala_failed_replicas",
-                                   "Replicas that wait to be reopened or copied after an error.")) {
+                                   "Replicas that wait to be reopened or copied after an error.")),
+        failed_disks_(get_gauge(context_->environment.get_metrics(), "nyala_failed_disks",
+                                "Replica directories that cannot be written.")) {
     context_->attach_handler(*this, [this] { prepare_frames(); });
     is_recovering_ = !recovered_replicas.empty();
     for (RecoveredReplica& recovered : recovered_replicas) add_replica(std::move(recovered));
@@ -55,30 +57,22 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
 
   /// Finds the directories that no replica uses. Returns kCorruption if the WAL is missing.
   Result<void> find_unused_directories() {
-    FileSystem& file_system = context_->environment.get_file_system();
-    RETURN_IF_ERROR(
-        file_system.create_directories(context_->get_replicas_directory(/*is_system=*/false)));
-    for (const bool is_system : {false, true}) {
-      const std::string parent = context_->get_replicas_directory(is_system);
-      const Result<std::vector<std::string>> names = file_system.list_directory(parent);
-      if (!names && names.error().code == ErrorCode::kNotFound) continue;
-      RETURN_IF_ERROR(names);
-      if (!names->empty() && !get_wal_position()) {
-        return make_error(ErrorCode::kCorruption, "{} has {} replicas, but the WAL is empty",
-                          parent, names->size());
-      }
-      for (const std::string& name : *names) unused_directories_.insert(parent + "/" + name);
+    ASSIGN_OR_RETURN(
+        unused_directories_,
+        context_->disks.scan_disks(
+            {.on_failure = std::bind_front(&ReplicaHostImpl::handle_disk_failure, this),
+             .is_directory_used = std::bind_front(&ReplicaHostImpl::is_directory_used, this)}));
+    if (!unused_directories_.empty() && !get_wal_position()) {
+      return make_error(ErrorCode::kCorruption, "{} has {} replicas, but the WAL is empty",
+                        context_->options.directory, unused_directories_.size());
     }
-    for (const auto& [tablet_id, replica] : replicas_) {
-      unused_directories_.erase(
-          context_->get_replica_directory(tablet_id, replica->get_directory_id()));
-    }
+    std::erase_if(unused_directories_, std::bind_front(&ReplicaHostImpl::is_directory_used, this));
     return {};
   }
 
   void start_replication(Task on_joined) override {
-    for (const std::string& path : std::exchange(unused_directories_, {})) {
-      dispose_of_directory(path);
+    for (const DirectoryName& name : std::exchange(unused_directories_, {})) {
+      dispose_of_directory(name);
     }
     // The WAL is written before any directory is, so that a missing WAL is recognized.
     first_record_position_ = context_->clock->rewrite_clock_upper_bound();
@@ -240,6 +234,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   }
   void set_storage_full(bool is_full) override { context_->is_storage_full = is_full; }
   bool is_disk_full() const override { return context_->is_disk_full(); }
+  DiskReport get_disk_report() const override { return context_->disks.get_report(); }
   Timestamp get_last_timestamp() const override { return context_->clock->get_last_timestamp(); }
   Timestamp get_max_entry_timestamp() const override { return context_->max_entry_timestamp; }
 
@@ -324,15 +319,26 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     on_done(make_error(ErrorCode::kNotFound, "this server has no tablet_id={}", tablet_id));
   }
 
-  void dispose_of_directory(const std::string& path) {
-    if (const auto ids = parse_directory_name(path.substr(path.rfind('/') + 1))) {
-      const HostedReplica* replica = find_hosted_replica(ids->first);
-      const bool is_dropped = replica != nullptr
-                                  ? replica->get_state() == ReplicaState::kDropped
-                                  : context_->retired_tablets.contains_id(ids->first);
-      if (!is_dropped && copy_target_.adopt_directory(ids->first, ids->second)) return;
+  bool is_directory_used(DirectoryName name) const {
+    const HostedReplica* replica = find_hosted_replica(name.first);
+    return replica != nullptr && replica->get_directory_name() == name;
+  }
+
+  void dispose_of_directory(DirectoryName name) {
+    const auto [tablet_id, directory_id] = name;
+    const HostedReplica* replica = find_hosted_replica(tablet_id);
+    const bool is_dropped = replica != nullptr ? replica->get_state() == ReplicaState::kDropped
+                                               : context_->retired_tablets.contains_id(tablet_id);
+    if (!is_dropped && copy_target_.adopt_directory(tablet_id, directory_id)) return;
+    context_->disks.remove_directory(name);
+  }
+
+  void handle_disk_failure(size_t disk_index, const Error& error) {
+    for (HostedReplica* replica : live_replicas_) {
+      if (context_->disks.find_disk(replica->get_directory_name()) == disk_index) {
+        replica->report_failure(error);
+      }
     }
-    context_->remove_directory(path);
   }
 
   void join_groups() {
@@ -456,9 +462,17 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     log_trimmer_.handle_tick();
     copy_source_.handle_tick();
     copy_target_.handle_tick();
+    if (context_->tick_count % kTicksPerFailureTimeout == 0) poll_disks();
     context_->copy_throttle.adjust_rate(context_->loop.get_monotonic_time());
     copy_rate_.Set(static_cast<double>(context_->copy_throttle.get_bytes_per_second()));
     context_->schedule_flush();
+  }
+
+  void poll_disks() {
+    context_->disks.probe_disks();
+    disk_balancer_.poll_replicas(live_replicas_);
+    failed_disks_.Set(static_cast<double>(std::ranges::count_if(
+        context_->disks.get_disks(), [](const auto& disk) { return disk.failure.has_value(); })));
   }
 
   /// A WAL that only waits for space does not make the host hung, as long as the clock upper bound
@@ -516,7 +530,8 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   std::vector<std::pair<HostedReplica*, uint64_t>> dropped_replicas_;
   LogTrimmer log_trimmer_;
   ReadCoordinator read_coordinator_;
-  std::set<std::string> unused_directories_;
+  DiskBalancer disk_balancer_{*context_};
+  std::vector<DirectoryName> unused_directories_;
   WalPosition first_record_position_;
   TabletId verification_horizon_;
   TabletId lost_write_horizon_;
@@ -528,6 +543,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   bool is_recovering_ = false;
   prometheus::Gauge& copy_rate_;
   prometheus::Gauge& failed_replicas_;
+  prometheus::Gauge& failed_disks_;
 };
 
 }  // namespace

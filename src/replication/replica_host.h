@@ -202,12 +202,32 @@ struct TimestampOrigin {
   Timestamp max_replaced_timestamp;
 };
 
+/// One of ReplicaHostOptions::disk_directories.
+struct DiskStatus {
+  /// The parent of that directory.
+  std::string path;
+  /// Zero after a failure.
+  uint64_t free_bytes = 0;
+  size_t replica_count = 0;
+  std::optional<Error> failure;
+};
+
+struct DiskReport {
+  /// Empty if all replicas are in ReplicaHostOptions::directory.
+  std::vector<DiskStatus> disks;
+  /// None of them had space for a recent copy.
+  bool has_rejected_copy = false;
+};
+
 struct ReplicaHostOptions {
   ServerId server_id;
   /// The address of the RpcServer, as peers reach it.
   Address address;
   /// Belongs to the host alone, and is created if absent.
   std::string directory;
+  /// Unless this is empty, the replicas of tables are kept in these directories, one per disk. It
+  /// may include `directory`. The disk of one whose parent is absent counts as failed.
+  std::vector<std::string> disk_directories;
   /// Runs when the state, role, term, leader or configuration of a replica has changed, or a
   /// learner has caught up. May be null.
   std::function<void(TabletId)> on_status_change;
@@ -401,6 +421,7 @@ class ReplicaHost {
   /// True while the WAL or the state machines lack space. The host then rejects proposals, gives up
   /// its leaderships and gets only the entries that no majority can commit without it.
   virtual bool is_disk_full() const = 0;
+  virtual DiskReport get_disk_report() const = 0;
   /// Returns the durable position.
   virtual WalPosition get_wal_position() const = 0;
   /// Returns the servers that share a group with this one or have contacted it, ordered by ID.

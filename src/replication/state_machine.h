@@ -36,7 +36,7 @@ class StateMachine {
  public:
   virtual ~StateMachine() = default;
 
-  /// The first call but for get_flushed_index. `replica` may be used until stop_replica is called.
+  /// The first call but for the getters. `replica` may be used until stop_replica is called.
   virtual void start_replica(Replica& replica) = 0;
 
   /// Delivers committed, locally durable entries of every kind, in order and without gaps, starting
@@ -49,6 +49,11 @@ class StateMachine {
   /// Returns the index through which the state is durable in its own files. Never decreases. The
   /// host polls it, and discards the log through it.
   virtual LogIndex get_flushed_index() const = 0;
+  /// Returns the term of the last entry in the state that was opened, or zero if it is unknown.
+  /// Called only before start_replica.
+  virtual Term get_restored_term() const { return {}; }
+  /// Returns about the size of the files.
+  virtual uint64_t get_disk_bytes() const { return 0; }
   /// Asks for a flush of everything applied, even if only entries without data were, because the
   /// log cannot be trimmed. Repeated about once a second until get_flushed_index() is high enough.
   virtual void request_flush() = 0;
@@ -89,6 +94,9 @@ class StateMachineFactory {
   /// True if the `metadata` of a creation or a checkpoint is that of a system tablet, whose
   /// directory is kept apart from those of the tables. Its checkpoints must have no files.
   virtual bool is_system_state(std::string_view /*metadata*/) const { return false; }
+  /// Returns the directory whose files create_state links for `metadata`, or an empty string. The
+  /// new directory is then on the same disk.
+  virtual std::string get_linked_directory(std::string_view /*metadata*/) const { return {}; }
 };
 
 }  // namespace nyala

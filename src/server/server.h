@@ -21,7 +21,10 @@ struct ServerOptions {
   std::vector<Address> master_addresses;
   /// Servers with the same label can fail together. Empty is the host of the advertised address.
   std::string rack;
-  /// The server sets server_id, address, directory and the callbacks.
+  /// One per disk for the replicas of tables, which are otherwise in data_directory. It may include
+  /// that. They are not created, because an absent one may be a disk that is not mounted.
+  std::vector<std::string> replica_directories;
+  /// The server sets server_id, address, the directories and the callbacks.
   ReplicaHostOptions replication;
   /// Returns the same contents for an ID until the machine reboots. See map_boot_record.
   std::function<Result<std::shared_ptr<BootRecord>>(ServerId, const DiskState&)> open_boot_record =

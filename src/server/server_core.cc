@@ -15,6 +15,7 @@ Result<std::unique_ptr<ServerCore>> ServerCore::open_core(
     std::function<void(TabletId)> on_status_change) {
   ASSIGN_OR_RETURN(DataDirectory directory,
                    DataDirectory::open_directory(environment, options.data_directory, role));
+  RETURN_IF_ERROR(directory.add_disks(options.replica_directories));
   std::unique_ptr<ServerCore> core(
       new ServerCore(environment, options, std::move(directory), factory));
   core->options_.replication.on_status_change = std::move(on_status_change);
@@ -72,6 +73,7 @@ Result<void> ServerCore::open_host() {
   host_options.server_id = get_server_id();
   host_options.address = options_.get_advertised_address();
   host_options.directory = directory_.get_replicas_path();
+  host_options.disk_directories = directory_.list_disk_paths();
   host_options.on_wal_write = [this](WalPosition position) {
     verifier_->record_wal_position(position);
   };

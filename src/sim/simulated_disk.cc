@@ -220,4 +220,13 @@ void SimulatedDisk::restore_image(const DiskImage& image) {
   durable_entries_ = entries_;
 }
 
+void SimulatedDisk::restore_directory(const std::string& path, const DiskImage& image) {
+  remove_path(path);
+  create_directories(path);
+  for (const auto& [entry_path, contents] : get_descendants(image.entries, path)) {
+    durable_entries_[entry_path] = entries_[entry_path] =
+        contents ? std::make_shared<Inode>(*contents) : nullptr;
+  }
+}
+
 }  // namespace nyala::sim

@@ -63,6 +63,8 @@ class SimulatedDisk {
   bool corrupt_file(std::string_view path_part, Random& random);
   DiskImage draw_crash_image(Random& random) const;
   void restore_image(const DiskImage& image);
+  /// The same for only the contents of `path`.
+  void restore_directory(const std::string& path, const DiskImage& image);
 
  private:
   /// A directory has a null inode.

@@ -3,16 +3,22 @@
 #include "common/check.h"
 
 namespace nyala::sim {
+namespace {
+
+std::string_view get_mount(std::string_view path) { return path.substr(0, path.find('/', 1)); }
+
+}  // namespace
 
 class SimulatedFileSystem::SimulatedFile final
     : public File,
       public std::enable_shared_from_this<SimulatedFile> {
  public:
-  SimulatedFile(SimulatedFileSystem& file_system, std::shared_ptr<Inode> inode, OpenMode mode)
-      : file_system_(file_system), inode_(std::move(inode)), mode_(mode) {}
+  SimulatedFile(SimulatedFileSystem& file_system, std::string path, std::shared_ptr<Inode> inode,
+                OpenMode mode)
+      : file_system_(file_system), path_(std::move(path)), inode_(std::move(inode)), mode_(mode) {}
 
   Result<void> read_bytes(uint64_t offset, std::span<char> output) const override {
-    RETURN_IF_ERROR(file_system_.draw_error());
+    RETURN_IF_ERROR(file_system_.draw_error(path_));
     const std::string& contents = inode_->get_contents();
     if (offset > contents.size() || output.size() > contents.size() - offset) {
       return make_error(ErrorCode::kCorruption, "read: the file ends before offset {}",
@@ -25,11 +31,11 @@ class SimulatedFileSystem::SimulatedFile final
   Result<void> write_bytes(uint64_t offset, std::string_view bytes) override {
     RETURN_IF_ERROR(begin_write(offset + bytes.size()));
     inode_->write_bytes(offset, bytes);
-    return file_system_.draw_error();
+    return file_system_.draw_error(path_);
   }
 
   Result<void> sync_data() override {
-    const Result<void> result = file_system_.begin_mutation();
+    const Result<void> result = file_system_.begin_mutation(path_);
     if (result) {
       inode_->sync_contents();
     } else if (file_system_.process_->is_alive) {
@@ -58,16 +64,33 @@ class SimulatedFileSystem::SimulatedFile final
  private:
   Result<void> begin_write(uint64_t end_offset) {
     NYALA_CHECK(mode_ != OpenMode::kRead);
-    return file_system_.begin_mutation(file_system_.faults_.is_copy_on_write ||
-                                       end_offset > inode_->get_contents().size());
+    return file_system_.begin_mutation(
+        path_, file_system_.faults_.is_copy_on_write || end_offset > inode_->get_contents().size());
   }
 
   SimulatedFileSystem& file_system_;
+  const std::string path_;
   const std::shared_ptr<Inode> inode_;
   const OpenMode mode_;
 };
 
-Result<void> SimulatedFileSystem::draw_error() {
+MountState SimulatedFileSystem::get_mount_state(std::string_view path) const {
+  const auto entry = faults_.mount_states.find(get_mount(path));
+  return entry != faults_.mount_states.end() ? entry->second : MountState::kHealthy;
+}
+
+bool SimulatedFileSystem::is_full(std::string_view path) const {
+  return faults_.is_full || get_mount_state(path) == MountState::kFull;
+}
+
+Result<uint64_t> SimulatedFileSystem::get_free_bytes(const std::string& path) {
+  return is_full(path) ? 0 : uint64_t{1} << 40;
+}
+
+Result<void> SimulatedFileSystem::draw_error(std::string_view path) {
+  if (get_mount_state(path) == MountState::kFailed) {
+    return make_error(ErrorCode::kIoError, "injected disk failure: path={}", path);
+  }
   if (faults_.error_probability == 0 ||
       !scheduler_.get_random().draw_bool(faults_.error_probability)) {
     return {};
@@ -75,11 +98,11 @@ Result<void> SimulatedFileSystem::draw_error() {
   return make_error(faults_.error_code, "injected file error");
 }
 
-Result<void> SimulatedFileSystem::begin_mutation(bool needs_space) {
+Result<void> SimulatedFileSystem::begin_mutation(std::string_view path, bool needs_space) {
   if (process_->is_alive) faults_.on_mutation();
   if (!process_->is_alive) return make_error(ErrorCode::kIoError, "the process has crashed");
-  if (needs_space && faults_.is_full) return make_error(ErrorCode::kDiskFull, "the disk is full");
-  return draw_error();
+  if (needs_space && is_full(path)) return make_error(ErrorCode::kDiskFull, "the disk is full");
+  return draw_error(path);
 }
 
 void SimulatedFileSystem::start_durable_write() {
@@ -106,34 +129,38 @@ Result<std::shared_ptr<File>> SimulatedFileSystem::open_file(const std::string& 
                                                              OpenMode mode) {
   std::shared_ptr<Inode> inode = disk_.find_file(path);
   if (mode == OpenMode::kCreate) {
-    RETURN_IF_ERROR(begin_mutation());
+    RETURN_IF_ERROR(begin_mutation(path));
     ASSIGN_OR_RETURN(inode, disk_.create_file(path));
   } else {
-    RETURN_IF_ERROR(draw_error());
+    RETURN_IF_ERROR(draw_error(path));
   }
   if (!inode) return make_error(ErrorCode::kNotFound, "file {} does not exist", path);
-  return std::make_shared<SimulatedFile>(*this, std::move(inode), mode);
+  return std::make_shared<SimulatedFile>(*this, path, std::move(inode), mode);
 }
 
 Result<void> SimulatedFileSystem::rename_file(const std::string& source,
                                               const std::string& target) {
-  return begin_mutation().and_then([&] { return disk_.rename_path(source, target); });
+  return begin_mutation(source).and_then([&] { return disk_.rename_path(source, target); });
 }
 
 Result<void> SimulatedFileSystem::link_file(const std::string& source, const std::string& target) {
-  return begin_mutation().and_then([&] { return disk_.link_file(source, target); });
+  if (get_mount(source) != get_mount(target)) {
+    return make_error(ErrorCode::kUnsupported, "link across mounts: source={} target={}", source,
+                      target);
+  }
+  return begin_mutation(source).and_then([&] { return disk_.link_file(source, target); });
 }
 
 Result<void> SimulatedFileSystem::remove_path(const std::string& path) {
-  return begin_mutation().transform([&] { disk_.remove_path(path); });
+  return begin_mutation(path).transform([&] { disk_.remove_path(path); });
 }
 
 Result<void> SimulatedFileSystem::create_directories(const std::string& path) {
-  return begin_mutation().transform([&] { disk_.create_directories(path); });
+  return begin_mutation(path).transform([&] { disk_.create_directories(path); });
 }
 
 Result<void> SimulatedFileSystem::sync_directory(const std::string& path) {
-  return begin_mutation().and_then([&] { return disk_.sync_directory(path); });
+  return begin_mutation(path).and_then([&] { return disk_.sync_directory(path); });
 }
 
 }  // namespace nyala::sim

@@ -15,6 +15,8 @@ struct DiskFaults {
   bool is_copy_on_write = false;
   ErrorCode error_code = ErrorCode::kIoError;
   double error_probability = 0;
+  /// The default is MountState::kHealthy.
+  std::map<std::string, MountState, std::less<>> mount_states;
   /// Runs before each mutating operation, and may crash the process.
   std::function<void()> on_mutation;
 };
@@ -32,12 +34,10 @@ class SimulatedFileSystem final : public FileSystem {
   Result<void> create_directories(const std::string& path) override;
   Result<void> sync_directory(const std::string& path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override {
-    RETURN_IF_ERROR(draw_error());
+    RETURN_IF_ERROR(draw_error(path));
     return disk_.list_directory(path);
   }
-  Result<uint64_t> get_free_bytes(const std::string& path) override {
-    return faults_.is_full ? 0 : uint64_t{1} << 40;
-  }
+  Result<uint64_t> get_free_bytes(const std::string& path) override;
   Result<void> lock_directory(const std::string& path) override { return {}; }
 
   void discard_durable_writes() { std::exchange(durable_writes_, {}); }
@@ -51,10 +51,12 @@ class SimulatedFileSystem final : public FileSystem {
     std::move_only_function<void(Result<void>)> on_durable;
   };
 
-  /// Fails with DiskFaults::error_probability.
-  Result<void> draw_error();
+  MountState get_mount_state(std::string_view path) const;
+  bool is_full(std::string_view path) const;
+  /// Fails with DiskFaults::error_probability, and on a failed mount.
+  Result<void> draw_error(std::string_view path);
   /// Also fails if the process has crashed, or if the operation needs space on a full disk.
-  Result<void> begin_mutation(bool needs_space = false);
+  Result<void> begin_mutation(std::string_view path, bool needs_space = false);
   void start_durable_write();
   void finish_durable_write(Result<void> result);
 

@@ -225,6 +225,12 @@ class Machine final : public SimulatedMachine {
     kill_process();
     hardware_.disk.restore_image(image ? *image : DiskImage());
   }
+  void set_mount_state(const std::string& mount, MountState state) override {
+    hardware_.disk_faults.mount_states[mount] = state;
+  }
+  void restore_mount(const std::string& mount, std::shared_ptr<const DiskImage> image) override {
+    hardware_.disk.restore_directory(mount, image ? *image : DiskImage());
+  }
 
  private:
   void apply_pause() {

@@ -36,7 +36,10 @@ struct ClockDrift {
 /// What the clocks of a suspended machine do. A stopped clock later continues from its reading.
 enum class Suspension : uint8_t { kNone, kClocksAdvance, kMonotonicClockStops, kBothClocksStop };
 
-/// A host with one disk and at most one process. Its addresses are "<host name>:<any port>".
+enum class MountState : uint8_t { kHealthy, kFull, kFailed };
+
+/// A host with at most one process. Its addresses are "<host name>:<any port>". Each top-level
+/// directory is a mount, and "the disk" stands for all of them.
 class SimulatedMachine {
  public:
   virtual ~SimulatedMachine() = default;
@@ -86,6 +89,10 @@ class SimulatedMachine {
   virtual std::shared_ptr<const DiskImage> save_disk() = 0;
   /// Requires that no process runs. A null image is an empty disk.
   virtual void restore_disk(std::shared_ptr<const DiskImage> image) = 0;
+  /// On a failed mount, every operation gives kIoError.
+  virtual void set_mount_state(const std::string& mount, MountState state) = 0;
+  /// Replaces the contents of `mount` by those in `image`, or by nothing if that is null.
+  virtual void restore_mount(const std::string& mount, std::shared_ptr<const DiskImage> image) = 0;
 };
 
 /// Identical options and calls give identical executions, provided that the simulated code uses no

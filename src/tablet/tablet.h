@@ -60,6 +60,8 @@ class Tablet final : public StateMachine {
   void start_replica(Replica& replica) override;
   void apply_entries(std::span<const LogEntry> entries) override;
   LogIndex get_flushed_index() const override { return flushed_index_; }
+  Term get_restored_term() const override { return state_.get_applied_term(); }
+  uint64_t get_disk_bytes() const override { return store_->get_status().disk_bytes; }
   void request_flush() override { is_flush_requested_ = true; }
   void create_checkpoint(std::move_only_function<void(Result<Checkpoint>)> on_done) override;
   void handle_leadership_change(bool is_leader) override { has_applied_earlier_terms_ = is_leader; }
@@ -146,6 +148,7 @@ class Tablet final : public StateMachine {
   struct Proposal {
     LogPosition position;
     CommandCallback on_done;
+    SharedBytes payload;
   };
 
   /// A proposed kFence or kForceCommit.

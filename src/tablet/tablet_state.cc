@@ -11,8 +11,8 @@ namespace {
 
 /// Version 2 added the transactions and the pending descriptor, version 3 the last write time,
 /// version 4 the position within partly applied operations, version 5 the producers' files,
-/// version 6 the aborted bodies, version 7 the split, and version 8 the origin.
-constexpr uint8_t kFormatVersion = 8;
+/// version 6 the aborted bodies, version 7 the split, version 8 the origin, and version 9 the term.
+constexpr uint8_t kFormatVersion = 9;
 /// Smaller records of producers stay in memory, and are part of each flush.
 constexpr size_t kMinSpilledBytes = 16 << 10;
 /// The cost of executing held work, apart from its operations.
@@ -29,6 +29,7 @@ struct StatePrefix {
   std::shared_ptr<const SplitCommand> split;
   bool is_split = false;
   TabletId origin_id;
+  Term applied_term;
 };
 
 Result<StatePrefix> read_prefix(ByteReader& reader) {
@@ -56,6 +57,7 @@ Result<StatePrefix> read_prefix(ByteReader& reader) {
     prefix.is_split = reader.read_fixed<uint8_t>() != 0;
   }
   if (version >= 8) prefix.origin_id = reader.read_fixed<TabletId>();
+  if (version >= 9) prefix.applied_term = {reader.read_varint()};
   return prefix;
 }
 
@@ -72,6 +74,7 @@ void write_prefix(ByteWriter& writer, const StatePrefix& prefix,
   writer.write_string(prefix.split ? encode_command(*prefix.split).get_view() : "");
   if (prefix.split) writer.write_fixed<uint8_t>(prefix.is_split);
   writer.write_fixed(prefix.origin_id);
+  writer.write_varint(prefix.applied_term.value);
 }
 
 bool has_row_dependent_result(const TabletCommand& command) {
@@ -205,6 +208,7 @@ Result<TabletState> TabletState::open_state(StorageContext& context, FileSystem&
   state.is_split_ = prefix->is_split;
   state.origin_id_ = prefix->origin_id;
   state.applied_index_ = mark.applied_index;
+  state.applied_term_ = prefix->applied_term;
   state.log_time_ = reader.read_fixed<Timestamp>();
   state.last_write_time_ = prefix->last_write_time.value_or(state.log_time_);
   state.restored_write_time_ = state.last_write_time_;
@@ -293,7 +297,8 @@ StateFlush TabletState::begin_flush(bool must_spill) {
        .producer_files = producer_files_->list_files(),
        .split = split_,
        .is_split = is_split_,
-       .origin_id = origin_id_},
+       .origin_id = origin_id_,
+       .applied_term = applied_term_},
       transactions_);
   writer.write_fixed(log_time_);
   writer.write_fixed(empty_until_);
@@ -342,6 +347,7 @@ Result<bool> TabletState::apply_entry(const LogEntry& entry, ApplyMode mode,
   if (!is_done) return false;
   if (discards_writes() && has_row_dependent_result(*command)) result = make_discarded_result();
   applied_index_ = entry.index;
+  applied_term_ = entry.term;
   log_time_ = entry.timestamp;
   if (!has_executable_work()) finish_entry();
   return true;

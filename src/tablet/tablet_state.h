@@ -150,6 +150,9 @@ class TabletState {
   const std::shared_ptr<ProducerFiles>& get_producer_files() const { return producer_files_; }
   const std::shared_ptr<const TabletDescriptor>& get_descriptor() const { return descriptor_; }
   StateSummary get_summary() const;
+  const RetryRecords& get_retry_records() const { return retry_records_; }
+  /// Zero if no entry has been applied since a flush of a release before 0.5.0.
+  Term get_applied_term() const { return applied_term_; }
   /// Returns StateSummary::split.
   const SplitCommand* find_split() const { return is_split_ ? split_.get() : nullptr; }
 
@@ -222,6 +225,7 @@ class TabletState {
   bool may_hold_unwritten_chunks_ = true;
   uint64_t staged_bytes_ = 0;
   LogIndex applied_index_;
+  Term applied_term_;
   Timestamp log_time_;
   Timestamp empty_until_;
   Timestamp first_discarded_time_ = kMaxTimestamp;

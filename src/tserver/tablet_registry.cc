@@ -34,17 +34,21 @@ TabletRegistry::TabletRegistry(Environment& environment, StorageContext& storage
 Result<void> TabletRegistry::create_state(TabletId tablet_id, const std::string& directory,
                                           std::string_view metadata) {
   if (metadata.starts_with(kSuccessorMetadataKind)) {
-    ByteReader reader(metadata.substr(2));
-    const auto parent_id = reader.read_fixed<TabletId>();
+    const auto parent_id = ByteReader(metadata.substr(2)).read_fixed<TabletId>();
     return TabletState::create_successor_state(storage_, environment_.get_file_system(),
-                                               std::string(reader.get_remaining()), directory,
-                                               parent_id, metadata[1]);
+                                               get_linked_directory(metadata), directory, parent_id,
+                                               metadata[1]);
   }
   ASSIGN_OR_RETURN(TabletDescriptor descriptor, decode_descriptor(metadata));
   Result<void> created = TabletState::create_state(storage_, environment_.get_file_system(),
                                                    directory, std::move(descriptor));
   if (created || created.error().code != ErrorCode::kDiskFull) return created;
   return unsaved_tablets_.add_tablet(tablet_id, directory, metadata);
+}
+
+std::string TabletRegistry::get_linked_directory(std::string_view metadata) const {
+  if (!metadata.starts_with(kSuccessorMetadataKind)) return {};
+  return std::string(metadata.substr(2 + sizeof(TabletId)));
 }
 
 void TabletRegistry::poll_unsaved_tablets(const ReplicaHost& host) {

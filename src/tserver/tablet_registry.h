@@ -37,6 +37,7 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
                                   std::string_view metadata) override;
   Result<std::unique_ptr<StateMachine>> open_state(TabletId tablet_id,
                                                    const std::string& directory) override;
+  std::string get_linked_directory(std::string_view metadata) const override;
 
   void add_tablet(Tablet& tablet) override;
   void remove_tablet(Tablet& tablet) override;

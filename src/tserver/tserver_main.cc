@@ -7,6 +7,7 @@
 #include "common/process/heap_prefaulter.h"
 #include "common/process/machine_resources.h"
 #include "io/runtime/descriptor_budget.h"
+#include "server/process/path_option.h"
 #include "server/process/server_program.h"
 #include "tserver/flow/memory_budget.h"
 #include "tserver/tablet_server.h"
@@ -59,7 +60,12 @@ int main(int argc, char** argv) {
   options.on_memory_shortage = [] { nyala::share_large_object_heap(64 << 10); };
 #endif
   nyala::ReplicaHostOptions replication;
+  std::vector<std::string> replica_directories;
   const auto add_flags = [&](CLI::App& app) {
+    nyala::add_path_option(app, "--replica-directories", replica_directories,
+                           "Existing directories for the tables' files, one per disk (default: "
+                           "--data-directory, which always has the WAL)")
+        ->delimiter(',');
     app.add_option("--memory-limit", options.memory_limit_bytes,
                    "Limit on the server's memory, such as 8GiB (default: 75% of the machine's)")
         ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
@@ -88,6 +94,7 @@ int main(int argc, char** argv) {
   const auto start_server = [&](nyala::Environment& environment,
                                 nyala::ServerOptions server_options) {
     server_options.replication = replication;
+    server_options.replica_directories = replica_directories;
     options.storage.max_open_file_count =
         std::min(options.storage.max_open_file_count,
                  nyala::DescriptorBudget::read_budget().max_cached_file_count);

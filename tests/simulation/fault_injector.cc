@@ -325,7 +325,41 @@ void FaultInjector::suspend_machine() {
   schedule_undo(duration, [&machine] { machine.set_suspension(kNone); });
 }
 
+bool FaultInjector::draw_mount_fault() {
+  return !workload_.scenario.replica_directories.empty() && random_.draw_bool(0.7);
+}
+
+void FaultInjector::impair_mount(MountState state) {
+  const auto& servers = cluster_.get_tservers();
+  const SimulatedNode& node = servers[random_.draw_below(servers.size())];
+  const std::string mount = draw_element(random_, workload_.scenario.replica_directories);
+  spdlog::info("target: {} mount={} state={}", node.get_host_name(), mount,
+               std::to_underlying(state));
+  ++workload_.statistics[state == MountState::kFull ? "fault.full_mount" : "fault.failed_mount"];
+  node.get_machine().set_mount_state(mount, state);
+  // It takes 5 s until a disk counts as failed, and as long until a move gives up on its flush.
+  schedule_undo(draw_duration(random_, 4s * workload_.scenario.time_scale), [&node, mount] {
+    node.get_machine().set_mount_state(mount, MountState::kHealthy);
+  });
+}
+
+void FaultInjector::restore_files(const Target& fault_target,
+                                  std::shared_ptr<const DiskImage> image) {
+  SimulatedMachine& machine = fault_target.node->get_machine();
+  const std::vector<std::string>& mounts = workload_.scenario.replica_directories;
+  if (&fault_target == &fault_targets_.front() && draw_mount_fault()) {
+    const std::string mount = random_.draw_bool(0.4) ? "/data" : draw_element(random_, mounts);
+    spdlog::info("mount={}", mount);
+    ++workload_.statistics["fault.restored_mount"];
+    return machine.restore_mount(mount, std::move(image));
+  }
+  machine.restore_disk(image);
+  // The operator creates the directories on new disks.
+  for (const std::string& mount : mounts) machine.restore_mount(mount, image);
+}
+
 void FaultInjector::inject_disk_fault(FaultKind kind) {
+  if (kind == FaultKind::kFullDisk && draw_mount_fault()) return impair_mount(MountState::kFull);
   SimulatedMachine& machine = draw_node().get_machine();
   if (kind == FaultKind::kPowerLossWithinFileOperation) {
     machine.cut_power_after(1 + random_.draw_below(draw_element<uint64_t>(random_, {8, 60})));
@@ -342,6 +376,7 @@ void FaultInjector::inject_disk_fault(FaultKind kind) {
 
 // All servers may have the errors at once, as when they share a limit or a workload.
 void FaultInjector::inject_file_errors() {
+  if (draw_mount_fault()) return impair_mount(MountState::kFailed);
   const ErrorCode code = draw_element(
       random_, {ErrorCode::kIoError, ErrorCode::kResourceExhausted, ErrorCode::kDiskFull});
   const double probability = draw_element(random_, {0.01, 0.1, 0.5, 1.0});
@@ -368,9 +403,9 @@ void FaultInjector::destroy_data(FaultKind kind) {
     return;
   }
   crash_machine(fault_target.node->get_host_name(), random_.draw_bool(0.5));
-  if (kind == FaultKind::kWipedDisk) return machine.restore_disk(nullptr);
-  machine.restore_disk(random_.draw_bool(0.5) ? fault_target.images.back()
-                                              : draw_element(random_, fault_target.images));
+  if (kind == FaultKind::kWipedDisk) return restore_files(fault_target, nullptr);
+  restore_files(fault_target, random_.draw_bool(0.5) ? fault_target.images.back()
+                                                     : draw_element(random_, fault_target.images));
   // The peers forget the WAL positions that they have seen since their last save.
   for (const SimulatedNode* node : nodes_) {
     if (random_.draw_bool(0.3)) crash_machine(node->get_host_name(), false);

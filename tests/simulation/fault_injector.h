@@ -64,6 +64,10 @@ class FaultInjector {
   void suspend_machine();
   void inject_disk_fault(FaultKind kind);
   void inject_file_errors();
+  /// True if the next disk fault should affect only one mount of a tablet server.
+  bool draw_mount_fault();
+  void impair_mount(MountState state);
+  void restore_files(const Target& fault_target, std::shared_ptr<const DiskImage> image);
   void destroy_data(FaultKind kind);
   void shut_down_node(SimulatedNode& node);
   void change_server_mode();

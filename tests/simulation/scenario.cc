@@ -127,6 +127,13 @@ void draw_splits(Random& random, Scenario& scenario) {
   scenario.master.split_tablet_retention = draw_element<Duration>(random, {0s, 2s, 2min, 2min});
 }
 
+void draw_disks(Random& random, Scenario& scenario) {
+  if (random.draw_bool(0.6)) return;
+  scenario.replica_directories = draw_element<std::vector<std::string>>(
+      random,
+      {{"/disk1"}, {"/data", "/disk1"}, {"/disk1", "/disk2"}, {"/disk1", "/disk2", "/disk3"}});
+}
+
 std::string describe_link(const LastingLink& link) {
   return fmt::format("{}{}{}", link.source.empty() ? "clients" : link.source,
                      link.is_one_way ? "->" : "<->", link.target);
@@ -203,6 +210,8 @@ Scenario draw_scenario(uint64_t seed, const std::vector<FaultKind>& faults) {
   }
   Random split_random(hash_bytes("splits", seed));
   draw_splits(split_random, scenario);
+  Random disk_random(hash_bytes("disks", seed));
+  draw_disks(disk_random, scenario);
   scenario.has_final_repair = scenario.tablet_server_count > scenario.replication_factor &&
                               Random(hash_bytes("final repair", seed)).draw_bool(0.25);
   return scenario;
@@ -217,7 +226,8 @@ std::string describe_scenario(const Scenario& scenario) {
       "schema_changes={} truncation={} drops_range={} clock_skew={} network_delay={} disk_delay={} "
       "segment_bytes={} "
       "flush_threshold_bytes={} max_tablet_count={} split_tablet_retention={} "
-      "future_reads={} injects_faults={} fault_phase={} faults=[{}] lasting_link={}",
+      "future_reads={} injects_faults={} fault_phase={} faults=[{}] lasting_link={} "
+      "replica_directories=[{}]",
       scenario.master_count, scenario.tablet_server_count, scenario.replication_factor,
       scenario.bucket_count, scenario.range_count, scenario.key_count,
       duration_cast<milliseconds>(scenario.history_window), scenario.has_schema_changes,
@@ -230,7 +240,8 @@ std::string describe_scenario(const Scenario& scenario) {
       duration_cast<milliseconds>(scenario.master.split_tablet_retention),
       scenario.has_future_reads, scenario.simulation.injects_faults,
       duration_cast<milliseconds>(scenario.fault_phase_duration), fmt::join(scenario.faults, " "),
-      scenario.lasting_link.transform(describe_link).value_or("none"));
+      scenario.lasting_link.transform(describe_link).value_or("none"),
+      fmt::join(scenario.replica_directories, " "));
 }
 
 }  // namespace nyala::simulation

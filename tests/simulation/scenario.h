@@ -76,6 +76,8 @@ struct Scenario {
   ReplicaHostOptions replication;
   MasterOptions master;
   TabletServerOptions tablet_server;
+  /// If not empty, most disk faults affect only one of these or the data directory.
+  std::vector<std::string> replica_directories;
 
   uint32_t replication_factor = 3;
   uint32_t bucket_count = 1;

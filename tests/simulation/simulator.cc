@@ -31,10 +31,10 @@ constexpr Duration kOperationTimeout = 1min;
 
 /// Read from the processes that run at the end, so their totals are lower bounds.
 constexpr std::array kReportedMetrics = {
-    "nyala_copy_sent_bytes_total",          "nyala_raft_elections_won_total",
-    "nyala_storage_flushes_total",          "nyala_storage_merges_total",
-    "nyala_storage_page_loads_total",       "nyala_scan_cache_hit_rows_total",
-    "nyala_scan_cache_corrected_rows_total"};
+    "nyala_copy_sent_bytes_total",           "nyala_raft_elections_won_total",
+    "nyala_storage_flushes_total",           "nyala_storage_merges_total",
+    "nyala_storage_page_loads_total",        "nyala_scan_cache_hit_rows_total",
+    "nyala_scan_cache_corrected_rows_total", "nyala_disk_moves_total"};
 
 /// Redirects the default logger for its lifetime.
 class LogRedirection {
@@ -61,8 +61,9 @@ class LogRedirection {
 
 SimulatedClusterOptions make_cluster_options(const Scenario& scenario) {
   SimulatedClusterOptions options{
-      scenario.simulation,  scenario.master_count, scenario.tablet_server_count,
-      scenario.replication, scenario.master,       scenario.tablet_server};
+      scenario.simulation,         scenario.master_count, scenario.tablet_server_count,
+      scenario.replication,        scenario.master,       scenario.tablet_server,
+      scenario.replica_directories};
   options.simulation.injects_faults = false;  // Until the fault phase.
   return options;
 }

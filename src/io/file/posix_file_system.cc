@@ -22,6 +22,8 @@ ErrorCode get_error_code(int error_number) {
   switch (error_number) {
     case ENOENT:
       return ErrorCode::kNotFound;
+    case EXDEV:
+      return ErrorCode::kUnsupported;
     case ENOSPC:
     case EDQUOT:
     case EFBIG:

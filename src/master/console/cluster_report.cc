@@ -263,6 +263,7 @@ void describe_servers(const Catalog& catalog, const ClusterView& view, const Mas
           }));
     }
     status.set_is_memory_full(server_view.capacity.is_memory_full());
+    *status.mutable_disks() = server_view.capacity.disks();
     status.set_exhausted_resource(server_view.exhausted_resource);
     status.set_heartbeat_sequence(server_view.sequence);
     status.set_relayed_connection_count(server_view.relayed_connection_count);

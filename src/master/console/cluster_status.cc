@@ -93,6 +93,12 @@ void add_capacity_problems(Status& status) {
       add_problem(status, true,
                   fmt::format("the memory of {} is full, so it rejects writes", server.address()));
     }
+    for (const pb::DiskStatus& disk : server.disks()) {
+      if (disk.failure().empty()) continue;
+      add_problem(status, false,
+                  fmt::format("disk {} of {} has failed: {}", disk.path(), server.address(),
+                              disk.failure()));
+    }
     if (server.exhausted_resource().empty()) continue;
     add_problem(status, false,
                 fmt::format("{} has too little {} for the replicas that repair needs",

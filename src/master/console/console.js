@@ -116,6 +116,7 @@ function describeHealth(health, includesCount = true) {
 
 function describeServerState(server) {
   if (!server.is_live) return [server.is_replaced ? "replaced" : "down", "bad"];
+  if (server.disks?.some((disk) => disk.failure)) return ["disk failed", "bad"];
   if (getMetric(server, "nyala_disk_full")) return ["disk full", "bad"];
   if (server.is_memory_full) return ["memory full", "bad"];
   if (server.exhausted_resource) return [`too little ${server.exhausted_resource}`, "warning"];

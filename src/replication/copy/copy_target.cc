@@ -54,7 +54,7 @@ void CopyTarget::handle_tick() {
         (context_.loop.get_monotonic_time() < copy.expiry_time ||
          std::ranges::contains(queued_requests_, tablet_id, &CopyRequest::tablet_id));
     if (!is_needed) {
-      context_.remove_directory(context_.get_replica_directory(tablet_id, copy.directory_id));
+      context_.disks.remove_directory({tablet_id, copy.directory_id});
     }
     return !is_needed;
   });
@@ -132,27 +132,42 @@ Result<void> CopyTarget::start_download(Copy& copy, ServerId source_id, const Ad
   }
   context_.clock->observe_timestamp({manifest.timestamp()});
   const TabletId tablet_id = copy.request.tablet_id;
-  copy.replica = {choose_directory(tablet_id, source_id, manifest.metadata()),
-                  {{manifest.term()}, {manifest.index()}},
-                  std::move(configuration)};
+  uint64_t size_bytes = 0;
+  for (const pb::BeginCopyResponse::File& file : manifest.files()) size_bytes += file.size_bytes();
+  const Result<DirectoryId> directory_id =
+      choose_directory(tablet_id, source_id, manifest.metadata(), size_bytes);
+  if (!directory_id) {
+    pb::EndCopyRequest request;
+    request.set_session_id(manifest.session_id());
+    rpc_client_.send_message(address, kEndCopyMethod, request.SerializeAsString());
+    finish_copy(copy, std::unexpected(directory_id.error()));
+    return {};
+  }
+  copy.replica = {*directory_id, {{manifest.term()}, {manifest.index()}}, std::move(configuration)};
   copy.start_time = context_.loop.get_monotonic_time();
   copy.download = std::make_unique<CopyDownload>(
       context_, rpc_client_, tablet_id, CopyDownload::Source{address, std::move(manifest)},
-      context_.get_replica_directory(tablet_id, copy.replica.directory_id), copy.request.is_needed,
+      context_.disks.get_path({tablet_id, *directory_id}), copy.request.is_needed,
       [this, &copy](const Result<void>& result) { finish_download(copy, result); });
   return {};
 }
 
-DirectoryId CopyTarget::choose_directory(TabletId tablet_id, ServerId source_id,
-                                         std::string_view metadata) {
+Result<DirectoryId> CopyTarget::choose_directory(TabletId tablet_id, ServerId source_id,
+                                                 std::string_view metadata, uint64_t size_bytes) {
   if (const auto interrupted = interrupted_copies_.extract(tablet_id)) {
     const DirectoryId directory_id = interrupted.mapped().directory_id;
     if (is_copied_from(directory_id, source_id)) return directory_id;
-    context_.remove_directory(context_.get_replica_directory(tablet_id, directory_id));
+    context_.disks.remove_directory({tablet_id, directory_id});
   }
-  const DirectoryId drawn_id = context_.draw_directory_id(metadata);
-  if (is_system_directory(drawn_id)) return drawn_id;
-  return {drawn_id.value << std::popcount(kSourceBitMask) | (source_id.value & kSourceBitMask)};
+  DirectoryId drawn_id = context_.draw_directory_id(context_.factory.is_system_state(metadata));
+  if (!is_system_directory(drawn_id)) {
+    drawn_id = {drawn_id.value << std::popcount(kSourceBitMask) |
+                (source_id.value & kSourceBitMask)};
+  }
+  ASSIGN_OR_RETURN(const size_t disk_index,
+                   context_.disks.reserve_copy_space(drawn_id, size_bytes));
+  context_.disks.assign_directory({tablet_id, drawn_id}, disk_index);
+  return drawn_id;
 }
 
 void CopyTarget::finish_download(Copy& copy, const Result<void>& result) {
@@ -164,7 +179,7 @@ void CopyTarget::finish_download(Copy& copy, const Result<void>& result) {
                                       now + std::min(now - copy.start_time, kMaxSourceWait),
                                       now + kInterruptedCopyLifetime};
   } else {
-    context_.remove_directory(context_.get_replica_directory(tablet_id, copy.replica.directory_id));
+    context_.disks.remove_directory({tablet_id, copy.replica.directory_id});
   }
   finish_copy(copy, std::unexpected(result.error()));
 }

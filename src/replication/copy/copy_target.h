@@ -71,7 +71,8 @@ class CopyTarget {
   Result<void> start_download(Copy& copy, ServerId source_id, const Address& address,
                               const Result<SharedBytes>& response);
   /// Returns the directory of an interrupted copy from `source_id`, or a new one.
-  DirectoryId choose_directory(TabletId tablet_id, ServerId source_id, std::string_view metadata);
+  Result<DirectoryId> choose_directory(TabletId tablet_id, ServerId source_id,
+                                       std::string_view metadata, uint64_t size_bytes);
   void finish_download(Copy& copy, const Result<void>& result);
   void finish_copy(Copy& copy, Result<CopiedReplica> result);
 

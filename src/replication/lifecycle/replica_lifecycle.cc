@@ -26,6 +26,8 @@ constexpr uint64_t kCopySourceTimeoutTicks = 5 * kTicksPerFailureTimeout;
 constexpr uint64_t kTransferCampaignTicks = 2 * kTicksPerFailureTimeout;
 constexpr uint64_t kTicksPerTransferCampaign = kTicksPerFailureTimeout / 2;
 constexpr uint64_t kMaxTransferLeaderTicks = 5 * kTicksPerFailureTimeout;
+/// Each attempt makes its source flush.
+constexpr uint64_t kTicksAfterRejectedCopy = 10 * kTicksPerFailureTimeout;
 
 }  // namespace
 
@@ -63,14 +65,18 @@ void HostedReplica::open_replica() {
 }
 
 void HostedReplica::open_state_machine(Task on_done) {
+  const size_t disk_index = context_.disks.find_disk(get_directory_name());
   context_.run_blocking(
       kReplicaFilePriority,
-      [this, directory = context_.get_replica_directory(tablet_id_, directory_id_)] {
+      [this, directory = context_.disks.get_path(get_directory_name())] {
         return context_.factory.open_state(tablet_id_, directory);
       },
-      [this, on_done = std::move(on_done)](Result<std::unique_ptr<StateMachine>> opened) mutable {
+      [this, disk_index,
+       on_done = std::move(on_done)](Result<std::unique_ptr<StateMachine>> opened) mutable {
         if (const Result<void> started = start_state_machine(std::move(opened)); !started) {
           enter_failure(started.error());
+        } else {
+          context_.disks.assign_directory(get_directory_name(), disk_index);
         }
         on_done();
       });
@@ -85,6 +91,13 @@ Result<void> HostedReplica::start_state_machine(Result<std::unique_ptr<StateMach
                       "the log does not continue the state: flushed_index={} base_index={} "
                       "durable_index={}",
                       flushed_index, base_index, group_.get_durable_index());
+  }
+  // An old WAL may have an entry that was overwritten before the newer files were flushed.
+  if (const Term term = (*opened)->get_restored_term();
+      term && term != group_.get_log().get_term(flushed_index)) {
+    return make_error(ErrorCode::kCorruption,
+                      "the state is from another log: flushed_index={} state_term={} log_term={}",
+                      flushed_index, term, group_.get_log().get_term(flushed_index));
   }
   group_.restore_commit_index(flushed_index);
   group_.restore_data();
@@ -142,8 +155,11 @@ void HostedReplica::report_failure(const Error& reason) {
 
 void HostedReplica::enter_failure(Error failure) {
   const uint64_t delay_ticks = kReopenBackoffTicks.get_delay(++failure_count_);
-  const bool is_damaged = !is_resource_error(failure) || (failure.code == ErrorCode::kIoError &&
-                                                          failure_count_ >= kMaxIoFailureCount);
+  const ReplicaDisks& disks = context_.disks;
+  const bool is_damaged =
+      !is_resource_error(failure) ||
+      disks.get_disks()[disks.find_disk(get_directory_name())].failure ||
+      (failure.code == ErrorCode::kIoError && failure_count_ >= kMaxIoFailureCount);
   spdlog::error("tablet_id={} has failed and will be {}: failure_count={}: {}", tablet_id_,
                 is_damaged ? "copied" : "reopened", failure_count_, failure);
   context_.replica_failures.Increment();
@@ -193,8 +209,7 @@ void HostedReplica::replace_data(StoredState state, CopiedReplica data, Task on_
   DirectoryId old_directory_id = std::exchange(directory_id_, data.directory_id);
   if (state == StoredState::kDropped && old_directory_id && context_.is_disk_full()) {
     // The record may need this space. If a crash loses it, the masters repeat the drop.
-    context_.remove_directory(
-        context_.get_replica_directory(tablet_id_, std::exchange(old_directory_id, {})));
+    context_.disks.remove_directory({tablet_id_, std::exchange(old_directory_id, {})});
   }
   // The clock upper bound must cover the timestamps in a checkpoint before the checkpoint counts.
   context_.clock->extend_clock_upper_bound();
@@ -203,14 +218,14 @@ void HostedReplica::replace_data(StoredState state, CopiedReplica data, Task on_
                      /*has_data=*/state == StoredState::kPresent);
   context_.are_members_changed = true;
   context_.schedule_worker(*this);
-  context_.run_when_durable(
-      *record_position_, [this, old_directory_id, on_durable = std::move(on_durable)]() mutable {
-        if (old_directory_id) {
-          context_.remove_directory(context_.get_replica_directory(tablet_id_, old_directory_id));
-        }
-        if (!phase_.is_in<phase::Opening>()) return on_durable();
-        open_state_machine(std::move(on_durable));
-      });
+  context_.run_when_durable(*record_position_,
+                            [this, old_directory_id, on_durable = std::move(on_durable)]() mutable {
+                              if (old_directory_id) {
+                                context_.disks.remove_directory({tablet_id_, old_directory_id});
+                              }
+                              if (!phase_.is_in<phase::Opening>()) return on_durable();
+                              open_state_machine(std::move(on_durable));
+                            });
 }
 
 void HostedReplica::create_replica(Configuration configuration, std::string metadata,
@@ -223,22 +238,32 @@ void HostedReplica::create_replica(Configuration configuration, std::string meta
        metadata = std::move(metadata)](CompletionCallback on_done) mutable {
         if (phase_.is_in<phase::Vacant>()) phase_.enter_phase(phase::Creating{});
         if (!phase_.is_in<phase::Creating>()) return on_done({});
-        CopiedReplica data{context_.draw_directory_id(metadata), {}, std::move(configuration)};
-        const std::string directory = context_.get_replica_directory(tablet_id_, data.directory_id);
+        CopiedReplica data{context_.draw_directory_id(context_.factory.is_system_state(metadata)),
+                           {},
+                           std::move(configuration)};
+        const Result<size_t> disk_index = context_.disks.choose_creation_disk(
+            data.directory_id, context_.factory.get_linked_directory(metadata));
+        if (!disk_index) {
+          phase_.enter_phase(phase::Vacant{});
+          return on_done(std::unexpected(disk_index.error()));
+        }
+        const DirectoryName name(tablet_id_, data.directory_id);
+        context_.disks.assign_directory(name, *disk_index);
         context_.run_blocking(
             kReplicaFilePriority,
-            [this, directory, metadata = std::move(metadata)]() -> Result<void> {
+            [this, directory = context_.disks.get_path(name),
+             metadata = std::move(metadata)]() -> Result<void> {
               Result<void> made =
                   context_.environment.get_file_system().create_directories(directory);
               if (!made && made.error().code != ErrorCode::kDiskFull) return made;
               return context_.factory.create_state(tablet_id_, directory, metadata)
                   .transform_error([&](const Error& error) { return made.error_or(error); });
             },
-            [this, directory, data = std::move(data),
+            [this, name, data = std::move(data),
              on_done = std::move(on_done)](Result<void> created) mutable {
               if (!created) {
                 phase_.enter_phase(phase::Vacant{});
-                context_.remove_directory(directory);
+                context_.disks.remove_directory(name);
                 return on_done(std::move(created));
               }
               replace_data(StoredState::kPresent, std::move(data),
@@ -290,9 +315,28 @@ void HostedReplica::drop_replica(CompletionCallback on_done) {
                   std::move(on_done));
 }
 
+void HostedReplica::switch_directory(DirectoryId directory_id, LogPin pin) {
+  enqueue_operation([this, directory_id, pin = std::move(pin)] {
+    if (!is_pin_valid(pin)) {
+      context_.disks.remove_directory({tablet_id_, directory_id});
+      return finish_operation();
+    }
+    stop_state_machine([this, directory_id] {
+      phase_.enter_phase(phase::Opening{});
+      const DirectoryId old_directory_id = std::exchange(directory_id_, directory_id);
+      persist_state();
+      context_.run_when_durable(*record_position_, [this, old_directory_id] {
+        context_.disk_moves.Increment();
+        context_.disks.remove_directory({tablet_id_, old_directory_id});
+        open_state_machine([this] { finish_operation(); });
+      });
+    });
+  });
+}
+
 void HostedReplica::handle_copy_offer(ServerId leader_id, const RaftMessage& offer) {
   if (is_copying_ || !operations_.is_empty() || context_.is_disk_full() ||
-      group_.can_continue_from(offer.id)) {
+      context_.tick_count < next_copy_tick_ || group_.can_continue_from(offer.id)) {
     return;
   }
   const Result<Configuration> configuration = decode_configuration(offer.configuration);
@@ -324,6 +368,9 @@ void HostedReplica::handle_copy_offer(ServerId leader_id, const RaftMessage& off
          if (copied) return install_copy(*std::move(copied), deletion_count);
          spdlog::info("copy of tablet_id={} has ended early: {}", tablet_id_, copied.error());
          is_copying_ = false;
+         if (copied.error().code == ErrorCode::kDiskFull && context_.disks.has_several_disks()) {
+           next_copy_tick_ = context_.tick_count + kTicksAfterRejectedCopy;
+         }
          context_.schedule_worker(*this);
        }});
 }
@@ -335,7 +382,7 @@ void HostedReplica::install_copy(CopiedReplica copied, uint64_t deletion_count) 
       finish_operation();
     };
     if (deletion_count != deletion_count_ || group_.can_continue_from(copied.id)) {
-      context_.remove_directory(context_.get_replica_directory(tablet_id_, copied.directory_id));
+      context_.disks.remove_directory({tablet_id_, copied.directory_id});
       return finish_copy();
     }
     spdlog::info("tablet_id={} was copied at index={}", tablet_id_, copied.id.index);

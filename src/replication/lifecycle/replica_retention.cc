@@ -97,11 +97,10 @@ void HostedReplica::open_checkpoint(CheckpointCallback on_done) {
   };
   if (!is_running()) return on_done(make_stopped_error());
   get_state_machine().create_checkpoint(
-      [this, callback_token = callback_token_, token = phase_.find_runtime()->checkpoint_token,
-       make_stopped_error, on_done = std::move(on_done)](Result<Checkpoint> checkpoint) mutable {
-        const bool is_same_runtime =
-            is_running() && token == phase_.find_runtime()->checkpoint_token;
-        token.reset();
+      [this, pin = pin_log(), make_stopped_error,
+       on_done = std::move(on_done)](Result<Checkpoint> checkpoint) mutable {
+        const bool is_same_runtime = is_pin_valid(pin);
+        pin.checkpoint_token.reset();
         if (!is_same_runtime) {
           return on_done(make_stopped_error());
         }

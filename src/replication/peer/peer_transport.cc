@@ -79,11 +79,13 @@ struct [[gnu::packed]] PeerTransport::FrameHeader {
 };
 
 PeerTransport::PeerTransport(Environment& environment, const ReplicaHostOptions& options,
-                             ServerClock& clock, const WriteAheadLog& wal, Handler& handler)
+                             ServerClock& clock, const WriteAheadLog& wal,
+                             const ReplicaDisks& disks, Handler& handler)
     : environment_(environment),
       options_(options),
       clock_(clock),
       wal_(wal),
+      disks_(disks),
       handler_(handler),
       rpc_client_(environment),
       boot_id_(environment.get_random().draw_uint64() | 1),
@@ -579,8 +581,7 @@ uint64_t PeerTransport::get_free_disk_bytes(ServerId server_id) {
   const WalPosition position = wal_.get_durable_position();
   if (!measured_position_ || position - *measured_position_ > kWalBytesPerSpaceMeasurement) {
     measured_position_ = position;
-    free_disk_bytes_ =
-        environment_.get_file_system().get_free_bytes(options_.directory).value_or(UINT64_MAX);
+    free_disk_bytes_ = disks_.read_min_free_bytes();
   }
   return free_disk_bytes_;
 }

@@ -10,6 +10,7 @@
 #include "raft/raft_message.h"
 #include "replication/clock/peer_clock.h"
 #include "replication/clock/server_clock.h"
+#include "replication/disk/replica_disks.h"
 #include "replication/peer/slow_server_detector.h"
 #include "replication/replica_host.h"
 
@@ -58,7 +59,7 @@ class PeerTransport {
   };
 
   PeerTransport(Environment& environment, const ReplicaHostOptions& options, ServerClock& clock,
-                const WriteAheadLog& wal, Handler& handler);
+                const WriteAheadLog& wal, const ReplicaDisks& disks, Handler& handler);
 
   /// No frame is sent or received before this call.
   void start_transport(RpcServer& rpc_server);
@@ -193,6 +194,7 @@ class PeerTransport {
   const ReplicaHostOptions& options_;
   ServerClock& clock_;
   const WriteAheadLog& wal_;
+  const ReplicaDisks& disks_;
   Handler& handler_;
   RpcClient rpc_client_;
   uint64_t free_disk_bytes_ = UINT64_MAX;

@@ -47,6 +47,9 @@ class ListStateMachine final : public StateMachine {
   void start_replica(Replica& replica) override;
   void apply_entries(std::span<const LogEntry> entries) override;
   LogIndex get_flushed_index() const override { return flushed_index_; }
+  Term get_restored_term() const override {
+    return entries_.empty() ? Term{} : entries_.back().term;
+  }
   void request_flush() override;
   void create_checkpoint(std::move_only_function<void(Result<Checkpoint>)> on_done) override;
   void handle_leadership_change(bool is_leader) override;

@@ -51,6 +51,9 @@ class TimestampTabletFactory final : public StateMachineFactory {
   bool is_system_state(std::string_view metadata) const override {
     return decode_timestamp_state(metadata).has_value();
   }
+  std::string get_linked_directory(std::string_view metadata) const override {
+    return data_factory_.get_linked_directory(metadata);
+  }
 
  private:
   Environment& environment_;

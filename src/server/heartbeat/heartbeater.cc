@@ -135,18 +135,9 @@ void Heartbeater::send_heartbeat() {
   if (request.is_full_report() || loop_.get_monotonic_time() >= next_statistics_time_) {
     add_statistics(request);
   }
-  request.set_is_disk_full(is_disk_full_ || host.is_disk_full());
   request.set_is_slow(host.is_slow());
-  // The kernel answers this from memory.
-  const uint64_t free_bytes = core_.get_environment()
-                                  .get_file_system()
-                                  .get_free_bytes(core_.get_options().data_directory)
-                                  .value_or(UINT64_MAX);
-  request.set_rejects_replicas(free_bytes <
-                               (host.is_disk_full() ? kMinFreeBytes : kMinUsableBytes));
   *request.mutable_capacity() = service_.get_capacity();
-  request.mutable_capacity()->set_available_disk_bytes(free_bytes -
-                                                       std::min(free_bytes, kMinFreeBytes));
+  add_disk_space(request);
   request.set_rejects_entries(host.is_disk_full());
   request.set_retired_id_count(retired_id_count_);
   request.mutable_open_scans()->Add(service_.get_open_scans().begin(),
@@ -201,6 +192,36 @@ void Heartbeater::add_report(pb::HeartbeatRequest& request, const ReplicaStatus&
   } else {
     led_tablets_.erase(status.tablet_id);
   }
+}
+
+void Heartbeater::add_disk_space(pb::HeartbeatRequest& request) const {
+  const auto get_available_bytes = [](uint64_t free_bytes) {
+    return free_bytes - std::min(free_bytes, kMinFreeBytes);
+  };
+  const ReplicaHost& host = core_.get_host();
+  const DiskReport report = host.get_disk_report();
+  // The kernel answers this from memory.
+  const uint64_t wal_free_bytes = core_.get_environment()
+                                      .get_file_system()
+                                      .get_free_bytes(core_.get_options().data_directory)
+                                      .value_or(UINT64_MAX);
+  uint64_t max_free_bytes = report.disks.empty() ? wal_free_bytes : 0;
+  uint64_t available_bytes = get_available_bytes(max_free_bytes);
+  for (const DiskStatus& disk : report.disks) {
+    max_free_bytes = std::max(max_free_bytes, disk.free_bytes);
+    available_bytes += get_available_bytes(disk.free_bytes);
+    pb::DiskStatus& message = *request.mutable_capacity()->add_disks();
+    message.set_path(disk.path);
+    message.set_free_bytes(disk.free_bytes);
+    message.set_replica_count(static_cast<uint32_t>(disk.replica_count));
+    if (disk.failure) message.set_failure(disk.failure->message);
+  }
+  request.mutable_capacity()->set_available_disk_bytes(available_bytes);
+  // The masters then repair the failed replicas on other servers.
+  request.set_is_disk_full(is_disk_full_ || host.is_disk_full() || report.has_rejected_copy ||
+                           (!report.disks.empty() && available_bytes == 0));
+  request.set_rejects_replicas(std::min(wal_free_bytes, max_free_bytes) <
+                               (host.is_disk_full() ? kMinFreeBytes : kMinUsableBytes));
 }
 
 void Heartbeater::add_peers(pb::HeartbeatRequest& request) const {

@@ -45,6 +45,7 @@ class Heartbeater {
   void schedule_heartbeat(Duration delay);
   void send_heartbeat();
   void add_report(pb::HeartbeatRequest& request, const ReplicaStatus& status);
+  void add_disk_space(pb::HeartbeatRequest& request) const;
   void add_peers(pb::HeartbeatRequest& request) const;
   void add_statistics(pb::HeartbeatRequest& request);
   void add_tablet_statistics(pb::HeartbeatRequest& request, TabletId tablet_id);

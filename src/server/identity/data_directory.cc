@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "common/version_gate.h"
 #include "io/file/reserved_metadata_file.h"
@@ -17,6 +18,8 @@ namespace {
 /// The format of an identity without min_version, which release 0.4.0 can open.
 constexpr uint32_t kBaseIdentityFormatVersion = 2;
 constexpr std::string_view kReplicasPrefix = "replicas-";
+constexpr const char* kClusterFileName = "/nyala-cluster";
+constexpr uint32_t kClusterFileVersion = 1;
 
 /// Removes the files of release 0.4.0 that the timestamp tablet replaces, with their reserve files.
 /// Those of "gateway-fence" become the file "fence", which a full disk could not allocate.
@@ -62,6 +65,13 @@ Result<void> remove_suspect_paths(FileSystem& file_system, const std::string& pa
   return {};
 }
 
+/// Returns 0 if the file is absent or unreadable.
+uint64_t read_disk_cluster_id(FileSystem& file_system, const std::string& path) {
+  const auto contents =
+      read_metadata_file(file_system, path + kClusterFileName, kClusterFileVersion);
+  return contents ? ByteReader(*contents).read_fixed<uint64_t>() : 0;
+}
+
 }  // namespace
 
 std::string format_hex_id(uint64_t id) { return fmt::format("{:016x}", id); }
@@ -86,6 +96,33 @@ Result<DataDirectory> DataDirectory::open_directory(Environment& environment, st
                    list_suspect_paths(file_system, directory.path_, directory.get_replicas_path()));
   directory.has_suspect_data_ = !suspect_paths.empty();
   return directory;
+}
+
+Result<void> DataDirectory::add_disks(const std::vector<std::string>& paths) {
+  FileSystem& file_system = environment_->get_file_system();
+  const auto normalize_path = [](const std::string& path) {
+    return (std::filesystem::path(path) / "").lexically_normal();
+  };
+  for (const std::string& path : paths) {
+    const bool is_data_directory = normalize_path(path) == normalize_path(path_);
+    disk_paths_.push_back(is_data_directory ? path_ : path);
+    if (is_data_directory) continue;
+    if (const Result<void> locked = file_system.lock_directory(path); !locked) {
+      const ErrorCode code = locked.error().code;
+      if (code == ErrorCode::kResourceExhausted) return std::unexpected(locked.error());
+      if (code != ErrorCode::kAlreadyExists) continue;
+      return make_error(
+          code, "--replica-directories: {} is named twice, or in use by another process", path);
+    }
+    if (file_system.open_file(path + "/identity", OpenMode::kRead)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--replica-directories: {} is the data directory of another server", path);
+    }
+    locked_paths_.push_back(path);
+    const auto suspect_paths = list_suspect_paths(file_system, path, make_replicas_path(path));
+    has_suspect_data_ |= suspect_paths && !suspect_paths->empty();
+  }
+  return {};
 }
 
 Result<void> DataDirectory::load_identity(pb::ServerIdentity::Role role) {
@@ -161,8 +198,14 @@ ClusterVersion DataDirectory::get_min_version() const {
                   get_supported_versions().oldest);
 }
 
-std::string DataDirectory::get_replicas_path() const {
-  return fmt::format("{}/{}{}", path_, kReplicasPrefix, format_hex_id(identity_.server_id()));
+std::string DataDirectory::make_replicas_path(const std::string& parent) const {
+  return fmt::format("{}/{}{}", parent, kReplicasPrefix, format_hex_id(identity_.server_id()));
+}
+
+std::vector<std::string> DataDirectory::list_disk_paths() const {
+  std::vector<std::string> paths = disk_paths_;
+  for (std::string& path : paths) path = make_replicas_path(path);
+  return paths;
 }
 
 Result<void> DataDirectory::begin_incarnation() {
@@ -179,7 +222,26 @@ Result<void> DataDirectory::accept_incarnation(ClusterId cluster_id) {
   RETURN_IF_ERROR(save_identity());
   // The next start tries again.
   std::ignore = remove_obsolete_files(environment_->get_file_system(), path_);
+  claim_disks();
   return {};
+}
+
+void DataDirectory::claim_disks() const {
+  FileSystem& file_system = environment_->get_file_system();
+  std::string contents;
+  ByteWriter(contents).write_fixed<uint64_t>(identity_.cluster_id());
+  for (const std::string& path : locked_paths_) {
+    if (path == path_ || read_disk_cluster_id(file_system, path) == identity_.cluster_id())
+      continue;
+    const auto suspect_paths = list_suspect_paths(file_system, path, make_replicas_path(path));
+    if (!suspect_paths) continue;
+    if (suspect_paths->empty()) {
+      std::ignore =
+          write_metadata_file(file_system, path + kClusterFileName, kClusterFileVersion, contents);
+    } else {
+      spdlog::warn("keeping data that may be of another cluster: path={}", suspect_paths->front());
+    }
+  }
 }
 
 Result<void> DataDirectory::update_identity(
@@ -210,13 +272,18 @@ Result<void> DataDirectory::save_identity() const {
 
 void DataDirectory::remove_suspect_data() {
   if (!std::exchange(has_suspect_data_, false)) return;
-  environment_->get_executor().submit_task(
-      TaskPriority::kMaintenance, [&file_system = environment_->get_file_system(), path = path_,
-                                   replicas_path = get_replicas_path()] {
-        if (auto removed = remove_suspect_paths(file_system, path, replicas_path); !removed) {
-          spdlog::warn("cannot remove suspect data: {}", removed.error());
-        }
-      });
+  for (const std::string& path : locked_paths_) {
+    environment_->get_executor().submit_task(
+        TaskPriority::kMaintenance,
+        [&file_system = environment_->get_file_system(), path,
+         replicas_path = make_replicas_path(path), is_data_directory = path == path_,
+         cluster_id = identity_.cluster_id()] {
+          if (!is_data_directory && read_disk_cluster_id(file_system, path) != cluster_id) return;
+          if (auto removed = remove_suspect_paths(file_system, path, replicas_path); !removed) {
+            spdlog::warn("cannot remove suspect data: {}", removed.error());
+          }
+        });
+  }
 }
 
 }  // namespace nyala

@@ -4,12 +4,14 @@
 //   witness           pb::WitnessState
 //   replicas-<ID>/    the ReplicaHost of the server with that hexadecimal ID
 //
+// Each of ServerOptions::replica_directories has a replicas-<ID>/ too, without a WAL.
 // A replicas directory with another ID than the identity's is suspect data: it belongs to an
 // identity that was given up, and is never read.
 #pragma once
 
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "common/cluster_version.h"
 #include "io/environment.h"
@@ -27,9 +29,16 @@ class DataDirectory {
   static Result<DataDirectory> open_directory(Environment& environment, std::string path,
                                               pb::ServerIdentity::Role role);
 
+  /// Locks ServerOptions::replica_directories, except those whose disks have failed. Errors:
+  /// kAlreadyExists if one is in use or is named twice, kInvalidArgument if one has an identity,
+  /// kResourceExhausted.
+  Result<void> add_disks(const std::vector<std::string>& paths);
+
   const pb::ServerIdentity& get_identity() const { return identity_; }
   const std::string& get_path() const { return path_; }
-  std::string get_replicas_path() const;
+  std::string get_replicas_path() const { return make_replicas_path(path_); }
+  /// Returns the replicas directory on each disk of add_disks.
+  std::vector<std::string> list_disk_paths() const;
   /// See pb::ServerIdentity. A new directory has the oldest version that this program supports.
   ClusterVersion get_min_version() const;
 
@@ -49,15 +58,22 @@ class DataDirectory {
   DataDirectory(Environment& environment, std::string path)
       : environment_(&environment), path_(std::move(path)) {}
 
+  std::string make_replicas_path(const std::string& parent) const;
   VersionRange get_supported_versions() const;
   Result<void> load_identity(pb::ServerIdentity::Role role);
   /// Returns the ID of the replicas directory if there is only one and it has a catalog, or 0.
   Result<ServerId> find_catalog_owner() const;
+  /// Stores the cluster ID on each disk without suspect data. Only such a disk ever has that
+  /// removed.
+  void claim_disks() const;
   Result<void> begin_incarnation();
   Result<void> save_identity() const;
 
   Environment* environment_;
   std::string path_;
+  std::vector<std::string> disk_paths_;
+  /// path_ and the disks that are locked. Another process may use the rest.
+  std::vector<std::string> locked_paths_{path_};
   pb::ServerIdentity identity_;
   bool has_suspect_data_ = false;
   bool is_identity_new_ = false;

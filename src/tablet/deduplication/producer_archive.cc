@@ -76,7 +76,8 @@ Result<void> ProducerArchive::write_archive(FileSystem& file_system, const std::
     const std::string name = "/" + capture.files[index].get_name();
     const Result<void> linked = file_system.link_file(capture.directory + name, directory + name);
     if (linked) continue;
-    if (linked.error().code != ErrorCode::kNotFound) return linked;
+    const ErrorCode code = linked.error().code;
+    if (code != ErrorCode::kNotFound && code != ErrorCode::kUnsupported) return linked;
     RETURN_IF_ERROR(copy_file(file_system, *capture.open_files.at(index), directory + name));
   }
   std::string state;

@@ -74,7 +74,13 @@ SimulatedNode& SimulatedCluster::add_tserver() {
   const std::string host_name = fmt::format("tserver{}", tservers_.size());
   SimulatedNode& node =
       tservers_.emplace_back(*simulation_, host_name, [this, host_name](Environment& environment) {
-        return start_tablet_server(environment, make_server_options(host_name), options_.tserver);
+        ServerOptions options = make_server_options(host_name);
+        options.replica_directories = options_.replica_directories;
+        // After an error, the server starts without that disk.
+        for (const std::string& path : options.replica_directories) {
+          std::ignore = environment.get_file_system().create_directories(path);
+        }
+        return start_tablet_server(environment, std::move(options), options_.tserver);
       });
   check_ok(node.start_server());
   return node;

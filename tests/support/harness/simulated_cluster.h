@@ -20,6 +20,8 @@ struct SimulatedClusterOptions {
   ReplicaHostOptions replication;
   MasterOptions master;
   TabletServerOptions tserver;
+  /// See ServerOptions. The data directory is "/data".
+  std::vector<std::string> replica_directories;
 };
 
 /// One machine and the server that it runs. Faults are injected through get_machine.
@@ -34,6 +36,8 @@ class SimulatedNode {
   /// Null while the machine runs no process.
   Server* get_server() const { return server_.get(); }
   SimulatedMachine& get_machine() const { return machine_; }
+  /// Requires a running process.
+  FileSystem& get_file_system() const { return environment_->get_file_system(); }
   const std::string& get_host_name() const { return host_name_; }
   Address get_address() const;
   /// Returns a counter or gauge of the running process, or 0 if it has no such metric.
@@ -62,6 +66,7 @@ class SimulatedCluster {
   MasterOptions& get_master_options() { return options_.master; }
   /// Applies to tablet servers that start later.
   TabletServerOptions& get_tserver_options() { return options_.tserver; }
+  std::vector<std::string>& get_replica_directories() { return options_.replica_directories; }
 
   /// Starts one more tablet server.
   SimulatedNode& add_tserver();
