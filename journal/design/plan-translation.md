@@ -65,4 +65,11 @@ The analyst's queries on a million shipments, old and new plans alternately, in 
 - A fallback is PostgreSQL's plan with hash joins and no nested `NyalaQuery`, so one numeric overflow costs the whole gain.
 - Writes, cursors, temporary tables and tables with uncommitted writes are not distributed.
 - `join_analysis`, `joined_input`, `copy_count`, `join_aggregation` and `union_aggregation` remain. They serve those statements, and joins with small
-  tables, whose partial aggregates the scan cache keeps.
+  tables, whose partial aggregates the scan cache keeps. On 4 million rows and 520 depots, at a load of 70 on 32 cores, three alternating medians of 15 runs gave:
+
+| Milliseconds | Old pattern | Without the scan cache | Distributed |
+|---|---|---|---|
+| Aggregate of `shipments JOIN depots` | 9.0; 8.7; 9.0 | 8.1; 9.4; 8.4 | 9.6; 10.0; 10.7 |
+| Aggregate of `depots LEFT JOIN shipments` | 3.0; 4.0; 2.9 | 8.5; 9.1; 9.5 | 38.7; 43.6; 49.0 |
+
+So the stages must aggregate before a join, and use the cache, before those files can go.

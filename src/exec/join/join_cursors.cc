@@ -45,7 +45,8 @@ class ProbeCursor final : public OperandCursor {
         input_(std::move(input)),
         reader_(std::move(selection), *input_, context),
         pairs_(state, reader_, context),
-        keys_(state.keys.size()) {
+        keys_(state.keys.size()),
+        copy_charge_(context) {
     if (!state.range_index) return;
     range_evaluator_.emplace(state.range_index->get_probe_plan(),
                              context.options.memory_limit_bytes);
@@ -57,6 +58,7 @@ class ProbeCursor final : public OperandCursor {
   enum class Pass : uint8_t { kNone, kChains, kUnknownBuildRows, kUnknownProbeRows };
 
   Result<size_t> produce_block() override {
+    RETURN_IF_ERROR(copy_charge_.set_bytes(0));
     if (pass_ == Pass::kNone) {
       ASSIGN_OR_RETURN(const bool has_batch, reader_.advance_batch());
       if (!has_batch) return 0;
@@ -85,12 +87,20 @@ class ProbeCursor final : public OperandCursor {
 
   Result<Operand> read_output(size_t index) override {
     const JoinColumn& column = state_.outputs[index];
-    if (returns_pairs_) return pairs_.read_pairs(column, get_arena());
+    if (returns_pairs_) return read_paired_output(column);
     if (column.side == kProbe) return reader_.read_output(column.index);
     if (column.side == kBuild) return make_constant_operand(column.type, {}, get_arena());
     Operand marks = make_marks(matched_rows_, get_arena());
     if (state_.has_unknown_keys) marks.null_bitmap = unknown_rows_.get_words();
     return marks;
+  }
+
+  Result<Operand> read_paired_output(const JoinColumn& column) {
+    ASSIGN_OR_RETURN(const Operand values, pairs_.read_pairs(column, get_arena()));
+    if (column.side == kBuild ? state_.table.has_long_strings() : pairs_.may_repeat_probe_rows()) {
+      RETURN_IF_ERROR(copy_charge_.add_bytes(count_string_bytes(values, pairs_.get_count())));
+    }
+    return values;
   }
 
   Result<void> start_batch() {
@@ -262,6 +272,9 @@ class ProbeCursor final : public OperandCursor {
   KeyHasher hasher_;
   std::vector<Operand> keys_;
   std::optional<BatchEvaluator> range_evaluator_;
+  /// The pairs can repeat a string, and a consumer copies a whole block before it checks its
+  /// memory.
+  MemoryCharge copy_charge_;
 
   /// The state of the current input batch.
   Pass pass_ = Pass::kNone;

@@ -29,6 +29,7 @@ class JoinTable {
 
   uint32_t get_row_count() const { return table_->get_row_count(); }
   const ColumnArray& get_column(size_t index) const { return table_->get_columns()[index]; }
+  bool has_long_strings() const { return table_->has_long_strings(); }
   /// Returns at most kMaxBlockRows rows of a column, and may refer to `rows`, which is padded.
   Operand gather_column(size_t index, std::span<const uint32_t> rows, ScratchArena& arena) const;
 

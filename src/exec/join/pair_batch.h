@@ -22,6 +22,8 @@ class PairBatch final : public OperandCursor {
     return is_ordered_ && count_ == reader_.get_selected_rows().get_batch_size();
   }
 
+  bool may_repeat_probe_rows() const { return !is_ordered_; }
+
   void clear_pairs() { count_ = 0; }
   /// Adds a pair for each of the ascending probe_rows, and returns their build rows for the caller
   /// to fill. Requires at most kMaxBlockRows pairs in total.

@@ -81,6 +81,12 @@ void RowTable::copy_block(size_t block_index, ScratchArena& arena) {
       std::fill_n(&target.null_flags[first_row], row_count, 0);
     }
     Operand values = source.view_elements(first_source_row);
+    if (source.layout == Layout::kStrings) {
+      const std::span strings(static_cast<const std::string_view*>(values.data), row_count);
+      if (find_max_string_bytes(strings) > kMaxShortStringBytes) {
+        has_long_strings_ = true;
+      }
+    }
     char* output = &target.elements[first_row * target.width];
     if (target.layout != source.layout) {
       for (size_t row = 0; row < row_count; ++row) {

@@ -27,6 +27,8 @@ class RowTable {
 
   uint32_t get_row_count() const { return first_rows_.back(); }
   const std::vector<ColumnArray>& get_columns() const { return columns_; }
+  /// If false, even a batch that repeats one row takes little memory.
+  bool has_long_strings() const { return has_long_strings_; }
 
  private:
   void copy_block(size_t block_index, ScratchArena& arena);
@@ -36,6 +38,7 @@ class RowTable {
   /// By block, and then the row count.
   std::vector<uint32_t> first_rows_{0};
   std::vector<ColumnArray> columns_;
+  std::atomic<bool> has_long_strings_ = false;
   MemoryCharge charge_;
 };
 

@@ -109,9 +109,13 @@ class RunWriter {
  private:
   Result<void> add_batch() {
     reader_.compact_batch();
+    size_t string_bytes = 0;
     for (size_t index = 0; index < outputs_.size(); ++index) {
       ASSIGN_OR_RETURN(outputs_[index], reader_.read_output(index));
+      string_bytes += count_string_bytes(outputs_[index], reader_.get_selected_count());
     }
+    // A constant or a dictionary can be far smaller than its copies.
+    RETURN_IF_ERROR(charge_.add_bytes(string_bytes));
     builder_.add_batch(outputs_, reader_.get_selected_count());
     if (target_.min_row_count != kNoRowLimit) target_.row_count += reader_.get_selected_count();
     return charge_.set_bytes(builder_.get_size_bytes());

@@ -109,6 +109,25 @@ const uint64_t* convert_null_flags(const uint8_t* flags, size_t row_count, Scrat
   return make_null_bitmap(rows, valid_rows, arena);
 }
 
+size_t find_max_string_bytes(std::span<const std::string_view> strings) {
+  size_t max_bytes = 0;
+  for (const std::string_view string : strings) max_bytes = std::max(max_bytes, string.size());
+  return max_bytes;
+}
+
+size_t count_string_bytes(const Operand& values, size_t row_count) {
+  if (!values.has_strings()) return 0;
+  if (values.layout == Layout::kDictionary && values.dictionary.entries.size() < row_count) {
+    const size_t max_bytes = find_max_string_bytes(values.dictionary.entries);
+    if (max_bytes <= kMaxShortStringBytes) return max_bytes * row_count;
+  }
+  size_t size_bytes = 0;
+  find_valid_rows(values, RowSet::make_full(row_count)).for_each_row([&](size_t row) {
+    size_bytes += values.get_string(row).size();
+  });
+  return size_bytes;
+}
+
 Operand read_column_rows(const Column& column, size_t first_row, size_t row_count,
                          ScratchArena& arena) {
   RowSet valid_rows = RowSet::make_full(row_count);

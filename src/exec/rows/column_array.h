@@ -74,6 +74,14 @@ struct ColumnArray {
 /// Returns the bitmap of at most kMaxBlockRows flags, or nullptr if all are 0.
 const uint64_t* convert_null_flags(const uint8_t* flags, size_t row_count, ScratchArena& arena);
 
+/// A batch of strings up to this size takes little memory, however often it repeats them.
+inline constexpr size_t kMaxShortStringBytes = 64;
+
+size_t find_max_string_bytes(std::span<const std::string_view> strings);
+/// Returns the bytes that a copy of each row's string would take, or 0 for another type. Short
+/// strings may be counted as a little longer.
+size_t count_string_bytes(const Operand& values, size_t row_count);
+
 /// Copies at most kMaxBlockRows rows, except for the bytes of strings.
 Operand read_column_rows(const Column& column, size_t first_row, size_t row_count,
                          ScratchArena& arena);

@@ -183,12 +183,15 @@ void RunBuilder::append_strings(ColumnBuffer& buffer, const Operand& values,
     return valid_rows.for_each_row(
         [&](size_t row) { output[row] = copy_string(values.get_string(row)); });
   }
-  // The rows with one code share a copy.
+  // The rows with one code share a copy of a short string. Sharing a long one would hide the memory
+  // that a sort or the wire format needs.
   std::vector<std::string_view> copies(entries.size());
   visit_packed(values, [&](auto get_code) {
     valid_rows.for_each_row([&](size_t row) {
       const int64_t code = get_code(row);
-      if (copies[code].data() == nullptr) copies[code] = copy_string(entries[code]);
+      if (copies[code].data() == nullptr || copies[code].size() > kMaxShortStringBytes) {
+        copies[code] = copy_string(entries[code]);
+      }
       output[row] = copies[code];
     });
   });

@@ -116,18 +116,29 @@ Result<void> WindowEvaluator::append_results(const WindowPartition& partition, C
   }
   if (function_.kind == kLead) {
     append_leads(partition, results);
-    return {};
+    return charge_status_;
   }
   find_frames(partition);
   if (function_.kind >= kCount) return append_aggregates(partition, results);
   const ColumnArray& argument = partition.columns[*function_.argument_index];
   for (const auto [start, end] : frames_) {
     const int64_t number = function_.kind == kNthValue ? function_.parameter : end - start;
-    results.append_value(number < 1 || number > end - start
-                             ? ValueView()
-                             : argument.get_value(partition.rows[start + number - 1]));
+    append_value(number < 1 || number > end - start
+                     ? ValueView()
+                     : argument.get_value(partition.rows[start + number - 1]),
+                 results);
   }
-  return {};
+  return charge_status_;
+}
+
+void WindowEvaluator::append_value(ValueView value, Column& results) {
+  constexpr size_t kMaxUnchargedBytes = 64 << 10;
+  if (const auto* string = std::get_if<std::string_view>(&value))
+    uncharged_bytes_ += string->size();
+  if (charge_status_ && uncharged_bytes_ > kMaxUnchargedBytes) {
+    charge_status_ = charge_.add_bytes(std::exchange(uncharged_bytes_, 0));
+  }
+  if (charge_status_) results.append_value(value);
 }
 
 void WindowEvaluator::append_ranks(const WindowPartition& partition, Column& results) const {
@@ -165,17 +176,18 @@ void WindowEvaluator::append_ranks(const WindowPartition& partition, Column& res
   }
 }
 
-void WindowEvaluator::append_leads(const WindowPartition& partition, Column& results) const {
+void WindowEvaluator::append_leads(const WindowPartition& partition, Column& results) {
   const auto get_value = [&](uint32_t column_index, size_t position) {
     return partition.columns[column_index].get_value(partition.rows[position]);
   };
   for (size_t position = 0; position < partition.rows.size(); ++position) {
     const Int128 target = Int128{position} + function_.parameter;
     if (target >= 0 && target < std::ssize(partition.rows)) {
-      results.append_value(get_value(*function_.argument_index, static_cast<size_t>(target)));
+      append_value(get_value(*function_.argument_index, static_cast<size_t>(target)), results);
     } else {
-      results.append_value(function_.default_index ? get_value(*function_.default_index, position)
-                                                   : ValueView());
+      append_value(
+          function_.default_index ? get_value(*function_.default_index, position) : ValueView(),
+          results);
     }
   }
 }
@@ -205,8 +217,7 @@ void WindowEvaluator::find_frames(const WindowPartition& partition) {
   find_offset_frames(frame, get_coordinate, frames_);
 }
 
-Result<void> WindowEvaluator::append_aggregates(const WindowPartition& partition,
-                                                Column& results) const {
+Result<void> WindowEvaluator::append_aggregates(const WindowPartition& partition, Column& results) {
   if (!function_.argument_index) {
     for (const auto [start, end] : frames_) results.append_int64(end - start);
     return {};
@@ -231,8 +242,8 @@ Result<void> WindowEvaluator::append_aggregates(const WindowPartition& partition
       [&](BestRow left, BestRow right) {
         return !right || (left && order.compare_rows(*left, *right) < 0) ? left : right;
       },
-      [&](BestRow row) { results.append_value(row ? argument.get_value(*row) : ValueView()); });
-  return {};
+      [&](BestRow row) { append_value(row ? argument.get_value(*row) : ValueView(), results); });
+  return charge_status_;
 }
 
 }  // namespace nyala::exec

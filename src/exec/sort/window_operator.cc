@@ -71,7 +71,7 @@ class WindowCursor final : public OperandCursor {
     std::vector<WindowEvaluator> evaluators;
     results_ = {};
     for (const WindowFunction& function : window_.functions) {
-      evaluators.emplace_back(window_, function);
+      evaluators.emplace_back(window_, function, charge_);
       results_.columns.emplace_back(get_window_type(function, input_types_))
           .reserve_rows(row_count);
     }

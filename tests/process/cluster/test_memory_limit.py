@@ -94,6 +94,28 @@ def test_rows_of_several_megabytes(create_cluster):
     limited.check_peak("lookups")
 
 
+def test_distributed_queries_that_repeat_a_long_value(create_cluster):
+    limited = LimitedCluster(create_cluster, 256)
+    long_text = select_text("0", 80_000)
+    limited.run_query(f"""
+        CREATE TABLE t AS SELECT id, 1 peer_id, CASE WHEN id = 1 THEN {long_text} ELSE '' END k
+        FROM generate_series(1, 4000) id""")
+    limited.run_query("ALTER ROLE CURRENT_USER SET nyala.distributed_query_rows = 0")
+    joined = "t a JOIN t b ON b.id = a.peer_id"
+    for rows in [
+        "max(k) OVER () FROM t",
+        "first_value(k) OVER (ORDER BY id) FROM t",
+        f"lag(k, 4000, {long_text}) OVER (ORDER BY id) FROM t",
+        f"max(b.k) OVER (PARTITION BY a.id) FROM {joined}",
+        f"max(b.k) OVER (PARTITION BY a.id) FROM {joined} AND b.id < 3",
+        f"max(b.k) FROM {joined} GROUP BY a.id",
+    ]:
+        query = f"SELECT count(k) FROM (SELECT {rows}) s (k)"
+        assert "NyalaQuery" in str(limited.run_query(f"EXPLAIN {query}"))
+        assert limited.run_query(query) == [(4000,)]
+        limited.check_peak(query)
+
+
 def test_readers_that_stop_reading(create_cluster):
     limited = LimitedCluster(create_cluster, 256)
     row_count = 100_000
