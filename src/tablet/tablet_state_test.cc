@@ -260,6 +260,38 @@ TEST_F(SlicedApplyTest, applies_each_row_of_a_transaction_once) {
   EXPECT_EQ(check_ok(apply_command(command)).transaction->outcomes, expected_outcomes_);
 }
 
+TEST_F(TabletTransactionTest, answers_a_blocked_mark_after_the_votes_that_it_missed_are_decided) {
+  const auto make_step = [](std::string_view operations) {
+    std::string groups;
+    append_group(groups, {.operations = operations});
+    return TabletStep{.operations = SharedBytes(std::move(groups))};
+  };
+  WriteBatch mark{.spec = {.kind = OperationKind::kUpdate,
+                           .mark = {.action = MarkAction::kMarkValues, .owner_id = 1}},
+                  .rows = {1, {Column({})}}};
+  mark.rows.columns[0].append_int64(2);
+  std::string mark_operations;
+  OperationEncoder(mark).append_run(mark_operations, std::array{uint32_t{0}});
+  constexpr TransactionId kMarkId{ClientId{13}, 1};
+
+  const Timestamp blocking_time = prepare_increment(kFirstId, now_, 1).timestamp;
+  ASSERT_TRUE(apply_step(kExecute, kMarkId, now_, make_step(mark_operations)).is_deferred);
+  const LogIndex mark_index = state_->get_summary().applied_index;
+  const TransactionReply vote =
+      *apply_step(kPrepare, kSecondId, now_, make_step(encode_increment(2))).transaction;
+  ASSERT_EQ(vote.state, kPrepared);
+  apply_step(kCommit, kFirstId, blocking_time);
+  EXPECT_FALSE(std::ranges::contains(execute_blocked_work(), mark_index, &DeferredResult::index));
+
+  flush_and_reopen_state();
+  ASSERT_TRUE(apply_step(kExecute, kMarkId, now_, make_step(mark_operations)).is_deferred);
+  const LogIndex retry_index = state_->get_summary().applied_index;
+  apply_step(kCommit, kSecondId, vote.timestamp);
+  EXPECT_TRUE(std::ranges::contains(execute_blocked_work(), retry_index, &DeferredResult::index));
+  EXPECT_EQ(apply_step(kExecute, kMarkId, now_, make_step(mark_operations)).transaction->state,
+            kCommitted);
+}
+
 TEST_F(TabletTransactionTest, does_not_let_younger_votes_starve_a_parked_write) {
   const Timestamp prepare_time = prepare_increment(kFirstId, now_, 1).timestamp;
   const WriteIdentity identity{ClientId{1}, 1, 1, 0, now_};

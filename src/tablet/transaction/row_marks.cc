@@ -132,6 +132,13 @@ void extend_priority(RowMark& mark, Timestamp write_time, Timestamp timestamp) {
 
 }  // namespace
 
+bool has_marking_group(std::string_view groups) {
+  for (ByteReader reader(groups); !reader.is_at_end();) {
+    if (GroupKeys(read_group(reader)).is_mark()) return true;
+  }
+  return false;
+}
+
 size_t RowMark::get_size_bytes() const {
   // Eviction is replicated, so it must not depend on sizeof.
   constexpr size_t kFixedBytes = 120;

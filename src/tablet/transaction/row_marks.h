@@ -42,6 +42,9 @@ struct MarkEviction {
   Timestamp holder_end_time;
 };
 
+/// True if one of the valid OperationGroups in `groups` marks its keys.
+bool has_marking_group(std::string_view groups);
+
 /// Replicated state of bounded size. Each `groups` is a sequence of valid OperationGroups.
 class RowMarks {
  public:

@@ -442,10 +442,23 @@ void TransactionTable::forget_commit(TransactionRecord& record) {
   --unpurged_count_;
 }
 
+bool TransactionTable::wait_for_later_votes(const Work& work, Timestamp timestamp) {
+  const auto& prepared = queue_.get_prepared_work();
+  if (prepared.empty() || prepared.rbegin()->first <= timestamp ||
+      !has_marking_group(work.body.chunks.back().groups.get_view())) {
+    return false;
+  }
+  queue_.add_local_work(
+      prepared.rbegin()->first,
+      {.id = work.id, .age = work.age, .body = {.chunks = {TransactionBody::Chunk()}}});
+  return true;
+}
+
 Result<bool> TransactionTable::execute_chunk(const ExecutionContext& context,
                                              std::vector<DeferredResult>& results) {
   auto& [position, work] = *queue_.find_executable_work();
   const Timestamp timestamp = position.first;
+  const bool is_local = !position.second.coordinator_id;
   TransactionRecord& record = records_.at(work.id.coordinator_id);
   if (work.needs_verification) {
     TransactionReply reply{.timestamp = timestamp};
@@ -470,7 +483,8 @@ Result<bool> TransactionTable::execute_chunk(const ExecutionContext& context,
     ASSIGN_OR_RETURN(const bool is_done, work.body.execute_chunk(context, timestamp, record.reply));
     if (!is_done || !work.body.is_executed()) return is_done;
   }
-  queue_.take_executable_work();
+  const Work executed_work = queue_.take_executable_work();
+  if (is_local && wait_for_later_votes(executed_work, timestamp)) return true;
   record.is_executing = false;
   for (const LogIndex index : record.waiting_indexes) {
     results.push_back({index, make_reply(record.reply)});

@@ -154,6 +154,10 @@ class TransactionTable {
   /// Call it once per vote. It may add a rejection to `reply`.
   void update_marks(const Work& work, Timestamp timestamp, TransactionReply& reply);
   void enqueue_local_work(const Step& step);
+  /// The marks of one tablet's `work` count from its execution, so they miss the votes that were
+  /// logged while it was blocked. Returns true, and queues empty work that delays its reply, if one
+  /// of those is undecided. The read that follows the reply then includes their commits.
+  bool wait_for_later_votes(const Work& work, Timestamp timestamp);
   Result<void> commit_work(const Step& step);
   void abort_attempt(const Step& step);
   void abort_staged_body(ClientId coordinator_id, LogIndex index);
