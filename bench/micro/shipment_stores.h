@@ -52,25 +52,31 @@ class ShipmentStores {
  public:
   static constexpr Duration kBatchInterval = std::chrono::milliseconds(4);
 
-  explicit ShipmentStores(StoreShape shape, size_t block_cache_bytes = size_t{8} << 30)
+  explicit ShipmentStores(StoreShape shape,
+                          const StorageOptions& options = {.block_cache_bytes = size_t{8} << 30})
       : shape(shape),
         dataset(1, shape.tablet_count * shape.rows_per_tablet),
         directory_(std::filesystem::temp_directory_path() /
                    fmt::format("nyala-stores-{}", getpid())),
         environment_(check_ok(create_real_environment({}))),
-        context(StorageContext::create_context(*environment_,
-                                               {.block_cache_bytes = block_cache_bytes})) {
+        context(StorageContext::create_context(*environment_, options)) {
     for (const workload::ColumnDefinition& column : workload::get_shipment_columns()) {
       const ColumnId id{static_cast<uint32_t>(schema.columns.size() + 1)};
       schema.columns.push_back({id, std::string(column.name), column.type, id != ColumnId{1}});
     }
     schema.key_columns = {ColumnId{1}};
-    for (size_t index = 0; index < shape.tablet_count; ++index) {
-      stores.push_back(
-          TabletStore::create_store(*context, directory_ / std::to_string(index), schema));
-    }
+    create_stores(schema);
   }
   ~ShipmentStores() { std::filesystem::remove_all(directory_); }
+
+  /// Replaces the stores, which must not have been flushed.
+  void create_stores(const Schema& store_schema) {
+    stores.clear();
+    for (size_t index = 0; index < shape.tablet_count; ++index) {
+      stores.push_back(
+          TabletStore::create_store(*context, directory_ / std::to_string(index), store_schema));
+    }
+  }
 
   size_t get_tablet_index(std::string_view key) const {
     return hash_bytes(key, 1) % shape.tablet_count;

@@ -126,6 +126,58 @@ void load_random_keys(benchmark::State& state) {
   }
 }
 
+/// Inserts random keys of `kind` into a table of 4 columns, until it is 20 times the cache. The
+/// figures are those of the last quarter of the rows.
+void insert_uncached(benchmark::State& state, TypeKind kind) {
+  constexpr size_t kCacheBytes = 6 << 20;
+  constexpr size_t kRowCount = 4'000'000;
+  // As under a low memory limit, so that one rowset is not larger than the cache.
+  constexpr size_t kRowsetRowCount = 65'536;
+  constexpr size_t kMeasuredRowCount = kRowCount / 4;
+  constexpr size_t kBatchRowCount = 100;
+  constexpr size_t kRowsPerFlush = 100'000;
+  constexpr Type kInteger{TypeKind::kInt64};
+  const Type key_type{kind};
+  for (auto iteration : state) {
+    ShipmentStores server(
+        {1, kRowCount, kBatchRowCount},
+        {.block_cache_bytes = kCacheBytes, .max_rowset_row_count = kRowsetRowCount});
+    server.create_stores({.columns = {{{1}, "key", key_type, false},
+                                      {{2}, "a", kInteger},
+                                      {{3}, "b", kInteger},
+                                      {{4}, "c", kInteger}},
+                          .key_columns = {{1}}});
+    server.stores[0]->set_history_policy({.window = 0s});
+    double apply_time = 0, maintenance_time = 0, read_count = 0;
+    for (size_t first_row = 0; first_row < kRowCount; first_row += kBatchRowCount) {
+      if (first_row == kRowCount - kMeasuredRowCount)
+        apply_time = maintenance_time = read_count = 0;
+      WriteBatch batch{{.kind = OperationKind::kInsert, .assignments = {{{2}}, {{3}}, {{4}}}},
+                       {kBatchRowCount,
+                        {Column(key_type), Column(kInteger), Column(kInteger), Column(kInteger)}}};
+      for (size_t row = 0; row < kBatchRowCount; ++row) {
+        const std::array words{server.random(), server.random()};
+        batch.rows.columns[0].append_bytes(
+            kind == TypeKind::kUuid
+                ? std::string(reinterpret_cast<const char*>(words.data()), sizeof words)
+                : fmt::format("user-{:016x}@example.com", words[0]));
+        for (Column& column : std::span(batch.rows.columns).subspan(1)) {
+          column.append_int64(static_cast<int64_t>(server.random() >> 24));
+        }
+      }
+      read_count -= server.get_counter_value("file_reads");
+      apply_time += server.apply_entries(server.encode_batches({&batch, 1}));
+      read_count += server.get_counter_value("file_reads");
+      if (first_row % kRowsPerFlush == 0) maintenance_time += server.run_maintenance();
+    }
+    NYALA_CHECK(server.sum_status(&StoreStatus::row_count_bound) == kRowCount);
+    state.counters = {{"insert_ns", apply_time / kMeasuredRowCount},
+                      {"maintenance_ns", maintenance_time / kMeasuredRowCount},
+                      {"reads_per_insert", read_count / kMeasuredRowCount},
+                      {"disk_per_row", server.sum_status(&StoreStatus::row_bytes) / kRowCount}};
+  }
+}
+
 /// Updates rows all over a table that is far larger than the cache and the write buffers. As a
 /// tablet server does, it flushes the largest buffer whenever all of them reach their limit.
 void write_uncached(benchmark::State& state, double active_share, bool is_scattered) {
@@ -133,7 +185,7 @@ void write_uncached(benchmark::State& state, double active_share, bool is_scatte
   constexpr size_t kBufferBytes = 16 << 20;
   constexpr size_t kBatchCount = 8000;
   for (auto iteration : state) {
-    ShipmentStores server(kDenseShape, kCacheBytes);
+    ShipmentStores server(kDenseShape, {.block_cache_bytes = kCacheBytes});
     server.prepare_rows();
     server.context->set_dirty_page_limit(kBufferBytes / 2);
     const double loaded_bytes = server.get_counter_value("flush_bytes");
@@ -154,6 +206,9 @@ void write_uncached(benchmark::State& state, double active_share, bool is_scatte
         {"apply_ns", apply_time / operation_count},
         {"flush_ns", flush_time / operation_count},
         {"loads_per_write", server.get_counter_value("page_loads") / operation_count},
+        {"cells_per_write", server.get_counter_value("cell_reads") / operation_count},
+        {"lists_per_write", server.get_counter_value("page_list_loads") / operation_count},
+        {"reads_per_write", server.get_counter_value("file_reads") / operation_count},
         {"deferred_share", server.get_counter_value("deferred_writes") / operation_count},
         {"write_amplification",
          (server.get_counter_value("flush_bytes") - loaded_bytes) / written_bytes}};
@@ -165,7 +220,7 @@ void read_cold(benchmark::State& state) {
   constexpr size_t kCacheBytes = 16 << 20;
   constexpr size_t kPointReadCount = 200;
   for (auto iteration : state) {
-    ShipmentStores server(kDenseShape, kCacheBytes);
+    ShipmentStores server(kDenseShape, {.block_cache_bytes = kCacheBytes});
     server.prepare_rows();
     const auto measure_cold = [&](const std::string& name, double count, auto function) {
       server.evict_page_cache();
@@ -186,6 +241,8 @@ void read_cold(benchmark::State& state) {
     measure_cold("scan", row_count, [&] { server.scan_stores(plan, server.now); });
     state.counters["decoding_scan_ns"] = measure_scans(server, plan) / row_count;
     measure_cold("point", kPointReadCount, [&] { measure_point_reads(server, kPointReadCount); });
+    measure_point_reads(server, 6000);
+    state.counters["decoding_point_ns"] = measure_point_reads(server, 3000);
     workload::EventGenerator generator = server.create_generator(1.0 / 15, true);
     const TabletEntries entries = server.encode_events(generator.generate_batch(0));
     measure_cold("write", kDenseShape.batch_row_count, [&] { server.apply_entries(entries); });
@@ -198,6 +255,8 @@ BENCHMARK_CAPTURE(write_uncached, most, 0.6, false)->Iterations(1);
 BENCHMARK_CAPTURE(write_uncached, newest, 1.0 / 15, false)->Iterations(1);
 BENCHMARK_CAPTURE(load_and_read, dense, kDenseShape)->Iterations(1);
 BENCHMARK_CAPTURE(load_and_read, wide, kWideShape)->Iterations(1);
+BENCHMARK_CAPTURE(insert_uncached, uuid, TypeKind::kUuid)->Iterations(1);
+BENCHMARK_CAPTURE(insert_uncached, text, TypeKind::kText)->Iterations(1);
 BENCHMARK(load_random_keys)->Iterations(1);
 BENCHMARK_CAPTURE(write_and_scan, dense_newest, kDenseShape, 1.0 / 15, false)->Iterations(1);
 BENCHMARK_CAPTURE(write_and_scan, dense_few, kDenseShape, 0.006, false)->Iterations(1);

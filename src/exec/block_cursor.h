@@ -73,6 +73,9 @@ class BlockCursor {
   virtual BlockStatistics get_statistics(ColumnId column) = 0;
   /// A hint that most rows of these columns will be read from this block and the following ones.
   virtual void prefetch_columns(std::span<const ColumnId> columns) {}
+  /// Promises that only the few ascending `rows` of this block are still needed, probably of
+  /// `columns`.
+  virtual void prefetch_rows(std::span<const ColumnId> columns, std::span<const uint16_t> rows) {}
   /// Bit i is set if row i exists at the snapshot and is within the requested keys. A null pointer
   /// means that all rows are. Bits past the row count are arbitrary.
   virtual Result<const uint64_t*> read_visible_rows() = 0;

@@ -10,7 +10,6 @@ void KeyCache::clear_cache() {
 }
 
 void KeyCache::age_cache() {
-  excess_probe_count /= 2;
   if (charge.get_bytes() != 0 && pin_count == 0 && usage.advance_age()) clear_cache();
 }
 
@@ -184,6 +183,7 @@ void Block::add_dirty_page(size_t slot_index, Page page) {
 }
 
 void Block::age_pages() {
+  keys.excess_probe_count /= 2;
   keys.age_cache();
   old_versions.age_versions();
   if (pin_count != 0) return;

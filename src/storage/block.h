@@ -57,12 +57,15 @@ struct KeyCache {
 
   KeyIndex index;
   std::string bloom_filter;
-  /// What the absent index would have saved recently: probes of blocks for a rowset, and searches
+  /// What the absent index would have saved: probes of blocks for a rowset, and recent searches
   /// of the key page for a block.
   size_t excess_probe_count = 0;
   /// Nothing is evicted while this is positive.
   uint32_t pin_count = 0;
   UsageCounter usage;
+  /// For a rowset: rises with each lookup in a block without an index that finds no row, and falls
+  /// with each that does.
+  uint8_t absent_key_score = 0;
   MemoryCharge charge;
 };
 

@@ -618,7 +618,8 @@ TEST_F(FullSizeStoreTest, scattered_updates_without_cache_read_only_keys_and_pin
   std::vector<int64_t> keys;
   for (int64_t key = 0; key < kRowCount; key += kPreferredBlockRows) keys.push_back(key + 7);
   write_rows(kUpdate, keys, 20);
-  EXPECT_EQ(kBlockCount, machine_.get_counter_value("page_loads") - load_count);
+  EXPECT_EQ(load_count, machine_.get_counter_value("page_loads"));
+  EXPECT_EQ(kBlockCount, machine_.get_counter_value("cell_reads"));
   EXPECT_LT(store_->get_status().buffer_bytes, kBlockCount * 1000);
   const Timestamp updated_time = now_;
   write_rows(kDelete, {keys[0]});

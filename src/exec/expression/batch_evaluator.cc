@@ -105,12 +105,29 @@ Result<Operand> BatchEvaluator::evaluate_node(NodeIndex node, const RowSet& rows
   return state.values;
 }
 
+void BatchEvaluator::prefetch_sparse_columns() {
+  if (std::exchange(sparse_block_number_, block_number_) == 0) {
+    for (size_t node = 0; node < states_.size(); ++node) {
+      const Expression& expression = *plan_.nodes[node].expression;
+      if (expression.kind == kColumn && states_[node].block_number != block_number_) {
+        sparse_columns_.push_back(expression.column);
+      }
+    }
+  }
+  cursor_->prefetch_rows(sparse_columns_, block_row_list_);
+  sparse_columns_.erase(sparse_columns_.begin(), sparse_columns_.end());
+}
+
 Result<Operand> BatchEvaluator::load_column(NodeIndex node) {
   const Expression& column = *plan_.nodes[node].expression;
   NodeState& state = states_[node];
   if (state.block_number != block_number_) {
     // Another copy of the block may select other rows.
     const auto rows = plan_.source.copy_count == 1 ? block_row_list_ : std::span<const uint16_t>();
+    if (!rows.empty()) {
+      if (sparse_block_number_ != block_number_) prefetch_sparse_columns();
+      sparse_columns_.push_back(column.column);
+    }
     ASSIGN_OR_RETURN(state.block_vector, cursor_->read_column(column.column, rows));
     state.block_number = block_number_;
     if (block_row_list_.empty()) dense_columns_.push_back(column.column);

@@ -66,6 +66,8 @@ class BatchEvaluator {
 
   void select_visible_rows();
   bool is_sparse() const;
+  /// Announces the columns that will probably be read for block_row_list_.
+  void prefetch_sparse_columns();
   Result<Operand> load_column(NodeIndex node);
   Result<Operand> compute_node(NodeIndex node, const RowSet& rows);
   Result<Operand> compute_strict_operation(NodeIndex node, const RowSet& rows);
@@ -85,6 +87,9 @@ class BatchEvaluator {
   BlockCursor* cursor_ = nullptr;
   /// The columns that were read for more than a sparse selection, in the current block.
   absl::InlinedVector<ColumnId, 8> dense_columns_;
+  /// The others, in block number sparse_block_number_, which is the last that had any.
+  absl::InlinedVector<ColumnId, 8> sparse_columns_;
+  uint64_t sparse_block_number_ = 0;
   const uint64_t* visible_rows_ = nullptr;
   size_t block_row_count_ = 0;
   int64_t copy_index_ = 0;

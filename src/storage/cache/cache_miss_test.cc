@@ -60,7 +60,7 @@ class ColdStore {
     std::string key;
     append_key_column(key, kChangedKey);
     if (access == Access::kWrite) {
-      write_rows(kUpsert, {3, kChangedKey, kChangedKey + 1, kRowCount - 1});
+      write_rows(kUpsert, {3, 5, kChangedKey, kChangedKey + 1, kRowCount - 1, 5});
     } else {
       expect_model_contents({.keys = {&key, access == Access::kReadKey ? 1U : 0U}});
     }
@@ -78,6 +78,8 @@ class ColdStore {
     for (const int64_t key : keys) batch.rows.columns[0].append_int64(key);
     if (kind != kDelete) {
       batch.spec.assignments.push_back({kNumberColumn});
+      // An increment reads the stored value.
+      if (kind == kUpsert) batch.spec.assignments.back().update_action = UpdateAction::kIncrement;
       Column& numbers = batch.rows.columns.emplace_back(Type{TypeKind::kInt64});
       for (int64_t& number : numbers.extend_int64(keys.size())) number = ++last_number_;
     }

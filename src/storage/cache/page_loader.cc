@@ -1,6 +1,7 @@
 #include "storage/cache/page_loader.h"
 
 #include "storage/allocation_scope.h"
+#include "storage/format/cell_codec.h"
 #include "storage/format/page_codec.h"
 
 namespace nyala::storage {

@@ -11,6 +11,8 @@ class UsageCounter {
   void record_use() {
     if (count_ < kMaxCount) ++count_;
   }
+  /// For an object that takes far longer to load than others of its size.
+  void record_costly_use() { count_ = kMaxCount; }
   /// Returns true if the object has aged enough to be evicted.
   bool advance_age() {
     if (count_ == 0) return true;

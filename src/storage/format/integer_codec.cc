@@ -1,9 +1,11 @@
 #include "storage/format/integer_codec.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <functional>
 #include <numeric>
+#include <optional>
 #include <vector>
 
 namespace nyala::storage {
@@ -175,6 +177,115 @@ void write_integers(ByteWriter& writer, std::span<const int64_t> values) {
   }
   writer.write_fixed(IntegerEncoding::kPacked);
   write_packed(writer, values, frame);
+}
+
+/// The packed arrays of a result of write_integers.
+class IntegerParts {
+ public:
+  IntegerParts(ByteReader& reader, size_t count) : encoding_(reader.read_fixed<IntegerEncoding>()) {
+    if (encoding_ == IntegerEncoding::kRuns) {
+      count = std::min(reader.read_varint(), count);
+    } else if (encoding_ == IntegerEncoding::kDifferences && count > 0) {
+      first_value_ = static_cast<uint64_t>(decode_zigzag(reader.read_varint()));
+      --count;
+    } else if (encoding_ != IntegerEncoding::kPacked) {
+      reader.mark_failed();
+    }
+    values_.count_ = run_lengths_.count_ = count;
+    values_.read_frame(reader);
+    if (encoding_ == IntegerEncoding::kRuns) run_lengths_.read_frame(reader);
+  }
+
+  /// Returns nullopt if the runs end before `index`.
+  std::optional<int64_t> find_value(size_t index) const {
+    if (encoding_ == IntegerEncoding::kPacked) return values_.get_value(index);
+    if (encoding_ == IntegerEncoding::kDifferences) {
+      uint64_t sum = first_value_;
+      find_element(values_, index, [&](uint64_t difference, size_t) {
+        sum += difference;
+        return false;
+      });
+      return static_cast<int64_t>(sum);
+    }
+    uint64_t end = 0;
+    const size_t run = find_element(run_lengths_, values_.count_, [&](uint64_t length, size_t) {
+      return (end += length) > index;
+    });
+    return run < values_.count_ ? std::optional(values_.get_value(run)) : std::nullopt;
+  }
+
+  void visit_equal_values(uint64_t target, absl::FunctionRef<bool(size_t)> visit) const {
+    if (encoding_ == IntegerEncoding::kPacked) {
+      find_element(values_, values_.count_,
+                   [=](uint64_t value, size_t index) { return value == target && visit(index); });
+    } else if (encoding_ == IntegerEncoding::kRuns) {
+      find_element(run_lengths_, values_.count_,
+                   [&, end = uint64_t{0}](uint64_t length, size_t run) mutable {
+                     end += length;
+                     if (static_cast<uint64_t>(values_.get_value(run)) != target) return false;
+                     for (size_t index = end - length; index < end; ++index) {
+                       if (visit(index)) return true;
+                     }
+                     return false;
+                   });
+    } else if (first_value_ != target || !visit(0)) {
+      find_element(values_, values_.count_,
+                   [=, sum = first_value_](uint64_t difference, size_t index) mutable {
+                     sum += difference;
+                     return sum == target && visit(index + 1);
+                   });
+    }
+  }
+
+ private:
+  /// Returns the first index for which `is_match(value, index)` is true, or `count`.
+  template <class Predicate>
+  [[gnu::always_inline]] static size_t find_element(const PackedIntegers& packed, size_t count,
+                                                    Predicate is_match) {
+    // A multiple of 8, so that each chunk starts at a byte.
+    std::array<uint32_t, 256> elements;
+    const uint64_t min = packed.min_;
+    const uint64_t divisor = packed.divisor_;
+    size_t index = 0;
+    while (const size_t unpacked_count = unpack_bits(
+               {packed.bytes_.substr(index / 8 * packed.bit_count_), packed.bit_count_, 0, 1},
+               std::span(elements).first(std::min(elements.size(), count - index)))) {
+#pragma GCC unroll 4
+      for (size_t offset = 0; offset < unpacked_count; ++offset) {
+        if (is_match(min + divisor * elements[offset], index + offset)) [[unlikely]] {
+          return index + offset;
+        }
+      }
+      index += unpacked_count;
+    }
+    while (index < count && !is_match(min + divisor * packed.get_element(index), index)) ++index;
+    return index;
+  }
+
+  IntegerEncoding encoding_;
+  uint64_t first_value_ = 0;
+  /// The values, their differences or the values of the runs.
+  PackedIntegers values_;
+  PackedIntegers run_lengths_;
+};
+
+void skip_integers(ByteReader& reader, size_t count) { const IntegerParts parts(reader, count); }
+
+int64_t read_integer_at(ByteReader& reader, size_t count, size_t index) {
+  const IntegerParts parts(reader, count);
+  const std::optional<int64_t> value = reader.has_failed() ? std::nullopt : parts.find_value(index);
+  if (!value) reader.mark_failed();
+  return value.value_or(0);
+}
+
+void visit_equal_integers(ByteReader& reader, size_t count, int64_t value,
+                          absl::FunctionRef<bool(size_t)> visit) {
+  const IntegerParts parts(reader, count);
+  if (reader.has_failed()) return;
+  parts.visit_equal_values(static_cast<uint64_t>(value), [&](size_t index) {
+    if (index >= count) reader.mark_failed();
+    return index >= count || visit(index);
+  });
 }
 
 PackedIntegers::PackedIntegers(ByteReader& reader, size_t count) : count_(count) {

@@ -1,6 +1,8 @@
 // The on-disk encoding of integer arrays, to which every other type reduces.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <cstdint>
 #include <span>
@@ -15,6 +17,14 @@ namespace nyala::storage {
 /// Writes `values`, without their count, in one of three encodings: bit packing in a
 /// scaled frame of reference, the same of the differences, and run lengths.
 void write_integers(ByteWriter& writer, std::span<const int64_t> values);
+
+// These read one result of write_integers with `count` values, without decoding all of them. On
+// malformed input they mark `reader` failed.
+void skip_integers(ByteReader& reader, size_t count);
+int64_t read_integer_at(ByteReader& reader, size_t count, size_t index);
+/// Calls `visit(index)` for the elements that equal `value`, in order, until it returns true.
+void visit_equal_integers(ByteReader& reader, size_t count, int64_t value,
+                          absl::FunctionRef<bool(size_t)> visit);
 
 /// The result of write_integers, parsed but not unpacked, so that a caller can unpack it directly
 /// into its final form. Each value is get_min() + get_divisor() * element, wrapping.
@@ -49,8 +59,10 @@ class PackedIntegers {
   }
 
  private:
+  friend class IntegerParts;
   struct FrameOnly {};
 
+  PackedIntegers() = default;
   PackedIntegers(FrameOnly, ByteReader& reader, size_t count);
   uint64_t get_element(size_t index) const;
   void read_frame(ByteReader& reader);
@@ -61,7 +73,7 @@ class PackedIntegers {
   template <size_t kGroupSize, class T, class Convert>
   size_t unpack_groups(T* output, Convert convert) const;
 
-  size_t count_;
+  size_t count_ = 0;
   uint64_t min_ = 0;
   uint64_t divisor_ = 1;
   uint64_t max_element_ = 0;

@@ -153,6 +153,47 @@ size_t Page::find_integer(int64_t value) const {
   return row;
 }
 
+std::vector<uint16_t> Page::find_greater_integers(int64_t value) const {
+  std::array<uint16_t, kMaxBlockRows> rows;
+  const auto select_rows = [&, fields = fields_](auto get_element) {
+    size_t count = 0;
+    for (size_t row = 0; row < fields.row_count; ++row) {
+      rows[count] = static_cast<uint16_t>(row);
+      count +=
+          static_cast<int64_t>(fields.base + fields.multiplier * get_element(row)) > value ? 1 : 0;
+    }
+    return count;
+  };
+  size_t count = fields_.width == 0 ? select_rows([](size_t) { return uint64_t{0}; }) : 0;
+  visit_unsigned_elements([&](const auto* elements) {
+    count = select_rows([=](size_t row) { return uint64_t{elements[row]}; });
+  });
+  return {rows.data(), rows.data() + count};
+}
+
+Page Page::select_rows(std::span<const int64_t> rows) const {
+  if (fields_.kind == PageKind::kString || fields_.kind == PageKind::kInt128) {
+    Page selected(fields_.kind == PageKind::kString ? PhysicalType::kBytes : PhysicalType::kInt128,
+                  nullptr, rows.size());
+    for (const int64_t row : rows) selected.append_value(get_value(row));
+    return selected;
+  }
+  Fields fields = fields_;
+  fields.row_count = static_cast<uint16_t>(rows.size());
+  fields.capacity = round_capacity(rows.size());
+  Page selected(fields);
+  visit_unsigned_elements([&]<class Element>(const Element* elements) {
+    std::ranges::transform(rows, selected.get_elements<Element>(),
+                           [=](int64_t row) { return elements[row]; });
+  });
+  for (size_t index = 0; index < rows.size() && fields_.has_nulls; ++index) {
+    const bool is_null_row = is_null(rows[index]);
+    selected.get_nulls()[index / 64] |= uint64_t{is_null_row} << index % 64;
+    selected.fields_.has_nulls |= is_null_row;
+  }
+  return selected;
+}
+
 size_t Page::get_size_bytes() const {
   const size_t arena_bytes =
       fields_.kind == PageKind::kString ? buffer_->arena.get_size_bytes() : 0;

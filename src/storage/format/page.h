@@ -7,6 +7,7 @@
 #include <bit>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "common/check.h"
 #include "common/data/types.h"
@@ -114,6 +115,10 @@ class Page {
   }
   /// Returns the first row of a kInteger page without NULLs that has `value`, or the row count.
   size_t find_integer(int64_t value) const;
+  /// Returns the rows of a kInteger page for which get_int64 exceeds `value`.
+  std::vector<uint16_t> find_greater_integers(int64_t value) const;
+  /// Returns a page with the values of `rows`.
+  Page select_rows(std::span<const int64_t> rows) const;
   /// A string is valid until the page is modified or destroyed.
   ValueView get_value(size_t row) const;
   /// Returns the rows from `first_row` on, which is a multiple of 64.

@@ -10,15 +10,10 @@
 
 #include "storage/format/compression.h"
 #include "storage/format/integer_codec.h"
+#include "storage/format/page_format.h"
 
 namespace nyala::storage {
 namespace {
-
-// These values are part of the file format.
-/// Lower double encodings are decimal exponents: a value is an integer / 10^exponent.
-constexpr uint8_t kFloatBitsEncoding = 254;
-constexpr uint8_t kDoubleBitsEncoding = 255;
-enum class StringEncoding : uint8_t { kPlain = 1, kDictionary };
 
 /// The search for repeated strings ends if this many leading values are nearly all distinct.
 constexpr size_t kDistinctSampleCount = 512;
@@ -43,37 +38,12 @@ std::vector<int64_t> read_integer_vector(ByteReader& reader, size_t count) {
   return PackedIntegers(reader, count).get_values();
 }
 
-/// Which rows of an encoded page are NULL. Only the other rows have a stored value.
-struct NullMask {
-  const uint64_t* get_bitmap() const { return value_count == row_count ? nullptr : bitmap.data(); }
-
-  size_t row_count = 0;
-  size_t value_count = 0;
-  RowBitmap bitmap{};
-};
-
 void write_null_mask(ByteWriter& writer, const Page& page, size_t row_count) {
   writer.write_varint(row_count);
   const auto* bitmap = reinterpret_cast<const char*>(page.get_null_bitmap());
   std::string bytes;
   if (bitmap != nullptr) bytes.assign(bitmap, (row_count + 7) / 8);
   write_compressed(writer, bytes, Compression::kLz4);
-}
-
-NullMask read_null_mask(ByteReader& reader) {
-  const uint64_t row_count = reader.read_varint();
-  std::string scratch;
-  const std::string_view bytes = read_compressed(reader, scratch);
-  if (row_count > kMaxBlockRows || (!bytes.empty() && bytes.size() != (row_count + 7) / 8)) {
-    reader.mark_failed();
-    return {};
-  }
-  NullMask mask{row_count, row_count};
-  if (bytes.empty()) return mask;
-  bytes.copy(reinterpret_cast<char*>(mask.bitmap.data()), bytes.size());
-  mask.bitmap[row_count / 64] &= (uint64_t{1} << (row_count % 64)) - 1;
-  for (const uint64_t word : mask.bitmap) mask.value_count -= std::popcount(word);
-  return mask;
 }
 
 /// Returns a frame for `integers`. `may_multiply` allows it a multiplier.
@@ -166,11 +136,6 @@ void write_wide_integers(ByteWriter& writer, std::span<const Int128> values) {
   write_integers(writer, high_words);
 }
 
-Int128 join_words(int64_t low, int64_t high) {
-  using Uint128 = unsigned __int128;
-  return static_cast<Int128>((static_cast<Uint128>(high) << 64) + static_cast<Uint128>(low));
-}
-
 Page read_wide_integers(ByteReader& reader, const NullMask& mask) {
   const std::vector<int64_t> low_words = read_integer_vector(reader, mask.value_count);
   const std::vector<int64_t> high_words = read_integer_vector(reader, mask.value_count);
@@ -196,7 +161,7 @@ void write_string_list(ByteWriter& writer, std::span<const std::string_view> val
   std::string bytes;
   bytes.reserve(sum_sizes(values));
   for (const std::string_view value : values) bytes.append(value);
-  write_compressed(writer, bytes, Compression::kZstd);
+  write_seekable(writer, bytes);
 }
 
 std::vector<std::string_view> read_string_list(ByteReader& reader, size_t count,
@@ -376,84 +341,7 @@ Page read_page(ByteReader& reader, PhysicalType type, StringDictionary* dictiona
   std::unreachable();
 }
 
-Value read_double_cell(ByteReader& reader, size_t count, size_t index) {
-  const auto encoding = reader.read_fixed<uint8_t>();
-  const int64_t integer = PackedIntegers(reader, count).get_value(index);
-  if (encoding < kPowersOfTen.size()) return unscale_double(integer, encoding);
-  if (encoding == kFloatBitsEncoding) {
-    return double{std::bit_cast<float>(static_cast<int32_t>(integer))};
-  }
-  if (encoding != kDoubleBitsEncoding) reader.mark_failed();
-  return std::bit_cast<double>(integer);
-}
-
-Value read_string_cell(ByteReader& reader, size_t count, size_t index) {
-  const auto encoding = reader.read_fixed<StringEncoding>();
-  const bool is_indexed = encoding == StringEncoding::kDictionary;
-  const uint64_t entry_count = is_indexed ? reader.read_varint() : count;
-  if (entry_count == 0 || entry_count > count ||
-      (!is_indexed && encoding != StringEncoding::kPlain)) {
-    reader.mark_failed();
-    return {};
-  }
-  const PackedIntegers lengths(reader, entry_count);
-  std::string scratch;
-  ByteReader bytes(read_compressed(reader, scratch));
-  if (is_indexed) {
-    index = std::min<uint64_t>(PackedIntegers(reader, count).get_value(index), entry_count - 1);
-  }
-  uint64_t offset = 0;
-  for (size_t entry = 0; entry < index; ++entry) offset += lengths.get_value(entry);
-  bytes.read_raw(offset);
-  const std::string_view value = bytes.read_raw(lengths.get_value(index));
-  if (bytes.has_failed()) reader.mark_failed();
-  return std::string(value);
-}
-
-Value read_cell(ByteReader& reader, PhysicalType type, size_t row) {
-  const NullMask mask = read_null_mask(reader);
-  if (row >= mask.row_count) reader.mark_failed();
-  if (reader.has_failed() || is_bit_set(mask.bitmap.data(), row)) return {};
-  size_t index = row - std::popcount(mask.bitmap[row / 64] & ((uint64_t{1} << row % 64) - 1));
-  for (size_t word = 0; word < row / 64; ++word) index -= std::popcount(mask.bitmap[word]);
-  switch (type) {
-    case PhysicalType::kInt64:
-      return PackedIntegers(reader, mask.value_count).get_value(index);
-    case PhysicalType::kDouble:
-      return read_double_cell(reader, mask.value_count, index);
-    case PhysicalType::kInt128: {
-      const int64_t low = PackedIntegers(reader, mask.value_count).get_value(index);
-      return join_words(low, PackedIntegers(reader, mask.value_count).get_value(index));
-    }
-    case PhysicalType::kBytes:
-      return read_string_cell(reader, mask.value_count, index);
-  }
-  std::unreachable();
-}
-
 }  // namespace
-
-Result<Value> decode_cell(std::string_view base, std::string_view delta, PhysicalType type,
-                          size_t row) {
-  const auto make_result = [&](const ByteReader& reader, Value value) -> Result<Value> {
-    if (!reader.has_failed()) return value;
-    return make_error(ErrorCode::kCorruption,
-                      "decode_cell: malformed page: base_size={} delta_size={}", base.size(),
-                      delta.size());
-  };
-  if (!delta.empty()) {
-    ByteReader reader(delta);
-    const Page values = read_page(reader, type, nullptr);
-    const std::vector<int64_t> rows =
-        read_integer_vector(reader, values ? values.get_row_count() : 0);
-    const auto found = std::ranges::find(rows, static_cast<int64_t>(row));
-    if (reader.has_failed()) return make_result(reader, {});
-    if (found != rows.end()) return copy_value(values.get_value(found - rows.begin()));
-  }
-  ByteReader reader(base);
-  Value value = read_cell(reader, type, row);
-  return make_result(reader, std::move(value));
-}
 
 void encode_page(std::string& output, const Page& page, size_t row_count) {
   ByteWriter writer(output);
@@ -485,11 +373,8 @@ Result<Page> decode_page(std::string_view encoded, PhysicalType type,
   return page;
 }
 
-void encode_delta(std::string& output, const Page& page, PhysicalType type,
-                  std::span<const int64_t> rows) {
-  Page values(type, page.get_dictionary(), rows.size());
-  for (const int64_t row : rows) values.append_value(page.get_value(row));
-  encode_page(output, values, rows.size());
+void encode_delta(std::string& output, const Page& page, std::span<const int64_t> rows) {
+  encode_page(output, page.select_rows(rows), rows.size());
   ByteWriter writer(output);
   write_integers(writer, rows);
 }

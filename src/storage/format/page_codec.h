@@ -16,14 +16,8 @@ void encode_page(std::string& output, const Page& page, size_t row_count);
 /// Strings become codes of `dictionary`, which may be null, if they fit. Errors: kCorruption.
 Result<Page> decode_page(std::string_view encoded, PhysicalType type, StringDictionary* dictionary);
 
-/// Returns one row of a page, at a fraction of the cost of decoding it. `delta` may be empty.
-/// Errors: kCorruption.
-Result<Value> decode_cell(std::string_view base, std::string_view delta, PhysicalType type,
-                          size_t row);
-
 /// Appends the values of `page` at `rows`, which ascend.
-void encode_delta(std::string& output, const Page& page, PhysicalType type,
-                  std::span<const int64_t> rows);
+void encode_delta(std::string& output, const Page& page, std::span<const int64_t> rows);
 
 /// Overwrites rows of `page`, and appends the rows that directly follow its end.
 /// Errors: kCorruption.

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/format/cell_codec.h"
 #include "storage/format/compression.h"
 #include "storage/format/page_codec.h"
 #include "storage/format/value_bounds.h"
@@ -103,7 +104,7 @@ TEST_F(PageTest, base_and_delta_decode_to_the_encoded_values) {
       rows.push_back(static_cast<int64_t>(row));
     }
     std::string delta;
-    encode_delta(delta, page, get_physical_type(type), rows);
+    encode_delta(delta, page, rows);
 
     Page decoded = check_ok(decode_page(base, get_physical_type(type), draw_dictionary()));
     check_ok(apply_delta(delta, get_physical_type(type), decoded));
@@ -111,6 +112,64 @@ TEST_F(PageTest, base_and_delta_decode_to_the_encoded_values) {
     for (const size_t row : {size_t{0}, random_.draw_below(values.size()), values.size() - 1}) {
       const Value cell = check_ok(decode_cell(base, delta, get_physical_type(type), row));
       ASSERT_TRUE(is_same_value(view_value(values[row]), view_value(cell)));
+    }
+  }
+}
+
+TEST_F(PageTest, search_of_an_encoded_page_finds_exactly_the_equal_rows) {
+  for (int iteration = 0; iteration < 3000; ++iteration) {
+    const Type type = draw_type();
+    std::vector<Value> values = draw_values(type);
+    if (iteration % 4 != 0)
+      std::erase_if(values, [](const Value& value) { return is_null(value); });
+    if (values.empty()) continue;
+    // Sorted integers are encoded as runs or differences.
+    if (iteration % 3 == 0 && get_physical_type(type) == PhysicalType::kInt64)
+      std::ranges::sort(values);
+    const Value target = random_.draw_bool(0.8) ? values[random_.draw_below(values.size())]
+                                                : draw_value(random_, type, iteration);
+    if (is_null(target)) continue;
+    std::vector<size_t> expected_rows, found_rows;
+    for (size_t row = 0; row < values.size(); ++row) {
+      if (is_same_value(view_value(values[row]), view_value(target))) expected_rows.push_back(row);
+    }
+    std::string base;
+    encode_page(base, create_page(type, values), values.size());
+    check_ok(visit_equal_cells(base, {}, get_physical_type(type), /*is_ascending=*/false,
+                               view_value(target), [&](size_t row) {
+                                 found_rows.push_back(row);
+                                 return false;
+                               }));
+    ASSERT_EQ(expected_rows, found_rows);
+  }
+}
+
+TEST_F(PageTest, sorted_strings_in_several_compressed_parts_are_read_and_found) {
+  for (const size_t max_padding_size : {200, 40'000}) {
+    std::vector<Value> values{std::string()};
+    for (size_t size_bytes = 0; size_bytes < 100'000 + 5 * max_padding_size;) {
+      std::string text = fmt::format("{:05}", values.size());
+      text.append(random_.draw_below(max_padding_size), 'x');
+      size_bytes += text.size();
+      values.emplace_back(std::move(text));
+    }
+    std::string base;
+    encode_page(base, create_page({TypeKind::kText}, values), values.size());
+    expect_values(values, {TypeKind::kText},
+                  check_ok(decode_page(base, PhysicalType::kBytes, nullptr)));
+    const auto find_row = [&](std::string_view text) {
+      std::optional<size_t> found_row;
+      check_ok(visit_equal_cells(base, {}, PhysicalType::kBytes, /*is_ascending=*/true, text,
+                                 [&](size_t row) {
+                                   found_row = row;
+                                   return true;
+                                 }));
+      return found_row;
+    };
+    for (size_t row = 0; row < values.size(); ++row) {
+      ASSERT_TRUE(values[row] == check_ok(decode_cell(base, {}, PhysicalType::kBytes, row)));
+      ASSERT_EQ(row, find_row(std::get<std::string>(values[row])));
+      ASSERT_EQ(std::nullopt, find_row(std::get<std::string>(values[row]) + '!'));
     }
   }
 }
@@ -202,7 +261,7 @@ TEST_F(PageTest, damaged_pages_and_deltas_are_rejected_or_readable) {
     std::string base;
     encode_page(base, original, original.get_row_count());
     std::string delta;
-    encode_delta(delta, original, get_physical_type(type), std::array<int64_t, 1>{0});
+    encode_delta(delta, original, std::array<int64_t, 1>{0});
     for (int attempt = 0; attempt < 10; ++attempt) {
       const PhysicalType decoded_type = get_physical_type(attempt == 0 ? draw_type() : type);
       Result<Page> page = decode_page(damage_bytes(random_, base), decoded_type, draw_dictionary());
@@ -210,6 +269,19 @@ TEST_F(PageTest, damaged_pages_and_deltas_are_rejected_or_readable) {
         ++rejected_count;
       }
       if (page) compute_bounds(*page, page->get_row_count());
+      const std::string damaged_base = damage_bytes(random_, base);
+      const std::string damaged_delta = attempt % 2 == 0 ? "" : damage_bytes(random_, delta);
+      const size_t row = random_.draw_below(original.get_row_count());
+      if (const auto cell = decode_cell(damaged_base, damaged_delta, decoded_type, row)) {
+        ASSERT_TRUE(is_null(*cell) || cell->index() == 1 + static_cast<size_t>(decoded_type));
+      }
+      if (original.is_null(row)) continue;
+      std::ignore =
+          visit_equal_cells(damaged_base, damaged_delta, get_physical_type(type),
+                            random_.draw_bool(0.5), original.get_value(row), [](size_t match) {
+                              EXPECT_LT(match, kMaxBlockRows);
+                              return false;
+                            });
     }
   }
   EXPECT_GT(rejected_count, 10000);

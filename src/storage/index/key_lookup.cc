@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "storage/index/stored_key_search.h"
+
 namespace nyala::storage {
 namespace {
 
@@ -13,7 +15,9 @@ constexpr size_t kMinTailIndexKeyCount = 1024;
 /// This many keys are indexed without releasing the lock, so that a build overtakes the writer.
 constexpr size_t kMaxLockedKeyCount = 256;
 /// Building a block's index costs about as much as this many searches of its key page.
-constexpr size_t kSearchesPerIndexBuild = 32;
+constexpr size_t kSearchesPerIndexBuild = 128;
+/// A Bloom filter repays its read if it excludes one key for this many that exist.
+constexpr int kAbsentKeyWeight = 8;
 
 /// The key encoding of one kInt64 column, as get_string_prefix reads it.
 uint64_t get_key_prefix(int64_t value) {
@@ -64,7 +68,11 @@ Result<void> try_build_index(StoreState& state, StoreLock& lock, const ColumnLay
     const size_t first_position = block_index * kMaxBlockRows;
     Block& block = segment.get_block(first_position);
     for (size_t row = 0; row < block.summary.row_count;) {
+      const bool was_cached = block.has_page(layout.get_key_columns().front()->slot);
       ASSIGN_OR_RETURN(KeyReader keys, KeyReader::open_reader(state, lock, layout, block));
+      // The keys of a whole rowset are many times the size of their index.
+      if (segment.block == nullptr && !was_cached && !state.context.has_spare_cache())
+        block.evict_clean_pages();
       const size_t new_key_count = keys.get_row_count() - row;
       if (new_key_count > index.get_free_key_count()) return {};
       const auto add_keys = [&] {
@@ -88,10 +96,9 @@ Result<bool> is_key_excluded(StoreState& state, StoreLock& lock, const KeySegmen
                              uint64_t hash, LoadMode mode)
     ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   KeyCache& cache = segment.get_cache();
-  const Block* block = segment.block;
-  if (cache.bloom_filter.empty() && block && block->stored && block->stored->bloom_filter) {
+  if (should_load_filter(segment)) {
     if (mode == LoadMode::kCachedOnly) return make_not_cached_error();
-    const Extent extent = block->stored->bloom_filter;
+    const Extent extent = segment.block->stored->bloom_filter;
     ASSIGN_OR_RETURN(cache.bloom_filter, run_unlocked(lock, [&] {
                        state.context.evict_excess();
                        return extent.read_contents();
@@ -101,30 +108,74 @@ Result<bool> is_key_excluded(StoreState& state, StoreLock& lock, const KeySegmen
   return !may_contain_hash(cache.bloom_filter, hash);
 }
 
+/// Returns the result of find_row, or nullopt if the block's index should be built instead.
+Result<std::optional<RowLocation>> search_block(StoreState& state, StoreLock& lock,
+                                                const ColumnLayout& layout, Block& block,
+                                                std::string_view key, LoadMode mode,
+                                                const ExtentBuffer* buffer)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
+  std::optional<size_t> row;
+  if (mode == LoadMode::kMayBlock && !should_cache_lookup(state, block)) {
+    ASSIGN_OR_RETURN(row, search_stored_keys(state, lock, layout, block, key, buffer));
+  }
+  // In a full cache, most indexes would be evicted before they have repaid their cost.
+  if (!row && !state.context.has_spare_cache() &&
+      block.keys.excess_probe_count < kSearchesPerIndexBuild) {
+    RETURN_IF_ERROR(load_pages(state, lock, block, layout.get_key_columns(), mode));
+    ASSIGN_OR_RETURN(KeyReader keys, KeyReader::open_reader(state, lock, layout, block));
+    row = keys.search_key(key);
+  }
+  if (!row) return std::nullopt;
+  ++block.keys.excess_probe_count;
+  return *row < kMaxBlockRows ? RowLocation{&block, *row} : RowLocation();
+}
+
 /// For a segment without an index. Returns the result of find_row, or nullopt after building the
 /// index.
 Result<std::optional<RowLocation>> find_row_or_build_index(StoreState& state, StoreLock& lock,
                                                            const ColumnLayout& layout,
                                                            const KeySegment& segment,
-                                                           const HashedKey& key, LoadMode mode)
+                                                           const HashedKey& key, LoadMode mode,
+                                                           const ExtentBuffer* buffer)
     ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   KeyCache& cache = segment.get_cache();
   const ScopedPin pin(cache.pin_count);
   ASSIGN_OR_RETURN(const bool is_excluded, is_key_excluded(state, lock, segment, key.hash, mode));
   if (is_excluded) return RowLocation();
-  // In a full cache, most indexes would be evicted before they have repaid their cost.
-  if (Block* block = segment.block; block != nullptr && !state.context.has_spare_cache() &&
-                                    cache.excess_probe_count < kSearchesPerIndexBuild) {
-    RETURN_IF_ERROR(load_pages(state, lock, *block, layout.get_key_columns(), mode));
-    ASSIGN_OR_RETURN(KeyReader keys, KeyReader::open_reader(state, lock, layout, *block));
-    if (const std::optional<size_t> row = keys.search_key(key.key)) {
-      ++cache.excess_probe_count;
-      return *row < keys.get_row_count() ? RowLocation{block, *row} : RowLocation();
-    }
+  if (segment.block != nullptr) {
+    ASSIGN_OR_RETURN(const std::optional<RowLocation> location,
+                     search_block(state, lock, layout, *segment.block, key.key, mode, buffer));
+    if (location) return location;
   }
   if (mode == LoadMode::kCachedOnly) return make_not_cached_error();
   while (!cache.index) RETURN_IF_ERROR(try_build_index(state, lock, layout, segment));
   return std::nullopt;
+}
+
+/// find_row for a segment with an index.
+[[gnu::always_inline]] inline Result<RowLocation> find_indexed_row(
+    StoreState& state, StoreLock& lock, const ColumnLayout& layout, const KeySegment& segment,
+    const HashedKey& key, LoadMode mode) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
+  // Loading a page releases the lock, so candidates are verified there only after the probe.
+  absl::InlinedVector<RowLocation, 2> uncached_candidates;
+  RowLocation match;
+  segment.get_cache().index.visit_candidates(key.hash, [&](size_t position) {
+    const RowLocation candidate{&segment.get_block(position), position % kMaxBlockRows};
+    lock.assert_held(state.mutex);
+    if (!load_pages(state, lock, *candidate.block, layout.get_key_columns(),
+                    LoadMode::kCachedOnly)) {
+      uncached_candidates.push_back(candidate);
+    } else if (has_key(layout, *candidate.block, candidate.row, key.key)) {
+      match = candidate;
+    }
+    return static_cast<bool>(match);
+  });
+  if (match) return match;
+  for (const RowLocation& candidate : uncached_candidates) {
+    RETURN_IF_ERROR(load_pages(state, lock, *candidate.block, layout.get_key_columns(), mode));
+    if (has_key(layout, *candidate.block, candidate.row, key.key)) return candidate;
+  }
+  return RowLocation();
 }
 
 }  // namespace
@@ -169,7 +220,7 @@ std::optional<size_t> KeyReader::search_key(std::string_view key) {
   } else {
     return std::nullopt;
   }
-  return row < row_count && read_key(row) == key ? row : row_count;
+  return row < row_count && read_key(row) == key ? row : kMaxBlockRows;
 }
 
 void KeyReader::select_rows(std::span<const KeyRange> ranges, size_t row_count, uint64_t* bitmap) {
@@ -213,34 +264,21 @@ void KeyReader::select_rows(std::span<const KeyRange> ranges, size_t row_count, 
 }
 
 Result<RowLocation> find_row(StoreState& state, StoreLock& lock, const ColumnLayout& layout,
-                             const KeySegment& segment, const HashedKey& key, LoadMode mode) {
+                             const KeySegment& segment, const HashedKey& key, LoadMode mode,
+                             const ExtentBuffer* buffer) {
   KeyCache& cache = segment.get_cache();
   cache.usage.record_use();
-  if (!cache.index) [[unlikely]] {
-    ASSIGN_OR_RETURN(const std::optional<RowLocation> location,
-                     find_row_or_build_index(state, lock, layout, segment, key, mode));
-    if (location) return *location;
+  if (cache.index) [[likely]] {
+    return find_indexed_row(state, lock, layout, segment, key, mode);
   }
-  // Loading a page releases the lock, so candidates are verified there only after the probe.
-  absl::InlinedVector<RowLocation, 2> uncached_candidates;
-  RowLocation match;
-  cache.index.visit_candidates(key.hash, [&](size_t position) {
-    const RowLocation candidate{&segment.get_block(position), position % kMaxBlockRows};
-    lock.assert_held(state.mutex);
-    if (!load_pages(state, lock, *candidate.block, layout.get_key_columns(),
-                    LoadMode::kCachedOnly)) {
-      uncached_candidates.push_back(candidate);
-    } else if (has_key(layout, *candidate.block, candidate.row, key.key)) {
-      match = candidate;
-    }
-    return static_cast<bool>(match);
-  });
-  if (match) return match;
-  for (const RowLocation& candidate : uncached_candidates) {
-    RETURN_IF_ERROR(load_pages(state, lock, *candidate.block, layout.get_key_columns(), mode));
-    if (has_key(layout, *candidate.block, candidate.row, key.key)) return candidate;
+  ASSIGN_OR_RETURN(std::optional<RowLocation> location,
+                   find_row_or_build_index(state, lock, layout, segment, key, mode, buffer));
+  if (!location) {
+    ASSIGN_OR_RETURN(location, find_indexed_row(state, lock, layout, segment, key, mode));
   }
-  return RowLocation();
+  uint8_t& score = segment.rowset->keys.absent_key_score;
+  score = std::clamp(score + (*location ? -1 : kAbsentKeyWeight), 0, UINT8_MAX);
+  return *location;
 }
 
 }  // namespace nyala::storage

@@ -37,7 +37,7 @@ class KeyReader {
   size_t get_row_count() const { return pages_.front().get_row_count(); }
   /// The result is valid until the next call.
   std::string_view read_key(size_t row);
-  /// Returns the row with `key`, or the row count if there is none. Returns nullopt unless that is
+  /// Returns the row with `key`, or kMaxBlockRows if there is none. Returns nullopt unless that is
   /// fast, which takes sorted rows or a key of one integer.
   std::optional<size_t> search_key(std::string_view key);
   /// Sets the bits of the rows below `row_count` whose keys are in `ranges`, which are sorted,
@@ -53,18 +53,29 @@ class KeyReader {
   std::string key_;
 };
 
+/// Returns true if the segment has a Bloom filter that is not cached and is worth reading.
+inline bool should_load_filter(const KeySegment& segment) {
+  const Block* block = segment.block;
+  if (block == nullptr || block->keys.index || !block->keys.bloom_filter.empty()) return false;
+  const Rowset& rowset = *segment.rowset;
+  return (rowset.keys.absent_key_score != 0 || !rowset.is_clustered) && block->stored != nullptr &&
+         block->stored->bloom_filter;
+}
+
 /// Returns the row with `key`, deleted or not, or an empty location. It loads what it needs, as
-/// load_pages does.
+/// load_pages does. `buffer` may spare it reads.
 Result<RowLocation> find_row(StoreState& state, StoreLock& lock, const ColumnLayout& layout,
-                             const KeySegment& segment, const HashedKey& key, LoadMode mode)
+                             const KeySegment& segment, const HashedKey& key, LoadMode mode,
+                             const ExtentBuffer* buffer = nullptr)
     ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
 /// Returns the result for the first of `segments` that has the key.
 inline Result<RowLocation> find_row(StoreState& state, StoreLock& lock, const ColumnLayout& layout,
                                     std::span<const KeySegment> segments, const HashedKey& key,
-                                    LoadMode mode) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
+                                    LoadMode mode, const ExtentBuffer* buffer = nullptr)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   for (const KeySegment& segment : segments) {
-    Result<RowLocation> location = find_row(state, lock, layout, segment, key, mode);
+    Result<RowLocation> location = find_row(state, lock, layout, segment, key, mode, buffer);
     if (!location || *location) return location;
   }
   return RowLocation();

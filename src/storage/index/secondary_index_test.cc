@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "exec/block_scan.h"
 #include "storage/format/manifest.h"
 #include "storage/testing/test_generator.h"
 #include "storage/testing/test_machine.h"
@@ -187,6 +188,53 @@ TEST_F(SecondaryIndexTest, outputs_of_a_merge_are_indexed_before_the_next_flush)
   EXPECT_EQ(1, count_candidates(77));
   EXPECT_EQ(1, count_candidates(1'000'005));
   check_all_entries();
+}
+
+TEST_F(SecondaryIndexTest, lookup_in_a_full_cache_decodes_only_the_cells_of_its_row) {
+  constexpr int64_t kRowCount = 4 * kBlockRowCount;
+  Random random(1);
+  WriteBatch batch{{.kind = OperationKind::kUpdate}, {kRowCount, {Column({TypeKind::kInt64})}}};
+  for (const int64_t key : list_keys(0, kRowCount)) batch.rows.columns[0].append_int64(key);
+  ScanPlan plan;
+  for (uint32_t id = 3; id < 200; ++id) {
+    const Type type = kTestTypes[id % kTestTypes.size()];
+    schema_.columns.push_back({{id}, fmt::format("c{}", id), type});
+    plan.projections.push_back(make_column_reference(schema_.columns.back()));
+    batch.spec.assignments.push_back({{id}});
+    Column& column = batch.rows.columns.emplace_back(type);
+    while (column.get_row_count() < kRowCount)
+      column.append_value(view_value(draw_value(random, type, id)));
+  }
+  set_index(true);
+  write_codes(list_keys(0, kRowCount));
+  std::vector<RowOutcome> outcomes;
+  check_ok(store_->apply_operations(++now_, encode_batch(batch), outcomes));
+  flush_store();
+  machine_.context->set_block_cache_limit(0);
+
+  const auto codes = list_keys(0, kRowCount) | std::views::stride(7);
+  for (const int64_t code : codes) {
+    plan.filter =
+        make_comparison(ExpressionKind::kEqual, make_column_reference(schema_.columns[1]), code);
+    const auto compiled = check_ok(compile_scan_plan(plan, schema_));
+    exec::DirectoryList directories;
+    // With a key range, the cursor omits the first rows of the block.
+    KeyRange range;
+    append_key_column(range.lower, code - 3);
+    const RowSelection selection{.key_ranges = {&range, code % 2 == 0 ? 1U : 0U}};
+    directories.push_back(check_ok(store_->open_snapshot(now_))->open_directory(selection));
+    BlockScan scan(compiled, std::move(directories), {});
+    ScanExecutor executor(compiled);
+    ASSERT_TRUE(check_ok(BlockScan::Worker(scan).run_step(executor, 8)));
+    const ColumnBatch rows = executor.take_rows();
+    ASSERT_EQ(1, rows.row_count);
+    for (size_t index = 0; index < rows.columns.size(); ++index) {
+      ASSERT_TRUE(is_same_value(batch.rows.columns[index + 1].get_value(code),
+                                rows.columns[index].get_value(0)))
+          << "code=" << code << " column_index=" << index;
+    }
+  }
+  EXPECT_LT(machine_.get_counter_value("page_loads"), codes.size() * plan.projections.size() / 4);
 }
 
 TEST_F(SecondaryIndexTest, damaged_chunk_makes_lookups_scan_and_the_scrub_fail) {

@@ -199,7 +199,7 @@ Result<void> BlockFlusher::write_column(const ColumnInfo& column, StoredPage& st
     // A delta copies each value, also those that share their bytes in the page.
     if (rows && sum_string_sizes(page, *rows) > kMaxBlockStringBytes) rows.reset();
     std::string encoded;
-    if (rows) encode_delta(encoded, page, column.physical_type, *rows);
+    if (rows) encode_delta(encoded, page, *rows);
     // Deltas are written until together they have cost as much as a new base does.
     if (rows && stored.delta_bytes_written + encoded.size() < stored.base.size) {
       ASSIGN_OR_RETURN(stored.delta, target_.writer.append_extent(encoded));
@@ -218,16 +218,19 @@ Result<std::optional<std::vector<int64_t>>> BlockFlusher::find_delta_rows(const 
                                                                           size_t row_count) {
   std::vector<int64_t> rows;
   if (stored.updated_at > stored.base_timestamp) {
-    if (written_rows_.base_timestamp != stored.base_timestamp) {
+    const auto base_timestamp = static_cast<int64_t>(stored.base_timestamp.value);
+    if (!written_rows_.base_timestamp || stored.base_timestamp < *written_rows_.base_timestamp) {
       ASSIGN_OR_RETURN(const Page page, read_page(target_.layout.get_last_write_column()));
-      written_rows_ = {stored.base_timestamp};
-      const auto base_timestamp = static_cast<int64_t>(stored.base_timestamp.value);
-      for (int64_t row = 0; row < static_cast<int64_t>(row_count); ++row) {
-        if (page.get_int64(row) > base_timestamp) written_rows_.rows.push_back(row);
-      }
+      written_rows_ = {stored.base_timestamp, page, page.find_greater_integers(base_timestamp)};
     }
-    rows.assign(written_rows_.rows.begin(),
-                std::ranges::lower_bound(written_rows_.rows, int64_t{stored.base_row_count}));
+    rows.resize(written_rows_.rows.size());
+    size_t count = 0;
+    for (const uint16_t row : written_rows_.rows) {
+      if (row >= stored.base_row_count) break;
+      rows[count] = row;
+      count += written_rows_.last_writes.get_int64(row) > base_timestamp ? 1 : 0;
+    }
+    rows.resize(count);
   }
   for (size_t row = stored.base_row_count; row < row_count; ++row) {
     rows.push_back(static_cast<int64_t>(row));

@@ -64,7 +64,8 @@ class BlockFlusher {
   /// The rows that were written after a timestamp.
   struct WrittenRows {
     std::optional<Timestamp> base_timestamp;
-    std::vector<int64_t> rows;
+    Page last_writes;
+    std::vector<uint16_t> rows;
   };
 
   /// Returns the values at the flush's timestamp.
@@ -88,7 +89,7 @@ class BlockFlusher {
   /// These two are by slot.
   std::vector<CapturedSlot> slots_;
   std::vector<StoredPage> pages_;
-  /// The pages usually share their base timestamp.
+  /// For the least base timestamp so far.
   WrittenRows written_rows_;
 };
 

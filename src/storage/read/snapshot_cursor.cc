@@ -60,6 +60,8 @@ SnapshotCursor::SnapshotCursor(std::shared_ptr<const Snapshot> snapshot,
 
 Result<size_t> SnapshotCursor::advance_block() {
   pages_.clear();
+  single_row_.reset();
+  cell_vectors_.reset();
   string_bounds_.clear();
   has_block_statistics_ = false;
   StoreLock lock(state_.mutex);
@@ -149,7 +151,7 @@ Block* SnapshotCursor::peek_block(size_t distance) const {
 }
 
 void SnapshotCursor::prefetch_columns(std::span<const ColumnId> column_ids) {
-  dense_columns_.assign(column_ids.begin(), column_ids.end());
+  hinted_columns_.assign(column_ids.begin(), column_ids.end());
   if (!selection_.keys.empty()) return;
   absl::InlinedVector<PageExtent, 16> extents;
   StoreLock lock(state_.mutex);
@@ -170,6 +172,31 @@ void SnapshotCursor::prefetch_columns(std::span<const ColumnId> column_ids) {
   lock.unlock();
   prefetched_block_ = next_block;
   prefetch_extents(extents);
+}
+
+void SnapshotCursor::prefetch_rows(std::span<const ColumnId> column_ids,
+                                   std::span<const uint16_t> rows) {
+  constexpr size_t kMaxPrefetchedRowCount = 8;
+  if (!selection_.keys.empty()) return;
+  const StoreLock lock(state_.mutex);
+  const Block& block = reader_.get_block();
+  bool has_absent_page = false;
+  for (const ColumnId column_id : column_ids) {
+    const ColumnInfo* column = layout_.find_column(column_id);
+    if (column == nullptr) continue;
+    const Page& page = block.slots[column->slot].page;
+    has_absent_page |= !page;
+    if (!page) continue;
+    page.prefetch_for_copy(first_row_ + rows.front());
+    for (const uint16_t row :
+         rows.first(std::min(rows.size(), kMaxPrefetchedRowCount)).subspan(1)) {
+      page.prefetch_row(first_row_ + row);
+    }
+  }
+  // A longer scan reads ahead, and only what it has used so far.
+  if (!has_absent_page || !range_ || block_count_ != 1 || selection_.is_cached_only) return;
+  hinted_columns_.assign(column_ids.begin(), column_ids.end());
+  if (rows.size() == 1 && !read_ahead_.should_admit()) single_row_ = first_row_ + rows.front();
 }
 
 Result<bool> SnapshotCursor::advance_scan(StoreLock& lock) {
@@ -291,8 +318,10 @@ Result<bool> SnapshotCursor::advance_key_list(StoreLock& lock) {
        ++location_index_) {
     if (const size_t row = locations_[location_index_].row; row < row_count) select_row(row);
   }
-  reads_single_cells_ = location_index_ == first_index + 1 && !selection_.is_cached_only &&
-                        !read_ahead_.should_admit();
+  if (location_index_ == first_index + 1 && end_row_ != 0 && !selection_.is_cached_only &&
+      !read_ahead_.should_admit()) {
+    single_row_ = end_row_ - 1;
+  }
   // Otherwise each column of a point read would wait for its own cache misses.
   if (end_row_ != 0) {
     for (const Slot& slot : block->slots) {
@@ -343,8 +372,8 @@ void SnapshotCursor::forward_column_hints() {
         read_ahead_.expect_column(*expected);
     }
   };
-  expect_columns(dense_columns_);
-  dense_columns_.clear();
+  expect_columns(hinted_columns_);
+  hinted_columns_.clear();
   if (!std::exchange(has_missed_, true)) expect_columns(selection_.columns);
 }
 
@@ -356,15 +385,15 @@ Result<Page> SnapshotCursor::read_page(const ColumnInfo& column) {
   });
 }
 
-Result<Page> SnapshotCursor::read_last_row(const ColumnInfo& column) {
-  ASSIGN_OR_RETURN(const Value value, reader_.read_cell(column, end_row_ - 1, [&](StoreLock& lock) {
+Result<Vector> SnapshotCursor::read_single_row(const ColumnInfo& column) {
+  ASSIGN_OR_RETURN(const Value value, reader_.read_cell(column, *single_row_, [&](StoreLock& lock) {
     forward_column_hints();
-    return read_ahead_.load_cell(lock, reader_.get_block(), column, end_row_ - 1);
+    return read_ahead_.load_cell(lock, reader_.get_block(), column, *single_row_);
   }));
-  Page page(column.physical_type, column.dictionary.get(), end_row_ - first_row_);
-  while (first_row_ + page.get_row_count() + 1 < end_row_) page.append_value({});
-  page.append_value(view_value(value));
-  return page;
+  if (cell_vectors_ == nullptr) {
+    cell_vectors_ = std::make_unique<CellVectors>(*single_row_ - first_row_, end_row_ - first_row_);
+  }
+  return cell_vectors_->make_vector(column.physical_type, view_value(value));
 }
 
 Result<const uint64_t*> SnapshotCursor::read_visible_rows() {
@@ -390,16 +419,17 @@ Result<const uint64_t*> SnapshotCursor::read_visible_rows() {
   return selected;
 }
 
-Result<Vector> SnapshotCursor::read_column(ColumnId column_id, std::span<const uint16_t>) {
+Result<Vector> SnapshotCursor::read_column(ColumnId column_id,
+                                           std::span<const uint16_t> selected_rows) {
   const ColumnInfo* column = layout_.find_column(column_id);
   if (column == nullptr) {
     return make_error(ErrorCode::kSchemaMismatch,
                       "read_column: column_id={} is not in schema version {}", column_id,
                       layout_.get_schema().version);
   }
-  if (reads_single_cells_) {
-    ASSIGN_OR_RETURN(Page page, read_last_row(*column));
-    return pages_.emplace_back(std::move(page)).get_vector(0);
+  if (single_row_ && (!selection_.keys.empty() ||
+                      std::ranges::equal(selected_rows, std::array{*single_row_ - first_row_}))) {
+    return read_single_row(*column);
   }
   ASSIGN_OR_RETURN(Page page, read_page(*column));
   return pages_.emplace_back(std::move(page)).get_vector(first_row_);

@@ -8,6 +8,7 @@
 
 #include "storage/index/key_lookup.h"
 #include "storage/read/block_reader.h"
+#include "storage/read/cell_vectors.h"
 #include "storage/read/read_ahead.h"
 #include "storage/read/snapshot.h"
 
@@ -25,6 +26,7 @@ class SnapshotCursor final : public BlockCursor {
   Result<size_t> advance_block() override;
   BlockStatistics get_statistics(ColumnId column) override;
   void prefetch_columns(std::span<const ColumnId> columns) override;
+  void prefetch_rows(std::span<const ColumnId> columns, std::span<const uint16_t> rows) override;
   Result<const uint64_t*> read_visible_rows() override;
   Result<Vector> read_column(ColumnId column, std::span<const uint16_t> selected_rows) override;
 
@@ -44,8 +46,8 @@ class SnapshotCursor final : public BlockCursor {
   ReadAhead::BlockList list_next_blocks(Block& current) const;
   void forward_column_hints();
   Result<Page> read_page(const ColumnInfo& column);
-  /// Returns the current rows, of which only the last has its value.
-  Result<Page> read_last_row(const ColumnInfo& column);
+  /// Returns the current rows, of which only single_row_ has its value.
+  Result<Vector> read_single_row(const ColumnInfo& column);
   /// Returns the block of this part that is `distance` after the current one in its rowset, or
   /// null.
   Block* peek_block(size_t distance) const;
@@ -87,13 +89,16 @@ class SnapshotCursor final : public BlockCursor {
   bool has_located_keys_ = false;
   absl::InlinedVector<RowLocation, 2> locations_;
   size_t location_index_ = 0;
-  /// One row of the current block is selected, and its pages would not stay in the cache.
-  bool reads_single_cells_ = false;
+
+  /// Set if only this row of the current block is needed, and its pages would not stay in the
+  /// cache.
+  std::optional<size_t> single_row_;
+  std::unique_ptr<CellVectors> cell_vectors_;
 
   /// The current rowset of a scan, or the rowsets of a key list.
   RowsetPins rowset_pins_;
-  /// The last argument of prefetch_columns.
-  absl::InlinedVector<ColumnId, 8> dense_columns_;
+  /// The columns that the next miss adds to the read-ahead.
+  absl::InlinedVector<ColumnId, 8> hinted_columns_;
   bool has_missed_ = false;
   ReadAhead read_ahead_{state_};
   BlockReader reader_;

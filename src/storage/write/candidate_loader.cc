@@ -1,5 +1,8 @@
 #include "storage/write/candidate_loader.h"
 
+#include "storage/index/key_lookup.h"
+#include "storage/index/stored_key_search.h"
+
 namespace nyala::storage {
 namespace {
 
@@ -7,29 +10,24 @@ namespace {
 constexpr size_t kMinReadAheadBytes = 256 << 10;
 
 bool is_excluded(const KeyCandidate& candidate) {
-  const KeyCache& keys = candidate.block->keys;
+  const KeyCache& keys = candidate.segment.block->keys;
   if (!keys.index) return !may_contain_hash(keys.bloom_filter, candidate.key_hash);
   bool has_match = false;
   keys.index.visit_candidates(candidate.key_hash, [&](size_t) { return has_match = true; });
   return !has_match;
 }
 
-bool lacks_filter(const Block& block) {
-  return !block.keys.index && block.keys.bloom_filter.empty() && block.stored != nullptr &&
-         block.stored->bloom_filter;
-}
-
 Result<void> load_filters(StoreState& state, StoreLock& lock,
                           std::span<const KeyCandidate> candidates, ExtentBuffer& buffer)
     ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
-  std::vector<Block*> blocks;
+  std::vector<KeySegment> segments;
   std::vector<Extent> extents;
   for (const KeyCandidate& candidate : candidates) {
-    if (!lacks_filter(*candidate.block)) continue;
-    blocks.push_back(candidate.block);
-    extents.push_back(candidate.block->stored->bloom_filter);
+    if (!should_load_filter(candidate.segment)) continue;
+    segments.push_back(candidate.segment);
+    extents.push_back(candidate.segment.block->stored->bloom_filter);
   }
-  if (blocks.empty()) return {};
+  if (segments.empty()) return {};
   std::vector<std::string> filters;
   RETURN_IF_ERROR(run_unlocked(lock, [&]() -> Result<void> {
     state.context.evict_excess();
@@ -41,8 +39,8 @@ Result<void> load_filters(StoreState& state, StoreLock& lock,
     return {};
   }));
   for (size_t index = 0; index < filters.size(); ++index) {
-    if (!lacks_filter(*blocks[index])) continue;
-    KeyCache& keys = blocks[index]->keys;
+    if (!should_load_filter(segments[index])) continue;
+    KeyCache& keys = segments[index].get_cache();
     keys.bloom_filter = std::move(filters[index]);
     keys.usage.record_use();
     keys.update_charge();
@@ -62,18 +60,20 @@ Result<void> load_candidate_pages(StoreState& state, StoreLock& lock,
   std::vector<AbsentPage> pages;
   std::vector<Extent> extents;
   for (const KeyCandidate& candidate : candidates) {
-    Block& block = *candidate.block;
+    Block& block = *candidate.segment.block;
+    const bool is_admitted = should_cache_lookup(state, block);
     const auto add_page = [&](const ColumnInfo* column) {
       if (block.stored_pages == nullptr || block.has_page(column->slot)) return;
-      const StoredPage page = block.stored_pages->get_page(column->slot);
-      pages.push_back({&block, column, page.base});
-      extents.insert(extents.end(), {page.base, page.delta});
+      StoredPage page = block.stored_pages->get_page(column->slot);
+      if (is_admitted) pages.push_back({&block, column, page.base});
+      extents.push_back(std::move(page.base));
+      if (page.delta) extents.push_back(std::move(page.delta));
     };
     std::ranges::for_each(state.layout->get_key_columns(), add_page);
     std::ranges::for_each(candidate.columns, add_page);
     if (block.summary.deleted_row_count != 0) add_page(&state.layout->get_deleted_column());
   }
-  if (pages.empty()) return {};
+  if (extents.empty()) return {};
   RETURN_IF_ERROR(run_unlocked(
       lock, [&] { return buffer.load_extents(extents, state.context.get_read_ahead_bytes()); }));
   for (const auto& [block, column, base] : pages) {
@@ -88,8 +88,8 @@ Result<void> load_candidate_pages(StoreState& state, StoreLock& lock,
 }  // namespace
 
 bool needs_loading(const ColumnLayout& layout, const KeyCandidate& candidate) {
-  const Block& block = *candidate.block;
-  if (lacks_filter(block)) return true;
+  const Block& block = *candidate.segment.block;
+  if (should_load_filter(candidate.segment)) return true;
   const auto is_absent = [&](const ColumnInfo* column) { return !block.has_page(column->slot); };
   return (std::ranges::any_of(layout.get_key_columns(), is_absent) ||
           std::ranges::any_of(candidate.columns, is_absent)) &&
@@ -97,14 +97,14 @@ bool needs_loading(const ColumnLayout& layout, const KeyCandidate& candidate) {
 }
 
 Result<void> load_candidates(StoreState& state, StoreLock& lock,
-                             std::vector<KeyCandidate> candidates) {
+                             std::vector<KeyCandidate> candidates, ExtentBuffer& buffer) {
   if (candidates.size() < 2 || state.context.get_read_ahead_bytes() < kMinReadAheadBytes) return {};
-  ExtentBuffer buffer(state.context.working_memory);
   RETURN_IF_ERROR(load_filters(state, lock, candidates, buffer));
   std::erase_if(candidates, is_excluded);
   std::vector<Block*> blocks;
   for (const KeyCandidate& candidate : candidates) {
-    if (!std::ranges::contains(blocks, candidate.block)) blocks.push_back(candidate.block);
+    if (!std::ranges::contains(blocks, candidate.segment.block))
+      blocks.push_back(candidate.segment.block);
   }
   RETURN_IF_ERROR(try_load_slots(state, lock, blocks));
   return load_candidate_pages(state, lock, candidates, buffer);

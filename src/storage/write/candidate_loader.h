@@ -10,7 +10,7 @@ namespace nyala::storage {
 
 /// A block whose key bounds include a key.
 struct KeyCandidate {
-  Block* block = nullptr;
+  KeySegment segment;
   uint64_t key_hash = 0;
   /// Needed besides the key columns, if the block has the key.
   ColumnSpan columns;
@@ -20,10 +20,11 @@ struct KeyCandidate {
 bool needs_loading(const ColumnLayout& layout, const KeyCandidate& candidate);
 
 /// Caches the Bloom filters of the candidates, and the slots and pages of those that pass theirs.
+/// The pages that should_cache_lookup rejects are only left in `buffer`.
 /// It pins nothing, so it is only a hint. Requires writer_mutex, and that the rowsets are pinned.
 /// May release `lock` meanwhile. Errors: kCorruption, kIoError.
 Result<void> load_candidates(StoreState& state, StoreLock& lock,
-                             std::vector<KeyCandidate> candidates)
+                             std::vector<KeyCandidate> candidates, ExtentBuffer& buffer)
     ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
 }  // namespace nyala::storage

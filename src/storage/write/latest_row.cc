@@ -2,9 +2,11 @@
 
 namespace nyala::storage {
 
-Result<void> load_row_pages(StoreState& state, StoreLock& lock, RowLocation location,
-                            ColumnSpan columns, LoadMode mode) {
-  const auto [block, row] = location;
+Result<void> load_row_pages(StoreState& state, StoreLock& lock, const RowOperation& operation,
+                            LoadMode mode) {
+  const auto [block, row] = operation.location;
+  const ColumnSpan columns = operation.plan->input_columns;
+  const StoredCells* cells = operation.stored_cells;
   const auto is_absent = [&](const ColumnInfo* column) { return !block->slots[column->slot].page; };
   // A flush may take the deferred writes while a page loads, which changes the pages to load.
   while (true) {
@@ -14,7 +16,9 @@ Result<void> load_row_pages(StoreState& state, StoreLock& lock, RowLocation loca
       needed.push_back(&state.layout->get_deleted_column());
     }
     const auto removed = std::ranges::remove_if(needed, [&](const ColumnInfo* column) {
-      return is_absent(column) && block->find_deferred_value(*column, row);
+      return is_absent(column) &&
+             ((cells != nullptr && cells->find_value(*block, *column) != nullptr) ||
+              block->find_deferred_value(*column, row));
     });
     needed.erase(removed.begin(), removed.end());
     const bool must_load = std::ranges::any_of(needed, is_absent);
@@ -23,11 +27,12 @@ Result<void> load_row_pages(StoreState& state, StoreLock& lock, RowLocation loca
   }
 }
 
-bool has_long_cell(const ColumnLayout& layout, RowLocation location, ColumnSpan columns) {
+bool has_long_cell(const ColumnLayout& layout, const RowOperation& operation) {
+  const ColumnSpan columns = operation.plan->program_columns;
   constexpr size_t kMaxShortCellBytes = 4 << 10;
-  if (columns.empty() || !location || !is_row_live(layout, location)) return false;
+  if (columns.empty() || !operation.location || !is_row_live(layout, operation)) return false;
   return std::ranges::any_of(columns, [&](const ColumnInfo* column) {
-    const ValueView value = read_latest_cell(location, *column);
+    const ValueView value = read_latest_cell(operation, *column);
     const auto* bytes = std::get_if<std::string_view>(&value);
     return bytes != nullptr && bytes->size() > kMaxShortCellBytes;
   });

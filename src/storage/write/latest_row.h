@@ -2,34 +2,38 @@
 // store's writer_mutex and `mutex`.
 #pragma once
 
-#include "storage/index/key_lookup.h"
+#include "storage/write/row_decision.h"
 
 namespace nyala::storage {
 
-/// Loads the pages that is_row_live needs, and those that read_latest_cell needs for `columns`.
-Result<void> load_row_pages(StoreState& state, StoreLock& lock, RowLocation location,
-                            ColumnSpan columns, LoadMode mode)
-    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
+/// Loads the pages that is_row_live needs, and those that read_latest_cell needs for the plan's
+/// input columns.
+Result<void> load_row_pages(StoreState& state, StoreLock& lock, const RowOperation& operation,
+                            LoadMode mode) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
-[[gnu::always_inline]] inline ValueView read_latest_cell(RowLocation location,
+[[gnu::always_inline]] inline ValueView read_latest_cell(const RowOperation& operation,
                                                          const ColumnInfo& column) {
-  if (const auto value = location.block->find_deferred_value(column, location.row)) [[unlikely]] {
+  const auto [block, row] = operation.location;
+  if (const auto value = block->find_deferred_value(column, row)) [[unlikely]] {
     return *value;
   }
-  return location.block->slots[column.slot].page.get_value(location.row);
-}
-
-[[gnu::always_inline]] inline bool is_row_live(const ColumnLayout& layout, RowLocation location) {
-  if (location.block->deferred != nullptr) [[unlikely]] {
-    const auto flag =
-        location.block->find_deferred_value(layout.get_deleted_column(), location.row);
-    if (flag) return is_null(*flag);
+  if (const Page& page = block->slots[column.slot].page) [[likely]] {
+    return page.get_value(row);
   }
-  return !location.block->is_deleted(location.row);
+  return view_value(*operation.stored_cells->find_value(*block, column));
 }
 
-/// Returns whether the row is live and one of `columns` is too long for a program on the event
-/// loop. Requires load_row_pages.
-bool has_long_cell(const ColumnLayout& layout, RowLocation location, ColumnSpan columns);
+[[gnu::always_inline]] inline bool is_row_live(const ColumnLayout& layout,
+                                               const RowOperation& operation) {
+  const auto [block, row] = operation.location;
+  const ColumnInfo& column = layout.get_deleted_column();
+  if (block->summary.deleted_row_count != 0) return is_null(read_latest_cell(operation, column));
+  return block->deferred == nullptr ||
+         is_null(block->find_deferred_value(column, row).value_or(ValueView()));
+}
+
+/// Returns whether the row is live and a column of its program is too long for the event loop.
+/// Requires load_row_pages.
+bool has_long_cell(const ColumnLayout& layout, const RowOperation& operation);
 
 }  // namespace nyala::storage

@@ -94,7 +94,7 @@ class EntryApplier {
     if (mode == LoadMode::kMayBlock) return {};
     for (const RowOperation& row : batch_.get_rows()) {
       RETURN_IF_ERROR(mutator_.load_operation_pages(row, mode));
-      if (has_long_cell(layout_, row.location, row.plan->program_columns)) {
+      if (has_long_cell(layout_, row)) {
         return make_not_cached_error();
       }
     }

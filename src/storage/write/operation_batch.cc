@@ -1,5 +1,6 @@
 #include "storage/write/operation_batch.h"
 
+#include "storage/index/stored_key_search.h"
 #include "storage/write/candidate_loader.h"
 
 namespace nyala::storage {
@@ -114,18 +115,19 @@ void OperationBatch::prefetch_rows(const Rowset* tail) {
   }
 }
 
-Result<void> OperationBatch::load_absent_candidates(StoreState& state, StoreLock& lock) {
+Result<void> OperationBatch::load_absent_candidates(StoreState& state, StoreLock& lock,
+                                                    ExtentBuffer& buffer) {
   std::vector<KeyCandidate> candidates;
   for (size_t index = 0; index < rows_.size(); ++index) {
     const RowOperation& row = rows_[index];
     for (const KeySegment& segment : get_segments(index)) {
-      const KeyCandidate candidate{segment.block, row.key.hash, row.plan->input_columns};
+      const KeyCandidate candidate{segment, row.key.hash, row.plan->input_columns};
       if (segment.block != nullptr && needs_loading(*state.layout, candidate)) {
         candidates.push_back(candidate);
       }
     }
   }
-  return load_candidates(state, lock, std::move(candidates));
+  return load_candidates(state, lock, std::move(candidates), buffer);
 }
 
 Result<void> OperationBatch::locate_rows(StoreState& state, StoreLock& lock, RowsetPins& pins,
@@ -138,11 +140,18 @@ Result<void> OperationBatch::locate_rows(StoreState& state, StoreLock& lock, Row
     segment_offsets_.push_back(segments_.size());
   }
   prefetch_rows(state.live->get_tail());
-  if (mode == LoadMode::kMayBlock) RETURN_IF_ERROR(load_absent_candidates(state, lock));
+  ExtentBuffer buffer(state.context.working_memory);
+  if (mode == LoadMode::kMayBlock) RETURN_IF_ERROR(load_absent_candidates(state, lock, buffer));
   for (size_t index = 0; index < rows_.size(); ++index) {
     RowOperation& row = rows_[index];
-    ASSIGN_OR_RETURN(row.location,
-                     find_row(state, lock, *state.layout, get_segments(index), row.key, mode));
+    ASSIGN_OR_RETURN(row.location, find_row(state, lock, *state.layout, get_segments(index),
+                                            row.key, mode, &buffer));
+    if (mode == LoadMode::kCachedOnly || !row.location ||
+        should_cache_lookup(state, *row.location.block))
+      continue;
+    RETURN_IF_ERROR(stored_cells_[index].read_cells(state, lock, row.location,
+                                                    row.plan->input_columns, buffer));
+    row.stored_cells = &stored_cells_[index];
   }
   return {};
 }

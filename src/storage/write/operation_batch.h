@@ -1,6 +1,7 @@
 // Decodes operations and finds their rows, a few at a time so that their cache misses overlap.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <span>
 #include <vector>
@@ -23,8 +24,8 @@ class OperationBatch {
   bool read_batch(const ColumnLayout& layout);
   bool has_failed() const { return reader_.has_failed(); }
 
-  /// Sets the location of each row, and replaces `pins` by those that keep the locations and the
-  /// tail's blocks valid. Also requires the store's writer_mutex.
+  /// Sets the location and the stored cells of each row, and replaces `pins` by those that keep the
+  /// locations and the tail's blocks valid. Also requires the store's writer_mutex.
   Result<void> locate_rows(StoreState& state, StoreLock& lock, RowsetPins& pins, LoadMode mode)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
@@ -42,7 +43,7 @@ class OperationBatch {
   /// Each step prefetches for all rows what the next step reads.
   void prefetch_rows(const Rowset* tail);
   /// The same for the disk.
-  Result<void> load_absent_candidates(StoreState& state, StoreLock& lock)
+  Result<void> load_absent_candidates(StoreState& state, StoreLock& lock, ExtentBuffer& buffer)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
   OperationReader reader_;
@@ -52,6 +53,8 @@ class OperationBatch {
   /// The segments that may hold the key of each row.
   std::vector<KeySegment> segments_;
   std::vector<size_t> segment_offsets_;
+  /// By row.
+  std::array<StoredCells, kMaxRowCount> stored_cells_;
   RowDecision decision_;
   UndoRecordBuilder undo_builder_;
 };

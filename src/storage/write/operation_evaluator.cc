@@ -251,13 +251,11 @@ Result<RowOutcome> Evaluator::evaluate_row(StoreLock& lock, const RowOperation& 
   const RowOutcome origin = changed != nullptr ? changed->origin : RowOutcome::kUpdated;
   bool is_live = origin == RowOutcome::kInserted;
   if (origin == RowOutcome::kUpdated && operation.location) {
-    RETURN_IF_ERROR(
-        load_row_pages(*state_, lock, operation.location, operation.plan->input_columns, mode));
-    if (mode == LoadMode::kCachedOnly &&
-        has_long_cell(layout, operation.location, operation.plan->program_columns)) {
+    RETURN_IF_ERROR(load_row_pages(*state_, lock, operation, mode));
+    if (mode == LoadMode::kCachedOnly && has_long_cell(layout, operation)) {
       return make_not_cached_error();
     }
-    is_live = is_row_live(layout, operation.location);
+    is_live = is_row_live(layout, operation);
   }
   if (!is_live)
     return decision.decide_absent_row(layout, operation, last_write_, state_->deleted_rows);
@@ -266,7 +264,7 @@ Result<RowOutcome> Evaluator::evaluate_row(StoreLock& lock, const RowOperation& 
       if (const auto& cell = changed_cells_[layout.get_index(column)]) return *cell;
     }
     return origin == RowOutcome::kInserted ? column.default_value
-                                           : read_latest_cell(operation.location, column);
+                                           : read_latest_cell(operation, column);
   });
 }
 

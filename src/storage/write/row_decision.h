@@ -7,6 +7,7 @@
 
 #include "storage/history/deleted_rows.h"
 #include "storage/index/key_lookup.h"
+#include "storage/write/stored_cells.h"
 #include "storage/write/write_plan.h"
 
 namespace nyala::storage {
@@ -18,6 +19,8 @@ struct RowOperation {
   const ValueView* values = nullptr;
   /// The row with the key, deleted or not. An insert sets it.
   RowLocation location;
+  /// Null, or some cells of that row.
+  const StoredCells* stored_cells = nullptr;
   /// See OperationReader.
   uint32_t negative_zero_mask = 0;
   /// One of its values, or a result of its program, may count toward the size of the row.

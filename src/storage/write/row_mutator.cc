@@ -41,8 +41,7 @@ Result<void> RowMutator::load_operation_pages(const RowOperation& operation, Loa
   const WritePlan& plan = *operation.plan;
   Block* block = operation.location.block;
   is_deferred_ = block != nullptr && should_defer(*block, plan);
-  if (is_deferred_)
-    return load_row_pages(state_, lock_, operation.location, plan.input_columns, mode);
+  if (is_deferred_) return load_row_pages(state_, lock_, operation, mode);
   if (block != nullptr) {
     if (block->deferred != nullptr) RETURN_IF_ERROR(apply_deferred_writes(*block, mode));
     RETURN_IF_ERROR(load_pages(state_, lock_, *block, plan.live_row_columns, mode));
@@ -93,7 +92,7 @@ Result<RowOutcome> RowMutator::apply_operation(RowOperation& operation) {
   lock_.assert_held(state_.mutex);
   RETURN_IF_ERROR(load_operation_pages(operation, LoadMode::kMayBlock));
   const RowLocation location = operation.location;
-  if (location && is_row_live(layout_, location)) return apply_to_live_row(operation);
+  if (location && is_row_live(layout_, operation)) return apply_to_live_row(operation);
   const RowOutcome outcome =
       decision_.decide_absent_row(layout_, operation, last_write_, state_.deleted_rows);
   if (outcome == RowOutcome::kNotFound && operation.plan->spec.locks_skipped_row) {
@@ -172,13 +171,13 @@ RowOutcome RowMutator::apply_to_live_row(const RowOperation& operation) {
   const RowLocation location = operation.location;
   const RowOutcome outcome = decision_.decide_live_row(
       layout_, operation,
-      [=](const ColumnInfo& column) { return read_latest_cell(location, column); });
+      [&](const ColumnInfo& column) { return read_latest_cell(operation, column); });
   if (outcome == RowOutcome::kSkipped && operation.plan->spec.locks_skipped_row) {
     set_cell(location, layout_.get_last_lock_column(), last_write_);
   } else if (!is_applied(outcome)) {
     return outcome;
   } else if (outcome == RowOutcome::kDeleted) {
-    const ValueView insertion_time = read_latest_cell(location, layout_.get_insertion_column());
+    const ValueView insertion_time = read_latest_cell(operation, layout_.get_insertion_column());
     state_.deleted_rows.add_row(operation.key.hash, convert_to_timestamp(insertion_time),
                                 caller_timestamp_);
     set_cell(location, layout_.get_deleted_column(), int64_t{0});

@@ -17,6 +17,9 @@ class ObservedCursor final : public BlockCursor {
   void prefetch_columns(std::span<const ColumnId> columns) override {
     cursor_->prefetch_columns(columns);
   }
+  void prefetch_rows(std::span<const ColumnId> columns, std::span<const uint16_t> rows) override {
+    cursor_->prefetch_rows(columns, rows);
+  }
   Result<const uint64_t*> read_visible_rows() override {
     return observe_result(cursor_->read_visible_rows());
   }

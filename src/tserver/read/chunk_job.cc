@@ -142,6 +142,7 @@ class ChunkJob::Worker final : public ReadWorker {
   /// Returns true at the end of the interval.
   Result<bool> read_interval(const ReadTarget& target) {
     if (!cursor_ && !block_scan_) {
+      executor_.reset();
       const KeySelection& selection = job_.selection_;
       const std::string& start_key = *job_.chunks_[target_index_].next_key;
       is_whole_tablet_ = start_key.empty() && try_open_whole_tablet(target);
@@ -152,11 +153,13 @@ class ChunkJob::Worker final : public ReadWorker {
         ASSIGN_OR_RETURN(interval_, select_ranges(selection.ranges, *target.snapshot, start_key,
                                                   interval_row_count_));
       }
+      if (interval_.is_empty() ||
+          (is_whole_tablet_ && block_scan_->get_progress().unclaimed_task_count == 0))
+        return true;
       executor_.emplace(
           job_.plan_, interval_row_count_ == 1
                           ? std::max(job_.get_resources().get_max_state_bytes(), kMinRowLimitBytes)
                           : std::max(kMinIntervalLimitBytes, 2 * job_.target_bytes_));
-      if (interval_.is_empty()) return true;
       if (!job_.uses_index_) {
         cursor_ = target.snapshot->open_cursor({interval_.ranges, interval_.keys});
       } else if (!is_whole_tablet_) {
@@ -199,8 +202,8 @@ class ChunkJob::Worker final : public ReadWorker {
     if (block_scan_) job_.add_counters(block_scan_->get_counters());
     close_interval();
     TabletChunk& chunk = job_.chunks_[target_index_];
-    job_.add_counters(executor_->get_counters());
-    const ColumnBatch rows = executor_->take_rows();
+    if (executor_) job_.add_counters(executor_->get_counters());
+    const ColumnBatch rows = executor_ ? executor_->take_rows() : ColumnBatch();
     std::string encoded_rows;
     if (rows.row_count != 0) {
       encoded_rows.reserve(nyala::get_size_bytes(rows));
