@@ -35,3 +35,8 @@ def test_a_later_use_of_a_rolled_back_key_is_no_conflict(sessions):
     session.execute("TABLE t; ROLLBACK TO s")
     other_session.execute("INSERT INTO t VALUES (-1); DELETE FROM t")
     assert_equal("COMMIT", try_statement(session, "COMMIT"))
+
+
+def test_a_duplicate_key_precedes_the_error_of_returning(sessions):
+    session, _ = sessions
+    assert_equal("23505", try_statement(session, "INSERT INTO t VALUES (1, 0) RETURNING 1 / value"))

@@ -6,6 +6,7 @@
 |---|---|---|
 | A block gives 40001 after other open or rolled-back transactions have written a million other keys of its tablet, or 2,000 an hour earlier | [Row marks](../fixed/transactions/rolled-back-write-shows-earlier-value.md) are bounded, and an evicted one covers all keys | Marks in the tablet's store would be exact, but need their own compaction |
 | A savepoint with a write and a query is rolled back, another session truncates the table or [uses the inserted key](../fixed/transactions/later-use-hides-lock-of-absent-key.md), and the commit gives 40001 | The truncation removes the history that [confirms the reads](../fixed/transactions/rolled-back-write-causes-no-conflict.md) | Accepting such a commit let a wrong total be stored |
+| An inserted row with a duplicate key and a failing `RETURNING` gives the error of `RETURNING`, not 23505 | `RETURNING` is evaluated before the key is checked | Nothing yet. The statement fails either way |
 | Since fixed: after many errors in the savepoints of a large transaction, a conflict could show as a function's own error. The commit still gives 40001 | [Predictions](../fixed/transactions/conflict-shows-as-error-in-block.md) stopped after 50,000 rows | The limit is removed. Without it, 1,000 errors among 5,000 updates took 32 s instead of 2.5 s |
 
 ## Attempts that failed
