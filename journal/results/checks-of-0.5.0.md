@@ -49,6 +49,7 @@ A model that had not written them read [tablet splits](../design/tablet-splits.m
 | Splits | After the loss of a transaction's home, its participant asked planned successors that did not exist. Its split waited for that transaction, so the tablet took no write again | Fixed |
 | Splits | With a planned split, a truncation waited until an unavailable tablet of another table had confirmed a commit | Fixed |
 | Splits | A one-tablet commit with old routes had an unknown outcome, without any fault, if it reached the parent during its deletion. Seeds 7720040 and 7730230, of 550, failed with that error | Fixed: the parent rejects an attempt that it has no record of without a log entry |
+| Migrations | The same at the deletion of a truncated or rewritten tablet, for native writes too: 40003 in 1 of 1,046 runs of a test, and in every simulated run with slow links | Fixed: any closed tablet rejects such commands, also those that it had logged before it closed. This replaces the rule for split parents |
 | Splits | Executed staged rows counted until the next flush, so a table with a large transaction every 2 s took 65 s from 1 tablet to 4 | Fixed |
 | Migrations | 40 schedules of a write, a conflicting commit on another gateway, and then a rewrite or a new check lost no update | None |
 | Row marks' capacity | Only read. This review missed that the saved mark of a waiting owner did not decode, which failed every replica at a restart | Fixed in 2973da88 |

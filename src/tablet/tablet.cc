@@ -1,5 +1,7 @@
 #include "tablet/tablet.h"
 
+#include "tablet/closed_rejection.h"
+
 #include "common/check.h"
 #include "io/resource_errors.h"
 
@@ -151,6 +153,16 @@ void Tablet::report_failure(const Error& reason) {
 
 Result<void> Tablet::propose_command(SharedBytes payload, CommandCallback on_done,
                                      ProposalClass proposal_class) {
+  if (has_final_rows(summary_) && proposal_class == ProposalClass::kNormal) {
+    if (is_writer_busy_)
+      return make_error(ErrorCode::kResourceExhausted, "closed tablet {} is busy", tablet_id_);
+    if (std::optional<CommandResult> rejection =
+            find_closed_rejection(state_, payload.get_view())) {
+      environment_.get_loop().defer_task(
+          std::bind_front(std::move(on_done), *std::move(rejection)));
+      return {};
+    }
+  }
   // The tablet may be gone by the time this runs, so it is looked up again.
   auto handle_replication_result = [&owner = owner_, tablet_id = tablet_id_,
                                     term = replica_->get_term()](const Result<void>& replicated) {
@@ -162,10 +174,9 @@ Result<void> Tablet::propose_command(SharedBytes payload, CommandCallback on_don
       must_wait && proposal_class == ProposalClass::kReserved
           ? decode_control_step(payload.get_view())
           : std::nullopt;
-  ASSIGN_OR_RETURN(
-      const LogPosition position,
-      replica_->propose_entry(std::move(payload), handle_replication_result, proposal_class));
-  proposals_.push_back({position, std::move(on_done)});
+  ASSIGN_OR_RETURN(const LogPosition position,
+                   replica_->propose_entry(payload, handle_replication_result, proposal_class));
+  proposals_.push_back({position, std::move(on_done), std::move(payload)});
   if (header &&
       (header->step == TransactionStep::kFence || header->step == TransactionStep::kForceCommit)) {
     recovery_steps_.push_back({position.index, position.term, *header});
@@ -419,6 +430,14 @@ void Tablet::publish_state() {
   const std::optional<RunningWork> previous_work = summary_.running_work;
   summary_ = state_.get_summary();
   is_work_repeated_ = summary_.running_work == previous_work;
+  if (has_final_rows(summary_)) {
+    for (Proposal& proposal : proposals_) {
+      if (auto rejection = find_closed_rejection(state_, proposal.payload.get_view())) {
+        environment_.get_loop().defer_task(std::bind_front(
+            std::exchange(proposal.on_done, [](const CommandResult&) {}), *std::move(rejection)));
+      }
+    }
+  }
   if (needs_resolution(summary_)) owner_.handle_unresolved_state(*this);
   if (!observers_.empty()) notify_observers(&summary_);
   if (descriptor_ != state_.get_descriptor()) {

@@ -69,6 +69,7 @@ class Tablet final : public StateMachine {
 
   /// Appends an encoded TabletCommand. After an error, which is one of Replica::propose_entry,
   /// `on_done` is dropped. Otherwise it later gets the command's result or kOutcomeUnknown.
+  /// A command for which find_closed_rejection has a result is not appended.
   Result<void> propose_command(SharedBytes payload, CommandCallback on_done,
                                ProposalClass proposal_class = ProposalClass::kNormal);
   /// Continues after TabletOwner::admit_apply returned false.
@@ -113,11 +114,6 @@ class Tablet final : public StateMachine {
   /// Returns StateSummary::split, also during the callbacks of the entries that follow it.
   const SplitCommand* find_split() const {
     return is_writer_busy_ ? summary_.split.get() : state_.find_split();
-  }
-  /// True if the tablet is known to have been split before any step of the attempt.
-  bool was_split_before_attempt(const TransactionHeader& header) const {
-    return !is_writer_busy_ && state_.find_split() != nullptr &&
-           !state_.get_transactions().may_have_seen_attempt(header, state_.get_summary().log_time);
   }
   bool has_flushed_split() const { return has_flushed_split_; }
   /// A split has to flush, and so would wait for a compaction. None should start while this is set.

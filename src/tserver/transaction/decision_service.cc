@@ -173,10 +173,8 @@ std::shared_ptr<CommandBatch<CommandReply>> create_step_batch(
     }
     on_response(response);
   };
-  auto batch = std::make_shared<CommandBatch<CommandReply>>(target, request.steps.size(),
-                                                            std::move(on_results));
-  if (has_operations(request.header.step)) batch->set_attempt(request.header);
-  return batch;
+  return std::make_shared<CommandBatch<CommandReply>>(target, request.steps.size(),
+                                                      std::move(on_results));
 }
 
 Result<void> validate_step_method(RpcMethod method, const TransactionRequest& request) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "tablet/closed_rejection.h"
 #include "tserver/tablet_registry.h"
 #include "tserver/timestamp/timestamp_source.h"
 
@@ -38,9 +39,6 @@ class CommandBatch : public std::enable_shared_from_this<CommandBatch<Reply>> {
     results_.reserve(command_count);
   }
 
-  /// Declares that the commands are steps of this attempt with operations.
-  void set_attempt(const TransactionHeader& header) { attempt_ = header; }
-
   /// Adds a command for `tablet_id`. If this server leads it, `make_payload` gets the Tablet and
   /// returns a Result<SharedBytes>.
   void propose_command(TabletId tablet_id, const auto& make_payload,
@@ -53,13 +51,10 @@ class CommandBatch : public std::enable_shared_from_this<CommandBatch<Reply>> {
       results_[index].failure = make_absent_tablet_error(target_.host, tablet_id);
       return;
     }
-    // The outcome of a logged step would be unknown if the tablet were deleted before it commits.
-    if (attempt_ && tablet->was_split_before_attempt(*attempt_)) {
-      results_[index].failure = find_split_error(tablet);
-      return;
-    }
-    // A split tablet still answers the other steps of transactions, from its records.
-    if (!tablet->get_replica().is_leader() || (!kHasSteps && tablet->find_split() != nullptr)) {
+    // Every replica of a closed tablet can reject a new command. A split tablet still answers the
+    // steps of transactions, from its records.
+    if ((!tablet->get_replica().is_leader() && !has_final_rows(tablet->get_summary())) ||
+        (!kHasSteps && tablet->find_split() != nullptr)) {
       set_error(index,
                 {ErrorCode::kNotLeader, fmt::format("not the leader of tablet {}", tablet_id)});
       return;
@@ -129,7 +124,6 @@ class CommandBatch : public std::enable_shared_from_this<CommandBatch<Reply>> {
   const CommandTarget target_;
 
   ResultsCallback on_results_;
-  std::optional<TransactionHeader> attempt_;
   std::vector<TabletId> tablet_ids_;
   /// A pending command has the status kFailed and no failure.
   std::vector<Reply> results_;

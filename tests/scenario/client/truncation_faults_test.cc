@@ -2,6 +2,8 @@
 // records.
 #include <gtest/gtest-spi.h>
 
+#include <deque>
+
 #include "protocol/master_conversion.h"
 #include "scenario/client/client_fixture.h"
 
@@ -80,6 +82,36 @@ TEST_P(TimedTruncationFaultTest, a_master_applies_the_saved_records_after_it_was
   session_ = client_->create_session(kProducerId);
   EXPECT_FALSE(write_batches({make_increments(0, kKeyCount)}, {.sequence = 1}).error);
   EXPECT_EQ(read_counts(), Counts{});
+}
+
+// The slow links keep entries in the log of the old tablet until it is deleted.
+TEST_P(TimedTruncationFaultTest, writes_and_commits_have_known_outcomes_during_the_deletion) {
+  start_cluster(make_count_table(1));
+  increment_rows(0, 1);
+  for (const SimulatedNode& node : cluster_->get_tservers())
+    get_simulation().set_send_delay(node.get_host_name(), (1 + GetParam()) * 1ms, 1);
+  std::deque<Client> clients;
+  std::vector<std::unique_ptr<Transaction>> transactions;
+  std::vector<decltype(session_)> sessions;
+  size_t finished_count = 0;
+  const WriteBatch batch = make_increments(0, 1);
+  start_table_change(make_truncation());
+  for (size_t round = 0; round < 100; ++round) {
+    Client& client = clients.emplace_back(*environment_, client_options_);
+    Transaction& transaction = *transactions.emplace_back(client.create_transaction());
+    check_ok(transaction.add_writes(table_, batch));
+    transaction.commit_writes({}, [&](const Result<CommitResult>& result) {
+      EXPECT_EQ(get_error_code(result), std::nullopt);
+      ++finished_count;
+    });
+    check_ok(sessions.emplace_back(client.create_session())
+                 ->submit_write(table_, {&batch, 1}, {}, [&](const WriteResult& result) {
+                   EXPECT_NE(result.outcomes[0], RowOutcome::kUnknown);
+                   ++finished_count;
+                 }));
+    get_simulation().run_for(4ms);
+  }
+  wait_until([&] { return finished_count == 2 * clients.size(); });
 }
 
 INSTANTIATE_TEST_SUITE_P(steps, TimedTruncationFaultTest, testing::Range(0, 20));

@@ -41,7 +41,7 @@ class ContinuousWriters:
             wait_until(lambda: len(self.acknowledged_ids) > 20)
             yield
             attempt_count = self.sql_attempt_count
-            wait_until(lambda: self.sql_attempt_count > attempt_count + 20)
+            wait_until(lambda: self.sql_attempt_count > attempt_count + 20 or calls[0].done())
         finally:
             is_finished.set()
         for call in calls:
