@@ -14,6 +14,7 @@
 #include "client/snapshot/cluster_clock.h"
 #include "client/snapshot/lease.h"
 #include "client/snapshot/timestamp_client.h"
+#include "client/transaction/vote_latency.h"
 #include "client/write/write_pipeline.h"
 #include "protocol/master_client.h"
 
@@ -125,6 +126,7 @@ struct Context {
   std::function<std::unique_ptr<SnapshotLease>(LeaseDescription)> start_lease;
   /// The next attempt of each coordinator ID whose earlier attempts have all resolved.
   std::vector<TransactionId> idle_coordinators;
+  VoteLatency vote_latency;
   OperationTable operations;
 };
 

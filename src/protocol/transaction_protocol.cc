@@ -7,6 +7,7 @@ namespace nyala {
 void visit_fields(auto& codec, MessageOf<TransactionRequest> auto& value) {
   codec.code_fields(value.timeout, value.header, value.steps, value.issued);
   visit_trailing_fields(codec, value.header);
+  codec.code_fields(value.header.min_commit_time);
 }
 void visit_fields(auto& codec, MessageOf<TransactionResponse> auto& value) {
   codec.code_fields(value.server_clock, value.tablets, value.replies, value.errors,

@@ -72,6 +72,9 @@ struct TransactionHeader {
   std::optional<Timestamp> applied_catalog_time;
   /// For kPrepare with locks_all_keys: see CommitOptions::min_write_versions.
   std::map<TableId, uint32_t> min_write_versions;
+  /// For kPrepare: the commit timestamp will not be lower, so earlier work and snapshots need not
+  /// wait for the decision. It need not be issued yet. Zero if the operations have a MarkRequest.
+  Timestamp min_commit_time;
 };
 
 constexpr RpcMethod get_step_method(const TransactionHeader& header) {

@@ -35,7 +35,8 @@ void write_fields(ByteWriter& writer, const TransactionCommand& command) {
   FieldEncoder encoder(writer);
   encoder.code_fields(command.header, command.step);
   visit_trailing_fields(encoder, command.header);
-  encoder.code_fields(command.holds_rejected_work, command.max_mark_bytes);
+  encoder.code_fields(command.holds_rejected_work, command.max_mark_bytes,
+                      command.header.min_commit_time);
 }
 
 void write_fields(ByteWriter&, const CloseCommand&) {}
@@ -52,8 +53,10 @@ TransactionCommand read_transaction_command(ByteReader& reader) {
   decoder.code_fields(command.header, command.step);
   if (!decoder.get_reader().is_at_end()) visit_trailing_fields(decoder, command.header);
   command.holds_rejected_work = false;
-  if (!decoder.get_reader().is_at_end())
-    decoder.code_fields(command.holds_rejected_work, command.max_mark_bytes);
+  if (!decoder.get_reader().is_at_end()) {
+    decoder.code_fields(command.holds_rejected_work, command.max_mark_bytes,
+                        command.header.min_commit_time);
+  }
   if (decoder.get_reader().has_failed()) reader.mark_failed();
   return command;
 }

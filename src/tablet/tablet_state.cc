@@ -11,8 +11,9 @@ namespace {
 
 /// Version 2 added the transactions and the pending descriptor, version 3 the last write time,
 /// version 4 the position within partly applied operations, version 5 the producers' files,
-/// version 6 the aborted bodies, version 7 the split, version 8 the origin, and version 9 the term.
-constexpr uint8_t kFormatVersion = 9;
+/// version 6 the aborted bodies, version 7 the split, version 8 the origin, version 9 the term, and
+/// version 10 Work::min_commit_time.
+constexpr uint8_t kFormatVersion = 10;
 /// Smaller records of producers stay in memory, and are part of each flush.
 constexpr size_t kMinSpilledBytes = 16 << 10;
 /// The cost of executing held work, apart from its operations.
@@ -468,9 +469,9 @@ Result<void> TabletState::execute_queue(ApplyMode mode, size_t& remaining_bytes,
 void TabletState::finish_entry() {
   if (is_split_) return;
   store_->set_caller_buffer_bytes(get_spilled_bytes());
-  const Timestamp first_undecided_time = transactions_.get_queue().get_first_undecided_time();
-  store_->advance_log_time(std::min(log_time_, first_undecided_time));
-  if (pending_descriptor_ && first_undecided_time == kMaxTimestamp) {
+  const WorkQueue& queue = transactions_.get_queue();
+  store_->advance_log_time(std::min(log_time_, queue.get_first_unexecuted_time()));
+  if (pending_descriptor_ && queue.get_first_undecided_time() == kMaxTimestamp) {
     store_->alter_schema(*pending_descriptor_->schema);
     set_descriptor(*std::exchange(pending_descriptor_, {}));
     update_history_policy();
@@ -586,6 +587,7 @@ StateSummary TabletState::get_summary() const {
       .next_lease_expiry = leases_.get_next_expiry(),
       .first_unexecuted_time = std::min(queue.get_first_unexecuted_time(), first_discarded_time_),
       .first_undecided_time = queue.get_first_undecided_time(),
+      .has_undecided_ddl = queue.has_undecided_ddl(),
       .max_commit_time = transactions_.get_max_commit_time(),
       .catalog_commit_time = catalog_commit_time_,
       .close_time = transactions_.get_close_time(),

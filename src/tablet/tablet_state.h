@@ -39,6 +39,8 @@ struct StateSummary {
   Timestamp first_unexecuted_time = kMaxTimestamp;
   /// The timestamp of the first prepare without a decision.
   Timestamp first_undecided_time = kMaxTimestamp;
+  /// That prepare is of a transaction with DDL, which excludes all others.
+  bool has_undecided_ddl = false;
   /// Of the transactions with several tablets. Another tablet may have shown it to a reader.
   Timestamp max_commit_time;
   /// The same for those that included DDL.

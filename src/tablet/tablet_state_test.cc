@@ -260,6 +260,31 @@ TEST_F(SlicedApplyTest, applies_each_row_of_a_transaction_once) {
   EXPECT_EQ(check_ok(apply_command(command)).transaction->outcomes, expected_outcomes_);
 }
 
+TEST_F(TabletTransactionTest, a_prepare_blocks_only_the_work_from_its_min_commit_time_on) {
+  const Timestamp min_commit_time = add_duration(now_, 10ms);
+  std::string groups;
+  append_group(groups, {.operations = encode_increment(7)});
+  check_ok(apply_command(TransactionCommand{
+      {.step = kPrepare, .id = kFirstId, .attempt_time = now_, .min_commit_time = min_commit_time},
+      {.schema_version = 1, .operations = SharedBytes(std::move(groups))}}));
+  const Timestamp prepare_time = now_;
+  flush_and_reopen_state();
+  EXPECT_EQ(state_->get_summary().first_undecided_time, prepare_time);
+  EXPECT_EQ(state_->get_summary().first_unexecuted_time, min_commit_time);
+
+  check_ok(apply_increment(1));
+  EXPECT_EQ(execute_blocked_work().at(0).result->commit_timestamp, now_);
+  check_ok(apply_increment(2, 8ms));
+  ASSERT_EQ(now_, min_commit_time);
+  EXPECT_FALSE(state_->has_executable_work());
+
+  const TransactionCommand early_commit{
+      {.step = kCommit, .id = kFirstId, .attempt_time = now_, .timestamp = min_commit_time - 1}};
+  EXPECT_EQ(apply_command(early_commit).error_or(Error{}).code, ErrorCode::kInvalidArgument);
+  apply_step(kCommit, kFirstId, min_commit_time);
+  EXPECT_EQ(execute_blocked_work().size(), 2);
+}
+
 TEST_F(TabletTransactionTest, answers_a_blocked_mark_after_the_votes_that_it_missed_are_decided) {
   const auto make_step = [](std::string_view operations) {
     std::string groups;

@@ -143,9 +143,9 @@ TimestampClient::PendingFetch TimestampClient::fetch_snapshot(Timestamp min_time
 }
 
 TimestampClient::PendingFetch TimestampClient::fetch_for_writes(
-    std::move_only_function<void(const IssuedTimestamp&)> on_result) {
+    std::move_only_function<void(const IssuedTimestamp&)> on_result, Timestamp min_timestamp) {
   const PendingFetch token = std::make_shared<bool>();
-  impl_->fetch_timestamp(token, {}, impl_->scheduler.get_time() + kWriteFetchTimeout,
+  impl_->fetch_timestamp(token, min_timestamp, impl_->scheduler.get_time() + kWriteFetchTimeout,
                          [on_result = std::move(on_result)](const auto& result) mutable {
                            on_result(result ? convert_result(*result) : IssuedTimestamp{});
                          });

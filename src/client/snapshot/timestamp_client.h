@@ -27,7 +27,8 @@ class TimestampClient {
   /// Returns WriteRequest::issued for the writes that began before this call. If that takes long,
   /// it is empty, and their leaders fetch instead.
   [[nodiscard]] PendingFetch fetch_for_writes(
-      std::move_only_function<void(const IssuedTimestamp&)> on_result);
+      std::move_only_function<void(const IssuedTimestamp&)> on_result,
+      Timestamp min_timestamp = {});
   /// Returns the response to kSharedFetchMethod.
   [[nodiscard]] PendingFetch fetch_for_client(Timestamp min_timestamp, Duration timeout,
                                               Callback<SharedBytes> on_result);

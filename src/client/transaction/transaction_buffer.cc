@@ -177,6 +177,7 @@ Result<void> TransactionBuffer::add_writes(const TableHandle& table, const Write
   }
   row_count_ = row_count;
   ++batch_count_;
+  has_mark_request_ |= batch.spec.mark.action != MarkAction::kNone;
   return {};
 }
 
@@ -249,6 +250,7 @@ void TransactionBuffer::clear_rows() {
   positions_.clear();
   owners_.clear();
   batch_count_ = 0;
+  has_mark_request_ = false;
   row_count_ = total_bytes_ = buffered_bytes_ = 0;
 }
 

@@ -73,6 +73,7 @@ class TransactionBuffer {
 
   uint64_t get_row_count() const { return row_count_; }
   size_t get_buffered_bytes() const { return buffered_bytes_; }
+  bool has_mark_request() const { return has_mark_request_; }
   bool has_staged_chunks() const { return total_bytes_ != buffered_bytes_; }
   /// True if the buffered rows do not fit the prepare entries, or should not be sent repeatedly.
   bool has_chunks_to_stage() const;
@@ -96,6 +97,7 @@ class TransactionBuffer {
   /// The distinct specs of each table. Empty with ClientOptions::ignores_sql_rules.
   std::map<TableId, std::vector<WriteSpec>> checked_specs_;
   uint32_t batch_count_ = 0;
+  bool has_mark_request_ = false;
   /// The Router::get_division_count at the last divide_tablets.
   uint64_t division_count_ = 0;
   uint64_t row_count_ = 0;

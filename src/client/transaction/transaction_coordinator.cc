@@ -44,6 +44,7 @@ TransactionCoordinator::TransactionCoordinator(Context& context)
       buffer_(context),
       deadline_timer_(context.scheduler),
       vote_timer_(context.scheduler),
+      issue_timer_(context.scheduler),
       ping_timer_(context.scheduler),
       progress_timer_(context.scheduler) {}
 
@@ -215,9 +216,8 @@ void TransactionCoordinator::finish_call(Result<CommitResult> result) {
   context_.operations.remove_operation(call->operation_id);
   phase_ = Phase::kIdle;
   fan_out_.reset();
-  fetch_.reset();
   deadline_timer_.cancel_timer();
-  vote_timer_.cancel_timer();
+  stop_voting();
   ping_timer_.cancel_timer();
   progress_timer_.cancel_timer();
   if (call->is_commit || !result) {
@@ -387,7 +387,10 @@ bool TransactionCoordinator::needs_votes() {
 
 void TransactionCoordinator::start_attempt() {
   rejection_.reset();
-  call_->commit_time = {};
+  call_->commit_time = call_->min_commit_time = {};
+  call_->prepare_start_time.reset();
+  call_->awaits_votes = true;
+  call_->awaits_min_commit_time = false;
   call_->replies.assign(buffer_.get_tablets().size(), {});
   const auto has_other_leader = [this](const BufferedTablet& buffered) {
     return buffered.tablet->leader != buffer_.get_tablets()[0].tablet->leader;
@@ -395,6 +398,7 @@ void TransactionCoordinator::start_attempt() {
   if (std::ranges::any_of(buffer_.get_tablets(), has_other_leader)) {
     fetch_ = context_.timestamps.fetch_for_writes([this](const IssuedTimestamp& issued) {
       call_->issued = issued;
+      choose_min_commit_time();
       collect_votes();
     });
     return;
@@ -426,6 +430,37 @@ void TransactionCoordinator::execute_on_tablet() {
               if (is_aborted) is_attempt_open_ = false;
               handle_rejection(result.error());
             });
+}
+
+void TransactionCoordinator::choose_min_commit_time() {
+  // A mark must wait for the decision of each earlier vote that has checked the marks.
+  if (!call_->issued.timestamp || id_.sequence != first_sequence_ || buffer_.has_mark_request() ||
+      buffer_.has_staged_chunks() || call_->options.decide_in_catalog) {
+    return;
+  }
+  call_->prepare_start_time = context_.scheduler.get_time();
+  const Duration delay = context_.environment.should_inject_fault("client.late_commit_time")
+                             ? VoteLatency::kMaxEstimate
+                             : context_.vote_latency.get_estimate();
+  if (delay == 0s) return;
+  // Less than `delay`, so that physical time catches up with a cluster time that is ahead of it.
+  call_->min_commit_time = add_duration(call_->issued.timestamp, delay * 7 / 8);
+  call_->commit_time = call_->min_commit_time;
+  call_->awaits_min_commit_time = true;
+  // A fetch without a minimum usually suffices by then, and all sessions of a gateway share it.
+  issue_timer_.start_timer(delay, [this] { issue_min_commit_time({}); });
+}
+
+void TransactionCoordinator::issue_min_commit_time(Timestamp min_timestamp) {
+  fetch_ = context_.timestamps.fetch_for_writes(
+      [this](const IssuedTimestamp& issued) {
+        // vote_timer_ ends the repetitions.
+        if (issued.timestamp < call_->min_commit_time)
+          return issue_min_commit_time(call_->min_commit_time);
+        call_->awaits_min_commit_time = false;
+        decide_if_ready();
+      },
+      min_timestamp);
 }
 
 void TransactionCoordinator::collect_votes() {
@@ -467,8 +502,10 @@ void TransactionCoordinator::send_prepares(const SharedBytes& all, const SharedB
   std::vector<uint32_t> positions(std::from_range, std::span(unprepared).last(tablet_count));
   unprepared.resize(unprepared.size() - tablet_count);
   start_vote_timer();
+  TransactionHeader header = make_header(TransactionStep::kPrepare);
+  header.min_commit_time = call_->min_commit_time;
   send_step(buffer_.make_tablet_set(positions),
-            {.header = make_header(TransactionStep::kPrepare),
+            {.header = std::move(header),
              .fill_step =
                  [this, positions, all, home](uint32_t index, TabletStep& step) {
                    fill_operations(positions[index], step);
@@ -482,11 +519,25 @@ void TransactionCoordinator::send_prepares(const SharedBytes& all, const SharedB
             [this, all, home](const Result<void>& result) {
               if (!result) return handle_rejection(result.error());
               if (!call_->unprepared_positions.empty()) return send_prepares(all, home);
-              vote_timer_.cancel_timer();
-              phase_ = Phase::kCommitting;
-              if (call_->options.decide_in_catalog) return decide_in_catalog();
-              send_commit();
+              call_->awaits_votes = false;
+              if (const auto start_time = call_->prepare_start_time)
+                context_.vote_latency.add_sample(context_.scheduler.get_time() - *start_time);
+              decide_if_ready();
             });
+}
+
+void TransactionCoordinator::stop_voting() {
+  vote_timer_.cancel_timer();
+  issue_timer_.cancel_timer();
+  fetch_.reset();
+}
+
+void TransactionCoordinator::decide_if_ready() {
+  if (call_->awaits_votes || call_->awaits_min_commit_time) return;
+  stop_voting();
+  phase_ = Phase::kCommitting;
+  if (call_->options.decide_in_catalog) return decide_in_catalog();
+  send_commit();
 }
 
 void TransactionCoordinator::send_pings() {
@@ -496,7 +547,7 @@ void TransactionCoordinator::send_pings() {
 
 void TransactionCoordinator::handle_rejection(const Error& error) {
   phase_ = Phase::kUndecided;
-  vote_timer_.cancel_timer();
+  stop_voting();
   if (rejection_ && rejection_->second.rejection) {
     auto& [position, reply] = *rejection_;
     const TableId table_id = buffer_.get_tablets()[position].tablet->table->routes->table->id;
@@ -617,7 +668,7 @@ void TransactionCoordinator::close_attempt() {
 
 void TransactionCoordinator::send_abort(bool reserves_keys, bool keeps_staged_chunks,
                                         Callback<void> on_done) {
-  vote_timer_.cancel_timer();
+  stop_voting();
   ping_timer_.cancel_timer();
   StepOptions options{.header = make_header(TransactionStep::kAbort)};
   options.header.keeps_staged_chunks = keeps_staged_chunks;

@@ -63,6 +63,13 @@ class TransactionCoordinator final : public Transaction {
     /// Of the current attempt.
     IssuedTimestamp issued;
     Timestamp commit_time;
+    /// See TransactionHeader::min_commit_time.
+    Timestamp min_commit_time;
+    /// Set if the attempt counts toward Context::vote_latency.
+    std::optional<MonotonicTime> prepare_start_time;
+    /// The decision follows once both are false.
+    bool awaits_votes = false;
+    bool awaits_min_commit_time = false;
     std::vector<TransactionReply> replies;
     /// Ends the callbacks of this call.
     Lifetime lifetime;
@@ -89,11 +96,18 @@ class TransactionCoordinator final : public Transaction {
   Result<bool> accept_reply(uint32_t position, TransactionReply& reply,
                             TransactionState expected_state);
   void execute_on_tablet();
+  /// Promises a commit timestamp near the expected time of the decision. Requires Call::issued.
+  void choose_min_commit_time();
+  /// Fetches until Call::min_commit_time is issued. `min_timestamp` is that of the first fetch.
+  void issue_min_commit_time(Timestamp min_timestamp);
   void collect_votes();
   /// Prepares the tablets of the next round. The arguments are the encoded participants for the
   /// home, and for the other tablets.
   void send_prepares(const SharedBytes& all, const SharedBytes& home);
   void start_vote_timer();
+  /// Ends the timers and the fetch that precede a decision.
+  void stop_voting();
+  void decide_if_ready();
   void send_pings();
   /// Tells the leaders of the tablets with staged chunks to keep them, and then runs `on_done`.
   void renew_staged_chunks(Task on_done);
@@ -142,6 +156,7 @@ class TransactionCoordinator final : public Transaction {
   TimestampClient::PendingFetch fetch_;
   Timer deadline_timer_;
   Timer vote_timer_;
+  Timer issue_timer_;
   Timer ping_timer_;
   Timer progress_timer_;
 };

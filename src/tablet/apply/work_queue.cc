@@ -44,7 +44,8 @@ Work make_transaction_work(const TransactionHeader& header) {
           .age = header.timestamp,
           .locks_all_keys = header.locks_all_keys && header.step == TransactionStep::kPrepare,
           .applied_catalog_time = header.applied_catalog_time,
-          .min_write_versions = header.min_write_versions};
+          .min_write_versions = header.min_write_versions,
+          .min_commit_time = header.min_commit_time};
 }
 
 bool checks_key_of(const Work& checker, const Work& other) {
@@ -76,9 +77,23 @@ Timestamp WorkQueue::get_first_undecided_time() const {
   return prepared_.empty() ? kMaxTimestamp : prepared_.begin()->first;
 }
 
+// Such work conflicts with all other, so it is the only one.
+bool WorkQueue::has_undecided_ddl() const {
+  if (prepared_.empty()) return false;
+  const Work& work = prepared_.begin()->second;
+  return work.locks_all_keys || work.body.removes_tablet;
+}
+
+Timestamp WorkQueue::find_min_commit_time(Timestamp limit) const {
+  for (const auto& [prepare_time, work] : prepared_) {
+    if (prepare_time >= limit) break;
+    limit = std::min(limit, std::max(prepare_time, work.min_commit_time));
+  }
+  return limit;
+}
+
 Timestamp WorkQueue::get_first_unexecuted_time() const {
-  return std::min(get_first_undecided_time(),
-                  ordered_.empty() ? kMaxTimestamp : ordered_.begin()->first.first);
+  return find_min_commit_time(ordered_.empty() ? kMaxTimestamp : ordered_.begin()->first.first);
 }
 
 bool WorkQueue::has_conflict(const Work& work) const {
@@ -166,7 +181,9 @@ void WorkQueue::resume_parked_work(Timestamp timestamp) {
 }
 
 bool WorkQueue::has_executable_work() const {
-  return !ordered_.empty() && ordered_.begin()->first.first < get_first_undecided_time();
+  if (ordered_.empty()) return false;
+  const Timestamp timestamp = ordered_.begin()->first.first;
+  return timestamp < find_min_commit_time(timestamp + 1);
 }
 
 WorkQueue::OrderedWork::value_type* WorkQueue::find_executable_work() {

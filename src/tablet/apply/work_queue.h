@@ -26,10 +26,11 @@ struct Work {
   TransactionBody body;
   /// The body's checks still have to pass.
   bool needs_verification = false;
-  /// For these three, see TransactionHeader.
+  /// For these four, see TransactionHeader.
   bool locks_all_keys = false;
   std::optional<Timestamp> applied_catalog_time;
   std::map<TableId, uint32_t> min_write_versions;
+  Timestamp min_commit_time;
   /// Computed when it is first needed, which a stream of unchecked rows never does.
   mutable std::shared_ptr<const ReadWriteSet> read_write_set;
 
@@ -45,7 +46,8 @@ bool checks_key_of(const Work& checker, const Work& other);
 bool reserves_key_of(const Work& reservation, const Work& other);
 
 /// A function of the log alone. Work executes in the order of its final timestamp, which for a
-/// prepared transaction is unknown but at least that of its prepare entry.
+/// prepared transaction is unknown but at least that of its prepare entry, and its
+/// min_commit_time.
 ///
 /// The checked keys of prepared transactions and reservations are locked. Work of one tablet that
 /// needs a locked key is *parked*, and takes the timestamp of the entry that releases the key.
@@ -60,8 +62,10 @@ class WorkQueue {
   bool is_empty() const {
     return prepared_.empty() && ordered_.empty() && reservations_.empty() && parked_.empty();
   }
-  /// These two return kMaxTimestamp if there is none.
+  /// Returns the timestamp of the first undecided prepare entry, or kMaxTimestamp.
   Timestamp get_first_undecided_time() const;
+  bool has_undecided_ddl() const;
+  /// Returns the lowest timestamp at which prepared or ordered work can execute, or kMaxTimestamp.
   Timestamp get_first_unexecuted_time() const;
   size_t get_memory_bytes() const { return memory_bytes_; }
 
@@ -100,6 +104,8 @@ class WorkQueue {
   friend struct SavedTransactions;
 
   bool is_locked_out(const Work& work) const;
+  /// Returns the lowest commit timestamp that prepared work can get, or `limit` if that is lower.
+  Timestamp find_min_commit_time(Timestamp limit) const;
 
   std::map<Timestamp, Work> prepared_;
   OrderedWork ordered_;

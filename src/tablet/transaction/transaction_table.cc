@@ -394,10 +394,12 @@ Result<void> TransactionTable::commit_work(const Step& step) {
   if (record.is_fenced && step.header.step == TransactionStep::kCommit) return {};
   const Timestamp prepare_time = record.reply.timestamp;
   const Timestamp commit_time = step.header.timestamp;
-  if (commit_time < prepare_time || commit_time >= step.timestamp) {
+  const Timestamp min_commit_time =
+      std::max(prepare_time, queue_.get_prepared_work().at(prepare_time).min_commit_time);
+  if (commit_time < min_commit_time || commit_time >= step.timestamp) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "the commit timestamp is out of range: commit={} prepare={} entry={}",
-                      commit_time, prepare_time, step.timestamp);
+                      "the commit timestamp is out of range: commit={} minimum={} entry={}",
+                      commit_time, min_commit_time, step.timestamp);
   }
   Work work = queue_.take_prepared_work(prepare_time);
   // The execution of a discarded body fails the replica, which has then lost a file that it needs.

@@ -92,7 +92,7 @@ void ReadService::confirm_leadership(const LatestSnapshotRequest& request, RpcRe
                    send_response = std::move(send_response)](Result<ReadGrant> grant) mutable {
     if (!grant) return responder.send_error(grant.error());
     wait_for_decisions(resources_.environment.get_loop(), registry_, tablet_ids, *std::move(grant),
-                       WaitTarget::kDecided, std::move(send_response));
+                       WaitTarget::kDdlDecided, std::move(send_response));
   };
   host_.confirm_leadership(request.tablets, std::min(request.timeout, kMaxSnapshotWait),
                            std::move(on_grant));
@@ -263,7 +263,8 @@ void ReadService::wait_for_execution(std::unique_ptr<Read> read, Result<ReadGran
     handle_grant(std::move(read), std::move(executed));
   };
   wait_for_decisions(resources_.environment.get_loop(), registry_, tablet_ids, *std::move(grant),
-                     WaitTarget::kExecuted, std::move(on_executed));
+                     must_be_latest ? WaitTarget::kDecidedAndExecuted : WaitTarget::kExecuted,
+                     std::move(on_executed));
 }
 
 void ReadService::raise_snapshot(std::unique_ptr<Read> read, ReadGrant grant, Timestamp timestamp) {

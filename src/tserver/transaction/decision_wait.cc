@@ -19,13 +19,15 @@ struct AwaitedTablet {
 
 bool has_reached_target(const StateSummary& summary, LogIndex min_applied_index,
                         Timestamp timestamp, WaitTarget target) {
-  return summary.applied_index >= min_applied_index &&
-         timestamp < (target == WaitTarget::kDecided ? summary.first_undecided_time
-                                                     : summary.first_unexecuted_time);
+  if (summary.applied_index < min_applied_index) return false;
+  const bool is_decided = timestamp < summary.first_undecided_time;
+  if (target == WaitTarget::kDdlDecided) return is_decided || !summary.has_undecided_ddl;
+  return timestamp < summary.first_unexecuted_time &&
+         (is_decided || target == WaitTarget::kExecuted);
 }
 
 LogIndex get_min_applied_index(const Tablet& tablet, WaitTarget target) {
-  if (target == WaitTarget::kExecuted || tablet.has_applied_earlier_terms()) return {};
+  if (target != WaitTarget::kDdlDecided || tablet.has_applied_earlier_terms()) return {};
   return tablet.get_replica().get_commit_index();
 }
 

@@ -9,11 +9,14 @@
 namespace nyala {
 
 enum class WaitTarget : uint8_t {
-  /// Every transaction that the tablet had voted for at the grant's timestamp is decided. For a
-  /// grant of ReplicaHost::confirm_leadership.
-  kDecided,
+  /// Every transaction with DDL that the tablet had voted for at the grant's timestamp is decided.
+  /// For a grant of ReplicaHost::confirm_leadership.
+  kDdlDecided,
   /// All work at or below the grant's timestamp has executed. For a grant of safe time.
   kExecuted,
+  /// Also, every transaction that the tablet had voted for by then is decided, because another
+  /// tablet may have shown its commit. For a grant of ReplicaHost::wait_until_latest.
+  kDecidedAndExecuted,
 };
 
 /// Gets the grant, and the greatest StateSummary::max_commit_time of the tablets that it covers.

@@ -3,6 +3,7 @@
 
 #include "common/limits.h"
 #include "protocol/master_conversion.h"
+#include "protocol/transaction_protocol.h"
 #include "scenario/client/client_fixture.h"
 
 namespace nyala {
@@ -179,6 +180,41 @@ TEST_F(TransactionTest, resolves_a_commit_whose_client_dies_at_any_time) {
   }
   EXPECT_GT(applied_count, 0);
   EXPECT_GT(aborted_count, 0);
+}
+
+TEST_F(TransactionTest, a_snapshot_before_the_expected_decision_does_not_wait_for_it) {
+  start_cluster(make_count_table(2));
+  ASSERT_NE(&find_leader(0), &find_leader(1));
+  const int64_t key = find_key(0);
+  get_simulation().set_send_delay(find_leader(1).get_host_name(), 20ms, 1);
+  Committer& committer = start_commit(make_increments(0, 30));
+  constexpr int kCommitCount = 8;
+  for (int index = 0; index < kCommitCount; ++index) {
+    wait_until([&] { return committer.result.has_value(); });
+    check_ok(*std::exchange(committer.result, {}));
+    check_ok(committer.transaction->add_writes(table_, make_increments(0, 30)));
+    committer.transaction->commit_writes(
+        {}, [&committer](Result<CommitResult> result) { committer.result = std::move(result); });
+  }
+  get_simulation().run_for(10ms);
+  committer.machine->kill_process();
+
+  const auto measure_read = [&] {
+    ScanPlan plan = make_plan();
+    append_key_column(plan.keys.emplace().emplace_back(), key);
+    const SnapshotTarget target{table_, &plan};
+    const MonotonicTime start_time = get_time();
+    const Snapshot snapshot = check_ok(run_operation<Snapshot>(
+        [&](auto on_result) { client_->get_latest_snapshot({&target, 1}, on_result); }));
+    Counts counts;
+    for (const auto& batch : check_ok(collect_rows(plan, {.snapshot = snapshot})).batches)
+      add_rows(counts, batch);
+    EXPECT_EQ(counts[key], kCommitCount);
+    return get_time() - start_time;
+  };
+  EXPECT_LT(measure_read(), kCoordinatorTimeout / 4);
+  get_simulation().run_for(100ms);
+  EXPECT_GT(measure_read(), kCoordinatorTimeout / 4);
 }
 
 /// The parameter is the replication factor.
