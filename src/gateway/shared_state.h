@@ -10,6 +10,7 @@
 #include "common/ids.h"
 #include "gateway/catalog/applied_commits.h"
 #include "gateway/postgres.h"
+#include "gateway/statement_admission.h"
 
 extern "C" {
 #include <datatype/timestamp.h>
@@ -87,6 +88,7 @@ struct SharedState {
   /// Serializes the writers of the table cache.
   LWLock* table_cache_lock = nullptr;
   CircuitBreakerTable avoidance_table;
+  AdmissionState admission;
   std::array<TableSlot, 16384> table_slots;
   std::array<std::atomic<uint64_t>, 16384> sequence_lock_counts;
   /// By ProcNumber. See pb::SessionCounts.

@@ -85,6 +85,8 @@ struct SessionContext {
   Timestamp last_commit_timestamp;
   uint64_t conflict_count = 0;
   bool may_have_held_cursors = false;
+  /// acquire_statement_slot has run since the last ReadyForQuery.
+  bool is_admitted = false;
   SignalFlags signal_flags;
   ModuleState<QueryIndex> queries;                     // context/query_context.cc
   ModuleState<SessionCatalogView> catalog_view;        // catalog/catalog_use.cc

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "client/transaction.h"
+#include "common/process/machine_resources.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/postgres.h"
 
@@ -53,7 +54,18 @@ void assign_snapshot_timestamp(const char* text, void* /*extra*/) {
   settings.snapshot_timestamp = timestamp;
 }
 
+/// Enough for large batches on the servers, and for a long round trip.
+int get_default_statement_limit() {
+  constexpr size_t kStatementsPerCpu = 64;
+  constexpr size_t kMinLimit = 512;
+  return static_cast<int>(std::max(kMinLimit, kStatementsPerCpu * get_available_cpu_count()));
+}
+
 void define_cluster_settings() {
+  DefineCustomIntVariable("nyala.max_active_statements",
+                          "The number of running statements from which new ones wait.", nullptr,
+                          &settings.max_active_statements, get_default_statement_limit(), 1,
+                          INT_MAX, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
   DefineCustomStringVariable("nyala.master_addresses", "The masters, as host:port,host:port.",
                              nullptr, &settings.master_addresses, "", PGC_POSTMASTER, 0, nullptr,
                              nullptr, nullptr);

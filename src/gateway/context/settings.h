@@ -13,6 +13,7 @@ struct GatewaySettings {
   char* master_addresses = nullptr;
   /// Only a request. The masters decide whether the gateway is the primary.
   bool is_primary_gateway = false;
+  int max_active_statements = 0;
 
   bool is_pushdown_enabled = true;
   /// -1 disables distributed queries.

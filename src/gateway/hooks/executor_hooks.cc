@@ -24,6 +24,7 @@ void start_in_postgres(const ExecutorStartCall& call) {
 }
 
 void dispatch_executor_start(QueryDesc* query, int flags) {
+  admit_statement();
   // The earlier statements of a pipeline precede every step.
   run_steps<resolve_before_start, run_in_nested_context,
             // A cached plan is valid for the invalidations so far, and the next step processes
@@ -59,7 +60,7 @@ void run_in_postgres(const ExecutorRunCall& call) {
 
 void dispatch_executor_run(QueryDesc* query, ScanDirection direction, uint64 row_limit) {
   const ExecutorRunCall call{query, direction, row_limit};
-  intercept_replies();
+  admit_statement();
   run_steps<
       // The portal may be older than those statements.
       resolve_before_run,

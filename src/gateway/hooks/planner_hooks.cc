@@ -14,6 +14,7 @@
 #include "gateway/write/pipeline/pipelined_writes.h"
 #include "gateway/write/planner/with_clause.h"
 #include "gateway/write/planner/write_planner.h"
+#include "gateway/write/retry/client_protocol.h"
 
 extern "C" {
 #include <optimizer/paths.h>
@@ -27,6 +28,7 @@ namespace {
 
 /// The steps change different nodes, so their order does not matter.
 void dispatch_analyzed_query(ParseState* state, Query* query, JumbleState* jumble_state) {
+  admit_statement();
   resolve_before_preparing();
   assign_range_parameter_types(state, query);
   previous_hook<post_parse_analyze_hook>(state, query, jumble_state);
@@ -47,6 +49,7 @@ PlannedStmt* plan_in_postgres(const PlannerCall& call) {
 PlannedStmt* dispatch_planner(Query* query, const char* query_string, int cursor_options,
                               ParamListInfo parameters) {
   const PlannerCall call{query, query_string, cursor_options, parameters};
+  admit_statement();
   return run_steps<
       // The earlier statements of a pipeline precede every step.
       resolve_before_planning,

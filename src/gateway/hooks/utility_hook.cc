@@ -33,7 +33,7 @@ void dispatch_utility(PlannedStmt* planned, const char* query_string, bool is_re
                       QueryCompletion* completion) {
   const UtilityCall call{planned,    query_string, is_read_only_tree, context,
                          parameters, environment,  destination,       completion};
-  intercept_replies();
+  admit_statement();
   run_steps<
       // The earlier statements of a pipeline precede every step.
       resolve_before_utility,

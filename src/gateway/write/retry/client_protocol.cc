@@ -7,6 +7,7 @@
 
 #include "gateway/context/backend_context.h"
 #include "gateway/context/statement_context.h"
+#include "gateway/statement_admission.h"
 #include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
@@ -91,6 +92,7 @@ int put_message(char type, const char* data, size_t size_bytes) {
     BufFileWrite(buffered_copy_output, data, size_bytes);
     return 0;
   }
+  if (type == PqMsg_ReadyForQuery) release_statement_slot();
   if (type == PqMsg_ErrorResponse && replies.is_committing_at_sync)
     replies.buffered_completion_bytes = 0;
   send_buffered_completion();
@@ -154,14 +156,6 @@ void send_copy_output(BufFile* output) {
   }
 }
 
-}  // namespace
-
-void record_commit_start() {
-  ClientReplies& replies = get_replies();
-  replies.is_committing_at_sync =
-      replies.buffered_completion_bytes != 0 && debug_query_string == nullptr;
-}
-
 void intercept_replies() {
   ClientReplies& replies = get_replies();
   if (replies.socket_methods != nullptr || MyProcPort == nullptr) return;
@@ -173,6 +167,19 @@ void intercept_replies() {
     return get_replies().socket_methods->flush();
   };
   PqCommMethods = &methods;
+}
+
+}  // namespace
+
+void record_commit_start() {
+  ClientReplies& replies = get_replies();
+  replies.is_committing_at_sync =
+      replies.buffered_completion_bytes != 0 && debug_query_string == nullptr;
+}
+
+void admit_statement() {
+  intercept_replies();
+  acquire_statement_slot();
 }
 
 // Some drivers send Flush or Close between Execute and Sync. PostgreSQL can peek at only one byte,

@@ -15,8 +15,9 @@ namespace nyala {
 /// completion of the last statement, if that has not been sent. Drivers expect an error to belong
 /// to a statement.
 void record_commit_start();
-/// Call it before a statement runs. Does nothing after the first call, or without a client.
-void intercept_replies();
+/// Call it before a statement runs. Intercepts the replies, and acquires the session's statement
+/// slot until the next ReadyForQuery. Does nothing without a client.
+void admit_statement();
 
 /// True if the next message other than Flush and Close is Sync, which ends the transaction. Call it
 /// during Execute. It waits for that message, because the client gets no reply before it sends one.

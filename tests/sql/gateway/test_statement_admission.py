@@ -1,0 +1,82 @@
+"""A gateway runs at most nyala.max_active_statements new statements at a time."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import psycopg
+import pytest
+from cluster_control import wait_until
+
+BUSY_LOOP = "DO $$ BEGIN LOOP END LOOP; END $$"
+SLOT_SECONDS = 0.5
+
+
+@pytest.fixture
+def limited_cluster(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1)
+    (cluster.directory / "gateway-0" / "custom.conf").write_text(
+        "nyala.max_active_statements = 1\n"
+    )
+    cluster.restart_nodes("gateway-0")
+    return cluster
+
+
+def measure_busy_interval(cluster, barrier):
+    """Returns the times of the statement's arrival, and of the start and end of its work."""
+    with cluster.open_connection() as session:
+        barrier.wait()
+        return session.execute(
+            "SELECT statement_timestamp(), min(clock_timestamp()), max(clock_timestamp()) "
+            "FROM generate_series(1, 100000)"
+        ).fetchone()
+
+
+def check_statements_take_turns(cluster):
+    barrier = threading.Barrier(4)
+    with ThreadPoolExecutor(barrier.parties) as pool:
+        futures = [pool.submit(measure_busy_interval, cluster, barrier) for _ in range(4)]
+        intervals = [future.result() for future in futures]
+    for index, (arrival_time, start_time, end_time) in enumerate(intervals):
+        for other_arrival_time, other_start_time, other_end_time in intervals[:index]:
+            later_start_time = max(start_time, other_start_time)
+            delay = later_start_time - min(arrival_time, other_arrival_time)
+            assert (
+                later_start_time >= min(end_time, other_end_time)
+                or delay.total_seconds() >= SLOT_SECONDS
+            )
+
+
+def test_the_limit_holds_after_errors_timeouts_and_exits(limited_cluster):
+    def run_failing_statements(_):
+        with limited_cluster.open_connection(options="-c statement_timeout=20ms") as session:
+            for statement in [BUSY_LOOP, "SELECT 1 / 0"] * 5:
+                with pytest.raises((psycopg.errors.QueryCanceled, psycopg.errors.DivisionByZero)):
+                    session.execute(statement)
+            with suppress(psycopg.OperationalError):
+                session.execute("SELECT pg_terminate_backend(pg_backend_pid())")
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(run_failing_statements, range(8)))
+    check_statements_take_turns(limited_cluster)
+
+
+@pytest.mark.parametrize(
+    "statement", [BUSY_LOOP, "SELECT pg_sleep(600)", "SELECT pg_advisory_lock(1)"]
+)
+def test_an_endless_statement_loses_its_slot(limited_cluster, statement):
+    with (
+        limited_cluster.open_connection() as observer,
+        limited_cluster.open_connection() as session,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        observer.execute("SELECT pg_advisory_lock(1)")
+        future = pool.submit(session.execute, statement)
+        cancellation = (
+            "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query = %s "
+            "AND state = 'active' AND now() - query_start > '1 s'"
+        )
+        wait_until(lambda: observer.execute(cancellation, [statement]).fetchone())
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            future.result()
+        assert session.execute("SELECT 1").fetchone() == (1,)
