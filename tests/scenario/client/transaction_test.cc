@@ -182,39 +182,67 @@ TEST_F(TransactionTest, resolves_a_commit_whose_client_dies_at_any_time) {
   EXPECT_GT(aborted_count, 0);
 }
 
-TEST_F(TransactionTest, a_snapshot_before_the_expected_decision_does_not_wait_for_it) {
-  start_cluster(make_count_table(2));
-  ASSERT_NE(&find_leader(0), &find_leader(1));
-  const int64_t key = find_key(0);
-  get_simulation().set_send_delay(find_leader(1).get_host_name(), 20ms, 1);
-  Committer& committer = start_commit(make_increments(0, 30));
-  constexpr int kCommitCount = 8;
-  for (int index = 0; index < kCommitCount; ++index) {
-    wait_until([&] { return committer.result.has_value(); });
-    check_ok(*std::exchange(committer.result, {}));
-    check_ok(committer.transaction->add_writes(table_, make_increments(0, 30)));
-    committer.transaction->commit_writes(
-        {}, [&committer](Result<CommitResult> result) { committer.result = std::move(result); });
-  }
-  get_simulation().run_for(10ms);
-  committer.machine->kill_process();
+/// One of two leaders is slow, so the committer has learned that its votes take over 20 ms. Its
+/// last commit is prepared on both tablets, and undecided.
+class MinCommitTimeTest : public TransactionTest {
+ protected:
+  static constexpr int kCommitCount = 8;
 
-  const auto measure_read = [&] {
+  MinCommitTimeTest() {
+    cluster_options_.tserver_count = 6;
+    start_cluster(make_count_table(2));
+    get_simulation().set_send_delay(find_leader(0).get_host_name(), 20ms, 1);
+    Committer& committer = start_commit(make_blind_upserts(0, 30));
+    for (int index = 1; index <= kCommitCount; ++index) {
+      wait_until([&] { return committer.result.has_value(); });
+      check_ok(*std::exchange(committer.result, {}));
+      WriteBatch batch = make_blind_upserts(0, 30);
+      if (index == kCommitCount) {
+        batch.spec = {.kind = OperationKind::kDelete};
+        batch.rows.columns.pop_back();
+      }
+      check_ok(committer.transaction->add_writes(table_, batch));
+      committer.transaction->commit_writes(
+          {}, [&committer](Result<CommitResult> result) { committer.result = std::move(result); });
+    }
+    get_simulation().run_for(15ms);
+  }
+
+  /// Without `fetches_snapshot`, the tablet's leader chooses it.
+  bool has_row(size_t tablet_index, bool fetches_snapshot) {
     ScanPlan plan = make_plan();
-    append_key_column(plan.keys.emplace().emplace_back(), key);
-    const SnapshotTarget target{table_, &plan};
-    const MonotonicTime start_time = get_time();
-    const Snapshot snapshot = check_ok(run_operation<Snapshot>(
-        [&](auto on_result) { client_->get_latest_snapshot({&target, 1}, on_result); }));
-    Counts counts;
-    for (const auto& batch : check_ok(collect_rows(plan, {.snapshot = snapshot})).batches)
-      add_rows(counts, batch);
-    EXPECT_EQ(counts[key], kCommitCount);
-    return get_time() - start_time;
-  };
-  EXPECT_LT(measure_read(), kCoordinatorTimeout / 4);
+    append_key_column(plan.keys.emplace().emplace_back(), find_key(tablet_index));
+    ScanOptions options;
+    if (const SnapshotTarget target{table_, &plan}; fetches_snapshot) {
+      options.snapshot = check_ok(run_operation<Snapshot>(
+          [&](auto on_result) { client_->get_latest_snapshot({&target, 1}, on_result); }));
+    }
+    return !check_ok(collect_rows(plan, options)).batches.empty();
+  }
+};
+
+TEST_F(MinCommitTimeTest, only_a_later_snapshot_waits_for_the_decision) {
+  committers_.back().machine->kill_process();
+  const MonotonicTime start_time = get_time();
+  EXPECT_TRUE(has_row(1, /*fetches_snapshot=*/true));
+  EXPECT_LT(get_time() - start_time, kCoordinatorTimeout / 4);
   get_simulation().run_for(100ms);
-  EXPECT_GT(measure_read(), kCoordinatorTimeout / 4);
+  EXPECT_TRUE(has_row(1, /*fetches_snapshot=*/true));
+  EXPECT_GT(get_time() - start_time, kCoordinatorTimeout / 2);
+}
+
+// The leader chooses a snapshot below its uncommitted entry, and so below the minimum commit time.
+TEST_F(MinCommitTimeTest, a_leader_shows_a_commit_that_another_tablet_has_shown) {
+  const auto set_disks_hung = [this](bool is_hung) {
+    for (const Address& address : table_->tablets[1].replicas)
+      find_node(address).get_machine().set_disk_hung(is_hung);
+  };
+  set_disks_hung(true);
+  start_commit(make_marks(find_key(1), find_key(1) + 1, 1));
+  get_simulation().run_for(60ms);
+  ASSERT_FALSE(has_row(0, /*fetches_snapshot=*/false));
+  get_simulation().schedule_task(50ms, [=] { set_disks_hung(false); });
+  EXPECT_FALSE(has_row(1, /*fetches_snapshot=*/false));
 }
 
 /// The parameter is the replication factor.
