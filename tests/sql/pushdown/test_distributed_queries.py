@@ -164,6 +164,8 @@ def test_condition_on_outer_values_precedes_the_join_of_a_subquery(tables):
     [
         f"SELECT small + fee, count(*) FROM {JOINED} WHERE small + fee = 4 GROUP BY 1",
         f"SELECT small + fee, flag FROM {JOINED} WHERE small + fee = 4 GROUP BY 1, 2",
+        f"SELECT small + fee, flag, count(DISTINCT label) FROM {JOINED}"
+        " WHERE small + fee = 4 GROUP BY 1, 2",
         "SELECT tariff_id, small + s.depot_id, rank() OVER (ORDER BY count(*))"
         " FROM samples s JOIN tariffs ON tariff_id = small + s.depot_id GROUP BY 1, 2",
         "SELECT round(x), count(*) FROM (SELECT CASE WHEN flag THEN 0.75 ELSE 1 END x"

@@ -258,9 +258,10 @@ bool has_barrier_view(const PlannedStmt& planned) {
 
 /// Returns null if too little of the statement can be distributed.
 PlannedStmt* plan_distributed(Query* query, QueryPlanner plan_query, double max_row_count) {
-  // The servers only hash, so the join order must be the best for hash joins.
+  // The servers only hash, so the join order must be the best for hash joins. A sort below an
+  // aggregation must have only its group keys.
   const int setting_level = NewGUCNestLevel();
-  for (const char* name : {"enable_mergejoin", "enable_nestloop"}) {
+  for (const char* name : {"enable_mergejoin", "enable_nestloop", "enable_presorted_aggregate"}) {
     set_config_option(name, "off", PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
   }
   PlannedStmt* planned = plan_query(query, /*is_distributed=*/true);
