@@ -77,7 +77,10 @@ Result<bool> TableDirectory::read_changes(uint32_t rowset_index, uint32_t block_
   };
   for (const Row& row : get_rows({rowset_index, block_index, block_index + 1})) {
     const Row& old_row = std::prev(later_version)->second[&row - table_.rows.data()];
-    if (std::ranges::equal(row, old_row, is_same_value, view_value, view_value)) continue;
+    const auto is_unchanged = [](const Value& value, const Value& old_value) {
+      return is_same_value(view_value(value), view_value(old_value));
+    };
+    if (std::ranges::equal(row, old_row, is_unchanged)) continue;
     append_row(old_row, changes.removed_rows);
     append_row(row, changes.added_rows);
     ++changes.cost;

@@ -136,6 +136,13 @@ bool has_undo_in_memory(const StoreState& state, const Block& block, Timestamp t
          block.stored->undo_segments.back().last_timestamp <= timestamp;
 }
 
+// At -O1, GCC rejects a call of an always_inline function through a pointer.
+bool has_same_values(std::span<const ValueView> left_row, std::span<const ValueView> right_row) {
+  return std::ranges::equal(left_row, right_row, [](const ValueView& left, const ValueView& right) {
+    return is_same_value(left, right);
+  });
+}
+
 /// Returns the bytes of the row's strings.
 size_t append_row(std::span<const ValueView> values, ColumnBatch& batch) {
   size_t string_bytes = 0;
@@ -187,7 +194,7 @@ Result<bool> read_block_changes(const Snapshot& snapshot, Rowset& rowset, uint32
     }
     const auto removed = versions.find_version(index, origin_version);
     const auto added = versions.find_version(index, 1 - origin_version);
-    if (removed && added && std::ranges::equal(*removed, *added, is_same_value)) continue;
+    if (removed && added && has_same_values(*removed, *added)) continue;
     if (removed) changes.cost += append_row(*removed, changes.removed_rows) / kStringBytesPerCost;
     if (added) changes.cost += append_row(*added, changes.added_rows) / kStringBytesPerCost;
     if (changes.cost > max_cost) return false;
