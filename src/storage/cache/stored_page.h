@@ -76,6 +76,13 @@ class StoredPageList {
   bool has_page(size_t slot) const { return !get_entry(slot).empty(); }
   StoredPage get_page(size_t slot) const;
   PageSummary get_summary(size_t slot, ValueBounds default_bounds) const;
+  /// Prefetches what get_page reads after this object. Call it with `depth` 0 and later with 1.
+  [[gnu::always_inline]] void prefetch_page(size_t slot, size_t depth) const {
+    if (slot >= entry_ends_.size()) return;
+    if (depth != 0) return __builtin_prefetch(&entries_[slot == 0 ? 0 : entry_ends_[slot - 1]]);
+    __builtin_prefetch(&entry_ends_[slot]);
+    __builtin_prefetch(file_shares_.data());
+  }
   bool has_key_pages(const ColumnLayout& layout) const;
 
   /// Returns how much of each file the bases and deltas take.

@@ -33,6 +33,11 @@ std::string build_bloom_filter(std::span<const uint64_t> hashes) {
   return filter;
 }
 
+void prefetch_bloom_word(std::string_view bloom_filter, uint64_t hash) {
+  __builtin_prefetch(bloom_filter.data() +
+                     BloomProbe(hash, bloom_filter.size() / sizeof(uint64_t)).offset);
+}
+
 bool may_contain_hash(std::string_view bloom_filter, uint64_t hash) {
   if (bloom_filter.size() < sizeof(uint64_t)) return true;
   const BloomProbe probe(hash, bloom_filter.size() / sizeof(uint64_t));

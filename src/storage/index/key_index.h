@@ -76,6 +76,7 @@ class KeyIndex {
 /// Returns a Bloom filter of 10 bits a key, with about 2% false positives. It is saved, so its
 /// layout is part of the file format.
 std::string build_bloom_filter(std::span<const uint64_t> hashes);
+void prefetch_bloom_word(std::string_view bloom_filter, uint64_t hash);
 /// Returns true for a malformed filter.
 bool may_contain_hash(std::string_view bloom_filter, uint64_t hash);
 

@@ -48,6 +48,20 @@ Result<void> load_filters(StoreState& state, StoreLock& lock,
   return {};
 }
 
+/// Overlaps the dependent cache misses of the candidates' page lists.
+[[gnu::always_inline]] inline void prefetch_page_lists(const ColumnLayout& layout,
+                                                       std::span<const KeyCandidate> candidates) {
+  for (const size_t depth : {0, 1}) {
+    for (const KeyCandidate& candidate : candidates) {
+      const StoredPageList* pages = candidate.segment.block->stored_pages.get();
+      if (pages == nullptr) continue;
+      for (const ColumnSpan columns : {layout.get_key_columns(), candidate.columns}) {
+        for (const ColumnInfo* column : columns) pages->prefetch_page(column->slot, depth);
+      }
+    }
+  }
+}
+
 struct AbsentPage {
   Block* block = nullptr;
   const ColumnInfo* column = nullptr;
@@ -107,6 +121,7 @@ Result<void> load_candidates(StoreState& state, StoreLock& lock,
       blocks.push_back(candidate.segment.block);
   }
   RETURN_IF_ERROR(try_load_slots(state, lock, blocks));
+  prefetch_page_lists(*state.layout, candidates);
   return load_candidate_pages(state, lock, candidates, buffer);
 }
 

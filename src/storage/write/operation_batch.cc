@@ -83,6 +83,9 @@ void OperationBatch::prefetch_rows(const Rowset* tail) {
     for (const KeySegment& segment : get_segments(index)) {
       if (const KeyIndex& key_index = segment.get_cache().index) {
         key_index.prefetch_bucket(rows_[index].key.hash);
+      } else if (segment.block != nullptr) {
+        prefetch_bloom_word(segment.block->keys.bloom_filter, rows_[index].key.hash);
+        __builtin_prefetch(&segment.block->stored_pages);
       }
     }
     // The only candidate block is known without the index.

@@ -25,6 +25,7 @@ constexpr size_t kMinRowLimitBytes = kMaxRowBytes + (2 << 20);
 /// A selective plan responds after this much work, even if its chunk is small.
 constexpr Duration kMaxCpuTime = std::chrono::milliseconds(200);
 constexpr size_t kStepBlockCount = 8;
+constexpr size_t kStepIntervalCount = 64;
 
 /// The part of a KeySelection within [start key, end).
 struct KeyInterval {
@@ -113,6 +114,24 @@ class ChunkJob::Worker final : public ReadWorker {
       : job_(job), interval_row_count_(interval_row_count) {}
 
   Result<bool> run_step() override {
+    // A step costs a system call, which is more than a tablet that an index excludes does.
+    for (size_t interval_count = 1;; ++interval_count) {
+      Result<bool> is_finished = advance_interval();
+      if (is_finished.value_or(true) || executor_ || interval_count == kStepIntervalCount)
+        return is_finished;
+    }
+  }
+
+  size_t get_size_bytes() const override {
+    return response_bytes_ + (executor_ ? executor_->get_size_bytes() : 0);
+  }
+  size_t get_scratch_bytes() const override {
+    return executor_ ? executor_->get_scratch_bytes() : 0;
+  }
+
+ private:
+  /// Returns true at the end of the response.
+  Result<bool> advance_interval() {
     const ReadTarget& target = job_.get_input().targets[target_index_];
     Result<bool> is_interval_read = read_interval(target);
     if (!is_interval_read) {
@@ -131,14 +150,6 @@ class ChunkJob::Worker final : public ReadWorker {
            job_.get_cpu_time() >= kMaxCpuTime;
   }
 
-  size_t get_size_bytes() const override {
-    return response_bytes_ + (executor_ ? executor_->get_size_bytes() : 0);
-  }
-  size_t get_scratch_bytes() const override {
-    return executor_ ? executor_->get_scratch_bytes() : 0;
-  }
-
- private:
   /// Returns true at the end of the interval.
   Result<bool> read_interval(const ReadTarget& target) {
     if (!cursor_ && !block_scan_) {
@@ -232,6 +243,7 @@ class ChunkJob::Worker final : public ReadWorker {
   size_t interval_row_count_;
   size_t response_bytes_ = 0;
   KeyInterval interval_;
+  /// Absent if the last interval had no block to read.
   std::optional<ScanExecutor> executor_;
   /// An open interval has either a cursor or, with an index, a block scan.
   std::unique_ptr<BlockCursor> cursor_;
