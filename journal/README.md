@@ -22,6 +22,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Deferring the follower that no majority waits for](design/deferred-follower.md)
 - [Deferred writes, for data larger than memory](design/deferred-writes.md)
 - [Hedging early, and followers that are ready](design/early-hedging.md)
+- [Lookups in encoded pages](design/encoded-lookups.md)
 - [Several writes at one timestamp](design/equal-timestamps.md)
 - [Where a failover spends its time](design/failover-stalls.md)
 - [One fence record, and the life of the timestamp tablet](design/fence-record.md)

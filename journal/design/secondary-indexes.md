@@ -36,6 +36,26 @@ cached no chunk.
 | The same with a cache of 4 MiB, µs | 210,000; 190,000 | 796; 46 | |
 | Building the index of an existing row, ns | | 57 | 33 |
 
+## The `portal` mix
+
+Three local servers with two threads each, 6 million rows in 48 tablets, 10,000 writes and 600 queries per second, with checked answers. The load of the machine
+was 30 to 45. The median query took 2.0 to 2.4 ms, with 1.2 to 1.6 ms of scan CPU on all servers together, and read about 100 blocks.
+
+| Change | Gain |
+|---|---|
+| After a selective filter, the scan prefetches the remaining rows in all columns at once | The lookup above: 121 to 68 µs |
+| In a full cache, it reads those pages in one batch, and decodes only the cells of a single row | 796 to 386 µs |
+| A row stream creates no executor for a tablet that the index excludes, and passes 64 of them in a step | Reading the CPU clock in each step was 6% of the scan samples with 150 tablets |
+
+Together they are within the noise of the whole mix. Side by side at a load of 170, with 150 tablets, the scans took 0.43 and 0.47 cores before, and 0.42 and 0.46 after.
+With 150 tablets and 2,000 queries per second, a query took 1.0 ms of CPU in scan threads, 0.3 ms in event loops and 0.9 ms in the gateway. Index probes were 8% of the
+scans. Context switches had the largest share of the gateway.
+
+**The index alone will not give 10,000 queries per second at production size.** Queries prefer the large customers, whose rows are in most blocks. A server there has
+2,200 recent blocks. If a query reads half of them at 5 µs each, two thirds of 10,000 queries need 37 cores per server. Row numbers in the entries would save at most the
+filter, about 40% of a block's time, because each block still costs a cache miss per column. That load needs cached results per customer, for top rows as well as
+aggregates, or rows that are ordered by customer.
+
 ## Wrong guesses
 
 The first SQL tests measured selectivity by the servers' count of scanned rows. A gateway's background sample for the planner scans the whole table, so they
