@@ -44,6 +44,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Enforcing the memory limit](design/memory-limit.md)
 - [MERGE, updates of a key and writes in WITH](design/merge-and-writes-in-with.md)
 - [A minimum commit time in each prepare](design/minimum-commit-time.md)
+- [Caching the blocks in which a moving bound lies](design/moving-bounds.md)
 - [The cost of a one-row log entry](design/one-row-entries.md)
 - [Which outages one ordinary fault causes](design/outage-triage.md)
 - [Page faults set the tail latency](design/page-faults.md)

@@ -26,9 +26,22 @@ constexpr uint64_t kRebuildsBeforeCombining = 8;
 constexpr size_t kMaxCombinedEntryCount = 8;
 /// A small entry is not combined with a much larger one, which its next change would invalidate.
 constexpr uint64_t kMaxCombinedSizeRatio = 4;
+/// A plan with the time in its constants gets a few lookups, and then no more. These are the first
+/// that build entries with a margin, which cost about three scans, and others of recent blocks.
+constexpr uint64_t kFirstMarginBuildLookup = 3;
+constexpr uint64_t kFirstRecentBuildLookup = 9;
 /// A result above both of these sizes is not stored.
 constexpr uint64_t kMaxBytesPerRow = 8;
 constexpr uint64_t kMinWastefulBytes = 64 << 10;
+
+/// An entry with many groups takes more rows, because its corrections cost as much as its groups.
+bool is_entry_full(const ScanExecutor& builder, uint64_t entry_row_count) {
+  constexpr uint64_t kRowsPerGroup = 16;
+  constexpr uint64_t kMaxSizeFactor = 4;
+  return builder.get_counters().scanned_row_count >=
+         std::clamp(kRowsPerGroup * builder.get_group_count(), entry_row_count,
+                    kMaxSizeFactor * entry_row_count);
+}
 
 uint64_t estimate_merge_cost(const CacheEntry& entry) {
   return kTaskCost + entry.partial_result.size() / kMergedBytesPerCost;
@@ -80,87 +93,118 @@ BlockScan::BlockScan(std::shared_ptr<const CompiledPlan> plan, DirectoryList dir
     if (directories_[index] != nullptr) pruner.select_ranges(*directories_[index], index, ranges);
   }
   pruned_block_count_ = pruner.get_pruned_block_count();
-  if (std::optional<CacheMatch> match = match_cache(ranges, options)) {
-    add_cache_tasks(*std::move(match), options);
-  } else {
-    for (const SelectedRange& range : ranges) add_scan_tasks(range, options.max_task_block_count);
-  }
+  apply_cache(ranges, options);
+  for (const SelectedRange& range : ranges) add_scan_tasks(range, options.max_task_block_count);
   order_tasks(options.is_descending);
 }
 
 BlockScan::~BlockScan() {
-  if (is_building_) ScanCache::finish_build(*cached_plan_);
+  for (const CacheUse* use : {&main_use_, &boundary_use_}) {
+    if (use->is_building) ScanCache::finish_build(*use->cached_plan);
+  }
 }
 
-std::optional<CacheMatch> BlockScan::match_cache(std::span<const SelectedRange> ranges,
-                                                 const BlockScanOptions& options) {
+void BlockScan::apply_cache(std::vector<SelectedRange>& ranges, const BlockScanOptions& options) {
   const ScanPlan& source = plan_->source;
   if (cache_ == nullptr || ranges.empty() || !source.is_aggregation || !source.allows_scan_cache ||
       source.keys || source.limit == 0U || plan_->conjuncts.size() > kMaxConjunctCount) {
-    return std::nullopt;
+    return;
   }
+  // A distinct count would have a bitmap for each row of a margin.
+  const bool allows_margins =
+      !std::ranges::contains(source.aggregates, AggregateKind::kCountDistinct, &Aggregate::kind);
+  const auto find_bounds = [&](ConjunctSet conjuncts, bool requires_timestamp) {
+    return allows_margins ? find_bound_conjuncts(*plan_, conjuncts, requires_timestamp) : 0;
+  };
+  // A margin slows the build, so in most blocks only a bound that is likely to move gets one.
   const ConjunctSet conjuncts = choose_entry_conjuncts(ranges);
+  const ConjunctSet bounds = find_bounds(conjuncts, /*requires_timestamp=*/true);
+  ConjunctSet other_conjuncts = 0;
+  for (const SelectedRange& range : ranges)
+    other_conjuncts |= range.undecided_conjuncts & ~conjuncts;
+  const ConjunctSet other_bounds = find_bounds(other_conjuncts, /*requires_timestamp=*/false);
+  const auto has_other_bound = [=](const SelectedRange& range) {
+    return (range.undecided_conjuncts & other_bounds) != 0;
+  };
+  auto boundary_ranges =
+      ranges | std::views::filter(has_other_bound) | std::ranges::to<std::vector>();
+  std::erase_if(ranges, has_other_bound);
+  apply_entries(main_use_, conjuncts, bounds, ranges, options);
+  apply_entries(boundary_use_, conjuncts | other_bounds, bounds | other_bounds, boundary_ranges,
+                options);
+  ranges.append_range(boundary_ranges);
+  std::ranges::sort(ranges, {}, [](const SelectedRange& range) {
+    return std::tuple(range.directory_index, range.blocks.rowset_index, range.blocks.first_block);
+  });
+}
+
+void BlockScan::apply_entries(CacheUse& use, ConjunctSet conjuncts, ConjunctSet bound_conjuncts,
+                              std::vector<SelectedRange>& ranges, const BlockScanOptions& options) {
+  if (ranges.empty()) return;
+  std::vector<BoundMargin> margins = choose_margins(*plan_, bound_conjuncts, directories_, ranges,
+                                                    cache_->get_options().margin_row_count);
   const auto find_plan = [&](bool allows_slicing) {
-    entry_plan_.emplace(*plan_, conjuncts, allows_slicing);
-    return cache_->find_plan(entry_plan_->encode_key(options.table_id));
+    if (!allows_slicing) margins.clear();
+    use.entry_plan.emplace(*plan_, conjuncts, allows_slicing, margins);
+    return cache_->find_plan(use.entry_plan->encode_key(options.table_id));
   };
   PlanLookup lookup = find_plan(true);
-  if (lookup.is_suspended && entry_plan_->has_slices()) lookup = find_plan(false);
-  if (lookup.plan == nullptr) return std::nullopt;
-  cached_plan_ = lookup.plan;
-  has_build_failed_ = lookup.is_suspended;
-  return match_entries(
+  if (lookup.is_suspended && use.entry_plan->has_slices()) lookup = find_plan(false);
+  if (lookup.plan == nullptr) return;
+  use.cached_plan = lookup.plan;
+  use.is_build_disabled =
+      lookup.is_suspended || (!margins.empty() && lookup.number < kFirstMarginBuildLookup);
+  lookup.builds_recent_blocks &= !margins.empty() || lookup.number >= kFirstRecentBuildLookup;
+  CacheMatch match = match_entries(
       {.directories = directories_,
        .ranges = ranges,
        .entry_conjuncts = conjuncts,
-       .columns = get_referenced_columns(entry_plan_->get_plan()),
+       .columns = get_referenced_columns(use.entry_plan->get_plan()),
        .min_block_age = cache_->get_options().min_block_age,
        .max_block_count = std::min(kMaxBuildBlockCount, options.max_task_block_count)},
       lookup);
+  ranges = add_cache_tasks(use, std::move(match));
 }
 
-void BlockScan::add_cache_tasks(CacheMatch match, const BlockScanOptions& options) {
-  hits_ = std::move(match.hits);
+std::vector<SelectedRange> BlockScan::add_cache_tasks(CacheUse& use, CacheMatch match) {
+  use.hits = std::move(match.hits);
   CacheUsage usage;
-  for (const CacheHit& hit : hits_) {
+  for (const CacheHit& hit : use.hits) {
     usage.hit_row_count += hit.row_count;
     usage.merge_cost += hit.entry->partial_result.size() / kMergedBytesPerCost;
   }
   for (const MissedRange& missed : match.missed_ranges) usage.missed_row_count += missed.row_count;
-  cached_row_count_ = usage.hit_row_count;
+  cached_row_count_ += usage.hit_row_count;
 
   const std::optional<uint64_t> allowed_row_count =
-      has_build_failed_ ? std::nullopt : cache_->start_build(*cached_plan_, usage);
+      use.is_build_disabled ? std::nullopt : cache_->start_build(*use.cached_plan, usage);
   size_t combined_count = 0;
   if (allowed_row_count) {
-    combined_count = choose_combined_entries(hits_, cache_->get_options().entry_row_count);
-    is_building_ = *allowed_row_count != 0 || combined_count != 0;
-    if (!is_building_) ScanCache::finish_build(*cached_plan_);
+    combined_count = choose_combined_entries(use.hits, cache_->get_options().entry_row_count);
+    use.is_building = *allowed_row_count != 0 || combined_count != 0;
+    if (!use.is_building) ScanCache::finish_build(*use.cached_plan);
   }
-  for (const CacheHit& hit : std::span(hits_).first(hits_.size() - combined_count)) {
+  for (const CacheHit& hit : std::span(use.hits).first(use.hits.size() - combined_count)) {
     const Task::Kind kind = hit.changed_blocks.empty() ? Task::Kind::kMerge : Task::Kind::kCorrect;
-    tasks_.push_back({.kind = kind, .hits = {&hit, 1}});
+    tasks_.push_back({.kind = kind, .use = &use, .hits = {&hit, 1}});
   }
   if (combined_count != 0) {
-    tasks_.push_back({.kind = Task::Kind::kCorrect, .hits = std::span(hits_).last(combined_count)});
+    tasks_.push_back({.kind = Task::Kind::kCorrect,
+                      .use = &use,
+                      .hits = std::span(use.hits).last(combined_count)});
   }
   uint64_t built_row_count = 0;
-  std::vector<SelectedRange>& scanned_ranges = match.uncacheable_ranges;
+  std::vector<SelectedRange> scanned_ranges = std::move(match.uncacheable_ranges);
   for (const MissedRange& missed : match.missed_ranges) {
     if (built_row_count < allowed_row_count.value_or(0)) {
       built_row_count += missed.row_count;
       const Task::Kind kind = missed.is_recent ? Task::Kind::kBuildRecent : Task::Kind::kBuild;
-      tasks_.push_back({.kind = kind, .blocks = missed});
+      tasks_.push_back({.kind = kind, .use = &use, .blocks = missed});
     } else {
       scanned_ranges.push_back(missed.range);
     }
   }
-  std::ranges::sort(scanned_ranges, {}, [](const SelectedRange& range) {
-    return std::tuple(range.directory_index, range.blocks.rowset_index, range.blocks.first_block);
-  });
-  for (const SelectedRange& range : scanned_ranges) {
-    add_scan_tasks(range, options.max_task_block_count);
-  }
+  return scanned_ranges;
 }
 
 void BlockScan::add_scan_tasks(const SelectedRange& range, uint32_t max_block_count) {
@@ -184,16 +228,19 @@ void BlockScan::add_scan_tasks(const SelectedRange& range, uint32_t max_block_co
 void BlockScan::order_tasks(bool is_descending) {
   if (is_descending) std::ranges::reverse(tasks_);
   // Consecutive tasks are of different tablets, so that workers do not share a store's mutex.
-  const auto get_group = [](const Task& task) {
-    return std::pair(task.kind, task.blocks.range.directory_index);
+  const auto get_phase = [this](const Task& task) {
+    return std::pair(task.kind, task.use == &boundary_use_);
   };
-  std::ranges::stable_sort(tasks_, {}, &Task::kind);
+  const auto get_group = [&](const Task& task) {
+    return std::pair(get_phase(task), task.blocks.range.directory_index);
+  };
+  std::ranges::stable_sort(tasks_, {}, get_phase);
   for (size_t index = 1; index < tasks_.size(); ++index) {
     const Task& previous = tasks_[index - 1];
     if (get_group(previous) == get_group(tasks_[index])) tasks_[index].rank = previous.rank + 1;
   }
   std::ranges::stable_sort(tasks_, {},
-                           [](const Task& task) { return std::pair(task.kind, task.rank); });
+                           [&](const Task& task) { return std::pair(get_phase(task), task.rank); });
   uint64_t total_cost = 0;
   for (Task& task : tasks_) {
     for (const CacheHit& hit : task.hits) total_cost += estimate_hit_cost(hit);
@@ -248,21 +295,24 @@ Result<bool> BlockScan::Worker::run_step(ScanExecutor& executor, size_t max_bloc
 }
 
 Result<uint64_t> BlockScan::Worker::start_task(const Task& task, ScanExecutor& executor) {
-  if (builder_ && built_tasks_.back()->kind != task.kind) RETURN_IF_ERROR(finish_entry(executor));
+  if (builder_ && (built_tasks_.back()->kind != task.kind || use_ != task.use)) {
+    RETURN_IF_ERROR(finish_entry(executor));
+  }
+  use_ = task.use;
   if (task.kind == Task::Kind::kMerge) {
-    RETURN_IF_ERROR(scan_.entry_plan_->merge_entry(*task.hits[0].entry, executor));
+    RETURN_IF_ERROR(use_->entry_plan->merge_entry(*task.hits[0].entry, executor));
     return estimate_merge_cost(*task.hits[0].entry);
   }
   if (task.kind == Task::Kind::kCorrect) {
     corrected_hits_ = task.hits;
-    corrector_ = std::make_unique<EntryCorrector>(*scan_.entry_plan_, scan_.directories_, task.hits,
+    corrector_ = std::make_unique<EntryCorrector>(*use_->entry_plan, scan_.directories_, task.hits,
                                                   scan_.get_max_builder_bytes());
     return kTaskCost;
   }
-  const bool is_building = task.kind != Task::Kind::kScan && !scan_.has_build_failed_;
+  const bool is_building = task.kind != Task::Kind::kScan && !use_->is_build_disabled;
   if (is_building) {
     if (!builder_) {
-      builder_.emplace(scan_.entry_plan_->compile_build_plan(), scan_.get_max_builder_bytes());
+      builder_.emplace(use_->entry_plan->compile_build_plan(), scan_.get_max_builder_bytes());
     }
     built_tasks_.push_back(&task);
   }
@@ -301,9 +351,9 @@ Result<void> BlockScan::Worker::finish_correction(ScanExecutor& executor) {
   if (entry != corrected_hits_[0].entry && !corrector->reverts_entries()) {
     CacheEntryList replaced;
     for (const CacheHit& hit : corrected_hits_) replaced.push_back(hit.entry);
-    scan_.cache_->add_entry(*scan_.cached_plan_, entry, replaced);
+    scan_.cache_->add_entry(*use_->cached_plan, entry, replaced);
   }
-  return scan_.entry_plan_->merge_entry(*entry, executor);
+  return use_->entry_plan->merge_entry(*entry, executor);
 }
 
 void BlockScan::Worker::abandon_correction() {
@@ -312,7 +362,7 @@ void BlockScan::Worker::abandon_correction() {
     abandoned_ranges_.append_range(hit.ranges);
     scan_.cached_row_count_ -= hit.row_count;
     // An entry that is newer than this snapshot still serves the later ones.
-    if (!corrector->reverts_entries()) scan_.cache_->discard_entry(*scan_.cached_plan_, *hit.entry);
+    if (!corrector->reverts_entries()) scan_.cache_->discard_entry(*use_->cached_plan, *hit.entry);
   }
 }
 
@@ -325,8 +375,8 @@ Result<uint64_t> BlockScan::Worker::read_blocks(ScanExecutor& executor, size_t m
                         kMaxBlockRows / 16 * (after.pruned_block_count - before.pruned_block_count);
   if (is_cursor_building_) {
     scan_.built_row_count_ += after.scanned_row_count - before.scanned_row_count;
-    if (!progress || scan_.entry_plan_->has_excess_groups(builder_->get_group_count(),
-                                                          /*row_count=*/UINT64_MAX)) {
+    if (!progress || use_->entry_plan->has_excess_groups(builder_->get_group_count(),
+                                                         /*row_count=*/UINT64_MAX)) {
       cursor_.reset();
       abandon_entry();
       return cost;
@@ -337,15 +387,15 @@ Result<uint64_t> BlockScan::Worker::read_blocks(ScanExecutor& executor, size_t m
   if (!is_cursor_building_) {
     if (!progress) return std::unexpected(std::move(progress).error());
     if (*progress == ScanProgress::kLimitReached) scan_.next_task_index_ = scan_.tasks_.size();
-  } else if (after.scanned_row_count >= scan_.cache_->get_options().entry_row_count) {
+  } else if (is_entry_full(*builder_, scan_.cache_->get_options().entry_row_count)) {
     RETURN_IF_ERROR(finish_entry(executor));
   }
   return cost;
 }
 
 Result<void> BlockScan::Worker::finish_entry(ScanExecutor& executor) {
-  const size_t group_count = builder_->get_group_count();
   const auto entry = std::make_shared<CacheEntry>();
+  entry->group_count = builder_->get_group_count();
   entry->partial_result = std::exchange(builder_, std::nullopt)->take_partial_result();
   entry->partial_result.shrink_to_fit();
   entry->segments.reserve(built_tasks_.size());
@@ -360,21 +410,21 @@ Result<void> BlockScan::Worker::finish_entry(ScanExecutor& executor) {
   // The entry lists about one group or distinct value per row, so a hit would save nothing.
   if (entry->partial_result.size() >
           std::max(kMinWastefulBytes, kMaxBytesPerRow * entry->row_count) ||
-      scan_.entry_plan_->has_excess_groups(group_count, entry->row_count)) {
-    scan_.has_build_failed_ = true;
-    scan_.cache_->suspend_plan(*scan_.cached_plan_);
+      use_->entry_plan->has_excess_groups(entry->group_count, entry->row_count)) {
+    use_->is_build_disabled = true;
+    scan_.cache_->suspend_plan(*use_->cached_plan);
   } else {
-    scan_.cache_->add_entry(*scan_.cached_plan_, entry);
+    scan_.cache_->add_entry(*use_->cached_plan, entry);
   }
-  return scan_.entry_plan_->merge_entry(*entry, executor);
+  return use_->entry_plan->merge_entry(*entry, executor);
 }
 
 void BlockScan::Worker::abandon_entry() {
   builder_.reset();
   for (const Task* task : std::exchange(built_tasks_, {}))
     abandoned_ranges_.push_back(task->blocks.range);
-  scan_.has_build_failed_ = true;
-  scan_.cache_->suspend_plan(*scan_.cached_plan_);
+  use_->is_build_disabled = true;
+  scan_.cache_->suspend_plan(*use_->cached_plan);
 }
 
 size_t BlockScan::Worker::get_size_bytes() const {

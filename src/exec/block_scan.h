@@ -48,10 +48,22 @@ class BlockScan {
   ScanCounters get_counters() const;
 
  private:
+  /// The scan's use of the entries of one plan.
+  struct CacheUse {
+    std::optional<exec::EntryPlan> entry_plan;
+    std::shared_ptr<exec::CachedPlan> cached_plan;
+    std::vector<exec::CacheHit> hits;
+    /// ScanCache::finish_build is due.
+    bool is_building = false;
+    std::atomic<bool> is_build_disabled = false;
+  };
+
   struct Task {
     enum class Kind : uint8_t { kCorrect, kScan, kBuild, kBuildRecent, kMerge };
 
     Kind kind = Kind::kScan;
+    /// Null for kScan.
+    CacheUse* use = nullptr;
     /// For kScan, only its `range`.
     exec::MissedRange blocks;
     /// One for kMerge. kCorrect makes one entry of them.
@@ -62,10 +74,13 @@ class BlockScan {
     uint64_t total_cost = 0;
   };
 
-  /// Sets entry_plan_ and cached_plan_, and returns nothing if the scan cannot use the cache.
-  std::optional<exec::CacheMatch> match_cache(std::span<const exec::SelectedRange> ranges,
-                                              const BlockScanOptions& options);
-  void add_cache_tasks(exec::CacheMatch match, const BlockScanOptions& options);
+  /// Adds the tasks that use or build entries, and removes their blocks from `ranges`.
+  void apply_cache(std::vector<exec::SelectedRange>& ranges, const BlockScanOptions& options);
+  /// The same for the entries that have `conjuncts`, with margins for those in bound_conjuncts.
+  void apply_entries(CacheUse& use, exec::ConjunctSet conjuncts, exec::ConjunctSet bound_conjuncts,
+                     std::vector<exec::SelectedRange>& ranges, const BlockScanOptions& options);
+  /// Returns the blocks that no task has.
+  std::vector<exec::SelectedRange> add_cache_tasks(CacheUse& use, exec::CacheMatch match);
   void add_scan_tasks(const exec::SelectedRange& range, uint32_t max_block_count);
   void order_tasks(bool is_descending);
   /// Returns null if there is none left.
@@ -78,12 +93,9 @@ class BlockScan {
   std::atomic<size_t> next_task_index_ = 0;
 
   ScanCache* const cache_;
-  std::optional<exec::EntryPlan> entry_plan_;
-  std::shared_ptr<exec::CachedPlan> cached_plan_;
-  std::vector<exec::CacheHit> hits_;
-  /// ScanCache::finish_build is due.
-  bool is_building_ = false;
-  std::atomic<bool> has_build_failed_ = false;
+  CacheUse main_use_;
+  /// For the blocks in which a bound lies that is true in most others.
+  CacheUse boundary_use_;
 
   uint64_t pruned_block_count_ = 0;
   std::atomic<uint64_t> cached_row_count_ = 0;
@@ -126,6 +138,8 @@ class BlockScan::Worker {
   size_t directory_index_ = 0;
   /// cursor_ belongs to the last of built_tasks_.
   bool is_cursor_building_ = false;
+  /// Of builder_ or corrector_.
+  CacheUse* use_ = nullptr;
   std::optional<ScanExecutor> builder_;
   std::vector<const Task*> built_tasks_;
   std::unique_ptr<exec::EntryCorrector> corrector_;

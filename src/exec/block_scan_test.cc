@@ -64,6 +64,10 @@ class BlockScanTest : public ::testing::Test {
     EXPECT_EQ(0, count_cached_rows(plan));
   }
 
+  void repeat_scan(const ScanPlan& plan, int scan_count) {
+    for (; scan_count > 0; --scan_count) count_cached_rows(plan);
+  }
+
   void update_cell(size_t row_index, ColumnIndex column, Value value) {
     Row row = table_.rows[row_index];
     row[column] = std::move(value);
@@ -101,14 +105,37 @@ TEST_F(BlockScanTest, hits_with_another_window_and_other_constants) {
     return make_plan({make_comparison(kGreaterOrEqual, get_column(kTime), first_time),
                       make_predicate(kIn, {get_column(kRegion)}, std::move(regions))});
   };
-  fill_cache(make_dashboard(3201, {"region 1", "region 2"}));
-  EXPECT_EQ(3190, count_cached_rows(make_dashboard(3205, {"region 0", "region 3", "region 4"})));
+  repeat_scan(make_dashboard(3201, {"region 1", "region 2"}), 4);
+  EXPECT_EQ(3200, count_cached_rows(make_dashboard(3205, {"region 0", "region 3", "region 4"})));
   EXPECT_EQ(320, counters_.pruned_block_count);
   EXPECT_EQ(3190, count_cached_rows(make_dashboard(15, {"region 2"})));
   // The token bucket spreads the build of the older rows over two scans.
   EXPECT_GT(count_cached_rows(make_dashboard(15, {"region 3"})), 3190);
   EXPECT_EQ(6380, count_cached_rows(make_dashboard(15, {"region 4", "region 9"})));
   EXPECT_LT(count_cached_rows(make_dashboard(3215, {"region 2"})), 3190);
+}
+
+TEST_F(BlockScanTest, hits_in_the_blocks_of_a_moving_bound) {
+  layout_.block_row_count = 800;
+  for (const ExpressionKind kind : {kLess, kLessOrEqual, kGreater, kGreaterOrEqual}) {
+    const auto make_window = [&](int64_t time) {
+      return make_plan({make_comparison(kind, get_column(kTime), time),
+                        make_predicate(kIn, {get_column(kRegion)}, {"region 2", "region 3"})});
+    };
+    create_cache(1 << 20);
+    advance_snapshot(1min);
+    repeat_scan(make_window(2600), 4);
+    for (const int64_t time : {2560, 2562, 2603, 2998, 3071}) {
+      update_cell(time, kAmount, time);
+      update_cell(time + 5, kTime, time - 1);
+      EXPECT_EQ(kind == kLess || kind == kLessOrEqual ? 3200 : 4000,
+                count_cached_rows(make_window(time)));
+    }
+    for (const int64_t time : {2559, 3072}) {
+      EXPECT_EQ(kind == kLess || kind == kLessOrEqual ? 2400 : 3200,
+                count_cached_rows(make_window(time)));
+    }
+  }
 }
 
 TEST_F(BlockScanTest, rebuilds_an_entry_after_a_change_without_history) {
@@ -118,9 +145,7 @@ TEST_F(BlockScanTest, rebuilds_an_entry_after_a_change_without_history) {
   change_row(1234);
   for (int round = 0; round < 2; ++round) EXPECT_LT(count_cached_rows(plan), kRowCount - 10);
   EXPECT_EQ(kRowCount - 10, count_cached_rows(plan));
-  for (uint64_t round = 0; round < ScanCache::kInitialBackoffLookupCount; ++round) {
-    count_cached_rows(plan);
-  }
+  repeat_scan(plan, 8);
   EXPECT_EQ(kRowCount, count_cached_rows(plan));
 }
 
@@ -203,6 +228,17 @@ TEST_F(BlockScanTest, adds_rows_to_a_distinct_count_but_does_not_retract_them) {
   expect_correction(plan, 2);
   update_cell(3, kStatus, int64_t{0});
   EXPECT_LT(count_cached_rows(plan), kRowCount);
+}
+
+TEST_F(BlockScanTest, does_not_correct_an_entry_with_a_group_for_every_few_rows) {
+  cache_.emplace(ScanCacheOptions{.limit_bytes = 16 << 20});
+  layout_.block_row_count = kRowCount;
+  ScanPlan plan = make_plan();
+  plan.projections.push_back(get_column(kAmount));
+  fill_cache(plan);
+  expect_correction(plan, 0);
+  update_cell(0, kAmount, int64_t{1});
+  EXPECT_EQ(0, count_cached_rows(plan));
 }
 
 TEST_F(BlockScanTest, raises_the_error_of_an_updated_row_only_while_it_exists) {

@@ -12,6 +12,7 @@
 
 #include "common/data/type_categories.h"
 #include "exec/expression/comparison_kinds.h"
+#include "exec/expression_builder.h"
 #include "exec/plan/plan_validation.h"
 #include "exec/testing/plan_generator.h"
 #include "exec/testing/reference_evaluator.h"
@@ -201,6 +202,13 @@ std::map<size_t, Row> draw_updates(const Table& table, Random& random) {
   return rows;
 }
 
+void check_cached_scan(const ScanPlan& plan, const Table& table, const BlockLayout& layout,
+                       ScanCache& cache, Random& random) {
+  const ReferenceResult expected = execute_reference(plan, table.rows);
+  check_result(plan, run_scan(plan, table, {.seed = random(), .block_scan = {{&layout, &cache}}}),
+               expected, /*may_prune_error=*/!expected.has_output_error);
+}
+
 /// Updates rows under the entries of `cache`, and scans the new snapshots and then an earlier one.
 void check_corrections(const ScanPlan& plan, Table table, BlockLayout layout, ScanCache& cache,
                        Random& random) {
@@ -213,9 +221,39 @@ void check_corrections(const ScanPlan& plan, Table table, BlockLayout layout, Sc
       std::tie(layout.snapshot, table.rows) =
           *std::next(layout.history.begin(), 1 + random.draw_below(kUpdateCount - 1));
     }
-    const ReferenceResult expected = execute_reference(plan, table.rows);
-    check_result(plan, run_scan(plan, table, {.seed = random(), .block_scan = {{&layout, &cache}}}),
-                 expected, /*may_prune_error=*/!expected.has_output_error);
+    check_cached_scan(plan, table, layout, cache, random);
+  }
+}
+
+/// Adds one or two bounds to the plan's filter, and moves them between scans while rows change.
+void check_moving_bounds(ScanPlan plan, Table table, BlockLayout layout,
+                         const ScanCacheOptions& options, Random& random) {
+  using enum ExpressionKind;
+  ScanCache cache(options);
+  std::vector<Expression> conjuncts;
+  const size_t bound_count = 1 + random.draw_below(2);
+  while (conjuncts.size() < bound_count) {
+    const ColumnSchema& column = draw_element(table.schema.columns, random);
+    if (!is_integer(column.type) && !is_timestamp(column.type)) continue;
+    const ExpressionKind kind =
+        draw_element(std::array{kLess, kLessOrEqual, kGreater, kGreaterOrEqual}, random);
+    conjuncts.push_back(make_comparison(kind, make_column_reference(column), int64_t{0}));
+    if (random.draw_bool(0.7)) {
+      std::ranges::stable_sort(
+          table.rows, {}, [&](const Row& row) -> const Value& { return row[column.id.value - 1]; });
+    }
+  }
+  if (plan.filter) conjuncts.push_back(*plan.filter);
+  plan.filter = make_predicate(kAnd, std::move(conjuncts));
+  const size_t first_row = random.draw_below(table.rows.size());
+  for (int round = 0; round < 8; ++round) {
+    for (Expression& bound : std::span(plan.filter->arguments).first(bound_count)) {
+      const Row& row = table.rows[(first_row + random.draw_below(4)) % table.rows.size()];
+      bound.arguments[1].values[0] = row[bound.arguments[0].column.value - 1];
+    }
+    if (round > 4) update_rows(draw_updates(table, random), table, layout);
+    SCOPED_TRACE(fmt::format("bound_round={} {}", round, format_plan(plan)));
+    check_cached_scan(plan, table, layout, cache, random);
   }
 }
 
@@ -235,7 +273,8 @@ bool check_plan(const ScanPlan& plan, const Table& table, Random& random) {
   Random cache_random(table.rows.size() + format_plan(plan).size());
   ScanCache cache({.limit_bytes = size_t{1} << (16 + cache_random.draw_below(12)),
                    .min_block_age = {},
-                   .entry_row_count = 1 + cache_random.draw_below(table.rows.size() + 1)});
+                   .entry_row_count = 1 + cache_random.draw_below(table.rows.size() + 1),
+                   .margin_row_count = uint64_t{2} << cache_random.draw_below(8)});
   const BlockLayout layout{.block_row_count = 1 + table.rows.size() / 20, .tablet_count = 2};
   for (int round = 0; round < (plan.is_aggregation ? 4 : 1); ++round) {
     SCOPED_TRACE(fmt::format("cache_round={}", round));
@@ -245,6 +284,7 @@ bool check_plan(const ScanPlan& plan, const Table& table, Random& random) {
   }
   if (plan.is_aggregation && !table.rows.empty() && table.rows.size() <= kMaxUpdatedTableRowCount) {
     check_corrections(plan, table, layout, cache, cache_random);
+    check_moving_bounds(plan, table, layout, cache.get_options(), cache_random);
   }
   return !has_error;
 }

@@ -30,8 +30,12 @@ void filter_groups(ByteReader& reader, const KeyFilter& filter, size_t group_cou
   const Operand null_flags = read_integers(reader, group_count);
   const Operand codes = read_integers(reader, group_count);
   for (size_t index = 0; index < group_count; ++index) {
-    if (null_flags.get_integer(index) != 0 ||
-        !std::ranges::contains(accepted_codes, codes.get_integer(index))) {
+    const bool is_null = null_flags.get_integer(index) != 0;
+    const int64_t code = codes.get_integer(index);
+    const bool is_accepted = filter.accepted_range
+                                 ? is_null || filter.accepted_range->contains_bounds({code, code})
+                                 : !is_null && std::ranges::contains(accepted_codes, code);
+    if (!is_accepted) {
       accepted_groups[index / kWordBits] &= ~(uint64_t{1} << index % kWordBits);
     }
   }

@@ -17,6 +17,8 @@ namespace nyala::exec {
 struct KeyFilter {
   Type type;
   std::span<const Value> accepted_values;
+  /// If set, the filter accepts these integers and NULL instead.
+  std::optional<Bounds> accepted_range;
 };
 
 /// Groups are numbered as in GroupIndex. Without keys, group 1 exists and is the only one.

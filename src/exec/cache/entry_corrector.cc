@@ -10,10 +10,13 @@ namespace {
 /// A unit of RowChanges::cost, and opening a changed block, in the time to scan one row.
 constexpr uint64_t kCostPerChange = 128;
 constexpr uint64_t kCostPerChangedBlock = 256;
+/// To decode a group, to encode it, and to merge it again.
+constexpr uint64_t kCostPerGroup = 12;
 /// A correction may cost this many scans of its entries, which is less than their rebuild.
 constexpr uint64_t kMaxScansPerCorrection = 2;
-/// The limit for small entries, whose scans consist of fixed costs.
+/// The limits for small entries, whose scans consist of fixed costs.
 constexpr uint64_t kMinChangeLimit = 64;
+constexpr uint64_t kFreeGroupCount = 1024;
 /// Changed rows are aggregated once they fill a block, or have this size.
 constexpr size_t kMaxBufferedBytes = 1 << 20;
 /// Each invalid group adds a comparison per row and key.
@@ -55,6 +58,7 @@ EntryCorrector::EntryCorrector(const EntryPlan& plan, const DirectoryList& direc
     : plan_(plan), directories_(directories), hits_(hits), memory_limit_bytes_(memory_limit_bytes) {
   for (const CacheHit& hit : hits) {
     row_count_ += hit.row_count;
+    group_count_ += hit.entry->group_count;
     changed_block_count_ += hit.changed_blocks.size();
     for (const ChangedBlock& block : hit.changed_blocks) {
       const BlockDirectory& directory =
@@ -90,8 +94,12 @@ Result<void> EntryCorrector::read_next_block() {
     ++hit_index_;
   const ChangedBlock& block = hits_[hit_index_].changed_blocks[element_index_++];
   const SelectedRange& range = hits_[hit_index_].ranges[block.segment_index];
+  const uint64_t budget = kMaxScansPerCorrection * row_count_;
+  const uint64_t group_cost =
+      kCostPerGroup * (std::max(group_count_, kFreeGroupCount) - kFreeGroupCount);
+  if (group_cost > budget) return make_cost_error();
   // The limit grows with the progress, so that a correction that is far too large ends early.
-  const uint64_t max_cost = kMaxScansPerCorrection * row_count_ / kCostPerChange;
+  const uint64_t max_cost = (budget - group_cost) / kCostPerChange;
   const uint64_t prorated_cost =
       max_cost / 4 + max_cost * ++read_block_count_ / changed_block_count_;
   changes_.max_cost = std::max(kMinChangeLimit, std::min(max_cost, prorated_cost));
@@ -199,6 +207,7 @@ Result<void> EntryCorrector::read_invalid_groups(uint64_t max_cost) {
 
 void EntryCorrector::finish_entry() {
   const auto entry = std::make_shared<CacheEntry>();
+  entry->group_count = state_->get_group_count();
   entry->partial_result = state_->take_partial_result();
   entry->partial_result.shrink_to_fit();
   entry->row_count = row_count_;

@@ -50,6 +50,7 @@ class EntryCorrector {
   const std::span<const CacheHit> hits_;
   const size_t memory_limit_bytes_;
   uint64_t row_count_ = 0;
+  uint64_t group_count_ = 0;
   size_t changed_block_count_ = 0;
   bool reverts_entries_ = false;
 

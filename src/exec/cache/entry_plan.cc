@@ -17,6 +17,8 @@ constexpr size_t kMaxSliceFilterValueCount = 64;
 constexpr uint64_t kMinSlicedGroupLimit = 256;
 constexpr uint64_t kMinRowsPerSlicedGroup = 16;
 constexpr uint64_t kMaxSlicedGroupCount = 4096;
+/// Each margin may add this many.
+constexpr uint64_t kMaxMarginGroupCount = 2048;
 
 /// A merge of such a state takes the values of all its groups, also of those that it rejects.
 bool has_interned_values(const Aggregate& aggregate) {
@@ -51,7 +53,8 @@ std::span<const Value> find_accepted_values(const CompiledPlan& plan, const Node
 
 }  // namespace
 
-EntryPlan::EntryPlan(const CompiledPlan& plan, ConjunctSet conjuncts, bool allows_slicing)
+EntryPlan::EntryPlan(const CompiledPlan& plan, ConjunctSet conjuncts, bool allows_slicing,
+                     std::span<const BoundMargin> margins)
     : plan_{.projections = plan.source.projections,
             .aggregates = plan.source.aggregates,
             .is_aggregation = true,
@@ -63,7 +66,18 @@ EntryPlan::EntryPlan(const CompiledPlan& plan, ConjunctSet conjuncts, bool allow
     if ((conjuncts >> index & 1) == 0) continue;
     const Node& conjunct = plan.nodes[plan.conjuncts[index]];
     const std::span<const Value> values = find_accepted_values(plan, conjunct);
-    if (allows_slicing && !values.empty() && slice_filters_.size() < kMaxSlicingConjunctCount) {
+    if (margin_count_ < margins.size() && margins[margin_count_].conjunct_index == index) {
+      const BoundMargin& margin = margins[margin_count_++];
+      const Expression& column = conjunct.expression->arguments[0];
+      Expression is_included = make_comparison(kGreaterOrEqual, column, margin.values.min);
+      Expression is_in_margin = make_comparison(kLessOrEqual, column, margin.values.max);
+      if (!margin.is_lower_bound) std::swap(is_included, is_in_margin);
+      filter.arguments.push_back(std::move(is_included));
+      slice_filters_.push_back({.type = column.type, .accepted_range = margin.accepted_values});
+      plan_.projections.push_back(
+          make_operation(kCase, column.type, {std::move(is_in_margin), column}));
+    } else if (allows_slicing && !values.empty() &&
+               slice_filters_.size() - margin_count_ < kMaxSlicingConjunctCount) {
       slice_filters_.push_back({conjunct.expression->arguments[0].type, values});
       plan_.projections.push_back(conjunct.expression->arguments[0]);
     } else {
@@ -109,8 +123,10 @@ std::shared_ptr<const CompiledPlan> EntryPlan::compile_group_plan(const ColumnBa
 }
 
 bool EntryPlan::has_excess_groups(size_t group_count, uint64_t row_count) const {
-  return has_slices() && group_count > std::clamp(row_count / kMinRowsPerSlicedGroup,
-                                                  kMinSlicedGroupLimit, kMaxSlicedGroupCount);
+  return slice_filters_.size() > margin_count_ &&
+         group_count > margin_count_ * kMaxMarginGroupCount +
+                           std::clamp(row_count / kMinRowsPerSlicedGroup, kMinSlicedGroupLimit,
+                                      kMaxSlicedGroupCount);
 }
 
 Result<void> EntryPlan::merge_entry(const CacheEntry& entry, ScanExecutor& executor) const {

@@ -8,21 +8,25 @@
 #include <vector>
 
 #include "exec/aggregate/aggregation_state.h"
+#include "exec/cache/bound_margin.h"
 #include "exec/cache/scan_cache.h"
 #include "exec/plan/range_pruning.h"
 
 namespace nyala::exec {
 
 /// It has the scan's group keys and aggregates and the counts that retractions need, without its
-/// group filter, order and limit. Each conjunct of the scan is in one of three sets:
+/// group filter, order and limit. Each conjunct of the scan is in one of four sets:
 /// - *Applied* conjuncts are the filter of an entry.
 /// - The column of a *slicing* conjunct, an equality or IN, is a further group key. A scan merges
 ///   the groups that match, so its constants are not part of the key.
+/// - A bound with a BoundMargin is applied up to the margin's far end. A further group key is the
+///   column within the margin, and NULL outside it.
 /// - The others must be true for every row of an entry's blocks.
 class EntryPlan {
  public:
-  /// `conjuncts` are the applied and the slicing ones. `plan` must outlive this object.
-  EntryPlan(const CompiledPlan& plan, ConjunctSet conjuncts, bool allows_slicing);
+  /// `conjuncts` are those of the first three sets. `plan` must outlive this object.
+  EntryPlan(const CompiledPlan& plan, ConjunctSet conjuncts, bool allows_slicing,
+            std::span<const BoundMargin> margins);
 
   bool has_slices() const { return !slice_filters_.empty(); }
   /// Equal keys mean that entries over the same rows are interchangeable.
@@ -47,8 +51,9 @@ class EntryPlan {
   /// Its projections end with one column per slice filter.
   ScanPlan plan_;
   std::optional<RetractionCounts> retraction_counts_;
-  /// One for each slicing conjunct.
+  /// One for each slicing conjunct or margin.
   std::vector<KeyFilter> slice_filters_;
+  size_t margin_count_ = 0;
   mutable std::once_flag build_plan_flag_;
   mutable std::shared_ptr<const CompiledPlan> build_plan_;
 };

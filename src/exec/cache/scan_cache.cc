@@ -18,7 +18,7 @@ struct CachedPlan {
   uint64_t last_use = 0;
   uint64_t last_suspended_lookup = 0;
   /// No recently changed block is added to an entry up to this lookup.
-  uint64_t last_backoff_lookup = ScanCache::kInitialBackoffLookupCount;
+  uint64_t last_backoff_lookup = 0;
   uint64_t backoff_lookup_count = 0;
   /// A token bucket: the rows that scans may add to entries. Empty until the first scan.
   std::optional<uint64_t> build_tokens;
@@ -168,7 +168,7 @@ void ScanCache::discard_entry(CachedPlan& plan, const CacheEntry& entry) {
   remove_entries(plan, [&](const auto& other) { return other.get() == &entry; });
   // The entries that one scan discards count once.
   if (entry.hit_count >= kMinUsefulHitCount || plan.last_backoff_lookup > plan.lookup_count) return;
-  plan.backoff_lookup_count = std::min(2 * plan.backoff_lookup_count + 1, kMaxIdleLookupCount);
+  plan.backoff_lookup_count = std::min(4 * plan.backoff_lookup_count + 1, kMaxIdleLookupCount);
   plan.last_backoff_lookup = plan.lookup_count + plan.backoff_lookup_count;
 }
 

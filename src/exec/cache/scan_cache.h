@@ -24,6 +24,8 @@ struct ScanCacheOptions {
   Duration min_block_age = std::chrono::seconds(2);
   /// The size of a new entry. A correction that fails discards it whole.
   uint64_t entry_row_count = 256 << 10;
+  /// The rows that a bound can pass before the entries of its blocks are built again.
+  uint64_t margin_row_count = 512;
 };
 
 namespace exec {
@@ -51,6 +53,7 @@ struct CacheEntry {
   /// Of the plan of EntryPlan::compile_build_plan.
   std::string partial_result;
   uint64_t row_count = 0;
+  uint64_t group_count = 0;
 
   /// A corrected entry continues the count.
   mutable std::atomic<uint64_t> hit_count = 0;
@@ -69,7 +72,7 @@ struct PlanLookup {
   uint64_t number = 0;
   /// An entry of the plan has recently failed to build.
   bool is_suspended = false;
-  /// False for a new plan, and while entries are discarded before they have paid for their build.
+  /// False while new entries are discarded before they have paid for their build.
   bool builds_recent_blocks = true;
   /// In descending order of row count. Their blocks may overlap.
   CacheEntryList entries;
@@ -90,8 +93,6 @@ struct CacheUsage {
 class ScanCache {
  public:
   static constexpr uint64_t kMaxIdleLookupCount = 256;
-  /// A plan with the time in its constants gets a few lookups, and then no more.
-  static constexpr uint64_t kInitialBackoffLookupCount = 8;
 
   explicit ScanCache(const ScanCacheOptions& options);
   ScanCache(const ScanCache&) = delete;
@@ -112,7 +113,7 @@ class ScanCache {
   void add_entry(exec::CachedPlan& plan, std::shared_ptr<const exec::CacheEntry> entry,
                  std::span<const std::shared_ptr<const exec::CacheEntry>> replaced = {});
   /// Removes an entry that could not be corrected. If it had few hits, the next lookups get no
-  /// PlanLookup::builds_recent_blocks, and twice as many after each repetition.
+  /// PlanLookup::builds_recent_blocks, and four times as many after each repetition.
   void discard_entry(exec::CachedPlan& plan, const exec::CacheEntry& entry);
   /// Sets PlanLookup::is_suspended for the next kMaxIdleLookupCount lookups.
   void suspend_plan(exec::CachedPlan& plan);

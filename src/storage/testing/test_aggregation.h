@@ -22,7 +22,8 @@ class AggregationChecker {
         shape_seed_(random_()),
         cache_({.limit_bytes = size_t{16} << 20,
                 .min_block_age = std::chrono::milliseconds(random_.draw_bool(0.7) ? 0 : 500),
-                .entry_row_count = uint64_t{1} << random_.draw_below(8)}) {}
+                .entry_row_count = uint64_t{1} << random_.draw_below(8),
+                .margin_row_count = uint64_t{4} << random_.draw_below(8)}) {}
 
   /// Runs a few plans of recurring shapes. `between_steps` may change the store, but not its
   /// schema.
