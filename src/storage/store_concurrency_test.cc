@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "storage/testing/test_aggregation.h"
 #include "storage/testing/test_generator.h"
 #include "storage/testing/test_scan.h"
 
@@ -29,6 +30,7 @@ class ConcurrentRun {
   ConcurrentRun(StorageContext& context, const std::string& directory, uint64_t seed)
       : generator_(seed),
         model_(generator_.schema),
+        aggregations_(seed),
         store_(TabletStore::create_store(context, directory, generator_.schema)) {
     store_->set_history_policy({.window = 100ms});
     Random random(seed);
@@ -97,6 +99,7 @@ class ConcurrentRun {
 
   void read_snapshots(uint64_t seed) {
     Random random(seed);
+    AggregationChecker aggregations = aggregations_.share_cache(seed);
     do {
       const size_t applied_count = applied_count_;
       const size_t lag = random.draw_bool(0.5) ? 0 : random.draw_below(100);
@@ -121,6 +124,10 @@ class ConcurrentRun {
       }
       ASSERT_TRUE(
           are_contents_equal(read_model(model_, schema, timestamp, selection), check_ok(actual)));
+      if (const Result<void> checked = aggregations.check_snapshot(**snapshot, [] {}); !checked) {
+        EXPECT_EQ(ErrorCode::kSchemaMismatch, checked.error().code);
+        EXPECT_NE(schema.version, store_->get_schema()->version);
+      }
     } while (!is_finished());
   }
 
@@ -128,6 +135,7 @@ class ConcurrentRun {
   TableModel model_;
   std::vector<PlannedEntry> entries_;
   std::vector<std::string> keys_;
+  const AggregationChecker aggregations_;
   std::unique_ptr<TabletStore> store_;
   /// Serializes the writer methods, as the tablet layer does.
   std::mutex writer_mutex_;

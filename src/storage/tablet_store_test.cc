@@ -129,6 +129,37 @@ TEST_F(TabletStoreTest, key_repeated_in_one_write_keeps_its_last_value_across_fl
   }
 }
 
+TEST_F(TabletStoreTest, reads_the_changes_of_contained_rows_while_their_history_is_in_memory) {
+  constexpr const char* kCloneDirectory = "/data/clone";
+  write_rows(kInsert, make_keys(0, 10));
+  flush_store();
+  check_ok(machine_.get_file_system().create_directories(kCloneDirectory));
+  check_ok(TabletStore::clone_store(*machine_.context, kDirectory, kCloneDirectory,
+                                    [](const FlushMark& mark) { return mark; }));
+  store_ = check_ok(TabletStore::open_store(*machine_.context, kCloneDirectory));
+  store_->set_key_filter([](std::string_view key) { return key < encode_key(5); });
+  const Timestamp origin = now_;
+  EXPECT_EQ(5, check_ok(read_store(origin)).size());
+  write_rows(kUpsert, {1, 2, 1});
+  write_rows(kDelete, {2, 3});
+
+  using KeyLists = std::pair<std::vector<int64_t>, std::vector<int64_t>>;
+  const auto read_changed_keys = [&](Timestamp from, Timestamp to) -> std::optional<KeyLists> {
+    const ColumnBatch rows{.columns = {2, Column({TypeKind::kInt64})}};
+    RowChanges changes{{kKeyColumn, kNumberColumn}, rows, rows, 0, /*max_cost=*/100};
+    const auto directory = check_ok(store_->open_snapshot(to))->open_directory({});
+    if (!check_ok(directory->read_changes(0, 0, from, changes))) return std::nullopt;
+    const auto list_keys = [](const ColumnBatch& batch) {
+      return std::ranges::to<std::vector>(batch.columns[0].get_int64_values());
+    };
+    return KeyLists{list_keys(changes.removed_rows), list_keys(changes.added_rows)};
+  };
+  EXPECT_EQ(KeyLists({1, 2, 3}, {1}), read_changed_keys(origin, now_));
+  EXPECT_EQ(KeyLists({1}, {1, 2, 3}), read_changed_keys(now_, origin));
+  flush_store();
+  EXPECT_EQ(std::nullopt, read_changed_keys(origin, now_));
+}
+
 TEST_F(TabletStoreTest, intermediate_versions_of_a_string_take_no_memory) {
   constexpr size_t kTextSize = 100'000;
   write_rows(kInsert, make_keys(0, 1000), 5);

@@ -20,36 +20,48 @@ class AggregationChecker {
   explicit AggregationChecker(uint64_t seed)
       : random_(seed),
         shape_seed_(random_()),
-        cache_({.limit_bytes = size_t{16} << 20,
-                .min_block_age = std::chrono::milliseconds(random_.draw_bool(0.7) ? 0 : 500),
-                .entry_row_count = uint64_t{1} << random_.draw_below(8),
-                .margin_row_count = uint64_t{4} << random_.draw_below(8)}) {}
+        cache_(std::make_shared<ScanCache>(ScanCacheOptions{
+            .limit_bytes = size_t{16} << 20,
+            .min_block_age = std::chrono::milliseconds(random_.draw_bool(0.7) ? 0 : 500),
+            .entry_row_count = uint64_t{1} << random_.draw_below(8),
+            .margin_row_count = uint64_t{4} << random_.draw_below(8)})) {}
 
-  /// Runs a few plans of recurring shapes. `between_steps` may change the store, but not its
-  /// schema.
-  void check_snapshot(const TabletSnapshot& snapshot, const std::function<void()>& between_steps) {
+  /// Returns a checker for another thread, with the same cache and shapes.
+  AggregationChecker share_cache(uint64_t seed) const {
+    AggregationChecker checker = *this;
+    checker.random_ = Random(seed);
+    return checker;
+  }
+
+  /// Runs a few plans of recurring shapes. `between_steps` may change the store. Errors:
+  /// kSchemaMismatch after a column is dropped.
+  Result<void> check_snapshot(const TabletSnapshot& snapshot,
+                              const std::function<void()>& between_steps) {
     constexpr uint64_t kShapeCount = 4;
     for (uint64_t shape = 0; shape < kShapeCount; ++shape) {
       const Schema& schema = snapshot.get_schema();
       const auto plan = check_ok(compile_scan_plan(draw_plan(schema, shape), schema));
       ScanExecutor expected(plan);
-      check_ok(expected.consume_blocks(*snapshot.open_cursor()));
+      RETURN_IF_ERROR(expected.consume_blocks(*snapshot.open_cursor()));
 
       exec::DirectoryList directories;
       directories.push_back(snapshot.open_directory({.is_descending = random_.draw_bool(0.5)}));
       const auto max_block_count = static_cast<uint32_t>(1 + random_.draw_below(4));
       BlockScan scan(plan, std::move(directories),
-                     {.cache = &cache_, .max_task_block_count = max_block_count});
+                     {.cache = cache_.get(), .max_task_block_count = max_block_count});
       ScanExecutor actual(plan);
       BlockScan::Worker worker(scan);
-      do between_steps();
-      while (!check_ok(worker.run_step(actual, 1 + random_.draw_below(4))));
+      for (bool is_finished = false; !is_finished;) {
+        between_steps();
+        ASSIGN_OR_RETURN(is_finished, worker.run_step(actual, 1 + random_.draw_below(4)));
+      }
       EXPECT_EQ(take_groups(get_scan_plan(*plan), expected),
                 take_groups(get_scan_plan(*plan), actual))
           << "shape=" << shape;
       cached_row_count += scan.get_counters().cached_row_count;
       corrected_row_count += scan.get_counters().corrected_row_count;
     }
+    return {};
   }
 
   uint64_t cached_row_count = 0;
@@ -104,7 +116,7 @@ class AggregationChecker {
 
   Random random_;
   const uint64_t shape_seed_;
-  ScanCache cache_;
+  std::shared_ptr<ScanCache> cache_;
 };
 
 }  // namespace nyala::storage::testing
