@@ -15,21 +15,24 @@ namespace {
 
 /// A flush is not due only to free less than this.
 constexpr double kMinCleanupBytes = 4 << 10;
-/// While writes continue, it is also not due only to free less than this.
+/// While writes continue, it is also not due only to free less than this, or than this share
+/// of the store. A flush of scattered writes costs almost the same however few they are.
 constexpr double kMinBusyCleanupBytes = 32 << 20;
+constexpr double kMinBusyCleanupShare = 0.125;
 
 double get_cleanup_score(const StoreState& state) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
-  const auto is_removable = [](const auto& entry) { return entry.second.use_count() == 1; };
-  if (state.has_unsaved_merge || state.has_unsaved_index_change ||
-      std::ranges::any_of(state.unreferenced_files, is_removable)) {
-    return 1;
+  if (state.has_unsaved_merge || state.has_unsaved_index_change) return 1;
+  uint64_t freed_bytes = 0;
+  for (const auto& [number, file] : state.unreferenced_files) {
+    if (file.use_count() == 1) freed_bytes += file->size_bytes;
   }
+  if (freed_bytes != 0 && state.last_write_time <= state.durable.log_time) return 1;
   const TimestampMap& timestamps = state.timestamps;
   const Timestamp horizon =
       timestamps.map_timestamp(add_duration(timestamps.get_log_time(), -state.policy.window));
   const FileUsage& usage = state.durable.file_usage;
   const bool is_idle = state.last_write_time <= horizon;
-  uint64_t freed_bytes = usage.get_expired_bytes(horizon) + usage.get_reclaimable_bytes();
+  freed_bytes += usage.get_expired_bytes(horizon) + usage.get_reclaimable_bytes();
   if (is_idle) freed_bytes += state.accounts.undo.get_bytes();
   for (const Timestamp timestamp : state.durable.retained_timestamps) {
     bool is_used = std::ranges::contains(state.open_snapshot_timestamps, timestamp);
@@ -40,7 +43,9 @@ double get_cleanup_score(const StoreState& state) ABSL_EXCLUSIVE_LOCKS_REQUIRED(
     freed_bytes += usage.get_leased_bytes();
     break;
   }
-  return static_cast<double>(freed_bytes) / (is_idle ? kMinCleanupBytes : kMinBusyCleanupBytes);
+  const double min_busy_bytes = std::max(
+      kMinBusyCleanupBytes, kMinBusyCleanupShare * static_cast<double>(usage.get_disk_bytes()));
+  return static_cast<double>(freed_bytes) / (is_idle ? kMinCleanupBytes : min_busy_bytes);
 }
 
 std::shared_ptr<RowsetVersion> get_version_at(const StoreState& state, Timestamp timestamp)

@@ -386,6 +386,22 @@ TEST_F(FullSizeStoreTest, unchanged_pages_are_moved_only_once) {
   expect_model_contents(now_);
 }
 
+TEST_F(TabletStoreTest, removal_of_a_small_file_waits_for_the_flush_of_new_writes) {
+  write_rows(kInsert, {1});
+  flush_store();
+  std::optional<StoreCheckpoint> checkpoint = check_ok(store_->get_checkpoint());
+  for (int round = 0; round < 20; ++round) {
+    expire_history();
+    write_rows(kUpdate, {1});
+    flush_store();
+  }
+  EXPECT_LT(store_->get_status().cleanup_score, 1);
+  checkpoint.reset();
+  EXPECT_GE(store_->get_status().cleanup_score, 1);
+  write_rows(kUpdate, {1});
+  EXPECT_LT(store_->get_status().cleanup_score, 1);
+}
+
 TEST_F(TabletStoreTest, deleting_few_rows_with_most_of_the_bytes_frees_them) {
   write_rows(kInsert, make_keys(0, 5000));
   std::vector<int64_t> keys;

@@ -107,6 +107,12 @@ TEST(MaintenancePolicy, orders_flushes_by_pressure_then_log_trimming_then_thresh
   EXPECT_FALSE(choose_flush(candidates, 0, options));
 }
 
+TEST(MaintenancePolicy, starts_a_second_flush_only_if_the_pressure_keeps_rising) {
+  EXPECT_EQ(discount_running_flushes(kFlushPressure, 0), kFlushPressure);
+  EXPECT_LT(discount_running_flushes(kFlushPressure + 0.05, 0.3), kFlushPressure);
+  EXPECT_GE(discount_running_flushes(kThrottlePressure - 0.05, 1), kFlushPressure);
+}
+
 TEST(MaintenancePolicy, scales_the_flush_threshold_by_the_jitter) {
   const MaintenanceOptions options;
   MaintenanceCandidate candidate{.unflushed_bytes = options.flush_threshold_bytes,

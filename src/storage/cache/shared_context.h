@@ -81,8 +81,10 @@ class SharedContext final : public StorageContext {
   bool has_excess_heap() const {
     return options.read_heap_bytes() + announced_memory.get_bytes() > options.heap_limit_bytes;
   }
+  /// The metadata counts too, or scattered writes would leave the buffers no room for themselves.
   bool has_excess_dirty_pages() const {
-    return accounts.dirty_pages.get_bytes() >= dirty_page_limit_bytes_;
+    return accounts.dirty_pages.get_bytes() + accounts.unsaved_metadata.get_bytes() >=
+           dirty_page_limit_bytes_;
   }
 
   Environment& environment;

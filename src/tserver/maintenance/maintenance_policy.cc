@@ -13,6 +13,12 @@ constexpr double kUrgentBacklog = 1.5;
 
 }  // namespace
 
+double discount_running_flushes(double write_pressure, double flushing_share) {
+  // Every slot must be in use before writers are slowed.
+  constexpr double kMaxDiscount = (kThrottlePressure - kFlushPressure) / 2;
+  return write_pressure - std::min(kMaxDiscount, write_pressure * flushing_share);
+}
+
 double get_flush_score(const MaintenanceCandidate& candidate, const MaintenanceOptions& options) {
   // Not the buffer's size: pages that are updated continuously are dirty again after a flush.
   const double size_score = static_cast<double>(candidate.unflushed_bytes) /

@@ -46,6 +46,10 @@ struct FlushChoice {
   bool is_urgent = false;
 };
 
+/// Returns the part of `write_pressure` that calls for another flush, while `flushing_share` of the
+/// buffers are being flushed. Flushes that start together are all smaller than staggered ones.
+double discount_running_flushes(double write_pressure, double flushing_share);
+
 /// A flush is due from a score of 1.
 double get_flush_score(const MaintenanceCandidate& candidate, const MaintenanceOptions& options);
 

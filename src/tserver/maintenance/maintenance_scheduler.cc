@@ -209,8 +209,11 @@ void MaintenanceScheduler::start_operations() {
     candidates[*index] = {};
   }
   while (!must_pause && running_flush_count_ < max_flush_count_) {
+    const double flushing_share =
+        static_cast<double>(flushing_buffer_bytes_) / static_cast<double>(total_buffer_bytes + 1);
     const std::optional<FlushChoice> choice =
-        choose_flush(candidates, write_pressure, options_, other_unflushed_bytes);
+        choose_flush(candidates, discount_running_flushes(write_pressure, flushing_share), options_,
+                     other_unflushed_bytes);
     if (!choice || (running_flush_count_ != 0 && !choice->is_urgent)) break;
     start_flush(*tablets[choice->candidate_index], choice->is_urgent);
     candidates[choice->candidate_index] = {};
@@ -240,9 +243,11 @@ void MaintenanceScheduler::start_flush(Tablet& tablet, bool is_urgent) {
   const TaskPriority priority = is_urgent ? TaskPriority::kWrite : TaskPriority::kMaintenance;
   const FlushRelease release{tablet.get_store()->get_status().buffer_bytes,
                              tablet.get_unflushed_bytes()};
+  flushing_buffer_bytes_ += release.buffer_bytes;
   tablet.start_flush(
       priority, [this, release, tablet_id = tablet.get_tablet_id()](Result<void> flushed) {
         --running_flush_count_;
+        flushing_buffer_bytes_ -= release.buffer_bytes;
         count_io_errors(tablet_id, flushed, get_schedule(tablet_id).flush_io_error_count);
         if (flushed) {
           metrics_.flushes.Increment();

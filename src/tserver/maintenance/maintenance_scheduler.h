@@ -96,6 +96,8 @@ class MaintenanceScheduler {
   MaintenanceRanking ranking_;
   bool is_ranking_expired_ = true;
   size_t running_flush_count_ = 0;
+  /// Of the tablets of those flushes, when each started.
+  size_t flushing_buffer_bytes_ = 0;
   size_t running_compaction_count_ = 0;
   bool is_start_deferred_ = false;
   bool is_disk_full_ = false;
