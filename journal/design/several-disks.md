@@ -38,7 +38,8 @@ copy was simpler, but gives up the log, and a tablet's only replica has no sourc
 
 ## Not built
 
-- A disk that hangs blocks each worker thread that touches it, until the kernel gives up. Containing that needs threads per disk, also for cache misses of scans.
+- A disk that hangs blocks each worker thread that touches it, until the kernel gives up. So after 5 s of a test write, the server counts as hung, as with a hung WAL.
+  Containing that needs threads per disk, also for cache misses of scans.
 - A flush that finds one disk full makes the whole server count as full, until a move has freed space.
 - Two directories on one file system count its free space twice.
 - Queries spill to the WAL's disk.

@@ -417,7 +417,8 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     const Duration stall_time = context_->get_tick_period() *
                                 std::min(wal.get_stalled_tick_count(), unresponsive_tick_count_);
     const bool is_exempt = is_recovering_ && context_->tick_count < kMaxPressureExemptionTicks;
-    return {.is_disk_hung = stall_time > context_->options.disk_hang_timeout,
+    return {.is_disk_hung =
+                stall_time > context_->options.disk_hang_timeout || context_->disks.has_hung_disk(),
             .is_disk_full = context_->is_disk_full(),
             .is_congested = wal.get_queued_bytes() >
                             kCongestedWalFactor * context_->options.max_peer_queue_bytes,

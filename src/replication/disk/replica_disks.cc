@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <ranges>
 
 #include "io/resource_errors.h"
@@ -10,6 +11,10 @@ namespace nyala {
 namespace {
 
 constexpr size_t kMaxFailedProbeCount = 5;
+constexpr size_t kMaxRunningPollCount = 5;
+constexpr size_t kUrgentPollCount = 5;
+/// A hung disk may have blocked all worker threads before the probe got one.
+constexpr size_t kMaxPendingPollCount = 60;
 /// A copy leaves this much free, and its own size again for merges.
 constexpr uint64_t kMinFreeBytesAfterCopy = 256 << 20;
 /// Above the time between two attempts of a copy.
@@ -95,14 +100,27 @@ Result<void> ReplicaDisks::add_scanned_directory(DirectoryName name, size_t disk
 void ReplicaDisks::probe_disks() {
   if (!has_several_disks()) return;
   for (size_t index = 0; index < disks_.size(); ++index) {
-    if (std::exchange(disks_[index].is_probing, true)) continue;
-    environment_.get_executor().submit_task(
-        kReplicaFilePriority, [this, index, disk = disks_[index]] {
-          environment_.get_loop().post_task(std::bind_front(
-              &ReplicaDisks::finish_probe, this, index,
-              run_probe(environment_.get_file_system(), disk, index == kWalDiskIndex)));
-        });
+    Disk& disk = disks_[index];
+    if (!disk.is_probe_running) {
+      disk.is_probe_running = std::make_shared<std::atomic<bool>>();
+      submit_probe(index, kReplicaFilePriority);
+      continue;
+    }
+    // Long scans must not make a disk count as hung. Otherwise the sync stays off the write pool.
+    if (++disk.pending_poll_count == kUrgentPollCount) submit_probe(index, TaskPriority::kWrite);
+    if (*disk.is_probe_running && ++disk.running_poll_count == kMaxRunningPollCount) {
+      spdlog::error("a disk hangs: path={}", get_root_directory(disk));
+    }
   }
+}
+
+void ReplicaDisks::submit_probe(size_t disk_index, TaskPriority priority) {
+  environment_.get_executor().submit_task(priority, [this, disk_index, disk = disks_[disk_index]] {
+    if (disk.is_probe_running->exchange(true)) return;
+    environment_.get_loop().post_task(std::bind_front(
+        &ReplicaDisks::finish_probe, this, disk_index,
+        run_probe(environment_.get_file_system(), disk, disk_index == kWalDiskIndex)));
+  });
 }
 
 Result<ReplicaDisks::ProbeResult> ReplicaDisks::run_probe(FileSystem& file_system, const Disk& disk,
@@ -124,7 +142,8 @@ Result<ReplicaDisks::ProbeResult> ReplicaDisks::run_probe(FileSystem& file_syste
 
 void ReplicaDisks::finish_probe(size_t disk_index, const Result<ProbeResult>& result) {
   Disk& disk = disks_[disk_index];
-  disk.is_probing = false;
+  disk.is_probe_running.reset();
+  disk.pending_poll_count = disk.running_poll_count = 0;
   if (result) {
     disk.free_bytes = result->free_bytes;
     disk.failed_probe_count = 0;
@@ -146,6 +165,13 @@ void ReplicaDisks::restore_disk(size_t disk_index, const std::vector<std::string
     // No copy may continue with it, because an earlier removal may still be repeated.
     if (!callbacks_.is_directory_used(*name)) remove_directory(*name);
   }
+}
+
+bool ReplicaDisks::has_hung_disk() const {
+  return std::ranges::any_of(disks_, [](const Disk& disk) {
+    return !disk.failure && (disk.running_poll_count >= kMaxRunningPollCount ||
+                             disk.pending_poll_count >= kMaxPendingPollCount);
+  });
 }
 
 DiskReport ReplicaDisks::get_report() const {

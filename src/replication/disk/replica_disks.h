@@ -1,8 +1,10 @@
 // The disks of a host: which one has each replica directory, and which have failed.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -36,7 +38,11 @@ class ReplicaDisks {
     std::optional<Error> failure;
     /// Since the last probe that succeeded.
     size_t failed_probe_count = 0;
-    bool is_probing = false;
+    /// Null unless a probe is pending. True once a worker thread has started it.
+    std::shared_ptr<std::atomic<bool>> is_probe_running;
+    /// The calls of probe_disks since that probe was submitted, and since it started.
+    size_t pending_poll_count = 0;
+    size_t running_poll_count = 0;
   };
 
   struct Callbacks {
@@ -54,6 +60,8 @@ class ReplicaDisks {
 
   const std::vector<Disk>& get_disks() const { return disks_; }
   bool has_several_disks() const { return disks_.size() > 1; }
+  /// True while a probe does not end. Such a disk blocks the threads that all replicas share.
+  bool has_hung_disk() const;
   DiskReport get_report() const;
   /// Returns the free space of the fullest disk with replicas, or UINT64_MAX if that is unknown.
   uint64_t read_min_free_bytes() const;
@@ -83,6 +91,8 @@ class ReplicaDisks {
   std::optional<size_t> choose_disk(uint64_t min_free_bytes) const;
   Result<void> scan_disk(size_t disk_index);
   Result<void> add_scanned_directory(DirectoryName name, size_t disk_index);
+  /// Only the first task of a pending probe that starts runs it.
+  void submit_probe(size_t disk_index, TaskPriority priority);
   /// Blocks.
   static Result<ProbeResult> run_probe(FileSystem& file_system, const Disk& disk, bool has_wal);
   void finish_probe(size_t disk_index, const Result<ProbeResult>& result);

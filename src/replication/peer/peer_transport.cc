@@ -151,7 +151,7 @@ void PeerTransport::set_group_members(std::span<const Member* const> members) {
 void PeerTransport::set_health(ServerHealth health) {
   if (health == health_) return;
   if (health.is_disk_hung != health_.is_disk_hung) {
-    spdlog::warn("the WAL {} progress", health.is_disk_hung ? "makes no" : "again makes");
+    spdlog::warn("a disk {} progress", health.is_disk_hung ? "makes no" : "again makes");
   }
   health_ = health;
   for (auto& [server_id, peer] : peers_) {

@@ -4,9 +4,24 @@ from pathlib import Path
 
 import nyala
 import pytest
-from cluster_control import wait_until
+from cluster_control import fetch_page, wait_until
 from faults.disks import mount_file_system, mount_tmpfs
+from faults.preload import start_with_library
 from process.cluster.checked_load import get_cluster_status, wait_until_healthy
+
+HANGING_SOURCE = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdio.h>
+#include <unistd.h>
+
+int statvfs(const char* path, void* result) {
+  char trigger_path[4096];
+  snprintf(trigger_path, sizeof trigger_path, "%s/hang", path);
+  while (access(trigger_path, F_OK) == 0) usleep(10000);
+  return ((int (*)(const char*, void*))dlsym(RTLD_NEXT, "statvfs"))(path, result);
+}
+"""
 
 
 def list_replicas(directory):
@@ -59,3 +74,20 @@ def test_the_directory_of_another_server_is_rejected(create_cluster):
     assert cluster.run_command("cluster", "start", flag, check=False).returncode != 0
     log = Path(cluster.get_node("tserver-0")["log_path"]).read_text()
     assert f"{directory} is the data directory of another server" in log
+
+
+def test_a_disk_that_hangs_makes_its_server_count_as_hung(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1)
+    cluster.stop_cluster()
+    directory = cluster.scratch_directory / "disk"
+    directory.mkdir()
+    cluster.start_cluster(f"--tserver-flag=--replica-directories={directory}")
+    cluster.stop_nodes("tserver-0")
+    start_with_library(cluster, "tserver-0", HANGING_SOURCE)
+    address = cluster.get_node("tserver-0")["http_address"]
+    (directory / "hang").touch()
+    try:
+        wait_until(lambda: "the disk hangs" in str(fetch_page(address, "/health")))
+    finally:
+        (directory / "hang").unlink()
+    wait_until_healthy(cluster)
