@@ -98,6 +98,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Row values that look like WAL headers](design/wal-framing.md)
 - [The shared WAL](design/wal-group-commit.md)
 - [Division, variance, text functions, HAVING and duplicate join keys](design/wider-pushdown.md)
+- [Write amplification of scattered updates](design/write-amplification.md)
 
 ## Results
 

@@ -59,7 +59,7 @@ and a thread that finds another one evicting continues.
 
 ## Next
 
-- The write amplification above is not traced. The guess is the load's many small files, of which each flush copies up to 64 MiB.
+- The write amplification above has [its own entry](write-amplification.md).
 - A flush decodes each page that has a deferred write. It could read the old cells with `decode_cell` and merge the deltas. A write could read its guard that way too.
 - A page list takes 1.5 KB per changed block and flush, of which two 9-byte timestamps per page are half.
 - A scan waits for each batch. It could start the next one before it decodes.
