@@ -31,8 +31,5 @@ A trace of the allocations above 2 MB found up to ten copies of a row at the rem
 The copies of the WAL and the undo builder could go, but that changes how rows reach the disk, and still gives no bound: each further leader can send an
 entry at any time. A bound needs followers that grant memory to a leader before it sends. Neither was built.
 
-A query has a similar gap. `min` or `max` of a long constant text copies it for each of a batch's 4,096 groups before the memory is checked.
-With 100 kB, a server peaked at 419 MiB. [Joins and windows](../fixed/memory/repeated-string-exceeds-memory-limit.md) charge such copies first, but `ScanExecutor` does not.
-
 **Tests.** `tests/known_bugs/test_largest_rows_exceed_memory_limit.py`. `test_followers_share_*` in `tests/process/cluster/test_concurrent_write_memory.py`
 has one row with five replicas, whose leader peaks at 117 MiB instead of 245.

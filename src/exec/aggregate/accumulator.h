@@ -68,7 +68,8 @@ class Accumulator {
 /// Those whose result can be NULL do not record whether a group has a value; their caller does.
 std::unique_ptr<Accumulator> make_count_accumulator();
 std::unique_ptr<Accumulator> make_sum_accumulator(Type argument_type);
-std::unique_ptr<Accumulator> make_extreme_accumulator(Type argument_type, bool is_max);
+std::unique_ptr<Accumulator> make_extreme_accumulator(Type argument_type, bool is_max,
+                                                      size_t memory_limit_bytes);
 std::unique_ptr<Accumulator> make_variance_accumulator();
 std::unique_ptr<Accumulator> make_numeric_sum_accumulator();
 std::unique_ptr<Accumulator> make_interval_sum_accumulator();

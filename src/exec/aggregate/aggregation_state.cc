@@ -27,7 +27,8 @@ std::unique_ptr<Accumulator> make_accumulator(AggregateKind kind, Type argument_
     case AggregateKind::kCountDistinct:
       return make_distinct_accumulator(argument_type, memory_limit_bytes);
     default:
-      return make_extreme_accumulator(argument_type, kind == AggregateKind::kMax);
+      return make_extreme_accumulator(argument_type, kind == AggregateKind::kMax,
+                                      memory_limit_bytes);
   }
 }
 

@@ -128,6 +128,9 @@ uint64_t get_prefix(std::string_view string) {
 template <class IsBetter>
 class StringExtremeAccumulator final : public Accumulator {
  public:
+  explicit StringExtremeAccumulator(size_t memory_limit_bytes)
+      : memory_limit_bytes_(memory_limit_bytes) {}
+
   void resize_groups(size_t group_count) override {
     prefixes_.resize(group_count + 1, kIsMax<IsBetter> ? 0 : ~uint64_t{0});
     extremes_.resize(group_count + 1);
@@ -137,12 +140,18 @@ class StringExtremeAccumulator final : public Accumulator {
                         ScratchArena& arena) override {
     const uint64_t* prefixes = cache_.find_table(values, get_prefix, rows.count_rows());
     rows.for_each_row([&](size_t row) {
+      // A batch can repeat one long string for many groups.
+      if (string_bytes_ > memory_limit_bytes_) return;
       const uint64_t prefix = prefixes != nullptr ? prefixes[values.get_integer(row)]
                                                   : get_prefix(values.get_string(row));
       if (!IsBetter()(prefixes_[groups[row]], prefix))
         add_value(groups[row], values.get_string(row));
     });
-    return {};
+    if (string_bytes_ <= memory_limit_bytes_) return {};
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the minimums or maximums of a scan exceed its memory limit: size_bytes={} "
+                      "memory_limit_bytes={}",
+                      string_bytes_, memory_limit_bytes_);
   }
 
   bool can_change(uint32_t group, const BlockStatistics& statistics) const override {
@@ -198,6 +207,7 @@ class StringExtremeAccumulator final : public Accumulator {
     prefixes_[group] = get_prefix(value);
   }
 
+  const size_t memory_limit_bytes_;
   std::vector<uint64_t> prefixes_;
   std::vector<std::optional<std::string>> extremes_;
   size_t string_bytes_ = 0;
@@ -205,10 +215,10 @@ class StringExtremeAccumulator final : public Accumulator {
 };
 
 template <class IsBetter>
-std::unique_ptr<Accumulator> make_for_order(Type argument_type) {
+std::unique_ptr<Accumulator> make_for_order(Type argument_type, size_t memory_limit_bytes) {
   switch (get_physical_type(argument_type)) {
     case PhysicalType::kBytes:
-      return std::make_unique<StringExtremeAccumulator<IsBetter>>();
+      return std::make_unique<StringExtremeAccumulator<IsBetter>>(memory_limit_bytes);
     case PhysicalType::kInt128:
       return std::make_unique<NumberExtremeAccumulator<Int128, IsBetter>>();
     default:
@@ -218,9 +228,10 @@ std::unique_ptr<Accumulator> make_for_order(Type argument_type) {
 
 }  // namespace
 
-std::unique_ptr<Accumulator> make_extreme_accumulator(Type argument_type, bool is_max) {
-  return is_max ? make_for_order<std::greater<>>(argument_type)
-                : make_for_order<std::less<>>(argument_type);
+std::unique_ptr<Accumulator> make_extreme_accumulator(Type argument_type, bool is_max,
+                                                      size_t memory_limit_bytes) {
+  return is_max ? make_for_order<std::greater<>>(argument_type, memory_limit_bytes)
+                : make_for_order<std::less<>>(argument_type, memory_limit_bytes);
 }
 
 }  // namespace nyala::exec

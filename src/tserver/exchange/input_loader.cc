@@ -76,11 +76,7 @@ void InputLoader::start_read(Read read) {
 
 void InputLoader::handle_response(Read read, Result<FetchOutputResponse> response) {
   if (!on_done_) return;
-  if (!response) {
-    // Another attempt would fail too, so the client must read the tables by itself.
-    const bool is_final = response.error().code == ErrorCode::kUnsupported;
-    return fail_load(std::move(response).error(), is_final ? Address() : std::move(read.address));
-  }
+  if (!response) return fail_load(std::move(response).error(), std::move(read.address));
   environment_.get_executor().submit_task(
       TaskPriority::kLongScan, [self = shared_from_this(), read, runs = std::move(response->runs)] {
         self->decode_runs(read, runs);

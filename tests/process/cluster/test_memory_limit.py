@@ -109,6 +109,7 @@ def test_distributed_queries_that_repeat_a_long_value(create_cluster):
         f"max(b.k) OVER (PARTITION BY a.id) FROM {joined}",
         f"max(b.k) OVER (PARTITION BY a.id) FROM {joined} AND b.id < 3",
         f"max(b.k) FROM {joined} GROUP BY a.id",
+        f"max({long_text}) FROM (SELECT rank() OVER (ORDER BY id) r FROM t) ranks GROUP BY r",
     ]:
         query = f"SELECT count(k) FROM (SELECT {rows}) s (k)"
         assert "NyalaQuery" in str(limited.run_query(f"EXPLAIN {query}"))

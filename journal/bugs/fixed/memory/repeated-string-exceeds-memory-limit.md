@@ -6,7 +6,7 @@
 repeat one string in every row, so no input's size bounded that copy. Runs also shared the copies of a dictionary's strings, which a sort or an exchange then expanded.
 
 **Fix:** the copies are charged before they are made: by the writer of runs, by a join for each block that may repeat a long string, and by a window every 64 KiB.
-Runs share only strings of up to 64 bytes. A task beyond its limit fails, and the gateway's fallback streams the rows.
+`min` and `max` stop copying at the limit. Runs share only strings of up to 64 bytes. A task beyond its limit fails, and the gateway's fallback streams the rows.
 
 Smaller blocks would keep such queries on the servers, but every operator assumes that a round of a join's candidates fits in one.
 
