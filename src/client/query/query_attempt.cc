@@ -148,10 +148,12 @@ QueryAttempt::Status QueryAttempt::handle_task_response(StageRun& run, size_t ta
         AttemptFailure{response->errors.front().error, &server, response->errors});
   }
   if (!response->failed_source.empty()) {
-    return make_failure(
+    return std::unexpected(AttemptFailure{
         {ErrorCode::kUnavailable, fmt::format("server {} cannot fetch an output from {}",
                                               server.address, response->failed_source)},
-        &context_.servers.get_server(response->failed_source));
+        &context_.servers.get_server(response->failed_source),
+        {},
+        /*is_exchange_failure=*/true});
   }
   max_task_bytes_ = std::min(max_task_bytes_, response->max_task_bytes);
   run.statistics.scanned_row_count += response->scanned_row_count;

@@ -27,6 +27,8 @@ struct AttemptFailure {
   RemoteServer* server = nullptr;
   /// If not empty, the failure is limited to these replicas of `server`.
   std::vector<TabletError> tablet_errors;
+  /// Another server cannot fetch from `server`, which the client may still reach.
+  bool is_exchange_failure = false;
 };
 
 /// Destroying it cancels its tasks and deletes their outputs.

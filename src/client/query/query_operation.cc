@@ -113,8 +113,9 @@ Result<void> QueryOperation::record_failure(const AttemptFailure& failure) {
     replicas_->record_server_failure(*failure.server, failure.error, failure_duration_);
   }
   if (failure_duration_ < context_.options.default_timeout) return {};
-  return make_error(ErrorCode::kTimedOut, "no attempt has succeeded: attempts={} server={}: {}",
-                    attempt_count_, failure.server->address, failure.error);
+  return make_error(failure.is_exchange_failure ? ErrorCode::kUnavailable : ErrorCode::kTimedOut,
+                    "no attempt has succeeded: attempts={} server={}: {}", attempt_count_,
+                    failure.server->address, failure.error);
 }
 
 void QueryOperation::finish_query(Result<QueryResult> result) {

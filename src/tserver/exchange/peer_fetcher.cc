@@ -30,8 +30,7 @@ void PeerFetcher::fetch_output(const Address& address, const FetchOutputRequest&
   if (is_known_server(address)) return send_call(address, request, std::move(on_response));
   refresh_servers([this, address, request, on_response = std::move(on_response)] mutable {
     if (is_known_server(address)) return send_call(address, request, std::move(on_response));
-    on_response(make_error(has_refresh_failed_ ? ErrorCode::kUnsupported : ErrorCode::kUnavailable,
-                           "{} is no known tablet server", address));
+    on_response(make_error(ErrorCode::kUnavailable, "{} is no known tablet server", address));
   });
 }
 
@@ -46,7 +45,6 @@ void PeerFetcher::refresh_servers(Task on_done) {
       kGetClusterStatusMethod, request, kRefreshTimeout,
       [this, &loop](const Result<pb::GetClusterStatusResponse>& response) {
         next_refresh_time_ = loop.get_monotonic_time() + kMinRefreshInterval;
-        has_refresh_failed_ = !response;
         if (response) {
           listed_addresses_.clear();
           for (const pb::ServerStatus& server : response->servers()) {

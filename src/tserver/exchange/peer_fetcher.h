@@ -19,8 +19,7 @@ class PeerFetcher {
  public:
   PeerFetcher(Environment& environment, ReplicaHost& host, ClusterMember& member);
 
-  /// `on_response` runs exactly once, and may run inside this call. It gets kUnsupported if
-  /// `address` is unknown and the masters do not answer.
+  /// `on_response` runs exactly once, and may run inside this call.
   void fetch_output(const Address& address, const FetchOutputRequest& request,
                     RpcCallback on_response);
 
@@ -41,7 +40,6 @@ class PeerFetcher {
   ClusterMember& member_;
   /// From the last refresh, which can be newer than the list of the heartbeats.
   std::set<Address> listed_addresses_;
-  bool has_refresh_failed_ = false;
   std::vector<Task> refresh_waiters_;
   MonotonicTime next_refresh_time_;
   std::map<Address, PeerConnection> connections_;

@@ -300,12 +300,19 @@ TEST_F(QueryTest, servers_without_a_common_tablet_exchange_rows_while_the_master
   EXPECT_EQ(run_query(make_join_plan()).transform(get_count).value_or(0), 999);
 }
 
-TEST_F(QueryTest, source_that_no_master_can_confirm_is_not_a_transient_error) {
-  start_cluster();
+TEST_F(QueryTest, servers_that_cannot_fetch_from_each_other_are_unavailable) {
+  cluster_options_.tserver_count = 9;
+  load_table(1000, make_count_table(3));
   kill_masters();
-  const Result<SharedBytes> response = run_task_with_source("other:1");
-  ASSERT_FALSE(response);
-  EXPECT_EQ(response.error().code, ErrorCode::kUnsupported);
+  // A restart loses the list of servers.
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    node.get_machine().kill_process();
+    check_ok(node.start_server());
+    get_simulation().run_for(3s);
+  }
+  const Result<QueryResult> result = run_query(make_join_plan());
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kUnavailable) << result.error().message;
 }
 
 }  // namespace

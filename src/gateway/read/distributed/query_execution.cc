@@ -22,10 +22,10 @@ namespace {
 /// A larger result streams from the fallback.
 constexpr size_t kMaxResultBytes = 512 << 20;
 constexpr size_t kMaxFunctionRowCount = 1'000'000;
-/// The fallback would meet these errors too, after as long.
+/// The fallback would meet these errors too, after as long. kUnavailable means that the servers
+/// cannot fetch from each other, which the fallback does not need.
 constexpr std::array kFinalErrorCodes = {ErrorCode::kCancelled, ErrorCode::kTimedOut,
-                                         ErrorCode::kUnavailable, ErrorCode::kConnectionLost,
-                                         ErrorCode::kResourceExhausted};
+                                         ErrorCode::kConnectionLost, ErrorCode::kResourceExhausted};
 
 Datum copy_datum(Datum value, Oid type) {
   return datumCopy(value, get_typbyval(type), get_typlen(type));
