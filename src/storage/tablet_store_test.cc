@@ -681,6 +681,23 @@ TEST_F(FullSizeStoreTest, scattered_updates_without_cache_read_only_keys_and_pin
   }
 }
 
+TEST_F(FullSizeStoreTest, deferred_writes_add_only_changed_cells_to_deltas) {
+  constexpr size_t kTextSize = 100;
+  constexpr int64_t kUpdatedRowCount = 400;
+  write_rows(kInsert, make_keys(0, 2 * kPreferredBlockRows), kTextSize);
+  flush_store();
+  machine_.context->set_block_cache_limit(0);
+  for (const int64_t key : {500, 501, 502}) {
+    const double flushed_bytes = machine_.get_counter_value("flush_bytes");
+    write_rows(kUpdate, make_keys(0, kUpdatedRowCount));
+    write_rows(kUpdate, {key}, kTextSize);
+    flush_store();
+    EXPECT_LT(machine_.get_counter_value("flush_bytes") - flushed_bytes,
+              kUpdatedRowCount * kTextSize / 3);
+    expect_model_contents(now_);
+  }
+}
+
 TEST_F(TabletStoreTest, block_with_many_writes_stops_deferring_them) {
   write_rows(kInsert, make_keys(0, 1000));
   flush_store();

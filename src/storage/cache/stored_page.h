@@ -24,7 +24,8 @@ using FileMap = std::map<uint64_t, std::shared_ptr<const DataFile>>;
 /// column's default value.
 struct StoredPage {
   Extent base;
-  /// The latest value of every row whose last-write column is above base_timestamp.
+  /// The latest value of at least the rows that differ from the base. Their last-write column is
+  /// above base_timestamp.
   Extent delta;
   Timestamp base_timestamp;
   /// No cell was overwritten after this.

@@ -214,6 +214,19 @@ Result<Value> decode_cell(std::string_view base, std::string_view delta, Physica
   return value;
 }
 
+Result<RowBitmap> decode_delta_rows(std::string_view delta, PhysicalType type) {
+  RowBitmap rows{};
+  if (delta.empty()) return rows;
+  ByteReader reader(delta);
+  const size_t row_count = skip_page(reader, type);
+  for (const int64_t row : PackedIntegers(reader, row_count).get_values()) {
+    if (static_cast<uint64_t>(row) >= kMaxBlockRows) return make_malformed_error({}, delta);
+    set_bit(rows.data(), row);
+  }
+  if (reader.has_failed() || !reader.is_at_end()) return make_malformed_error({}, delta);
+  return rows;
+}
+
 Result<void> visit_equal_cells(std::string_view base, std::string_view delta, PhysicalType type,
                                bool is_ascending, const ValueView& value,
                                absl::FunctionRef<bool(size_t)> visit) {

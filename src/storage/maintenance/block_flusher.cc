@@ -1,6 +1,7 @@
 #include "storage/maintenance/block_flusher.h"
 
 #include "storage/allocation_scope.h"
+#include "storage/format/cell_codec.h"
 #include "storage/format/page_codec.h"
 
 namespace nyala::storage {
@@ -79,8 +80,9 @@ size_t BlockFlusher::estimate_page_bytes() const {
 
 void BlockFlusher::collect_deferred_extents(std::vector<Extent>& extents) const {
   for (size_t index = 0; index < slots_.size(); ++index) {
-    if (!slots_[index].has_deferred_cells || slots_[index].page) continue;
-    extents.insert(extents.end(), {pages_[index].base, pages_[index].delta});
+    if (!slots_[index].has_deferred_cells) continue;
+    if (!slots_[index].page) extents.push_back(pages_[index].base);
+    if (!slots_[index].is_changed) extents.push_back(pages_[index].delta);
   }
 }
 
@@ -103,7 +105,8 @@ Result<void> BlockFlusher::apply_deferred_writes() {
       undo.add_cell(id, previous);
       summary_.string_bytes += get_size_change(*column, previous, value);
       slot.page.set_value(record.row, value);
-      slot.is_changed = true;
+      if (!std::exchange(slot.is_changed, true)) loaded = load_delta_rows(*column);
+      if (slot.delta_rows != nullptr) set_bit(slot.delta_rows->data(), record.row);
     });
     if (undo.has_cells()) undo_records += undo.finish_record(record.timestamp, record.row);
   }
@@ -111,6 +114,17 @@ Result<void> BlockFlusher::apply_deferred_writes() {
   if (undo_records.empty()) return {};
   undo_chunks_.push_back(
       {SharedBytes(std::move(undo_records)), deferred_chunks_.front().first_timestamp});
+  return {};
+}
+
+Result<void> BlockFlusher::load_delta_rows(const ColumnInfo& column) {
+  std::string scratch;
+  std::string_view delta;
+  if (const Extent& extent = pages_[column.slot].delta) {
+    ASSIGN_OR_RETURN(delta, buffer_.read_contents(extent, scratch));
+  }
+  ASSIGN_OR_RETURN(const RowBitmap rows, decode_delta_rows(delta, column.physical_type));
+  slots_[column.slot].delta_rows = std::make_unique<RowBitmap>(rows);
   return {};
 }
 
@@ -194,7 +208,7 @@ Result<void> BlockFlusher::write_column(const ColumnInfo& column, StoredPage& st
     if (target_.timestamps.is_shifted(stored.base_timestamp)) {
       stored.base_timestamp = stored.base_timestamp - 1;
     }
-    ASSIGN_OR_RETURN(auto rows, find_delta_rows(stored, row_count));
+    ASSIGN_OR_RETURN(auto rows, find_delta_rows(slot, stored, row_count));
     if (rows && rows->empty()) return {};
     // A delta copies each value, also those that share their bytes in the page.
     if (rows && sum_string_sizes(page, *rows) > kMaxBlockStringBytes) rows.reset();
@@ -214,10 +228,18 @@ Result<void> BlockFlusher::write_column(const ColumnInfo& column, StoredPage& st
                          target_.timestamps.get_log_time(), stored);
 }
 
-Result<std::optional<std::vector<int64_t>>> BlockFlusher::find_delta_rows(const StoredPage& stored,
+Result<std::optional<std::vector<int64_t>>> BlockFlusher::find_delta_rows(const CapturedSlot& slot,
+                                                                          const StoredPage& stored,
                                                                           size_t row_count) {
   std::vector<int64_t> rows;
-  if (stored.updated_at > stored.base_timestamp) {
+  if (slot.delta_rows != nullptr) {
+    for (size_t word = 0; word < get_word_count(row_count); ++word) {
+      for (uint64_t bits = (*slot.delta_rows)[word]; bits != 0; bits &= bits - 1) {
+        const size_t row = 64 * word + std::countr_zero(bits);
+        if (row < stored.base_row_count) rows.push_back(static_cast<int64_t>(row));
+      }
+    }
+  } else if (stored.updated_at > stored.base_timestamp) {
     const auto base_timestamp = static_cast<int64_t>(stored.base_timestamp.value);
     if (!written_rows_.base_timestamp || stored.base_timestamp < *written_rows_.base_timestamp) {
       ASSIGN_OR_RETURN(const Page page, read_page(target_.layout.get_last_write_column()));

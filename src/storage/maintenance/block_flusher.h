@@ -59,6 +59,8 @@ class BlockFlusher {
     bool has_deferred_cells = false;
     /// Only for a block with deferred writes: a private copy to apply them to.
     Page page;
+    /// Only if nothing but deferred writes changed the page: their rows and those of its delta.
+    std::unique_ptr<RowBitmap> delta_rows;
   };
 
   /// The rows that were written after a timestamp.
@@ -68,12 +70,15 @@ class BlockFlusher {
     std::vector<uint16_t> rows;
   };
 
+  /// Sets CapturedSlot::delta_rows to the rows of the saved delta.
+  Result<void> load_delta_rows(const ColumnInfo& column);
   /// Returns the values at the flush's timestamp.
   Result<Page> read_page(const ColumnInfo& column);
   Result<void> write_column(const ColumnInfo& column, StoredPage& stored);
   /// Returns the rows that may differ from the base of `stored`, or nullopt if they are too many
   /// for a delta.
-  Result<std::optional<std::vector<int64_t>>> find_delta_rows(const StoredPage& stored,
+  Result<std::optional<std::vector<int64_t>>> find_delta_rows(const CapturedSlot& slot,
+                                                              const StoredPage& stored,
                                                               size_t row_count);
 
   StoreState& state_;
