@@ -66,6 +66,28 @@ Value cast_constant(Type source, Value value, Type target) {
   return evaluate_constant(kCast, target, {make_constant(source, std::move(value))});
 }
 
+TEST(ScanExecutorTest, compares_scaled_columns_with_constants_between_and_beyond_their_values) {
+  constexpr int64_t kStep = 1000;
+  for (const int64_t base : {INT64_MIN + kStep, int64_t{-3500}, INT64_MAX - 256 * kStep}) {
+    const Table table = make_table({kBigint}, 1024, [&](int64_t index) {
+      return index % 7 == 0 ? Row{Value()} : Row{base + index % 256 * kStep};
+    });
+    ScanPlan plan{.is_aggregation = true};
+    for (const int64_t constant :
+         {INT64_MIN, base - kStep, base - 1, base, base + 1, base + 4 * kStep - 1, base + 4 * kStep,
+          base + 255 * kStep, base + 255 * kStep + 1, INT64_MAX}) {
+      for (const ExpressionKind kind :
+           {kEqual, kNotEqual, kLess, kLessOrEqual, kGreater, kGreaterOrEqual}) {
+        plan.aggregates.push_back(
+            {.filter = make_comparison(kind, make_column(table, 0), constant)});
+      }
+    }
+    const std::vector<Row> expected = execute_reference(plan, table.rows).rows;
+    for (uint64_t seed = 0; seed < 20; ++seed)
+      EXPECT_EQ(expected, run_scan(plan, table, {seed}).value());
+  }
+}
+
 TEST(ScanExecutorTest, like_replaces_characters_before_matching) {
   const std::vector<std::string> texts = {"kéa", "KÉa", "\u212aéb", "kÉ", "xéa", "kea"};
   const Table table = make_table({Type{TypeKind::kText}}, std::ssize(texts),

@@ -118,7 +118,7 @@ void BatchEvaluator::prefetch_sparse_columns() {
   sparse_columns_.erase(sparse_columns_.begin(), sparse_columns_.end());
 }
 
-Result<Operand> BatchEvaluator::load_column(NodeIndex node) {
+Result<void> BatchEvaluator::read_vector(NodeIndex node) {
   const Expression& column = *plan_.nodes[node].expression;
   NodeState& state = states_[node];
   if (state.block_number != block_number_) {
@@ -132,8 +132,12 @@ Result<Operand> BatchEvaluator::load_column(NodeIndex node) {
     state.block_number = block_number_;
     if (block_row_list_.empty()) dense_columns_.push_back(column.column);
   }
-  const Vector& vector = state.block_vector;
-  Operand values = import_vector(vector, column.type, block_row_count_, arena_);
+  return {};
+}
+
+Operand BatchEvaluator::select_elements(NodeIndex node) {
+  Operand values = import_vector(states_[node].block_vector, plan_.nodes[node].expression->type,
+                                 block_row_count_, arena_);
   if (!block_row_list_.empty()) {
     values = gather_rows(values, block_row_list_, arena_);
   } else if (is_compacted_) {
@@ -142,8 +146,16 @@ Result<Operand> BatchEvaluator::load_column(NodeIndex node) {
   if (values.null_bitmap != nullptr && !selected_rows_.has_any_row(values.null_bitmap)) {
     values.null_bitmap = nullptr;
   }
-  if (vector.encoding == VectorEncoding::kScaled) {
-    return expand_elements(values, vector, column.type, selected_rows_.get_batch_size(), arena_);
+  return values;
+}
+
+Result<Operand> BatchEvaluator::load_column(NodeIndex node) {
+  RETURN_IF_ERROR(read_vector(node));
+  const Operand values = select_elements(node);
+  if (const Vector& vector = states_[node].block_vector;
+      vector.encoding == VectorEncoding::kScaled) {
+    return expand_elements(values, vector, plan_.nodes[node].expression->type,
+                           selected_rows_.get_batch_size(), arena_);
   }
   if (values.layout != Layout::kWideIntegers) return values;
   return narrow_wide_integers(values, find_valid_rows(values, selected_rows_), arena_);
@@ -295,6 +307,10 @@ Result<void> BatchEvaluator::evaluate_connective(const Node& node, const RowSet&
 Result<void> BatchEvaluator::evaluate_test(NodeIndex predicate, const RowSet& rows, Truth& truth) {
   const Node& node = plan_.nodes[predicate];
   const ExpressionKind kind = node.expression->kind;
+  if (is_comparison(kind)) {
+    ASSIGN_OR_RETURN(const bool is_compared, try_compare_scaled(node, rows, truth));
+    if (is_compared) return {};
+  }
   ASSIGN_OR_RETURN(const Operand left,
                    evaluate_node(is_predicate(kind) ? node.arguments[0] : predicate, rows));
   Operand right;
@@ -326,6 +342,40 @@ Result<void> BatchEvaluator::evaluate_test(NodeIndex predicate, const RowSet& ro
   }
   truth.false_rows.remove_rows(truth.true_rows);
   return {};
+}
+
+Result<bool> BatchEvaluator::try_compare_scaled(const Node& comparison, const RowSet& rows,
+                                                Truth& truth) {
+  const NodeIndex column = comparison.arguments[0];
+  const Expression& left = *plan_.nodes[column].expression;
+  const Expression& right = *plan_.nodes[comparison.arguments[1]].expression;
+  if (left.kind != kColumn || get_physical_type(left.type) != PhysicalType::kInt64 ||
+      right.kind != kConstant || !std::holds_alternative<int64_t>(right.values[0])) {
+    return false;
+  }
+  RETURN_IF_ERROR(read_vector(column));
+  const Vector& vector = states_[column].block_vector;
+  if (vector.encoding != VectorEncoding::kScaled || vector.multiplier == 0) return false;
+  const Int128 max_element = get_max_element(vector.width);
+  // Elements that wrap are not in the order of their values.
+  if (vector.base + vector.multiplier * max_element > kMaxInt64) return false;
+
+  const Int128 offset = Int128{std::get<int64_t>(right.values[0])} - vector.base;
+  const Int128 threshold = offset < 0 ? -1 : std::min(offset / vector.multiplier, max_element + 1);
+  Comparison accepted = Comparison::make_from_kind(comparison.expression->kind);
+  // The value of the element `threshold` is then less than the constant.
+  if (offset % vector.multiplier != 0) accepted.accepts_equal = accepted.accepts_less;
+  const Operand elements = select_elements(column);
+  truth.false_rows = truth.true_rows = find_valid_rows(elements, rows);
+  if (accepted.accepts_less != accepted.accepts_equal ||
+      accepted.accepts_equal != accepted.accepts_greater) {
+    keep_satisfying_rows(accepted, elements, make_integer_constant(static_cast<int64_t>(threshold)),
+                         truth.true_rows, arena_);
+  } else if (!accepted.accepts_equal) {
+    truth.true_rows.clear_rows();
+  }
+  truth.false_rows.remove_rows(truth.true_rows);
+  return true;
 }
 
 void BatchEvaluator::keep_compared_rows(NodeIndex comparison_node, Operand left, Operand right,

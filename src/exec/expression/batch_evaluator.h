@@ -68,6 +68,10 @@ class BatchEvaluator {
   bool is_sparse() const;
   /// Announces the columns that will probably be read for block_row_list_.
   void prefetch_sparse_columns();
+  /// Sets NodeState::block_vector.
+  Result<void> read_vector(NodeIndex node);
+  /// Returns the batch's rows of that vector. Those of a kScaled one are not expanded.
+  Operand select_elements(NodeIndex node);
   Result<Operand> load_column(NodeIndex node);
   Result<Operand> compute_node(NodeIndex node, const RowSet& rows);
   Result<Operand> compute_strict_operation(NodeIndex node, const RowSet& rows);
@@ -77,6 +81,9 @@ class BatchEvaluator {
   Result<void> evaluate_predicate(NodeIndex predicate, const RowSet& rows, Truth& truth);
   Result<void> evaluate_connective(const Node& node, const RowSet& rows, Truth& truth);
   Result<void> evaluate_test(NodeIndex predicate, const RowSet& rows, Truth& truth);
+  /// Compares an integer column with a constant without expanding it. Returns false for any other
+  /// comparison, and unless the column's vector is kScaled.
+  Result<bool> try_compare_scaled(const Node& comparison, const RowSet& rows, Truth& truth);
   void keep_compared_rows(NodeIndex comparison_node, Operand left, Operand right, RowSet& rows);
 
   const CompiledPlan& plan_;
