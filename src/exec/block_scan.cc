@@ -149,7 +149,9 @@ void BlockScan::apply_entries(CacheUse& use, ConjunctSet conjuncts, ConjunctSet 
     return cache_->find_plan(use.entry_plan->encode_key(options.table_id));
   };
   PlanLookup lookup = find_plan(true);
-  if (lookup.is_suspended && use.entry_plan->has_slices()) lookup = find_plan(false);
+  if (lookup.is_suspended && use.entry_plan->has_slices() && &use == &main_use_) {
+    lookup = find_plan(false);
+  }
   if (lookup.plan == nullptr) return;
   use.cached_plan = lookup.plan;
   use.is_build_disabled =
@@ -375,8 +377,9 @@ Result<uint64_t> BlockScan::Worker::read_blocks(ScanExecutor& executor, size_t m
                         kMaxBlockRows / 16 * (after.pruned_block_count - before.pruned_block_count);
   if (is_cursor_building_) {
     scan_.built_row_count_ += after.scanned_row_count - before.scanned_row_count;
-    if (!progress || use_->entry_plan->has_excess_groups(builder_->get_group_count(),
-                                                         /*row_count=*/UINT64_MAX)) {
+    if (!progress ||
+        use_->entry_plan->has_excess_groups(builder_->get_group_count(), after.scanned_row_count,
+                                            /*is_complete=*/false)) {
       cursor_.reset();
       abandon_entry();
       return cost;
@@ -410,7 +413,8 @@ Result<void> BlockScan::Worker::finish_entry(ScanExecutor& executor) {
   // The entry lists about one group or distinct value per row, so a hit would save nothing.
   if (entry->partial_result.size() >
           std::max(kMinWastefulBytes, kMaxBytesPerRow * entry->row_count) ||
-      use_->entry_plan->has_excess_groups(entry->group_count, entry->row_count)) {
+      use_->entry_plan->has_excess_groups(entry->group_count, entry->row_count,
+                                          /*is_complete=*/true)) {
     use_->is_build_disabled = true;
     scan_.cache_->suspend_plan(*use_->cached_plan);
   } else {

@@ -13,12 +13,10 @@ using enum ExpressionKind;
 constexpr size_t kMaxSlicingConjunctCount = 3;
 constexpr size_t kMaxSliceFilterValueCount = 64;
 /// A sliced entry may have kMinSlicedGroupLimit groups, or one per kMinRowsPerSlicedGroup rows, up
-/// to kMaxSlicedGroupCount.
+/// to kMaxSlicedGroupCount. One with a margin may have the sum of the last two.
 constexpr uint64_t kMinSlicedGroupLimit = 256;
 constexpr uint64_t kMinRowsPerSlicedGroup = 16;
 constexpr uint64_t kMaxSlicedGroupCount = 4096;
-/// Each margin may add this many.
-constexpr uint64_t kMaxMarginGroupCount = 2048;
 
 /// A merge of such a state takes the values of all its groups, also of those that it rejects.
 bool has_interned_values(const Aggregate& aggregate) {
@@ -122,11 +120,12 @@ std::shared_ptr<const CompiledPlan> EntryPlan::compile_group_plan(const ColumnBa
   return std::make_shared<const CompiledPlan>(std::move(plan));
 }
 
-bool EntryPlan::has_excess_groups(size_t group_count, uint64_t row_count) const {
-  return slice_filters_.size() > margin_count_ &&
-         group_count > margin_count_ * kMaxMarginGroupCount +
-                           std::clamp(row_count / kMinRowsPerSlicedGroup, kMinSlicedGroupLimit,
-                                      kMaxSlicedGroupCount);
+bool EntryPlan::has_excess_groups(size_t group_count, uint64_t row_count, bool is_complete) const {
+  const uint64_t limit = row_count / kMinRowsPerSlicedGroup;
+  if (margin_count_ != 0) return group_count > kMaxSlicedGroupCount + limit;
+  return has_slices() &&
+         group_count > (is_complete ? std::clamp(limit, kMinSlicedGroupLimit, kMaxSlicedGroupCount)
+                                    : kMaxSlicedGroupCount);
 }
 
 Result<void> EntryPlan::merge_entry(const CacheEntry& entry, ScanExecutor& executor) const {

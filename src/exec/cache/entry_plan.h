@@ -42,7 +42,8 @@ class EntryPlan {
   /// Returns a plan that builds only the groups with `keys`, which has one column per group key.
   std::shared_ptr<const CompiledPlan> compile_group_plan(const ColumnBatch& keys) const;
   /// True if the slicing keys make so many groups that separate entries per constant are cheaper.
-  bool has_excess_groups(size_t group_count, uint64_t row_count) const;
+  /// Unless `is_complete`, the entry will get more rows.
+  bool has_excess_groups(size_t group_count, uint64_t row_count, bool is_complete) const;
 
   /// Adds the matching groups of `entry` to an executor of the scan's plan.
   Result<void> merge_entry(const CacheEntry& entry, ScanExecutor& executor) const;
