@@ -28,6 +28,9 @@ CREATE TABLE archives (day date) PARTITION BY RANGE (day);
 ALTER TABLE scans DROP unused, ALTER note SET STORAGE MAIN, ALTER note SET COMPRESSION pglz,
     ALTER note SET STATISTICS 500, ALTER note SET (n_distinct = 7);
 CREATE INDEX scans_by_note ON scans (lower(note)) WHERE note <> '';
+CREATE INDEX ON scans (note DESC, "Site's name");
+CREATE INDEX ON trucks (id, depot) WHERE depot > 0;
+CREATE INDEX ON events USING hash (time);
 CREATE VIEW depot_sizes AS SELECT depots.id, name, count(*) FROM depots, trucks GROUP BY depots.id;
 INSERT INTO depots (name) VALUES ('north'), ('south');
 INSERT INTO trucks (depot, details) SELECT 1 + n % 2, to_jsonb(n) FROM generate_series(1, 3000) n;

@@ -1,5 +1,6 @@
 """Secondary indexes."""
 
+import json
 import re
 
 import psycopg
@@ -106,6 +107,25 @@ def test_lookups_skip_blocks_after_updates_a_restart_and_a_restore(parcels, tmp_
 
     writer.execute("DROP INDEX CONCURRENTLY parcels_code_idx")
     assert not parcels.is_selective(CODE_LOOKUP)
+
+
+def test_lookups_are_exact_during_splits_and_skip_blocks_afterwards(parcels):
+    parcels.writer.execute("CREATE INDEX ON parcels (code, label, serial, amount)")
+    parcels.wait_until_selective([CODE_LOOKUP])
+    parcels.writer.execute("ALTER TABLE parcels SET (tablets = 6)")
+    updated_ids = iter(range(1, ROW_COUNT, 199))
+
+    def check_lookups_and_splits():
+        row_id = next(updated_ids)
+        parcels.change_both_tables(f"UPDATE parcels SET code = md5(code) WHERE id = {row_id}")
+        parcels.list_full_scans(
+            [*LOOKUPS, f"SELECT * FROM parcels WHERE code = md5(md5('{row_id}'))"]
+        )
+        [table] = json.loads(parcels.cluster.run_command("tables", "--json").stdout)["tables"]
+        return table["health"]["tablet_count"] == 6
+
+    wait_until(check_lookups_and_splits)
+    parcels.wait_until_selective(LOOKUPS)
 
 
 def test_tablets_index_the_columns_that_the_catalog_does(parcels):
