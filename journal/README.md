@@ -85,6 +85,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The SQL layer](design/sql-gateway.md)
 - [CHECK constraints and defaults in native writes](design/sql-rules.md)
 - [Writes through SQL](design/sql-writes.md)
+- [Admission of statements in a gateway](design/statement-admission.md)
 - [Storage hot paths](design/storage-hot-paths.md)
 - [Type changes, NOT NULL, validated checks and backfills](design/table-migrations.md)
 - [Tables without a primary key, table rewrites and dumps](design/tables-without-primary-key.md)
@@ -136,7 +137,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
 - [An autocommit `setval` gives 40001 beside `ALTER TABLE` (open)](bugs/open/setval-conflicts-with-alter-table.md)
-- [Thousands of busy sessions stall a gateway](bugs/open/thousands-of-busy-sessions-collapse.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)
 - [A write with a short timeout fails across a broken link and a truncation (open)](bugs/open/write-times-out-across-broken-link-and-truncate.md)

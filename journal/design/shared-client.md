@@ -48,7 +48,7 @@ wakeup, the poll shares that of a tick, and the ticks follow the session's laten
 
 ## What remains
 
-- **Thousands of busy sessions still collapse.** On those cores, 5,000 fell to no commits within 25 s, with unknown outcomes. The profile showed timers and wakeups:
+- **Thousands of busy sessions still collapsed**, until [admission](statement-admission.md). On those cores, 5,000 fell to no commits within 25 s, with unknown outcomes. The profile showed timers and wakeups:
   a new session has no latency yet, and its route ticks, pings and progress queries do not adapt.
 - The reverted commit "Align the timers of waiting sessions to a period that grows with their number" put all timers of a session on one grid of up to 400 ms.
   5,000 sessions still fell to about 50/s, and 2,500 ran at 500 to 3,900/s. There the one call thread ran for 2.6 s and waited 5.9 s for a CPU, although

@@ -1,0 +1,32 @@
+# Admission of statements in a gateway
+
+**Problem.** With `max_connections = 5100`, 5,000 pgbench sessions that upserted one row at a time fell to no commits, and got unknown outcomes.
+Each waiting session wakes for timers, pings and progress queries, so latency cost CPU. Thousands of runnable processes then left little for the
+[shared client](shared-client.md) and the servers.
+
+| Option | Result |
+|---|---|
+| Coarser timers for waiting sessions | Tried with the shared client: about 50 commits/s |
+| A limit on calls in the shared client | Not built. The sessions' timers and timeouts would run while their calls wait |
+| A limit around each call of a session's client | Not built. It omits planning and the first use of caches, which all new sessions do at once |
+| **A limit from a statement's first hook to ReadyForQuery** | Built. A waiter has started no timeout of the cluster, and wakes once |
+
+The queue is a ticket semaphore without a lock, since a preempted lock holder would stall everyone. Waiters end the slots of slow and blocked statements, so
+a statement needs no rule for what it may wait for. The default is at least half of the default `max_connections`, so that stalled statements delay others by one expiry there.
+
+## Measurement
+
+Guarded one-row upserts. The gateway, three tablet servers and pgbench ran on 6 cores that other work shared. One run each.
+
+| Sessions | Before, per second | After, per second |
+|---|---|---|
+| 64 | 13,400 | 13,100; 11,400 |
+| 1,500 | | 10,500 to 11,000 |
+| 5,000 | 1,250 for 4 s, then below 110, and 0 after 20 s | 10,100 to 11,000, from the first seconds on |
+
+## What remains
+
+- Logins and exits take no slot. The 5,000 logins took 27 s. When those sessions all disconnected, the last statements took up to 11 s, and none failed.
+  The exits' CPU time is the likely cause, which was not profiled.
+- The queue rejects nothing: `statement_timeout` and `max_connections` bound it.
+- Statements that each take more than 0.5 s are not limited.
