@@ -89,6 +89,7 @@ struct CommitResult {
   std::optional<RejectedRow> rejected_row;
   /// Zero if the transaction had no row and no decider.
   Timestamp commit_timestamp;
+  /// Without CommitOptions::reports_row_outcomes, it may omit rows that only add or release marks.
   OutcomeCounts outcome_counts;
   /// One per row, in the order of add_writes.
   std::vector<RowOutcome> outcomes;

@@ -1,6 +1,8 @@
 #include "tablet/transaction/row_marks.h"
 
 #include <algorithm>
+#include <bit>
+#include <numeric>
 #include <ranges>
 
 #include "common/bytes.h"
@@ -16,6 +18,27 @@ constexpr Duration kMinPriorityInterval = std::chrono::milliseconds(200);
 constexpr Duration kHolderDuration = std::chrono::seconds(30);
 /// Only so many of the newest marks can have priority, which bounds the cost of a vote.
 constexpr size_t kMaxPriorityMarkCount = 2048;
+/// Beyond this ratio of two lists' sizes, binary searches intersect them faster than a merge.
+constexpr size_t kMaxMergedSizeRatio = 16;
+
+/// A key's hash, and the key.
+using KeyEntry = std::pair<uint64_t, std::string_view>;
+
+/// Hashes are uniform, so a counting sort by their leading bits leaves about one entry per bucket.
+void sort_by_hash(std::vector<KeyEntry>& entries) {
+  if (entries.size() < 2) return;
+  const int shift = std::countl_zero(entries.size());
+  std::vector<uint32_t> offsets((UINT64_MAX >> shift) + 1);
+  for (const KeyEntry& entry : entries) ++offsets[entry.first >> shift];
+  std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
+  std::vector<KeyEntry> sorted(entries.size());
+  for (const KeyEntry& entry : entries) sorted[offsets[entry.first >> shift]++] = entry;
+  for (uint32_t begin = 0; const uint32_t end : offsets) {
+    if (end - begin > 1) std::sort(sorted.begin() + begin, sorted.begin() + end);
+    begin = end;
+  }
+  entries = std::move(sorted);
+}
 
 /// The spec of one OperationGroup, and its keys, which are decoded on demand.
 class GroupKeys {
@@ -37,15 +60,20 @@ class GroupKeys {
   std::string_view get_first_key() { return load_keys().empty() ? "" : keys_.front().second; }
 
   std::optional<std::string_view> find_covered_key(const RowMark& mark) {
-    if (mark.key_hashes.size() < load_keys().size()) {
-      for (const uint64_t hash : mark.key_hashes) {
-        const auto entry = std::ranges::lower_bound(keys_, hash, {}, &KeyEntry::first);
-        if (entry != keys_.end() && entry->first == hash) return entry->second;
+    const std::vector<KeyEntry>& keys = load_keys();
+    auto key = keys.begin();
+    auto hash = mark.key_hashes.begin();
+    while (key != keys.end() && hash != mark.key_hashes.end()) {
+      if (key->first == *hash) return key->second;
+      const bool is_key_lower = key->first < *hash;
+      if (keys.size() > kMaxMergedSizeRatio * mark.key_hashes.size() && is_key_lower) {
+        key = std::ranges::lower_bound(key, keys.end(), *hash, {}, &KeyEntry::first);
+      } else if (mark.key_hashes.size() > kMaxMergedSizeRatio * keys.size() && !is_key_lower) {
+        hash = std::lower_bound(hash, mark.key_hashes.end(), key->first);
+      } else {
+        key += is_key_lower;
+        hash += !is_key_lower;
       }
-      return std::nullopt;
-    }
-    for (const auto& [hash, key] : load_keys()) {
-      if (std::ranges::binary_search(mark.key_hashes, hash)) return key;
     }
     return std::nullopt;
   }
@@ -73,8 +101,6 @@ class GroupKeys {
   }
 
  private:
-  using KeyEntry = std::pair<uint64_t, std::string_view>;
-
   const std::vector<KeyEntry>& load_keys() {
     if (!keys_.empty()) return keys_;
     OperationReader reader;
@@ -83,7 +109,7 @@ class GroupKeys {
       while (reader.advance_row())
         keys_.emplace_back(hash_bytes(reader.get_key()), reader.get_key());
     }
-    std::ranges::sort(keys_);
+    sort_by_hash(keys_);
     return keys_;
   }
 
@@ -137,6 +163,24 @@ bool has_marking_group(std::string_view groups) {
     if (GroupKeys(read_group(reader)).is_mark()) return true;
   }
   return false;
+}
+
+bool has_only_mark_groups(std::string_view groups) {
+  thread_local OperationReader operations;
+  for (ByteReader reader(groups); !reader.is_at_end();) {
+    for (operations.reset_input(read_group(reader).operations); operations.advance_run();) {
+      const WriteSpec& spec = operations.get_spec();
+      if (spec.mark.action < MarkAction::kMarkExistence ||
+          spec != WriteSpec{.kind = OperationKind::kUpdate,
+                            .unchanged_since = spec.unchanged_since,
+                            .mark = spec.mark}) {
+        return false;
+      }
+      while (operations.advance_row()) {
+      }
+    }
+  }
+  return true;
 }
 
 size_t RowMark::get_size_bytes() const {

@@ -44,6 +44,8 @@ struct MarkEviction {
 
 /// True if one of the valid OperationGroups in `groups` marks its keys.
 bool has_marking_group(std::string_view groups);
+/// True if all of them only add or release marks, and change no row.
+bool has_only_mark_groups(std::string_view groups);
 
 /// Replicated state of bounded size. Each `groups` is a sequence of valid OperationGroups.
 class RowMarks {

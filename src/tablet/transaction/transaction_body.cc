@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "tablet/transaction/row_marks.h"
+
 namespace nyala {
 namespace {
 
@@ -119,6 +121,7 @@ Result<bool> TransactionBody::execute_chunk(const ExecutionContext& context, Tim
     if (next_group_offset != 0) {
       groups = SharedBytes(std::string(groups.get_view().substr(next_group_offset)));
     }
+    if (!reports_row_outcomes && has_only_mark_groups(groups.get_view())) groups = {};
     sorted_chunk =
         std::make_shared<SortedChunk>(std::move(groups), [](std::string_view) { return true; });
   }

@@ -378,6 +378,26 @@ TEST_F(TransactionTest, a_commit_that_races_with_a_mark_is_visible_after_it_or_n
   EXPECT_EQ(counts_by_visibility.size(), 2);
 }
 
+TEST_F(TransactionTest, a_mark_of_any_size_rejects_exactly_the_writes_of_its_keys) {
+  start_cluster(make_count_table(1));
+  int64_t key = 0;
+  for (const int64_t mark_count : {1, 2, 40, 2000}) {
+    for (const int64_t write_count : {1, 2, 40, 2000}) {
+      const Timestamp write_time = get_latest_snapshot().timestamp;
+      check_ok(commit_batches({make_marks(key, key + mark_count, 1)}));
+      key += mark_count;
+      const auto is_rejected = [&](int64_t first_key) {
+        const WriteBatch batch =
+            make_checked_upserts(first_key, first_key + write_count, 2, write_time);
+        return check_ok(commit_batches({batch})).rejected_row.has_value();
+      };
+      EXPECT_TRUE(is_rejected(key - 1));
+      EXPECT_FALSE(is_rejected(key));
+      key += write_count;
+    }
+  }
+}
+
 TEST_F(TransactionTest, a_commit_removes_only_the_marks_of_its_own_transaction) {
   start_cluster();
   const Timestamp write_time = get_latest_snapshot().timestamp;

@@ -119,3 +119,16 @@ if a lost intent failed it. So a leadership transfer would have to carry the int
 
 Untried: a break that fails its holder only if the breaker showed something that depends on the row, intents for upserts from their block's
 first query on, and a break by each autocommit statement that is about to report an error.
+
+## Large statements
+
+Each replica looked up the row of every mark, sorted the marks' hashes by comparisons, and intersected two marks by binary searches. It now skips the
+lookups, and uses a counting sort and a merge. A blind update also no longer indexes its own keys in the gateway. These changes were measured together.
+CPU seconds for a million rows in a block, in six alternating runs at a load average near 100:
+
+| | Servers before | After | Gateway before | After |
+|---|---|---|---|---|
+| `INSERT` | 2.7 to 2.9 | 2.0 to 2.3 | 0.5 | 0.5 to 0.7 |
+| Blind `UPDATE` | 3.0 to 3.9 | 2.4 to 3.6 | 1.5 to 2.0 | 1.5 to 1.8 |
+
+That recovers only a part. Such a statement still waits for 31 commits of marks in sequence. Next: send one batch's marks while the source produces the next batch.

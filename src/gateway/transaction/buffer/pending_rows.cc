@@ -210,6 +210,9 @@ Timestamp read_stored_rows(const TableHandle& table, const Schema& schema, RowRe
   }
   const ScanResult result = collect_stored_rows(table, std::move(plan), request.snapshot);
   const Row default_row = make_default_row(schema);
+  size_t row_count = 0;
+  for (const ColumnBatch& batch : result.batches) row_count += batch.row_count;
+  rows.reserve(row_count);
   for (const ColumnBatch& batch : result.batches) {
     for (size_t batch_row = 0; batch_row < batch.row_count; ++batch_row) {
       std::string key;

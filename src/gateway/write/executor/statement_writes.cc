@@ -258,9 +258,14 @@ std::vector<bool> StatementWrites::predict_outcomes(BatchBuilder& builder, bool 
   const bool has_distinct_keys =
       is_insert && !has_nested_operations() &&
       own_operations_.key_change_counts[RelationGetRelid(relation_)] == insert_count_;
+  // The buffer then needs no index of the statement's own keys.
+  const bool skips_own_operations = is_insert ? has_distinct_keys
+                                              : has_distinct_blind_keys_ &&
+                                                    &own_operations_ == &unshared_operations_ &&
+                                                    !has_nested_operations();
   RowRequest request{.keys = encode_keys(batch.rows, get_schema().key_columns.size()),
                      .columns = list_input_columns(batch.spec),
-                     .operation_limit = has_distinct_keys
+                     .operation_limit = skips_own_operations
                                             ? first_operation_
                                             : get_transaction().get_writes().get_operation_count(),
                      .expects_absence = is_insert,

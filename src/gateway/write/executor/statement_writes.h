@@ -90,6 +90,8 @@ class StatementWrites {
   /// predicted duplicate key or overflow. Requires distinct keys, except in a plain insert.
   /// With `can_defer`, no rows follow, and they may join those of earlier statements.
   void buffer_blind_rows(BatchBuilder& builder, bool can_defer = false);
+  /// Declares that each blind row other than an insert is the first of its key in this object.
+  void assume_distinct_blind_keys() { has_distinct_blind_keys_ = true; }
   /// The part of that which reads the validated `rows`. Returns for each whether it applies.
   std::vector<bool> buffer_predicted_rows(BatchBuilder rows);
   /// Must precede the statement's first read and its first operation.
@@ -142,6 +144,7 @@ class StatementWrites {
   /// The number of this object's operations that are inserts.
   uint64_t insert_count_ = 0;
   bool has_nested_read_ = false;
+  bool has_distinct_blind_keys_ = false;
   bool has_self_read_ = false;
   Timestamp source_timestamp_ = kMaxTimestamp;
   Timestamp scan_timestamp_;

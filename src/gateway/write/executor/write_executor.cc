@@ -50,6 +50,8 @@ WriteExecutor::WriteExecutor(const WritePlan& plan, Relation relation, EState* e
   const bool accepts_existing_rows = plan.command != WriteCommand::kInsert;
   if (plan.is_blind && !(IsolationUsesXactSnapshot() && accepts_existing_rows)) {
     blind_writer_.emplace(plan, writes_, executor);
+    // See register_key.
+    writes_.assume_distinct_blind_keys();
     may_overwrite_later_write_ = plan.has_unchecked_reads && replaces_values(plan);
   }
   // The snapshot must cover the written rows too, which may be on other tablets than the read ones.
