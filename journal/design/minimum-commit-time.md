@@ -24,6 +24,9 @@ The machine's CPUs and disk were saturated by other work, and real runs of one b
 | Without the bound | 8.4 / 10.2 | 6.7 / 9.3 | 6.8 / 9.6 |
 | With it | 8.6 / 10.1 | 4.7 / 6.4 | 4.8 / 6.7 |
 
+Two alternating real runs of 6 s at 100,000 rows/s agree in direction. The load average was 140, the writers fell behind, and the newer build also had other changes.
+A server's median wait fell from 25 and 27 ms to 17 and 14, and `depot_join` from 77 ms to 49 and 38.
+
 Each such commit costs one more fetch, which the sessions of a gateway share.
 
 | Removed | Failing test in `MinCommitTimeTest` |
