@@ -157,6 +157,7 @@ void ClusterView::apply_report(ServerId server_id, const pb::TabletReport& repor
                       .is_catching_up = report.is_catching_up(),
                       .is_closed = report.is_closed(),
                       .is_membership_latest = report.is_membership_latest(),
+                      .has_committed_entry = report.has_committed_entry(),
                       .split_state = report.split_state(),
                       .unsplit_membership_index = report.unsplit_membership_index()};
   for (const uint64_t id : report.caught_up_ids()) replica.caught_up_ids.push_back({id});

@@ -30,6 +30,7 @@ struct ReplicaView {
   bool is_catching_up = false;
   bool is_closed = false;
   bool is_membership_latest = false;
+  bool has_committed_entry = false;
   pb::SplitState split_state = pb::SPLIT_STATE_IDLE;
   uint64_t unsplit_membership_index = 0;
 };

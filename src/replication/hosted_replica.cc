@@ -414,7 +414,8 @@ void HostedReplica::report_status_change() {
   if (std::exchange(reported_leader_epoch_, group_.get_leader_epoch()) ==
           group_.get_leader_epoch() &&
       is_membership_settled_ && get_state() == reported_status_.state &&
-      is_catching_up() == reported_status_.is_catching_up && !reported_status_.is_log_empty) {
+      is_catching_up() == reported_status_.is_catching_up && !reported_status_.is_log_empty &&
+      is_leader() == reported_status_.is_leader_with_commit) {
     return;
   }
   const auto is_caught_up_learner = [&](const Progress& progress) {
@@ -429,7 +430,8 @@ void HostedReplica::report_status_change() {
       is_leader() && std::ranges::any_of(group_.get_progress(), is_caught_up_learner),
       group_.is_waiting(),
       is_catching_up(),
-      !group_.get_log().get_last_index()};
+      !group_.get_log().get_last_index(),
+      is_leader() && group_.get_commit_index()};
   is_membership_settled_ =
       !status.is_waiting && !group_.is_unverified() &&
       status.committed_configuration_index == status.latest_configuration_index &&

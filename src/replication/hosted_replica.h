@@ -135,6 +135,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
     bool is_catching_up = false;
     /// The masters drop a tablet without draining it if a majority has no entry.
     bool is_log_empty = true;
+    /// The masters complete a split once the leaders of its successors report this.
+    bool is_leader_with_commit = false;
 
     bool operator==(const StatusSummary&) const = default;
   };

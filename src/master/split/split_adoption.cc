@@ -44,7 +44,9 @@ bool is_tablet_established(const ClusterView& view, TabletId tablet_id,
       std::ranges::count_if(membership.members(), [&](const pb::Member& member) {
         return !member.is_learner() && view.is_replica_healthy(tablet_view, {member.server_id()});
       });
-  return 2 * running_count > count_voters(membership) && view.find_leader(tablet_view) != nullptr;
+  const ReplicaView* leader = view.find_leader(tablet_view);
+  return 2 * running_count > count_voters(membership) && leader != nullptr &&
+         leader->has_committed_entry;
 }
 
 void plan_adoptions(const Catalog& catalog, const ClusterView& view,

@@ -10,8 +10,9 @@ namespace nyala {
 void plan_adoptions(const Catalog& catalog, const ClusterView& view,
                     pb::CatalogEntry::UpdateCluster& update);
 
-/// True if a majority of the voters in `membership` run, and one of them leads. The rows of a
-/// successor then no longer depend on its parent.
+/// True if a majority of the voters in `membership` run, and their leader has committed an entry. A
+/// successor then no longer depends on its parent: every majority has a candidate with an entry,
+/// for which a server without the replica votes too.
 bool is_tablet_established(const ClusterView& view, TabletId tablet_id,
                            const pb::Membership& membership);
 

@@ -161,6 +161,7 @@ void Heartbeater::add_report(pb::HeartbeatRequest& request, const ReplicaStatus&
   report.set_last_term(status.last_term.value);
   *report.mutable_membership() = convert_to_message(status.configuration);
   report.set_is_membership_latest(!status.has_pending_configuration);
+  report.set_has_committed_entry(status.commit_index.value != 0);
   for (const MemberProgress& progress : status.progress) {
     if (progress.is_caught_up) report.add_caught_up_ids(progress.server_id.value);
   }

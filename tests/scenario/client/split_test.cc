@@ -312,6 +312,47 @@ TEST_F(SplitTest, a_first_commit_on_the_parent_has_a_known_outcome_during_its_de
   EXPECT_EQ(read_counts(), make_counts(0, 1, std::ssize(transactions)));
 }
 
+// A server that lacks a tablet votes only for a candidate with an entry.
+TEST_F(SplitTest, a_successor_survives_the_loss_of_a_leader_that_has_replicated_no_entry) {
+  cluster_options_.tserver_count = 3;
+  cluster_options_.master.split_tablet_retention = 0s;
+  start_split_cluster();
+  increment_rows(0, kKeyCount);
+  std::vector<SimulatedNode*> nodes;
+  for (SimulatedNode& node : cluster_->get_tservers()) nodes.push_back(&node);
+  if (nodes.back() == &find_leader(0)) std::swap(nodes.front(), nodes.back());
+  const double flush_count = sum_metric("nyala_storage_flushes_total");
+  request_tablets(2);
+  wait_until([&] { return sum_metric("nyala_storage_flushes_total") > flush_count; });
+  const auto block_links_to = [&](const SimulatedNode& target) {
+    for (const SimulatedNode* node : nodes) {
+      if (node != &target)
+        get_simulation().set_link_blocked(node->get_host_name(), target.get_host_name(), true);
+    }
+  };
+  block_links_to(*nodes[2]);
+
+  // Stops at the election of the second successor's leader, which becomes nodes[0].
+  const std::string elections = "nyala_raft_elections_won_total";
+  const double final_count = sum_metric(elections) + 2;
+  while (sum_metric(elections) < final_count) {
+    const double total_count = sum_metric(elections);
+    const double second_node_count = nodes[1]->get_metric(elections);
+    wait_until([&] { return sum_metric(elections) > total_count; });
+    if (nodes[1]->get_metric(elections) > second_node_count) std::swap(nodes[0], nodes[1]);
+  }
+  block_links_to(*nodes[1]);
+  get_simulation().run_for(500ms);
+  nodes[0]->get_machine().kill_process();
+  get_simulation().reset_connections(nodes[1]->get_host_name());
+  get_simulation().reset_connections(nodes[2]->get_host_name());
+  get_simulation().run_for(10s);
+  get_simulation().unblock_links();
+  wait_for_tablets(2);
+  increment_rows(0, kKeyCount);
+  EXPECT_EQ(check_ok(read_counts()), make_counts(0, kKeyCount, 2));
+}
+
 TEST_F(SplitTest, waits_until_every_master_has_the_plan) {
   cluster_options_.master_count = 3;
   start_split_cluster();
