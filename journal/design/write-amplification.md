@@ -34,6 +34,18 @@ left the load's files less than two thirds referenced. The second version copied
 
 These three were not measured separately. The price is space: files may stay partly obsolete up to the same bound of 1.5 as before, but now approach it more closely.
 
+## 27 minutes at 2,500 rows/s
+
+| Minutes | 0 to 3 | 6 to 9 | 12 to 15 | 15 to 18 | 18 to 21 | 24 to 27 |
+|---|---|---|---|---|---|---|
+| Write amplification (2.6 in all) | 2.5 | 2.0 | 2.4 | 2.7 | 2.8 | 3.2 |
+| `status_board`: mean of the medians of 10 s, in ms | 58 | 84 | 503 | 3,550 | 86 | 52 |
+| Acknowledgements: the same | 12 | 14 | 417 | 2,983 | 14 | 10 |
+| Files, in MB | 2,239 | 2,260 | 2,292 | 2,306 | 2,320 | 2,348 |
+
+The unflushed writes stayed near 8 MB, and no merge was due. The stall in the middle, which made the run's p99 about 20 s, came at a machine load of 150 and was not traced.
+Amplification and disk use still rose at the end, with the deltas. Inserts explain only about 13 MB of that growth.
+
 ## Not built
 
 | Design | Why not |
