@@ -1,11 +1,18 @@
 #include "sim/scheduler.h"
 
 #include <algorithm>
+#include <ctime>
 
 namespace nyala::sim {
 namespace {
 
 constexpr Duration kMaxDelay = std::chrono::years(100);
+
+Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 }  // namespace
 
@@ -53,6 +60,16 @@ void Scheduler::set_paused(const std::shared_ptr<EventOwner>& owner, bool is_pau
     push_event({now_, key, owner});
 }
 
+void Scheduler::run_task(ProcessUsage& usage, Task task) const {
+  ++usage.task_count;
+  if (!options_.measures_cpu_time) return task();
+  const Duration start_time = read_thread_cpu_time();
+  task();
+  const Duration cpu_time = read_thread_cpu_time() - start_time;
+  usage.cpu_time += cpu_time;
+  usage.max_task_cpu_time = std::max(usage.max_task_cpu_time, cpu_time);
+}
+
 bool Scheduler::run_until(const std::function<bool()>& is_done, Duration timeout) {
   const MonotonicTime deadline = now_ + std::min(timeout, kMaxDelay);
   if (is_done()) return true;
@@ -67,7 +84,7 @@ bool Scheduler::run_until(const std::function<bool()>& is_done, Duration timeout
     } else if (auto node = event.owner->tasks.extract(event.key)) {
       trace_hash_ = trace_hash_ * 31 + now_.time_since_epoch().count();
       current_host_name_ = event.owner->host_name;
-      std::exchange(node.mapped(), nullptr)();
+      run_task(event.owner->usage, std::exchange(node.mapped(), nullptr));
       current_host_name_ = {};
       if (is_done()) return true;
     }

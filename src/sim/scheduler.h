@@ -21,6 +21,7 @@ struct EventOwner {
   bool is_paused = false;
   /// False from the moment of a crash, even while the crashing task still runs.
   bool is_alive = true;
+  ProcessUsage usage;
 };
 
 class Scheduler {
@@ -67,6 +68,7 @@ class Scheduler {
 
   uint64_t add_event(Event event, Task task);
   void push_event(Event event);
+  void run_task(ProcessUsage& usage, Task task) const;
 
   const SimulationOptions options_;
   Random random_;

@@ -35,6 +35,7 @@ class SimulatedFileSystem::SimulatedFile final
   }
 
   Result<void> sync_data() override {
+    ++file_system_.process_->usage.sync_count;
     const Result<void> result = file_system_.begin_mutation(path_);
     if (result) {
       inode_->sync_contents();

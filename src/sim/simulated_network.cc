@@ -47,6 +47,8 @@ class NetworkFabric::SimulatedConnection final : public Connection {
     if (endpoint_->is_closed || !endpoint_->process->is_alive) return;
     SharedBytes frame(std::string(header).append(body));
     fabric_.scheduler_.record_trace(frame.get_view());
+    ++endpoint_->process->usage.sent_frame_count;
+    endpoint_->process->usage.sent_bytes += frame.get_size();
     if (endpoint_->peer) return fabric_.transmit_packet(endpoint_->peer, std::move(frame));
     endpoint_->early_frames.push_back(std::move(frame));
   }
@@ -236,6 +238,7 @@ void NetworkFabric::deliver_packet(const EndpointPointer& receiver) {
   receiver->is_delivering = false;
   if (frame) {
     receiver->input_bytes -= frame->get_size();
+    receiver->process->usage.received_bytes += frame->get_size();
     schedule_delivery(receiver);
     receiver->callbacks.on_frame(*std::move(frame));
   } else {

@@ -27,6 +27,9 @@ class NetworkFabric {
   void unblock_links();
   void set_send_delay(const std::string& host_name, Duration delay, double probability);
   void reset_connections(const std::string& host_name);
+  size_t count_connections(const std::string& host_name) const {
+    return hosts_.at(host_name).endpoints.size();
+  }
 
  private:
   struct Endpoint;

@@ -161,6 +161,12 @@ class Machine final : public SimulatedMachine {
   }
   void install_program(const ProgramVersion& program) override { hardware_.program = program; }
   bool is_running() const override { return process_ && process_->get_events()->is_alive; }
+  ProcessUsage take_usage() override {
+    if (!is_running()) return {};
+    ProcessUsage usage = std::exchange(process_->get_events()->usage, {});
+    usage.connection_count = world_.fabric.count_connections(hardware_.host_name);
+    return usage;
+  }
   std::optional<Error> get_abort_reason() const override { return hardware_.abort_reason; }
 
   void kill_process() override {

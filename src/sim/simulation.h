@@ -21,6 +21,25 @@ struct SimulationOptions {
   /// If true, each should_inject_fault site is enabled with probability 1/4, and an enabled site
   /// triggers with probability 1/4.
   bool injects_faults = false;
+  /// Fills ProcessUsage::cpu_time, for measurements. It is off because it costs two system calls
+  /// per task: see journal/design/600-servers.md.
+  bool measures_cpu_time = false;
+};
+
+/// What a process has used since its start, or since the last take_usage.
+struct ProcessUsage {
+  uint64_t sent_frame_count = 0;
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
+  /// Of files, including those of write_durably.
+  uint64_t sync_count = 0;
+  /// Timers, deliveries and executor tasks.
+  uint64_t task_count = 0;
+  /// The connections that are open now.
+  uint64_t connection_count = 0;
+  /// The real CPU time of its tasks, and of the longest one. These are not deterministic.
+  Duration cpu_time{};
+  Duration max_task_cpu_time{};
 };
 
 /// The contents of a disk, as after a power loss.
@@ -51,6 +70,8 @@ class SimulatedMachine {
   /// The processes that start later behave as that release.
   virtual void install_program(const ProgramVersion& program) = 0;
   virtual bool is_running() const = 0;
+  /// Returns the usage of the running process, if any, and resets it.
+  virtual ProcessUsage take_usage() = 0;
   /// Returns the argument of Environment::abort_process, if the last process has ended that way.
   virtual std::optional<Error> get_abort_reason() const = 0;
   /// Like kill -9: connections are reset and unsynced writes survive. Not from the process's tasks.

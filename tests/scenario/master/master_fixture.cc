@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "common/data/key_encoding.h"
+
 namespace nyala {
 
 MasterTest::MasterTest() {
@@ -150,6 +152,13 @@ pb::TableChange MasterTest::make_create_table(const std::string& name, uint32_t 
       encode_schema({.columns = {{ColumnId{1}, "key", {}, false}}, .key_columns = {ColumnId{1}}}));
   change.mutable_create_table()->mutable_partition_schema()->set_bucket_count(bucket_count);
   return change;
+}
+
+pb::RangeBounds MasterTest::make_range(int64_t lower, int64_t upper) {
+  pb::RangeBounds bounds;
+  append_key_column(*bounds.mutable_lower(), lower);
+  append_key_column(*bounds.mutable_upper(), upper);
+  return bounds;
 }
 
 Result<pb::DdlEntry> MasterTest::change_table(const pb::TableChange& change, Duration timeout) {

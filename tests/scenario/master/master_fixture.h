@@ -64,6 +64,7 @@ class MasterTest : public testing::Test {
   std::vector<SimulatedNode*> list_timestamp_voters();
 
   static pb::TableChange make_create_table(const std::string& name, uint32_t bucket_count);
+  static pb::RangeBounds make_range(int64_t lower, int64_t upper);
   Result<pb::DdlEntry> change_table(const pb::TableChange& change, Duration timeout = 60s);
   Result<pb::GetTableResponse> get_table(const std::string& name, Duration wait = 0s);
   TableHandle open_table(const std::string& name);

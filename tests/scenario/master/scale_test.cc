@@ -4,7 +4,7 @@
 namespace nyala {
 namespace {
 
-class ScaleTest : public MasterTest {
+class ProductionScaleTest : public MasterTest {
  protected:
   void run_creation_and_repair(size_t server_count) {
     options_.master.repair_grace_period = 4s;
@@ -24,11 +24,11 @@ class ScaleTest : public MasterTest {
   }
 };
 
-TEST_F(ScaleTest, manages_60_servers_and_3000_tablets) { run_creation_and_repair(60); }
+TEST_F(ProductionScaleTest, manages_60_servers_and_3000_tablets) { run_creation_and_repair(60); }
 
 // Takes 30 s and 1.5 GB, so it needs --gtest_also_run_disabled_tests. ReconcilerTest covers the
 // same size with modelled tablet servers.
-TEST_F(ScaleTest, DISABLED_manages_600_servers_and_30000_tablets) { run_creation_and_repair(600); }
+TEST_F(ProductionScaleTest, DISABLED_manages_600_servers_and_30000_tablets) { run_creation_and_repair(600); }
 
 }  // namespace
 }  // namespace nyala

@@ -19,13 +19,6 @@ pb::TableChange make_truncation(const std::string& table_name) {
   return change;
 }
 
-pb::RangeBounds make_range(int64_t lower, int64_t upper) {
-  pb::RangeBounds bounds;
-  append_key_column(*bounds.mutable_lower(), lower);
-  append_key_column(*bounds.mutable_upper(), upper);
-  return bounds;
-}
-
 TEST_F(TableTest, creates_a_table_without_waiting_for_a_heartbeat_period) {
   start_cluster(3, 6);
   run_for(1s);

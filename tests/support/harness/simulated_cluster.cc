@@ -72,9 +72,12 @@ ServerOptions SimulatedCluster::make_server_options(const std::string& host_name
 
 SimulatedNode& SimulatedCluster::add_tserver() {
   const std::string host_name = fmt::format("tserver{}", tservers_.size());
+  const std::string rack =
+      options_.rack_count == 0 ? "" : fmt::format("rack{}", tservers_.size() % options_.rack_count);
   SimulatedNode& node =
-      tservers_.emplace_back(*simulation_, host_name, [this, host_name](Environment& environment) {
+      tservers_.emplace_back(*simulation_, host_name, [=, this](Environment& environment) {
         ServerOptions options = make_server_options(host_name);
+        options.rack = rack;
         options.replica_directories = options_.replica_directories;
         // After an error, the server starts without that disk.
         for (const std::string& path : options.replica_directories) {

@@ -17,6 +17,8 @@ struct SimulatedClusterOptions {
   SimulationOptions simulation;
   size_t master_count = 1;
   size_t tserver_count = 3;
+  /// If not 0, the tablet servers are in this many labelled racks, in turn.
+  size_t rack_count = 0;
   ReplicaHostOptions replication;
   MasterOptions master;
   TabletServerOptions tserver;
