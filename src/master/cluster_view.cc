@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kGatewayRetention = std::chrono::minutes(10);
 
 template <class Id, class View>
-const View& get_view_or_empty(const std::map<Id, View>& views, Id id) {
+const View& get_view_or_empty(const IndexedMap<Id, View>& views, Id id) {
   static const View kEmptyView;
   const auto view = views.find(id);
   return view == views.end() ? kEmptyView : view->second;

@@ -10,6 +10,7 @@
 #include "common/data/partition.h"
 #include "common/ids.h"
 #include "master/catalog/catalog.pb.h"
+#include "master/indexed_map.h"
 #include "master/master_options.h"
 
 namespace nyala {
@@ -162,7 +163,7 @@ class ClusterView {
   /// These return an empty view for an unknown ID.
   const ServerView& get_server(ServerId server_id) const;
   const TabletView& get_tablet(TabletId tablet_id) const;
-  const std::map<TabletId, TabletView>& get_tablets() const { return tablets_; }
+  const IndexedMap<TabletId, TabletView>& get_tablets() const { return tablets_; }
 
   /// By address. Includes those that went unresponsive in the last minutes.
   std::map<std::string, GatewayView> get_gateways() const;
@@ -216,8 +217,8 @@ class ClusterView {
   MonotonicTime arrival_time_;
   MonotonicTime heartbeat_time_;
   Timestamp timestamp_;
-  std::map<ServerId, ServerView> servers_;
-  std::map<TabletId, TabletView> tablets_;
+  IndexedMap<ServerId, ServerView> servers_;
+  IndexedMap<TabletId, TabletView> tablets_;
   std::map<std::string, GatewayView> gateways_;
 };
 

@@ -22,6 +22,8 @@ constexpr Duration kTablePassSpacingPerTablet = 2us;
 /// For kIdlePassInterval after a catalog change, full passes are this much rarer: most reports then
 /// concern the change, and each full pass would delay the next one.
 constexpr int kChangeSpacingFactor = 10;
+/// A change of a table usually takes effect within this time, without a full pass.
+constexpr Duration kSettlingTimeout = 500ms;
 /// Bounds how much newer than the last persisted position an undetected old disk can be.
 constexpr Duration kPositionUpdateInterval = 900ms;
 constexpr size_t kMaxWaiterCount = 10000;
@@ -98,7 +100,9 @@ Coordinator::Coordinator(Environment& environment, const MasterOptions& options,
       loop_(environment.get_loop()),
       options_(options),
       replica_(replica),
-      dispatcher_(environment, std::bind_front(&Coordinator::list_peer_addresses, this)) {
+      dispatcher_(environment, std::bind_front(&Coordinator::list_peer_addresses, this)),
+      full_pass_counter_(get_counter(environment.get_metrics(), "nyala_master_full_passes_total",
+                                     "Reconciliation passes over all tablets")) {
   publish_health(environment.get_metrics(), {}, 0, 0, false);
 }
 
@@ -160,12 +164,29 @@ pb::TimestampRoute Coordinator::get_timestamp_route() const {
   return route;
 }
 
+const std::vector<pb::IdRange>& Coordinator::get_retired_ids() {
+  const uint64_t count = get_catalog().count_retired_ids();
+  if (std::exchange(term_->retired_id_count, count) != count) {
+    term_->retired_ids = get_catalog().list_retired_ids();
+  }
+  return term_->retired_ids;
+}
+
 bool Coordinator::is_timestamp_tablet_growing() const {
   const MonotonicTime arrival_time = term_->view.get_time() - term_->view.get_stable_duration();
   return term_->reconciler_state.timestamp_growth_end_time < arrival_time;
 }
 
 void Coordinator::schedule_pass() {
+  term_->change_tracker.require_full_pass();
+  schedule_change_check();
+}
+
+void Coordinator::schedule_change_check(
+    const google::protobuf::RepeatedPtrField<pb::TabletReport>& reports) {
+  for (const pb::TabletReport& report : reports) {
+    term_->change_tracker.record_report({report.tablet_id()}, loop_.get_monotonic_time());
+  }
   schedule_table_pass();
   start_pass_timer({});
 }
@@ -176,6 +197,8 @@ void Coordinator::schedule_table_pass() {
     for (const auto& change : ddl_log[term_->examined_version].changes()) {
       term_->change_time = loop_.get_monotonic_time();
       term_->changing_table_ids.insert({change.table().table_id()});
+      // Only a full pass plans splits.
+      if (change.change().has_set_tablet_count()) term_->change_tracker.require_full_pass();
     }
   }
   if (table_pass_timer_ || term_->changing_table_ids.empty()) return;
@@ -206,6 +229,7 @@ void Coordinator::run_table_pass() {
   ReconciliationPlan plan = reconcile_tables(get_catalog(), view, options_, term_->reconciler_state,
                                              term_->changing_table_ids);
   dispatcher_.dispatch_commands(get_catalog(), view.get_timestamp(), plan.commands);
+  if (!plan.update.memberships().empty()) term_->change_tracker.require_full_pass();
   const bool changes_tablets = has_changes(plan.update);
   commit_update(std::move(plan.update), changes_tablets);
   check_waiters();
@@ -231,12 +255,9 @@ void Coordinator::run_pass() {
   ClusterView& view = get_view();
   if (is_update_pending_) return start_pass_timer(kBusyPassInterval);
   last_pass_time_ = view.get_time();
-  term_->reconciler_state.unreplicated_successor_id = find_unreplicated_id();
-  ReconciliationPlan plan =
-      reconcile_cluster(get_catalog(), view, options_, term_->reconciler_state);
-  dispatcher_.dispatch_commands(get_catalog(), view.get_timestamp(), plan.commands);
-  dispatcher_.forget_finished_commands();
-  update_health();
+  ReconciliationPlan plan = needs_full_pass() ? run_full_pass() : ReconciliationPlan();
+  plan.update.set_timestamp(view.get_timestamp().value);
+  update_server_health();
   const bool is_busy = !plan.commands.empty() || !is_view_complete(get_catalog(), view);
   start_pass_timer(plan.needs_next_pass ? Duration{}
                    : is_busy            ? kBusyPassInterval
@@ -246,6 +267,37 @@ void Coordinator::run_pass() {
   add_listed_gateways(get_catalog(), view, plan.update);
   commit_update(std::move(plan.update), changes_tablets);
   check_waiters();
+}
+
+bool Coordinator::needs_full_pass() {
+  if (term_->change_tracker.needs_full_pass(get_catalog(), term_->view, kSettlingTimeout)) {
+    return true;
+  }
+  if (term_->view.get_time() < term_->change_time + kSettlingTimeout) return false;
+  // Only full passes repeat the commands for a change that causes no reports.
+  remove_ready_tables();
+  return !term_->changing_table_ids.empty();
+}
+
+ReconciliationPlan Coordinator::run_full_pass() {
+  full_pass_counter_.Increment();
+  const Catalog& catalog = get_catalog();
+  ClusterView& view = term_->view;
+  ReconcilerState& state = term_->reconciler_state;
+  state.unreplicated_successor_id = find_unreplicated_id();
+  ReconciliationPlan plan = reconcile_cluster(catalog, view, options_, state);
+  dispatcher_.dispatch_commands(catalog, view.get_timestamp(), plan.commands);
+  dispatcher_.forget_finished_commands();
+  const pb::TabletHealth& health = term_->health = assess_cluster_health(catalog, view);
+  term_->is_fully_replicated = health.under_replicated_count() == 0;
+  const bool has_work = !plan.commands.empty() || has_changes(plan.update) ||
+                        plan.has_pending_splits || !state.moves.replicas.empty() ||
+                        !state.moves.leaders.empty();
+  const bool is_healthy = term_->is_fully_replicated && health.leaderless_count() == 0 &&
+                          health.moving_count() == 0 && is_view_complete(catalog, view) &&
+                          catalog.is_fence_enforced();
+  term_->change_tracker.record_full_pass(catalog, view, is_healthy && !has_work);
+  return plan;
 }
 
 TabletId Coordinator::find_unreplicated_id() {
@@ -271,7 +323,7 @@ void Coordinator::commit_update(pb::CatalogEntry::UpdateCluster update, bool cha
   replica_.propose_entry(entry, [this, changes_tablets](const Result<void>& result) {
     if (!changes_tablets) return;
     is_update_pending_ = false;
-    if (term_ && result) schedule_pass();
+    if (term_ && result) schedule_change_check();
   });
 }
 
@@ -292,17 +344,15 @@ void Coordinator::add_wal_positions(pb::CatalogEntry::UpdateCluster& update) {
   }
 }
 
-void Coordinator::update_health() {
+void Coordinator::update_server_health() {
   const ClusterView& view = term_->view;
-  const pb::TabletHealth health = assess_cluster_health(get_catalog(), view);
-  term_->is_fully_replicated = health.under_replicated_count() == 0;
   const size_t live_count =
       std::ranges::count_if(get_catalog().get_servers() | std::views::keys,
                             [&](ServerId server_id) { return view.is_server_live(server_id); });
   const auto links = list_broken_links(get_catalog(), view);
   term_->timestamp_proxies = choose_timestamp_proxies(get_catalog(), view);
   term_->relay_addresses = choose_relay_addresses(get_catalog(), view, links);
-  publish_health(environment_.get_metrics(), health, live_count, links.size(), true);
+  publish_health(environment_.get_metrics(), term_->health, live_count, links.size(), true);
 }
 
 void Coordinator::wait_until(std::function<bool()> is_satisfied, Duration timeout,

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "master/catalog/catalog_replica.h"
+#include "master/placement/change_tracker.h"
 #include "master/placement/command_dispatcher.h"
 
 namespace nyala {
@@ -18,9 +19,13 @@ class Coordinator {
 
   /// Starts a term with an empty view, or ends one and fails the waiting requests with kNotLeader.
   void set_leadership(bool is_leader);
-  /// Runs a pass soon, and first a short one for the tables whose changes are not yet in effect.
-  /// Call it after the catalog or a report has changed.
+  /// Runs a pass over all tablets soon, and first a short one for the tables whose changes are not
+  /// yet in effect. Call it after the catalog or a server has changed.
   void schedule_pass();
+  /// Like schedule_pass, after an entry of the DDL log or after `reports`. ChangeTracker decides
+  /// whether those need the pass over all tablets.
+  void schedule_change_check(
+      const google::protobuf::RepeatedPtrField<pb::TabletReport>& reports = {});
 
   Environment& get_environment() { return environment_; }
   const MasterOptions& get_options() const { return options_; }
@@ -35,6 +40,8 @@ class Coordinator {
   /// See pb::HeartbeatResponse. The proxies are those of the last pass.
   pb::TimestampRoute get_timestamp_route() const;
   bool is_timestamp_tablet_growing() const;
+  /// Catalog::list_retired_ids, which every server asks for after a drop.
+  const std::vector<pb::IdRange>& get_retired_ids();
   /// Returns the relays for the tablet server at `address`: the tablet servers that report a
   /// working link to it, or else the live ones, and then the other masters.
   std::vector<Address> list_peer_addresses(const Address& address) const;
@@ -55,9 +62,14 @@ class Coordinator {
   struct TermState {
     ClusterView view;
     ReconcilerState reconciler_state;
+    ChangeTracker change_tracker;
+    pb::TabletHealth health;
     bool is_fully_replicated = false;
     std::set<Address> relay_addresses;
     pb::TimestampRoute timestamp_proxies;
+    /// A retired ID stays retired, so the count identifies the ranges.
+    uint64_t retired_id_count = 0;
+    std::vector<pb::IdRange> retired_ids;
     MonotonicTime next_position_update_time;
     /// The tables that the DDL log through `examined_version` has changed, until they are ready.
     std::set<TableId> changing_table_ids;
@@ -73,14 +85,17 @@ class Coordinator {
 
   void start_pass_timer(Duration delay);
   void run_pass();
+  bool needs_full_pass();
+  ReconciliationPlan run_full_pass();
   TabletId find_unreplicated_id();
   void schedule_table_pass();
   void run_table_pass();
   /// Removes the tables whose changes are in effect, and returns the tablet count of the others.
   size_t remove_ready_tables();
+  /// Another pass follows an update that `changes_tablets`.
   void commit_update(pb::CatalogEntry::UpdateCluster update, bool changes_tablets);
   void add_wal_positions(pb::CatalogEntry::UpdateCluster& update);
-  void update_health();
+  void update_server_health();
   void finish_waiter(uint64_t waiter_id, Result<void> result);
 
   Environment& environment_;
@@ -88,6 +103,7 @@ class Coordinator {
   const MasterOptions& options_;
   CatalogReplica& replica_;
   CommandDispatcher dispatcher_;
+  prometheus::Counter& full_pass_counter_;
   std::optional<TermState> term_;
   TimerId pass_timer_;
   TimerId table_pass_timer_;

@@ -320,6 +320,7 @@ Catalog::Catalog(const pb::CatalogState& state)
   }
   for (const pb::TabletRecord& tablet : state.tablets()) {
     tablets_[{tablet.tablet_id()}] = tablet;
+    if (tablet.is_dropped()) dropped_tablet_ids_.insert({tablet.tablet_id()});
     if (tablet.is_dropped() && !tablet.is_fenced()) ++unfenced_counts_[{tablet.table_id()}];
   }
   for (const pb::ServerRecord& server : state.servers()) {
@@ -759,6 +760,7 @@ void Catalog::store_table(TableId table_id, pb::TableRecord* table,
   for (const TabletId tablet_id : std::set(dropped_ids))
     dropped_ids.insert_range(list_successor_ids(tablets_.at(tablet_id)));
   for (const TabletId tablet_id : dropped_ids) {
+    dropped_tablet_ids_.insert(tablet_id);
     tablets_.at(tablet_id).set_is_dropped(true);
     tablets_.at(tablet_id).set_is_closed_by_commit(are_dropped_tablets_closed);
     ++unfenced_counts_[table_id];
@@ -857,8 +859,14 @@ void Catalog::record_membership(const pb::TabletRecord& update) {
   if (!find_member(tablet.membership(), {tablet.move_source_id()})) tablet.clear_move_source_id();
 }
 
+void Catalog::erase_tablet(TabletId tablet_id) {
+  tablets_.erase(tablet_id);
+  dropped_tablet_ids_.erase(tablet_id);
+}
+
 void Catalog::delete_tablet(TabletId tablet_id) {
-  pb::TabletRecord tablet = std::move(tablets_.extract(tablet_id).mapped());
+  pb::TabletRecord tablet = std::move(tablets_.at(tablet_id));
+  erase_tablet(tablet_id);
   const auto table = tables_.find({tablet.table_id()});
   if (table == tables_.end() || !table->second.has_before_range_drop()) return;
   *table->second.mutable_before_range_drop()->add_deleted_tablets() = std::move(tablet);

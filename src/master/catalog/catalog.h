@@ -17,6 +17,7 @@
 #include "master/catalog/range_layout.h"
 #include "master/catalog/reused_names.h"
 #include "master/catalog/skipped_ids.h"
+#include "master/indexed_map.h"
 
 namespace nyala {
 
@@ -67,7 +68,9 @@ class Catalog {
   const std::map<TableId, pb::TableRecord>& get_tables() const { return tables_; }
   const std::map<std::string, TableId>& get_table_ids() const { return table_ids_; }
   /// Those of tables, without the timestamp tablet.
-  const std::map<TabletId, pb::TabletRecord>& get_tablets() const { return tablets_; }
+  const IndexedMap<TabletId, pb::TabletRecord>& get_tablets() const { return tablets_; }
+  /// Those of get_tablets with is_dropped.
+  const std::set<TabletId>& get_dropped_tablet_ids() const { return dropped_tablet_ids_; }
   const pb::TimestampTabletRecord& get_timestamp_record() const { return timestamp_record_; }
   const pb::TabletRecord& get_timestamp_tablet() const { return timestamp_record_.tablet(); }
   bool is_timestamp_tablet_placed() const { return get_timestamp_tablet().has_membership(); }
@@ -131,6 +134,7 @@ class Catalog {
   void place_range(const pb::CatalogEntry::PlaceRange& placement,
                    std::set<TableId>& placed_table_ids);
   void delete_tablet(TabletId tablet_id);
+  void erase_tablet(TabletId tablet_id);
   /// Returns false unless the tablet has a record and is dropped.
   bool fence_tablet(TabletId tablet_id, uint64_t timestamp);
   void record_recovery(uint64_t skipped_id_count);
@@ -170,7 +174,7 @@ class Catalog {
   uint64_t recovery_position_;
   uint64_t recovery_count_;
   std::map<TableId, pb::TableRecord> tables_;
-  std::map<TabletId, pb::TabletRecord> tablets_;
+  IndexedMap<TabletId, pb::TabletRecord> tablets_;
   pb::TimestampTabletRecord timestamp_record_;
   std::map<ServerId, pb::ServerRecord> servers_;
   std::deque<pb::DdlEntry> ddl_log_;
@@ -184,6 +188,7 @@ class Catalog {
   std::set<uint64_t> undrained_tablet_ids_;
 
   // Derived from the above.
+  std::set<TabletId> dropped_tablet_ids_;
   std::map<std::string, TableId> table_ids_;
   std::map<uint64_t, size_t> ddl_indexes_by_request_;
   std::map<TransactionId, Timestamp> commit_timestamps_;

@@ -34,7 +34,7 @@ void Catalog::update_splits(const pb::CatalogEntry::UpdateCluster& entry) {
     // A later plan has the recorded membership, under which it can still take effect.
     if (parent == nullptr || parent->split_membership_index() == parent->membership().index())
       continue;
-    for (const TabletId successor_id : list_successor_ids(*parent)) tablets_.erase(successor_id);
+    for (const TabletId successor_id : list_successor_ids(*parent)) erase_tablet(successor_id);
     parent->clear_first_successor_id();
     parent->clear_split_membership_index();
   }
@@ -73,6 +73,7 @@ void Catalog::complete_split(pb::TabletRecord& parent) {
   for (const TabletId successor_id : list_successor_ids(parent))
     tablets_.at(successor_id).clear_parent_id();
   mark_split(parent);
+  dropped_tablet_ids_.insert({parent.tablet_id()});
 }
 
 void Catalog::adopt_split(pb::TabletRecord& parent, const pb::CatalogEntry::AdoptSplit& adoption) {
@@ -87,7 +88,7 @@ void Catalog::adopt_split(pb::TabletRecord& parent, const pb::CatalogEntry::Adop
     break;
   }
   // A planned successor that is not adopted has been split too, or its plan was cancelled.
-  for (const TabletId successor_id : list_successor_ids(parent)) tablets_.erase(successor_id);
+  for (const TabletId successor_id : list_successor_ids(parent)) erase_tablet(successor_id);
   parent.clear_first_successor_id();
   for (const auto& successor : adoption.successors()) {
     skipped_ids_.remove_id(successor.tablet_id());
@@ -98,6 +99,7 @@ void Catalog::adopt_split(pb::TabletRecord& parent, const pb::CatalogEntry::Adop
     tablet.set_recovery_epoch(successor.recovery_epoch());
   }
   mark_split(parent);
+  dropped_tablet_ids_.insert({parent.tablet_id()});
 }
 
 }  // namespace nyala

@@ -280,7 +280,7 @@ void TableService::propose_change(pb::CatalogEntry entry, Reply<pb::ChangeCatalo
     if (!replica_.is_leader()) {
       return reply(make_error(ErrorCode::kOutcomeUnknown, "this master has stopped leading"));
     }
-    coordinator_.schedule_pass();
+    coordinator_.schedule_change_check();
     coordinator_.check_waiters();
     reply_to_change(request, reply);
   });
@@ -474,8 +474,8 @@ void TableService::get_table(const pb::GetTableRequest& request,
 void TableService::list_tables(const pb::ListTablesRequest& request,
                                Reply<pb::ListTablesResponse> reply) {
   const Catalog& catalog = replica_.get_catalog();
-  pb::ListTablesResponse response =
-      describe_tables(catalog, coordinator_.get_view(), request.omits_definitions());
+  pb::ListTablesResponse response = table_summaries_.describe_tables(
+      catalog, coordinator_.get_view(), request.omits_definitions());
   if (request.includes_sql_objects()) *response.mutable_sql_objects() = catalog.get_sql_objects();
   if (request.checks_row_security())
     response.set_may_lack_row_security(may_lack_row_security(catalog.get_ddl_log()));

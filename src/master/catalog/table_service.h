@@ -4,6 +4,7 @@
 #include "master/catalog/checkpoint_service.h"
 #include "master/catalog/ddl_requirements.h"
 #include "master/catalog/ddl_stamper.h"
+#include "master/console/table_summaries.h"
 #include "master/coordinator.h"
 #include "master/gateway/gateway_registry.h"
 #include "master/gateway/session_counter.h"
@@ -62,6 +63,7 @@ class TableService {
   GatewayRegistry gateways_;
   DdlStamper stamper_;
   CheckpointService checkpoints_;
+  TableSummaryCache table_summaries_;
   SessionCounter sessions_;
 };
 

@@ -172,21 +172,14 @@ pb::GetTableResponse describe_table(const Catalog& catalog, const ClusterView& v
   return response;
 }
 
-pb::ListTablesResponse describe_tables(const Catalog& catalog, const ClusterView& view,
-                                       bool omits_definitions) {
-  pb::ListTablesResponse response;
-  response.set_catalog_version(catalog.get_version());
-  PlacementChecker placement(catalog, view);
-  for (const auto& [name, table_id] : catalog.get_table_ids()) {
-    const pb::TableRecord& table = catalog.get_tables().at(table_id);
-    pb::ListTablesResponse::Entry& entry = *response.add_tables();
-    if (!omits_definitions) *entry.mutable_table() = table.definition();
-    entry.mutable_table()->set_table_id(table_id.value);
-    entry.set_schema_version(get_schema_version(table.definition()));
-    *entry.mutable_statistics() = sum_statistics(view, table);
-    add_table_health(catalog, view, placement, table, *entry.mutable_health());
-  }
-  return response;
+pb::ListTablesResponse::Entry summarize_table(const Catalog& catalog, const ClusterView& view,
+                                              PlacementChecker& placement,
+                                              const pb::TableRecord& table) {
+  pb::ListTablesResponse::Entry entry;
+  entry.set_schema_version(get_schema_version(table.definition()));
+  *entry.mutable_statistics() = sum_statistics(view, table);
+  add_table_health(catalog, view, placement, table, *entry.mutable_health());
+  return entry;
 }
 
 pb::TimestampTabletStatus describe_timestamp_tablet(const Catalog& catalog,

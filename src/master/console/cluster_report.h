@@ -13,8 +13,10 @@ bool is_table_ready(const Catalog& catalog, const ClusterView& view, const pb::T
 pb::GetTableResponse describe_table(const Catalog& catalog, const ClusterView& view,
                                     const pb::TableRecord& table);
 
-pb::ListTablesResponse describe_tables(const Catalog& catalog, const ClusterView& view,
-                                       bool omits_definitions);
+/// Leaves the definition empty.
+pb::ListTablesResponse::Entry summarize_table(const Catalog& catalog, const ClusterView& view,
+                                              PlacementChecker& placement,
+                                              const pb::TableRecord& table);
 
 void add_tablet_statistics(const TabletView& tablet, pb::TableStatistics& statistics);
 void add_tablet_health(const ClusterView& view, PlacementChecker& placement,

@@ -255,9 +255,10 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   const bool was_live = view.is_server_live(server_id);
   gate_.mark_catalog_verified();
   view.apply_heartbeat(request);
-  if (!was_live || request.is_full_report() || !request.tablets().empty() ||
-      !catalog.is_timestamp_tablet_placed()) {
+  if (!was_live || request.is_full_report() || !catalog.is_timestamp_tablet_placed()) {
     coordinator_.schedule_pass();
+  } else if (!request.tablets().empty()) {
+    coordinator_.schedule_change_check(request.tablets());
   }
   response.set_needs_full_report(!view.get_server(server_id).has_full_report);
   response.set_catalog_version(catalog.get_version());
@@ -270,7 +271,7 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
                                            coordinator_.get_options().liveness_timeout * 2);
   response.set_retired_id_count(catalog.count_retired_ids());
   if (request.retired_id_count() != response.retired_id_count()) {
-    const std::vector<pb::IdRange> ranges = catalog.list_retired_ids();
+    const std::vector<pb::IdRange>& ranges = coordinator_.get_retired_ids();
     response.mutable_retired_ids()->Add(ranges.begin(), ranges.end());
   }
   response.mutable_relay_addresses()->Add(coordinator_.get_relay_addresses().begin(),

@@ -85,8 +85,8 @@ class ReconciliationPass {
     for (const pb::TableRecord* table : tables) reconcile_table(*table);
     if (std::ranges::any_of(table_ids,
                             [&](TableId id) { return catalog_.has_unfenced_tablets(id); })) {
-      for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) {
-        if (tablet.is_dropped()) reconcile_dropped_tablet(tablet);
+      for (const TabletId tablet_id : catalog_.get_dropped_tablet_ids()) {
+        reconcile_dropped_tablet(catalog_.get_tablets().at(tablet_id));
       }
     }
     return finish_pass();
@@ -258,9 +258,10 @@ class ReconciliationPass {
     const uint64_t table_id = table.definition().table_id();
     if (!catalog_.has_unfenced_tablets({table_id})) return min_version;
     // A dropped tablet serves reads until its fence.
-    for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) {
-      if (tablet.table_id() == table_id && tablet.is_dropped() && !tablet.is_fenced() &&
-          !tablet.is_closed_by_commit() && !awaits_parent(tablet)) {
+    for (const TabletId tablet_id : catalog_.get_dropped_tablet_ids()) {
+      const pb::TabletRecord& tablet = catalog_.get_tablets().at(tablet_id);
+      if (tablet.table_id() == table_id && !tablet.is_fenced() && !tablet.is_closed_by_commit() &&
+          !awaits_parent(tablet)) {
         add_tablet(tablet_id, 0);
       }
     }

@@ -23,6 +23,8 @@ struct ReconciliationPlan {
   pb::CatalogEntry::UpdateCluster update;
   /// Moves were chosen, whose first commands the next pass plans.
   bool needs_next_pass = false;
+  /// A split is running, or waits for its turn.
+  bool has_pending_splits = false;
 };
 
 /// The decisions that outlast a pass, within one term of the leading master.

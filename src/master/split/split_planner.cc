@@ -34,6 +34,7 @@ class SplitPlanner {
     for (const pb::TableRecord& table : catalog_.get_tables() | std::views::values) {
       if (!table.definition().is_staged()) examine_table(table);
     }
+    plan_.has_pending_splits = !candidates_.empty() || !split_loads_.empty();
     // The widest tablets go first, so that a table's tablets stay of similar size.
     std::ranges::stable_sort(candidates_, {}, &Candidate::depth);
     for (const Candidate& candidate : candidates_) start_split(*candidate.tablet, *candidate.table);

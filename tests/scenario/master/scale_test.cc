@@ -1,34 +1,155 @@
-// The masters with as many servers and tablets as in production, and with ten times as many.
-#include "scenario/master/master_fixture.h"
+// What must not grow with the cluster, and the masters at the size of production.
+#include "master/console/table_summaries.h"
+#include "master/placement/change_tracker.h"
+#include "scenario/master/scale_fixture.h"
 
 namespace nyala {
 namespace {
 
-class ProductionScaleTest : public MasterTest {
- protected:
-  void run_creation_and_repair(size_t server_count) {
-    options_.master.repair_grace_period = 4s;
-    start_cluster(3, server_count);
-    const MonotonicTime start_time = get_time();
-    create_table("events", 50 * server_count);
-    EXPECT_LT(get_time() - start_time, 5s);
-    EXPECT_EQ(get_count_range(&pb::ServerStatus::replica_count).max, 150);
-    EXPECT_EQ(get_count_range(&pb::ServerStatus::leader_count).max, 50);
-    EXPECT_EQ(get_count_range(&pb::ServerStatus::peer_count).max, 10);
+constexpr std::string_view kFullPassMetric = "nyala_master_full_passes_total";
 
-    find_leading_master().get_machine().kill_process();
-    get_tserver(0).get_machine().kill_process();
-    ASSERT_TRUE(wait_until_healthy());
-    EXPECT_EQ(get_server_status(get_tserver(0)).replica_count(), 0);
-    EXPECT_LE(get_count_range(&pb::ServerStatus::replica_count).max, 165);
+TEST_F(ScaleTest, manages_60_servers_and_3000_tablets) {
+  options_.master.repair_grace_period = 4s;
+  start_cluster(3, 60);
+  const MonotonicTime start_time = get_time();
+  create_table("events", 3000);
+  EXPECT_LT(get_time() - start_time, 5s);
+  EXPECT_EQ(get_count_range(&pb::ServerStatus::replica_count).max, 150);
+  EXPECT_EQ(get_count_range(&pb::ServerStatus::leader_count).max, 50);
+  EXPECT_EQ(get_count_range(&pb::ServerStatus::peer_count).max, 10);
+
+  find_leading_master().get_machine().kill_process();
+  get_tserver(0).get_machine().kill_process();
+  ASSERT_TRUE(wait_until_healthy());
+  EXPECT_EQ(get_server_status(get_tserver(0)).replica_count(), 0);
+  EXPECT_LE(get_count_range(&pb::ServerStatus::replica_count).max, 165);
+}
+
+TEST_F(ScaleTest, an_idle_server_uses_no_more_in_a_larger_cluster) {
+  // Both sizes have timestamp proxies. The masters check each server's list once in this time.
+  const auto measure_idle_usage = [&](size_t server_count) {
+    start_loaded_cluster(server_count, server_count);
+    run_for(32s);
+    return measure_usage([&] { run_for(32s); });
+  };
+  const ClusterUsage small = measure_idle_usage(66);
+  const ClusterUsage large = measure_idle_usage(132);
+  for (const auto count :
+       {&ProcessUsage::sent_frame_count, &ProcessUsage::sent_bytes, &ProcessUsage::received_bytes,
+        &ProcessUsage::task_count, &ProcessUsage::connection_count}) {
+    EXPECT_LE(large.tservers.*count, 2.1 * (small.tservers.*count));
+    EXPECT_LE(large.masters.*count, 2.1 * (small.masters.*count));
   }
+}
+
+TEST_F(ScaleTest, a_batch_costs_fewer_frames_and_syncs_at_a_higher_rate) {
+  constexpr size_t kServerCount = 30;
+  constexpr size_t kBatchCount = 100;
+  const TableHandle table = start_loaded_cluster(kServerCount, 2 * kServerCount);
+  write_batches(table, 1, 1000, 0s);
+  const ClusterUsage usage = measure_usage([&] { write_batches(table, kBatchCount, 1000, 100us); });
+  // A batch alone needs one request, three frames of the servers and two syncs for each server.
+  EXPECT_LT(usage.client.sent_frame_count, kBatchCount * kServerCount / 2);
+  EXPECT_LT(usage.tservers.sent_frame_count, kBatchCount * kServerCount);
+  EXPECT_LT(usage.tservers.sync_count, kBatchCount * kServerCount / 2);
+}
+
+TEST_F(ScaleTest, the_loss_of_a_rack_and_of_the_leading_master_stalls_writes_for_under_3_s) {
+  const TableHandle table = start_loaded_cluster(18, 180);
+  SimulatedNode& leading_master = find_leading_master();
+  cluster_->get_simulation().schedule_task(505ms, [&] {
+    cut_rack_power();
+    leading_master.get_machine().cut_power();
+  });
+  EXPECT_LT(write_batches(table, 300, 100, 10ms), 3s);
+  EXPECT_EQ(count_rows(table), 30'000);
+}
+
+/// Has enough tablets for a period of 5 s between full passes.
+class SkippedPassTest : public ScaleTest {
+ protected:
+  static constexpr int64_t kTabletCount = 5000;
+  static constexpr Duration kPassPeriod = ChangeTracker::kPassPeriodPerTablet * kTabletCount;
+
+  void SetUp() override {
+    options_.master.replication_factor = 1;
+    start_loaded_cluster(6, kTabletCount);
+    master_ = &find_leading_master();
+  }
+
+  /// Returns how long that took.
+  Duration wait_for_full_pass() {
+    const MonotonicTime start_time = get_time();
+    const double pass_count = master_->get_metric(kFullPassMetric);
+    while (master_->get_metric(kFullPassMetric) == pass_count && get_time() - start_time < 1min) {
+      run_for(50ms);
+    }
+    return get_time() - start_time;
+  }
+
+  SimulatedNode* master_ = nullptr;
 };
 
-TEST_F(ProductionScaleTest, manages_60_servers_and_3000_tablets) { run_creation_and_repair(60); }
+TEST_F(SkippedPassTest, changes_of_a_small_table_examine_no_other_tablet) {
+  wait_for_full_pass();
+  const double pass_count = master_->get_metric(kFullPassMetric);
+  for (int count = 0; count < 5; ++count) run_small_ddl();
+  run_for(3s);
+  EXPECT_EQ(master_->get_metric(kFullPassMetric), pass_count);
+  EXPECT_LE(wait_for_full_pass(), kPassPeriod);
+}
 
-// Takes 30 s and 1.5 GB, so it needs --gtest_also_run_disabled_tests. ReconcilerTest covers the
-// same size with modelled tablet servers.
-TEST_F(ProductionScaleTest, DISABLED_manages_600_servers_and_30000_tablets) { run_creation_and_repair(600); }
+TEST_F(SkippedPassTest, a_split_a_lost_command_and_a_failure_do_not_wait_for_the_period) {
+  create_table("small", 1);
+  wait_for_full_pass();
+  pb::TableChange change;
+  change.set_table_name("small");
+  change.set_set_tablet_count(2);
+  ASSERT_TRUE(change_table(change));
+  run_for(3s);
+  EXPECT_EQ(check_ok(get_table("small")).tablets_size(), 2);
+
+  run_for(kPassPeriod);
+  wait_for_full_pass();
+  const MonotonicTime start_time = get_time();
+  set_disconnected(*master_, cluster_->get_tservers(), true);
+  cluster_->get_simulation().schedule_task(100ms, [&] {
+    for (const SimulatedNode& node : cluster_->get_tservers()) {
+      cluster_->get_simulation().reset_connections(node.get_host_name());
+    }
+    cluster_->get_simulation().unblock_links();
+  });
+  create_table("other", 1);
+  EXPECT_LT(get_time() - start_time, 3s);
+
+  run_for(kPassPeriod);
+  wait_for_full_pass();
+  const std::vector<SimulatedNode*> voters = list_timestamp_voters();
+  std::ranges::find_if(cluster_->get_tservers(),
+                       [&](SimulatedNode& node) { return !std::ranges::contains(voters, &node); })
+      ->get_machine()
+      .cut_power();
+  run_for(options_.master.liveness_timeout + 1200ms);
+  EXPECT_GT(master_->get_metric("nyala_master_unavailable_tablets"), 0);
+}
+
+TEST_F(SkippedPassTest, a_polled_list_has_the_current_tables_and_recent_statistics) {
+  pb::ListTablesRequest request;
+  request.set_omits_definitions(true);
+  const auto list_tables = [&] { return check_ok(run_call(kListTablesMethod, request)); };
+  EXPECT_EQ(list_tables().tables_size(), 1);
+  create_table("small", 2);
+  EXPECT_EQ(list_tables().tables(1).statistics().tablet_count(), 2);
+  pb::TableChange change;
+  change.set_table_name("small");
+  change.mutable_truncate_table();
+  ASSERT_TRUE(change_table(change));
+  const TableHandle table = open_table("small");
+  EXPECT_EQ(list_tables().tables(1).schema_version(), table->schema.version);
+  ASSERT_TRUE(insert_rows(table, 0, 100));
+  run_for(3s + TableSummaryCache::kMaxAgePerTablet * kTabletCount);
+  EXPECT_EQ(list_tables().tables(1).statistics().row_count(), 100);
+}
 
 }  // namespace
 }  // namespace nyala
