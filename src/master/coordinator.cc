@@ -225,7 +225,10 @@ void Coordinator::run_table_pass() {
   ClusterView& view = get_view();
   if (is_update_pending_) return;
   const auto tablet_count = static_cast<int64_t>(remove_ready_tables());
-  term_->next_table_pass_time = view.get_time() + kTablePassSpacingPerTablet * tablet_count;
+  // A server costs such a pass about as much as a tablet.
+  const int64_t server_count = std::ssize(get_catalog().get_servers());
+  term_->next_table_pass_time =
+      view.get_time() + kTablePassSpacingPerTablet * (tablet_count + server_count);
   ReconciliationPlan plan = reconcile_tables(get_catalog(), view, options_, term_->reconciler_state,
                                              term_->changing_table_ids);
   dispatcher_.dispatch_commands(get_catalog(), view.get_timestamp(), plan.commands);

@@ -61,10 +61,9 @@ class LogRedirection {
 
 SimulatedClusterOptions make_cluster_options(const Scenario& scenario) {
   SimulatedClusterOptions options{
-      scenario.simulation,         scenario.master_count, scenario.tablet_server_count,
-      /*rack_count=*/0,
-      scenario.replication,        scenario.master,       scenario.tablet_server,
-      scenario.replica_directories};
+      scenario.simulation,    scenario.master_count,       scenario.tablet_server_count,
+      /*rack_count=*/0,       scenario.replication,        scenario.master,
+      scenario.tablet_server, scenario.replica_directories};
   options.simulation.injects_faults = false;  // Until the fault phase.
   return options;
 }

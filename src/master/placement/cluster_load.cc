@@ -7,14 +7,16 @@
 namespace nyala {
 namespace {
 
-uint32_t intern_label(std::map<std::string, uint32_t>& indexes, const std::string& label) {
+using LabelIndexes = absl::flat_hash_map<std::string_view, uint32_t>;
+using AddressOwners = absl::flat_hash_map<std::string_view, ServerId>;
+
+uint32_t intern_label(LabelIndexes& indexes, std::string_view label) {
   return indexes.try_emplace(label, indexes.size() + 1).first->second;
 }
 
 /// Returns the live server that has reported last from each address.
-std::map<std::string_view, ServerId> find_address_owners(const Catalog& catalog,
-                                                         const ClusterView& view) {
-  std::map<std::string_view, ServerId> owners;
+AddressOwners find_address_owners(const Catalog& catalog, const ClusterView& view) {
+  AddressOwners owners;
   for (const auto& [server_id, record] : catalog.get_servers()) {
     if (!view.is_server_live(server_id)) continue;
     ServerId& owner_id = owners.try_emplace(record.address(), server_id).first->second;
@@ -53,11 +55,14 @@ pb::Member ServerLoad::make_member() const {
 ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
                          const MasterOptions& options, Scope scope)
     : view_(view) {
-  std::map<std::string, uint32_t> rack_indexes;
-  std::map<std::string, uint32_t> host_indexes;
-  const std::map<std::string_view, ServerId> address_owners = find_address_owners(catalog, view);
+  LabelIndexes rack_indexes;
+  LabelIndexes host_indexes;
+  const AddressOwners address_owners = find_address_owners(catalog, view);
+  servers_.reserve(catalog.get_servers().size());
+  indexes_.reserve(catalog.get_servers().size());
   for (const auto& [server_id, record] : catalog.get_servers()) {
-    const std::string host = record.address().substr(0, record.address().rfind(':'));
+    const std::string_view host =
+        std::string_view(record.address()).substr(0, record.address().rfind(':'));
     const bool is_live = view.is_server_live(server_id);
     const bool is_repairable = record.mode() != pb::SERVER_MODE_MAINTENANCE;
     const bool is_overdue =

@@ -42,6 +42,7 @@ class ScaleReportTest : public ScaleTest, public testing::WithParamInterface<siz
     print_process_usage("masters", usage.masters, 1);
     print_process_usage("tserver", usage.tservers, GetParam());
     print_process_usage("client", usage.client, 1);
+    std::ignore = std::fflush(stdout);
   }
 
   TableHandle table_;
