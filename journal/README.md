@@ -5,6 +5,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 
 ## Design decisions
 
+- [600 servers and 30,000 tablets](design/600-servers.md)
 - [Percentiles, rankings, unions, JSON and large joins](design/analyst-pushdown.md)
 - [Atomic commits](design/atomic-commits.md)
 - [Backpressure for backlogs and followers](design/backpressure.md)
@@ -140,6 +141,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)
 - [A write with a short timeout fails across a broken link and a truncation (open)](bugs/open/write-times-out-across-broken-link-and-truncate.md)
+- [A write with a short timeout fails while its tablet moves across a broken link (open)](bugs/open/write-times-out-during-moves.md)
 - [A native write failed after its range was replaced (narrowed)](bugs/open/write-to-replaced-range-fails.md)
 
 ## Fixed bugs
