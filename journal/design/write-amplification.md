@@ -60,3 +60,9 @@ Amplification and disk use still rose at the end, with the deltas. Inserts expla
 - Blocks that were loaded together rewrite their bases together, after about 25 minutes. A random factor on that threshold would spread them. No run went beyond that wave.
 - A page list is rewritten whole, although a quarter of its entries change.
 - With about one write per block and flush, as at 1 TB, page lists and deltas would cost some 20 times the write. Only saved deferred writes avoid that.
+
+## Cleanups that never ended
+
+Seed 12 of `StoreAggregationTest` at 86c60e91 flushed an idle store of 183 KB forever. Each flush was due for 6 KB of unreferenced bytes and left
+another 6 KB, apparently because it rewrote metadata that lay in another file. Later commits hid that seed. A higher threshold would only move the
+cycle to stores with more metadata, so a store now ignores an amount that a flush without new data has failed to free. With that change alone, the seed ends after 7 flushes.

@@ -128,6 +128,12 @@ std::set<uint64_t> FileUsage::choose_files_to_empty() const {
   return numbers;
 }
 
+void FileUsage::record_cleanup(const FileUsage& previous) {
+  irreducible_bytes_ = previous.irreducible_bytes_;
+  if (disk_bytes_ >= previous.disk_bytes_)
+    irreducible_bytes_ = std::max(irreducible_bytes_, previous.reclaimable_bytes_);
+}
+
 uint64_t FileUsage::sum_data_bytes(const std::set<uint64_t>& file_numbers) const {
   uint64_t size_bytes = 0;
   for (const uint64_t number : file_numbers) size_bytes += files_.at(number).data_bytes;

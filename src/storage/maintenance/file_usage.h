@@ -39,7 +39,13 @@ class FileUsage {
   /// Returns the referenced bytes of those files, without expiring history.
   uint64_t sum_data_bytes(const std::set<uint64_t>& file_numbers) const;
   /// Returns how much space emptying the mostly unreferenced files would free, at least.
-  uint64_t get_reclaimable_bytes() const { return reclaimable_bytes_; }
+  uint64_t get_reclaimable_bytes() const {
+    return reclaimable_bytes_ > irreducible_bytes_ ? reclaimable_bytes_ : 0;
+  }
+  /// Call it after a flush without new data. Emptying a file rewrites metadata, which can leave
+  /// another file mostly unreferenced. An amount that a flush has failed to free is therefore not
+  /// reported again, or cleanups would never end.
+  void record_cleanup(const FileUsage& previous);
 
  private:
   struct Entry {
@@ -64,6 +70,7 @@ class FileUsage {
   uint64_t row_bytes_ = 0;
   uint64_t disk_bytes_ = 0;
   uint64_t reclaimable_bytes_ = 0;
+  uint64_t irreducible_bytes_ = 0;
   /// The files together exceed the bound on space amplification.
   bool is_store_sparse_ = false;
   /// The least expires_at of a file with expiring history.

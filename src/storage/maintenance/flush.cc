@@ -193,6 +193,10 @@ void Flush::install_result() {
   const StoreLock lock(state.mutex);
   state.unreferenced_files.merge(state.durable.file_usage.get_files());
   for (const auto& [number, file] : referenced_files) state.unreferenced_files.erase(number);
+  if (state.last_write_time <= state.durable.log_time && !state.has_unsaved_merge &&
+      !state.has_unsaved_index_change) {
+    result_.file_usage.record_cleanup(state.durable.file_usage);
+  }
   state.durable = std::move(result_);
   state.has_unsaved_merge = false;
   // After a schema change during the flush, another one must examine the indexes.
