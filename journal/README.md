@@ -109,6 +109,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Checks of 0.5.0](results/checks-of-0.5.0.md)
 - [What the fixes after 0.3.0 cost](results/cost-of-the-fixes.md)
 - [What the timestamp tablet costs](results/cost-of-the-timestamps.md)
+- [Histories with splits, indexes and several disks](results/histories-with-splits-and-indexes.md)
 - [Interfaces and components, up to 0.3.0](results/interfaces-and-components.md)
 - [Runs that last minutes](results/long-run.md)
 - [The main job and its target](results/main-job.md)
@@ -124,6 +125,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
 - [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)
 - [A master election during a truncation makes a resend unknown (open)](bugs/open/election-in-truncate-makes-resend-unknown.md)
+- [An error at Sync breaks psycopg's pipeline](bugs/open/error-at-sync-breaks-psycopg-pipeline.md)
 - [`EXISTS` read ahead in an endless recursion](bugs/open/exists-reads-ahead-in-recursion.md)
 - [A former identity kept the masters from starting after a power loss](bugs/open/former-identity-blocks-masters-after-power-loss.md)
 - [A full copy-on-write disk stops a server's reads (open)](bugs/open/full-copy-on-write-disk-stops-reads.md)
