@@ -51,6 +51,7 @@ A model that had not written them read [tablet splits](../design/tablet-splits.m
 | Splits | A one-tablet commit with old routes had an unknown outcome, without any fault, if it reached the parent during its deletion. Seeds 7720040 and 7730230, of 550, failed with that error | Fixed: the parent rejects an attempt that it has no record of without a log entry |
 | Migrations | The same at the deletion of a truncated or rewritten tablet, for native writes too: 40003 in 1 of 1,046 runs of a test, and in every simulated run with slow links | Fixed: any closed tablet rejects such commands, also those that it had logged before it closed. This replaces the rule for split parents |
 | Splits | A split completed once each successor had a leader. If that server was lost before its first entry arrived, and the third had missed the split, the successor never elected another: a server without a replica votes only for a candidate with an entry. Seed 73000594, of 600, failed that way | Fixed: a successor must have committed an entry |
+| Splits | A tablet with one replica was split during a move, with two voters. The surplus voter was deleted before it had created the successors, which never got a majority. Seed 1073000388, of 400, failed that way | Fixed: a tablet with more members than its replication factor is not split |
 | Corrected aggregates | After a row changed and changed back, one scan could advance a cache entry past both writes during another's lookup, which then missed the first write | Fixed: a lookup reads the entries' timestamps before the blocks' versions |
 | Storage format 5 | None. But the random histories passed without three checks against a flush during a cache miss | `CacheMissTest` fails without any of them |
 | Splits | Executed staged rows counted until the next flush, so a table with a large transaction every 2 s took 65 s from 1 tablet to 4 | Fixed |

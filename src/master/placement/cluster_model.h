@@ -83,16 +83,21 @@ class ClusterModel {
   /// Requires a server. The next pass places the table.
   void create_table(uint32_t bucket_count, uint32_t replication_factor = 3) {
     while (!catalog_.is_timestamp_tablet_placed()) run_pass({});
-    pb::CatalogEntry entry;
-    pb::ChangeCatalogRequest& request = *entry.mutable_change_tables()->mutable_request();
-    request.set_request_id(catalog_.get_version() + 1);
-    pb::TableChange& change = *request.add_changes();
+    pb::TableChange change;
     change.set_table_name(fmt::format("table{}", catalog_.get_version()));
     pb::CreateTable& table = *change.mutable_create_table();
     table.set_schema(encode_schema(
         {.columns = {{ColumnId{1}, "key", {}, false}}, .key_columns = {ColumnId{1}}}));
     table.mutable_partition_schema()->set_bucket_count(bucket_count);
     table.set_replication_factor(replication_factor);
+    change_table(change);
+  }
+
+  void change_table(const pb::TableChange& change) {
+    pb::CatalogEntry entry;
+    pb::ChangeCatalogRequest& request = *entry.mutable_change_tables()->mutable_request();
+    request.set_request_id(catalog_.get_version() + 1);
+    *request.add_changes() = change;
     check_ok(catalog_.apply_entry(entry));
   }
 

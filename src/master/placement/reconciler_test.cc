@@ -107,6 +107,25 @@ TEST(ReconcilerTest, places_every_replication_factor_on_distinct_servers) {
   }
 }
 
+TEST(ReconcilerTest, plans_a_split_only_after_the_removal_of_a_surplus_voter) {
+  ClusterModel model;
+  model.add_servers(3);
+  model.create_table(1, 2);
+  ASSERT_TRUE(model.run_until_idle());
+  pb::TableChange change;
+  change.set_table_name(model.get_catalog().get_table_ids().begin()->first);
+  change.set_set_replication_factor(1);
+  model.change_table(change);
+  change.set_set_tablet_count(2);
+  model.change_table(change);
+  for (int pass = 0; pass < 20; ++pass) {
+    if (!model.run_pass().update.planned_split_ids().empty()) break;
+  }
+  const auto& tablets = model.get_catalog().get_tablets();
+  ASSERT_EQ(tablets.size(), 3);
+  EXPECT_EQ(tablets.rbegin()->second.membership().members_size(), 1);
+}
+
 TEST(ReconcilerTest, keeps_replicas_in_different_racks_through_repair_and_growth) {
   for (const size_t rack_count : {3, 4, 10}) {
     ClusterModel model;

@@ -100,6 +100,10 @@ class SplitPlanner {
   /// True if every member is a voter that could create the successors at once. The tablet serves
   /// nothing from its split until a majority has done so.
   bool is_ready(const pb::TabletRecord& tablet, const TabletView& tablet_view) {
+    // A surplus voter could be deleted before it has created them, and one of two is no majority.
+    const pb::TableDefinition& table = catalog_.get_tables().at({tablet.table_id()}).definition();
+    if (std::cmp_greater(tablet.membership().members_size(), table.replication_factor()))
+      return false;
     const auto is_member_ready = [&](const pb::Member& member) {
       const ServerLoad& server = load_.get_server({member.server_id()});
       if (member.is_learner() || !view_.is_replica_current(tablet_view, server.server_id))
