@@ -123,6 +123,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
+- [A distributed EXISTS computes its whole join (open)](bugs/open/distributed-exists-does-not-stop-early.md)
 - [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)
 - [A master election during a truncation makes a resend unknown (open)](bugs/open/election-in-truncate-makes-resend-unknown.md)
 - [An error at Sync breaks psycopg's pipeline](bugs/open/error-at-sync-breaks-psycopg-pipeline.md)
@@ -137,6 +138,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
 - [A moved tablet is unreachable while the masters are down (open)](bugs/open/moved-tablet-is-unreachable-without-masters.md)
 - [Heavy packet loss restarts a large commit without end (open)](bugs/open/packet-loss-restarts-large-commit.md)
+- [PostgreSQL 18.6 crashes on some queries without tables (open)](bugs/open/postgresql-crashes-on-constant-grouping-sets.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
 - [An autocommit `setval` gives 40001 beside `ALTER TABLE` (open)](bugs/open/setval-conflicts-with-alter-table.md)
