@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/context.h"
+#include "common/check.h"
 #include "protocol/master_conversion.h"
 
 namespace nyala::client_internal {
@@ -22,6 +23,7 @@ RowOutcome find_common_outcome(std::span<const RowOutcome> outcomes) {
 RemovedWriteLookup::RemovedWriteLookup(Context& context, const PendingWrite& write,
                                        const WriteIdentity& identity, Callback<Outcome> on_done)
     : context_(context),
+      write_(write),
       identity_(identity),
       operations_(write.submission->get_operations(write)),
       on_done_(std::move(on_done)),
@@ -65,6 +67,22 @@ std::vector<size_t> RemovedWriteLookup::select_rows(const pb::RemovedTablet& tab
     }
   }
   return rows;
+}
+
+void RemovedWriteLookup::narrow_outcomes(const KeyRange& range, std::span<const size_t> rows,
+                                         RowOutcomes& outcomes) const {
+  if (rows.empty() || outcomes.size() <= rows.size()) return;
+  const TableRoutes& routes = *write_.submission->routes;
+  OperationReader reader;
+  reader.reset_input(operations_);
+  NYALA_CHECK(reader.advance_run() && reader.advance_row());
+  // Only within one range are the tablets nested, so that equal row counts imply equal rows.
+  if (routes.table->tablets[*routes.find_tablet(reader.get_key())].partition.range != range) return;
+  const std::optional<RowOutcomes> write_outcomes =
+      outcomes.size() == write_.row_count ? outcomes : select_outcomes(write_, outcomes);
+  if (!write_outcomes) return;
+  outcomes.clear();
+  for (const size_t row : rows) outcomes.push_back((*write_outcomes)[row]);
 }
 
 void RemovedWriteLookup::ask_next_tablet() {
@@ -124,6 +142,7 @@ void RemovedWriteLookup::record_answer(const pb::FindArchivedWriteResponse& answ
   const KeyRange range = convert_from_message(tablets.rbegin()->range());
   const bool is_whole_bucket = tablets.rbegin()->subbucket() == 0;
   tablets.RemoveLast();
+  narrow_outcomes(range, rows, result.outcomes);
   if (answer.status() == 0) {
     // The tablet has applied a lower sequence, which this one would have fenced, unless the two
     // went to different subbuckets.

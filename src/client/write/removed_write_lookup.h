@@ -26,6 +26,10 @@ class RemovedWriteLookup {
  private:
   /// Returns the indexes of the rows without an outcome that `tablet` had.
   std::vector<size_t> select_rows(const pb::RemovedTablet& tablet) const;
+  /// If `outcomes` are those of a tablet of `range` with a larger subbucket, keeps only those of
+  /// `rows`.
+  void narrow_outcomes(const KeyRange& range, std::span<const size_t> rows,
+                       RowOutcomes& outcomes) const;
   void ask_next_tablet();
   void handle_response(const Result<SharedBytes>& bytes);
   void record_answer(const pb::FindArchivedWriteResponse& answer);
@@ -34,6 +38,7 @@ class RemovedWriteLookup {
   void finish_lookup(Result<Outcome> outcome);
 
   Context& context_;
+  const PendingWrite& write_;
   const WriteIdentity identity_;
   const std::string_view operations_;
   bool sends_operations_ = false;

@@ -1,4 +1,6 @@
 // Each promise across the split of a tablet, under the schedule that would break it.
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
 #include "protocol/master_conversion.h"
@@ -185,6 +187,27 @@ TEST_P(SplitRetentionTest, a_client_with_routes_from_before_a_split_and_a_trunca
   EXPECT_EQ(fetch_routes().tablets_size(), 4);
 }
 
+// journal/bugs/open/commit-on-deleted-parent-is-unknown.md
+TEST_P(SplitRetentionTest, known_bug_a_commit_across_a_broken_link_needs_the_parent) {
+  start_split_cluster();
+  increment_rows(0, 1);
+  const std::string leader_host_name = find_leader(0).get_host_name();
+  split_table(2);
+  get_simulation().set_link_blocked("client", leader_host_name, true);
+  const auto transaction = client_->create_transaction();
+  check_ok(transaction->add_writes(table_, make_increments(0, 1)));
+  const std::string message = run_operation<CommitResult>([&](auto on_result) {
+                                transaction->commit_writes({}, on_result);
+                              })
+                                  .error_or(Error{})
+                                  .message;
+  if (GetParam() == 0s) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(message, ""), "entirely or not at all");
+  } else {
+    EXPECT_EQ(message, "");
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, SplitRetentionTest, testing::Values(0s, 2min));
 
 TEST_F(SplitTest, a_producer_resends_a_submission_of_several_parts) {
@@ -217,6 +240,55 @@ TEST_F(SplitTest, a_producer_resends_after_a_split_and_a_truncation) {
   restart_client();
   session_ = client_->create_session(kProducerId);
   EXPECT_FALSE(write_batches({make_increments(0, kKeyCount)}, {.sequence = 1}).error);
+  EXPECT_EQ(read_counts(), Counts());
+}
+
+TEST_F(SplitTest, a_resend_to_successors_gets_the_outcomes_of_a_truncated_tablet) {
+  start_split_cluster();
+  // The truncated tablets have the whole bucket at first, and then its quarters.
+  for (const int tablet_count : {4, 16}) {
+    const auto send_rows = [&] {
+      restart_client();
+      table_ = check_ok(run_operation<TableHandle>(
+          [&](auto on_result) { client_->open_table(table_->id, on_result); }));
+      session_ = client_->create_session(kProducerId);
+      return write_batches({make_inserts(0, kKeyCount)}, {.sequence = tablet_count});
+    };
+    session_ = client_->create_session();
+    increment_rows(0, kKeyCount / 4);
+    EXPECT_EQ(send_rows().outcomes, make_insert_outcomes(RowOutcome::kInserted));
+    change_table(make_truncation());
+    split_table(tablet_count);
+
+    const WriteResult result = send_rows();
+    ASSERT_EQ(result.error.value_or(Error{}).message, "");
+    EXPECT_EQ(result.outcomes, make_insert_outcomes(RowOutcome::kInserted));
+    EXPECT_EQ(read_counts(), Counts());
+  }
+}
+
+TEST_F(SplitTest, a_resend_gets_the_outcomes_that_truncated_successors_have_inherited) {
+  start_split_cluster();
+  increment_rows(0, kKeyCount / 4);
+  const TableHandle unsplit_table = table_;
+  const auto send_rows = [&](const TableHandle& table) {
+    restart_client();
+    table_ = table;
+    session_ = client_->create_session(kProducerId);
+    return write_batches({make_inserts(0, kKeyCount)}, {.sequence = 1});
+  };
+  EXPECT_FALSE(send_rows(unsplit_table).error);
+  split_table(4);
+  change_table(make_truncation());
+  const TableHandle current_table = check_ok(run_operation<TableHandle>(
+      [&](auto on_result) { client_->open_table(table_->id, on_result); }));
+
+  for (const TableHandle& table : {unsplit_table, current_table}) {
+    WriteResult result = send_rows(table);
+    EXPECT_EQ(result.error.value_or(Error{}).message, "");
+    std::ranges::replace(result.outcomes, RowOutcome::kSkipped, RowOutcome::kInserted);
+    EXPECT_EQ(result.outcomes, make_insert_outcomes(RowOutcome::kInserted));
+  }
   EXPECT_EQ(read_counts(), Counts());
 }
 
