@@ -121,10 +121,12 @@ of its time; [the manual](../docs/README.md) describes the present product.
 
 ## Open bugs
 
+- [A commit that is sent to a deleted parent can have an unknown outcome (open)](bugs/open/commit-on-deleted-parent-is-unknown.md)
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
 - [A distributed EXISTS computes its whole join (open)](bugs/open/distributed-exists-does-not-stop-early.md)
 - [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)
+- [A read is rejected after a power loss in a new cluster (open)](bugs/open/early-power-loss-rejects-snapshot.md)
 - [A master election during a truncation makes a resend unknown (open)](bugs/open/election-in-truncate-makes-resend-unknown.md)
 - [An error at Sync breaks psycopg's pipeline](bugs/open/error-at-sync-breaks-psycopg-pipeline.md)
 - [`EXISTS` read ahead in an endless recursion](bugs/open/exists-reads-ahead-in-recursion.md)
@@ -145,6 +147,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)
 - [A write with a short timeout fails across a broken link and a truncation (open)](bugs/open/write-times-out-across-broken-link-and-truncate.md)
+- [A write with a short timeout fails across a truncation and splits (open)](bugs/open/write-times-out-across-truncate-and-splits.md)
 - [A write with a short timeout fails while its tablet moves across a broken link (open)](bugs/open/write-times-out-during-moves.md)
 - [A native write failed after its range was replaced (narrowed)](bugs/open/write-to-replaced-range-fails.md)
 

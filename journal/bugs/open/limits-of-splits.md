@@ -14,3 +14,6 @@
 | `SET (tablets = N)` waits for the table's open transactions, and later statements wait behind it | It takes the lock of any `ALTER TABLE` | A weaker lock, and no new schema version |
 | An import has at most one writer per bucket of the table's creation | It shards by bucket | Shard by subbucket |
 | The tablet count cannot be lowered | No merge exists | |
+
+The wait for a deleted parent fails simulator seeds, such as 340413923 at ecfacb85. The server's other replicas wait for a destroyed disk, and the simulator does not run `nyala trust-disk`
+on a server of which any replica waits for a running voter.
