@@ -43,6 +43,9 @@ struct ScanDescription {
   int is_grouped = 0;
   /// Nonzero if a child plan aggregates the outputs again.
   int is_regrouped = 0;
+  /// If a group key is computed from timestamp columns alone, the estimated number of groups of the
+  /// other keys. Otherwise 0.
+  int groups_per_time_bucket = 0;
 
   /// One element each per joined input, which is a child plan: the JoinType, and the Lists of the
   /// expressions that are looked up, of those that they must equal, and of the child's outputs.

@@ -340,6 +340,33 @@ def test_limit_before_a_lookup_keeps_its_plan(sample_tables):
         assert not find_query_nodes(sample_tables.explain_query(query))
 
 
+def test_time_buckets_do_not_count_as_groups(sample_tables):
+    row_count = 3000
+    sample_tables.create_table(
+        "departures",
+        "id integer PRIMARY KEY, carrier integer, ticket integer, departed_at timestamp",
+        ((n, n % 7, n, f"2026-01-01 00:{n // 60}:{n % 60}") for n in range(row_count)),
+    )
+    sample_tables.connection.execute(f"ANALYZE {sample_tables.schema}.departures")
+
+    def is_distributed(keys):
+        query = f"SELECT {keys}, count(*) FROM departures GROUP BY {keys} ORDER BY {keys}"
+        return bool(find_query_nodes(sample_tables.explain_query(query)))
+
+    with sample_tables.use_setting("nyala.distributed_query_rows", "500"):
+        # The table's row count arrives from the masters.
+        wait_until(lambda: is_distributed("ticket"))
+        assert is_distributed("carrier, departed_at")
+        for bucket in [
+            "date_trunc('hour', departed_at)",
+            "departed_at::date",
+            "extract(hour FROM departed_at)",
+        ]:
+            assert not is_distributed(bucket), bucket
+            assert not is_distributed(f"carrier, {bucket}"), bucket
+        assert is_distributed("ticket, date_trunc('hour', departed_at)")
+
+
 def test_group_key_keeps_its_domain(tables):
     tables.connection.execute("CREATE DOMAIN site_number AS integer")
     tables.create_table("sites", "id site_number PRIMARY KEY", ([n] for n in range(9)))

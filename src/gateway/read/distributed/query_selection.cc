@@ -72,6 +72,10 @@ double estimate_received_rows(Plan* plan) {
     const ScanDescription description = unpack_description(scan);
     const bool is_limited = description.limits != NIL || description.group_limit != 0;
     if (!is_limited || is_aggregate) row_count = plan->plan_rows;
+    // PostgreSQL gives a time bucket as many values as its column, which is often one per row.
+    if (description.groups_per_time_bucket != 0) {
+      row_count = std::min<double>(row_count, description.groups_per_time_bucket);
+    }
     foreach_ptr(Plan, input, scan.custom_plans) {
       // The first input of an aggregation is its fallback.
       if (!is_aggregate || foreach_current_index(input) > 0) {

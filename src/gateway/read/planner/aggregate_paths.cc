@@ -1,5 +1,6 @@
 #include "gateway/read/planner/aggregate_paths.h"
 
+#include <algorithm>
 #include <optional>
 
 #include "gateway/read/executor/aggregate_node.h"
@@ -13,6 +14,7 @@ extern "C" {
 #include <optimizer/optimizer.h>
 #include <parser/parsetree.h>
 #include <rewrite/rewriteManip.h>
+#include <utils/selfuncs.h>
 }
 
 namespace nyala {
@@ -116,6 +118,29 @@ Path* find_fallback(const RelOptInfo* output) {
   return cheapest;
 }
 
+/// True for an expression of timestamp columns, such as date_trunc or a cast to date.
+bool is_time_bucket(Node* key) {
+  if (IsA(key, Var)) return false;
+  List* columns = pull_var_clause(
+      key, PVC_RECURSE_AGGREGATES | PVC_RECURSE_WINDOWFUNCS | PVC_RECURSE_PLACEHOLDERS);
+  foreach_node(Var, column, columns) {
+    const Oid type = getBaseType(column->vartype);
+    if (type != TIMESTAMPOID && type != TIMESTAMPTZOID) return false;
+  }
+  return columns != NIL;
+}
+
+/// Returns 0 if none of `keys` is a time bucket.
+int estimate_groups_per_time_bucket(PlannerInfo* root, List* keys, double row_count) {
+  List* other_keys = NIL;
+  foreach_ptr(Node, key, keys) {
+    if (!is_time_bucket(key)) other_keys = lappend(other_keys, key);
+  }
+  if (list_length(other_keys) == list_length(keys)) return 0;
+  return static_cast<int>(std::min<double>(
+      estimate_num_groups(root, other_keys, row_count, nullptr, nullptr), INT_MAX));
+}
+
 void push_aggregation(PlannerInfo* root, RelOptInfo* input, RelOptInfo* output, Grouping grouping) {
   const ScanSource* source = find_scan_source(root, input);
   grouping.fallback = source != nullptr ? find_fallback(output) : nullptr;
@@ -143,6 +168,8 @@ void push_aggregation(PlannerInfo* root, RelOptInfo* input, RelOptInfo* output, 
       !plan_regrouping(root, grouping, source->scope, local_conditions, *scan)) {
     return;
   }
+  scan->description.groups_per_time_bucket =
+      estimate_groups_per_time_bucket(root, grouping.keys, input->rows);
   Path& path = scan->base.path;
   path.rows = grouping.fallback->rows;
   path.startup_cost += kRoundTripCost + source->table->rows * kRemoteRowCost;
