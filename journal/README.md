@@ -91,6 +91,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Type changes, NOT NULL, validated checks and backfills](design/table-migrations.md)
 - [Tables without a primary key, table rewrites and dumps](design/tables-without-primary-key.md)
 - [Splitting tablets online](design/tablet-splits.md)
+- [Time buckets and the choice of a distributed query](design/time-bucket-estimates.md)
 - [Timestamps from the majority of one tablet](design/timestamp-tablet.md)
 - [Testing the timestamp protocol](design/timestamp-tests.md)
 - [A top N of many groups](design/top-groups.md)
