@@ -1,0 +1,99 @@
+# The speed of 0.5.0 against 0.4.0
+
+09d3b3f (0.4.0) alternated three times with each of two commits of 0.5.0, on an otherwise idle virtual machine with 32 AMD EPYC cores.
+a2c64deb is 31 commits after 86c60e91. Later commits are not measured.
+
+- **`wide` is slower than in 0.4.0.** In the two pairs without host contention, the p50 of `status_board` is 1.5 to 1.6 times as high, that of a write
+  1.7 times, and that of `track` 3.2 to 3.7 times. The p99 of all queries is 2.7 to 3.4 times as high, and the servers use 16% to 19% more CPU.
+- **At 1,000 queries/s, `dense` has a higher tail latency than in 0.4.0**, in all three pairs. The median p99 of `status_board` is 89 ms against 18.
+- At 100 queries/s, `dense` has about the same latencies. With SQL writers, the p50 of `status_board` is 17% lower and that of a write 12% higher, for 21% more CPU.
+- Neither version sustains 2,000 queries/s. At that rate 0.5.0 has the smaller backlog, but the p50 of its writes is twice as high.
+- In one run each, queries waited for seconds in `portal` at 5,000 queries/s, and in `cold` at its default rates.
+
+None of these runs was profiled, so the causes are unknown.
+
+    nyala bench --json --duration 20 --quiet-duration 3 --checked-answers 2 --profile dense --memory-limit 8GiB [FLAGS]
+    nyala bench --json --duration 20 --quiet-duration 3 --checked-answers 2 --profile wide
+
+Every run passed its checks, so none had a wrong answer or a failed or rejected query. Latencies are p50/p99 in ms, from the time when a request was due.
+Cores are those of all tablet servers together.
+
+## 86c60e91
+
+All runs wrote about 250,000 rows/s. **The third pair ran on a contended host:** its CPUs waited for 1,229 and 1,493 s, against 69 to 224 s in the other pairs.
+
+| Profile | Commit | Pair | Write batch | `status_board` | `track` | All queries | Cores | Scan cores |
+|---|---|---|---|---|---|---|---|---|
+| `dense` | 09d3b3f | 1 | 3.4/10.4 | 5.5/13.2 | 1.5/4.4 | 5.7/15.3 | 3.85 | 1.27 |
+| | | 2 | 5.2/17.1 | 7.0/18.9 | 1.9/7.2 | 7.5/22.1 | 4.27 | 1.62 |
+| | | 3 | 4.4/12.6 | 6.7/16.4 | 1.9/5.2 | 6.9/18.3 | 4.27 | 1.57 |
+| | 86c60e91 | 1 | 3.6/10.2 | 5.7/10.1 | 1.8/4.4 | 5.6/21.0 | 4.47 | 1.94 |
+| | | 2 | 3.5/9.5 | 5.5/11.2 | 1.8/4.2 | 5.4/19.9 | 4.39 | 1.89 |
+| | | 3 | 5.6/17.2 | 8.2/22.3 | 2.8/10.3 | 8.0/23.8 | 4.97 | 1.89 |
+| `wide` | 09d3b3f | 1 | 27.3/73.0 | 28.4/65.2 | 3.6/24.2 | 28.1/66.6 | 20.3 | 5.34 |
+| | | 2 | 22.6/85.9 | 23.5/95.3 | 2.8/15.0 | 22.9/78.8 | 19.7 | 5.36 |
+| | | 3 | 99.7/285.3 | 94.1/212.1 | 14.4/80.9 | 86.9/216.5 | 21.1 | 6.36 |
+| | 86c60e91 | 1 | 47.5/117.2 | 44.3/90.6 | 11.5/47.6 | 42.9/229.4 | 23.6 | 6.00 |
+| | | 2 | 37.3/96.4 | 35.4/80.6 | 10.3/43.0 | 34.2/210.9 | 23.5 | 5.91 |
+| | | 3 | 298.3/833.8 | 337.8/1,138.5 | 88.2/526.0 | 309.3/1,339.4 | 22.5 | 7.74 |
+
+`dense` with `--query-rate`. The query latencies are the backlog of the open loop. CPU figures were not kept for 4,000 queries/s.
+
+| Queries/s | Commit | Pair | Write batch | `status_board` | Cores | Scan cores |
+|---|---|---|---|---|---|---|
+| 2,000 | 09d3b3f | 1 | 6.9/116.9 | 14,955/17,385 | 15.1 | 11.7 |
+| | | 2 | 5.8/31.8 | 12,391/14,668 | 14.9 | 11.6 |
+| | | 3 | 13.4/58.6 | 18,535/22,041 | 12.1 | 8.5 |
+| | 86c60e91 | 1 | 16.3/63.3 | 4,263/9,023 | 19.7 | 15.4 |
+| | | 2 | 11.3/32.2 | 8,231/10,716 | 20.9 | 16.2 |
+| | | 3 | 28.9/83.0 | 12,191/16,457 | 16.8 | 12.5 |
+| 4,000 | 09d3b3f | 1 | 6.5/37.7 | 19,412/27,839 | | |
+| | | 2 | 5.2/27.3 | 20,801/26,499 | | |
+| | | 3 | 10.8/75.6 | 25,463/41,196 | | |
+| | 86c60e91 | 1 | 15.2/36.9 | 16,519/29,337 | | |
+| | | 2 | 16.0/38.6 | 17,548/29,227 | | |
+| | | 3 | 26.5/88.5 | 28,026/49,266 | | |
+
+## a2c64deb
+
+The CPUs waited for their host for 2 to 9 s per commit and pair. Each run of `dense` completed all its queries: 2,000 with `--via sql`, and 20,000 with `--query-rate 1000`.
+The benchmark does not compute the write amplification of SQL writers.
+
+| Flags | Commit | Pair | Rows/s | Write batch | `status_board` | `track` | `customer_open` | All queries | Cores | Scan cores | File write amplification |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `--via sql` | 09d3b3f | 1 | 249,572 | 32.17/57.67 | 11.19/23.00 | 4.59/11.95 | 10.50/19.38 | 11.41/23.72 | 5.92 | 1.40 | |
+| | | 2 | 249,574 | 30.10/51.98 | 10.78/23.18 | 4.25/11.00 | 10.26/18.28 | 11.13/22.54 | 5.80 | 1.47 | |
+| | | 3 | 249,599 | 32.91/52.60 | 11.70/20.64 | 4.81/10.29 | 10.81/17.04 | 11.85/22.93 | 5.92 | 1.52 | |
+| | a2c64deb | 1 | 249,565 | 35.95/55.65 | 9.32/18.64 | 5.01/10.19 | 7.96/13.69 | 9.09/26.63 | 7.16 | 2.02 | |
+| | | 2 | 249,620 | 34.03/53.10 | 8.61/19.13 | 4.72/10.94 | 7.30/12.85 | 8.42/26.33 | 6.70 | 1.83 | |
+| | | 3 | 249,591 | 36.01/55.22 | 9.27/18.23 | 5.10/11.67 | 7.91/15.24 | 9.12/26.31 | 7.22 | 2.07 | |
+| `--query-rate 1000` | 09d3b3f | 1 | 249,966 | 5.92/13.43 | 7.97/18.04 | 1.87/7.56 | 7.53/17.96 | 8.18/22.88 | 16.96 | 13.31 | 0.30 |
+| | | 2 | 249,983 | 6.57/18.16 | 9.31/50.44 | 3.06/15.74 | 8.64/40.91 | 9.46/84.52 | 18.89 | 15.13 | 0.28 |
+| | | 3 | 249,982 | 5.74/13.17 | 7.34/16.01 | 1.71/7.38 | 6.96/16.41 | 7.63/20.33 | 15.23 | 11.71 | 0.29 |
+| | a2c64deb | 1 | 249,848 | 7.12/18.56 | 10.22/89.44 | 4.22/26.92 | 10.96/76.90 | 10.71/110.97 | 17.66 | 12.82 | 0.28 |
+| | | 2 | 249,883 | 6.35/23.22 | 39.28/885.81 | 10.28/827.24 | 35.23/891.53 | 46.78/902.88 | 18.37 | 13.67 | 0.28 |
+| | | 3 | 249,969 | 5.99/17.80 | 8.23/43.85 | 3.05/14.22 | 8.78/32.17 | 8.68/69.72 | 15.45 | 11.08 | 0.28 |
+
+### Single runs
+
+0.4.0 has neither workload.
+
+    nyala bench --json --duration 20 --quiet-duration 3 --checked-answers 2 --profile dense --memory-limit 8GiB --query-mix portal --query-rate 5000
+    nyala bench --json --duration 60 --quiet-duration 3 --checked-answers 2 --profile cold --no-table-check
+
+| | `portal` | `cold` |
+|---|---|---|
+| Rows/s | 249,768 | 12,499 |
+| Write batch | 13.07/2,737 | 18.68/330.7 |
+| Completed queries | 100,000 | 600 |
+| All queries | 8,130/9,038 | 17,625/50,970 |
+| `status_board` | | 16,041/50,926 |
+| `track` | | 15,089/51,766 |
+| `customer_open` | 8,131/9,041 | 18,740/47,501 |
+| `customer_summary` | 8,136/9,037 | |
+| `find_by_code` | 8,123/9,035 | |
+| Cores; scan cores | 15.94; 12.05 | 6.13; 3.39 |
+| File write amplification | 0.31 | 4.69 |
+
+A backlog that grows steadily has a p50 of half its p99. In `portal` they are close, and writes stalled too, so its backlog may come from one slow period.
+The timeline was not kept, so this run does not give the highest query rate.
