@@ -90,3 +90,5 @@ After one of three racks lost power, at 10 batches a second, the slowest batch t
 - A server that runs a distributed query requests the whole cluster status for its addresses. 600 such requests would take the leading master about a minute. They need a request for addresses alone.
 - Gateways fetch each table's whole routes every 5 s, and sample its statistics by hashing every key.
 - Default tables still start with two tablets per server, up to 512. Whether splits would keep up with a bulk load into fewer is unmeasured.
+
+Commit 652dabef lets a server request only the addresses of the others. It is in the history but not in the tree, because nobody has reviewed its protocol fields.
