@@ -1,7 +1,7 @@
 # The speed of 0.5.0 against 0.4.0
 
-09d3b3f (0.4.0) alternated three times with each of two commits of 0.5.0, on an otherwise idle virtual machine with 32 AMD EPYC cores.
-a2c64deb is 31 commits after 86c60e91. Later commits are not measured.
+09d3b3f (0.4.0) alternated three times with each of three commits of 0.5.0, on an otherwise idle virtual machine with 32 AMD EPYC cores.
+a2c64deb is 31 commits after 86c60e91. Both precede the [fix of an estimate](../design/time-bucket-estimates.md), which [0f0d1146](#0f0d1146) has. Before that fix:
 
 - **`wide` is slower than in 0.4.0.** In the two pairs without host contention, the p50 of `status_board` is 1.5 to 1.6 times as high, that of a write
   1.7 times, and that of `track` 3.2 to 3.7 times. The p99 of all queries is 2.7 to 3.4 times as high, and the servers use 16% to 19% more CPU.
@@ -10,7 +10,7 @@ a2c64deb is 31 commits after 86c60e91. Later commits are not measured.
 - Neither version sustains 2,000 queries/s. At that rate 0.5.0 has the smaller backlog, but the p50 of its writes is twice as high.
 - In one run each, queries waited for seconds in `portal` at 5,000 queries/s, and in `cold` at its default rates.
 
-None of these runs was profiled, so the causes are unknown.
+The estimate explains the first two. The other causes are unknown.
 
     nyala bench --json --duration 20 --quiet-duration 3 --checked-answers 2 --profile dense --memory-limit 8GiB [FLAGS]
     nyala bench --json --duration 20 --quiet-duration 3 --checked-answers 2 --profile wide
@@ -97,3 +97,23 @@ The benchmark does not compute the write amplification of SQL writers.
 
 A backlog that grows steadily has a p50 of half its p99. In `portal` they are close, and writes stalled too, so its backlog may come from one slow period.
 The timeline was not kept, so this run does not give the highest query rate.
+
+## 0f0d1146
+
+At 1,000 queries/s, the servers now use 27% less CPU than in 0.4.0. In `wide`, the ranges of the latencies overlap, and the third pair has a worse tail.
+In the first pair, the CPUs waited for their host for 129 and 57 s, against 3 to 6 s in the others.
+
+| Load | Commit | Pair | Write batch | `status_board` | `track` | All queries | Cores | Scan cores |
+|---|---|---|---|---|---|---|---|---|
+| `dense`, 1,000 queries/s | 09d3b3f | 1 | 7.0/25.1 | 10.0/159.7 | 3.7/143.1 | 10.3/201.5 | 18.9 | 14.6 |
+| | | 2 | 5.8/13.6 | 7.6/17.9 | 1.8/7.8 | 7.9/21.9 | 16.3 | 12.7 |
+| | | 3 | 5.5/11.6 | 7.1/15.2 | 1.7/6.8 | 7.4/19.3 | 15.3 | 11.7 |
+| | 0f0d1146 | 1 | 7.0/31.9 | 8.8/43.4 | 2.9/18.7 | 9.1/47.7 | 11.8 | 8.0 |
+| | | 2 | 5.0/10.7 | 6.2/14.8 | 2.1/7.2 | 6.6/17.8 | 11.3 | 7.8 |
+| | | 3 | 5.3/11.5 | 6.6/15.9 | 2.3/7.6 | 7.0/18.6 | 12.0 | 8.2 |
+| `wide` | 09d3b3f | 1 | 114.0/526.2 | 113.3/305.1 | 14.5/108.7 | 95.5/305.1 | 21.0 | 6.7 |
+| | | 2 | 25.8/95.7 | 28.1/104.8 | 3.1/15.8 | 25.8/95.2 | 20.3 | 5.7 |
+| | | 3 | 23.3/49.3 | 24.9/48.9 | 3.2/14.6 | 24.2/54.3 | 20.6 | 5.6 |
+| | 0f0d1146 | 1 | 30.0/79.6 | 29.8/78.2 | 3.5/18.9 | 28.1/79.0 | 18.1 | 5.3 |
+| | | 2 | 23.4/107.2 | 23.3/103.9 | 3.1/12.3 | 22.1/103.9 | 19.3 | 5.6 |
+| | | 3 | 26.9/188.2 | 27.1/190.8 | 3.3/17.5 | 24.5/187.9 | 19.2 | 5.5 |
