@@ -85,3 +85,8 @@ The history checker found no violation in 38,002 operations under 12 faults (see
 Seed 7200017 did not converge on a build shortly before 94bcc586, and reported no loss or wrong answer. A rebooted voter [waited for a destroyed one](../bugs/open/limits-of-disk-checks.md), which needs `nyala trust-disk`.
 The simulated operator gives that only if every waiting replica of the server awaits a down member. A [removed replica of a split parent](../bugs/open/limits-of-splits.md) was listed too, until 6 s before the timeout.
 Two of 1,500 later seeds failed the same way: 73000355 at 0f26d31e, where one voter had already deleted the parent, and 73100415 shortly before fe88a3c7. Both converge once the retention has ended.
+
+## The memory of query tasks
+
+With 12 runs at a time, `test_large_aggregation_states_and_responses[1024]` exceeded the limit in 6 of 48 runs, by up to 6%. The workers of a distributed query
+reserved nothing for the blocks that they read, so their number was not limited by memory. With the reservation of a scan, 24 runs peaked at 0.86 to 0.97 of the limit.

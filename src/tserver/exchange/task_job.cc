@@ -172,7 +172,9 @@ Result<TaskTable> TaskJob::open_table(const TableNode& node) {
       key_ranges_.emplace_back(convert_to_ranges(derive_key_selection(node.plan, table.schema)));
   if (ranges.empty()) return table;
   RowSelection selection;
-  if (ranges.front() != KeyRange{}) selection.key_ranges = ranges;
+  const bool reads_keys = ranges.front() != KeyRange{};
+  if (reads_keys) selection.key_ranges = ranges;
+  estimate_memory(table.schema, get_referenced_columns(node.plan), reads_keys);
   for (const ReadTarget* target : targets) {
     table.directories.push_back(observe_errors(
         target->snapshot->open_directory(selection),

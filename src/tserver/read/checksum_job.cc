@@ -111,7 +111,8 @@ Result<std::unique_ptr<ReadWorker>> ChecksumJob::prepare_job() {
   for (const ColumnSchema& column : get_input().targets.front().snapshot->get_schema().columns) {
     columns.push_back(column.id);
   }
-  estimate_memory(columns, /*reads_keys=*/false);
+  estimate_memory(get_input().targets.front().snapshot->get_schema(), columns,
+                  /*reads_keys=*/false);
   const size_t worker_count = std::min(
       checksums_.size(), get_resources().environment.get_executor().get_thread_count() / 2);
   for (size_t count = 1; count < worker_count; ++count) add_worker(std::make_unique<Worker>(*this));

@@ -263,7 +263,8 @@ Result<std::unique_ptr<ReadWorker>> ChunkJob::prepare_job() {
     return make_error(ErrorCode::kInvalidArgument, "a row stream cannot aggregate or sort");
   }
   plan.limit.reset();
-  estimate_memory(get_referenced_columns(plan), /*reads_keys=*/true, target_bytes_);
+  estimate_memory(get_input().targets.front().snapshot->get_schema(), get_referenced_columns(plan),
+                  /*reads_keys=*/true, target_bytes_);
   const size_t row_bytes = std::max(kBytesPerValue * std::max<size_t>(1, plan.projections.size()),
                                     get_block_bytes() / kMaxBlockRows);
   ASSIGN_OR_RETURN(plan_, compile_scan_plan(std::move(plan), schema));

@@ -185,9 +185,8 @@ Result<bool> ReadJob::run_step(WorkerState& state) {
   return is_finished;
 }
 
-void ReadJob::estimate_memory(std::span<const ColumnId> columns, bool reads_keys,
-                              size_t result_bytes) {
-  const Schema& schema = input_.targets.front().snapshot->get_schema();
+void ReadJob::estimate_memory(const Schema& schema, std::span<const ColumnId> columns,
+                              bool reads_keys, size_t result_bytes) {
   const auto has_strings = [&](ColumnId id) {
     const ColumnSchema* column = schema.find_column(id);
     return column != nullptr && get_physical_type(column->type) == PhysicalType::kBytes;
@@ -197,7 +196,8 @@ void ReadJob::estimate_memory(std::span<const ColumnId> columns, bool reads_keys
       (reads_keys && std::ranges::any_of(schema.key_columns, has_strings))) {
     string_bytes = find_max_string_bytes(input_.targets);
   }
-  block_bytes_ = string_bytes + std::max<size_t>(columns.size(), 1) * kBytesPerColumn;
+  block_bytes_ =
+      std::max(block_bytes_, string_bytes + std::max<size_t>(columns.size(), 1) * kBytesPerColumn);
   result_bytes_ = result_bytes;
 }
 

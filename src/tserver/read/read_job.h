@@ -147,8 +147,9 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   virtual Result<std::string> encode_response() = 0;
 
   /// Sets what each worker reserves: memory for a block of `columns` and of the key columns if
-  /// `reads_keys`, and for a result of `result_bytes`.
-  void estimate_memory(std::span<const ColumnId> columns, bool reads_keys, size_t result_bytes = 0);
+  /// `reads_keys`, and for a result of `result_bytes`. Of several calls, the largest block counts.
+  void estimate_memory(const Schema& schema, std::span<const ColumnId> columns, bool reads_keys,
+                       size_t result_bytes = 0);
   /// The estimated size of those columns in one block.
   size_t get_block_bytes() const { return block_bytes_; }
   /// Returns how many blocks a step may read, so that its state grows by a few megabytes at most.

@@ -180,7 +180,7 @@ Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
   const std::vector<ColumnId> columns = get_referenced_columns(get_scan_plan(*plan_));
   const bool is_whole_table =
       !selection_.keys && !selection_.is_empty() && selection_.ranges.front() == KeyRange{};
-  estimate_memory(columns, /*reads_keys=*/!is_whole_table);
+  estimate_memory(schema, columns, /*reads_keys=*/!is_whole_table);
 
   if (selection_.keys) {
     add_morsels();
