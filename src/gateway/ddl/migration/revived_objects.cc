@@ -1,7 +1,7 @@
 #include "gateway/ddl/migration/revived_objects.h"
 
 #include "gateway/ddl/logged_statement.h"
-#include "gateway/ddl/statement/table_statements.h"
+#include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/postgres/sql_execution.h"
 

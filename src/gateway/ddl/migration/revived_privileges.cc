@@ -11,7 +11,7 @@
 #include "gateway/catalog/relation_table.h"
 #include "gateway/ddl/logged_statement.h"
 #include "gateway/ddl/migration/revived_objects.h"
-#include "gateway/ddl/statement/table_statements.h"
+#include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/catalog_scan.h"
 #include "gateway/postgres/sql_execution.h"
 

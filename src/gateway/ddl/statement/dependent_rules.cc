@@ -7,7 +7,7 @@
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/statement/sql_rules.h"
-#include "gateway/ddl/statement/table_statements.h"
+#include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/error_bridge.h"
 
 extern "C" {

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "common/ids.h"
-#include "gateway/ddl/statement/table_statements.h"
+#include "gateway/ddl/table/table_statements.h"
 
 namespace nyala {
 

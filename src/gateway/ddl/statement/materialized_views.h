@@ -3,7 +3,7 @@
 // See journal/design/query-tables.md.
 #pragma once
 
-#include "gateway/ddl/statement/table_statements.h"
+#include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/hook_calls.h"
 
 namespace nyala {

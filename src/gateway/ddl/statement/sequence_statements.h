@@ -1,7 +1,7 @@
 // The DDL of permanent sequences. Requires C++ mode.
 #pragma once
 
-#include "gateway/ddl/statement/table_statements.h"
+#include "gateway/ddl/table/table_statements.h"
 
 namespace nyala {
 

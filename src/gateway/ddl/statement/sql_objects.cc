@@ -10,7 +10,7 @@
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/ddl_replay.h"
 #include "gateway/ddl/statement/sql_rules.h"
-#include "gateway/ddl/statement/table_dependencies.h"
+#include "gateway/ddl/table/table_dependencies.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/shared_state.h"
 

@@ -6,7 +6,7 @@
 #include "gateway/catalog/relation_table.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/statement/materialized_views.h"
-#include "gateway/ddl/statement/table_statements.h"
+#include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/error_bridge.h"
 
 extern "C" {

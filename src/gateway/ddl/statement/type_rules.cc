@@ -9,7 +9,7 @@
 #include "gateway/catalog/user_types.h"
 #include "gateway/ddl/statement/sql_rules.h"
 #include "gateway/ddl/statement/stored_expressions.h"
-#include "gateway/ddl/statement/table_statements.h"
+#include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/catalog_scan.h"
 #include "gateway/postgres/column_types.h"
 #include "gateway/postgres/error_bridge.h"

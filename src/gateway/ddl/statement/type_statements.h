@@ -2,7 +2,7 @@
 // C++ mode and the DDL lock.
 #pragma once
 
-#include "gateway/ddl/statement/table_statements.h"
+#include "gateway/ddl/table/table_statements.h"
 
 namespace nyala {
 

@@ -1,6 +1,6 @@
 #include "client/master_call.h"
 
-#include "gateway/ddl/statement/table_rewrite.h"
+#include "gateway/ddl/table/table_rewrite.h"
 
 #include <fmt/ranges.h>
 
@@ -13,13 +13,13 @@
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
-#include "gateway/ddl/statement/column_conversions.h"
-#include "gateway/ddl/statement/range_partitions.h"
-#include "gateway/ddl/statement/saved_rows.h"
-#include "gateway/ddl/statement/table_options.h"
-#include "gateway/ddl/statement/table_query.h"
-#include "gateway/ddl/statement/table_statements.h"
 #include "gateway/ddl/statement/type_statements.h"
+#include "gateway/ddl/table/column_conversions.h"
+#include "gateway/ddl/table/range_partitions.h"
+#include "gateway/ddl/table/saved_rows.h"
+#include "gateway/ddl/table/table_options.h"
+#include "gateway/ddl/table/table_query.h"
+#include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/sql_execution.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"

@@ -1,5 +1,5 @@
 // All functions of this file require PostgreSQL mode.
-#include "gateway/ddl/statement/range_parameters.h"
+#include "gateway/ddl/table/range_parameters.h"
 
 extern "C" {
 #include <catalog/namespace.h>

@@ -1,4 +1,4 @@
-#include "gateway/ddl/statement/saved_rows.h"
+#include "gateway/ddl/table/saved_rows.h"
 
 #include <algorithm>
 

@@ -1,13 +1,13 @@
 #include "protocol/master.pb.h"
 
-#include "gateway/ddl/statement/table_dependencies.h"
+#include "gateway/ddl/table/table_dependencies.h"
 
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
 
 #include "gateway/catalog/relation_table.h"
-#include "gateway/ddl/statement/table_statements.h"
+#include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/catalog_scan.h"
 
 extern "C" {

@@ -1,9 +1,9 @@
-#include "gateway/ddl/statement/rewrite_before_write.h"
+#include "gateway/ddl/table/rewrite_before_write.h"
 
 #include "gateway/catalog/relation_table.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
-#include "gateway/ddl/statement/table_rewrite.h"
+#include "gateway/ddl/table/table_rewrite.h"
 #include "gateway/postgres/sql_execution.h"
 
 extern "C" {

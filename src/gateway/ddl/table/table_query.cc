@@ -1,4 +1,4 @@
-#include "gateway/ddl/statement/table_query.h"
+#include "gateway/ddl/table/table_query.h"
 
 #include "gateway/catalog/relation_table.h"
 #include "gateway/postgres/sql_execution.h"

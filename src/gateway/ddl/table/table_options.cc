@@ -1,4 +1,4 @@
-#include "gateway/ddl/statement/table_options.h"
+#include "gateway/ddl/table/table_options.h"
 
 #include <absl/strings/numbers.h>
 

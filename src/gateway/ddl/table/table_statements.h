@@ -6,7 +6,7 @@
 #include <string>
 
 #include "common/data/key_encoding.h"
-#include "gateway/ddl/statement/table_options.h"
+#include "gateway/ddl/table/table_options.h"
 #include "gateway/postgres.h"
 
 namespace nyala {

@@ -1,12 +1,12 @@
-#include "gateway/ddl/statement/check_validation.h"
+#include "gateway/ddl/table/check_validation.h"
 
 #include <algorithm>
 #include <array>
 
 #include "gateway/catalog/relation_table.h"
 #include "gateway/ddl/ddl_transaction.h"
-#include "gateway/ddl/statement/table_query.h"
-#include "gateway/ddl/statement/table_statements.h"
+#include "gateway/ddl/table/table_query.h"
+#include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/catalog_scan.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/table_reads.h"

@@ -1,14 +1,14 @@
-#include "gateway/ddl/statement/create_table_as.h"
+#include "gateway/ddl/table/create_table_as.h"
 
 #include <fmt/ranges.h>
 
 #include <vector>
 
 #include "gateway/catalog/relation_table.h"
-#include "gateway/ddl/statement/saved_rows.h"
 #include "gateway/ddl/statement/statement_policy.h"
-#include "gateway/ddl/statement/table_query.h"
-#include "gateway/ddl/statement/table_statements.h"
+#include "gateway/ddl/table/saved_rows.h"
+#include "gateway/ddl/table/table_query.h"
+#include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/sql_execution.h"
 #include "gateway/transaction/table_reads.h"
 

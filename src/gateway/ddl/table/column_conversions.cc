@@ -1,6 +1,6 @@
-#include "gateway/ddl/statement/column_conversions.h"
+#include "gateway/ddl/table/column_conversions.h"
 
-#include "gateway/ddl/statement/table_statements.h"
+#include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/column_types.h"
 
 extern "C" {

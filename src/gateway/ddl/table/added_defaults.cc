@@ -1,8 +1,8 @@
-#include "gateway/ddl/statement/added_defaults.h"
+#include "gateway/ddl/table/added_defaults.h"
 
 #include "common/data/row_size_limit.h"
 #include "gateway/catalog/relation_table.h"
-#include "gateway/ddl/statement/table_query.h"
+#include "gateway/ddl/table/table_query.h"
 #include "gateway/postgres/sql_execution.h"
 #include "gateway/transaction/table_reads.h"
 
