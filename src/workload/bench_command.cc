@@ -151,6 +151,8 @@ void add_write_options(CLI::App& command, WriteMixOptions& writes) {
                         "Interface of the writers");
   add_enum_option<bool>(command, "--atomic-commit", writes.commits_atomically,
                         {{"on", true}, {"off", false}}, "nyala.atomic_commit of the SQL writers");
+  command.add_flag("--commit-each-statement", writes.commits_each_statement,
+                   "Run the SQL statements of a batch as separate transactions, in sequence");
 }
 
 void add_query_options(CLI::App& command, BenchmarkOptions& options) {

@@ -213,11 +213,12 @@ class BenchmarkRun {
     for (std::vector<QueryRecord>* list :
          {&quiet_queries_, &measurements_.queries, &measurements_.long_scans, &final_queries}) {
       for (QueryRecord& record : *list) {
-        // SQL writes have no commit timestamp per row, so snapshots among them cannot be
-        // recomputed.
-        const bool is_between_writes = list != &quiet_queries_ && list != &final_queries;
+        // SQL writes have no outcome per row, and one commit timestamp per batch only if that is
+        // one transaction.
+        const bool is_between_commits = list != &quiet_queries_ && list != &final_queries &&
+                                        !options_.writes.has_one_commit_per_batch();
         if (options_.writes.uses_sql &&
-            (is_between_writes || record.query.kind == QueryKind::kTrack))
+            (is_between_commits || record.query.kind == QueryKind::kTrack))
           record.answer.reset();
         if (record.error && !has_expired(record) && failed_query_count++ == 0)
           fmt::println(stderr, "{} failed: {}", record.query.kind, *record.error);

@@ -30,10 +30,13 @@ struct WriteMixOptions {
   bool uses_sql = false;
   /// The value of nyala.atomic_commit for SQL writers.
   bool commits_atomically = true;
+  /// SQL writers wait for each statement of a batch, which is then a transaction of its own.
+  bool commits_each_statement = false;
   /// Several processes can share the schedule. Each writes the IDs whose remainder is its index.
   size_t part_index = 0;
   size_t part_count = 1;
 
+  bool has_one_commit_per_batch() const { return commits_atomically && !commits_each_statement; }
   /// SQL reports one commit timestamp per statement, which cannot order two connections' writes to
   /// a row, and a process has no record of another's writes.
   bool has_disjoint_writers() const { return uses_sql || part_count > 1; }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "common/check.h"
 
@@ -125,39 +126,53 @@ Result<TimestampedResult> SqlConnection::execute_prepared(const std::string& sql
                                                           std::span<const std::string> parameters,
                                                           ParameterFormat format,
                                                           TimestampKind timestamp_kind) {
-  ASSIGN_OR_RETURN(const std::string name, prepare_statement(sql));
+  return execute_batch({{{sql, parameters}}}, format, timestamp_kind);
+}
+
+Result<TimestampedResult> SqlConnection::execute_batch(std::span<const BoundStatement> statements,
+                                                       ParameterFormat format,
+                                                       TimestampKind timestamp_kind) {
+  std::vector<std::string> names;
+  for (const BoundStatement& statement : statements) {
+    ASSIGN_OR_RETURN(names.emplace_back(), prepare_statement(statement.sql));
+  }
   ASSIGN_OR_RETURN(const std::string show_name,
                    prepare_statement(get_show_statement(timestamp_kind)));
-  std::vector<const char*> values;
-  std::vector<int> sizes;
-  for (const std::string& parameter : parameters) {
-    values.push_back(parameter.c_str());
-    sizes.push_back(static_cast<int>(parameter.size()));
-  }
-  const std::vector<int> formats(values.size(), format == ParameterFormat::kBinary ? 1 : 0);
-
-  // Each statement has its own synchronization point, so the first commits before the second runs.
   PGconn* const connection = connection_.get();
   PQenterPipelineMode(connection);
-  PQsendQueryPrepared(connection, name.c_str(), values.size(), values.data(), sizes.data(),
-                      formats.data(), 0);
+  for (const auto& [statement, name] : std::views::zip(statements, names)) {
+    std::vector<const char*> values;
+    std::vector<int> sizes;
+    for (const std::string& parameter : statement.parameters) {
+      values.push_back(parameter.c_str());
+      sizes.push_back(static_cast<int>(parameter.size()));
+    }
+    const std::vector<int> formats(values.size(), format == ParameterFormat::kBinary ? 1 : 0);
+    PQsendQueryPrepared(connection, name.c_str(), values.size(), values.data(), sizes.data(),
+                        formats.data(), 0);
+  }
+  // This synchronization point commits the statements before SHOW runs.
   PQsendPipelineSync(connection);
   PQsendQueryPrepared(connection, show_name.c_str(), 0, nullptr, nullptr, nullptr, 0);
   PQpipelineSync(connection);
-  const auto read_result = [&]() -> Result<SqlResult> {
-    Result<SqlResult> result = check_result(PQgetResult(connection));
-    if (!result && result.error().code != ErrorCode::kResourceExhausted) return result;
-    PQclear(PQgetResult(connection));
+  const auto read_result = [&](size_t statement_count) -> Result<SqlResult> {
+    Result<SqlResult> result = SqlResult(nullptr);
+    for (size_t index = 0; index < statement_count; ++index) {
+      Result<SqlResult> next_result = check_result(PQgetResult(connection));
+      if (result) result = std::move(next_result);
+      if (!result && result.error().code != ErrorCode::kResourceExhausted) return result;
+      PQclear(PQgetResult(connection));
+    }
     const SqlResult synchronization(PQgetResult(connection));
     if (PQresultStatus(synchronization.get_native_result()) != PGRES_PIPELINE_SYNC)
       return check_result(nullptr);
     return result;
   };
-  Result<SqlResult> result = read_result();
+  Result<SqlResult> result = read_result(statements.size());
   if (!result && result.error().code != ErrorCode::kResourceExhausted) {
     return std::unexpected(std::move(result).error());
   }
-  ASSIGN_OR_RETURN(const SqlResult show_result, read_result());
+  ASSIGN_OR_RETURN(const SqlResult show_result, read_result(1));
   PQexitPipelineMode(connection);
   if (!result) return std::unexpected(std::move(result).error());
   return TimestampedResult{*std::move(result), parse_timestamp(show_result)};

@@ -36,6 +36,11 @@ struct TimestampedResult {
 enum class TimestampKind : uint8_t { kSnapshot, kCommit };
 enum class ParameterFormat : uint8_t { kText, kBinary };
 
+struct BoundStatement {
+  const std::string& sql;
+  std::span<const std::string> parameters;
+};
+
 class SqlConnection {
  public:
   static Result<SqlConnection> open_connection(const std::string& dsn);
@@ -47,6 +52,10 @@ class SqlConnection {
   Result<TimestampedResult> execute_prepared(const std::string& sql,
                                              std::span<const std::string> parameters,
                                              ParameterFormat format, TimestampKind timestamp_kind);
+  /// The same for a driver's batch: a pipeline of `statements` that is one transaction. The result
+  /// is that of the last. Requires at least one.
+  Result<TimestampedResult> execute_batch(std::span<const BoundStatement> statements,
+                                          ParameterFormat format, TimestampKind timestamp_kind);
   Result<Timestamp> read_last_timestamp(TimestampKind kind);
 
  private:

@@ -123,12 +123,16 @@ std::vector<SqlWrite> make_sql_writes(const Dataset& dataset, const Schema& sche
 }
 
 Result<Timestamp> execute_sql_writes(SqlConnection& connection,
-                                     std::span<const SqlWrite> statements) {
+                                     std::span<const SqlWrite> statements, bool is_one_batch) {
+  std::vector<BoundStatement> bound_statements;
+  for (const SqlWrite& statement : statements)
+    bound_statements.push_back({statement.sql, statement.parameters});
   Timestamp commit_timestamp;
-  for (const SqlWrite& statement : statements) {
-    ASSIGN_OR_RETURN(const auto result,
-                     connection.execute_prepared(statement.sql, statement.parameters,
-                                                 ParameterFormat::kBinary, TimestampKind::kCommit));
+  const size_t batch_size = is_one_batch ? statements.size() : 1;
+  for (size_t index = 0; index < statements.size(); index += batch_size) {
+    ASSIGN_OR_RETURN(const auto result, connection.execute_batch(
+                                            std::span(bound_statements).subspan(index, batch_size),
+                                            ParameterFormat::kBinary, TimestampKind::kCommit));
     commit_timestamp = std::max(commit_timestamp, result.timestamp);
   }
   return commit_timestamp;

@@ -15,9 +15,10 @@ struct SqlWrite {
 std::vector<SqlWrite> make_sql_writes(const Dataset& dataset, const Schema& schema,
                                       std::span<const Event> events);
 
-/// Executes each statement in its own transaction, and returns the last commit timestamp.
+/// Executes `statements` as one batch, or each in its own transaction and round trip. Returns the
+/// last commit timestamp.
 Result<Timestamp> execute_sql_writes(SqlConnection& connection,
-                                     std::span<const SqlWrite> statements);
+                                     std::span<const SqlWrite> statements, bool is_one_batch);
 
 /// Returns the number of commits of the session that a conflict has aborted.
 Result<uint64_t> read_conflict_count(SqlConnection& connection);

@@ -95,8 +95,9 @@ class Writer {
           make_sql_writes(context_.dataset, native_connection.table->schema, events);
       if (!context_.sleep_until(get_due_time())) break;
       const Clock::time_point due_time = get_due_time();
-      ASSIGN_OR_RETURN(const Timestamp commit_timestamp,
-                       execute_sql_writes(connection, statements));
+      ASSIGN_OR_RETURN(
+          const Timestamp commit_timestamp,
+          execute_sql_writes(connection, statements, options_.has_one_commit_per_batch()));
       for (Event& event : events) event.commit_timestamp = commit_timestamp;
       record_acknowledgement(events, commit_timestamp, due_time);
     }

@@ -16,7 +16,7 @@ namespace nyala {
 namespace {
 
 void dispatch_pre_commit() {
-  resolve_pipelined_writes();
+  commit_pipelined_writes();
   // Decides how the client receives an error of the next step.
   record_commit_start();
   cpp_call([] { get_transaction().commit_transaction(); });

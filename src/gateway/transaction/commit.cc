@@ -44,6 +44,8 @@ constexpr size_t kMaxMarkedErrorCount = 8;
 constexpr auto kMaxInsertWait = 3s;
 constexpr long kInsertPollMicroseconds = 10'000;
 
+enum class CommitMode : uint8_t { kDefault, kOnlyMarks, kReportOutcomes };
+
 Transaction& get_cluster_transaction() {
   Transaction*& transaction = get_process_context().cluster.transaction;
   if (transaction == nullptr) transaction = get_backend_client().create_transaction().release();
@@ -72,10 +74,11 @@ std::optional<WriteBatch> remove_dropped_rows(const TableHandle& table, const Wr
   return WriteBatch{batch.spec, select_rows(batch.rows, rows)};
 }
 
-/// Adds to `tables` those that it lacks. Returns false if a row that must exist was dropped with
-/// its range, or if marks that a write must check may be lost.
+/// Adds to `tables` those that it lacks. Returns false if a row that must exist or have an outcome
+/// was dropped with its range, or if marks that a write must check may be lost.
 Result<bool> add_chunks(WriteBuffer& buffer, std::span<const WriteChunk* const> chunks,
-                        const AbsenceChecks& absence_checks, std::map<Oid, TableHandle>& tables) {
+                        const AbsenceChecks& absence_checks, std::map<Oid, TableHandle>& tables,
+                        CommitMode mode = CommitMode::kDefault) {
   for (const WriteChunk* chunk : chunks) {
     pg_call([] { CHECK_FOR_INTERRUPTS(); });
     const TableHandle& table = get_target_table(buffer, *chunk, tables);
@@ -100,7 +103,8 @@ Result<bool> add_chunks(WriteBuffer& buffer, std::span<const WriteChunk* const> 
     Result<void> result = add_batch(*chunk_batch);
     if (!result && result.error().code == ErrorCode::kNotFound) {
       if (const auto remainder = remove_dropped_rows(table, *chunk_batch)) {
-        if (!outcomes.has_outcome(RowOutcome::kNotFound)) return false;
+        if (!outcomes.has_outcome(RowOutcome::kNotFound) || mode == CommitMode::kReportOutcomes)
+          return false;
         result = add_batch(*remainder);
       }
     }
@@ -186,7 +190,8 @@ std::map<Oid, TableHandle> omit_rolled_back_tables(std::span<const WriteChunk* c
 std::optional<CommitResult> send_commit(WriteBuffer& buffer,
                                         std::span<const WriteChunk* const> chunks, DdlCommit ddl,
                                         std::optional<Duration> attempt_duration,
-                                        bool has_only_marks = false) {
+                                        CommitMode mode = CommitMode::kDefault) {
+  const bool has_only_marks = mode == CommitMode::kOnlyMarks;
   const bool has_ddl = ddl.decide_in_catalog != nullptr;
   if (has_ddl) reserve_loaded_tablets(buffer);
   for (const TableHandle& table : ddl.participants) get_cluster_transaction().remove_tablets(table);
@@ -198,7 +203,7 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
   AbsenceChecks absence_checks(buffer);
   if (has_ddl) absence_checks.renew_all_checks();
   for (int attempt_count = 0;;) {
-    const Result<bool> added = add_chunks(buffer, chunks, absence_checks, ddl.write_targets);
+    const Result<bool> added = add_chunks(buffer, chunks, absence_checks, ddl.write_targets, mode);
     if (added &&
         (!*added || has_read_truncated_rows(omit_rolled_back_tables(chunks, ddl.write_targets)))) {
       return std::nullopt;
@@ -217,6 +222,7 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
           get_cluster_transaction(),
           {.timeout = get_commit_timeout(),
            .max_timeout_extension = get_max_timeout_extension(),
+           .reports_row_outcomes = mode == CommitMode::kReportOutcomes,
            .reserves_rejected_keys = attempt_duration || reserves_all_keys,
            .reserves_all_keys = reserves_all_keys,
            .reservation_duration = reservation_duration,
@@ -344,6 +350,16 @@ std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
   return result->outcome_counts.get_applied_count();
 }
 
+std::optional<std::vector<RowOutcome>> commit_reporting_outcomes(WriteBuffer& operations) {
+  const absl::Cleanup clear_writes = release_reserved_keys;
+  std::optional<CommitResult> result = send_commit(operations, order_chunks(operations), {},
+                                                   std::nullopt, CommitMode::kReportOutcomes);
+  if (!result || result->rejected_row) return std::nullopt;
+  record_commit_timestamp(result->commit_timestamp);
+  get_transaction().get_marks().record_commit(result->commit_timestamp);
+  return std::move(result->outcomes);
+}
+
 bool evaluate_checks(WriteBuffer& checks, std::optional<Duration> attempt_duration) {
   absl::Cleanup clear_after_error = release_reserved_keys;
   const auto result = send_commit(checks, order_chunks(checks), {}, attempt_duration);
@@ -370,7 +386,7 @@ std::optional<CommitResult> commit_marks(WriteBuffer& marks,
   };
   absl::Cleanup clear_after_error = release_reserved_keys;
   auto result =
-      send_commit(marks, order_chunks(marks), {}, attempt_duration, /*has_only_marks=*/true);
+      send_commit(marks, order_chunks(marks), {}, attempt_duration, CommitMode::kOnlyMarks);
   if (result) std::move(clear_after_error).Cancel();
   return result;
 }

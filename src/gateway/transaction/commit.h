@@ -16,6 +16,10 @@ namespace nyala {
 std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
                                           std::optional<Duration> attempt_duration);
 
+/// The same for a buffer that has only operations. Returns their outcomes, or nothing if a tablet
+/// has rejected one or its range was dropped.
+std::optional<std::vector<RowOutcome>> commit_reporting_outcomes(WriteBuffer& operations);
+
 /// The same for a buffer that has only checks, or one that must fail. Returns false after a
 /// conflict.
 bool evaluate_checks(WriteBuffer& checks, std::optional<Duration> attempt_duration);

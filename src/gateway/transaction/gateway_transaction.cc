@@ -22,6 +22,15 @@ extern "C" {
 }
 
 namespace nyala {
+namespace {
+
+/// Raises the errors that would otherwise follow the cluster's commit. Requires PostgreSQL mode.
+void check_local_commit() {
+  CHECK_FOR_INTERRUPTS();
+  check_notification_queue();
+}
+
+}  // namespace
 
 void GatewayTransaction::report_table_use(Relation relation, CommandId command_id) {
   for (RunningWrite* write : running_writes_) write->report_table_use(relation, command_id);
@@ -147,10 +156,7 @@ bool GatewayTransaction::mark_failed_writes() {
 }
 
 std::optional<uint64_t> GatewayTransaction::send_changes() {
-  pg_call([] {
-    CHECK_FOR_INTERRUPTS();
-    check_notification_queue();
-  });
+  pg_call(check_local_commit);
   if (must_retry_) {
     reserve_conflicting_keys();
     has_conflict_ = is_retriable_;
@@ -238,6 +244,16 @@ void GatewayTransaction::commit_transaction() {
   if (!try_send_changes()) throw make_conflict_error();
   guard_.guard_local_commit();
   if (has_ddl) ddl_.finish_commit();
+}
+
+std::optional<std::vector<RowOutcome>> GatewayTransaction::commit_blind_writes() {
+  pg_call([] { PreCommit_on_commit_actions(); });
+  const CommitScope commit_scope;
+  pg_call(check_local_commit);
+  std::optional<std::vector<RowOutcome>> outcomes = commit_reporting_outcomes(writes_);
+  writes_.clear_writes();
+  if (outcomes) guard_.guard_local_commit();
+  return outcomes;
 }
 
 void GatewayTransaction::discard_subtransaction(SubTransactionId subtransaction_id) {

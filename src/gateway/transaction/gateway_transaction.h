@@ -119,6 +119,10 @@ class GatewayTransaction {
   std::optional<uint64_t> commit_statement();
   /// Commits the writes and the DDL as part of PostgreSQL's commit.
   void commit_transaction();
+  /// The same for a transaction that has only operations without predictions. Returns their
+  /// outcomes, or nothing if one was rejected. In both cases the buffer is then empty, and
+  /// commit_transaction must follow.
+  std::optional<std::vector<RowOutcome>> commit_blind_writes();
   /// Declares that the statement continues after PostgreSQL's next commit, but only to end.
   void extend_commit_guard() { is_guard_extended_ = true; }
 

@@ -17,6 +17,7 @@ SMOKE = ["bench", "--profile", "smoke", "--json", "--duration", "6"]
     [
         [],
         ["--via", "sql", "--writers", "4"],
+        ["--via", "sql", "--writers", "4", "--commit-each-statement"],
         ["--via", "sql", "--writers", "4", "--atomic-commit", "off"],
         ["--hot-row", "0.5", "--text-updates", "--follower-reads", "--fault", "kill-each"],
         ["--scatter-active", "--churn", "0.2", "--memory-limit", "256MiB", "--rows", "1500000"],

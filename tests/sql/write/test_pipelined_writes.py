@@ -1,6 +1,8 @@
 """The statements of a pipeline get PostgreSQL's row counts and errors, but share their reads."""
 
 import random
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import psycopg
 import pytest
@@ -20,6 +22,7 @@ WRITES = [
     "UPDATE {} SET total = $2::int WHERE id = $1",
     "DELETE FROM {} WHERE id = $1 AND version < $2",
     "DELETE FROM {} WHERE id = $1 + 0 * $2",
+    "INSERT INTO {} SELECT unnest(ARRAY[$1, $1 + 1]), $2 * 1.5, 0 ON CONFLICT DO NOTHING",
 ]
 OTHER_STATEMENTS = ["SELECT count(*), sum(version) FROM {}", "SAVEPOINT s", ""]
 RARE_VALUES = [b"13", b"2147483647", b"invalid", None]
@@ -87,7 +90,7 @@ def test_random_pipelines_match_postgresql(session, seed):
     session.execute(f"CREATE TEMPORARY TABLE expected {COLUMNS}")
     for _ in range(60):
         statements = draw_statements(generator, key_count)
-        is_block, prepares_statements = generator.random() < 0.6, generator.random() < 0.5
+        is_block, prepares_statements = generator.random() < 0.5, generator.random() < 0.5
         if is_block:
             statements.insert(0, ("BEGIN", []))
         outcomes = []
@@ -172,11 +175,45 @@ def test_a_rollback_to_a_savepoint_undoes_only_later_statements(session):
     assert session.execute("SELECT id FROM actual ORDER BY id").fetchall() == [(0,), (1,), (2,)]
 
 
-def test_a_batch_larger_than_a_group(session):
+@pytest.mark.parametrize("is_block", [False, True])
+def test_a_batch_with_more_rows_than_are_deferred(session, is_block):
     session.execute("CREATE TABLE actual (id serial PRIMARY KEY, version int)")
-    with session.transaction(), session.cursor() as cursor:
-        cursor.executemany("INSERT INTO actual (version) VALUES (%s)", [[n] for n in range(5000)])
-        assert cursor.rowcount == 5000
-        cursor.executemany("DELETE FROM actual WHERE id = %s", [[n] for n in range(4001, 9000)])
+    insert = "INSERT INTO actual (version) SELECT generate_series(1, %s::int)"
+    with session.transaction() if is_block else nullcontext(), session.cursor() as cursor:
+        cursor.executemany(insert, [[14]] * 5000)
+        assert cursor.rowcount == 70_000
+        cursor.executemany("DELETE FROM actual WHERE id = %s", [[n] for n in range(69_001, 74_000)])
         assert cursor.rowcount == 1000
-    assert session.execute("SELECT count(*), max(id) FROM actual").fetchone() == (4000, 4000)
+    assert session.execute("SELECT count(*), max(id) FROM actual").fetchone() == (69_000, 69_000)
+
+
+def test_concurrent_implicit_transactions_are_atomic_and_report_their_outcomes(open_session):
+    sessions = [open_session() for _ in range(4)]
+    sessions[0].execute(f"CREATE TABLE actual {COLUMNS}")
+    sessions[0].execute("INSERT INTO actual VALUES (-1, 0, 0), (-2, 0, 0)")
+
+    def claim_keys(session):
+        """Returns the keys that the session has inserted, and its number of commits."""
+        inserted_keys, commit_count = [], 0
+        for key in range(30):
+            statements = [
+                (WRITES[7], [b"-1", b"1"]),
+                (WRITES[2], [b"%d" % key, b"0"]),
+                (WRITES[7], [b"-2", b"-1"]),
+            ]
+            results = run_pipeline(session, "actual", statements)
+            assert session.execute("SELECT sum(version) FROM actual").fetchone() == (0,)
+            # A pipeline that arrives with a pause is resolved before its commit, and can conflict.
+            if any(result[2] == b"40001" for result in results):
+                continue
+            assert [results[0][1], results[2][1]] == [b"UPDATE 1"] * 2
+            commit_count += 1
+            inserted_keys += [key] * (results[1][1] == b"INSERT 0 1")
+        return inserted_keys, commit_count
+
+    with ThreadPoolExecutor(len(sessions)) as pool:
+        key_lists, commit_counts = zip(*pool.map(claim_keys, sessions), strict=True)
+    expected_rows = [(-2, -sum(commit_counts)), (-1, sum(commit_counts))]
+    expected_rows += sorted((key, 0) for keys in key_lists for key in keys)
+    rows = sessions[0].execute("SELECT id, version FROM actual ORDER BY id").fetchall()
+    assert rows == expected_rows

@@ -124,8 +124,9 @@ StatementWrites::StatementWrites(Relation relation, bool is_immediate, EState* s
                        .subtransaction_id = GetCurrentSubTransactionId()},
                       GetUserId()) {}
 
-StatementWrites::StatementWrites(Relation relation, WriteOrigin origin, Oid user_id)
-    : StatementWrites(relation, /*is_immediate=*/false, nullptr, origin, user_id) {}
+StatementWrites::StatementWrites(Relation relation, WriteOrigin origin, Oid user_id,
+                                 bool is_immediate)
+    : StatementWrites(relation, is_immediate, nullptr, origin, user_id) {}
 
 StatementWrites::StatementWrites(Relation relation, bool is_immediate, EState* shared_executor,
                                  WriteOrigin origin, Oid user_id)
@@ -217,7 +218,7 @@ void StatementWrites::validate_rows(WriteBatch& batch) {
   check_range_partitions(batch);
 }
 
-bool StatementWrites::needs_prediction(const WriteBatch& batch) const {
+bool StatementWrites::is_prediction_needed(const WriteBatch& batch) const {
   const WriteSpec& spec = batch.spec;
   if (!is_immediate_ && !spec.program.empty()) return !is_always_applied(get_schema(), batch);
   return !is_immediate_ && (spec.kind != OperationKind::kUpsert || has_condition(spec));
@@ -404,32 +405,33 @@ void StatementWrites::buffer_blind_rows(BatchBuilder& builder, bool can_defer) {
     full.options.allowed_outcomes.add_outcome(RowOutcome::kDuplicateKey);
   }
   validate_rows(full.batch);
+  bool needs_prediction = false;
   if (kind == OperationKind::kInsert && has_hidden_key(get_schema())) {
     // Generated keys are new. With both outcomes allowed, the tablets need not check or lock them.
     full.options.allowed_outcomes = {RowOutcome::kInserted, RowOutcome::kDuplicateKey};
-  } else if (full.options.is_predicted || needs_prediction(full.batch)) {
-    if (can_defer && full.batch.rows.row_count > 0 && own_operations_.operation_count == 0) {
-      if (const std::optional<uint64_t> row_count = defer_statement(*this, full)) {
-        row_count_ += *row_count;
-        return;
-      }
+  } else {
+    needs_prediction = full.options.is_predicted || is_prediction_needed(full.batch);
+  }
+  if (can_defer && full.batch.rows.row_count > 0 && own_operations_.operation_count == 0) {
+    if (const std::optional<uint64_t> row_count = defer_statement(*this, full, needs_prediction)) {
+      row_count_ += *row_count;
+      return;
     }
-    resolve_earlier_statements();
-    buffer_predicted_rows(std::move(full));
-    return;
   }
   resolve_earlier_statements();
-  row_count_ += full.batch.rows.row_count;
-  append_operations(std::move(full.batch), full.options);
+  buffer_validated_rows(std::move(full), needs_prediction);
 }
 
-std::vector<bool> StatementWrites::buffer_predicted_rows(BatchBuilder rows) {
-  std::vector<bool> is_row_applied = predict_outcomes(rows, depends_on_values(rows.batch.spec));
-  remove_skipped_rows(rows.batch, is_row_applied);
-  rows.options.is_predicted = true;
-  rows.options.has_condition = has_condition(rows.batch.spec);
-  if (is_atomic_commit_enabled()) {
-    rows.options.allowed_outcomes = get_applied_outcomes(rows.batch.spec.kind);
+std::vector<bool> StatementWrites::buffer_validated_rows(BatchBuilder rows, bool needs_prediction) {
+  std::vector<bool> is_row_applied(rows.batch.rows.row_count, true);
+  if (needs_prediction) {
+    is_row_applied = predict_outcomes(rows, depends_on_values(rows.batch.spec));
+    remove_skipped_rows(rows.batch, is_row_applied);
+    rows.options.is_predicted = true;
+    rows.options.has_condition = has_condition(rows.batch.spec);
+    if (is_atomic_commit_enabled()) {
+      rows.options.allowed_outcomes = get_applied_outcomes(rows.batch.spec.kind);
+    }
   }
   row_count_ += rows.batch.rows.row_count;
   append_operations(std::move(rows.batch), rows.options);

@@ -50,7 +50,7 @@ class StatementWrites {
   /// as `shared_executor`. Their lifetimes must not overlap.
   StatementWrites(Relation relation, bool is_immediate, EState* shared_executor = nullptr);
   /// For the rows of statements that have ended. See pipelined_writes.h.
-  StatementWrites(Relation relation, WriteOrigin origin, Oid user_id);
+  StatementWrites(Relation relation, WriteOrigin origin, Oid user_id, bool is_immediate = false);
 
   Relation get_relation() const { return relation_; }
   const Schema& get_schema() const { return local_table_->schema; }
@@ -92,8 +92,9 @@ class StatementWrites {
   void buffer_blind_rows(BatchBuilder& builder, bool can_defer = false);
   /// Declares that each blind row other than an insert is the first of its key in this object.
   void assume_distinct_blind_keys() { has_distinct_blind_keys_ = true; }
-  /// The part of that which reads the validated `rows`. Returns for each whether it applies.
-  std::vector<bool> buffer_predicted_rows(BatchBuilder rows);
+  /// The part of that which follows the validation. Returns for each row whether it applies, which
+  /// without `needs_prediction` is assumed.
+  std::vector<bool> buffer_validated_rows(BatchBuilder rows, bool needs_prediction);
   /// Must precede the statement's first read and its first operation.
   void resolve_earlier_statements();
   /// The same for rows whose outcome is known because they were read.
@@ -115,7 +116,7 @@ class StatementWrites {
 
   void validate_rows(WriteBatch& batch);
   void check_range_partitions(WriteBatch& batch);
-  bool needs_prediction(const WriteBatch& batch) const;
+  bool is_prediction_needed(const WriteBatch& batch) const;
   void check_distinct_keys(std::span<const std::string> keys);
   /// True if the stored row with `key` may stem from a transaction that PostgreSQL would have made
   /// wait for this one, or from one that has moved a row since the scan.

@@ -38,7 +38,7 @@ struct HeldReplies {
 
 namespace {
 
-constexpr size_t kMaxHeldBytes = 1 << 20;
+constexpr size_t kMaxHeldBytes = 8 << 20;
 
 HeldReplies& get_replies() { return get_session_context().held_replies.get_state(); }
 

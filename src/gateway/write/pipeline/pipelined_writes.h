@@ -1,9 +1,12 @@
-// Lets the consecutive write statements of a driver's batch share one mark and one read.
+// Lets the consecutive write statements of a driver's batch share their round trips.
 //
-// A statement whose row count depends on stored rows is *deferred* if the client has already sent
-// the next one. Its rows join a group, and its replies are held. The group is resolved like one
-// statement with all those rows before anything else can observe it: a reply is due, another kind
-// of statement begins, or a key repeats. The client then gets each statement's own count or error.
+// A blind statement is *deferred* if the client has already sent the next one. Its rows join a
+// group of equal statements with distinct keys, and its replies are held. Each group is resolved
+// like one statement with all those rows before anything else can observe it: a reply is due, or
+// another kind of statement begins. The client then gets each statement's own count or error.
+//
+// A transaction that consists of deferred statements shows nothing before its commit. So it needs
+// no mark and no read, and the commit gives the row counts.
 #pragma once
 
 #include <optional>
@@ -13,16 +16,21 @@
 
 namespace nyala {
 
-/// Adds the validated `rows`, which are all of the running statement's, to the group. Returns
+/// Moves the validated `rows`, which are all of the running statement's, to a group. Returns
 /// nothing if they must be buffered now, and otherwise the statement's row count, which may be
 /// provisional. Requires C++ mode.
-std::optional<uint64_t> defer_statement(const StatementWrites& writes, const BatchBuilder& rows);
+std::optional<uint64_t> defer_statement(const StatementWrites& writes, BatchBuilder& rows,
+                                        bool needs_prediction);
 
-/// Buffers the rows of the group, or raises the error of its first failing statement. Requires
+/// Buffers the rows of the groups, or raises the error of the first failing statement. Requires
 /// PostgreSQL mode.
 void resolve_pipelined_writes();
+/// The same in PostgreSQL's commit. If the groups are the whole transaction, it commits them
+/// instead.
+void commit_pipelined_writes();
 
-/// Hook steps that do so unless the statement can join the group. They require PostgreSQL mode.
+/// Hook steps that resolve the groups unless the statement can join them. They require PostgreSQL
+/// mode.
 void resolve_before_preparing();
 PlannedStmt* resolve_before_planning(const PlannerCall& call, NextPlanner plan_next);
 void resolve_before_start(const ExecutorStartCall& call);

@@ -216,7 +216,7 @@ Plan* finish_part(StatementPart& part, PlannedStmt* planned, Plan* source) {
 bool has_constant_source(const PlannedStmt* planned) {
   return planned->subplans == NIL && !contains_node(planned->planTree, [](Plan* plan) {
            return nodeTag(plan) != T_Result && !IsA(plan, ValuesScan) && !IsA(plan, ProjectSet) &&
-                  !IsA(plan, FunctionScan);
+                  !IsA(plan, FunctionScan) && !IsA(plan, SubqueryScan);
          });
 }
 

@@ -29,7 +29,7 @@ namespace {
 /// The type and the length.
 constexpr ssize_t kFlushMessageBytes = 5;
 /// A driver that sends each statement separately is slower than the backend.
-constexpr int kNextStatementTimeoutMilliseconds = 1;
+constexpr int kNextStatementTimeoutMilliseconds = 10;
 
 }  // namespace
 
@@ -211,9 +211,10 @@ bool is_sync_next() {
   }
 }
 
-bool is_statement_next() {
+NextMessage poll_next_message() {
   const int message_type = poll_message_type();
-  return message_type == PqMsg_Bind || message_type == PqMsg_Parse;
+  if (message_type == PqMsg_Bind || message_type == PqMsg_Parse) return NextMessage::kStatement;
+  return message_type == PqMsg_Sync ? NextMessage::kSync : NextMessage::kOtherOrNone;
 }
 
 bool is_statement_message_next() {

@@ -23,10 +23,11 @@ void admit_statement();
 /// during Execute. It waits for that message, because the client gets no reply before it sends one.
 bool is_sync_next();
 
-/// True if the client has sent Parse or Bind, and so awaits no reply yet. Call it during Execute.
-/// It waits at most 1 ms.
-bool is_statement_next();
-/// The same for Parse, Bind, Describe or Execute, after any message.
+/// kStatement is Parse or Bind, so the client awaits no reply yet.
+enum class NextMessage : uint8_t { kStatement, kSync, kOtherOrNone };
+/// Call it during Execute. It waits at most 10 ms.
+NextMessage poll_next_message();
+/// True if Parse, Bind, Describe or Execute arrives in that time. Call it after any message.
 bool is_statement_message_next();
 /// True if `planned` is the whole statement of the current Execute message. Raises no error.
 bool is_executed_by_message(const PlannedStmt* planned);
