@@ -123,7 +123,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 
 ## Open bugs
 
-- [A commit that is sent to a deleted parent can have an unknown outcome (open)](bugs/open/commit-on-deleted-parent-is-unknown.md)
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
 - [A distributed EXISTS computes its whole join (open)](bugs/open/distributed-exists-does-not-stop-early.md)

@@ -127,7 +127,8 @@ struct RowRejection {
 
 struct TransactionReply {
   TransactionState state = TransactionState::kUnknown;
-  /// The prepare or commit timestamp. With kStaleCatalog, that of the last commit with DDL.
+  /// The prepare or commit timestamp. With kStaleCatalog, that of the last commit with DDL. With
+  /// kUnknown, that of the step's log entry, or zero.
   Timestamp timestamp;
   /// Why the tablet voted no: a rejection, perhaps with the error of an expression, or only an
   /// error. kConflict means that another attempt may succeed.

@@ -11,9 +11,9 @@ namespace {
 
 /// Version 2 added the transactions and the pending descriptor, version 3 the last write time,
 /// version 4 the position within partly applied operations, version 5 the producers' files,
-/// version 6 the aborted bodies, version 7 the split, version 8 the origin, version 9 the term, and
-/// version 10 Work::min_commit_time.
-constexpr uint8_t kFormatVersion = 10;
+/// version 6 the aborted bodies, version 7 the split, version 8 the origin, version 9 the term,
+/// version 10 Work::min_commit_time, and version 11 the inherited commits.
+constexpr uint8_t kFormatVersion = 11;
 /// Smaller records of producers stay in memory, and are part of each flush.
 constexpr size_t kMinSpilledBytes = 16 << 10;
 /// The cost of executing held work, apart from its operations.
@@ -484,7 +484,7 @@ void TabletState::advance_split() {
     split_.reset();
   } else if (transactions_.get_queue().get_first_undecided_time() == kMaxTimestamp) {
     is_split_ = true;
-    transactions_.close_tablet(log_time_);
+    transactions_.close_for_split(log_time_);
   }
 }
 

@@ -219,7 +219,7 @@ Result<void> FanOut::handle_failure(uint32_t position, const Call& call,
       options_.routing == Routing::kLeader || options_.routing == Routing::kLeaderOnce;
 
   context_.router.observe_split(tablet, failure);
-  if (tablet.is_split() && options_.split_handling == SplitHandling::kFollow) {
+  if (tablet.is_split() && options_.split_handling >= SplitHandling::kFollow) {
     follow_split(position);
     return {};
   }
@@ -270,16 +270,21 @@ void FanOut::follow_split(uint32_t position) {
   progress_[position].is_served = true;
   --unserved_count_;
   const RemoteTablet& tablet = *tablets_.tablets[position];
-  const auto earlier = initial_ids_.find(position);
-  const TabletId initial_id = earlier != initial_ids_.end() ? earlier->second : tablet.id;
+  const uint32_t initial_position = get_initial_position(position);
   for (const auto& successor : tablet.successors) {
     const auto new_position = static_cast<uint32_t>(progress_.size());
     tablets_.tablets.push_back(successor.get());
     progress_.emplace_back();
-    initial_ids_[new_position] = initial_id;
+    initial_positions_[new_position] = initial_position;
     ++unserved_count_;
     schedule_retry(new_position, 0s);
+    if (options_.split_handling == SplitHandling::kFollowFirst) break;
   }
+}
+
+uint32_t FanOut::get_initial_position(uint32_t position) const {
+  const auto initial = initial_positions_.find(position);
+  return initial != initial_positions_.end() ? initial->second : position;
 }
 
 void FanOut::schedule_retry(uint32_t position, Duration delay) {
@@ -420,11 +425,9 @@ std::vector<TabletId> FanOut::get_tablet_ids(std::span<const uint32_t> positions
 
 std::vector<TabletId> FanOut::get_initial_tablet_ids(std::span<const uint32_t> positions) const {
   std::vector<TabletId> ids;
-  if (initial_ids_.empty()) return ids;
-  for (const uint32_t position : positions) {
-    const auto initial = initial_ids_.find(position);
-    ids.push_back(initial != initial_ids_.end() ? initial->second : progress_[position].id);
-  }
+  if (initial_positions_.empty()) return ids;
+  for (const uint32_t position : positions)
+    ids.push_back(progress_[get_initial_position(position)].id);
   return ids;
 }
 

@@ -37,6 +37,8 @@ enum class SplitHandling : uint8_t {
   kRetry,
   /// Its successors take its place, at new positions.
   kFollow,
+  /// The same for only the first successor, which has inherited all that the request concerns.
+  kFollowFirst,
 };
 
 struct FanOutOptions {
@@ -81,6 +83,7 @@ class FanOut {
   /// Marks all of `ids` served, or none if another call has served one of them. kCorruption if the
   /// current call did not request one.
   Result<bool> claim_tablets(std::span<const TabletId> ids);
+  bool is_served(uint32_t position) const { return progress_[position].is_served; }
   /// Returns nothing unless the current call has requested the tablet.
   std::optional<uint32_t> find_position(TabletId id);
   /// Requires a tablet that the current call has claimed.
@@ -93,6 +96,8 @@ class FanOut {
   std::vector<TabletId> get_tablet_ids(std::span<const uint32_t> positions) const;
   /// The same with the tablets that the fan-out began with, or none if it has followed no split.
   std::vector<TabletId> get_initial_tablet_ids(std::span<const uint32_t> positions) const;
+  /// Returns the position of the initial tablet that had the keys of the one at `position`.
+  uint32_t get_initial_position(uint32_t position) const;
   const TabletSet& get_tablet_set() const { return tablets_; }
 
   Context& context_;
@@ -151,8 +156,8 @@ class FanOut {
   FanOutOptions options_;
   std::vector<TabletProgress> progress_;
   size_t unserved_count_;
-  /// For each position that follow_split has added: the initial tablet that had its keys.
-  std::map<uint32_t, TabletId> initial_ids_;
+  /// Has each position that follow_split has added. See get_initial_position.
+  std::map<uint32_t, uint32_t> initial_positions_;
   std::map<uint32_t, Call> calls_;
   uint32_t last_call_id_ = 0;
 

@@ -5,15 +5,21 @@
 #include "client/context.h"
 
 namespace nyala::client_internal {
+namespace {
+
+constexpr Duration kRefreshInterval = std::chrono::milliseconds(50);
+
+}  // namespace
 
 StepFanOut::StepFanOut(Context& context, TabletSet tablets, StepOptions options)
     : FanOut(context, std::move(tablets),
              {.method = get_step_method(options.header),
               .retry_timeout = options.retry_timeout,
               .waits_in_queue = options.header.step == TransactionStep::kAbort,
-              .split_handling = SplitHandling::kRetry}),
-      step_options_(std::move(options)),
-      is_accepted_(get_tablet_set().tablets.size()) {}
+              .split_handling = options.header.step == TransactionStep::kCommit
+                                    ? SplitHandling::kFollowFirst
+                                    : SplitHandling::kRetry}),
+      step_options_(std::move(options)) {}
 
 std::string StepFanOut::encode_request(std::span<const uint32_t> positions, Duration timeout) {
   TransactionRequest request{timeout, step_options_.header};
@@ -29,13 +35,36 @@ std::string StepFanOut::encode_request(std::span<const uint32_t> positions, Dura
   return encode_message(request);
 }
 
+bool StepFanOut::resolve_unknown_commit(uint32_t position, TransactionReply& reply) {
+  const TransactionHeader& header = step_options_.header;
+  if (header.step != TransactionStep::kCommit || header.is_decided_in_catalog ||
+      reply.state != TransactionState::kUnknown) {
+    return true;
+  }
+  RemoteTablet& tablet = *get_tablet_set().tablets[position];
+  if (tablet.is_split()) return false;
+  if (reply.error && !tablet.is_deleted) {
+    // Only the routes tell whether the deleted tablet was split.
+    context_.router.refresh_table(*tablet.table, kRefreshInterval);
+    return false;
+  }
+  // The split tablet is closed, and its commit would not have expired on this successor yet.
+  if (position != get_initial_position(position) && reply.timestamp &&
+      reply.timestamp <= add_duration(header.attempt_time, kRetryWindow)) {
+    reply = {.state = TransactionState::kAborted};
+  }
+  return true;
+}
+
 Result<bool> StepFanOut::handle_reply(uint32_t position, TransactionReply& reply) {
-  if (is_accepted_[position]) return true;
-  Result<bool> is_final =
-      step_options_.accept_reply ? step_options_.accept_reply(position, reply) : true;
+  // That includes a split tablet whose successor is being asked.
+  if (is_served(position)) return true;
+  if (!resolve_unknown_commit(position, reply)) return false;
+  Result<bool> is_final = step_options_.accept_reply
+                              ? step_options_.accept_reply(get_initial_position(position), reply)
+                              : true;
   if (!is_final.value_or(true)) return false;
   // After a claim, FanOut takes an error as final.
-  is_accepted_[position] = true;
   RETURN_IF_ERROR(claim_tablets({&get_tablet_set().tablets[position]->id, 1}));
   return is_final;
 }
@@ -48,10 +77,8 @@ std::optional<TransactionReply> StepFanOut::convert_failure(RemoteTablet& tablet
   if (failure.first_successor_id)
     return TransactionReply{.state = TransactionState::kAborted, .error = failure.error};
   if (tablet.is_split()) {
-    // Only its record tells whether it has committed the attempt before its split.
-    if (step == TransactionStep::kCommit ||
-        (step == TransactionStep::kExecute && may_have_effect()))
-      return std::nullopt;
+    // A successor tells whether the tablet has committed the attempt before its split.
+    if (step == TransactionStep::kCommit) return std::nullopt;
     return TransactionReply{.error = make_deletion_error(tablet)};
   }
   // The rows were checked against stale SQL rules, so repeating the step cannot help.

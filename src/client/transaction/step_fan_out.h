@@ -37,11 +37,13 @@ class StepFanOut : public FanOut {
   Result<std::vector<TabletError>> handle_response(const Result<SharedBytes>& bytes) override;
   /// Returns the reply that `failure` stands for, or nothing if the step must be repeated.
   std::optional<TransactionReply> convert_failure(RemoteTablet& tablet, const TabletError& failure);
+  /// Turns a successor's kUnknown reply to kCommit into kAborted, if that follows from it. Returns
+  /// false if the step must be repeated, because a successor may know more.
+  bool resolve_unknown_commit(uint32_t position, TransactionReply& reply);
   /// Returns false if the step must be repeated.
   Result<bool> handle_reply(uint32_t position, TransactionReply& reply);
 
   const StepOptions step_options_;
-  std::vector<bool> is_accepted_;
   size_t pending_call_count_ = 0;
   bool has_ambiguous_call_ = false;
   std::optional<Error> last_error_;

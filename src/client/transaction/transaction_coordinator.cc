@@ -423,13 +423,27 @@ void TransactionCoordinator::execute_on_tablet() {
                 return finish_call(make_commit_result());
               }
               const bool is_aborted = rejection_ && rejection_->second.state == kAborted;
-              if (!is_aborted && fan_out_->may_have_effect()) {
-                return finish_call(std::unexpected(make_unknown_error(result.error())));
-              }
+              if (!is_aborted && fan_out_->may_have_effect())
+                return resolve_execution(result.error());
               // The tablet keeps nothing of an attempt that it has rejected.
               if (is_aborted) is_attempt_open_ = false;
               handle_rejection(result.error());
             });
+}
+
+void TransactionCoordinator::resolve_execution(const Error& cause) {
+  const RemoteTablet& tablet = *buffer_.get_tablets()[0].tablet;
+  const bool may_be_split = tablet.is_deleted ? tablet.is_split() : is_rejected_as_closed();
+  if (!may_be_split) return finish_call(std::unexpected(make_unknown_error(cause)));
+  // The step has no effect without a prepare, and a successor answers it for its parent.
+  rejection_.reset();
+  phase_ = Phase::kCommitting;
+  send_commit();
+}
+
+bool TransactionCoordinator::is_rejected_as_closed() const {
+  return rejection_ && rejection_->second.error &&
+         rejection_->second.error->code == ErrorCode::kNotFound;
 }
 
 void TransactionCoordinator::choose_min_commit_time() {
@@ -568,9 +582,7 @@ void TransactionCoordinator::handle_step_error(const Error& error) {
   // A gateway has evaluated the SQL rules of the old version, and decides itself how to continue
   // after any change but a split.
   const bool is_gateway = static_cast<bool>(context_.options.get_gateway_generation);
-  const bool is_closed = rejection_ && rejection_->second.error &&
-                         rejection_->second.error->code == ErrorCode::kNotFound;
-  if (is_gateway && !is_closed && !buffer_.has_divisible_tablet())
+  if (is_gateway && !is_rejected_as_closed() && !buffer_.has_divisible_tablet())
     return fail_call(std::unexpected(error));
   auto on_fetched = [this, error, is_gateway](const Result<void>& fetched) {
     if (phase_ != Phase::kUndecided) return;

@@ -96,6 +96,9 @@ class TransactionCoordinator final : public Transaction {
   Result<bool> accept_reply(uint32_t position, TransactionReply& reply,
                             TransactionState expected_state);
   void execute_on_tablet();
+  /// Continues after a kExecute step that may have had an effect has failed with `cause`.
+  void resolve_execution(const Error& cause);
+  bool is_rejected_as_closed() const;
   /// Promises a commit timestamp near the expected time of the decision. Requires Call::issued.
   void choose_min_commit_time();
   /// Fetches until Call::min_commit_time is issued. `min_timestamp` is that of the first fetch.

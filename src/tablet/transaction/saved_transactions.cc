@@ -54,6 +54,7 @@ void SavedTransactions::code_table(auto& codec, auto& table) {
   codec.code_fields(table.max_commit_time_, table.close_time_, table.unpurged_count_,
                     table.records_, table.staged_bodies_, queue.prepared_, queue.ordered_,
                     queue.parked_, queue.reservations_);
+  if (codec.has_version(11)) codec.code_fields(table.inherited_commits_);
 }
 
 std::string SavedTransactions::encode_table(const TransactionTable& table) {

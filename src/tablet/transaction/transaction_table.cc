@@ -77,8 +77,21 @@ bool TransactionTable::is_expired(ClientId coordinator_id, const TransactionReco
          !queue_.get_reservations().contains(coordinator_id);
 }
 
+void TransactionTable::close_for_split(Timestamp timestamp) {
+  close_tablet(timestamp);
+  for (const auto& [coordinator_id, record] : records_) {
+    if (record.reply.state != kCommitted) continue;
+    inherited_commits_[coordinator_id] = {
+        .sequence = record.sequence, .expiry_time = record.expiry_time, .reply = record.reply};
+  }
+  // The replicas have swept at different times.
+  std::erase_if(inherited_commits_,
+                [&](const auto& entry) { return timestamp > entry.second.expiry_time; });
+}
+
 TransactionTable TransactionTable::make_successor_table() const {
   TransactionTable table;
+  table.inherited_commits_ = inherited_commits_;
   table.marks_ = marks_;
   return table;
 }
@@ -90,6 +103,9 @@ void TransactionTable::remove_expired_records(Timestamp log_time) {
   next_sweep_time_ = add_duration(log_time, kRetryWindow / 4);
   std::erase_if(records_,
                 [&](const auto& entry) { return is_expired(entry.first, entry.second, log_time); });
+  if (close_time_ != kMaxTimestamp) return;
+  std::erase_if(inherited_commits_,
+                [&](const auto& entry) { return log_time > entry.second.expiry_time; });
 }
 
 Result<TransactionRecord*> TransactionTable::find_record(const TransactionHeader& header,
@@ -127,9 +143,19 @@ Result<bool> TransactionTable::apply_step(const ExecutionContext& context,
                                           CommandResult& result) {
   if (command.max_mark_bytes != 0) marks_.set_capacity(command.max_mark_bytes);
   const TransactionStep kind = command.header.step;
+  if (kind == TransactionStep::kCommit) {
+    const auto inherited = inherited_commits_.find(command.header.id.coordinator_id);
+    if (inherited != inherited_commits_.end() &&
+        inherited->second.sequence == command.header.id.sequence &&
+        timestamp <= inherited->second.expiry_time) {
+      result = make_reply(inherited->second.reply);
+      return true;
+    }
+  }
   const Result<TransactionRecord*> found = find_record(command.header, timestamp);
   if (!found || *found == nullptr) {
-    result = found.transform([](const auto*) { return make_reply({.state = kUnknown}); });
+    result = found.transform(
+        [&](const auto*) { return make_reply({.state = kUnknown, .timestamp = timestamp}); });
     return true;
   }
   TransactionRecord& record = **found;

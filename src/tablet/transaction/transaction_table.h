@@ -79,8 +79,11 @@ class TransactionTable {
   /// Frees memory. Visits the records at most four times per kRetryWindow of log time.
   void remove_expired_records(Timestamp log_time);
 
-  /// Returns what each half of a split tablet starts with. The records of transactions stay here,
-  /// where the other participants ask for them.
+  /// Closes the tablet, and fixes the commits that its successors inherit. Requires that no
+  /// prepared transaction is undecided.
+  void close_for_split(Timestamp timestamp);
+  /// Returns what each half of a split tablet starts with. The other participants of its
+  /// transactions continue to ask this table.
   TransactionTable make_successor_table() const;
   /// From `timestamp` on, the tablet takes no new work, because it is being deleted.
   void close_tablet(Timestamp timestamp) { close_time_ = std::min(close_time_, timestamp); }
@@ -125,7 +128,9 @@ class TransactionTable {
   bool has_staged_chunks() const { return !staged_bodies_.empty(); }
   /// The next entry stages a chunk, and its last write failed.
   bool has_unwritten_chunk() const { return has_unwritten_chunk_; }
-  bool has_records() const { return !records_.empty(); }
+  bool has_records() const {
+    return !records_.empty() || (!inherited_commits_.empty() && close_time_ == kMaxTimestamp);
+  }
   size_t get_mark_bytes() const { return marks_.get_size_bytes(); }
   /// Excludes the queue.
   size_t get_memory_bytes() const;
@@ -166,6 +171,10 @@ class TransactionTable {
   void retain_staged_chunks(Work work);
 
   std::map<ClientId, TransactionRecord> records_;
+  /// Each coordinator's last commit on the tablets that were split into this one, and after
+  /// close_for_split on this one too. They only answer kCommit, and do not expire once it is
+  /// closed.
+  std::map<ClientId, TransactionRecord> inherited_commits_;
   /// The chunks that no work in the queue owns.
   std::map<ClientId, TransactionBody> staged_bodies_;
   std::shared_ptr<const std::vector<AbortedBody>> aborted_bodies_;

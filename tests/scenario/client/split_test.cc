@@ -1,6 +1,4 @@
 // Each promise across the split of a tablet, under the schedule that would break it.
-#include <gtest/gtest-spi.h>
-
 #include <deque>
 
 #include "protocol/master_conversion.h"
@@ -187,8 +185,7 @@ TEST_P(SplitRetentionTest, a_client_with_routes_from_before_a_split_and_a_trunca
   EXPECT_EQ(fetch_routes().tablets_size(), 4);
 }
 
-// journal/bugs/open/commit-on-deleted-parent-is-unknown.md
-TEST_P(SplitRetentionTest, known_bug_a_commit_across_a_broken_link_needs_the_parent) {
+TEST_P(SplitRetentionTest, a_commit_whose_first_request_to_the_parent_is_lost_succeeds) {
   start_split_cluster();
   increment_rows(0, 1);
   const std::string leader_host_name = find_leader(0).get_host_name();
@@ -196,16 +193,38 @@ TEST_P(SplitRetentionTest, known_bug_a_commit_across_a_broken_link_needs_the_par
   get_simulation().set_link_blocked("client", leader_host_name, true);
   const auto transaction = client_->create_transaction();
   check_ok(transaction->add_writes(table_, make_increments(0, 1)));
-  const std::string message = run_operation<CommitResult>([&](auto on_result) {
-                                transaction->commit_writes({}, on_result);
-                              })
-                                  .error_or(Error{})
-                                  .message;
-  if (GetParam() == 0s) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(message, ""), "entirely or not at all");
-  } else {
-    EXPECT_EQ(message, "");
+  check_ok(run_operation<CommitResult>(
+      [&](auto on_result) { transaction->commit_writes({}, on_result); }));
+  EXPECT_EQ(read_counts(), make_counts(0, 1, 2));
+}
+
+TEST_P(SplitRetentionTest, a_commit_whose_response_from_the_parent_is_lost_applies_once) {
+  client_options_.default_timeout = 100s;
+  start_split_cluster();
+  increment_rows(0, kKeyCount / 4);
+  set_responses_blocked(true);
+  const auto transaction = client_->create_transaction();
+  check_ok(transaction->add_writes(table_, make_increments(0, kKeyCount)));
+  std::optional<Result<CommitResult>> result;
+  transaction->commit_writes({.reports_row_outcomes = true},
+                             [&](Result<CommitResult> value) { result = std::move(value); });
+  get_simulation().run_for(100ms);
+  split_table(4);
+  get_simulation().run_for(2s);
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    node.get_machine().kill_process();
+    check_ok(node.start_server());
   }
+  get_simulation().reset_connections("client");
+  get_simulation().run_for(5s);
+  ASSERT_FALSE(result);
+  set_responses_blocked(false);
+  wait_until([&] { return result.has_value(); });
+  std::vector<RowOutcome> expected(kKeyCount, RowOutcome::kInserted);
+  std::fill_n(expected.begin(), kKeyCount / 4, RowOutcome::kUpdated);
+  EXPECT_EQ(check_ok(*result).outcomes, expected);
+  increment_rows(kKeyCount / 4, kKeyCount);
+  EXPECT_EQ(read_counts(), make_counts(0, kKeyCount, 2));
 }
 
 INSTANTIATE_TEST_SUITE_P(, SplitRetentionTest, testing::Values(0s, 2min));
