@@ -42,7 +42,7 @@ At 4a4eecc, 10 of 100,000 seeds from 106,000,000 failed. A failed seed stops the
 | Seeds | Failure |
 |---|---|
 | 106004460 | [A tablet kept waiting for its disk check](../bugs/fixed/replication/power-loss-in-move-blocks-disk-check.md) |
-| 106029407, 106045509, 106051449, 106065021, 106084107, 106093160 | [A resend had an unknown outcome](../bugs/open/election-in-truncate-makes-resend-unknown.md) |
+| 106029407, 106045509, 106051449, 106065021, 106084107, 106093160 | [A resend had an unknown outcome](../bugs/fixed/producers/election-in-truncate-makes-resend-unknown.md) |
 | 106004938, 106073884, 106094035 | A contended commit timed out. Not traced; [the longer retry delays](../bugs/open/hot-rows-time-out-with-many-sessions.md) may have caused it |
 
 ## Recorded histories

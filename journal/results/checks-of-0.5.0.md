@@ -83,7 +83,7 @@ A model that had not written them read the [shared client](../design/shared-clie
 The history checker found no violation in 38,002 operations under 12 faults (seed 50541, 120 s, at 709159a0).
 
 Seed 7200017 did not converge on a build shortly before 94bcc586, and reported no loss or wrong answer. A rebooted voter [waited for a destroyed one](../bugs/open/limits-of-disk-checks.md), which needs `nyala trust-disk`.
-The simulated operator gives that only if every waiting replica of the server awaits a down member. A [removed replica of a split parent](../bugs/open/limits-of-splits.md) was listed too, until 6 s before the timeout.
+The simulated operator gives that only if every waiting replica of the server awaits a down member. A [removed replica of a split parent](../bugs/fixed/replication/disk-check-waits-for-split-parent.md) was listed too, until 6 s before the timeout.
 Two of 1,500 later seeds failed the same way: 73000355 at 0f26d31e, where one voter had already deleted the parent, and 73100415 shortly before fe88a3c7. Both converge once the retention has ended.
 
 ## The memory of query tasks

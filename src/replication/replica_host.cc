@@ -131,6 +131,8 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
         });
   }
 
+  void add_vacant_replica(TabletId tablet_id) override { get_or_add_replica(tablet_id); }
+
   bool has_had_replica(TabletId tablet_id) const override {
     const HostedReplica* replica = find_hosted_replica(tablet_id);
     return replica != nullptr ? replica->has_had_data() : is_tablet_retired(tablet_id);
@@ -188,6 +190,17 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   std::optional<ReplicaStatus> get_replica_status(TabletId tablet_id) const override {
     const HostedReplica* replica = find_hosted_replica(tablet_id);
     return replica == nullptr ? std::nullopt : std::optional(replica->get_status());
+  }
+
+  std::vector<TabletId> list_dropped_tablets() const override {
+    std::vector<TabletId> tablet_ids;
+    for (const auto& [tablet_id, replica] : replicas_) {
+      if (replica->get_state() == ReplicaState::kDropped &&
+          !context_->retired_tablets.contains_id(tablet_id)) {
+        tablet_ids.push_back(tablet_id);
+      }
+    }
+    return tablet_ids;
   }
 
   void confirm_leadership(std::span<const TabletId> tablet_ids, Duration timeout,

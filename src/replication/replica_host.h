@@ -329,6 +329,9 @@ class ReplicaHost {
   /// has or had a replica of the group. Members that are added later need no call: they copy.
   virtual void create_replica(TabletId tablet_id, Configuration configuration, std::string metadata,
                               CompletionCallback on_done) = 0;
+  /// Until its restart, this server votes for a candidate of `tablet_id` whose log is empty, even
+  /// if it has no replica. The leader then sends it a copy.
+  virtual void add_vacant_replica(TabletId tablet_id) = 0;
   /// True if create_replica would have no effect.
   virtual bool has_had_replica(TabletId tablet_id) const = 0;
   /// Deletes the data and leaves a tombstone, because the committed configuration at
@@ -360,6 +363,8 @@ class ReplicaHost {
   /// Ordered by tablet ID. Includes tombstones, but no kDropped replica.
   virtual std::vector<ReplicaStatus> get_replica_statuses() const = 0;
   virtual std::optional<ReplicaStatus> get_replica_status(TabletId tablet_id) const = 0;
+  /// Returns the kDropped replicas whose IDs are not retired yet, in ascending order.
+  virtual std::vector<TabletId> list_dropped_tablets() const = 0;
 
   /// For each tablet that is not rejected, a
   /// majority has confirmed after this call that the replica leads, and the granted timestamp is at

@@ -1,19 +1,13 @@
 # Limits of splits
 
-**Found by:** reading the code while [designing splits](../../design/tablet-splits.md). Only the slow scans, the lock and the waiting replica were observed.
+**Found by:** reading the code while [designing splits](../../design/tablet-splits.md). Only the slow scans and the lock were observed.
 
 | Limit | Cause | Possible fix |
 |---|---|---|
 | A tablet serves nothing while a majority of its voters cannot create the successors, as on disks that filled up after the preparation | The closed parent must flush, and each successor writes a manifest | Let these writes use the reserved space |
 | A split waits for staged chunks, for up to 5 minutes after each election if their client is gone | Their files are not divided | Filter the chunks when they are applied |
-| A rebooted server lists a replica as waiting for up to 2 minutes, although that was removed from its tablet before a split | The masters delete a parent's replicas, removed ones included, only after its retention | Delete removed replicas at once |
-| The same for a parent that another voter has already deleted | That voter does not respond, and a new leading master starts the retention again | End the retention once a live voter lacks the parent |
-| Successors have no majority and need `nyala recover` | Half of the parent's voters were removed after its split, before they had created the successors: as when their disks stay full, or the replication factor falls from 2 to 1 at that moment. Not reproduced | Let a server without the replica vote for a successor's empty log |
 | A resend of over 1 MiB that a release before splits delivered has an unknown outcome after a split | Its fingerprint depends on the tablets' bounds | None planned |
 | The first scans of a successor are slow: [859 ms instead of 32](../../design/tablet-splits.md#measurement) for 10 million rows, so probably over 1 s for larger tablets | They hash every inherited key once | Compute the blocks' filters in the background |
 | `SET (tablets = N)` waits for the table's open transactions, and later statements wait behind it | It takes the lock of any `ALTER TABLE` | A weaker lock, and no new schema version |
 | An import has at most one writer per bucket of the table's creation | It shards by bucket | Shard by subbucket |
 | The tablet count cannot be lowered | No merge exists | |
-
-The wait for a deleted parent fails simulator seeds, such as 340413923 at ecfacb85. The server's other replicas wait for a destroyed disk, and the simulator does not run `nyala trust-disk`
-on a server of which any replica waits for a running voter.

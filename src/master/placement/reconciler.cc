@@ -445,8 +445,8 @@ class ReconciliationPass {
     const MonotonicTime drop_time =
         state_.drop_times.try_emplace(tablet_id, view_.get_time()).first->second;
     if (tablet.is_split() && view_.get_time() - drop_time < options_.split_tablet_retention &&
-        may_retain_split_tablet(catalog_, tablet, voters))
-      return;
+        may_retain_split_tablet(catalog_, tablet, tablet_view, voters))
+      return delete_removed_replicas(tablet, tablet_view);
     const bool must_drain = can_drain(tablet, tablet_view, voters, drop_time);
     // The other participants of its transactions must know this before they find it deleted.
     if (!must_drain && !voters.empty() && !has_dropped_replica(tablet_view) &&

@@ -154,6 +154,8 @@ class SplitPlanner {
     }
     const ReplicaView* leader = view_.find_leader(tablet_view);
     if (tablet.membership().index() != tablet.split_membership_index()) {
+      for (const TabletId successor_id : list_successor_ids(tablet))
+        add_vacant_replicas(tablet, catalog_.get_tablets().at(successor_id));
       const auto has_passed_split = [&](const ReplicaView& replica) {
         return replica.unsplit_membership_index > tablet.split_membership_index();
       };
@@ -179,6 +181,23 @@ class SplitPlanner {
       pb::SplitTablet& command = add_command({member.server_id()}, tablet);
       if (are_all_prepared && member.server_id() == leader->server_id.value)
         command.set_first_successor_id(tablet.first_successor_id());
+    }
+  }
+
+  /// A voter that was removed from `parent` after its split may never create `successor`, whose
+  /// first election can need its vote.
+  void add_vacant_replicas(const pb::TabletRecord& parent, const pb::TabletRecord& successor) {
+    const TabletView& successor_view = view_.get_tablet({successor.tablet_id()});
+    if (successor_view.replicas.empty()) return;
+    for (const pb::Member& member : successor.membership().members()) {
+      const ServerId server_id{member.server_id()};
+      if (find_member(parent.membership(), server_id) != nullptr ||
+          successor_view.find_replica(server_id) != nullptr || !view_.is_server_live(server_id)) {
+        continue;
+      }
+      pb::TabletCommand& command = plan_.commands.emplace_back(server_id).command;
+      command.set_tablet_id(successor.tablet_id());
+      command.set_add_vacant_replica(true);
     }
   }
 
@@ -217,10 +236,12 @@ void plan_splits(const Catalog& catalog, const ClusterView& view, const MasterOp
 }
 
 bool may_retain_split_tablet(const Catalog& catalog, const pb::TabletRecord& tablet,
-                             const ServerList& voters) {
+                             const TabletView& tablet_view, const ServerList& voters) {
   const auto table = catalog.get_tables().find({tablet.table_id()});
-  const auto is_leaving = [](const ServerLoad* server) {
-    return server->has_failed || !is_server_permanent(*server->record);
+  const auto is_leaving = [&](const ServerLoad* server) {
+    const ReplicaView* replica = tablet_view.find_replica(server->server_id);
+    return server->has_failed || !is_server_permanent(*server->record) ||
+           (replica != nullptr && replica->state == pb::REPLICA_STATE_DROPPED);
   };
   return table != catalog.get_tables().end() &&
          std::ranges::contains(table->second.ranges(), tablet.range_id(),

@@ -15,8 +15,8 @@ void plan_splits(const Catalog& catalog, const ClusterView& view, const MasterOp
                  ClusterLoad& load, const ReconcilerState& state, ReconciliationPlan& plan);
 
 /// False if a tablet with is_split should be deleted now, because its rows were dropped or
-/// because it is about to lose one of its `voters`.
+/// because it has lost or is about to lose one of its `voters`.
 bool may_retain_split_tablet(const Catalog& catalog, const pb::TabletRecord& tablet,
-                             const ServerList& voters);
+                             const TabletView& tablet_view, const ServerList& voters);
 
 }  // namespace nyala

@@ -118,6 +118,14 @@ void Heartbeater::send_heartbeat() {
     for (const ReplicaStatus& status : host.get_replica_statuses()) {
       if (status.state != ReplicaState::kTombstone) add_report(request, status);
     }
+    // A new leading master would take an omitted replica for one that was lost before its drain.
+    for (const TabletId tablet_id : host.list_dropped_tablets()) {
+      if (suspended_tablets_.contains(tablet_id)) {
+        add_report(request, {tablet_id, ReplicaState::kOpening});
+      } else {
+        dropped_tablets_.insert(tablet_id);
+      }
+    }
   } else {
     for (const TabletId tablet_id : changed_tablets_) {
       if (suspended_tablets_.contains(tablet_id)) continue;

@@ -36,6 +36,10 @@ class SplitTest : public ClientTest {
     return check_ok(admin_->get_master_client().run_call(kGetTableMethod, request, 1min));
   }
 
+  pb::GetClusterStatusResponse fetch_status() {
+    return check_ok(admin_->get_master_client().run_call(kGetClusterStatusMethod, {}, 1min));
+  }
+
   /// Neither this nor wait_for_tablets tells the client.
   void request_tablets(uint32_t tablet_count) {
     admin_->set_tablet_count(table_->name, tablet_count, [](const Result<void>&) {});
@@ -442,6 +446,86 @@ TEST_F(SplitTest, a_successor_survives_the_loss_of_a_leader_that_has_replicated_
   wait_for_tablets(2);
   increment_rows(0, kKeyCount);
   EXPECT_EQ(check_ok(read_counts()), make_counts(0, kKeyCount, 2));
+}
+
+TEST_F(SplitTest, successors_elect_a_leader_after_one_of_two_voters_has_lost_the_parent) {
+  CreateTable definition = make_count_table(1);
+  definition.replication_factor = 2;
+  start_split_cluster(definition);
+  increment_rows(0, kKeyCount);
+  SimulatedNode& leader = find_leader(0);
+  const std::vector<Address>& addresses = table_->tablets[0].replicas;
+  SimulatedNode& follower = find_node(addresses[&find_node(addresses[0]) == &leader]);
+  const pb::GetClusterStatusResponse status = fetch_status();
+  const auto get_server_id = [&](const SimulatedNode& node) {
+    return std::ranges::find(status.servers(), node.get_address(), &pb::ServerStatus::address)
+        ->server_id();
+  };
+  // The masters may have sent this before the split was reported.
+  pb::ExecuteCommandsRequest removal;
+  removal.set_server_id(get_server_id(leader));
+  pb::TabletCommand& command = *removal.add_commands();
+  command.set_tablet_id(table_->tablets[0].id.value);
+  command.mutable_change_membership()->set_remove_member(get_server_id(follower));
+
+  const double flush_count = leader.get_metric("nyala_storage_flushes_total");
+  get_simulation().set_send_delay(leader.get_host_name(), 20ms, 1);
+  request_tablets(2);
+  wait_until([&] { return leader.get_metric("nyala_storage_flushes_total") == flush_count + 2; });
+  // The follower does not learn that the split has committed.
+  follower.get_machine().kill_process();
+  get_simulation().set_link_blocked(leader.get_host_name(), follower.get_host_name(), true);
+  RpcClient rpc_client(*environment_);
+  rpc_client.send_message(leader.get_address(), kExecuteCommandsMethod,
+                          removal.SerializeAsString());
+  get_simulation().run_for(1s);
+  check_ok(follower.start_server());
+  get_simulation().run_for(10s);
+  get_simulation().unblock_links();
+
+  wait_for_tablets(2);
+  increment_rows(0, kKeyCount);
+  EXPECT_EQ(check_ok(read_counts()), make_counts(0, kKeyCount, 2));
+}
+
+TEST_F(SplitTest, a_removed_replica_of_a_retained_parent_is_deleted) {
+  cluster_options_.master.repair_grace_period = 4s;
+  start_split_cluster();
+  SimulatedNode& node = find_leader(0);
+  node.get_machine().cut_power();
+  get_simulation().run_for(10s);
+  split_table(2);
+  check_ok(node.start_server());
+  get_simulation().run_for(20s);
+  EXPECT_EQ(fetch_status().waiting_replicas_size(), 0);
+  EXPECT_EQ(sum_metric("nyala_tablet_replicas"), 9);
+}
+
+TEST_F(SplitTest, a_new_master_does_not_retain_a_parent_that_a_voter_has_deleted) {
+  cluster_options_.tserver_count = 3;
+  cluster_options_.master.split_tablet_retention = 1min;
+  start_split_cluster();
+  std::vector<SimulatedNode*> followers;
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    if (&node != &find_leader(0)) followers.push_back(&node);
+  }
+  split_table(2);
+  get_simulation().run_for(50s);
+  SimulatedNode& master = cluster_->get_masters().front();
+  const double command_count = master.get_metric("nyala_master_commands_total");
+  wait_until([&] { return master.get_metric("nyala_master_commands_total") > command_count; });
+  // Only the leader receives the command to delete the parent.
+  get_simulation().set_link_blocked(master.get_host_name(), followers[0]->get_host_name(), true);
+  followers[1]->get_machine().cut_power();
+  get_simulation().run_for(500ms);
+  master.get_machine().kill_process();
+  get_simulation().reset_connections(followers[0]->get_host_name());
+  get_simulation().unblock_links();
+  check_ok(followers[1]->start_server());
+  check_ok(master.start_server());
+  get_simulation().run_for(20s);
+  EXPECT_EQ(fetch_status().waiting_replicas_size(), 0);
+  EXPECT_EQ(sum_metric("nyala_tablet_replicas"), 6);
 }
 
 TEST_F(SplitTest, waits_until_every_master_has_the_plan) {

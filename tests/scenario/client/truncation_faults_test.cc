@@ -1,7 +1,5 @@
 // Faults of a producer or of the masters while a truncation or a range drop moves the producer's
 // records.
-#include <gtest/gtest-spi.h>
-
 #include <deque>
 
 #include "protocol/master_conversion.h"
@@ -116,8 +114,7 @@ TEST_P(TimedTruncationFaultTest, writes_and_commits_have_known_outcomes_during_t
 
 INSTANTIATE_TEST_SUITE_P(steps, TimedTruncationFaultTest, testing::Range(0, 20));
 
-// journal/bugs/open/election-in-truncate-makes-resend-unknown.md
-TEST_F(TruncationFaultTest, known_bug_a_master_restart_makes_a_write_in_flight_unknown) {
+TEST_F(TruncationFaultTest, a_write_in_flight_has_a_known_outcome_after_a_master_restart) {
   CreateTable definition = make_count_table(2);
   definition.replication_factor = 1;
   cluster_options_.tserver_count = 1;
@@ -141,8 +138,7 @@ TEST_F(TruncationFaultTest, known_bug_a_master_restart_makes_a_write_in_flight_u
   get_simulation().unblock_links();
   get_simulation().get_machine("client").set_paused(false);
   wait_until([&] { return result_.has_value(); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result_->error.value_or(Error{}).message, ""),
-                          "its earlier outcome is unknown");
+  EXPECT_EQ(result_->error.value_or(Error{}).message, "");
 }
 
 }  // namespace
