@@ -23,7 +23,8 @@ caches, which probably inflates their times. CPU time does not advance virtual t
 | Memory, with its simulated disk | 4.7 MiB | 4.2 MiB |
 | CPU ms per second | 1.0 | 1.6 |
 
-They were left unchanged. The additional bytes name the 25 timestamp proxies, and all servers twice a minute.
+They were left unchanged. The additional bytes name the 25 timestamp proxies, and all servers twice a minute. That list is now sent only when it changes.
+A server that runs a distributed query requested the whole cluster status for its addresses, so 600 of them would have taken the leading master about a minute. It now requests the addresses alone.
 Real processes with 30 replicas each, in one run of 8 s on the same busy machine, agree. Both clusters then took a write and counted its rows.
 
 | Per idle tablet server | 20 servers | 100 servers |
@@ -87,8 +88,5 @@ After one of three racks lost power, at 10 batches a second, the slowest batch t
 ## Next steps
 
 - Passes during repair, balancing and failover still cover every tablet. Balancing also slows down: 15 s after a tenth more servers joined, the emptiest had 60 replicas on 60 servers and 22 on 600.
-- A server that runs a distributed query requests the whole cluster status for its addresses. 600 such requests would take the leading master about a minute. They need a request for addresses alone.
 - Gateways fetch each table's whole routes every 5 s, and sample its statistics by hashing every key.
 - Default tables still start with two tablets per server, up to 512. Whether splits would keep up with a bulk load into fewer is unmeasured.
-
-Commit 652dabef lets a server request only the addresses of the others. It is in the history but not in the tree, because nobody has reviewed its protocol fields.

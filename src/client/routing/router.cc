@@ -324,6 +324,7 @@ void Router::discover_servers() {
   next_discovery_time_ = scheduler_.get_time() + kDiscoveryInterval;
   pb::GetClusterStatusRequest request;
   request.set_accepts_missing_reports(true);
+  request.set_lists_only_addresses(true);
   const auto on_status = [this](const Result<pb::GetClusterStatusResponse>& status) {
     servers_.set_denied_by_masters(!status && status.error().code == ErrorCode::kPermissionDenied);
     if (!status) return;

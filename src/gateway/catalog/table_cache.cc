@@ -128,6 +128,7 @@ void remove_cached_table(TableId id) {
 Result<void> fetch_server_addresses(Duration timeout) {
   pb::GetClusterStatusRequest request;
   request.set_accepts_missing_reports(true);
+  request.set_lists_only_addresses(true);
   ASSIGN_OR_RETURN(const pb::GetClusterStatusResponse status,
                    call_master(get_backend_client(), kGetClusterStatusMethod, request, timeout));
   std::string contents;

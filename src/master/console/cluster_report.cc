@@ -94,6 +94,13 @@ void describe_routes(const Catalog& catalog, const ClusterView& view, const pb::
                    });
 }
 
+void sort_servers(pb::GetClusterStatusResponse& response) {
+  auto& servers = *response.mutable_servers();
+  std::stable_sort(
+      servers.pointer_begin(), servers.pointer_end(),
+      [](const auto* left, const auto* right) { return left->address() < right->address(); });
+}
+
 }  // namespace
 
 void add_tablet_statistics(const TabletView& tablet, pb::TableStatistics& statistics) {
@@ -218,6 +225,27 @@ pb::TabletHealth assess_cluster_health(const Catalog& catalog, const ClusterView
   return health;
 }
 
+pb::GetClusterStatusResponse list_server_addresses(const Catalog& catalog,
+                                                   const ClusterView& view) {
+  pb::GetClusterStatusResponse response;
+  for (const auto& [server_id, record] : catalog.get_servers()) {
+    const bool is_live = view.is_server_live(server_id);
+    const bool has_timestamp_replica =
+        find_member(catalog.get_timestamp_tablet().membership(), server_id) != nullptr;
+    // A server that is being decommissioned may be running, and cut off from this master.
+    if (!is_live && !has_timestamp_replica && !is_server_permanent(record) &&
+        view.is_server_unreachable(server_id)) {
+      continue;
+    }
+    pb::ServerStatus& status = *response.add_servers();
+    status.set_address(record.address());
+    status.set_is_live(is_live);
+    status.set_has_timestamp_replica(has_timestamp_replica);
+  }
+  sort_servers(response);
+  return response;
+}
+
 void describe_servers(const Catalog& catalog, const ClusterView& view, const MasterOptions& options,
                       bool includes_metrics, pb::GetClusterStatusResponse& response) {
   std::map<ServerId, uint32_t> leader_counts;
@@ -262,10 +290,7 @@ void describe_servers(const Catalog& catalog, const ClusterView& view, const Mas
     status.set_relayed_connection_count(server_view.relayed_connection_count);
     if (includes_metrics) *status.mutable_metrics() = server_view.metrics;
   }
-  auto& servers = *response.mutable_servers();
-  std::stable_sort(
-      servers.pointer_begin(), servers.pointer_end(),
-      [](const auto* left, const auto* right) { return left->address() < right->address(); });
+  sort_servers(response);
 }
 
 }  // namespace nyala

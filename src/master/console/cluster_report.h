@@ -17,6 +17,8 @@ pb::GetTableResponse describe_table(const Catalog& catalog, const ClusterView& v
 pb::ListTablesResponse::Entry summarize_table(const Catalog& catalog, const ClusterView& view,
                                               PlacementChecker& placement,
                                               const pb::TableRecord& table);
+/// See GetClusterStatusRequest.lists_only_addresses.
+pb::GetClusterStatusResponse list_server_addresses(const Catalog& catalog, const ClusterView& view);
 
 void add_tablet_statistics(const TabletView& tablet, pb::TableStatistics& statistics);
 void add_tablet_health(const ClusterView& view, PlacementChecker& placement,

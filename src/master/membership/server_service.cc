@@ -84,6 +84,17 @@ void describe_waiting_replicas(const Catalog& catalog, const ClusterView& view,
   describe_tablet(catalog.get_timestamp_tablet());
 }
 
+void add_server_addresses(const Catalog& catalog, uint64_t known_hash,
+                          pb::HeartbeatResponse& response) {
+  auto servers = catalog.get_servers() | std::views::values |
+                 std::views::filter(std::not_fn(&pb::ServerRecord::is_replaced));
+  uint64_t hash = 1;
+  for (const pb::ServerRecord& server : servers) hash = hash_bytes(server.address(), hash);
+  if (hash == known_hash) return;
+  response.set_server_list_hash(hash);
+  for (const pb::ServerRecord& server : servers) response.add_server_addresses(server.address());
+}
+
 }  // namespace
 
 ServerService::ServerService(ServerCore& core, LeaderGate& gate, CatalogReplica& replica,
@@ -280,9 +291,7 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   if (request.is_full_report() ||
       request.sequence() % std::min(catalog.get_servers().size(), kMaxHeartbeatsPerServerList) ==
           0) {
-    for (const pb::ServerRecord& server : catalog.get_servers() | std::views::values) {
-      if (!server.is_replaced()) response.add_server_addresses(server.address());
-    }
+    add_server_addresses(catalog, request.server_list_hash(), response);
   }
   exchange_fences(request, response);
   describe_masters(response);
@@ -324,6 +333,7 @@ void ServerService::get_cluster_status(const pb::GetClusterStatusRequest& reques
       !known && !request.accepts_missing_reports()) {
     return reply(std::unexpected(known.error()));
   }
+  if (request.lists_only_addresses()) return reply(list_server_addresses(catalog, view));
   pb::GetClusterStatusResponse response;
   response.set_cluster_id(catalog.get_cluster_id().value);
   response.set_leader_id(core_.get_server_id().value);

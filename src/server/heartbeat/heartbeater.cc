@@ -148,6 +148,7 @@ void Heartbeater::send_heartbeat() {
   add_disk_space(request);
   request.set_rejects_entries(host.is_disk_full());
   request.set_retired_id_count(retired_id_count_);
+  request.set_server_list_hash(server_list_hash_);
   request.mutable_open_scans()->Add(service_.get_open_scans().begin(),
                                     service_.get_open_scans().end());
   request.set_is_relayed(master_client_.is_relayed());
@@ -304,6 +305,7 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
   core_.set_relay_addresses(
       {response->relay_addresses().begin(), response->relay_addresses().end()});
   if (const auto& addresses = response->server_addresses(); !addresses.empty()) {
+    server_list_hash_ = response->server_list_hash();
     core_.relay_to_tablet_servers(
         [addresses](const Address& target) { return std::ranges::contains(addresses, target); });
   }

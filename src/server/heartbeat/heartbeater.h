@@ -65,6 +65,7 @@ class Heartbeater {
   MonotonicTime timer_deadline_;
   uint64_t sequence_ = 0;
   uint64_t retired_id_count_ = 0;
+  uint64_t server_list_hash_ = 0;
   bool needs_full_report_ = true;
   bool is_master_reachable_ = true;
   bool awaits_timestamp_voters_ = true;

@@ -41,6 +41,7 @@ void PeerFetcher::refresh_servers(Task on_done) {
   if (refresh_waiters_.size() > 1) return;
   pb::GetClusterStatusRequest request;
   request.set_accepts_missing_reports(true);
+  request.set_lists_only_addresses(true);
   member_.get_master_client().send_call(
       kGetClusterStatusMethod, request, kRefreshTimeout,
       [this, &loop](const Result<pb::GetClusterStatusResponse>& response) {

@@ -42,6 +42,36 @@ TEST_F(ScaleTest, an_idle_server_uses_no_more_in_a_larger_cluster) {
   }
 }
 
+TEST_F(ScaleTest, servers_get_the_list_of_all_addresses_only_when_it_changes) {
+  constexpr size_t kServerCount = 66;
+  start_loaded_cluster(kServerCount, 1);
+  run_for(32s);
+  const ClusterUsage idle = measure_usage([&] { run_for(32s); });
+  add_tservers(1);
+  const ClusterUsage changed = measure_usage([&] { run_for(32s); });
+  const size_t list_bytes = kServerCount * get_tserver(0).get_address().size();
+  EXPECT_GT(changed.tservers.received_bytes / (kServerCount + 1),
+            idle.tservers.received_bytes / kServerCount + list_bytes / 2);
+}
+
+TEST_F(ScaleTest, a_request_for_addresses_describes_no_tablet) {
+  start_loaded_cluster(9, 9);
+  get_tserver(0).get_machine().kill_process();
+  run_for(5s);
+  pb::GetClusterStatusRequest request;
+  request.set_lists_only_addresses(true);
+  pb::GetClusterStatusResponse expected;
+  const pb::GetClusterStatusResponse status = get_status();
+  for (const pb::ServerStatus& server : status.servers()) {
+    pb::ServerStatus& added = *expected.add_servers();
+    added.set_address(server.address());
+    added.set_is_live(server.is_live());
+    added.set_has_timestamp_replica(server.has_timestamp_replica());
+  }
+  EXPECT_EQ(check_ok(run_call(kGetClusterStatusMethod, request)).SerializeAsString(),
+            expected.SerializeAsString());
+}
+
 TEST_F(ScaleTest, a_batch_costs_fewer_frames_and_syncs_at_a_higher_rate) {
   constexpr size_t kServerCount = 30;
   constexpr size_t kBatchCount = 100;
