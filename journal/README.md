@@ -6,6 +6,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 ## Design decisions
 
 - [600 servers and 30,000 tablets](design/600-servers.md)
+- [Views instead of corrected cache entries](design/aggregate-views.md)
 - [Percentiles, rankings, unions, JSON and large joins](design/analyst-pushdown.md)
 - [Atomic commits](design/atomic-commits.md)
 - [Backpressure for backlogs and followers](design/backpressure.md)

@@ -1,5 +1,5 @@
 // The CPU time of the benchmark's queries on one server of a profile, during its writes,
-// on one thread. It compares plain cursors, a BlockScan, and a BlockScan with a scan cache at the
+// on one thread. It compares plain cursors, a BlockScan, and views with a scan cache at the
 // same snapshots, and checks that their answers agree. It needs about 3 GB of memory.
 #include <benchmark/benchmark.h>
 
@@ -9,6 +9,7 @@
 
 #include "exec/block_scan.h"
 #include "exec/scan_merger.h"
+#include "exec/view_cache.h"
 #include "shipment_stores.h"
 #include "workload/queries.h"
 
@@ -136,6 +137,25 @@ ScanOutcome run_block_scan(const ShipmentStores& server,
   return {executor.take_partial_result(), counters};
 }
 
+struct Caches {
+  ScanCache entries{{.limit_bytes = size_t{192} << 20}};
+  ViewCache views{{.limit_bytes = size_t{192} << 20}};
+};
+
+/// Includes the build of a view.
+ScanOutcome run_cached_scan(const ShipmentStores& server,
+                            const std::shared_ptr<const CompiledPlan>& plan, Timestamp timestamp,
+                            Caches& caches) {
+  std::vector<VersionedRows*> tablets;
+  tablets.reserve(server.stores.size());
+  for (const auto& store : server.stores) tablets.push_back(store.get());
+  ViewCache::Lookup lookup = caches.views.answer_scan(
+      *plan, {tablets, server.schema.version, timestamp}, /*may_prune_groups=*/true);
+  while (lookup.build != nullptr && !lookup.build->run_step()) continue;
+  if (lookup.partial_result) return {*std::move(lookup.partial_result), lookup.counters};
+  return run_block_scan(server, plan, timestamp, &caches.entries);
+}
+
 std::multiset<std::string> finalize_rows(const ScanPlan& plan, std::string_view partial_result) {
   ScanMerger merger(plan);
   check_ok(merger.add_partial_result(partial_result));
@@ -196,7 +216,7 @@ class DashboardServer {
         scenario.queries_per_second * std::chrono::duration<double>(server_.kBatchInterval).count();
     workload::EventGenerator generator =
         server_.create_generator(profile_.active_share, scenario.is_scattered);
-    ScanCache cache({.limit_bytes = size_t{384} << 20});
+    Caches caches;
     std::map<QueryKind, QuerySamples> samples;
     const size_t batch_count = scenario.duration / ShipmentStores::kBatchInterval;
     double due_query_count = 0;
@@ -213,11 +233,11 @@ class DashboardServer {
         if (kind == QueryKind::kTrack) continue;
         const bool is_compared =
             samples[kind].cached_times.size() % scenario.comparison_interval == 0;
-        run_query(draw_plan(kind, scenario.parameters, next_id), snapshot, cache, is_compared,
+        run_query(draw_plan(kind, scenario.parameters, next_id), snapshot, caches, is_compared,
                   samples[kind]);
       }
     }
-    cache_bytes = cache.get_size_bytes();
+    cache_bytes = caches.entries.get_size_bytes() + caches.views.get_size_bytes();
     return samples;
   }
 
@@ -239,7 +259,7 @@ class DashboardServer {
     return plan;
   }
 
-  void run_query(const ScanPlan& source, Timestamp snapshot, ScanCache& cache, bool is_compared,
+  void run_query(const ScanPlan& source, Timestamp snapshot, Caches& caches, bool is_compared,
                  QuerySamples& samples) {
     const auto plan = check_ok(compile_scan_plan(source, server_.schema));
     ScanOutcome cached;
@@ -247,7 +267,7 @@ class DashboardServer {
     std::string cursor_result;
     std::vector<std::function<void()>> runs{[&] {
       samples.cached_times.push_back(
-          measure_nanoseconds([&] { cached = run_block_scan(server_, plan, snapshot, &cache); }));
+          measure_nanoseconds([&] { cached = run_cached_scan(server_, plan, snapshot, caches); }));
     }};
     if (is_compared) {
       runs.emplace_back([&] {

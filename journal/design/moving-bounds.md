@@ -1,11 +1,13 @@
 # Caching the blocks in which a moving bound lies
 
+[Views](aggregate-views.md) have replaced these margins. Commit fdebf22f has them.
+
 **Problem.** With [corrections](scan-cache-corrections.md), reading blocks was still 45% of the scan threads' time in a cluster with the shape of `dense`, and 60% in `wide`.
 A log of each scan's matches showed why. The window `created_at >= $1` starts inside 3.5 blocks of each tablet, because concurrent loaders interleave their rows, and the constant
 changes every few milliseconds. That is 17% of the window in `dense`, and all of it in `wide`. The guess had been failed corrections: there was none in 8,000 scans.
 
 **Decision.** Those blocks get entries that serve every constant in a *margin* of up to about 512 rows. The column is a further group key within the margin, so the merge that filters groups
-by an `IN` list also applies the bound, and corrections need no change. [scan-cache.md](../../docs/internals/scan-cache.md#moving-bounds) has the rules.
+by an `IN` list also applies the bound, and corrections need no change. [scan-cache.md](../../docs/internals/scan-cache.md) has the rules.
 
 | Option | Result |
 |---|---|

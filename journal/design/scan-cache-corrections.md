@@ -1,9 +1,11 @@
 # Correcting cached aggregates from the undo log
 
+[Views](aggregate-views.md) have replaced these corrections. Commit fdebf22f has them.
+
 **Problem.** One write made a scan read its whole block again. In `dense`, the cache supplied half of the recent rows, and with scattered updates none
 ([query-capacity.md](query-capacity.md)). Between two dashboard queries only a few hundred of 830,000 rows change.
 
-**Decision.** A scan retracts the old versions of the changed rows from an entry and adds the new ones. [scan-cache.md](../../docs/internals/scan-cache.md#corrections) has the rules.
+**Decision.** A scan retracts the old versions of the changed rows from an entry and adds the new ones. [scan-cache.md](../../docs/internals/scan-cache.md) has the rules.
 
 ## Measurements
 

@@ -6,9 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
-#include <vector>
 
-#include "common/data/column_batch.h"
 #include "exec/block_cursor.h"
 
 namespace nyala {
@@ -47,18 +45,6 @@ struct BlockVersion {
 };
 
 /// The blocks of a tablet at one snapshot. Thread-safe. Only find_indexed_blocks reads files.
-/// The rows that differ between two timestamps. An updated row is in both batches.
-struct RowChanges {
-  /// Those of each batch.
-  std::vector<ColumnId> columns;
-  ColumnBatch removed_rows;
-  ColumnBatch added_rows;
-  /// The work so far, and its limit, in units of one history record or one changed row.
-  uint64_t cost = 0;
-  uint64_t max_cost = 0;
-};
-
-/// The blocks of a tablet at one snapshot. Thread-safe. Only read_changes may read a file.
 class BlockDirectory {
  public:
   /// Holds the bytes of the bounds of a kBytes column.
@@ -85,11 +71,6 @@ class BlockDirectory {
                                        std::span<const uint32_t> /*hashes*/) const {
     return ~BlockSet();
   }
-  /// Appends the rows of one block that turn its contents at `origin` into those at the snapshot.
-  /// `origin` is get_timestamp of an earlier or later snapshot that has the rowset. Returns false,
-  /// with unspecified `changes`, if the history is not in memory or costs more than max_cost.
-  virtual Result<bool> read_changes(uint32_t rowset_index, uint32_t block_index, Timestamp origin,
-                                    RowChanges& changes) const = 0;
   /// If `reads_all_keys`, the cursor ignores the selection's keys. It must not outlive this object.
   virtual std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const = 0;
 };

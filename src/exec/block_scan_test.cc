@@ -49,13 +49,15 @@ class BlockScanTest : public ::testing::Test {
 
   /// Compares the result with the reference, and returns the number of rows that entries supplied.
   uint64_t count_cached_rows(const ScanPlan& plan) {
-    std::vector<Row> rows = check_ok(run_scan(
-        plan, table_, {.seed = ++seed_, .block_scan = {{&layout_, &*cache_, &counters_}}}));
+    ScanCounters counters;
+    std::vector<Row> rows = check_ok(
+        run_scan(plan, table_, {.seed = ++seed_, .block_scan = {{&layout_, &*cache_, &counters}}}));
     std::vector<Row> expected = execute_reference(plan, table_.rows).rows;
     std::ranges::sort(rows);
     std::ranges::sort(expected);
     EXPECT_EQ(expected, rows);
-    return counters_.cached_row_count;
+    pruned_block_count_ = counters.pruned_block_count;
+    return counters.cached_row_count;
   }
 
   /// The first scan is recorded, and the second builds the entries.
@@ -64,24 +66,6 @@ class BlockScanTest : public ::testing::Test {
     EXPECT_EQ(0, count_cached_rows(plan));
   }
 
-  void repeat_scan(const ScanPlan& plan, int scan_count) {
-    for (; scan_count > 0; --scan_count) count_cached_rows(plan);
-  }
-
-  void update_cell(size_t row_index, ColumnIndex column, Value value) {
-    Row row = table_.rows[row_index];
-    row[column] = std::move(value);
-    update_rows({{row_index, row}}, table_, layout_);
-  }
-
-  /// Expects that a scan corrects the entries by row_version_count versions, and reads no block.
-  void expect_correction(const ScanPlan& plan, uint64_t row_version_count) {
-    EXPECT_EQ(kRowCount, count_cached_rows(plan));
-    EXPECT_EQ(row_version_count, counters_.corrected_row_count);
-    EXPECT_EQ(0, counters_.scanned_row_count);
-  }
-
-  /// Leaves no history.
   void change_row(size_t row) {
     table_.rows[row][kAmount] = static_cast<int64_t>(seed_);
     layout_.change_times[row / layout_.block_row_count] = layout_.snapshot + 1;
@@ -96,8 +80,7 @@ class BlockScanTest : public ::testing::Test {
   BlockLayout layout_{.tablet_count = 4, .snapshot = make_timestamp(1000s)};
   std::optional<ScanCache> cache_;
   uint64_t seed_ = 0;
-  /// Of the last scan.
-  ScanCounters counters_;
+  uint64_t pruned_block_count_ = 0;
 };
 
 TEST_F(BlockScanTest, hits_with_another_window_and_other_constants) {
@@ -105,9 +88,9 @@ TEST_F(BlockScanTest, hits_with_another_window_and_other_constants) {
     return make_plan({make_comparison(kGreaterOrEqual, get_column(kTime), first_time),
                       make_predicate(kIn, {get_column(kRegion)}, std::move(regions))});
   };
-  repeat_scan(make_dashboard(3201, {"region 1", "region 2"}), 4);
-  EXPECT_EQ(3200, count_cached_rows(make_dashboard(3205, {"region 0", "region 3", "region 4"})));
-  EXPECT_EQ(320, counters_.pruned_block_count);
+  fill_cache(make_dashboard(3201, {"region 1", "region 2"}));
+  EXPECT_EQ(3190, count_cached_rows(make_dashboard(3205, {"region 0", "region 3", "region 4"})));
+  EXPECT_EQ(320, pruned_block_count_);
   EXPECT_EQ(3190, count_cached_rows(make_dashboard(15, {"region 2"})));
   // The token bucket spreads the build of the older rows over two scans.
   EXPECT_GT(count_cached_rows(make_dashboard(15, {"region 3"})), 3190);
@@ -115,143 +98,16 @@ TEST_F(BlockScanTest, hits_with_another_window_and_other_constants) {
   EXPECT_LT(count_cached_rows(make_dashboard(3215, {"region 2"})), 3190);
 }
 
-TEST_F(BlockScanTest, hits_in_the_blocks_of_a_moving_bound) {
-  layout_.block_row_count = 800;
-  for (const ExpressionKind kind : {kLess, kLessOrEqual, kGreater, kGreaterOrEqual}) {
-    const auto make_window = [&](int64_t time) {
-      return make_plan({make_comparison(kind, get_column(kTime), time),
-                        make_predicate(kIn, {get_column(kRegion)}, {"region 2", "region 3"})});
-    };
-    create_cache(1 << 20);
-    advance_snapshot(1min);
-    repeat_scan(make_window(2600), 4);
-    for (const int64_t time : {2560, 2562, 2603, 2998, 3071}) {
-      update_cell(time, kAmount, time);
-      update_cell(time + 5, kTime, time - 1);
-      EXPECT_EQ(kind == kLess || kind == kLessOrEqual ? 3200 : 4000,
-                count_cached_rows(make_window(time)));
-    }
-    for (const int64_t time : {2559, 3072}) {
-      EXPECT_EQ(kind == kLess || kind == kLessOrEqual ? 2400 : 3200,
-                count_cached_rows(make_window(time)));
-    }
-  }
-}
-
-TEST_F(BlockScanTest, rebuilds_an_entry_after_a_change_without_history) {
+TEST_F(BlockScanTest, rebuilds_an_entry_after_a_change_without_the_recent_block) {
   const ScanPlan plan = make_plan();
   fill_cache(plan);
   EXPECT_EQ(kRowCount, count_cached_rows(plan));
   change_row(1234);
-  for (int round = 0; round < 2; ++round) EXPECT_LT(count_cached_rows(plan), kRowCount - 10);
+  EXPECT_LT(count_cached_rows(plan), kRowCount - 10);
   EXPECT_EQ(kRowCount - 10, count_cached_rows(plan));
-  repeat_scan(plan, 8);
+  advance_snapshot(cache_->get_options().min_block_age);
+  EXPECT_EQ(kRowCount - 10, count_cached_rows(plan));
   EXPECT_EQ(kRowCount, count_cached_rows(plan));
-}
-
-TEST_F(BlockScanTest, corrects_counts_and_sums_as_groups_appear_and_disappear) {
-  const ScanPlan plan = make_plan({make_predicate(kIn, {get_column(kRegion)}, {"region 0"})});
-  fill_cache(plan);
-  const std::vector<std::pair<ColumnIndex, Value>> updates{
-      {kAmount, int64_t{-5}}, {kStatus, int64_t{7}}, {kAmount, {}}, {kAmount, int64_t{0}},
-      {kRegion, "region 1"},  {kRegion, "region 0"}, {kStatus, {}}, {kStatus, int64_t{1}}};
-  for (const auto& [column, value] : updates) {
-    update_cell(1235, column, value);
-    expect_correction(plan, 2);
-    expect_correction(plan, 0);
-  }
-}
-
-TEST_F(BlockScanTest, retracts_from_sums_that_exceed_64_bits) {
-  const ScanPlan plan = make_plan();
-  fill_cache(plan);
-  for (const int64_t amount : {INT64_MAX, INT64_MIN, int64_t{1}}) {
-    for (const size_t row : {0, 3, 6}) update_cell(row, kAmount, amount);
-    expect_correction(plan, 6);
-  }
-}
-
-TEST_F(BlockScanTest, reads_a_group_again_only_if_it_loses_its_extreme) {
-  for (Row& row : table_.rows) row[kStatus] = std::get<int64_t>(row[kTime]) % 9;
-  ScanPlan plan = make_plan();
-  plan.aggregates = {{AggregateKind::kMin, get_column(kAmount)},
-                     {AggregateKind::kMax, get_column(kAmount)}};
-  table_.rows[0][kAmount] = int64_t{-10};
-  table_.rows[9][kAmount] = int64_t{-1};
-  fill_cache(plan);
-  for (const int64_t amount : {-2, 2000, 3000}) {
-    update_cell(9, kAmount, amount);
-    expect_correction(plan, 2);
-  }
-  for (const size_t row : {9, 0}) {
-    update_cell(row, kAmount, {});
-    EXPECT_EQ(kRowCount, count_cached_rows(plan));
-    EXPECT_GT(counters_.scanned_row_count, 0);
-    expect_correction(plan, 0);
-  }
-}
-
-TEST_F(BlockScanTest, reverts_an_entry_for_an_earlier_snapshot_without_replacing_it) {
-  const ScanPlan plan = make_plan();
-  fill_cache(plan);
-  Table other_table = table_;
-  Timestamp other_snapshot = layout_.snapshot;
-  update_cell(77, kAmount, int64_t{-1});
-  for (const uint64_t row_version_count : {2, 2, 0, 2}) {
-    expect_correction(plan, row_version_count);
-    std::swap(table_, other_table);
-    std::swap(layout_.snapshot, other_snapshot);
-  }
-}
-
-TEST_F(BlockScanTest, corrects_an_entry_that_a_later_scan_finds_valid_again_during_the_lookup) {
-  const ScanPlan plan = make_plan();
-  fill_cache(plan);
-  const Row cached_row = table_.rows[0];
-  update_cell(0, kAmount, int64_t{-1});
-  Table later_table = table_;
-  BlockLayout later_layout = layout_;
-  update_rows({{0, cached_row}}, later_table, later_layout);
-  layout_.after_read_versions = [&] {
-    if (std::exchange(layout_.change_times, later_layout.change_times) == later_layout.change_times)
-      return;
-    check_ok(run_scan(plan, later_table, {.block_scan = {{&later_layout, &*cache_}}}));
-  };
-  expect_correction(plan, 2);
-}
-
-TEST_F(BlockScanTest, adds_rows_to_a_distinct_count_but_does_not_retract_them) {
-  ScanPlan plan = make_plan({make_comparison(kGreater, get_column(kStatus), int64_t{0})});
-  plan.aggregates = {{AggregateKind::kCountDistinct, get_column(kTime)}};
-  fill_cache(plan);
-  update_cell(3, kStatus, int64_t{1});
-  expect_correction(plan, 2);
-  update_cell(3, kStatus, int64_t{0});
-  EXPECT_LT(count_cached_rows(plan), kRowCount);
-}
-
-TEST_F(BlockScanTest, does_not_correct_an_entry_with_a_group_for_every_few_rows) {
-  cache_.emplace(ScanCacheOptions{.limit_bytes = 16 << 20});
-  layout_.block_row_count = kRowCount;
-  ScanPlan plan = make_plan();
-  plan.projections.push_back(get_column(kAmount));
-  fill_cache(plan);
-  expect_correction(plan, 0);
-  update_cell(0, kAmount, int64_t{1});
-  EXPECT_EQ(0, count_cached_rows(plan));
-}
-
-TEST_F(BlockScanTest, raises_the_error_of_an_updated_row_only_while_it_exists) {
-  ScanPlan plan = make_plan();
-  plan.aggregates[1].argument =
-      make_operation(kAdd, kInteger, {get_column(kAmount), get_column(kTime)});
-  fill_cache(plan);
-  update_cell(5, kAmount, INT64_MAX);
-  const auto result = run_scan(plan, table_, {.block_scan = {{&layout_, &*cache_}}});
-  ASSERT_FALSE(result);
-  EXPECT_EQ(ErrorCode::kNumericOverflow, result.error().code);
-  update_cell(5, kAmount, int64_t{1});
-  EXPECT_GT(count_cached_rows(plan), 0);
 }
 
 TEST_F(BlockScanTest, does_not_serve_a_snapshot_before_the_last_change) {

@@ -202,34 +202,41 @@ std::map<size_t, Row> draw_updates(const Table& table, Random& random) {
   return rows;
 }
 
-void check_cached_scan(const ScanPlan& plan, const Table& table, const BlockLayout& layout,
-                       ScanCache& cache, Random& random) {
-  const ReferenceResult expected = execute_reference(plan, table.rows);
-  check_result(plan, run_scan(plan, table, {.seed = random(), .block_scan = {{&layout, &cache}}}),
-               expected, /*may_prune_error=*/!expected.has_output_error);
+ViewCacheOptions draw_view_options(Random& random) {
+  return {.limit_bytes = size_t{1} << (20 + random.draw_below(6)),
+          .first_build_scan = 1,
+          .margin_row_count = uint64_t{1} << random.draw_below(9),
+          .pruning_mode = exec::PruningMode::kAlways};
 }
 
-/// Updates rows under the entries of `cache`, and scans the new snapshots and then an earlier one.
-void check_corrections(const ScanPlan& plan, Table table, BlockLayout layout, ScanCache& cache,
-                       Random& random) {
+void check_view_scan(const ScanPlan& plan, const Table& table, const BlockLayout& layout,
+                     ViewCache& views, Random& random) {
+  const ReferenceResult expected = execute_reference(plan, table.rows);
+  const BlockScanSetup setup{.layout = &layout, .views = &views};
+  check_result(plan, run_scan(plan, table, {.seed = random(), .block_scan = setup}), expected,
+               /*may_prune_error=*/!expected.has_output_error);
+}
+
+/// Updates rows under a view, and scans the new snapshots and then an earlier one.
+void check_view_updates(const ScanPlan& plan, Table table, BlockLayout layout, Random& random) {
+  ViewCache views(draw_view_options(random));
   constexpr int kUpdateCount = 4;
   for (int round = 0; round <= kUpdateCount; ++round) {
-    SCOPED_TRACE(fmt::format("correction_round={}", round));
+    SCOPED_TRACE(fmt::format("update_round={}", round));
     if (round < kUpdateCount) {
       update_rows(draw_updates(table, random), table, layout);
     } else {
       std::tie(layout.snapshot, table.rows) =
           *std::next(layout.history.begin(), 1 + random.draw_below(kUpdateCount - 1));
     }
-    check_cached_scan(plan, table, layout, cache, random);
+    check_view_scan(plan, table, layout, views, random);
   }
 }
 
 /// Adds one or two bounds to the plan's filter, and moves them between scans while rows change.
-void check_moving_bounds(ScanPlan plan, Table table, BlockLayout layout,
-                         const ScanCacheOptions& options, Random& random) {
+void check_moving_bounds(ScanPlan plan, Table table, BlockLayout layout, Random& random) {
   using enum ExpressionKind;
-  ScanCache cache(options);
+  ViewCache views(draw_view_options(random));
   std::vector<Expression> conjuncts;
   const size_t bound_count = 1 + random.draw_below(2);
   while (conjuncts.size() < bound_count) {
@@ -251,9 +258,9 @@ void check_moving_bounds(ScanPlan plan, Table table, BlockLayout layout,
       const Row& row = table.rows[(first_row + random.draw_below(4)) % table.rows.size()];
       bound.arguments[1].values[0] = row[bound.arguments[0].column.value - 1];
     }
-    if (round > 4) update_rows(draw_updates(table, random), table, layout);
+    if (round > 1) update_rows(draw_updates(table, random), table, layout);
     SCOPED_TRACE(fmt::format("bound_round={} {}", round, format_plan(plan)));
-    check_cached_scan(plan, table, layout, cache, random);
+    check_view_scan(plan, table, layout, views, random);
   }
 }
 
@@ -273,8 +280,7 @@ bool check_plan(const ScanPlan& plan, const Table& table, Random& random) {
   Random cache_random(table.rows.size() + format_plan(plan).size());
   ScanCache cache({.limit_bytes = size_t{1} << (16 + cache_random.draw_below(12)),
                    .min_block_age = {},
-                   .entry_row_count = 1 + cache_random.draw_below(table.rows.size() + 1),
-                   .margin_row_count = uint64_t{2} << cache_random.draw_below(8)});
+                   .entry_row_count = 1 + cache_random.draw_below(table.rows.size() + 1)});
   const BlockLayout layout{.block_row_count = 1 + table.rows.size() / 20, .tablet_count = 2};
   for (int round = 0; round < (plan.is_aggregation ? 4 : 1); ++round) {
     SCOPED_TRACE(fmt::format("cache_round={}", round));
@@ -283,8 +289,9 @@ bool check_plan(const ScanPlan& plan, const Table& table, Random& random) {
                  expected, /*may_prune_error=*/!expected.has_output_error);
   }
   if (plan.is_aggregation && !table.rows.empty() && table.rows.size() <= kMaxUpdatedTableRowCount) {
-    check_corrections(plan, table, layout, cache, cache_random);
-    check_moving_bounds(plan, table, layout, cache.get_options(), cache_random);
+    const BlockLayout view_layout{.block_row_count = layout.block_row_count};
+    check_view_updates(plan, table, view_layout, cache_random);
+    check_moving_bounds(plan, table, view_layout, cache_random);
   }
   return !has_error;
 }

@@ -1,6 +1,7 @@
 #include "exec/scan_executor.h"
 
 #include "common/check.h"
+#include "exec/aggregate/aggregate_input.h"
 #include "exec/aggregate/aggregation_state.h"
 #include "exec/expression/batch_evaluator.h"
 #include "exec/plan/block_filter.h"
@@ -122,23 +123,6 @@ class ScanExecutor::Implementation {
     return {};
   }
 
-  Result<void> evaluate_input(const CompiledAggregate& aggregate, AggregateInput& input) {
-    const RowSet& rows = evaluator_.get_selected_rows();
-
-    input.rows = rows;
-    if (aggregate.filter) {
-      ASSIGN_OR_RETURN(input.rows, evaluator_.find_true_rows(*aggregate.filter, rows));
-    }
-    if (aggregate.argument && !input.rows.is_empty()) {
-      ASSIGN_OR_RETURN(
-          input.values,
-          evaluator_.evaluate_node(*aggregate.argument, aggregate.filter ? input.rows : rows));
-      input.rows.remove_rows(input.values.null_bitmap);
-    }
-    input.is_restricted = aggregate.filter || input.values.null_bitmap != nullptr;
-    return {};
-  }
-
   Result<void> aggregate_rows(BlockCursor& cursor) {
     // Without groups each column is read once, so copying its selected rows would not pay.
     const RowSet& rows = evaluator_.get_selected_rows();
@@ -156,7 +140,7 @@ class ScanExecutor::Implementation {
         continue;
       }
       AggregateInput input;
-      RETURN_IF_ERROR(evaluate_input(aggregate, input));
+      RETURN_IF_ERROR(evaluate_aggregate_input(aggregate, evaluator_, input));
       RETURN_IF_ERROR(aggregation_->add_input(index, input, rows, evaluator_.get_arena()));
     }
     return aggregation_->finish_batch();

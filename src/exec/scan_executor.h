@@ -44,7 +44,7 @@ struct ScanCounters {
   uint64_t scanned_row_count = 0;  ///< In blocks that were not pruned.
   uint64_t matched_row_count = 0;
   uint64_t cached_row_count = 0;     ///< In blocks that cache entries replaced.
-  uint64_t corrected_row_count = 0;  ///< Row versions that were added to entries or retracted.
+  uint64_t corrected_row_count = 0;  ///< Row versions that were added to views or retracted.
 };
 
 /// Accumulates the result of any number of cursors. One thread uses it at a time, and that thread

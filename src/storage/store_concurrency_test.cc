@@ -124,7 +124,9 @@ class ConcurrentRun {
       }
       ASSERT_TRUE(
           are_contents_equal(read_model(model_, schema, timestamp, selection), check_ok(actual)));
-      if (const Result<void> checked = aggregations.check_snapshot(**snapshot, [] {}); !checked) {
+      if (const Result<void> checked =
+              aggregations.check_snapshot(*store_, timestamp, **snapshot, [] {});
+          !checked) {
         EXPECT_EQ(ErrorCode::kSchemaMismatch, checked.error().code);
         EXPECT_NE(schema.version, store_->get_schema()->version);
       }

@@ -361,10 +361,11 @@ class ModelRun {
   void check_aggregations() {
     const Timestamp timestamp = random_.draw_bool(0.7) ? now_ : draw_servable_timestamp();
     last_read_time_ = std::max(last_read_time_, timestamp);
-    check_ok(aggregations_.check_snapshot(*check_ok(store_->open_snapshot(timestamp)), [this] {
-      if (random_.draw_bool(0.02)) write_rows();
-      evict_at_random();
-    }));
+    check_ok(aggregations_.check_snapshot(*store_, timestamp,
+                                          *check_ok(store_->open_snapshot(timestamp)), [this] {
+                                            if (random_.draw_bool(0.02)) write_rows();
+                                            evict_at_random();
+                                          }));
   }
 
   void check_selection(const OpenSnapshot& open, const RowSelection& selection) {

@@ -97,6 +97,9 @@ struct StoreState final : CacheMember {
   /// `live` serves the snapshots from this timestamp on.
   Timestamp last_merge_time ABSL_GUARDED_BY(mutex);
   RowsetList retired ABSL_GUARDED_BY(mutex);
+  /// No rowset that has left `retired` has a later write. One that was created and merged at the
+  /// same timestamp serves no snapshot, and so leaves within the history window.
+  Timestamp last_rowset_discard_time ABSL_GUARDED_BY(mutex);
 
   HistoryPolicy policy ABSL_GUARDED_BY(mutex);
   TimestampSet servable ABSL_GUARDED_BY(mutex);

@@ -5,6 +5,7 @@
 #include "storage/maintenance/merge.h"
 #include "storage/maintenance/recovery.h"
 #include "storage/maintenance/scrub.h"
+#include "storage/read/block_changes.h"
 #include "storage/read/snapshot.h"
 #include "storage/write/operation_applier.h"
 #include "storage/write/operation_evaluator.h"
@@ -56,6 +57,22 @@ std::shared_ptr<RowsetVersion> get_version_at(const StoreState& state, Timestamp
   Rowset* tail = state.live->get_tail();
   return std::make_shared<RowsetVersion>(
       std::move(rowsets), tail != nullptr && tail->is_visible_at(timestamp) ? tail : nullptr);
+}
+
+Result<void> check_snapshot(const StoreState& state, Timestamp timestamp)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
+  if (state.failure != nullptr) return std::unexpected(*state.failure);
+  const Timestamp log_time = state.timestamps.get_log_time();
+  if (state.servable.is_kept(timestamp, state.policy, log_time)) return {};
+  return make_error(ErrorCode::kSnapshotTooOld,
+                    "open_snapshot: timestamp={} is not leased and is below horizon={}", timestamp,
+                    state.servable.apply_policy(state.policy, log_time).horizon);
+}
+
+Result<void> check_schema_version(const Schema& schema, uint32_t expected_version) {
+  if (schema.version == expected_version) return {};
+  return make_error(ErrorCode::kSchemaMismatch, "the store has schema version {}, expected {}",
+                    schema.version, expected_version);
 }
 
 class Store final : public TabletStore {
@@ -141,16 +158,28 @@ class Store final : public TabletStore {
   Result<std::shared_ptr<const TabletSnapshot>> open_snapshot(Timestamp timestamp) override {
     const StoreState& state = *state_;
     const StoreLock lock(state.mutex);
-    if (state.failure != nullptr) return std::unexpected(*state.failure);
-    const Timestamp log_time = state.timestamps.get_log_time();
-    if (!state.servable.is_kept(timestamp, state.policy, log_time)) {
-      return make_error(ErrorCode::kSnapshotTooOld,
-                        "open_snapshot: timestamp={} is not leased and is below horizon={}",
-                        timestamp, state.servable.apply_policy(state.policy, log_time).horizon);
-    }
+    RETURN_IF_ERROR(check_snapshot(state, timestamp));
     const Timestamp store_timestamp = state.timestamps.map_timestamp(timestamp);
     return std::make_shared<Snapshot>(state_, get_version_at(state, store_timestamp),
                                       store_timestamp);
+  }
+
+  uint64_t get_instance_id() const override { return instance_id_; }
+
+  Result<void> read_changes(uint32_t schema_version, Timestamp origin, Timestamp target,
+                            RowChanges& changes) override {
+    StoreState& state = *state_;
+    StoreLock lock(state.mutex);
+    RETURN_IF_ERROR(check_schema_version(state.layout->get_schema(), schema_version));
+    RETURN_IF_ERROR(check_snapshot(state, target));
+    return read_row_changes(state, lock, origin, target, changes);
+  }
+
+  Result<std::unique_ptr<BlockDirectory>> open_directory(uint32_t schema_version,
+                                                         Timestamp timestamp) override {
+    ASSIGN_OR_RETURN(const auto snapshot, open_snapshot(timestamp));
+    RETURN_IF_ERROR(check_schema_version(snapshot->get_schema(), schema_version));
+    return snapshot->open_directory({});
   }
 
   void prefetch_metadata(size_t depth, std::span<const ColumnId> columns) const override {
@@ -214,6 +243,7 @@ class Store final : public TabletStore {
 
  private:
   const std::shared_ptr<StoreState> state_;
+  const uint64_t instance_id_ = allocate_unique_id();
   ScrubPosition scrub_position_;
   MemoryCharge caller_charge_{state_->accounts.caller_buffers};
 };

@@ -16,6 +16,7 @@
 #include "common/ids.h"
 #include "exec/block_cursor.h"
 #include "exec/block_directory.h"
+#include "exec/versioned_rows.h"
 #include "io/environment.h"
 
 namespace nyala {
@@ -234,7 +235,7 @@ class OperationEvaluator {
 /// Snapshots and jobs may outlive the store. Destroying the store writes nothing. To delete it,
 /// wait for its maintenance operation, destroy it and remove the directory; snapshots that are
 /// still open then return the right rows or an error.
-class TabletStore {
+class TabletStore : public VersionedRows {
  public:
   /// Creates an empty store in memory, without a file operation. The first flush creates
   /// `directory`, which must be absent or empty, and makes the store durable.
@@ -257,8 +258,6 @@ class TabletStore {
   static Result<void> clone_store(
       StorageContext& context, const std::string& source_directory, const std::string& directory,
       const std::function<Result<FlushMark>(const FlushMark&)>& convert_mark);
-
-  virtual ~TabletStore() = default;
 
   // Writer methods.
 

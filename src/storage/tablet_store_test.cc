@@ -144,11 +144,10 @@ TEST_F(TabletStoreTest, reads_the_changes_of_contained_rows_while_their_history_
   write_rows(kDelete, {2, 3});
 
   using KeyLists = std::pair<std::vector<int64_t>, std::vector<int64_t>>;
-  const auto read_changed_keys = [&](Timestamp from, Timestamp to) -> std::optional<KeyLists> {
+  const auto read_changed_keys = [&](Timestamp from, Timestamp to) {
     const ColumnBatch rows{.columns = {2, Column({TypeKind::kInt64})}};
     RowChanges changes{{kKeyColumn, kNumberColumn}, rows, rows, 0, /*max_cost=*/100};
-    const auto directory = check_ok(store_->open_snapshot(to))->open_directory({});
-    if (!check_ok(directory->read_changes(0, 0, from, changes))) return std::nullopt;
+    check_ok(store_->read_changes(store_->get_schema()->version, from, to, changes));
     const auto list_keys = [](const ColumnBatch& batch) {
       return std::ranges::to<std::vector>(batch.columns[0].get_int64_values());
     };
@@ -157,7 +156,7 @@ TEST_F(TabletStoreTest, reads_the_changes_of_contained_rows_while_their_history_
   EXPECT_EQ(KeyLists({1, 2, 3}, {1}), read_changed_keys(origin, now_));
   EXPECT_EQ(KeyLists({1}, {1, 2, 3}), read_changed_keys(now_, origin));
   flush_store();
-  EXPECT_EQ(std::nullopt, read_changed_keys(origin, now_));
+  EXPECT_EQ(KeyLists({1, 2, 3}, {1}), read_changed_keys(origin, now_));
 }
 
 TEST_F(TabletStoreTest, intermediate_versions_of_a_string_take_no_memory) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "exec/cache/scan_cache.h"
+#include "exec/view_cache.h"
 #include "server/server.h"
 #include "storage/tablet_store.h"
 #include "tserver/maintenance/maintenance_policy.h"
@@ -21,8 +22,9 @@ struct TabletServerOptions {
   MaintenanceOptions maintenance;
   /// 0 turns the scan cache off. The default is 1/32 of the memory limit, and the maximum is 1/8.
   std::optional<size_t> scan_cache_bytes;
-  /// Its limit_bytes is ignored.
+  /// Their limit_bytes are ignored: each gets half of scan_cache_bytes.
   ScanCacheOptions scan_cache;
+  ViewCacheOptions view_cache;
   /// Reads and writes that take this long are logged.
   Duration slow_request_threshold = SlowRequestLog::kDefaultThreshold;
   /// Returns the resident size of the process. Null where that says nothing about this server, as

@@ -22,6 +22,7 @@ struct TabletServerMetrics {
   prometheus::Counter& pruned_blocks;
   prometheus::Counter& scan_cache_hit_rows;
   prometheus::Counter& scan_cache_corrected_rows;
+  prometheus::Counter& view_builds;
   prometheus::Counter& scan_cpu_seconds;
   prometheus::Counter& warming_scans;
   prometheus::Counter& cancelled_scans;

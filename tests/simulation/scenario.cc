@@ -35,6 +35,8 @@ void draw_servers(Random& random, Scenario& scenario) {
   scenario.tablet_server.storage.max_rowset_row_count =
       draw_element<size_t>(random, {1, 1, 4, 64}) * scenario.tablet_server.storage.rows_per_block;
   scenario.tablet_server.scan_cache = {.min_block_age = 0s, .entry_row_count = 1};
+  scenario.tablet_server.view_cache = {
+      .first_build_scan = draw_element<uint32_t>(random, {1, 1, 4}), .margin_row_count = 256};
   scenario.tablet_server.maintenance.flush_threshold_bytes =
       draw_element<size_t>(random, {4 << 10, 32 << 10, 1 << 20});
   scenario.tablet_server.maintenance.max_unflushed_age = draw_element<Duration>(random, {1s, 2min});

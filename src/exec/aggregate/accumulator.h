@@ -54,10 +54,6 @@ class Accumulator {
   /// Adds such a state, whose group i + 1 is groups[i] here, which may be 0 or repeat. Malformed
   /// input fails `reader`.
   virtual Result<void> merge_state(ByteReader& reader, std::span<const uint32_t> groups) = 0;
-  /// The inverse of merge_state, for the accumulators of counts and exact sums.
-  virtual void subtract_state(ByteReader& reader, std::span<const uint32_t> groups) {
-    std::unreachable();
-  }
 
   /// Appends the result of each of `groups`, and NULL for group 0.
   virtual Result<void> append_results(std::span<const uint32_t> groups, Column& column) const = 0;

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "common/check.h"
 #include "exec/expression/operand_operations.h"
 #include "exec/plan/plan_validation.h"
 #include "exec/result/partial_format.h"
@@ -49,7 +50,8 @@ const uint32_t* restrict_groups(const uint32_t* row_groups, AggregateInput& inpu
   return static_cast<const uint32_t*>(compacted_groups);
 }
 
-/// Returns the index of a count of all rows, if `aggregate` counts the values of an expression.
+}  // namespace
+
 std::optional<size_t> find_total_count(const ScanPlan& plan, const Aggregate& aggregate) {
   if (aggregate.kind != AggregateKind::kCount || !aggregate.argument || aggregate.filter) return {};
   const auto total = std::ranges::find_if(
@@ -57,8 +59,6 @@ std::optional<size_t> find_total_count(const ScanPlan& plan, const Aggregate& ag
   if (total == plan.aggregates.end()) return {};
   return total - plan.aggregates.begin();
 }
-
-}  // namespace
 
 void AggregationState::AggregateState::flag_groups(std::span<const uint32_t> groups,
                                                    size_t first_new_group, bool covers_new_groups) {
@@ -214,6 +214,18 @@ Result<void> AggregationState::merge_state(ByteReader& reader) {
   RETURN_IF_ERROR(check_reader(reader));
   if (pruning_record_) pruning_record_->merge_record(reader, groups, grouping_.get_group_count());
   return merge_aggregates(reader, groups, first_new_group);
+}
+
+Result<void> AggregationState::merge_filtered_result(std::string_view partial_result,
+                                                     std::span<const KeyFilter> filters) {
+  // An empty pruning record does not depend on the groups.
+  NYALA_CHECK(!pruning_record_ || pruning_record_->is_empty());
+  ByteReader reader(partial_result);
+  NYALA_CHECK(reader.read_fixed<uint8_t>() == kPartialFormatVersion);
+  const size_t first_new_group = grouping_.get_group_count() + 1;
+  RETURN_IF_ERROR(merge_aggregates(reader, grouping_.merge_keys(reader, filters), first_new_group));
+  RETURN_IF_ERROR(check_reader(reader));
+  return check_memory_limit();
 }
 
 Result<void> AggregationState::merge_aggregates(ByteReader& reader,

@@ -28,24 +28,9 @@ constexpr bool is_worth_compacting(size_t row_count, size_t batch_size) {
   return 8 * row_count < 7 * batch_size;
 }
 
-/// The aggregates that tell what a retraction leaves of a group.
-struct RetractionCounts {
-  /// The index of a count of all rows.
-  size_t row_count_index = 0;
-  /// By aggregate: for an exact sum, the index of the count of its values.
-  std::vector<std::optional<size_t>> value_count_indexes;
-};
-
-/// Appends those of the counts that `plan` lacks. The state of its other aggregates is unaffected.
-/// Returns nothing unless every aggregate is a count, an exact sum or an extreme.
-std::optional<RetractionCounts> add_retraction_counts(ScanPlan& plan);
-
-/// Groups whose state does not follow from their previous state and their changed rows.
-struct InvalidGroups {
-  ColumnBatch keys;
-  /// The rows that they have after the changes.
-  uint64_t row_count = 0;
-};
+/// Returns the index of a count of all rows, if `aggregate` counts the values of an expression. Its
+/// state is then the number of NULLs.
+std::optional<size_t> find_total_count(const ScanPlan& plan, const Aggregate& aggregate);
 
 /// A batch with few key combinations is split into one row set each, which the accumulators reduce
 /// with SIMD. Otherwise every row is mapped to its group, and added to it by a scalar loop.
@@ -73,15 +58,10 @@ class AggregationState final : public ResultState {
   bool is_result_exact(std::optional<ColumnBatch>& candidate_keys) const;
 
   /// Merges the groups of a trusted partial result that pass `filters`. Its plan has one further
-  /// key for each filter, may have further aggregates, and has no allows_group_pruning. Requires
+  /// key for each filter, and no allows_group_pruning. Requires
   /// that no group has been dropped.
   Result<void> merge_filtered_result(std::string_view partial_result,
                                      std::span<const KeyFilter> filters);
-  /// Adds the rows of `added` and retracts those of `removed`, which must be some of this state's.
-  /// All three have one plan, and it empties the arguments. If the plan has keys, it drops the
-  /// groups that become empty, and the invalid ones, which the caller must aggregate again.
-  Result<InvalidGroups> apply_changes(AggregationState& added, AggregationState& removed,
-                                      const RetractionCounts& counts);
 
   size_t get_group_count() const { return grouping_.get_group_count(); }
   Result<ColumnBatch> take_result() override;
@@ -127,11 +107,6 @@ class AggregationState final : public ResultState {
   /// Grouping::merge_keys, which added the groups from first_new_group on.
   Result<void> merge_aggregates(ByteReader& reader, std::span<const uint32_t> groups,
                                 size_t first_new_group);
-  /// These two take the state of `other`, and return the local number of each of its groups.
-  Result<std::vector<uint32_t>> add_groups(AggregationState& other);
-  Result<std::vector<uint32_t>> subtract_groups(AggregationState& other);
-  /// Returns the results of the kMin and kMax aggregates in `groups`.
-  Result<ColumnBatch> compute_extremes(std::span<const uint32_t> groups) const;
 
   Result<void> append_output(size_t output_index, std::span<const uint32_t> groups,
                              Column& column) const;

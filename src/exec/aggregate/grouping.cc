@@ -30,12 +30,8 @@ void filter_groups(ByteReader& reader, const KeyFilter& filter, size_t group_cou
   const Operand null_flags = read_integers(reader, group_count);
   const Operand codes = read_integers(reader, group_count);
   for (size_t index = 0; index < group_count; ++index) {
-    const bool is_null = null_flags.get_integer(index) != 0;
-    const int64_t code = codes.get_integer(index);
-    const bool is_accepted = filter.accepted_range
-                                 ? is_null || filter.accepted_range->contains_bounds({code, code})
-                                 : !is_null && std::ranges::contains(accepted_codes, code);
-    if (!is_accepted) {
+    if (null_flags.get_integer(index) != 0 ||
+        !std::ranges::contains(accepted_codes, codes.get_integer(index))) {
       accepted_groups[index / kWordBits] &= ~(uint64_t{1} << index % kWordBits);
     }
   }
@@ -122,6 +118,38 @@ void Grouping::keep_groups(std::span<const uint32_t> groups) {
   index_.emplace(keys_.size(), memory_limit_bytes_);
   ByteReader unused_reader("");
   add_keys(source_keys, groups.size(), unused_reader);
+}
+
+void Grouping::keep_accepted_groups(size_t key_index, const KeyFilter& filter,
+                                    std::vector<uint32_t>& groups) const {
+  const GroupIndex::KeyColumn& column = index_->get_key_column(key_index);
+  std::erase_if(groups, [&](uint32_t group) {
+    const int64_t code = column.values[group];
+    const auto is_match = [&](const Value& value) {
+      const auto* string = std::get_if<std::string>(&value);
+      return string != nullptr ? *string == keys_[key_index].encoder.get_string(code)
+                               : std::get<int64_t>(value) == code;
+    };
+    return column.null_flags[group] != 0 || std::ranges::none_of(filter.accepted_values, is_match);
+  });
+}
+
+void Grouping::write_keys(std::span<const uint32_t> groups, ByteWriter& writer) const {
+  if (!index_) return;
+  writer.write_varint(groups.size());
+  for (size_t index = 0; index < keys_.size(); ++index) {
+    const GroupIndex::KeyColumn& column = index_->get_key_column(index);
+    keys_[index].encoder.write_interned(writer);
+    if (!column.has_nulls) {
+      write_constant_integers(writer, 0);
+      write_group_integers(writer, groups, [&](uint32_t group) { return column.values[group]; });
+      continue;
+    }
+    write_group_integers(writer, groups, [&](uint32_t group) { return column.null_flags[group]; });
+    write_group_integers(writer, groups, [&](uint32_t group) {
+      return column.null_flags[group] != 0 ? column.bounds.min : column.values[group];
+    });
+  }
 }
 
 void Grouping::take_keys(ByteWriter& writer) {

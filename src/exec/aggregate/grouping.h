@@ -17,8 +17,6 @@ namespace nyala::exec {
 struct KeyFilter {
   Type type;
   std::span<const Value> accepted_values;
-  /// If set, the filter accepts these integers and NULL instead.
-  std::optional<Bounds> accepted_range;
 };
 
 /// Groups are numbered as in GroupIndex. Without keys, group 1 exists and is the only one.
@@ -41,6 +39,11 @@ class Grouping {
 
   /// Removes all but the ascending `groups`, which become groups 1 and up. Requires keys.
   void keep_groups(std::span<const uint32_t> groups);
+  /// Removes those of `groups` whose key at key_index fails `filter`.
+  void keep_accepted_groups(size_t key_index, const KeyFilter& filter,
+                            std::vector<uint32_t>& groups) const;
+  /// Writes the keys of `groups`, in the format of take_keys.
+  void write_keys(std::span<const uint32_t> groups, ByteWriter& writer) const;
   /// Writes the keys of every group, and removes the groups.
   void take_keys(ByteWriter& writer);
   /// Adds such keys, and returns the local group of each. Malformed input fails `reader`. The

@@ -23,6 +23,8 @@ class KeyEncoder {
   /// Returns kIntegers with the same NULLs.
   Operand encode_values(const Operand& values, const RowSet& rows, ScratchArena& arena);
   void append_decoded(int64_t code, Column& column) const;
+  /// Requires a code of a string.
+  std::string_view get_string(int64_t code) const { return pool_.get_string(code); }
   /// Forgets all values but those of `codes`, which it replaces by their new codes. 0 stays 0.
   void keep_codes(std::span<int64_t> codes);
 

@@ -52,12 +52,6 @@ class CountAccumulator final : public Accumulator {
     return {};
   }
 
-  void subtract_state(ByteReader& reader, std::span<const uint32_t> groups) override {
-    const Operand counts = read_integers(reader, groups.size());
-    for (size_t row = 0; row < groups.size(); ++row)
-      counts_[groups[row]] -= counts.get_integer(row);
-  }
-
   Result<void> append_results(std::span<const uint32_t> groups, Column& column) const override {
     std::ranges::transform(groups, column.extend_int64(groups.size()).begin(),
                            [&](uint32_t group) { return counts_[group]; });
@@ -81,10 +75,6 @@ struct [[gnu::packed]] WideSum {
   void add_sum(WideSum other) {
     low += other.low;
     high += other.high + (low < other.low ? 1 : 0);
-  }
-  void subtract_sum(WideSum other) {
-    high -= other.high + (low < other.low ? 1 : 0);
-    low -= other.low;
   }
   double convert_to_double() const {
     // With a signed low part, the high part of a small negative sum is 0, and nothing cancels.
@@ -149,18 +139,6 @@ class ExactSumAccumulator final : public Accumulator {
     wide_sums_.resize(sums_.size());
     for (const uint32_t group : groups) wide_sums_[group].add_sum(reader.read_fixed<WideSum>());
     return {};
-  }
-
-  void subtract_state(ByteReader& reader, std::span<const uint32_t> groups) override {
-    const Operand sums = read_integers(reader, groups.size());
-    for (size_t row = 0; row < groups.size(); ++row) {
-      int64_t& sum = sums_[groups[row]];
-      if (__builtin_sub_overflow(sum, sums.get_integer(row), &sum)) carry_sum(groups[row], sum);
-    }
-    if (reader.read_fixed<uint8_t>() == 0) return;
-    wide_sums_.resize(sums_.size());
-    for (const uint32_t group : groups)
-      wide_sums_[group].subtract_sum(reader.read_fixed<WideSum>());
   }
 
   Result<void> append_results(std::span<const uint32_t> groups, Column& column) const override {

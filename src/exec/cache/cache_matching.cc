@@ -9,9 +9,6 @@
 namespace nyala::exec {
 namespace {
 
-/// Limits the writes to shared entries.
-constexpr Duration kMinTimestampAdvance = std::chrono::milliseconds(100);
-
 enum class BlockState : uint8_t { kExcluded, kUncovered, kCovered };
 
 class EntryMatcher {
@@ -24,8 +21,7 @@ class EntryMatcher {
       if ((range.undecided_conjuncts & ~request.entry_conjuncts) != 0) continue;
       const BlockRange blocks = range.blocks;
       const RowsetId id = get_directory(range).get_rowset_id(blocks.rowset_index);
-      const RowsetBlocks first{range.directory_index, blocks.rowset_index, block_count,
-                               blocks.first_block};
+      const RowsetBlocks first{range.directory_index, block_count, blocks.first_block};
       RowsetBlocks& rowset = rowsets_.try_emplace(id, first).first->second;
       // A request may name a tablet twice.
       if (rowset.directory_index != range.directory_index) continue;
@@ -45,33 +41,33 @@ class EntryMatcher {
     }
   }
 
-  /// Covers the blocks of `entry`, if they are all uncovered. `origins` starts with the timestamps
-  /// that its segments had before this object was constructed.
-  std::optional<CacheHit> cover_entry(const std::shared_ptr<const CacheEntry>& entry,
-                                      std::span<const Timestamp> origins) {
-    segment_rowsets_.clear();
-    for (const CachedSegment& segment : entry->segments) {
+  /// Covers the blocks of `entry` and returns true, if it is valid and they are all uncovered.
+  bool cover_entry(const CacheEntry& entry) {
+    segment_states_.clear();
+    for (const CachedSegment& segment : entry.segments) {
       const auto found = rowsets_.find(segment.rowset_id);
-      if (found == rowsets_.end()) return std::nullopt;
+      if (found == rowsets_.end()) return false;
       const RowsetBlocks& rowset = found->second;
       if (segment.first_block < rowset.first_block || segment.end_block > rowset.end_block) {
-        return std::nullopt;
+        return false;
       }
-      for (uint32_t block = segment.first_block; block < segment.end_block; ++block) {
-        if (states_[rowset.get_index(block)] != BlockState::kUncovered) return std::nullopt;
+      const size_t first_index = rowset.get_index(segment.first_block);
+      const size_t end_index = rowset.get_index(segment.end_block);
+      Timestamp changed_at;
+      for (size_t index = first_index; index < end_index; ++index) {
+        if (states_[index] != BlockState::kUncovered) return false;
+        changed_at = std::max(changed_at, versions_[index].changed_at);
       }
-      segment_rowsets_.push_back(&rowset);
+      const Timestamp timestamp = request_.directories[rowset.directory_index]->get_timestamp();
+      if (changed_at > segment.changed_at) entry.is_stale = true;
+      if (changed_at != segment.changed_at || changed_at > timestamp) return false;
+      segment_states_.emplace_back(&states_[first_index], end_index - first_index);
     }
-    CacheHit hit{entry};
-    hit.ranges.reserve(entry->segments.size());
-    for (const auto& [rowset, origin] : std::views::zip(segment_rowsets_, origins)) {
-      cover_next_segment(*rowset, origin, hit);
-    }
-    return hit;
+    for (const std::span states : segment_states_) std::ranges::fill(states, BlockState::kCovered);
+    return true;
   }
 
-  void add_uncovered_blocks(size_t range_index, bool builds_recent_blocks,
-                            CacheMatch& match) const {
+  void add_uncovered_blocks(size_t range_index, CacheMatch& match) const {
     const SelectedRange& range = request_.ranges[range_index];
     if (!first_indexes_[range_index]) return match.uncacheable_ranges.push_back(range);
     const Timestamp last_change =
@@ -89,15 +85,16 @@ class EntryMatcher {
       }
       const size_t start_index = index;
       const size_t limit_index = std::min<size_t>(end_index, index + request_.max_block_count);
-      MissedRange missed{.range = range, .is_recent = !is_old(start_index)};
+      MissedRange missed{range};
       for (; index < limit_index && states_[index] != BlockState::kCovered &&
              is_old(index) == is_old(start_index);
            ++index) {
+        missed.changed_at = std::max(missed.changed_at, versions_[index].changed_at);
         missed.row_count += versions_[index].row_count;
       }
       missed.range.blocks.first_block = get_block(start_index);
       missed.range.blocks.end_block = get_block(index);
-      if (!missed.is_recent || builds_recent_blocks) {
+      if (is_old(start_index)) {
         match.missed_ranges.push_back(missed);
       } else {
         match.uncacheable_ranges.push_back(missed.range);
@@ -111,33 +108,11 @@ class EntryMatcher {
     size_t get_index(uint32_t block) const { return first_index + (block - first_block); }
 
     uint32_t directory_index = 0;
-    uint32_t rowset_index = 0;
     /// Of first_block in versions_ and states_.
     size_t first_index = 0;
     uint32_t first_block = 0;
     uint32_t end_block = 0;
   };
-
-  void cover_next_segment(const RowsetBlocks& rowset, Timestamp origin, CacheHit& hit) {
-    const auto segment_index = static_cast<uint32_t>(hit.ranges.size());
-    const CachedSegment& segment = hit.entry->segments[segment_index];
-    hit.ranges.push_back(
-        {rowset.directory_index, {rowset.rowset_index, segment.first_block, segment.end_block}});
-    const Timestamp timestamp = request_.directories[rowset.directory_index]->get_timestamp();
-    bool has_changed = false;
-    for (uint32_t block = segment.first_block; block < segment.end_block; ++block) {
-      const size_t index = rowset.get_index(block);
-      states_[index] = BlockState::kCovered;
-      hit.row_count += versions_[index].row_count;
-      if (origin == timestamp || versions_[index].changed_at <= std::min(origin, timestamp))
-        continue;
-      hit.changed_blocks.push_back({segment_index, block, origin});
-      has_changed = true;
-    }
-    if (!has_changed && timestamp > add_duration(origin, kMinTimestampAdvance)) {
-      segment.advance_timestamp(timestamp);
-    }
-  }
 
   const BlockDirectory& get_directory(const SelectedRange& range) const {
     return *request_.directories[range.directory_index];
@@ -149,7 +124,7 @@ class EntryMatcher {
   std::vector<std::optional<size_t>> first_indexes_;
   std::vector<BlockVersion> versions_;
   std::vector<BlockState> states_;
-  std::vector<const RowsetBlocks*> segment_rowsets_;
+  std::vector<std::span<BlockState>> segment_states_;
 };
 
 }  // namespace
@@ -171,24 +146,16 @@ ConjunctSet choose_entry_conjuncts(std::span<const SelectedRange> ranges) {
 }
 
 CacheMatch match_entries(const MatchRequest& request, const PlanLookup& lookup) {
-  // The matcher's versions must cover every write up to each origin. Another scan may advance a
-  // segment past later writes that restore its contents, so the origins are read first.
-  std::vector<Timestamp> origins;
-  for (const auto& entry : lookup.entries) {
-    for (const CachedSegment& segment : entry->segments) origins.push_back(segment.get_timestamp());
-  }
   EntryMatcher matcher(request);
   CacheMatch match;
-  for (std::span remaining_origins(origins); const auto& entry : lookup.entries) {
-    std::optional<CacheHit> hit = matcher.cover_entry(entry, remaining_origins);
-    remaining_origins = remaining_origins.subspan(entry->segments.size());
-    if (!hit) continue;
+  for (const auto& entry : lookup.entries) {
+    if (!matcher.cover_entry(*entry)) continue;
     ++entry->hit_count;
     entry->last_lookup_number = lookup.number;
-    match.hits.push_back(*std::move(hit));
+    match.hits.push_back(entry);
   }
   for (size_t index = 0; index < request.ranges.size(); ++index) {
-    matcher.add_uncovered_blocks(index, lookup.builds_recent_blocks, match);
+    matcher.add_uncovered_blocks(index, match);
   }
   return match;
 }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "exec/expression_builder.h"
 #include "exec/plan/plan_codec.h"
 
 namespace nyala::exec {
@@ -13,7 +12,7 @@ using enum ExpressionKind;
 constexpr size_t kMaxSlicingConjunctCount = 3;
 constexpr size_t kMaxSliceFilterValueCount = 64;
 /// A sliced entry may have kMinSlicedGroupLimit groups, or one per kMinRowsPerSlicedGroup rows, up
-/// to kMaxSlicedGroupCount. One with a margin may have the sum of the last two.
+/// to kMaxSlicedGroupCount.
 constexpr uint64_t kMinSlicedGroupLimit = 256;
 constexpr uint64_t kMinRowsPerSlicedGroup = 16;
 constexpr uint64_t kMaxSlicedGroupCount = 4096;
@@ -51,8 +50,7 @@ std::span<const Value> find_accepted_values(const CompiledPlan& plan, const Node
 
 }  // namespace
 
-EntryPlan::EntryPlan(const CompiledPlan& plan, ConjunctSet conjuncts, bool allows_slicing,
-                     std::span<const BoundMargin> margins)
+EntryPlan::EntryPlan(const CompiledPlan& plan, ConjunctSet conjuncts, bool allows_slicing)
     : plan_{.projections = plan.source.projections,
             .aggregates = plan.source.aggregates,
             .is_aggregation = true,
@@ -64,18 +62,7 @@ EntryPlan::EntryPlan(const CompiledPlan& plan, ConjunctSet conjuncts, bool allow
     if ((conjuncts >> index & 1) == 0) continue;
     const Node& conjunct = plan.nodes[plan.conjuncts[index]];
     const std::span<const Value> values = find_accepted_values(plan, conjunct);
-    if (margin_count_ < margins.size() && margins[margin_count_].conjunct_index == index) {
-      const BoundMargin& margin = margins[margin_count_++];
-      const Expression& column = conjunct.expression->arguments[0];
-      Expression is_included = make_comparison(kGreaterOrEqual, column, margin.values.min);
-      Expression is_in_margin = make_comparison(kLessOrEqual, column, margin.values.max);
-      if (!margin.is_lower_bound) std::swap(is_included, is_in_margin);
-      filter.arguments.push_back(std::move(is_included));
-      slice_filters_.push_back({.type = column.type, .accepted_range = margin.accepted_values});
-      plan_.projections.push_back(
-          make_operation(kCase, column.type, {std::move(is_in_margin), column}));
-    } else if (allows_slicing && !values.empty() &&
-               slice_filters_.size() - margin_count_ < kMaxSlicingConjunctCount) {
+    if (allows_slicing && !values.empty() && slice_filters_.size() < kMaxSlicingConjunctCount) {
       slice_filters_.push_back({conjunct.expression->arguments[0].type, values});
       plan_.projections.push_back(conjunct.expression->arguments[0]);
     } else {
@@ -84,7 +71,6 @@ EntryPlan::EntryPlan(const CompiledPlan& plan, ConjunctSet conjuncts, bool allow
   }
   if (!filter.arguments.empty()) plan_.filter = std::move(filter);
   if (has_slices()) plan_.max_group_count.reset();
-  retraction_counts_ = add_retraction_counts(plan_);
 }
 
 std::string EntryPlan::encode_key(TableId table_id) const {
@@ -95,34 +81,26 @@ std::string EntryPlan::encode_key(TableId table_id) const {
   return key;
 }
 
-const std::shared_ptr<const CompiledPlan>& EntryPlan::compile_build_plan() const {
-  std::call_once(build_plan_flag_,
-                 [&] { build_plan_ = std::make_shared<const CompiledPlan>(plan_); });
-  return build_plan_;
+std::shared_ptr<const CompiledPlan> EntryPlan::compile_build_plan() const {
+  return std::make_shared<const CompiledPlan>(plan_);
 }
 
-std::shared_ptr<const CompiledPlan> EntryPlan::compile_group_plan(const ColumnBatch& keys) const {
-  Expression any_group = make_predicate(kOr, {});
-  for (size_t row = 0; row < keys.row_count; ++row) {
-    Expression& group = any_group.arguments.emplace_back(make_predicate(kAnd, {}));
-    for (size_t index = 0; index < plan_.projections.size(); ++index) {
-      const Expression& key = plan_.projections[index];
-      const ValueView value = keys.columns[index].get_value(row);
-      group.arguments.push_back(is_null(value) ? make_predicate(kIsNull, {key})
-                                               : make_comparison(kEqual, key, copy_value(value)));
-    }
+Result<std::shared_ptr<CacheEntry>> EntryPlan::combine_entries(const CacheEntryList& entries,
+                                                               size_t memory_limit_bytes) const {
+  auto combined = std::make_shared<CacheEntry>();
+  AggregationState state(plan_, memory_limit_bytes);
+  for (const auto& entry : entries) {
+    combined->segments.append_range(entry->segments);
+    combined->row_count += entry->row_count;
+    RETURN_IF_ERROR(state.merge_partial_result(entry->partial_result));
   }
-  ScanPlan plan = plan_;
-  if (!plan.filter) plan.filter = make_predicate(kAnd, {});
-  // Top-level conjuncts prune blocks, and each evaluates only the rows that passed the others.
-  plan.filter->arguments.push_back(keys.row_count == 1 ? std::move(any_group.arguments[0])
-                                                       : std::move(any_group));
-  return std::make_shared<const CompiledPlan>(std::move(plan));
+  combined->partial_result = state.take_partial_result();
+  combined->partial_result.shrink_to_fit();
+  return combined;
 }
 
 bool EntryPlan::has_excess_groups(size_t group_count, uint64_t row_count, bool is_complete) const {
   const uint64_t limit = row_count / kMinRowsPerSlicedGroup;
-  if (margin_count_ != 0) return group_count > kMaxSlicedGroupCount + limit;
   return has_slices() &&
          group_count > (is_complete ? std::clamp(limit, kMinSlicedGroupLimit, kMaxSlicedGroupCount)
                                     : kMaxSlicedGroupCount);

@@ -17,9 +17,6 @@ struct CachedPlan {
   /// The cache's count of lookups at the last one of this plan.
   uint64_t last_use = 0;
   uint64_t last_suspended_lookup = 0;
-  /// No recently changed block is added to an entry up to this lookup.
-  uint64_t last_backoff_lookup = 0;
-  uint64_t backoff_lookup_count = 0;
   /// A token bucket: the rows that scans may add to entries. Empty until the first scan.
   std::optional<uint64_t> build_tokens;
   bool is_evicted = false;
@@ -41,8 +38,6 @@ constexpr uint64_t kHitsPerBuildToken = 2;
 constexpr uint64_t kMissesPerBuildToken = 128;
 /// The bucket holds this many builds of everything that a scan reads.
 constexpr uint64_t kMaxStoredBuildCount = 4;
-/// An entry with this many hits has paid for its build and for a correction that fails.
-constexpr uint64_t kMinUsefulHitCount = 4;
 
 size_t get_entry_bytes(const CacheEntry& entry) {
   return kOverheadBytes + entry.segments.capacity() * sizeof(CachedSegment) +
@@ -82,9 +77,8 @@ PlanLookup ScanCache::find_plan(std::string_view key) {
   plan.last_use = lookup_count_;
   lookup.number = ++plan.lookup_count;
   lookup.is_suspended = lookup.number <= plan.last_suspended_lookup;
-  lookup.builds_recent_blocks = lookup.number > plan.last_backoff_lookup;
   remove_entries(plan, [&](const std::shared_ptr<const CacheEntry>& entry) {
-    return entry->last_lookup_number + kMaxIdleLookupCount < lookup.number;
+    return entry->is_stale || entry->last_lookup_number + kMaxIdleLookupCount < lookup.number;
   });
   lookup.entries = plan.entries;
   return lookup;
@@ -144,11 +138,6 @@ void ScanCache::add_entry(CachedPlan& plan, std::shared_ptr<const CacheEntry> en
                           std::span<const std::shared_ptr<const CacheEntry>> replaced) {
   const size_t size_bytes = get_entry_bytes(*entry);
   const std::scoped_lock lock(mutex_);
-  const auto is_present = [&](const auto& other) {
-    return std::ranges::contains(plan.entries, other);
-  };
-  if (!std::ranges::all_of(replaced, is_present)) return;
-  if (entry->hit_count >= kMinUsefulHitCount) plan.backoff_lookup_count /= 2;
   remove_entries(plan, [&](const auto& other) { return std::ranges::contains(replaced, other); });
   if (plan.is_evicted || !reserve_bytes(size_bytes)) return;
   if (plan.is_evicted) {
@@ -161,15 +150,6 @@ void ScanCache::add_entry(CachedPlan& plan, std::shared_ptr<const CacheEntry> en
   const auto position = std::ranges::upper_bound(plan.entries, entry->row_count, std::greater(),
                                                  &CacheEntry::row_count);
   plan.entries.insert(position, std::move(entry));
-}
-
-void ScanCache::discard_entry(CachedPlan& plan, const CacheEntry& entry) {
-  const std::scoped_lock lock(mutex_);
-  remove_entries(plan, [&](const auto& other) { return other.get() == &entry; });
-  // The entries that one scan discards count once.
-  if (entry.hit_count >= kMinUsefulHitCount || plan.last_backoff_lookup > plan.lookup_count) return;
-  plan.backoff_lookup_count = std::min(4 * plan.backoff_lookup_count + 1, kMaxIdleLookupCount);
-  plan.last_backoff_lookup = plan.lookup_count + plan.backoff_lookup_count;
 }
 
 void ScanCache::suspend_plan(CachedPlan& plan) {

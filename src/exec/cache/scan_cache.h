@@ -19,46 +19,37 @@ namespace nyala {
 
 struct ScanCacheOptions {
   size_t limit_bytes = 0;
-  /// Blocks that changed within this time before a snapshot get entries of their own, and none
-  /// while the plan's corrections fail.
+  /// A block that changed within this time before a snapshot is not added to an entry.
   Duration min_block_age = std::chrono::seconds(2);
-  /// The size of a new entry. A correction that fails discards it whole.
+  /// The size of a new entry. One changed block invalidates it whole.
   uint64_t entry_row_count = 256 << 10;
-  /// The rows that a bound can pass before the entries of its blocks are built again.
-  uint64_t margin_row_count = 512;
 };
 
 namespace exec {
 
-/// Blocks of an entry.
+/// Blocks of an entry, and the greatest BlockVersion::changed_at that they had.
 struct CachedSegment {
-  /// Returns a BlockDirectory::get_timestamp at which the blocks have the entry's contents.
-  Timestamp get_timestamp() const { return {std::atomic_ref(timestamp_value).load()}; }
-  /// Requires that they have those at `timestamp` too. It keeps a correction's origin within the
-  /// history that is in memory.
-  void advance_timestamp(Timestamp timestamp) const {
-    if (timestamp > get_timestamp()) std::atomic_ref(timestamp_value).store(timestamp.value);
-  }
-
   RowsetId rowset_id;
   uint32_t first_block = 0;
   uint32_t end_block = 0;
-  mutable uint64_t timestamp_value = 0;
+  Timestamp changed_at;
 };
 
 /// The aggregates of some blocks, which may be of several tablets. Only the mutable members change
-/// once it is shared: a correction makes a new entry.
+/// once it is shared.
 struct CacheEntry {
+  size_t get_result_bytes() const { return partial_result.size(); }
+
   std::vector<CachedSegment> segments;
-  /// Of the plan of EntryPlan::compile_build_plan.
+  /// Of EntryPlan::get_plan.
   std::string partial_result;
   uint64_t row_count = 0;
-  uint64_t group_count = 0;
 
-  /// A corrected entry continues the count.
   mutable std::atomic<uint64_t> hit_count = 0;
   /// PlanLookup::number of its last use. It expires after ScanCache::kMaxIdleLookupCount more.
   mutable std::atomic<uint64_t> last_lookup_number = 0;
+  /// One of its blocks has changed, so the next lookup removes it.
+  mutable std::atomic<bool> is_stale = false;
 };
 
 using CacheEntryList = std::vector<std::shared_ptr<const CacheEntry>>;
@@ -72,8 +63,6 @@ struct PlanLookup {
   uint64_t number = 0;
   /// An entry of the plan has recently failed to build.
   bool is_suspended = false;
-  /// False while new entries are discarded before they have paid for their build.
-  bool builds_recent_blocks = true;
   /// In descending order of row count. Their blocks may overlap.
   CacheEntryList entries;
 };
@@ -108,13 +97,9 @@ class ScanCache {
   std::optional<uint64_t> start_build(exec::CachedPlan& plan, const exec::CacheUsage& usage);
   /// It may outlive the cache, as a scan that is destroyed with its server does.
   static void finish_build(exec::CachedPlan& plan);
-  /// Removes `replaced`, and adds `entry` if it fits. Has no effect if another scan has removed one
-  /// of `replaced`.
+  /// Removes `replaced`, and adds `entry` if it fits.
   void add_entry(exec::CachedPlan& plan, std::shared_ptr<const exec::CacheEntry> entry,
                  std::span<const std::shared_ptr<const exec::CacheEntry>> replaced = {});
-  /// Removes an entry that could not be corrected. If it had few hits, the next lookups get no
-  /// PlanLookup::builds_recent_blocks, and four times as many after each repetition.
-  void discard_entry(exec::CachedPlan& plan, const exec::CacheEntry& entry);
   /// Sets PlanLookup::is_suspended for the next kMaxIdleLookupCount lookups.
   void suspend_plan(exec::CachedPlan& plan);
 

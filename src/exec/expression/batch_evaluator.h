@@ -45,6 +45,7 @@ class BatchEvaluator {
   Result<RowSet> find_true_rows(NodeIndex predicate, const RowSet& rows);
 
   ScratchArena& get_arena() { return arena_; }
+  size_t get_scratch_bytes() const { return arena_.get_size_bytes(); }
 
  private:
   /// The rows in which a predicate is neither are NULL.

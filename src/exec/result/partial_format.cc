@@ -35,6 +35,11 @@ void write_integers(ByteWriter& writer, std::span<const uint8_t> values) {
   write_narrowed(writer, make_array_operand(values.data()), values.size());
 }
 
+void write_constant_integers(ByteWriter& writer, int64_t value) {
+  writer.write_fixed<uint8_t>(0);
+  writer.write_varint(encode_zigzag(value));
+}
+
 Operand read_integers(ByteReader& reader, size_t count) {
   Operand integers{.width = reader.read_fixed<uint8_t>(),
                    .base = decode_zigzag(reader.read_varint())};

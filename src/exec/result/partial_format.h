@@ -1,6 +1,8 @@
 // The building blocks of partial results. docs/internals/formats/scans.md specifies the format.
 #pragma once
 
+#include <algorithm>
+#include <memory>
 #include <span>
 
 #include "common/bytes.h"
@@ -15,6 +17,15 @@ inline constexpr uint8_t kPartialFormatVersion = 2;
 /// Writes a width, a base and the narrowest elements, without a count.
 void write_integers(ByteWriter& writer, std::span<const int64_t> values);
 void write_integers(ByteWriter& writer, std::span<const uint8_t> values);
+void write_constant_integers(ByteWriter& writer, int64_t value);
+/// Writes `int64_t get_value(uint32_t group)` for each of `groups`.
+template <class GetValue>
+void write_group_integers(ByteWriter& writer, std::span<const uint32_t> groups,
+                          GetValue get_value) {
+  const auto values = std::make_unique_for_overwrite<int64_t[]>(groups.size());
+  std::ranges::transform(groups, values.get(), get_value);
+  write_integers(writer, std::span<const int64_t>(values.get(), groups.size()));
+}
 
 /// Returns kIntegers that refer to the input, which has neither padding nor alignment: pass them to
 /// a kernel only through a Slice. After a failure, they are a constant.

@@ -47,6 +47,17 @@ Result<void> run_block_scan(std::shared_ptr<const CompiledPlan> plan, const Tabl
   return {};
 }
 
+std::optional<std::string> read_view(const CompiledPlan& plan, const Table& table,
+                                     const BlockScanSetup& setup, Random& random) {
+  TableHistory history(table, *setup.layout);
+  VersionedRows* const tablet = &history;
+  ViewCache::Lookup lookup = setup.views->answer_scan(
+      plan, {{&tablet, 1}, table.schema.version, setup.layout->snapshot}, random.draw_bool(0.7));
+  while (lookup.build != nullptr && !lookup.build->run_step()) continue;
+  if (setup.counters != nullptr) *setup.counters = lookup.counters;
+  return std::move(lookup.partial_result);
+}
+
 }  // namespace
 
 Result<std::vector<std::string>> compute_partial_results(const ScanPlan& plan, const Table& table,
@@ -54,6 +65,11 @@ Result<std::vector<std::string>> compute_partial_results(const ScanPlan& plan, c
   Random random(options.seed);
   ASSIGN_OR_RETURN(ScanPlan decoded_plan, decode_scan_plan(encode_scan_plan(plan)));
   ASSIGN_OR_RETURN(const auto compiled, compile_scan_plan(std::move(decoded_plan), table.schema));
+  if (options.block_scan && options.block_scan->views != nullptr) {
+    if (auto result = read_view(*compiled, table, *options.block_scan, random)) {
+      return std::vector{*std::move(result)};
+    }
+  }
   std::vector<ScanExecutor> executors;
   do executors.emplace_back(compiled, options.memory_limit_bytes);
   while (random.draw_bool(0.6));

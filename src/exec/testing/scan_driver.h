@@ -6,6 +6,7 @@
 #include "exec/scan_executor.h"
 #include "exec/testing/random_table.h"
 #include "exec/testing/table_directory.h"
+#include "exec/view_cache.h"
 
 namespace nyala::testing {
 
@@ -15,6 +16,8 @@ struct BlockScanSetup {
   ScanCache* cache = nullptr;
   /// If set, it receives BlockScan::get_counters.
   ScanCounters* counters = nullptr;
+  /// If set, it is asked first, and its counters count after a hit. Requires one tablet.
+  ViewCache* views = nullptr;
 };
 
 struct ScanOptions {

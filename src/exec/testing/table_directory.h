@@ -1,12 +1,12 @@
 // A BlockDirectory over the rows of a test table.
 #pragma once
 
-#include <functional>
 #include <map>
 #include <vector>
 
 #include "exec/block_directory.h"
 #include "exec/testing/random_table.h"
+#include "exec/versioned_rows.h"
 
 namespace nyala::testing {
 
@@ -21,8 +21,6 @@ struct BlockLayout {
   std::map<size_t, Timestamp> change_times;
   /// The table's rows from each timestamp on. There is no history before the first.
   std::map<Timestamp, std::vector<Row>> history;
-  /// Runs at the end of each TableDirectory::read_versions, in place of another thread.
-  std::function<void()> after_read_versions = [] {};
 };
 
 /// Replaces the rows of `table` that `rows` has by index, at a new snapshot and with history.
@@ -40,8 +38,6 @@ class TableDirectory final : public BlockDirectory {
                                  StringScratch& scratch) const override;
   void read_versions(BlockRange range, std::span<const ColumnId> columns,
                      std::span<BlockVersion> versions) const override;
-  Result<bool> read_changes(uint32_t rowset_index, uint32_t block_index, Timestamp origin,
-                            RowChanges& changes) const override;
   std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const override;
 
  private:
@@ -51,6 +47,23 @@ class TableDirectory final : public BlockDirectory {
   const BlockLayout& layout_;
   const uint64_t seed_;
   std::vector<BlockRange> ranges_;
+};
+
+/// A whole table as one tablet. Its snapshots are the layout's current one.
+class TableHistory final : public VersionedRows {
+ public:
+  /// Requires a layout with one tablet. The arguments must outlive this object.
+  TableHistory(const Table& table, const BlockLayout& layout) : table_(table), layout_(layout) {}
+
+  uint64_t get_instance_id() const override { return 1; }
+  Result<void> read_changes(uint32_t schema_version, Timestamp origin, Timestamp target,
+                            RowChanges& changes) override;
+  Result<std::unique_ptr<BlockDirectory>> open_directory(uint32_t schema_version,
+                                                         Timestamp timestamp) override;
+
+ private:
+  const Table& table_;
+  const BlockLayout& layout_;
 };
 
 }  // namespace nyala::testing

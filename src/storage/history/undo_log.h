@@ -96,6 +96,10 @@ class UndoLog {
 
   void append_record(std::string_view record, Timestamp timestamp);
   [[gnu::always_inline]] void prefetch_end() const { __builtin_prefetch(end_); }
+  [[gnu::always_inline]] void prefetch_last_record() const {
+    if (end_ != nullptr) __builtin_prefetch(end_ - 1);
+    __builtin_prefetch(buffers_.data() + buffers_.size());
+  }
   /// Appends to `chunks` those that hold a record above `timestamp`, oldest first.
   void collect_chunks(Timestamp timestamp, std::vector<UndoChunk>& chunks) const;
   /// Discards the records at or before `timestamp`.

@@ -65,6 +65,9 @@ Flush::Flush(std::shared_ptr<StoreState> shared_state, FlushMark mark,
   // An open snapshot holds its own references to rowsets, and through them to their files.
   for (std::shared_ptr<Rowset>& rowset : std::exchange(state.retired, {})) {
     const bool is_needed = retained_.overlaps_interval(rowset->created_at, rowset->retired_at);
+    if (!is_needed) {
+      state.last_rowset_discard_time = std::max(state.last_rowset_discard_time, rowset->retired_at);
+    }
     (is_needed ? state.retired : expired_rowsets_).push_back(std::move(rowset));
   }
   for (const Timestamp timestamp : state.open_snapshot_timestamps) {

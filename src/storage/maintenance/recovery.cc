@@ -84,6 +84,7 @@ Result<void> restore_rowsets(StoreState& state, const Manifest& manifest) {
     state.has_unsaved_merge |= entry.stored == nullptr;
     state.durable.file_usage.add_rowset(entry, *rowset->get_stored(), retained);
     state.last_merge_time = std::max(state.last_merge_time, entry.created_at);
+    state.last_rowset_discard_time = state.last_merge_time;
     if (entry.retired_at <= kMaxTimestamp) {
       state.last_merge_time = std::max(state.last_merge_time, entry.retired_at);
       state.retired.push_back(rowset);

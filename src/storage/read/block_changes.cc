@@ -6,38 +6,46 @@
 #include <ranges>
 
 #include "storage/cache/page_loader.h"
+#include "storage/read/block_reader.h"
 
 namespace nyala::storage {
 namespace {
 
 /// Limits the time under the mutex. Reading a whole block costs less than this many records.
-constexpr uint64_t kMaxBlockCost = 2 * kMaxBlockRows;
-/// Copying this many bytes of strings counts as one record.
+constexpr size_t kMaxBlockRecordCount = 2 * kMaxBlockRows;
+/// Each of these counts as one unit of RowChanges::cost.
 constexpr size_t kStringBytesPerCost = 256;
+constexpr size_t kRecordsPerCost = 16;
+/// To read a page from its file and decode it.
+constexpr uint64_t kCostPerAbsentPage = 64;
+/// The mutex is released after about this many units.
+constexpr uint64_t kCostPerLock = 256;
 
 /// The first is the deletion flag, and the others are RowChanges::columns.
-using ColumnList = absl::InlinedVector<const ColumnInfo*, 8>;
+using ColumnList = absl::InlinedVector<const ColumnInfo*, 16>;
 
-/// The versions of a block's changed rows at two timestamps. It refers to the block's memory, so it
-/// must be used within one hold of the store's mutex.
+/// The versions of a block's changed rows at two timestamps. They refer to the block's memory, so
+/// they must be used within one hold of the store's mutex.
 class RowVersions {
  public:
-  RowVersions(const Block& block, const ColumnList& columns, Timestamp earlier, Timestamp later)
-      : block_(block), columns_(columns), timestamps_{earlier, later} {}
+  explicit RowVersions(const ColumnList& columns) : columns_(columns) {}
 
   /// Finds the rows that were written between the timestamps. Returns false if the block has more
-  /// than max_record_count records to read.
-  bool find_rows(size_t max_record_count) {
+  /// than kMaxBlockRecordCount records to read.
+  bool find_rows(const Block& block, std::array<Timestamp, 2> timestamps) {
+    timestamps_ = timestamps;
+    rows_.clear();
+    records_.clear();
     records_.reserve(kInitialRecordCapacity);
-    if (!block_.undo.collect_records(timestamps_[0], max_record_count, records_)) return false;
+    if (!block.undo.collect_records(timestamps_[0], kMaxBlockRecordCount, records_)) return false;
     undo_record_count_ = records_.size();
-    if (block_.deferred != nullptr &&
-        !block_.deferred->collect_records(max_record_count, records_)) {
+    if (block.deferred != nullptr &&
+        !block.deferred->collect_records(kMaxBlockRecordCount, records_)) {
       return false;
     }
     for (size_t version = 0; version < 2; ++version) {
-      const bool exists = block_.summary.created_at <= timestamps_[version];
-      row_counts_[version] = exists ? block_.summary.row_count : 0;
+      const bool exists = block.summary.created_at <= timestamps_[version];
+      row_counts_[version] = exists ? block.summary.row_count : 0;
     }
     rows_.reserve(records_.size());
     for (const UndoRecord& record : records_) {
@@ -56,19 +64,19 @@ class RowVersions {
     return true;
   }
 
-  size_t get_cost() const { return std::max(records_.size(), rows_.size()); }
+  size_t get_cost() const { return rows_.size() + records_.size() / kRecordsPerCost; }
   std::span<const uint16_t> get_rows() const { return rows_; }
 
   /// Requires the pages of the columns.
-  void read_values() {
+  void read_values(const Block& block) {
     for (const ColumnInfo* column : columns_) {
-      for (const uint16_t row : rows_) block_.slots[column->slot].page.prefetch_row(row);
+      for (const uint16_t row : rows_) block.slots[column->slot].page.prefetch_row(row);
     }
     values_.resize(2 * rows_.size() * columns_.size());
     for (size_t index = 0; index < rows_.size(); ++index) {
       for (size_t column = 0; column < columns_.size(); ++column) {
         get_values(index, 0)[column] = get_values(index, 1)[column] =
-            block_.slots[columns_[column]->slot].page.get_value(rows_[index]);
+            block.slots[columns_[column]->slot].page.get_value(rows_[index]);
       }
     }
     // The undo record that counts is the first after a timestamp, and the deferred record is the
@@ -113,9 +121,8 @@ class RowVersions {
     });
   }
 
-  const Block& block_;
   const ColumnList& columns_;
-  const std::array<Timestamp, 2> timestamps_;
+  std::array<Timestamp, 2> timestamps_;
   std::array<size_t, 2> row_counts_{};
   /// The undo after the earlier timestamp, and then all deferred writes.
   std::vector<UndoRecord> records_;
@@ -130,8 +137,6 @@ class RowVersions {
 bool has_undo_in_memory(const StoreState& state, const Block& block, Timestamp timestamp)
     ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   if (timestamp >= state.flush_time) return true;
-  // A flush discards records before its horizon without saving them.
-  if (timestamp < state.timestamps.map_timestamp(state.servable.horizon)) return false;
   return block.stored == nullptr || block.stored->undo_segments.empty() ||
          block.stored->undo_segments.back().last_timestamp <= timestamp;
 }
@@ -154,52 +159,194 @@ size_t append_row(std::span<const ValueView> values, ColumnBatch& batch) {
   return string_bytes;
 }
 
+/// Reads the changes of one store, under its mutex.
+class ChangeReader {
+ public:
+  /// The timestamps are store timestamps.
+  ChangeReader(StoreState& state, StoreLock& lock, Timestamp origin, Timestamp target,
+               RowChanges& changes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex)
+      : state_(state),
+        lock_(lock),
+        layout_(state.layout),
+        timestamps_{std::min(origin, target), std::max(origin, target)},
+        is_forward_(origin < target),
+        changes_(changes),
+        unlock_cost_(changes.cost + kCostPerLock) {
+    columns_.push_back(&layout_->get_deleted_column());
+    for (const ColumnId id : changes.columns) {
+      columns_.push_back(layout_->find_column(id));
+      NYALA_CHECK(columns_.back() != nullptr, "column_id={}", id);
+    }
+  }
+
+  /// The inputs of a merge have the changes up to its timestamp, and the outputs have the later
+  /// ones.
+  Result<void> read_rowset(Rowset& rowset) {
+    lock_.assert_held(state_.mutex);
+    if (rowset.created_at > timestamps_[1] || rowset.retired_at <= timestamps_[0] ||
+        !may_have_changes(rowset)) {
+      return {};
+    }
+    RowsetPins pins;
+    RETURN_IF_ERROR(load_rowset(state_, lock_, rowset, pins));
+    const auto block_indexes = rowset.statistics.find_changed_blocks(timestamps_[0]);
+    for (const uint32_t index : block_indexes) prefetch_block(*rowset.blocks[index]);
+    for (const uint32_t index : block_indexes) {
+      Block& block = *rowset.blocks[index];
+      contained_rows_.reset();
+      if (rowset.is_inherited) {
+        if (block.contained_rows == nullptr) return make_not_cached_error();
+        contained_rows_ = *block.contained_rows;
+      }
+      ASSIGN_OR_RETURN(const bool is_read, try_read_records(block));
+      if (!is_read) RETURN_IF_ERROR(compare_pages(block));
+      if (changes_.cost < unlock_cost_) continue;
+      unlock_cost_ = changes_.cost + kCostPerLock;
+      run_unlocked(lock_, [] {});
+    }
+    return {};
+  }
+
+ private:
+  /// Nothing if the row does not exist.
+  using RowVersion = std::optional<std::span<const ValueView>>;
+
+  bool may_have_changes(Rowset& rowset) const {
+    if (rowset.is_loaded()) return true;
+    // Such a rowset has one version for all blocks.
+    BlockVersion version;
+    rowset.statistics.read_versions({0, 0, 1}, columns_, {&version, 1});
+    return version.changed_at > timestamps_[0];
+  }
+
+  void prefetch_block(const Block& block) const {
+    block.undo.prefetch_last_record();
+    if (!block.has_slots()) return;
+    for (const ColumnInfo* column : columns_) __builtin_prefetch(&block.slots[column->slot]);
+  }
+
+  /// Returns false, having added no row, if the records are too many or not all in memory.
+  Result<bool> try_read_records(Block& block) {
+    lock_.assert_held(state_.mutex);
+    const auto is_absent = [&](const ColumnInfo* column) { return !block.has_page(column->slot); };
+    RETURN_IF_ERROR(add_cost(kCostPerAbsentPage * std::ranges::count_if(columns_, is_absent)));
+    RETURN_IF_ERROR(load_pages(state_, lock_, block, columns_));
+    if (!has_undo_in_memory(state_, block, timestamps_[0]) ||
+        !versions_.find_rows(block, timestamps_)) {
+      return false;
+    }
+    RETURN_IF_ERROR(add_cost(versions_.get_cost()));
+    versions_.read_values(block);
+    for (size_t index = 0; index < versions_.get_rows().size(); ++index) {
+      RETURN_IF_ERROR(add_change(versions_.get_rows()[index], versions_.find_version(index, 0),
+                                 versions_.find_version(index, 1)));
+    }
+    return true;
+  }
+
+  /// Reads the block at both timestamps, as two scans would.
+  Result<void> compare_pages(Block& block) {
+    BlockReader history(state_, *layout_, timestamps_[0]);
+    std::array<BlockReader, 2> readers{BlockReader(state_, *layout_, timestamps_[0]),
+                                       BlockReader(state_, *layout_, timestamps_[1])};
+    std::array<size_t, 2> row_counts{};
+    RETURN_IF_ERROR(history.open_block(lock_, block));
+    for (size_t version = 0; version < 2; ++version) {
+      ASSIGN_OR_RETURN(row_counts[version], readers[version].open_block(lock_, block));
+    }
+    return run_unlocked(lock_, [&]() -> Result<void> {
+      ASSIGN_OR_RETURN(const RevertSet* reverts, history.read_changes());
+      std::vector<uint16_t> rows = reverts->get_rows();
+      std::erase_if(rows, [&](uint16_t row) { return row >= row_counts[0]; });
+      for (size_t row = row_counts[0]; row < row_counts[1]; ++row) rows.push_back(row);
+      RETURN_IF_ERROR(add_cost(rows.size() + row_counts[1] / kRecordsPerCost));
+      std::array<std::vector<Page>, 2> pages;
+      for (size_t version = 0; version < 2; ++version) {
+        if (row_counts[version] == 0) continue;
+        for (const ColumnInfo* column : columns_) {
+          ASSIGN_OR_RETURN(pages[version].emplace_back(), readers[version].read_page(*column));
+        }
+      }
+      std::array<std::vector<ValueView>, 2> values;
+      const auto read_version = [&](size_t row, size_t version) -> RowVersion {
+        if (row >= row_counts[version] || !pages[version][0].is_null(row)) return std::nullopt;
+        values[version].clear();
+        for (const Page& page : pages[version]) values[version].push_back(page.get_value(row));
+        return std::span(values[version]).subspan(1);
+      };
+      for (const uint16_t row : rows) {
+        RETURN_IF_ERROR(add_change(row, read_version(row, 0), read_version(row, 1)));
+      }
+      return {};
+    });
+  }
+
+  Result<void> add_change(size_t row, RowVersion earlier, RowVersion later) {
+    if (contained_rows_ && !is_bit_set(contained_rows_->data(), row)) return {};
+    if (earlier && later && has_same_values(*earlier, *later)) return {};
+    const RowVersion removed = is_forward_ ? earlier : later;
+    const RowVersion added = is_forward_ ? later : earlier;
+    size_t string_bytes = 0;
+    if (removed) string_bytes += append_row(*removed, changes_.removed_rows);
+    if (added) string_bytes += append_row(*added, changes_.added_rows);
+    return add_cost(string_bytes / kStringBytesPerCost);
+  }
+
+  Result<void> add_cost(uint64_t cost) {
+    changes_.cost += cost;
+    if (changes_.cost <= changes_.max_cost) return {};
+    return make_error(ErrorCode::kLimitExceeded, "read_changes: cost={} exceeds max_cost={}",
+                      changes_.cost, changes_.max_cost);
+  }
+
+  StoreState& state_;
+  StoreLock& lock_;
+  const std::shared_ptr<const ColumnLayout> layout_;
+  /// The earlier and the later one.
+  const std::array<Timestamp, 2> timestamps_;
+  const bool is_forward_;
+  RowChanges& changes_;
+  /// The cost from which the mutex is next released.
+  uint64_t unlock_cost_;
+  ColumnList columns_;
+  RowVersions versions_{columns_};
+  /// Of the current block, if it is inherited.
+  std::optional<RowBitmap> contained_rows_;
+};
+
+Result<void> check_history(const StoreState& state, Timestamp timestamp)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
+  const Timestamp horizon = std::max(state.servable.horizon, state.last_rowset_discard_time);
+  if (timestamp >= horizon) return {};
+  return make_error(ErrorCode::kSnapshotTooOld, "read_changes: timestamp={} is below horizon={}",
+                    timestamp, horizon);
+}
+
 }  // namespace
 
-Result<bool> read_block_changes(const Snapshot& snapshot, Rowset& rowset, uint32_t block_index,
-                                Timestamp origin, RowChanges& changes) {
-  ColumnList columns{&snapshot.layout->get_deleted_column()};
-  for (const ColumnId id : changes.columns) {
-    if (columns.emplace_back(snapshot.layout->find_column(id)) == nullptr) return false;
+Result<void> read_row_changes(StoreState& state, StoreLock& lock, Timestamp origin,
+                              Timestamp target, RowChanges& changes) {
+  const Timestamp first_timestamp = std::min(origin, target);
+  // last_write_time omits the writes before the store was opened.
+  if (origin == target ||
+      first_timestamp >= (state.last_write_time ? state.last_write_time : state.log_time)) {
+    return {};
   }
-  const auto [earlier, later] = std::minmax(origin, snapshot.timestamp);
-  StoreState& state = *snapshot.state;
-  StoreLock lock(state.mutex);
-  RowsetPins pins;
-  RETURN_IF_ERROR(load_rowset(state, lock, rowset, pins));
-  Block& block = *rowset.blocks[block_index];
-  if (!has_undo_in_memory(state, block, earlier)) return false;
-  RETURN_IF_ERROR(load_pages(state, lock, block, columns));
-  // A flush may have ended while the pages were loaded.
-  if (!has_undo_in_memory(state, block, earlier) ||
-      std::ranges::any_of(columns, [&](const ColumnInfo* column) {
-        lock.assert_held(state.mutex);
-        return state.is_column_released(*column);
-      })) {
-    return false;
+  RETURN_IF_ERROR(check_history(state, first_timestamp));
+  const ColumnLayout* const layout = state.layout.get();
+  // A merge that ends meanwhile retires its inputs after every write up to `later`.
+  const std::shared_ptr<const RowsetVersion> live = state.live;
+  const RowsetList retired = first_timestamp < state.last_merge_time ? state.retired : RowsetList();
+  ChangeReader reader(state, lock, state.timestamps.map_timestamp(origin),
+                      state.timestamps.map_timestamp(target), changes);
+  for (const RowsetList* rowsets : {&live->get_rowsets(), &retired}) {
+    for (const auto& rowset : *rowsets) RETURN_IF_ERROR(reader.read_rowset(*rowset));
   }
-  if (rowset.is_inherited && block.contained_rows == nullptr) return false;
-
-  const uint64_t max_cost = std::min(changes.max_cost, changes.cost + kMaxBlockCost);
-  RowVersions versions(block, columns, earlier, later);
-  if (changes.cost > max_cost || !versions.find_rows(max_cost - changes.cost)) return false;
-  changes.cost += versions.get_cost();
-  if (changes.cost > max_cost) return false;
-  versions.read_values();
-  const size_t origin_version = origin == earlier ? 0 : 1;
-  for (size_t index = 0; index < versions.get_rows().size(); ++index) {
-    if (rowset.is_inherited &&
-        !is_bit_set(block.contained_rows->data(), versions.get_rows()[index])) {
-      continue;
-    }
-    const auto removed = versions.find_version(index, origin_version);
-    const auto added = versions.find_version(index, 1 - origin_version);
-    if (removed && added && has_same_values(*removed, *added)) continue;
-    if (removed) changes.cost += append_row(*removed, changes.removed_rows) / kStringBytesPerCost;
-    if (added) changes.cost += append_row(*added, changes.added_rows) / kStringBytesPerCost;
-    if (changes.cost > max_cost) return false;
+  // A flush that began meanwhile may have discarded undo or a dropped column.
+  if (state.layout.get() != layout) {
+    return make_error(ErrorCode::kSchemaMismatch, "read_changes: the schema has changed");
   }
-  return true;
+  return check_history(state, first_timestamp);
 }
 
 }  // namespace nyala::storage

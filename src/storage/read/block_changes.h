@@ -1,14 +1,14 @@
-// Derives the changed rows of a block from its undo log and its deferred writes.
+// Derives the rows that differ between two snapshots from the undo and the deferred writes.
 #pragma once
 
-#include "exec/block_directory.h"
-#include "storage/read/snapshot.h"
+#include "exec/versioned_rows.h"
+#include "storage/store_state.h"
 
 namespace nyala::storage {
 
-/// Implements BlockDirectory::read_changes. It reads the rows under the store's mutex, so it copies
-/// no page and retains no history. It loads the pages that are absent.
-Result<bool> read_block_changes(const Snapshot& snapshot, Rowset& rowset, uint32_t block_index,
-                                Timestamp origin, RowChanges& changes);
+/// See VersionedRows::read_changes. May release `lock` meanwhile.
+Result<void> read_row_changes(StoreState& state, StoreLock& lock, Timestamp origin,
+                              Timestamp target, RowChanges& changes)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
 }  // namespace nyala::storage

@@ -13,6 +13,16 @@ ValueBounds get_default_bounds(const ColumnInfo& column) {
   return bounds;
 }
 
+Timestamp get_last_write_time(const Block& block) {
+  Timestamp time = std::max(block.summary.appended_at, block.undo.get_last_timestamp());
+  if (block.deferred != nullptr) time = std::max(time, block.deferred->get_last_timestamp());
+  // The saved undo is older than any in memory.
+  if (block.undo.is_empty() && block.stored != nullptr && !block.stored->undo_segments.empty()) {
+    time = std::max(time, block.stored->undo_segments.back().last_timestamp);
+  }
+  return time;
+}
+
 }  // namespace
 
 PageSummary RowsetStatistics::SlotColumn::summarize_blocks(size_t first_block,
@@ -90,29 +100,59 @@ void RowsetStatistics::refresh_blocks() {
       stale_block_indexes_.push_back(static_cast<uint32_t>(index));
     }
     appends_.resize(block_count);
+    write_times_.resize(block_count);
     for (SlotColumn& column : columns_) {
       column.bounds.resize(block_count);
       column.update_times.resize(block_count);
     }
     update_charge();
   }
-  refresh_changed_blocks();
+  take_change_reports();
 }
 
-void RowsetStatistics::refresh_changed_blocks() {
+void RowsetStatistics::take_change_reports() {
   if (stale_block_indexes_.empty()) return;
+  for (const uint32_t index : stale_block_indexes_) rowset_.blocks[index]->prefetch_write_state();
+  BlockSet stale_blocks;
   for (const uint32_t index : stale_block_indexes_) {
     Block& block = *rowset_.blocks[index];
     appends_[index] = {block.summary.appended_at, block.summary.row_count};
-    for (SlotColumn& column : columns_) copy_slot(column, index);
+    write_times_[index] = get_last_write_time(block);
+    last_write_time_ = std::max(last_write_time_, write_times_[index]);
+    stale_blocks.set(index);
     block.report_next_change(stale_block_indexes_);
   }
   stale_block_indexes_.clear();
-  for (SlotColumn& column : columns_) column.total = column.summarize_blocks(0, appends_.size());
+  for (SlotColumn& column : columns_) column.stale_blocks |= stale_blocks;
+}
+
+void RowsetStatistics::refresh_column(SlotColumn& column) const {
+  if (column.stale_blocks.none()) return;
+  for (size_t index = 0; index < appends_.size(); ++index) {
+    if (column.stale_blocks[index]) copy_slot(column, index);
+  }
+  column.stale_blocks.reset();
+  column.total = column.summarize_blocks(0, appends_.size());
+}
+
+void RowsetStatistics::refresh_changed_blocks() {
+  take_change_reports();
+  for (SlotColumn& column : columns_) refresh_column(column);
+}
+
+absl::InlinedVector<uint32_t, 16> RowsetStatistics::find_changed_blocks(Timestamp timestamp) {
+  refresh_blocks();
+  absl::InlinedVector<uint32_t, 16> block_indexes;
+  if (last_write_time_ <= timestamp) return block_indexes;
+  for (uint32_t index = 0; index < write_times_.size(); ++index) {
+    if (write_times_[index] > timestamp) block_indexes.push_back(index);
+  }
+  return block_indexes;
 }
 
 void RowsetStatistics::clear_blocks() {
   decltype(appends_)().swap(appends_);
+  decltype(write_times_)().swap(write_times_);
   decltype(stale_block_indexes_)().swap(stale_block_indexes_);
   decltype(columns_)().swap(columns_);
   update_charge();
@@ -120,12 +160,15 @@ void RowsetStatistics::clear_blocks() {
 
 const RowsetStatistics::SlotColumn& RowsetStatistics::load_column(const ColumnInfo& column) {
   const auto found = std::ranges::find(columns_, column.slot, &SlotColumn::slot_index);
-  if (found != columns_.end()) return *found;
+  if (found != columns_.end()) {
+    refresh_column(*found);
+    return *found;
+  }
   SlotColumn& copy = columns_.emplace_back(column.slot, get_default_bounds(column));
   copy.bounds.resize(appends_.size());
   copy.update_times.resize(appends_.size());
-  for (size_t index = 0; index < appends_.size(); ++index) copy_slot(copy, index);
-  copy.total = copy.summarize_blocks(0, appends_.size());
+  copy.stale_blocks.set();
+  refresh_column(copy);
   update_charge();
   return copy;
 }
@@ -133,7 +176,8 @@ const RowsetStatistics::SlotColumn& RowsetStatistics::load_column(const ColumnIn
 void RowsetStatistics::update_charge() {
   const size_t column_bytes =
       sizeof(SlotColumn) + appends_.capacity() * (sizeof(ValueBounds) + sizeof(Timestamp));
-  charge_.set_bytes(appends_.capacity() * (sizeof(BlockVersion) + sizeof(uint32_t)) +
+  charge_.set_bytes(appends_.capacity() *
+                        (sizeof(BlockVersion) + sizeof(Timestamp) + sizeof(uint32_t)) +
                     columns_.size() * column_bytes);
 }
 

@@ -1,7 +1,6 @@
 #include "storage/read/snapshot_directory.h"
 
 #include "storage/index/index_lookup.h"
-#include "storage/read/block_changes.h"
 #include "storage/read/snapshot_cursor.h"
 
 namespace nyala::storage {
@@ -92,11 +91,6 @@ BlockSet SnapshotDirectory::find_indexed_blocks(uint32_t rowset_index, ColumnId 
   return find_candidate_blocks(*snapshot_->state, get_rowset(rowset_index), column,
                                snapshot_->timestamp, hashes)
       .value_or(~BlockSet());
-}
-
-Result<bool> SnapshotDirectory::read_changes(uint32_t rowset_index, uint32_t block_index,
-                                             Timestamp origin, RowChanges& changes) const {
-  return read_block_changes(*snapshot_, get_rowset(rowset_index), block_index, origin, changes);
 }
 
 std::unique_ptr<BlockCursor> SnapshotDirectory::open_cursor(BlockRange range,

@@ -24,8 +24,6 @@ class SnapshotDirectory final : public BlockDirectory {
   bool is_indexed(ColumnId column) const override;
   BlockSet find_indexed_blocks(uint32_t rowset_index, ColumnId column,
                                std::span<const uint32_t> hashes) const override;
-  Result<bool> read_changes(uint32_t rowset_index, uint32_t block_index, Timestamp origin,
-                            RowChanges& changes) const override;
   std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const override;
 
  private:

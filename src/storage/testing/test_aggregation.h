@@ -1,4 +1,4 @@
-// Compares aggregations that use block directories and a scan cache with those of plain cursors.
+// Compares aggregations that use a scan cache or a view with those of plain cursors.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -10,6 +10,7 @@
 #include "common/data/type_categories.h"
 #include "exec/block_scan.h"
 #include "exec/scan_merger.h"
+#include "exec/view_cache.h"
 #include "storage/testing/test_generator.h"
 #include "storage/testing/test_scan.h"
 
@@ -23,8 +24,11 @@ class AggregationChecker {
         cache_(std::make_shared<ScanCache>(ScanCacheOptions{
             .limit_bytes = size_t{16} << 20,
             .min_block_age = std::chrono::milliseconds(random_.draw_bool(0.7) ? 0 : 500),
-            .entry_row_count = uint64_t{1} << random_.draw_below(8),
-            .margin_row_count = uint64_t{4} << random_.draw_below(8)})) {}
+            .entry_row_count = uint64_t{1} << random_.draw_below(8)})),
+        views_(std::make_shared<ViewCache>(
+            ViewCacheOptions{.limit_bytes = size_t{64} << 20,
+                             .first_build_scan = 1,
+                             .margin_row_count = uint64_t{4} << random_.draw_below(8)})) {}
 
   /// Returns a checker for another thread, with the same cache and shapes.
   AggregationChecker share_cache(uint64_t seed) const {
@@ -33,9 +37,10 @@ class AggregationChecker {
     return checker;
   }
 
-  /// Runs a few plans of recurring shapes. `between_steps` may change the store. Errors:
-  /// kSchemaMismatch after a column is dropped.
-  Result<void> check_snapshot(const TabletSnapshot& snapshot,
+  /// Runs a few plans of recurring shapes on `snapshot`, which is that of `store` at `timestamp`.
+  /// `between_steps` may change the store. Errors: kSchemaMismatch after a column is dropped.
+  Result<void> check_snapshot(TabletStore& store, Timestamp timestamp,
+                              const TabletSnapshot& snapshot,
                               const std::function<void()>& between_steps) {
     constexpr uint64_t kShapeCount = 4;
     for (uint64_t shape = 0; shape < kShapeCount; ++shape) {
@@ -55,11 +60,19 @@ class AggregationChecker {
         between_steps();
         ASSIGN_OR_RETURN(is_finished, worker.run_step(actual, 1 + random_.draw_below(4)));
       }
-      EXPECT_EQ(take_groups(get_scan_plan(*plan), expected),
-                take_groups(get_scan_plan(*plan), actual))
+      const auto expected_groups = list_groups(*plan, expected.take_partial_result());
+      EXPECT_EQ(expected_groups, list_groups(*plan, actual.take_partial_result()))
           << "shape=" << shape;
       cached_row_count += scan.get_counters().cached_row_count;
-      corrected_row_count += scan.get_counters().corrected_row_count;
+
+      VersionedRows* const tablet = &store;
+      const ViewCache::Lookup lookup = views_->answer_scan(
+          *plan, {{&tablet, 1}, schema.version, timestamp, store.get_instance_id()},
+          /*may_prune_groups=*/true);
+      while (lookup.build != nullptr && !lookup.build->run_step()) between_steps();
+      if (!lookup.partial_result) continue;
+      EXPECT_EQ(expected_groups, list_groups(*plan, *lookup.partial_result)) << "shape=" << shape;
+      corrected_row_count += lookup.counters.corrected_row_count;
     }
     return {};
   }
@@ -98,9 +111,10 @@ class AggregationChecker {
     return plan;
   }
 
-  static std::multiset<std::string> take_groups(const ScanPlan& plan, ScanExecutor& executor) {
-    ScanMerger merger(plan);
-    check_ok(merger.add_partial_result(executor.take_partial_result()));
+  static std::multiset<std::string> list_groups(const CompiledPlan& plan,
+                                                std::string_view partial_result) {
+    ScanMerger merger(get_scan_plan(plan));
+    check_ok(merger.add_partial_result(partial_result));
     const Result<ColumnBatch> result = merger.take_result();
     if (!result && result.error().code == ErrorCode::kNumericOverflow) return {"overflow"};
     const ColumnBatch batch = check_ok(result);
@@ -117,6 +131,7 @@ class AggregationChecker {
   Random random_;
   const uint64_t shape_seed_;
   std::shared_ptr<ScanCache> cache_;
+  std::shared_ptr<ViewCache> views_;
 };
 
 }  // namespace nyala::storage::testing

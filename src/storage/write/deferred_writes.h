@@ -46,8 +46,9 @@ class DeferredWrites {
 
   const std::shared_ptr<const ColumnLayout>& get_layout() const { return layout_; }
   size_t get_record_count() const { return record_count_; }
-  /// Requires a record.
+  /// These two require a record.
   Timestamp get_first_timestamp() const { return first_timestamp_; }
+  Timestamp get_last_timestamp() const { return log_.get_last_timestamp(); }
 
  private:
   static constexpr size_t kRowFilterBits = 1024;

@@ -61,10 +61,6 @@ class ObservedDirectory final : public BlockDirectory {
                                std::span<const uint32_t> hashes) const override {
     return directory_->find_indexed_blocks(rowset_index, column, hashes);
   }
-  Result<bool> read_changes(uint32_t rowset_index, uint32_t block_index, Timestamp origin,
-                            RowChanges& changes) const override {
-    return directory_->read_changes(rowset_index, block_index, origin, changes);
-  }
   std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const override {
     return std::make_unique<ObservedCursor>(directory_->open_cursor(range, reads_all_keys),
                                             on_error_);

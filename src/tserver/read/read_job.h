@@ -11,6 +11,7 @@
 
 #include "exec/cache/scan_cache.h"
 #include "exec/scan_executor.h"
+#include "exec/view_cache.h"
 #include "io/environment.h"
 #include "protocol/tserver_protocol.h"
 #include "storage/tablet_store.h"
@@ -26,8 +27,9 @@ struct ReadResources {
   Environment& environment;
   TabletServerMetrics& metrics;
   ReadMemory& memory;
-  /// Null if it is turned off.
+  /// Null if they are turned off.
   ScanCache* scan_cache = nullptr;
+  ViewCache* view_cache = nullptr;
   ReadQueue short_queue{environment.get_executor(), TaskPriority::kShortScan};
   ReadQueue long_queue{environment.get_executor(), TaskPriority::kLongScan,
                        [this] { return get_long_thread_limit(); }};
@@ -140,7 +142,10 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
  protected:
   /// The plan that prepare_job decodes. If it is large, its memory is reserved before that.
   virtual std::string_view get_encoded_plan() const { return {}; }
-  /// Runs first, and calls estimate_memory. Returns the first worker, which continues in the same
+  /// Runs before any snapshot is opened, unless the plan is large. If it returns true,
+  /// encode_response follows at once.
+  virtual bool try_answer_early() { return false; }
+  /// Runs next, and calls estimate_memory. Returns the first worker, which continues in the same
   /// task unless it has to wait for memory, or null if there is nothing to do.
   virtual Result<std::unique_ptr<ReadWorker>> prepare_job() = 0;
   /// Runs after every worker has finished without an error.

@@ -52,11 +52,12 @@ std::string_view describe_rejection(ErrorCode code) {
 
 ReadService::ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
                          TabletRegistry& registry, ReadMemory& memory, ScanCache* scan_cache,
-                         TabletServerMetrics& metrics, TimestampSource& timestamps)
+                         ViewCache* view_cache, TabletServerMetrics& metrics,
+                         TimestampSource& timestamps)
     : host_(host),
       registry_(registry),
       timestamps_(timestamps),
-      resources_{environment, metrics, memory, scan_cache},
+      resources_{environment, metrics, memory, scan_cache, view_cache},
       admission_(environment, rpc_server, metrics),
       warmer_(resources_, host, registry) {
   const auto register_handler = [&](RpcMethod method, auto handler) {

@@ -3,9 +3,11 @@
 #include <algorithm>
 
 #include "common/limits.h"
+#include "exec/aggregate/aggregation_state.h"
 #include "exec/aggregate/top_groups.h"
 #include "exec/block_scan.h"
 #include "exec/plan/feature_checks.h"
+#include "exec/plan/index_filter.h"
 #include "exec/plan/key_selection.h"
 #include "exec/plan/plan_codec.h"
 #include "exec/plan/plan_validation.h"
@@ -47,6 +49,23 @@ struct Morsel {
   size_t part_count = 1;
 };
 
+/// Runs in the order of a scan that started at due_time, so that an overloaded server, which needs
+/// the view most, finishes it first.
+void run_view_build(ReadResources& resources, std::unique_ptr<ViewCache::Build> build,
+                    MonotonicTime due_time) {
+  resources.short_queue.submit_task(
+      due_time, [&resources, build = std::move(build), due_time] mutable {
+        const Executor& executor = resources.environment.get_executor();
+        const Duration start_time = executor.get_thread_cpu_time();
+        const bool has_ended = build->run_step();
+        const Duration cpu_time = executor.get_thread_cpu_time() - start_time;
+        resources.metrics.scan_cpu_seconds.Increment(convert_to_seconds(cpu_time));
+        if (!has_ended) return run_view_build(resources, std::move(build), due_time + cpu_time);
+        resources.metrics.view_builds.Increment();
+        resources.metrics.scanned_rows.Increment(static_cast<double>(build->get_row_count()));
+      });
+}
+
 class ScanJob final : public ReadJob {
  public:
   ScanJob(ReadResources& resources, ReadInput input, SharedBytes encoded_plan,
@@ -57,9 +76,14 @@ class ScanJob final : public ReadJob {
   class Worker;
 
   std::string_view get_encoded_plan() const override { return encoded_plan_.get_view(); }
+  bool try_answer_early() override;
   Result<std::unique_ptr<ReadWorker>> prepare_job() override;
   Result<std::string> encode_response() override;
 
+  /// Sets plan_ and has_whole_groups_.
+  Result<void> compile_plan(const Schema& schema);
+  /// Sets view_result_ if a view has it.
+  void read_view(const Schema& schema);
   void add_morsels();
   void start_block_scan(bool is_whole_table);
   /// True if further workers would use CPU time that nothing else needs.
@@ -80,6 +104,7 @@ class ScanJob final : public ReadJob {
   std::shared_ptr<const CompiledPlan> plan_;
   /// No other job has a part of this one's groups.
   bool has_whole_groups_ = false;
+  std::optional<std::string> view_result_;
   KeySelection selection_;
   /// With a key list: the keys of each target, and their morsels. Otherwise block_scan_ is set.
   std::vector<std::vector<std::string>> target_keys_;
@@ -164,9 +189,7 @@ class ScanJob::Worker final : public ReadWorker {
   std::unique_ptr<BlockCursor> cursor_;
 };
 
-Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
-  const std::vector<ReadTarget>& targets = get_input().targets;
-  const Schema& schema = targets.front().snapshot->get_schema();
+Result<void> ScanJob::compile_plan(const Schema& schema) {
   ASSIGN_OR_RETURN(ScanPlan plan, decode_scan_plan(encoded_plan_.get_view()));
   RETURN_IF_ERROR(check_plan_features(get_resources().environment.get_version_gate(), plan));
   const bool runs_on_event_loop = get_input().runs_on_event_loop;
@@ -174,8 +197,57 @@ Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
     return make_error(ErrorCode::kUnavailable, "the scan is too large for the event loop");
   }
   ASSIGN_OR_RETURN(plan_, compile_scan_plan(std::move(plan), schema));
-  has_whole_groups_ = can_select_groups_by_tablet(get_scan_plan(*plan_), schema,
-                                                  targets.front().descriptor->partition_schema);
+  has_whole_groups_ = can_select_groups_by_tablet(
+      get_scan_plan(*plan_), schema, get_input().targets.front().descriptor->partition_schema);
+  return {};
+}
+
+bool ScanJob::try_answer_early() {
+  const ReadInput& input = get_input();
+  if (input.runs_on_event_loop) return false;
+  const std::shared_ptr<const Schema> schema = input.targets.front().store->get_schema();
+  // prepare_job reports the errors.
+  if (schema->version != input.schema_version || !compile_plan(*schema)) return false;
+  read_view(*schema);
+  return view_result_.has_value();
+}
+
+void ScanJob::read_view(const Schema& schema) {
+  const ReadInput& input = get_input();
+  ReadResources& resources = get_resources();
+  const ScanPlan& plan = get_scan_plan(*plan_);
+  const auto is_indexed = [&](ColumnId id) {
+    const ColumnSchema* column = schema.find_column(id);
+    return column != nullptr && column->is_indexed;
+  };
+  if (resources.view_cache == nullptr || !plan.is_aggregation ||
+      !exec::IndexFilter(plan.filter, is_indexed).is_empty()) {
+    return;
+  }
+  absl::InlinedVector<VersionedRows*, 64> tablets;
+  uint64_t tablet_set_hash = 0;
+  for (const ReadTarget& target : input.targets) {
+    if (target.is_empty) return;
+    tablets.push_back(target.store.get());
+    tablet_set_hash += target.tablet_id.value;
+  }
+  prefetch_metadata(0, {});
+  ViewCache::Lookup lookup = resources.view_cache->answer_scan(
+      *plan_, {tablets, schema.version, input.snapshot, tablet_set_hash}, !has_whole_groups_);
+  add_counters(lookup.counters);
+  view_result_ = std::move(lookup.partial_result);
+  if (lookup.build == nullptr) return;
+  run_view_build(resources, std::move(lookup.build),
+                 resources.environment.get_loop().get_monotonic_time());
+}
+
+Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
+  const Schema& schema = get_input().targets.front().snapshot->get_schema();
+  if (plan_ == nullptr) {
+    RETURN_IF_ERROR(compile_plan(schema));
+    read_view(schema);
+    if (view_result_) return nullptr;
+  }
   selection_ = derive_key_selection(get_scan_plan(*plan_), schema);
   const std::vector<ColumnId> columns = get_referenced_columns(get_scan_plan(*plan_));
   const bool is_whole_table =
@@ -326,6 +398,12 @@ Result<std::string> ScanJob::encode_response() {
   if (block_scan_) {
     add_counters(block_scan_->get_counters());
     block_scan_.reset();
+  }
+  if (view_result_ && has_whole_groups_) {
+    merged_state_.emplace(plan_, get_resources().get_max_state_bytes());
+    RETURN_IF_ERROR(merged_state_->get_aggregation().merge_partial_result(*view_result_));
+  } else if (view_result_) {
+    response.partial_result = SharedBytes(*std::move(view_result_));
   }
   if (merged_state_) {
     add_counters(merged_state_->get_counters());

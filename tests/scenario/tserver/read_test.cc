@@ -119,9 +119,14 @@ TEST_F(ReadTest, reads_only_the_changed_rows_of_a_repeated_aggregate) {
   EXPECT_EQ(scan_totals(leader, make_scan(plan)), (Totals{1000, 1000}));
   EXPECT_EQ(leader.get_metric(kHitMetric), 1000);
 
+  EXPECT_EQ(scan_totals(leader), (Totals{1000, 1000}));
+  run_for(1s);
+  EXPECT_EQ(leader.get_metric("nyala_view_builds_total"), 1);
+  const double scanned_row_count = leader.get_metric("nyala_scanned_rows_total");
   write_keys(0, 1);
   for (int round = 0; round < 2; ++round) EXPECT_EQ(scan_totals(leader), (Totals{1000, 1001}));
-  EXPECT_EQ(leader.get_metric(kHitMetric), 3000);
+  EXPECT_EQ(leader.get_metric(kHitMetric), 4000);
+  EXPECT_EQ(leader.get_metric("nyala_scanned_rows_total"), scanned_row_count);
   EXPECT_EQ(leader.get_metric("nyala_scan_cache_corrected_rows_total"), 2);
   EXPECT_EQ(scan_totals(leader, first_timestamp), (Totals{1000, 1000}));
 }

@@ -1,0 +1,42 @@
+// What storage tells the views of a server about the history of a tablet.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "common/data/column_batch.h"
+#include "exec/block_directory.h"
+
+namespace nyala {
+
+/// The rows that differ between two timestamps. An updated row is in both batches.
+struct RowChanges {
+  /// Those of each batch.
+  std::vector<ColumnId> columns;
+  ColumnBatch removed_rows;
+  ColumnBatch added_rows;
+  /// The work so far, and its limit, in units of about one changed row.
+  uint64_t cost = 0;
+  uint64_t max_cost = 0;
+};
+
+/// The rows of one tablet replica at any timestamp up to which its writes have been applied.
+/// Thread-safe. The methods may read files. They fail with kSchemaMismatch unless the tablet has
+/// `schema_version`, and with kSnapshotTooOld if it has discarded the history.
+class VersionedRows {
+ public:
+  virtual ~VersionedRows() = default;
+
+  /// Unique in the process.
+  virtual uint64_t get_instance_id() const = 0;
+  /// Appends the rows that turn the snapshot at `origin` into that at `target`, which may be the
+  /// earlier one. Fails with kLimitExceeded above max_cost. An error leaves `changes` unspecified.
+  virtual Result<void> read_changes(uint32_t schema_version, Timestamp origin, Timestamp target,
+                                    RowChanges& changes) = 0;
+  /// Returns all blocks of a snapshot. The result may outlive this object.
+  virtual Result<std::unique_ptr<BlockDirectory>> open_directory(uint32_t schema_version,
+                                                                 Timestamp timestamp) = 0;
+};
+
+}  // namespace nyala
