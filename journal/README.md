@@ -15,6 +15,8 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Broken links and slow name lookups](design/broken-links.md)
 - [Catalog checkpoints](design/catalog-checkpoints.md)
 - [One pass over all tablets](design/catalog-reconciliation.md)
+- [Named consumers of changes](design/change-consumers.md)
+- [Scans of the changes between two timestamps](design/change-scans.md)
 - [The client's requests: failure detection, ordering and the single-round read](design/client-requests.md)
 - [Cluster time](design/cluster-time.md)
 - [A cluster version and rolling upgrades](design/cluster-version.md)

@@ -19,6 +19,7 @@
 #include "client/enum_labels.h"
 #include "common/data/hidden_key.h"
 #include "common/process/machine_resources.h"
+#include "interchange/export/change_export.h"
 #include "interchange/key_description.h"
 #include "interchange/table_names.h"
 #include "interchange/text/text_conversion.h"
@@ -146,23 +147,17 @@ NativeScanner open_scanner(SharedClient& client, ScanPart part) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the scan part has a projection that is not a column");
     }
+    Schema schema = part.table->schema;
+    if (part.options.changes) {
+      schema = add_change_column(std::move(schema));
+      columns.push_back(kChangeColumnId);
+    }
     return NativeScanner{
         client.shared_from_this(),
         client.adopt_object(blocking.open_scanner(part.table, std::move(part.plan), part.options)),
-        make_arrow_schema(part.table->schema, columns),
-        EnumLabelDecoder(part.table->sql_rules, part.table->schema, columns)};
+        make_arrow_schema(schema, columns),
+        EnumLabelDecoder(part.table->sql_rules, schema, columns)};
   });
-}
-
-/// Python keeps only a snapshot's timestamp, so that must be the latest for every range, even one
-/// that `table` lacks.
-Result<Snapshot> get_whole_table_snapshot(BlockingClient& client, const TableHandle& table) {
-  const SnapshotTarget target{table};
-  while (true) {
-    ASSIGN_OR_RETURN(const Snapshot snapshot, client.get_latest_snapshot({&target, 1}));
-    if (!snapshot.has_unconfirmed_table) return snapshot;
-    RETURN_IF_ERROR(client.open_table(table->id));
-  }
 }
 
 struct NativeSession {
@@ -207,8 +202,10 @@ struct NativeTable {
   }
 
   NativeScanner scan_rows(const Names& columns, const FilterArguments& filters,
-                          std::optional<uint64_t> timestamp) const {
+                          std::optional<uint64_t> timestamp,
+                          std::optional<std::pair<uint64_t, bool>> changes) const {
     ScanPart part = make_scan_part(columns, filters);
+    if (changes) part.options.changes = ChangeSelection{{changes->first}, changes->second};
     if (timestamp) part.options.snapshot = Snapshot{{*timestamp}};
     return open_scanner(*client, std::move(part));
   }
@@ -415,6 +412,45 @@ void define_client(nb::module_& module) {
       });
 }
 
+/// Calls `method` of the blocking client with the table and `arguments`.
+auto call_with_table(const NativeTable& self, auto method, const auto&... arguments) {
+  return call_client(*self.client, [&](BlockingClient& blocking) {
+    return std::invoke(method, blocking, self.table, arguments...);
+  });
+}
+
+void define_consumer_methods(nb::class_<NativeTable>& table_class) {
+  table_class
+      .def("create_consumer",
+           [](const NativeTable& self, const std::string& name, int64_t retention_ms) {
+             call_with_table(self, &BlockingClient::create_consumer, name,
+                             std::chrono::milliseconds(retention_ms));
+           })
+      .def("drop_consumer",
+           [](const NativeTable& self, const std::string& name) {
+             call_with_table(self, &BlockingClient::drop_consumer, name);
+           })
+      .def("list_consumers",
+           [](const NativeTable& self) {
+             std::vector<std::tuple<std::string, uint64_t, int64_t>> consumers;
+             for (const auto& [name, position, retention] :
+                  call_with_table(self, &BlockingClient::list_consumers)) {
+               consumers.emplace_back(name, position.value, retention.count());
+             }
+             return consumers;
+           })
+      .def("open_change_batch",
+           [](const NativeTable& self, const std::string& name) {
+             const ChangeBatch batch =
+                 call_with_table(self, &BlockingClient::open_change_batch, name);
+             return std::pair(batch.since.value, batch.until.value);
+           })
+      .def("acknowledge_change_batch", [](const NativeTable& self, const std::string& name,
+                                          uint64_t until) {
+        call_with_table(self, &BlockingClient::acknowledge_change_batch, name, Timestamp{until});
+      });
+}
+
 }  // namespace
 
 NB_MODULE(_native, module) {
@@ -431,7 +467,9 @@ NB_MODULE(_native, module) {
       .def("add_writes", &NativeTransaction::add_writes, nb::arg(), nb::arg(), nb::arg(),
            nb::arg().none(), nb::arg())
       .def("commit_writes", &NativeTransaction::commit_writes);
-  nb::class_<NativeTable>(module, "Table")
+  nb::class_<NativeTable> table_class(module, "Table");
+  define_consumer_methods(table_class);
+  table_class
       .def("get_empty_rows",
            [](const NativeTable& self) {
              return ExportedRows{make_arrow_schema(self.table->schema)};
@@ -443,7 +481,8 @@ NB_MODULE(_native, module) {
                names.push_back(self.table->schema.find_column(id)->name);
              return names;
            })
-      .def("scan_rows", &NativeTable::scan_rows, nb::arg(), nb::arg(), nb::arg().none())
+      .def("scan_rows", &NativeTable::scan_rows, nb::arg(), nb::arg(), nb::arg().none(),
+           nb::arg().none())
       .def("split_rows", &NativeTable::split_rows)
       .def("lease_latest_snapshot", &NativeTable::lease_latest_snapshot)
       .def("get_rows", &NativeTable::get_rows)

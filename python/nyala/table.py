@@ -1,6 +1,7 @@
 """Tables and snapshots."""
 
 from collections.abc import Mapping, Sequence
+from datetime import timedelta
 from typing import Any, Literal, Self
 
 import pyarrow as pa
@@ -8,6 +9,7 @@ import pyarrow as pa
 from nyala import _native
 from nyala._arrow import ColumnTypes, Names, RowData, make_arrow_table, make_name_list
 from nyala._columns import make_array, make_exact_type
+from nyala.changes import ChangeBatch, Consumer
 from nyala.scan import ScanReader
 from nyala.writer import Writer
 
@@ -85,11 +87,51 @@ class Table(Writer):
         self, columns: Names = (), filters: Sequence[Filter] = (), *, timestamp: int | None = None
     ) -> ScanReader:
         """Streams the rows that match every filter, in any order, at `timestamp` or the latest."""
+        conditions = _convert_filters(filters, self._column_types)
         return ScanReader(
-            self._table.scan_rows(
-                make_name_list(columns), _convert_filters(filters, self._column_types), timestamp
-            )
+            self._table.scan_rows(make_name_list(columns), conditions, timestamp, None)
         )
 
     def hold_snapshot(self) -> Snapshot:
         return Snapshot(self._table, self._column_types)
+
+    def read_changes(
+        self,
+        since: int,
+        until: int,
+        columns: Names = (),
+        filters: Sequence[Filter] = (),
+        *,
+        include_replaced: bool = False,
+    ) -> ScanReader:
+        """Streams the rows that were written or deleted after `since`, up to `until`.
+
+        The last column, _change, is "upsert" for a row at `until`, and "delete" for a row at
+        `since`. `include_replaced` adds the rows at `since` that were updated, as "replaced".
+        """
+        conditions = _convert_filters(filters, self._column_types)
+        changes = (since, include_replaced)
+        return ScanReader(
+            self._table.scan_rows(make_name_list(columns), conditions, until, changes)
+        )
+
+    def create_consumer(self, name: str, retention: timedelta = timedelta(days=1)) -> None:
+        """The consumer's first batch has all rows. It can fall behind by at most `retention`."""
+        self._table.create_consumer(name, retention // timedelta(milliseconds=1))
+
+    def drop_consumer(self, name: str) -> None:
+        self._table.drop_consumer(name)
+
+    def list_consumers(self) -> list[Consumer]:
+        return [
+            Consumer(name, position, timedelta(milliseconds=retention_ms))
+            for name, position, retention_ms in self._table.list_consumers()
+        ]
+
+    def open_change_batch(self, consumer_name: str) -> ChangeBatch:
+        """Returns the unacknowledged batch, or else a new one that ends at the latest snapshot."""
+        return ChangeBatch(*self._table.open_change_batch(consumer_name))
+
+    def acknowledge_change_batch(self, consumer_name: str, until: int) -> None:
+        """Moves the consumer to the end of its open batch. A repeated call does nothing."""
+        self._table.acknowledge_change_batch(consumer_name, until)

@@ -13,6 +13,7 @@
 #include "cli/postgres_runtime.h"
 #include "cli/progress_bar.h"
 #include "interchange/backup/backup.h"
+#include "interchange/export/change_export.h"
 #include "interchange/export/table_export.h"
 #include "interchange/import/table_import.h"
 #include "interchange/table_names.h"
@@ -175,6 +176,7 @@ void add_import_command(CLI::App& app) {
 void add_export_command(CLI::App& app) {
   const auto table_name = std::make_shared<std::string>();
   const auto options = std::make_shared<ExportOptions>();
+  const auto bounds = std::make_shared<ChangeBounds>();
   CLI::App& command =
       add_command(app, "export", [=](const CommandContext& context) -> Result<std::string> {
         ASSIGN_OR_RETURN(const auto summaries, context.client.list_tables());
@@ -188,6 +190,13 @@ void add_export_command(CLI::App& app) {
         }
         options->estimated_row_count = summary->row_count;
         ASSIGN_OR_RETURN(const TableHandle table, context.client.open_table(summary->id));
+        if (bounds->since || bounds->consumer_name) {
+          ASSIGN_OR_RETURN(const ExportedChanges changes,
+                           export_changes(context.client, context.file_system, table, *options,
+                                          *bounds, context.observer));
+          return fmt::format("Exported {} changes to {}, since {} until {}", changes.row_count,
+                             options->path, changes.batch.since.value, changes.batch.until.value);
+        }
         ASSIGN_OR_RETURN(const uint64_t row_count, export_table(context.client, context.file_system,
                                                                 table, *options, context.observer));
         return fmt::format("Exported {} rows to {}", row_count, options->path);
@@ -197,6 +206,14 @@ void add_export_command(CLI::App& app) {
   add_choice_option(command, "--format", options->format,
                     {{"csv", FileFormat::kCsv}, {"parquet", FileFormat::kParquet}},
                     "The format of the file (default: by extension)");
+  CLI::Option* since = command.add_option(
+      "--since", bounds->since, "Export the changes after this timestamp; 0 is an empty table");
+  command.add_option("--until", bounds->until, "The end of those changes (default: the latest)")
+      ->needs(since);
+  command
+      .add_option("--consumer", bounds->consumer_name,
+                  "Export this consumer's next changes to a new file, and acknowledge them")
+      ->excludes(since);
 }
 
 std::string describe_backup(std::string_view verb, const BackupSummary& summary) {

@@ -144,6 +144,40 @@ BlockingClient::~BlockingClient() {
   if (impl_->is_inherited()) std::ignore = impl_.release();
 }
 
+Result<void> BlockingClient::create_consumer(TableHandle table, std::string name,
+                                             std::chrono::milliseconds retention) {
+  return impl_->run_operation<void>([&](auto on_result) {
+    return get_async_client().create_consumer(std::move(table), std::move(name), retention,
+                                              on_result);
+  });
+}
+
+Result<void> BlockingClient::drop_consumer(TableHandle table, std::string name) {
+  return impl_->run_operation<void>([&](auto on_result) {
+    return get_async_client().drop_consumer(std::move(table), std::move(name), on_result);
+  });
+}
+
+Result<std::vector<ChangeConsumer>> BlockingClient::list_consumers(TableHandle table) {
+  return impl_->run_operation<std::vector<ChangeConsumer>>([&](auto on_result) {
+    return get_async_client().list_consumers(std::move(table), on_result);
+  });
+}
+
+Result<ChangeBatch> BlockingClient::open_change_batch(TableHandle table, std::string name) {
+  return impl_->run_operation<ChangeBatch>([&](auto on_result) {
+    return get_async_client().open_change_batch(std::move(table), std::move(name), on_result);
+  });
+}
+
+Result<void> BlockingClient::acknowledge_change_batch(TableHandle table, std::string name,
+                                                      Timestamp until) {
+  return impl_->run_operation<void>([&](auto on_result) {
+    return get_async_client().acknowledge_change_batch(std::move(table), std::move(name), until,
+                                                       on_result);
+  });
+}
+
 const ConnectOptions& BlockingClient::get_options() const { return impl_->get_options(); }
 
 Client& BlockingClient::get_async_client() { return impl_->get_client(); }

@@ -77,6 +77,13 @@ class BlockingClient {
   std::unique_ptr<SnapshotLease> schedule_lease(std::vector<TableHandle> tables,
                                                 Timestamp timestamp);
 
+  Result<void> create_consumer(TableHandle table, std::string name,
+                               std::chrono::milliseconds retention = kDefaultConsumerRetention);
+  Result<void> drop_consumer(TableHandle table, std::string name);
+  Result<std::vector<ChangeConsumer>> list_consumers(TableHandle table);
+  Result<ChangeBatch> open_change_batch(TableHandle table, std::string name);
+  Result<void> acknowledge_change_batch(TableHandle table, std::string name, Timestamp until);
+
   const ConnectOptions& get_options() const;
   /// For asynchronous calls, which make progress during any blocking call.
   Client& get_async_client();

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "client/catalog.h"
+#include "client/change_consumer.h"
 #include "client/scan.h"
 #include "client/table.h"
 #include "client/transaction.h"
@@ -182,6 +183,22 @@ class Client {
   /// kSnapshotTooOld in a later scan.
   std::unique_ptr<SnapshotLease> schedule_lease(std::vector<TableHandle> tables,
                                                 Timestamp timestamp);
+
+  // Change consumers. These need a majority of the masters. kNotFound if `name` does not exist.
+
+  /// The consumer's first batch has all rows. kAlreadyExists if the table has one of that name.
+  OperationId create_consumer(TableHandle table, std::string name,
+                              std::chrono::milliseconds retention, Callback<void> on_result);
+  OperationId drop_consumer(TableHandle table, std::string name, Callback<void> on_result);
+  OperationId list_consumers(TableHandle table, Callback<std::vector<ChangeConsumer>> on_result);
+  /// Returns the consumer's unacknowledged batch, or else opens one that ends at the latest
+  /// snapshot. Its scan gives kSnapshotTooOld if the consumer has fallen behind.
+  OperationId open_change_batch(TableHandle table, std::string name,
+                                Callback<ChangeBatch> on_result);
+  /// Moves the consumer to `until`, the end of its open batch, and releases the earlier history. A
+  /// repeated call does nothing.
+  OperationId acknowledge_change_batch(TableHandle table, std::string name, Timestamp until,
+                                       Callback<void> on_result);
 
  private:
   friend class BlockingClient;

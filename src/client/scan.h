@@ -12,6 +12,7 @@
 #include "client/operation.h"
 #include "client/table.h"
 #include "common/data/column_batch.h"
+#include "common/data/row_change.h"
 #include "exec/scan_plan.h"
 
 namespace nyala {
@@ -75,6 +76,10 @@ struct ScanOptions {
   /// The consumer may stay idle for long, as a cursor does. The scan then reads ahead only about as
   /// many bytes as it has delivered, which costs a long scan a few more round trips.
   bool is_incremental = false;
+  /// If set, the plan reads the changes up to the snapshot instead of its rows, and each batch has
+  /// their labels as a further, last column. The changes of one key are in one batch. The plan
+  /// cannot aggregate or sort. kSnapshotTooOld if the earlier snapshot is no longer readable.
+  std::optional<ChangeSelection> changes;
 };
 
 /// Where the time of a scan went. A row stream reports only snapshot_choice.

@@ -1,6 +1,7 @@
 // The limits on the snapshot leases of one tablet, which its state machine and the clients share.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 
@@ -13,5 +14,10 @@ inline constexpr uint64_t kScheduledLeaseBit = 1;
 inline constexpr size_t kMaxLeaseCount = 4096;
 /// It accepts this many more without the bit, so that idle cursors cannot make a backup fail.
 inline constexpr size_t kReservedLeaseCount = 256;
+
+/// The change consumers of one table. Each holds up to two leases without kScheduledLeaseBit.
+inline constexpr size_t kMaxConsumerCount = 32;
+/// The longest duration of those leases.
+inline constexpr std::chrono::days kMaxConsumerRetention{30};
 
 }  // namespace nyala

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "io/backoff.h"
+#include "master/catalog/consumer_service.h"
 #include "master/catalog/producer_service.h"
 #include "master/catalog/table_service.h"
 #include "master/console/console.h"
@@ -99,6 +100,7 @@ class MasterServer final : public Server {
         : fence_logger(core, replica, coordinator),
           gate(core, replica, fence_logger),
           master_group(core, gate, replica),
+          consumer_service(gate, replica),
           producer_service(gate, replica, coordinator),
           table_service(core.get_environment(), gate, replica, coordinator),
           server_service(core, gate, replica, coordinator) {}
@@ -106,6 +108,7 @@ class MasterServer final : public Server {
     FenceLogger fence_logger;
     LeaderGate gate;
     MasterGroup master_group;
+    ConsumerService consumer_service;
     ProducerService producer_service;
     TableService table_service;
     ServerService server_service;

@@ -52,8 +52,14 @@ void visit_fields(auto& codec, MessageOf<ScanResponse> auto& value) {
                     value.partial_result, value.catalog_commit_time, value.snapshot_wait,
                     value.queue_wait, value.scan_time, value.other_leaders);
 }
+void visit_fields(auto& codec, MessageOf<ChangeSelection> auto& value) {
+  codec.code_fields(value.since, value.includes_replaced_rows);
+}
 void visit_fields(auto& codec, MessageOf<ReadChunkRequest> auto& value) {
-  codec.code_fields(value.scan, value.start_keys, value.target_bytes);
+  codec.code_fields(value.scan, value.start_keys, value.target_bytes, value.changes);
+  codec.require_condition(!value.changes ||
+                          (value.scan.snapshot_mode == SnapshotMode::kAtTimestamp &&
+                           value.changes->since <= value.scan.timestamp));
   codec.require_condition(value.start_keys.size() == value.scan.tablets.size());
 }
 void visit_fields(auto& codec, MessageOf<TabletChunk> auto& value) {

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "common/data/row_change.h"
 #include "common/data/row_operation.h"
 #include "common/ids.h"
 #include "common/result.h"
@@ -25,6 +26,7 @@ inline constexpr RpcMethod kLatestSnapshotMethod{101};  ///< This and the rest: 
 inline constexpr RpcMethod kScanMethod{102};
 inline constexpr RpcMethod kReadChunkMethod{103};
 inline constexpr RpcMethod kSnapshotLeaseMethod{104};
+inline constexpr RpcMethod kConsumerLeaseMethod{155};
 inline constexpr RpcMethod kChecksumMethod{105};
 inline constexpr RpcMethod kCheckVersionMethod{107};
 
@@ -204,7 +206,8 @@ struct SnapshotLeaseRequest {
   Duration timeout{};
   uint64_t lease_id = 0;  ///< Random.
   Timestamp timestamp;
-  /// At most kMaxLeaseDuration. Zero releases the lease.
+  /// At most kMaxLeaseDuration, or kMaxConsumerRetention with kConsumerLeaseMethod, which requires
+  /// PeerRole::kReadWrite. Zero releases the lease.
   Duration duration{};
   std::vector<TabletId> tablets;
 };
@@ -279,6 +282,9 @@ struct ReadChunkRequest {
   std::vector<std::string> start_keys;
   /// The size that the response should have. It can be exceeded by one key interval per thread.
   uint64_t target_bytes = 0;
+  /// If set, the plan reads these changes instead of the rows of the snapshot, and has
+  /// kChangeColumnId as a further projection. Requires SnapshotMode::kAtTimestamp.
+  std::optional<ChangeSelection> changes;
 };
 
 /// All matching rows with keys in [start key, next_key), in any order.

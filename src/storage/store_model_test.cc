@@ -10,6 +10,7 @@
 
 #include "common/data/outcome_set.h"
 #include "storage/testing/test_aggregation.h"
+#include "storage/testing/test_changes.h"
 #include "storage/testing/test_generator.h"
 #include "storage/testing/test_machine.h"
 #include "storage/testing/test_scan.h"
@@ -32,6 +33,8 @@ struct LoggedEntry {
 struct OpenSnapshot {
   Timestamp timestamp;
   std::shared_ptr<const TabletSnapshot> snapshot;
+  /// Set if `snapshot` is a result of open_changes.
+  std::optional<ChangeSelection> changes;
 };
 
 StorageOptions draw_options(Random& random) {
@@ -327,6 +330,8 @@ class ModelRun {
     for (const std::string& key : keys) check_key_history(open, key);
     check_selection(open, {.keys = keys});
     check_selection(open, {.key_ranges = ranges});
+    const RowSelection selections[] = {{}, {}, {.keys = keys}, {.key_ranges = ranges}};
+    check_changes(selections[random_.draw_below(std::size(selections))]);
     if (random_.draw_bool(0.8)) return check_selection(open, {});
     const size_t chunk_row_count = 20 + random_.draw_below(300);
     for (KeyRange chunk;; chunk.lower = chunk.upper) {
@@ -336,6 +341,14 @@ class ModelRun {
       if (chunk.upper.empty()) break;
       ASSERT_GT(chunk.upper, chunk.lower);
     }
+  }
+
+  void check_changes(const RowSelection& selection) {
+    const auto [since, until] = std::minmax({draw_servable_timestamp(), draw_servable_timestamp()});
+    last_read_time_ = std::max(last_read_time_, until);
+    const ChangeSelection changes{.since = random_.draw_bool(0.05) ? Timestamp() : since,
+                                  .includes_replaced_rows = random_.draw_bool(0.5)};
+    check_selection({until, check_ok(store_->open_changes(changes, until)), changes}, selection);
   }
 
   void check_key_history(const OpenSnapshot& open, const std::string& key) {
@@ -382,6 +395,8 @@ class ModelRun {
       run_with_read_hook(nullptr, make_change);
     };
     const Result<TableContents> actual = run_with_read_hook(change_store, [&] {
+      if (open.changes)
+        return read_changes(*open.snapshot, selection, 100 + random_.draw_below(900), change_store);
       return read_snapshot(*open.snapshot, selection, 1 + random_.draw_below(3), change_store);
     });
     const Schema& schema = open.snapshot->get_schema();
@@ -392,8 +407,10 @@ class ModelRun {
         std::ranges::any_of(schema.columns, is_dropped)) {
       return;
     }
-    EXPECT_TRUE(
-        are_contents_equal(read_model(model_, schema, open.timestamp, selection), check_ok(actual)))
+    const TableContents expected =
+        open.changes ? read_model_changes(model_, schema, *open.changes, open.timestamp, selection)
+                     : read_model(model_, schema, open.timestamp, selection);
+    EXPECT_TRUE(are_contents_equal(expected, check_ok(actual)))
         << "timestamp=" << open.timestamp.value << " now=" << now_.value;
   }
 

@@ -100,6 +100,8 @@ struct StoreState final : CacheMember {
   /// No rowset that has left `retired` has a later write. One that was created and merged at the
   /// same timestamp serves no snapshot, and so leaves within the history window.
   Timestamp last_rowset_discard_time ABSL_GUARDED_BY(mutex);
+  /// No row was deleted after this store timestamp. It is not saved.
+  Timestamp last_deletion_time ABSL_GUARDED_BY(mutex);
 
   HistoryPolicy policy ABSL_GUARDED_BY(mutex);
   TimestampSet servable ABSL_GUARDED_BY(mutex);

@@ -1,6 +1,7 @@
 #include "storage/tablet_store.h"
 
 #include "storage/cache/metadata_prefetch.h"
+#include "storage/history/change_snapshot.h"
 #include "storage/maintenance/flush.h"
 #include "storage/maintenance/merge.h"
 #include "storage/maintenance/recovery.h"
@@ -77,7 +78,10 @@ Result<void> check_schema_version(const Schema& schema, uint32_t expected_versio
 
 class Store final : public TabletStore {
  public:
-  explicit Store(std::shared_ptr<StoreState> state) : state_(std::move(state)) {}
+  explicit Store(std::shared_ptr<StoreState> state) : state_(std::move(state)) {
+    const StoreLock lock(state_->mutex);
+    state_->last_deletion_time = state_->log_time;
+  }
 
   Result<void> apply_operations(Timestamp timestamp, std::string_view operations,
                                 std::vector<RowOutcome>& outcomes) override {
@@ -180,6 +184,18 @@ class Store final : public TabletStore {
     ASSIGN_OR_RETURN(const auto snapshot, open_snapshot(timestamp));
     RETURN_IF_ERROR(check_schema_version(snapshot->get_schema(), schema_version));
     return snapshot->open_directory({});
+  }
+
+  Result<std::shared_ptr<const TabletSnapshot>> open_changes(const ChangeSelection& selection,
+                                                             Timestamp timestamp) override {
+    NYALA_CHECK(selection.since <= timestamp, "since={} timestamp={}", selection.since, timestamp);
+    std::shared_ptr<const TabletSnapshot> earlier;
+    if (selection.since) {
+      ASSIGN_OR_RETURN(earlier, open_snapshot(selection.since));
+    }
+    ASSIGN_OR_RETURN(const std::shared_ptr<const TabletSnapshot> later, open_snapshot(timestamp));
+    return create_change_snapshot(selection, static_cast<const Snapshot*>(earlier.get()),
+                                  static_cast<const Snapshot&>(*later));
   }
 
   void prefetch_metadata(size_t depth, std::span<const ColumnId> columns) const override {

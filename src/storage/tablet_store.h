@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/data/key_encoding.h"
+#include "common/data/row_change.h"
 #include "common/data/row_operation.h"
 #include "common/data/schema.h"
 #include "common/ids.h"
@@ -326,6 +327,11 @@ class TabletStore : public VersionedRows {
   /// Requires that every write at or before `timestamp` has been applied; it may exceed the log
   /// time. Returns kSnapshotTooOld if its history has been discarded.
   virtual Result<std::shared_ptr<const TabletSnapshot>> open_snapshot(Timestamp timestamp) = 0;
+  /// The same for the changes up to `timestamp`, which must be at least `selection.since`. Both
+  /// need their history. The cursors can read kChangeColumnId too, and open_directory must not be
+  /// called.
+  virtual Result<std::shared_ptr<const TabletSnapshot>> open_changes(
+      const ChangeSelection& selection, Timestamp timestamp) = 0;
   /// A hint that a scan follows. It reaches a page through a chain of dependent loads, of which
   /// this prefetches number `depth`, up to kColumnDepth. Only that one uses `columns`. Call it for
   /// all stores at depth 0, then at depth 1 and so on, so that their cache misses overlap.

@@ -7,6 +7,7 @@
 
 #include "client/shared_client.h"
 #include "simulation/cached_route_reader.h"
+#include "simulation/change_follower.h"
 #include "simulation/ledger_client.h"
 #include "simulation/order_prober.h"
 #include "simulation/query_runner.h"
@@ -40,12 +41,14 @@ class ClientHost {
   const bool is_gateway_;
   SimulatedMachine& machine_;
   ProducerLog producer_log_;
+  TableCopy table_copy_;
   std::list<SharedClient> shared_clients_;
   std::optional<ClientProcess> process_;
   std::list<Writer> writers_;
   std::list<Reader> readers_;
   std::list<LedgerClient> ledger_clients_;
   std::optional<OrderProber> order_prober_;
+  std::optional<ChangeFollower> change_follower_;
   std::optional<QueryRunner> query_runner_;
   std::optional<CachedRouteReader> cached_route_reader_;
 };

@@ -108,7 +108,9 @@ ChunkRead::ChunkRead(Context& context, std::vector<TabletCursor> cursors,
       target_bytes_(target_bytes) {}
 
 std::string ChunkRead::encode_request(std::span<const uint32_t> positions, Duration timeout) {
-  ReadChunkRequest request{.scan = make_request(positions, timeout), .target_bytes = target_bytes_};
+  ReadChunkRequest request{.scan = make_request(positions, timeout),
+                           .target_bytes = target_bytes_,
+                           .changes = get_changes()};
   request.start_keys.reserve(positions.size());
   for (const uint32_t position : positions) {
     request.start_keys.push_back(cursors_[position].start_key);

@@ -22,6 +22,8 @@ struct ReadSettings {
   /// See ScanRequest for these two.
   IssuedTimestamp issued;
   bool is_new_query = false;
+  /// Only for a row stream.
+  std::optional<ChangeSelection> changes;
 };
 
 class ReadFanOut : public FanOut {
@@ -31,6 +33,7 @@ class ReadFanOut : public FanOut {
 
   /// With kLatest, valid once the fan-out has succeeded.
   Timestamp get_timestamp() const { return settings_.timestamp; }
+  const std::optional<ChangeSelection>& get_changes() const { return settings_.changes; }
   bool is_new_query() const { return settings_.is_new_query; }
 
  protected:

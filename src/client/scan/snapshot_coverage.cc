@@ -54,4 +54,14 @@ Result<void> check_snapshot_coverage(const Context& context, const Table& reques
   return {};
 }
 
+Result<void> check_change_interval(const Context& context, const Table& requested_table,
+                                   const TableRoutes& routes, Timestamp since, Timestamp until) {
+  if (since > until) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the changes would start after their end: since={} until={}", since, until);
+  }
+  if (!since) return {};
+  return check_snapshot_coverage(context, requested_table, routes, {since}, {});
+}
+
 }  // namespace nyala::client_internal

@@ -21,4 +21,9 @@ Result<void> check_snapshot_coverage(const Context& context, const Table& reques
                                      const TableRoutes& routes, const Snapshot& snapshot,
                                      std::span<RemoteTablet* const> tablets);
 
+/// Checks that the tablets of `routes` have all changes from `since` to `until`.
+/// Errors: kInvalidArgument and kSnapshotTooOld.
+Result<void> check_change_interval(const Context& context, const Table& requested_table,
+                                   const TableRoutes& routes, Timestamp since, Timestamp until);
+
 }  // namespace nyala::client_internal

@@ -4,6 +4,7 @@
 
 #include "client/context.h"
 #include "client/scan/snapshot_coverage.h"
+#include "common/data/hidden_key.h"
 #include "exec/aggregate/top_groups.h"
 #include "exec/plan/key_selection.h"
 #include "exec/plan/plan_validation.h"
@@ -45,11 +46,12 @@ bool is_scan_part(const ScanOptions& options) {
   return options.first_tablet.origin_id || options.end_tablet != ScanOptions().end_tablet;
 }
 
-bool has_plan_types(const ColumnBatch& batch, const ScanPlan& plan) {
-  return std::ranges::equal(
-      batch.columns, plan.projections, [](const Column& column, const Expression& projection) {
-        return get_physical_type(column.get_type()) == get_physical_type(projection.type);
-      });
+bool has_plan_types(const ColumnBatch& batch, const ScanPlan& plan, const ScanOptions& options) {
+  std::vector<Type> types = get_output_types(plan);
+  if (options.changes) types.push_back({TypeKind::kText});
+  return std::ranges::equal(batch.columns, types, [](const Column& column, Type type) {
+    return get_physical_type(column.get_type()) == get_physical_type(type);
+  });
 }
 
 }  // namespace
@@ -64,6 +66,8 @@ TableScanner::TableScanner(Context& context, TableHandle table, Result<ScanPlan>
       timeout_timer_(context.scheduler) {
   if (const Result<void> checked = context_.router.check_cluster(*table_); !checked)
     plan = std::unexpected(checked.error());
+  if (plan && options_.changes && !is_streaming_plan(*plan))
+    plan = make_error(ErrorCode::kUnsupported, "a scan of changes cannot aggregate or sort");
   if (!plan) {
     error_ = std::move(plan).error();
     return;
@@ -73,7 +77,10 @@ TableScanner::TableScanner(Context& context, TableHandle table, Result<ScanPlan>
   const TableRoutes& routes = is_scan_part(options_) ? *context_.router.adopt_splits(table_)
                                                      : *context_.router.resolve_table(table_);
   list_filtered_keys(plan_, routes.table->schema);
-  uses_stream_ = needs_stream(plan_);
+  // Only its old values identify an updated row that has no primary key.
+  if (options_.changes && has_hidden_key(table_->schema))
+    options_.changes->includes_replaced_rows = true;
+  uses_stream_ = options_.changes || needs_stream(plan_);
   start_scan();
 }
 
@@ -138,6 +145,10 @@ Result<void> TableScanner::bind_plan() {
 }
 
 Result<void> TableScanner::check_snapshot(const Snapshot& snapshot) const {
+  if (options_.changes) {
+    RETURN_IF_ERROR(check_change_interval(context_, *table_, *bound_plan_->get_routes(),
+                                          options_.changes->since, snapshot.timestamp));
+  }
   return check_snapshot_coverage(context_, *table_, *bound_plan_->get_routes(), snapshot, tablets_);
 }
 
@@ -163,7 +174,7 @@ void TableScanner::choose_snapshot() {
   if (tablets_.empty()) return start_choice(/*is_admitted=*/false);
   if (context_.are_queries_delayed && tablets_.size() > 1) return wait_for_admission();
   const RemoteServer* leader = tablets_[0]->leader;
-  if (options_.replica_preference != ReplicaPreference::kLeader ||
+  if (options_.changes || options_.replica_preference != ReplicaPreference::kLeader ||
       context_.servers.is_avoided(*leader) ||
       !std::ranges::all_of(tablets_,
                            [&](const auto* tablet) { return tablet->leader == leader; })) {
@@ -213,10 +224,14 @@ void TableScanner::read_verified_routes() {
 }
 
 void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp) {
+  if (options_.changes && !options_.snapshot) {
+    if (const Result<void> checked = check_snapshot({timestamp}); !checked)
+      return fail_scan(checked.error());
+  }
   timestamp_ = timestamp;
   const ReadSettings settings{
-      bound_plan_,         snapshot_mode, timestamp,    options_.replica_preference,
-      get_retry_timeout(), issued_,       is_new_query_};
+      bound_plan_,         snapshot_mode, timestamp,     options_.replica_preference,
+      get_retry_timeout(), issued_,       is_new_query_, options_.changes};
   const bool is_snapshot_fixed = snapshot_mode == SnapshotMode::kAtTimestamp && !tablets_.empty();
   // The consumer may not run the loop again for a long time, so a timer would not do for a scan
   // that cannot start again at a later snapshot.
@@ -293,15 +308,20 @@ void TableScanner::handle_read_failure(const Error& error) {
 }
 
 void TableScanner::schedule_lease() {
-  if (lease_ || options_.is_snapshot_leased) return;
   lease_timer_.cancel_timer();
-  LeaseDescription lease = describe_lease(context_, {table_}, timestamp_);
+  if (!lease_ && !options_.is_snapshot_leased) lease_ = start_lease(timestamp_);
+  if (!earlier_lease_ && options_.changes && options_.changes->since)
+    earlier_lease_ = start_lease(options_.changes->since);
+}
+
+std::unique_ptr<SnapshotLease> TableScanner::start_lease(Timestamp timestamp) {
+  LeaseDescription lease = describe_lease(context_, {table_}, timestamp);
   if (tablets_.size() < bound_plan_->get_routes()->tablets.size()) {
     lease.tablets.emplace();
     for (const RemoteTablet* tablet : tablets_) lease.tablets->push_back(tablet->origin_id);
     std::ranges::sort(*lease.tablets);
   }
-  lease_ = context_.start_lease(std::move(lease));
+  return context_.start_lease(std::move(lease));
 }
 
 void TableScanner::stop_reading() {
@@ -312,6 +332,7 @@ void TableScanner::stop_reading() {
   merged_read_.reset();
   stream_.reset();
   lease_.reset();
+  earlier_lease_.reset();
   lease_timer_.cancel_timer();
 }
 
@@ -335,7 +356,7 @@ std::optional<TableScanner::BatchResult> TableScanner::poll_batch() {
 std::optional<TableScanner::BatchResult> TableScanner::poll_stream() {
   BatchResult batch = stream_->take_batch();
   while (batch && *batch && (*batch)->row_count == 0) batch = stream_->take_batch();
-  if (batch && *batch && !has_plan_types(**batch, plan_)) {
+  if (batch && *batch && !has_plan_types(**batch, plan_, options_)) {
     batch = make_error(ErrorCode::kCorruption, "a chunk does not have the columns of the plan");
   }
   if (!batch) {

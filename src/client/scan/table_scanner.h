@@ -54,6 +54,7 @@ class TableScanner : public Scanner {
   void handle_read_failure(const Error& error);
   std::optional<BatchResult> poll_stream();
   void schedule_lease();
+  std::unique_ptr<SnapshotLease> start_lease(Timestamp timestamp);
   void stop_reading();
   void deliver_batch();
   Duration get_retry_timeout() const;
@@ -82,6 +83,8 @@ class TableScanner : public Scanner {
   std::unique_ptr<MergedRead> merged_read_;
   std::unique_ptr<RowStream> stream_;
   std::unique_ptr<SnapshotLease> lease_;
+  /// On ChangeSelection::since.
+  std::unique_ptr<SnapshotLease> earlier_lease_;
   Timer lease_timer_;
 
   std::optional<ColumnBatch> merged_result_;

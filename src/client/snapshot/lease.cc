@@ -136,7 +136,7 @@ LeaseRequest::LeaseRequest(Context& context, LeaseDescription lease, Duration du
     : context_(context),
       lease_(std::move(lease)),
       duration_(duration),
-      options_{.method = kSnapshotLeaseMethod,
+      options_{.method = duration > kMaxLeaseDuration ? kConsumerLeaseMethod : kSnapshotLeaseMethod,
                .retry_timeout = retry_timeout,
                .max_background_delay = is_background ? get_renewal_interval(context) / 2 : 0s} {}
 

@@ -394,6 +394,8 @@ void confirm_deferred_results() {
   if (IsTransactionBlock()) confirm_statement();
 }
 
+void confirm_before_side_effect() { confirm_statement(); }
+
 void confirm_login() { begin_confirmed_statement(); }
 
 void confirm_later_errors() { install_error_filter(confirm_error); }

@@ -16,6 +16,8 @@ namespace nyala {
 void confirm_login();
 /// Must precede the rows that deferred writes return. Requires PostgreSQL mode.
 void confirm_deferred_results();
+/// Must precede an effect that no rollback undoes. Requires PostgreSQL mode.
+void confirm_before_side_effect();
 /// Makes the session confirm the catalog before it sends an error that can depend on it.
 void confirm_later_errors();
 void begin_query_check(const ExecutorStartCall& call);

@@ -129,7 +129,8 @@ Result<uint64_t> write_rows(BlockingClient& client, const TableHandle& table,
                             const ExportOptions& options, const ProgressObserver& observer,
                             BatchWriter& writer) {
   ASSIGN_OR_RETURN(ScanPlan plan, make_projection_plan(table->schema, {}));
-  const auto scanner = client.open_scanner(table, std::move(plan), {.snapshot = options.snapshot});
+  const auto scanner = client.open_scanner(
+      table, std::move(plan), {.snapshot = options.snapshot, .changes = options.changes});
   const std::string stage = "Saving " + table->name;
   const EnumLabelDecoder labels = options.is_backup
                                       ? EnumLabelDecoder()
@@ -173,7 +174,8 @@ Result<uint64_t> export_table(BlockingClient& client, FileSystem& file_system,
   };
   if (exists(status)) std::filesystem::permissions(temporary_path, status.permissions(), error);
   const char delimiter = absl::EndsWithIgnoreCase(options.path, ".tsv") ? '\t' : ',';
-  const Schema schema = remove_hidden_key(table->schema);
+  Schema schema = remove_hidden_key(table->schema);
+  if (options.changes) schema = add_change_column(std::move(schema));
   ASSIGN_OR_RETURN(const auto writer, format == FileFormat::kParquet
                                           ? ParquetWriter::create_writer(schema, output)
                                           : CsvWriter::create_writer(schema, output, delimiter));

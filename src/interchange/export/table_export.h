@@ -20,6 +20,8 @@ struct ExportOptions {
   uint64_t estimated_row_count = 0;
   /// Writes the stored texts of enum values, which a restore needs, instead of their labels.
   bool is_backup = false;
+  /// If set, the file has these changes and their labels instead of the snapshot's rows.
+  std::optional<ChangeSelection> changes;
 };
 
 /// Returns the row count once the file is durable under its name. After an error, an earlier file

@@ -1,5 +1,7 @@
 #include "master/catalog/catalog.h"
 
+#include "master/catalog/change_consumers.h"
+
 #include <algorithm>
 #include <optional>
 #include <set>
@@ -431,6 +433,11 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
           tables_.find({tablet == tablets_.end() ? request.table_id() : tablet->second.table_id()});
       if (table != tables_.end()) save_closed_producers(table->second, request);
       return {};
+    }
+    case pb::CatalogEntry::kUpdateConsumer: {
+      const TableId table_id{entry.update_consumer().table_id()};
+      RETURN_IF_ERROR(find_table(table_id, {}));
+      return update_consumer(*tables_.at(table_id).mutable_consumers(), entry.update_consumer());
     }
     case pb::CatalogEntry::kMarkRedundantDdl:
       mark_redundant_entries(entry.mark_redundant_ddl(), ddl_log_);

@@ -29,11 +29,12 @@ void push_start(std::vector<BlockStart>& starts, BlockStart start) {
 }  // namespace
 
 Snapshot::Snapshot(std::shared_ptr<StoreState> state, std::shared_ptr<RowsetVersion> version,
-                   Timestamp timestamp)
+                   Timestamp timestamp, std::optional<ChangeFilter> change_filter)
     : state(std::move(state)),
       layout(this->state->layout),
       version(std::move(version)),
       timestamp(timestamp),
+      change_filter(change_filter),
       row_count_bound_(this->version->get_row_count()) {
   this->state->open_snapshot_timestamps.push_back(timestamp);
 }
@@ -80,6 +81,10 @@ Result<std::string> Snapshot::find_chunk_end(std::string_view start_key, size_t 
         push_start(starts, {summary.min_key, start.rowset, block.get()});
       }
       continue;
+    }
+    if (change_filter) {
+      RETURN_IF_ERROR(load_slots(*state, lock, *start.block, LoadMode::kMayBlock));
+      if (!change_filter->selects_block(*start.block)) continue;
     }
     ASSIGN_OR_RETURN(KeyReader keys, KeyReader::open_reader(*state, lock, *layout, *start.block));
     lock.unlock();

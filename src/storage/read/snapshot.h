@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "storage/history/change_filter.h"
 #include "storage/store_state.h"
 #include "storage/tablet_store.h"
 
@@ -13,7 +14,7 @@ class Snapshot final : public TabletSnapshot, public std::enable_shared_from_thi
   /// Requires the store's mutex. Until its destruction, which takes that mutex, flushes retain the
   /// history of `timestamp`.
   Snapshot(std::shared_ptr<StoreState> state, std::shared_ptr<RowsetVersion> version,
-           Timestamp timestamp);
+           Timestamp timestamp, std::optional<ChangeFilter> change_filter = {});
   ~Snapshot() override;
 
   const Schema& get_schema() const override { return layout->get_schema(); }
@@ -34,6 +35,8 @@ class Snapshot final : public TabletSnapshot, public std::enable_shared_from_thi
   const std::shared_ptr<const ColumnLayout> layout;
   const std::shared_ptr<RowsetVersion> version;
   const Timestamp timestamp;
+  /// If set, scans of key ranges and find_chunk_end skip the blocks that it excludes.
+  const std::optional<ChangeFilter> change_filter;
 
  private:
   size_t row_count_bound_;

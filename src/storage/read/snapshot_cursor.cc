@@ -216,6 +216,10 @@ Result<bool> SnapshotCursor::advance_scan(StoreLock& lock) {
     RETURN_IF_ERROR(read_ahead_.load_slots(lock, get_current_rowset(), list_next_blocks(*block)));
   }
   ASSIGN_OR_RETURN(end_row_, reader_.open_block(lock, *block));
+  if (snapshot_->change_filter && !snapshot_->change_filter->selects_block(*block)) {
+    end_row_ = 0;
+    return true;
+  }
   if (!ranges.empty()) RETURN_IF_ERROR(select_rows_in_ranges(lock, ranges));
   if (get_current_rowset().is_inherited) RETURN_IF_ERROR(apply_key_filter(lock, *block));
   return true;

@@ -56,7 +56,7 @@ inline bool is_within_statistics(const BlockStatistics& statistics, const ValueV
 /// Adds the rows of `cursor` to `contents`. `between_calls` runs before each call of the cursor.
 inline Result<void> read_cursor(
     BlockCursor& cursor, const Schema& schema, TableContents& contents,
-    const std::function<void()>& between_calls = [] {}) {
+    const std::function<void()>& between_calls = [] {}, bool has_change_labels = false) {
   const std::vector<ColumnSchema> columns = get_readable_columns(schema);
   while (true) {
     between_calls();
@@ -69,6 +69,10 @@ inline Result<void> read_cursor(
       between_calls();
       vectors[column.id].first = cursor.get_statistics(column.id);
       ASSIGN_OR_RETURN(vectors[column.id].second, cursor.read_column(column.id, {}));
+    }
+    Vector labels;
+    if (has_change_labels) {
+      ASSIGN_OR_RETURN(labels, cursor.read_column(kChangeColumnId, {}));
     }
     between_calls();
     for (size_t row = 0; row < row_count; ++row) {
@@ -83,6 +87,8 @@ inline Result<void> read_cursor(
       for (const ColumnId id : schema.key_columns) {
         append_key_column(key, read_value(*schema.find_column(id)));
       }
+      if (has_change_labels)
+        key += std::get<std::string_view>(read_vector_value(labels, PhysicalType::kBytes, row));
       std::string serialized;
       ByteWriter writer(serialized);
       for (const ColumnSchema& column : columns) write_value(writer, read_value(column));

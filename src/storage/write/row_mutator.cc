@@ -180,6 +180,7 @@ RowOutcome RowMutator::apply_to_live_row(const RowOperation& operation) {
     const ValueView insertion_time = read_latest_cell(operation, layout_.get_insertion_column());
     state_.deleted_rows.add_row(operation.key.hash, convert_to_timestamp(insertion_time),
                                 caller_timestamp_);
+    state_.last_deletion_time = timestamp_;
     set_cell(location, layout_.get_deleted_column(), int64_t{0});
   } else {
     const std::span<const WritePlan::Action> updates = operation.plan->updates;

@@ -4,6 +4,7 @@
 
 #include "common/limits.h"
 #include "exec/block_scan.h"
+#include "exec/expression_builder.h"
 #include "exec/plan/feature_checks.h"
 #include "exec/plan/index_filter.h"
 #include "exec/plan/key_selection.h"
@@ -69,6 +70,14 @@ Result<KeyInterval> select_ranges(const std::vector<KeyRange>& ranges,
   }
   if (!ends_by(ranges.back(), end)) interval.end = end;
   return interval;
+}
+
+/// Compiles `plan` with the label of each change as its last projection.
+Result<std::shared_ptr<const CompiledPlan>> compile_change_plan(ScanPlan plan,
+                                                                const Schema& table_schema) {
+  const Schema schema = add_change_column(table_schema);
+  plan.projections.push_back(make_column_reference(schema.columns.back()));
+  return compile_scan_plan(std::move(plan), schema);
 }
 
 /// A stream that has not ended with its first chunk is a long scan.
@@ -267,13 +276,14 @@ Result<std::unique_ptr<ReadWorker>> ChunkJob::prepare_job() {
                   /*reads_keys=*/true, target_bytes_);
   const size_t row_bytes = std::max(kBytesPerValue * std::max<size_t>(1, plan.projections.size()),
                                     get_block_bytes() / kMaxBlockRows);
-  ASSIGN_OR_RETURN(plan_, compile_scan_plan(std::move(plan), schema));
+  ASSIGN_OR_RETURN(plan_, request_.changes ? compile_change_plan(std::move(plan), schema)
+                                           : compile_scan_plan(std::move(plan), schema));
   selection_ = derive_key_selection(get_scan_plan(*plan_), schema);
   const auto is_indexed = [&](ColumnId id) {
     const ColumnSchema* column = schema.find_column(id);
     return column != nullptr && column->is_indexed;
   };
-  uses_index_ = !selection_.keys && !selection_.is_empty() &&
+  uses_index_ = !request_.changes && !selection_.keys && !selection_.is_empty() &&
                 !exec::IndexFilter(get_scan_plan(*plan_).filter, is_indexed).is_empty();
   for (const ReadTarget& target : targets) {
     chunks_.push_back({target.tablet_id, request_.start_keys[target.request_index]});

@@ -285,8 +285,9 @@ void ReadJob::open_snapshots() {
 }
 
 Result<void> ReadJob::open_snapshot(ReadTarget& target) const {
-  auto snapshot = target.is_empty ? create_empty_snapshot(target.store->get_schema())
-                                  : target.store->open_snapshot(input_.snapshot);
+  auto snapshot = target.is_empty  ? create_empty_snapshot(target.store->get_schema())
+                  : target.changes ? target.store->open_changes(*target.changes, input_.snapshot)
+                                   : target.store->open_snapshot(input_.snapshot);
   if (!snapshot) {
     // Any other error has already failed the replica at apply or at a flush.
     const bool is_too_old = snapshot.error().code == ErrorCode::kSnapshotTooOld;

@@ -57,6 +57,8 @@ struct ReadTarget {
   bool is_empty = false;
   /// Set by ReadJob before prepare_job.
   std::shared_ptr<const TabletSnapshot> snapshot;
+  /// If set, `snapshot` has these changes instead of the tablet's rows.
+  std::optional<ChangeSelection> changes;
 };
 
 struct ReadInput {

@@ -172,6 +172,7 @@ void ReadService::handle_read_chunk(const SharedBytes& encoded, RpcResponder res
   Read read{.request = request->scan,
             .continues_stream = !std::ranges::all_of(request->start_keys, &std::string::empty),
             .responder = std::move(responder)};
+  read.changes = request->changes;
   read.create_job = [this, request = *std::move(request)](ReadInput input) {
     return create_chunk_job(resources_, std::move(input), request);
   };
@@ -319,6 +320,11 @@ Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& gra
     }
     input.targets.push_back({tablet_id, index, tablet->get_store(), tablet->get_descriptor(),
                              grant.timestamp < tablet->get_summary().empty_until});
+    if (read.changes) {
+      Timestamp& since = input.targets.back().changes.emplace(*read.changes).since;
+      // The tablet has neither history nor leases from before its first write.
+      if (since < tablet->get_summary().empty_until) since = {};
+    }
     input.catalog_commit_time =
         std::max(input.catalog_commit_time, tablet->get_summary().catalog_commit_time);
     if (const Replica& replica = tablet->get_replica(); !replica.is_leader()) {

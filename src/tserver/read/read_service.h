@@ -76,6 +76,8 @@ class ReadService {
     FetchNumber fetch_number;
     /// With SnapshotMode::kLatest, the snapshot, if any tablet serves it.
     Timestamp latest_snapshot;
+    /// See ReadChunkRequest.
+    std::optional<ChangeSelection> changes;
   };
 
   void handle_latest_snapshot(const SharedBytes& encoded, RpcResponder responder);

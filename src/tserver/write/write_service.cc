@@ -1,5 +1,7 @@
 #include "tserver/write/write_service.h"
 
+#include "common/lease_limits.h"
+
 #include <algorithm>
 
 #include "tserver/transaction/decision_service.h"
@@ -46,8 +48,12 @@ WriteService::WriteService(Environment& environment, RpcServer& rpc_server, Repl
         method, role,
         std::bind_front(&WriteService::handle_request<TransactionRequest>, this, method));
   }
-  rpc_server.register_handler(kSnapshotLeaseMethod, PeerRole::kReadOnly,
-                              std::bind_front(&WriteService::handle_lease, this));
+  rpc_server.register_handler(
+      kSnapshotLeaseMethod, PeerRole::kReadOnly,
+      std::bind_front(&WriteService::handle_lease, this, kMaxLeaseDuration));
+  rpc_server.register_handler(
+      kConsumerLeaseMethod, PeerRole::kReadWrite,
+      std::bind_front(&WriteService::handle_lease, this, kMaxConsumerRetention));
 }
 
 template <class Request>
@@ -248,14 +254,15 @@ void WriteService::propose_commands(ReceivedWrite& write, Batch& batch, Duration
   batch.wait_for_results(timeout);
 }
 
-void WriteService::handle_lease(const SharedBytes& encoded, RpcResponder responder) {
+void WriteService::handle_lease(Duration max_duration, const SharedBytes& encoded,
+                                RpcResponder responder) {
   const Result<SnapshotLeaseRequest> request = decode_message<SnapshotLeaseRequest>(encoded);
   if (!request) return responder.send_error(request.error());
-  if (request->duration > kMaxLeaseDuration) {
+  if (request->duration > max_duration) {
     return responder.send_error(
-        {ErrorCode::kInvalidArgument, fmt::format("lease duration is {} s; the limit is {} s",
-                                                  convert_to_seconds(request->duration),
-                                                  convert_to_seconds(kMaxLeaseDuration))});
+        {ErrorCode::kInvalidArgument,
+         fmt::format("lease duration is {} s; the limit is {} s",
+                     convert_to_seconds(request->duration), convert_to_seconds(max_duration))});
   }
   auto send_response = [this, tablet_ids = request->tablets,
                         responder = std::move(responder)](auto results) {

@@ -51,7 +51,7 @@ class WriteService {
   void send_ordered_response(RpcResponder responder, Timestamp timestamp, bool needs_fetch,
                              std::string response);
   void record_latency(const WriteTimes& times, uint64_t row_count);
-  void handle_lease(const SharedBytes& encoded, RpcResponder responder);
+  void handle_lease(Duration max_duration, const SharedBytes& encoded, RpcResponder responder);
 
   Environment& environment_;
   const RpcServer& rpc_server_;

@@ -20,6 +20,7 @@ extern "C" {
 #include <catalog/pg_namespace_d.h>
 #include <catalog/pg_proc_d.h>
 #include <utils/fmgroids.h>
+#include <utils/rls.h>
 #include <utils/varlena.h>
 }
 
@@ -108,12 +109,17 @@ class DependencyCheck {
     }
     // The permission does not list the columns that a policy uses.
     check_column_types(relation);
-    const bool is_in_view = OidIsValid(permission.checkAsUser);
-    const RoleHistory role =
-        is_in_view ? RoleHistory(changes_, permission.checkAsUser) : current_role_;
-    if (!is_in_view) check_schema_usage(fields.relnamespace);
-    check_relation_privileges(relation, permission, role);
-    check_row_security(relation, role);
+    check_role_access(relation, permission);
+  }
+
+  void check_access(const RTEPermissionInfo& permission) const {
+    const OpenRelation relation(permission.relid, AccessShareLock);
+    check_current_role();
+    check_role_access(relation.get_relation(), permission);
+    // A renamed enum value can change which rows a policy selects.
+    if (pg_call([&] { return check_enable_rls(permission.relid, InvalidOid, true); }) ==
+        RLS_ENABLED)
+      check_column_types(relation.get_relation());
   }
 
   void check_function(Oid function_id) const {
@@ -287,6 +293,15 @@ class DependencyCheck {
       check_type(TupleDescAttr(RelationGetDescr(relation), column.objectSubId - 1)->atttypid);
   }
 
+  void check_role_access(Relation relation, const RTEPermissionInfo& permission) const {
+    const bool is_in_view = OidIsValid(permission.checkAsUser);
+    const RoleHistory role =
+        is_in_view ? RoleHistory(changes_, permission.checkAsUser) : current_role_;
+    if (!is_in_view) check_schema_usage(RelationGetNamespace(relation));
+    check_relation_privileges(relation, permission, role);
+    check_row_security(relation, role);
+  }
+
   void check_schema_usage(Oid schema_id) const {
     const ObjectAddress schema{NamespaceRelationId, schema_id, 0};
     if (!current_role_.has_held_privilege(schema, ACL_USAGE) && has_privilege(schema, ACL_USAGE))
@@ -373,6 +388,10 @@ void check_historical_relation(Timestamp timestamp, const RTEPermissionInfo& per
   if (permission.relid < FirstNormalObjectId) return;
   run_check(timestamp,
             [&](const DependencyCheck& check) { check.check_relation(permission, source_text); });
+}
+
+void check_historical_access(Timestamp timestamp, const RTEPermissionInfo& permission) {
+  run_check(timestamp, [&](const DependencyCheck& check) { check.check_access(permission); });
 }
 
 void check_historical_catalog(Timestamp timestamp, Oid catalog_id, SnapshotData* snapshot) {

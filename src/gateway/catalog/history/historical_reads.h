@@ -13,6 +13,8 @@ namespace nyala {
 /// `source_text` is the statement's, or null.
 void check_historical_relation(Timestamp timestamp, const RTEPermissionInfo& permission,
                                const char* source_text);
+/// The part of that check which concerns the current role's privileges and row security.
+void check_historical_access(Timestamp timestamp, const RTEPermissionInfo& permission);
 /// Call it before the planner folds the constants of `query`.
 void check_historical_types(Timestamp timestamp, Query* query);
 /// Call it before the function is executed or inlined.

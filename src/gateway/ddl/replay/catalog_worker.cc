@@ -68,6 +68,19 @@ CREATE FUNCTION nyala.list_range_partitions(regclass) RETURNS TABLE (lower text,
   STRICT LANGUAGE c AS {0}, 'nyala_list_range_partitions';
 CREATE FUNCTION nyala.add_range_options(oid, text[]) RETURNS text[]
   STABLE LANGUAGE c AS {0}, 'nyala_add_range_options';
+CREATE FUNCTION nyala.read_changes(anyelement, since bigint, until bigint, columns text[] = NULL)
+  RETURNS TABLE (change text, data anyelement) STABLE LANGUAGE c AS {0}, 'nyala_read_changes';
+CREATE FUNCTION nyala.create_consumer(regclass, name text, retention interval = '1 day')
+  RETURNS void STRICT LANGUAGE c AS {0}, 'nyala_create_consumer';
+CREATE FUNCTION nyala.drop_consumer(regclass, name text) RETURNS void
+  STRICT LANGUAGE c AS {0}, 'nyala_drop_consumer';
+CREATE FUNCTION nyala.list_consumers(regclass)
+  RETURNS TABLE (name text, "position" bigint, retention interval)
+  STRICT LANGUAGE c AS {0}, 'nyala_list_consumers';
+CREATE FUNCTION nyala.open_change_batch(regclass, name text, OUT since bigint, OUT until bigint)
+  STRICT LANGUAGE c AS {0}, 'nyala_open_change_batch';
+CREATE FUNCTION nyala.acknowledge_change_batch(regclass, name text, until bigint) RETURNS void
+  STRICT LANGUAGE c AS {0}, 'nyala_acknowledge_change_batch';
 -- All labels are IDs of this cluster, which must not appear in the output of pg_dump.
 SET LOCAL allow_system_table_mods = on;
 DO $$ BEGIN EXECUTE format('CREATE OR REPLACE VIEW pg_seclabels AS SELECT * FROM (%s) WHERE false',

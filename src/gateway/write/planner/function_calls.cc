@@ -25,12 +25,15 @@ bool is_volatile_function(Oid function_id) {
   return func_volatile(function_id) == PROVOLATILE_VOLATILE;
 }
 
-bool is_written_in_c(Oid function_id) {
+/// True for this extension's own functions, except read_changes, which evaluates policies.
+bool is_c_function_without_queries(Oid function_id) {
   const HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_id));
   if (!HeapTupleIsValid(tuple)) return false;
-  const Oid language_id = reinterpret_cast<Form_pg_proc>(GETSTRUCT(tuple))->prolang;
+  const auto* function = reinterpret_cast<Form_pg_proc>(GETSTRUCT(tuple));
+  const bool is_match =
+      function->prolang == ClanguageId && strcmp(NameStr(function->proname), "read_changes") != 0;
   ReleaseSysCache(tuple);
-  return language_id == ClanguageId;
+  return is_match;
 }
 
 bool is_query_function(Oid function_id) {
@@ -39,9 +42,9 @@ bool is_query_function(Oid function_id) {
       function_id == F_TS_REWRITE_TSQUERY_TEXT) {
     return true;
   }
-  // The functions that map tables to XML run queries. This extension's own functions do not.
+  // The functions that map tables to XML run queries.
   return function_id < FirstNormalObjectId ? get_func_rettype(function_id) == XMLOID
-                                           : !is_written_in_c(function_id);
+                                           : !is_c_function_without_queries(function_id);
 }
 
 bool has_matching_call(Node* node, void* predicate) {
@@ -63,7 +66,7 @@ bool has_possible_query(Node* node, void* /*context*/) {
     return query_tree_walker(castNode(Query, node), has_possible_query, nullptr, 0);
   }
   const auto is_match = [](Oid id, void*) {
-    return id < FirstNormalObjectId ? is_query_function(id) : !is_written_in_c(id);
+    return id < FirstNormalObjectId ? is_query_function(id) : !is_c_function_without_queries(id);
   };
   return (IsA(node, CoerceToDomain) && exprType(node) >= FirstNormalObjectId) ||
          check_functions_in_node(node, is_match, nullptr) ||

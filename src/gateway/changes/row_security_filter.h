@@ -1,0 +1,20 @@
+// Applies a table's row security policies to rows that no scan node has produced.
+// Requires PostgreSQL mode.
+#pragma once
+
+#include <span>
+
+#include "gateway/postgres.h"
+
+namespace nyala {
+
+/// Returns the plan for filter_visible_rows, or null if the current role sees every row of
+/// `relation`. Raises PostgreSQL's error if a policy applies while row_security is off.
+PlannedStmt* plan_row_security(Relation relation);
+
+/// Sets `is_visible[index]` if a SELECT could return `rows[index]`, a value of the relation's row
+/// type. The subqueries of a policy read the snapshot of the running statement.
+void filter_visible_rows(PlannedStmt* plan, Relation relation, std::span<Datum> rows,
+                         bool* is_visible);
+
+}  // namespace nyala

@@ -1,0 +1,47 @@
+#include "interchange/export/change_export.h"
+
+#include <filesystem>
+
+namespace nyala {
+namespace {
+
+Result<ChangeBatch> choose_batch(BlockingClient& client, const TableHandle& table,
+                                 const ChangeBounds& bounds) {
+  if (bounds.consumer_name) return client.open_change_batch(table, *bounds.consumer_name);
+  const Timestamp since{bounds.since.value()};
+  if (bounds.until) return ChangeBatch{since, {*bounds.until}};
+  ASSIGN_OR_RETURN(const Snapshot latest, get_whole_table_snapshot(client, table));
+  return ChangeBatch{since, latest.timestamp};
+}
+
+}  // namespace
+
+Result<ExportedChanges> export_changes(BlockingClient& client, FileSystem& file_system,
+                                       const TableHandle& table, ExportOptions options,
+                                       const ChangeBounds& bounds,
+                                       const ProgressObserver& observer) {
+  if (std::error_code error; bounds.consumer_name && std::filesystem::exists(options.path, error)) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "{} exists, and may hold changes that the consumer has acknowledged",
+                      options.path);
+  }
+  ASSIGN_OR_RETURN(const ChangeBatch batch, choose_batch(client, table, bounds));
+  options.snapshot = Snapshot{batch.until};
+  options.changes = ChangeSelection{batch.since};
+  ASSIGN_OR_RETURN(const uint64_t row_count,
+                   export_table(client, file_system, table, options, observer));
+  if (bounds.consumer_name)
+    RETURN_IF_ERROR(client.acknowledge_change_batch(table, *bounds.consumer_name, batch.until));
+  return ExportedChanges{batch, row_count};
+}
+
+Result<Snapshot> get_whole_table_snapshot(BlockingClient& client, const TableHandle& table) {
+  const SnapshotTarget target{table};
+  while (true) {
+    ASSIGN_OR_RETURN(const Snapshot snapshot, client.get_latest_snapshot({&target, 1}));
+    if (!snapshot.has_unconfirmed_table) return snapshot;
+    RETURN_IF_ERROR(client.open_table(table->id));
+  }
+}
+
+}  // namespace nyala

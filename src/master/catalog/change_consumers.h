@@ -1,0 +1,12 @@
+// The catalog's records of a table's change consumers. They are dropped with the table.
+#pragma once
+
+#include "common/result.h"
+#include "protocol/change_consumer.pb.h"
+
+namespace nyala {
+
+/// Applies `request` to the consumers of its table. Errors: kInvalidArgument, kLimitExceeded.
+Result<void> update_consumer(pb::ConsumerList& list, const pb::UpdateConsumerRequest& request);
+
+}  // namespace nyala
