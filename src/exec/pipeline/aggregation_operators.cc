@@ -22,9 +22,9 @@ class ExecutorCursor : public OperandCursor {
 
   /// Returns false at the end of `input`.
   Result<bool> consume_blocks(BlockCursor& input) {
-    constexpr size_t kBlocksPerCall = 2;
     if (!executor_) executor_.emplace(plan_, context_.options.memory_limit_bytes);
-    ASSIGN_OR_RETURN(const ScanProgress progress, executor_->consume_blocks(input, kBlocksPerCall));
+    ASSIGN_OR_RETURN(const ScanProgress progress,
+                     executor_->consume_blocks(input, /*max_block_count=*/1));
     RETURN_IF_ERROR(
         charge_.set_bytes(executor_->get_size_bytes() + executor_->get_scratch_bytes()));
     return progress == ScanProgress::kPaused;

@@ -10,6 +10,9 @@ namespace nyala::exec {
 namespace {
 
 constexpr size_t kBlocksPerStep = 8;
+/// The server learns the task's size between steps, so a step ends once that has grown by this
+/// much.
+constexpr size_t kMaxStepGrowthBytes = 4 << 20;
 /// Fewer rows are read faster than another worker starts.
 constexpr size_t kMinRowsPerWorker = 16 << 10;
 
@@ -85,6 +88,7 @@ class RunWriter {
 
   RunWriter(const Pipeline& pipeline, Target& target, TaskContext& context)
       : target_(target),
+        context_(context),
         input_(pipeline.open_cursor()),
         reader_(*pipeline.selection, *input_, context),
         builder_(target.types, target.rows.get_partition_key_indexes(),
@@ -96,12 +100,14 @@ class RunWriter {
 
   Result<bool> run_step() {
     bool has_batch = true;
+    const size_t max_used_bytes = context_.used_bytes + kMaxStepGrowthBytes;
     for (size_t count = 0; count < kBlocksPerStep && has_batch; ++count) {
       ASSIGN_OR_RETURN(has_batch, target_.is_complete() ? false : reader_.advance_batch());
       if (has_batch && reader_.get_selected_count() > 0) RETURN_IF_ERROR(add_batch());
       if (has_batch ? builder_.is_full() : !builder_.is_empty()) {
         RETURN_IF_ERROR(target_.rows.add_run(builder_.take_run()));
       }
+      if (context_.used_bytes > max_used_bytes) break;
     }
     return !has_batch;
   }
@@ -122,6 +128,7 @@ class RunWriter {
   }
 
   Target& target_;
+  const TaskContext& context_;
   const CursorPointer input_;
   BatchReader reader_;
   RunBuilder builder_;

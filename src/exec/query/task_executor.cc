@@ -37,8 +37,11 @@ Result<void> validate_inputs(const QueryNode& node, const TaskInputs& inputs) {
 TaskOptions limit_worker_count(TaskOptions options) {
   // Each worker has a batch of every operator, and an open run.
   constexpr size_t kMinBytesPerWorker = 4 << 20;
+  // An operator copies a whole block before it can pass its state on, and that cannot spill.
+  constexpr size_t kBlocksPerWorker = 6;
+  const size_t worker_bytes = std::max(kMinBytesPerWorker, kBlocksPerWorker * options.block_bytes);
   options.max_worker_count = std::max<size_t>(
-      std::min(options.max_worker_count, options.memory_limit_bytes / kMinBytesPerWorker), 1);
+      std::min(options.max_worker_count, options.memory_limit_bytes / worker_bytes), 1);
   return options;
 }
 

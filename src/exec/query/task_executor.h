@@ -37,6 +37,8 @@ struct TaskOptions {
   /// Divides the sizes at which the operators change their method, so that tests reach each
   /// method with few rows.
   size_t threshold_divisor = 1;
+  /// The estimated size of the largest block of the tables. A large one reduces max_worker_count.
+  size_t block_bytes = 0;
 };
 
 enum class TaskProgress : uint8_t {

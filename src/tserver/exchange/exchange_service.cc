@@ -29,8 +29,8 @@ void ExchangeService::handle_run_task(const SharedBytes& encoded, RpcResponder r
   }
   ++loading_task_count_;
   const auto request = std::make_shared<RunTaskRequest>(*std::move(decoded));
-  std::make_shared<InputLoader>(environment_, resources_.memory, resources_.outputs, peers_,
-                                responder.track_call())
+  std::make_shared<InputLoader>(reads_.get_resources(), resources_.memory, resources_.outputs,
+                                peers_, responder.track_call())
       ->load_inputs(*request, [=, this](InputLoader::Outcome outcome) {
         --loading_task_count_;
         if (!outcome.failed_source.empty()) {
@@ -66,8 +66,8 @@ void ExchangeService::handle_fetch_output(const SharedBytes& encoded, RpcRespond
   Result<OutputStore::OutputHandle> output =
       resources_.outputs.find_output(request->attempt_id, request->task_id);
   if (!output) return responder.send_error(output.error());
-  environment_.get_executor().submit_task(
-      TaskPriority::kLongScan, [this, request = *request, output = *std::move(output), responder] {
+  reads_.get_resources().submit_long_task(
+      [this, request = *request, output = *std::move(output), responder] {
         Result<std::string> response =
             output->read_runs(request.partitions, request.first_run_index, false)
                 .transform(encode_message<FetchOutputResponse>);

@@ -9,9 +9,10 @@ constexpr size_t kMaxRunningCount = 8;
 
 }  // namespace
 
-InputLoader::InputLoader(Environment& environment, QueryMemory& memory, OutputStore& store,
+InputLoader::InputLoader(ReadResources& resources, QueryMemory& memory, OutputStore& store,
                          PeerFetcher& peers, std::weak_ptr<void> call_token)
-    : environment_(environment),
+    : resources_(resources),
+      environment_(resources.environment),
       store_(store),
       peers_(peers),
       call_token_(std::move(call_token)),
@@ -57,9 +58,8 @@ void InputLoader::start_reads() {
 
 void InputLoader::start_read(Read read) {
   ++running_count_;
-  Executor& executor = environment_.get_executor();
   if (read.output) {
-    return executor.submit_task(TaskPriority::kLongScan, [self = shared_from_this(), read] {
+    return resources_.submit_long_task([self = shared_from_this(), read] {
       Result<FetchOutputResponse> response = read.output->read_runs(
           read.request.partitions, read.request.first_run_index, /*skips_resident_runs=*/true);
       self->environment_.get_loop().post_task([self, read, response = std::move(response)] mutable {
@@ -77,10 +77,9 @@ void InputLoader::start_read(Read read) {
 void InputLoader::handle_response(Read read, Result<FetchOutputResponse> response) {
   if (!on_done_) return;
   if (!response) return fail_load(std::move(response).error(), std::move(read.address));
-  environment_.get_executor().submit_task(
-      TaskPriority::kLongScan, [self = shared_from_this(), read, runs = std::move(response->runs)] {
-        self->decode_runs(read, runs);
-      });
+  resources_.submit_long_task([self = shared_from_this(), read, runs = std::move(response->runs)] {
+    self->decode_runs(read, runs);
+  });
   if (response->next_run_index <= read.request.first_run_index) return;
   read.request.first_run_index = response->next_run_index;
   queued_reads_.push_back(std::move(read));

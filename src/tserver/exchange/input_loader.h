@@ -6,6 +6,7 @@
 
 #include "tserver/exchange/output_store.h"
 #include "tserver/exchange/peer_fetcher.h"
+#include "tserver/read/read_job.h"
 
 namespace nyala {
 
@@ -23,7 +24,7 @@ class InputLoader : public std::enable_shared_from_this<InputLoader> {
   };
   using DoneCallback = std::move_only_function<void(Outcome)>;
 
-  InputLoader(Environment& environment, QueryMemory& memory, OutputStore& store, PeerFetcher& peers,
+  InputLoader(ReadResources& resources, QueryMemory& memory, OutputStore& store, PeerFetcher& peers,
               std::weak_ptr<void> call_token);
 
   /// `on_done` may run inside this call. It gets kCancelled if the call token has expired.
@@ -46,6 +47,7 @@ class InputLoader : public std::enable_shared_from_this<InputLoader> {
   void decode_runs(const Read& read, std::span<const SharedBytes> runs);
   void fail_load(Error error, Address failed_source = {});
 
+  ReadResources& resources_;
   Environment& environment_;
   OutputStore& store_;
   PeerFetcher& peers_;

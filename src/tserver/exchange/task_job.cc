@@ -20,6 +20,8 @@ namespace {
 constexpr uint64_t kMaxInlineBytes = 8 << 20;
 /// A shorter task would spend more on waking other threads than they save.
 constexpr Duration kMinParallelCpuTime = std::chrono::microseconds(300);
+/// A heavy query has many tasks, of which few would reach ReadJob::kShortScanCpuTime.
+constexpr Duration kMaxShortTaskCpuTime = std::chrono::milliseconds(2);
 
 /// A directory takes only ranges, so a key becomes the range that holds nothing else.
 std::vector<KeyRange> convert_to_ranges(KeySelection selection) {
@@ -46,7 +48,7 @@ Result<void> check_query_features(const VersionGate& gate, const QueryPlan& plan
 class TaskJob final : public ReadJob {
  public:
   TaskJob(ReadResources& resources, TaskResources& task_resources, ReadInput input, LoadedTask task)
-      : ReadJob(resources, std::move(input), TaskPriority::kShortScan),
+      : ReadJob(resources, std::move(input), TaskPriority::kShortScan, kMaxShortTaskCpuTime),
         task_resources_(task_resources),
         task_(std::move(task)),
         output_(
@@ -117,7 +119,8 @@ Result<std::unique_ptr<ReadWorker>> TaskJob::prepare_job() {
       .spill_file = spill_file_.get(),
       .max_worker_count = environment.get_executor().get_thread_count(),
       .threshold_divisor =
-          environment.should_inject_fault("tserver.small_task_thresholds") ? 4096U : 1U};
+          environment.should_inject_fault("tserver.small_task_thresholds") ? 4096U : 1U,
+      .block_bytes = get_block_bytes()};
   ASSIGN_OR_RETURN(executor_, TaskExecutor::create(std::move(plan), std::move(inputs), options));
   return std::make_unique<Worker>(*this);
 }
@@ -219,7 +222,7 @@ void TaskJob::add_workers() {
       thread_count);
   for (size_t count = active_count; count < useful_count && *active_worker_count_ < useful_count;
        ++count) {
-    add_worker(std::make_unique<Worker>(*this));
+    if (!add_worker(std::make_unique<Worker>(*this))) return;
   }
 }
 

@@ -65,16 +65,25 @@ void ReadJob::run_on_event_loop() {
   finish_worker(std::move(state.worker), std::move(is_finished));
 }
 
-void ReadJob::add_worker(std::unique_ptr<ReadWorker> worker) {
-  if (!resources_.memory.try_reserve_spare_bytes(get_worker_bytes())) return;
+bool ReadJob::reserve_added_worker() {
+  for (size_t count = unused_reservation_count_; count > 0;) {
+    if (unused_reservation_count_.compare_exchange_weak(count, count - 1)) return true;
+  }
+  if (!resources_.memory.try_reserve_spare_bytes(get_worker_bytes())) return false;
   added_bytes_ += get_worker_bytes();
+  return true;
+}
+
+bool ReadJob::add_worker(std::unique_ptr<ReadWorker> worker) {
+  if (!reserve_added_worker()) return false;
   ++worker_count_;
   submit_worker(make_worker_state(std::move(worker)));
+  return true;
 }
 
 TaskPriority ReadJob::get_priority() const {
   const Duration remaining_time(remaining_nanoseconds_.load());
-  const Duration limit = remaining_time > Duration() ? kMaxEstimatedCpuTime : kShortScanCpuTime;
+  const Duration limit = remaining_time > Duration() ? kMaxEstimatedCpuTime : max_short_cpu_time_;
   return get_cpu_time() + remaining_time < limit ? initial_priority_ : TaskPriority::kLongScan;
 }
 
@@ -131,6 +140,7 @@ void ReadJob::finish_worker(std::unique_ptr<ReadWorker> worker, Result<bool> las
     has_failed_ = true;
   }
   worker.reset();
+  ++unused_reservation_count_;
   if (--worker_count_ == 0) finish_job();
 }
 

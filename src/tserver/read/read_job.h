@@ -39,6 +39,10 @@ struct ReadResources {
   /// Long scans leave half of the CPUs idle while short ones keep arriving, because a lower
   /// priority alone would make each of their wake-ups wait for a time slice.
   size_t get_long_thread_limit() const;
+  /// Runs about a millisecond of a heavy query's work that belongs to no job, within that limit.
+  void submit_long_task(Task task) {
+    long_queue.submit_task(environment.get_loop().get_monotonic_time(), std::move(task));
+  }
 
   /// The limit on the state of one read, which needs as much again to grow or to be encoded.
   size_t get_max_state_bytes() const { return memory.get_limit_bytes() / 2; }
@@ -123,11 +127,14 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   };
   using OutcomeCallback = std::move_only_function<void(Outcome)>;
 
-  ReadJob(ReadResources& resources, ReadInput input, TaskPriority initial_priority)
+  /// `max_short_cpu_time` replaces kShortScanCpuTime for this job.
+  ReadJob(ReadResources& resources, ReadInput input, TaskPriority initial_priority,
+          Duration max_short_cpu_time = kShortScanCpuTime)
       : resources_(resources),
         call_token_(input.call_token),
         input_(std::move(input)),
         initial_priority_(input_.has_low_priority ? TaskPriority::kLongScan : initial_priority),
+        max_short_cpu_time_(max_short_cpu_time),
         start_time_(resources.environment.get_loop().get_monotonic_time()) {}
   virtual ~ReadJob() = default;
 
@@ -163,8 +170,9 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   size_t get_step_block_count(size_t max_count) const;
 
   // These are thread-safe, and require that prepare_job or a worker's step is running.
-  /// Drops `worker` if no memory is spare, so the other workers must be able to do its work.
-  void add_worker(std::unique_ptr<ReadWorker> worker);
+  /// Drops `worker` and returns false if no memory is spare, so the other workers must be able to
+  /// do its work.
+  bool add_worker(std::unique_ptr<ReadWorker> worker);
   /// Returns `error`, and blames `target` if it came from the tablet's files.
   std::unexpected<Error> attribute_error(const ReadTarget& target, Error error);
   void add_counters(const ScanCounters& counters);
@@ -211,6 +219,8 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   Result<bool> reserve_plan_memory();
   /// Returns false if `state` was moved into the queue of waiting reads.
   bool reserve_memory(WorkerState& state);
+  /// Takes over the reservation of a finished worker, or makes one of spare memory.
+  bool reserve_added_worker();
   WorkerState make_worker_state(std::unique_ptr<ReadWorker> worker) const;
   size_t get_worker_bytes() const;
   /// Returns true if the worker has outgrown its previous size.
@@ -224,6 +234,7 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   const std::weak_ptr<void> call_token_;
   ReadInput input_;
   const TaskPriority initial_priority_;
+  const Duration max_short_cpu_time_;
   const MonotonicTime start_time_;
   Duration queue_wait_{};
   OutcomeCallback on_done_;
@@ -231,6 +242,8 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   WorkerState waiting_worker_;
 
   std::atomic<size_t> worker_count_ = 0;
+  /// The reservations of finished workers that no other worker has taken over.
+  std::atomic<size_t> unused_reservation_count_ = 0;
   std::atomic<Duration::rep> cpu_nanoseconds_ = 0;
   std::atomic<Duration::rep> remaining_nanoseconds_ = 0;
   size_t block_bytes_ = 0;

@@ -74,12 +74,17 @@ def test_large_aggregation_states_and_responses(create_cluster, limit_mib):
     limited.run_query("CREATE TABLE t (id int PRIMARY KEY, k text)")
     load_rows(limited, row_count, 1000, 5000)
     limited.check_peak("load")
-    # These states have about 3%, 8% and 20% of the limit. The last is too large for the server.
+    # These states have about 3%, 8% and 20% of the limit. The last must spill or fall back.
     for group_count in (row_count // 32, row_count // 12, row_count // 5):
         groups = f"SELECT count(*) n FROM t WHERE id < {group_count} GROUP BY k"
         query = f"SELECT count(*), sum(n) FROM ({groups}) g"
         assert limited.run_queries([query] * 6, 6) == [[(group_count, group_count)]] * 6
         limited.check_peak(query)
+    if limit_mib == 1024:
+        # A task with many workers would not fit, because each has copies of a block.
+        plan = str(limited.run_query(f"EXPLAIN ANALYZE {query}"))
+        assert "NyalaQuery" in plan
+        assert "Fallbacks" not in plan
 
 
 def test_rows_of_several_megabytes(create_cluster):
