@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "client/query/join_bounds.h"
 #include "exec/expression_builder.h"
 #include "exec/plan/plan_validation.h"
 
@@ -57,6 +58,45 @@ void separate_aggregation(NodeHandle& node) {
   table.plan.projections = rebind_columns(select.plan);
   std::vector<Type> types = std::exchange(node->types, get_output_types(table.plan));
   add_parent_node(node, std::move(select), std::move(types));
+}
+
+void add_conjunct(ScanPlan& plan, Expression conjunct) {
+  if (!plan.filter) {
+    plan.filter = std::move(conjunct);
+  } else if (plan.filter->kind == ExpressionKind::kAnd) {
+    plan.filter->arguments.push_back(std::move(conjunct));
+  } else {
+    plan.filter =
+        make_predicate(ExpressionKind::kAnd, {*std::move(plan.filter), std::move(conjunct)});
+  }
+}
+
+/// Applies `bound` to the tables from which `node` copies the column of `keys`, if it has one.
+void push_bound(PlanNode& node, const FilterKeys& keys, const ColumnBound& bound,
+                std::span<const TableHandle> tables) {
+  if (keys.empty() || node.distribution) return;
+  if (node.is_input()) {
+    const Stage& stage = *node.stage;
+    if (!stage.is_shared && stage.state == Stage::State::kWaiting) {
+      push_bound(*stage.root, keys, bound, tables);
+    }
+  } else if (auto* table = std::get_if<TableNode>(&node.operation)) {
+    for (const JoinKey& key : map_plan_keys(keys, table->plan)) {
+      const ColumnSchema* column =
+          tables[table->table_index]->schema.find_column(ColumnId{key.left_index + 1});
+      if (column == nullptr || column->type != bound.type) continue;
+      add_conjunct(table->plan,
+                   make_predicate(bound.kind, {make_column_reference(*column), bound.constant}));
+    }
+  } else if (const auto* select = std::get_if<SelectNode>(&node.operation)) {
+    push_bound(*node.inputs[0], map_plan_keys(keys, select->plan), bound, tables);
+  } else if (std::holds_alternative<JoinNode>(node.operation)) {
+    for (const size_t side : {0, 1}) {
+      push_bound(*node.inputs[side], map_join_keys(keys, node, side), bound, tables);
+    }
+  } else if (std::holds_alternative<UnionNode>(node.operation)) {
+    for (const NodeHandle& input : node.inputs) push_bound(*input, keys, bound, tables);
+  }
 }
 
 class FilterPusher {
@@ -189,14 +229,7 @@ Result<void> FilterPusher::add_key_list(PlanNode& node, const FilterKeys& keys) 
   Expression is_listed = make_predicate(
       ExpressionKind::kIn, {make_column_reference(*schema.find_column(schema.key_columns.front()))},
       std::move(values));
-  if (!plan.filter) {
-    plan.filter = std::move(is_listed);
-  } else if (plan.filter->kind == ExpressionKind::kAnd) {
-    plan.filter->arguments.push_back(std::move(is_listed));
-  } else {
-    plan.filter =
-        make_predicate(ExpressionKind::kAnd, {*std::move(plan.filter), std::move(is_listed)});
-  }
+  add_conjunct(plan, std::move(is_listed));
   return {};
 }
 
@@ -221,8 +254,12 @@ Result<void> push_join_filter(PlanNode& node, std::span<const TableHandle> table
   const bool keeps_unmatched_rows =
       join.kind == JoinKind::kFull ||
       (source_side == 1 && join.kind != JoinKind::kInner && join.kind != JoinKind::kSemi);
+  if (keeps_unmatched_rows) return {};
+  for (const ColumnBound& bound : compute_join_bounds(node, source_side)) {
+    push_bound(*node.inputs[1 - source_side], {JoinKey{bound.column_index}}, bound, tables);
+  }
   FilterKeys keys = list_strict_keys(join);
-  if (keeps_unmatched_rows || keys.empty() || !source.is_filtered) return {};
+  if (keys.empty() || !source.is_filtered) return {};
   if (source_side == 0) {
     for (JoinKey& key : keys) std::swap(key.left_index, key.right_index);
   }

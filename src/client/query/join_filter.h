@@ -10,7 +10,8 @@
 namespace nyala::client_internal {
 
 /// Requires a JoinNode whose first side is a finished stage. Adds semi joins with that stage to the
-/// other side, or key lists to its TableNodes. Neither changes the rows of the join.
+/// other side, or key lists and bounds to its TableNodes. None of them changes the rows of the
+/// join.
 Result<void> push_join_filter(PlanNode& node, std::span<const TableHandle> tables,
                               const QueryThresholds& thresholds);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/query/join_bounds.h"
 #include "exec/query/query_validation.h"
 #include "exec/query/row_run.h"
 
@@ -159,8 +160,10 @@ size_t choose_first_side(PlanNode& node) {
   bool is_left_first = left.get_cautious_row_count() < right.get_cautious_row_count();
   if (join.kind != JoinKind::kInner) {
     // The left input cannot be broadcast, so it goes first only to filter the right one.
-    is_left_first = join.kind != JoinKind::kFull && !list_strict_keys(join).empty() &&
-                    left.is_filtered && 2 * left.row_count < right.max_row_count;
+    const bool can_filter =
+        list_strict_keys(join).empty() ? can_bound_other_side(node, 0) : left.is_filtered;
+    is_left_first =
+        join.kind != JoinKind::kFull && can_filter && 2 * left.row_count < right.max_row_count;
   }
   return node.first_side.emplace(is_left_first ? 0 : 1);
 }

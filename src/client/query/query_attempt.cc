@@ -18,6 +18,19 @@ std::unexpected<AttemptFailure> make_failure(Error error, RemoteServer* server =
   return std::unexpected(AttemptFailure{std::move(error), server});
 }
 
+/// True if the tasks of a running stage apply a limit without an order, and the finished ones have
+/// that many rows together. The stage's consumer applies the same limit to all of them.
+bool has_reached_limit(const Stage& stage) {
+  const auto is_reached = [&](std::optional<uint64_t> limit) {
+    return limit && stage.row_count >= *limit;
+  };
+  if (const auto* sort = std::get_if<SortNode>(&stage.root->operation)) {
+    return sort->keys.empty() && is_reached(sort->limit);
+  }
+  const ScanPlan* plan = find_scan_plan(*stage.root);
+  return plan != nullptr && plan->sort_keys.empty() && is_reached(plan->limit);
+}
+
 }  // namespace
 
 QueryAttempt::QueryAttempt(Context& context, ReplicaChooser& replicas, const QueryPlan& plan,
@@ -173,7 +186,10 @@ QueryAttempt::Status QueryAttempt::add_output(StageRun& run, StageOutput output)
   statistics.output_bytes = stage.size_bytes += output.summary.size_bytes;
   statistics.spilled_bytes += output.summary.spilled_bytes;
   stage.outputs.push_back(std::move(output));
-  if (stage.outputs.size() < run.tasks.size()) return {};
+  if (stage.outputs.size() < run.tasks.size()) {
+    if (!has_reached_limit(stage)) return {};
+    cancel_tasks(run);
+  }
   statistics.elapsed_time =
       context_.scheduler.get_time() - settings_.start_time - statistics.start_time;
   statistics_.push_back(statistics);
@@ -185,6 +201,18 @@ QueryAttempt::Status QueryAttempt::add_output(StageRun& run, StageOutput output)
   return read_result(stage);
 }
 
+void QueryAttempt::cancel_tasks(StageRun& run) {
+  run.queued_tasks.clear();
+  run.retry_timers.clear();
+  std::erase_if(calls_, [&](const auto& element) {
+    const Call& call = element.second;
+    if (call.stage != run.stage.get()) return false;
+    context_.servers.cancel_call(*call.server, call.rpc_id);
+    retaining_servers_.insert(call.server->index);
+    return true;
+  });
+}
+
 void QueryAttempt::release_unread_stages() {
   std::map<ServerIndex, std::vector<TaskId>> released_tasks;
   // A stage starts after those that it reads, so releasing it frees only earlier ones.
@@ -194,13 +222,7 @@ void QueryAttempt::release_unread_stages() {
     for (const StageOutput& output : stage->outputs) {
       if (output.summary.is_kept) released_tasks[*output.server].push_back(output.task_id);
     }
-    std::erase_if(calls_, [&](const auto& element) {
-      const Call& call = element.second;
-      if (call.stage != stage.get()) return false;
-      context_.servers.cancel_call(*call.server, call.rpc_id);
-      retaining_servers_.insert(call.server->index);
-      return true;
-    });
+    cancel_tasks(entry->second);
     entry = runs_.erase(entry);
   }
   for (auto& [server, task_ids] : released_tasks)

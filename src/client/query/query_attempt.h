@@ -76,6 +76,8 @@ class QueryAttempt {
                               std::optional<MonotonicTime> rejection_time,
                               const Result<SharedBytes>& bytes);
   Status add_output(StageRun& run, StageOutput output);
+  /// Ends the tasks of `run` that have not finished.
+  void cancel_tasks(StageRun& run);
   /// Cancels the stages that nothing reads any more, and releases their outputs.
   void release_unread_stages();
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "client/query/join_bounds.h"
 #include "client/query/join_filter.h"
 #include "common/data/type_categories.h"
 #include "exec/plan/plan_codec.h"
@@ -373,7 +374,7 @@ bool StagePlanner::place_join(NodeHandle& node) {
   const size_t first_side = choose_first_side(*node);
   const size_t second_side = 1 - first_side;
   if (!finish_first_side(*node)) {
-    if (node->inputs[first_side]->is_filtered) {
+    if (node->inputs[first_side]->is_filtered || can_bound_other_side(*node, first_side)) {
       start_small_stages(*node->inputs[second_side]);
     } else {
       place_node(node->inputs[second_side]);

@@ -24,6 +24,26 @@ bool needs_unmatched_rows(const JoinNode& join, size_t side) {
   return get_lone_rows(join.kind, side == kLeft) >= LoneRows::kUnmatched;
 }
 
+/// True if the join has no keys, only tests whether a left row has a match, and can store its right
+/// input. A left row then stops at its first match if it probes, but a right row must try every
+/// pair.
+bool prefers_right_build(const JoinNode& join, const std::array<JoinInput, 2>& inputs,
+                         const TaskContext& context) {
+  // So few pairs per right row cost less than sorting it.
+  constexpr size_t kMinLeftRowCount = 64;
+  constexpr double kBytesPerValue = 32;
+  constexpr double kMaxMemoryShare = 0.25;
+  const auto is_string = [](Type type) { return get_physical_type(type) == PhysicalType::kBytes; };
+  const JoinInput& right = inputs[kRight];
+  return join.keys.empty() && join.condition &&
+         (join.kind == JoinKind::kSemi || join.kind == JoinKind::kAnti ||
+          join.kind == JoinKind::kMark) &&
+         inputs[kLeft].estimated_row_count >= kMinLeftRowCount &&
+         std::ranges::none_of(right.types, is_string) &&
+         right.estimated_row_count * static_cast<double>(right.types.size()) * kBytesPerValue <=
+             kMaxMemoryShare * static_cast<double>(context.get_planned_bytes());
+}
+
 /// Returns the filters of each input that follow from those of the outputs.
 std::array<ColumnFilters, 2> distribute_filters(const JoinNode& join,
                                                 const std::array<JoinInput, 2>& inputs,
@@ -109,7 +129,8 @@ Phases join_streams(const JoinNode& join, std::array<JoinInput, 2> inputs, Colum
   const auto count_stored_rows = [&](size_t side) {
     return streams[side].get_stored_rows()->get_row_count();
   };
-  const bool may_build_left = !has_unknown_keys(join);
+  const bool may_build_left =
+      !has_unknown_keys(join) && !prefers_right_build(join, inputs, context);
   const size_t first =
       may_build_left && inputs[kLeft].estimated_row_count < inputs[kRight].estimated_row_count
           ? kLeft

@@ -214,12 +214,32 @@ TEST_F(QueryTest, computes_equal_scans_once) {
             1);
 }
 
+TEST_F(QueryTest, limit_without_an_order_does_not_wait_for_the_other_tasks) {
+  load_table(1000);
+  QueryPlan plan = make_join_plan();
+  plan.nodes.resize(1);
+  check_ok(run_query(plan));
+  plan.nodes.push_back({SortNode{.offset = 2, .limit = 5}, {0}, 5});
+  const QueryResult result = check_ok(run_query(plan));
+  EXPECT_GT(result.stages.front().task_count, 1U);
+  EXPECT_EQ(result.stages.front().output_row_count, 7U);
+  EXPECT_EQ(result.stages.back().output_row_count, 5U);
+  EXPECT_EQ(sum_scan_memory(), 0);
+}
+
 TEST_F(QueryTest, cancellation_frees_the_outputs) {
   load_table(1000);
-  const Duration duration = measure_query();
-  for (int step = 0; step < 8; ++step) {
+  Duration duration = measure_query();
+  for (int step = 0; step < 8;) {
     const OperationId id = start_query(make_join_plan());
     get_simulation().run_for(duration * step / 12);
+    if (result_) {
+      // The simulator delays tasks at random, so this run was shorter than the measured one.
+      ASSERT_EQ(get_count(check_ok(*result_)), 999);
+      duration = duration * step / 12;
+      continue;
+    }
+    ++step;
     client_->cancel_operation(id);
     EXPECT_EQ(get_error_code(wait_for_result()), ErrorCode::kCancelled);
     EXPECT_EQ(sum_scan_memory(), 0);

@@ -170,7 +170,17 @@ JoinNode QueryGenerator::draw_join(NodeIndex left, NodeIndex right) {
   }
   std::vector<Type> types = left_types;
   types.append_range(right_types);
-  if (random_.draw_bool(0.2)) join.condition = draw_predicate(types);
+  if (random_.draw_bool(0.2)) {
+    join.condition = draw_predicate(types);
+  } else if (random_.draw_bool(join.keys.empty() ? 0.6 : 0.15)) {
+    constexpr std::array kKinds = {kLess, kLessOrEqual, kGreater, kGreaterOrEqual};
+    join.condition = make_predicate(kKinds[draw_index(kKinds.size())], {});
+    std::vector<Expression>& operands = join.condition->arguments;
+    operands.push_back(make_input_reference(draw_integer_column(left_types), kInteger));
+    operands.push_back(
+        make_input_reference(left_types.size() + draw_integer_column(right_types), kInteger));
+    if (random_.draw_bool(0.5)) std::ranges::reverse(operands);
+  }
   if (join.kind == JoinKind::kSemi || join.kind == JoinKind::kAnti) types = left_types;
   if (join.kind == JoinKind::kMark) {
     types = left_types;
