@@ -3,6 +3,7 @@
 #include "gateway/catalog/table_cache.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <filesystem>
 #include <fstream>
@@ -20,6 +21,8 @@ struct CachedTables {
   struct Entry {
     uint64_t generation = 0;
     TableHandle table;
+    /// Zero until count_cached_table_servers has computed it.
+    size_t server_count = 0;
   };
   absl::flat_hash_map<TableId, Entry> entries;
 };
@@ -94,6 +97,19 @@ TableHandle find_cached_table(TableId id) {
     entry = {generation, decode_table(read_cache_file(id)).value_or(nullptr)};
   }
   return entry.table;
+}
+
+size_t count_cached_table_servers(TableId id) {
+  const TableHandle table = find_cached_table(id);
+  size_t& server_count = get_process_context().tables.get_state().entries[id].server_count;
+  if (table != nullptr && server_count == 0) {
+    absl::flat_hash_set<std::string_view> addresses;
+    for (const TabletRoute& tablet : table->tablets) {
+      addresses.insert(tablet.replicas.begin(), tablet.replicas.end());
+    }
+    server_count = std::min(addresses.size(), table->tablets.size());
+  }
+  return server_count;
 }
 
 Result<TableHandle> open_cached_table(TableId id, Duration timeout) {

@@ -12,6 +12,8 @@ namespace nyala {
 
 /// Returns nullptr if the table is not cached.
 TableHandle find_cached_table(TableId id);
+/// Returns the most servers that a scan of that table asks, or 0 if it is not cached.
+size_t count_cached_table_servers(TableId id);
 
 /// Fetches the table only if it is not cached. While a range drop waits for its tablets, the result
 /// may be the table from before it.

@@ -265,6 +265,48 @@ def test_representation_limits_use_the_fallback(tables):
     assert count_fallbacks(tables, query) == 1
 
 
+def test_fallback_distributes_the_parts_that_reduce_their_rows(tables):
+    query = """
+        SELECT country, sum(n) FROM depots JOIN (
+            SELECT a.depot_id, count(*) n FROM samples a JOIN samples b ON b.medium < a.medium
+            GROUP BY 1) counts USING (depot_id)
+        GROUP BY 1"""
+    with tables.connection.transaction(force_rollback=True):
+        for schema in ("pg_temp", tables.schema):
+            tables.connection.execute(f"DELETE FROM {schema}.depots WHERE depot_id = 3")
+        assert not isinstance(tables.assert_same_outcome(query), str)
+        nodes = tables.explain_query(query)
+    assert {node.get("Fallbacks", 0) for node in find_query_nodes(nodes)} == {0, 1}
+    assert not any(node["Actual Loops"] for node in nodes if node.get("Relation Name") == "samples")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT EXISTS (SELECT FROM {})",
+        "SELECT depot_id FROM depots WHERE EXISTS (SELECT FROM {}) AND to_char(fee, '9') <> ''",
+        "SELECT EXISTS (SELECT FROM {} AND to_char(a.id + b.id + c.id + d.id + e.id, '9') <> '')",
+        "SELECT count(*) FROM (SELECT FROM {} LIMIT 3) s",
+        "SELECT generate_series(1, e.id * 0 + 3) FROM {} LIMIT 3",
+    ],
+)
+def test_first_rows_of_a_huge_join_do_not_compute_it(tables, query):
+    join = (
+        "samples a, samples b, samples c, samples d, samples e"
+        " WHERE a.id <> b.id AND b.id <> c.id AND c.id <> d.id AND d.id <> e.id"
+    )
+    assert not isinstance(tables.assert_same_outcome(query.format(join)), str)
+
+
+@pytest.mark.parametrize("join", ["JOIN", "LEFT JOIN"])
+def test_inequalities_of_a_join_bound_the_scan_of_its_larger_input(tables, join):
+    query = f"""
+        SELECT first, count(id), min(label) FROM generate_series(20, 40, 10) first
+        {join} samples ON id >= first AND first + 9 >= id GROUP BY 1"""
+    assert_distributed(tables, query)
+    assert count_scanned_rows(tables, query) == 30
+
+
 @pytest.mark.parametrize(
     ("query", "sqlstate"),
     [
@@ -365,6 +407,45 @@ def test_time_buckets_do_not_count_as_groups(sample_tables):
             assert not is_distributed(bucket), bucket
             assert not is_distributed(f"carrier, {bucket}"), bucket
         assert is_distributed("ticket, date_trunc('hour', departed_at)")
+
+
+def test_repeated_scans_and_distinct_values_count_as_received_rows(sample_tables):
+    sample_tables.create_table(
+        "receipts",
+        "id integer PRIMARY KEY, shop integer, serial_number integer",
+        ((n, n % 7, n) for n in range(5000)),
+    )
+    sample_tables.connection.execute(f"ANALYZE {sample_tables.schema}.receipts")
+
+    def is_distributed(query):
+        return bool(find_query_nodes(sample_tables.explain_query(query)))
+
+    with sample_tables.use_setting("nyala.distributed_query_rows", "500"):
+        # The table's row count arrives from the masters.
+        wait_until(lambda: is_distributed("SELECT count(DISTINCT serial_number) FROM receipts"))
+        assert not is_distributed("SELECT count(DISTINCT shop) FROM receipts")
+        assert is_distributed("""
+            SELECT first, count(id) FROM generate_series(1, 9) first, LATERAL (
+                SELECT id FROM receipts WHERE serial_number > first OFFSET 0) later GROUP BY 1""")
+
+
+def test_threshold_grows_with_the_servers_of_a_table(create_cluster):
+    cluster = create_cluster(masters=1, tservers=24, memory_limit=256 << 20)
+    with cluster.open_connection() as connection:
+
+        def is_distributed(table_name, threshold):
+            connection.execute(f"SET nyala.distributed_query_rows = {threshold}")
+            query = f"EXPLAIN SELECT rank() OVER (ORDER BY id) FROM {table_name}"
+            return "NyalaQuery" in str(connection.execute(query).fetchall())
+
+        for table_name, tablet_count in [("narrow", 4), ("wide", 48)]:
+            connection.execute(
+                f"CREATE TABLE {table_name} (id int PRIMARY KEY) WITH (tablets = {tablet_count})"
+            )
+            connection.execute(f"INSERT INTO {table_name} SELECT generate_series(1, 3000)")
+        # The row counts arrive from the masters.
+        wait_until(lambda: is_distributed("narrow", 2900) and is_distributed("wide", 1990))
+        assert not is_distributed("wide", 2900)
 
 
 def test_group_key_keeps_its_domain(tables):

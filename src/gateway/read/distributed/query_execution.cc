@@ -87,6 +87,7 @@ std::vector<ColumnBatch> QueryExecution::run_query(const TranslatedQuery& query)
   if (!result) {
     Error& error = result.error();
     pg_call([&] { elog(DEBUG1, "a distributed query has failed: %s", error.message.c_str()); });
+    has_exchange_failure_ |= error.code == ErrorCode::kUnavailable;
     // The fallback also explains the errors of snapshots and of concurrent DDL.
     require_support(std::ranges::contains(kFinalErrorCodes, error.code));
     throw_error(error);

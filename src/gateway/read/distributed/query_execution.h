@@ -15,6 +15,8 @@ class QueryExecution final : private TranslationSource {
 
   /// Returns false if the fallback must compute the result.
   bool run_plan(bool needs_order);
+  /// True if a run has failed because the servers cannot fetch from each other.
+  bool has_exchange_failure() const { return has_exchange_failure_; }
   /// Requires that run_plan has returned true.
   QueryResultRows& get_result() { return *result_; }
   const QueryReport& get_report() const { return report_; }
@@ -30,6 +32,7 @@ class QueryExecution final : private TranslationSource {
   PlanState& node_;
   std::unique_ptr<QueryResultRows> result_;
   QueryReport report_;
+  bool has_exchange_failure_ = false;
 };
 
 }  // namespace nyala

@@ -1,6 +1,8 @@
 #include "gateway/read/distributed/query_node.h"
 
+#include "gateway/context/settings.h"
 #include "gateway/postgres/error_bridge.h"
+#include "gateway/read/distributed/plan_estimates.h"
 #include "gateway/read/distributed/query_execution.h"
 #include "gateway/read/distributed/query_explanation.h"
 #include "gateway/read/executor/scan_node.h"
@@ -16,6 +18,7 @@ struct QueryState {
   /// Null for EXPLAIN without ANALYZE.
   QueryExecution* execution;
   RowSource source;
+  bool has_used_fallback;
 };
 
 QueryState& get_state(void* node) { return *static_cast<QueryState*>(node); }
@@ -27,12 +30,70 @@ void begin_query(CustomScanState* node, EState* statement, int flags) {
       [&] { return create_in_context<QueryExecution>(statement->es_query_cxt, node->ss.ps); });
 }
 
+/// Requires that the subtree of `node` can be translated.
+bool is_worth_nesting(PlanState& node, Cost max_cost) {
+  constexpr double kMinReductionFactor = 2;
+  Plan* const plan = node.plan;
+  const double min_row_count = get_settings().distributed_query_rows;
+  // The parent's expressions are compiled for the type of the slot. A subtree without external
+  // parameters shares no WITH query with other nodes.
+  return plan->extParam == nullptr && ExecGetResultSlotOps(&node, nullptr) == &TTSOpsVirtual &&
+         !is_stopped_early(*plan, max_cost) &&
+         estimate_received_rows(plan) >=
+             std::max(min_row_count, kMinReductionFactor * plan->plan_rows) &&
+         cpp_call([&] { return can_benefit(plan, min_row_count); });
+}
+
+/// Returns a NyalaQuery whose fallback is `subtree`, which is initialized and has never run.
+PlanState* nest_query(PlanState& subtree, bool needs_order) {
+  Plan* const plan = make_query_node(subtree.plan, needs_order);
+  // This prevents a second initialization.
+  outerPlan(plan) = nullptr;
+  PlanState* const node = ExecInitNode(plan, subtree.state, 0);
+  outerPlan(plan) = subtree.plan;
+  outerPlanState(node) = &subtree;
+  return node;
+}
+
+/// Puts NyalaQuery nodes below `parent`. The statement's plan, which may be cached, does not
+/// change.
+void nest_queries(PlanState& parent, Cost max_cost) {
+  check_stack_depth();
+  max_cost = std::min(max_cost, parent.plan->total_cost);
+  const auto visit_child = [&](PlanState*& child) {
+    if (child == nullptr) return;
+    // A merge join moves backward in its inner input.
+    if (!IsA(&parent, MergeJoinState) && is_worth_nesting(*child, max_cost)) {
+      child = nest_query(*child, needs_ordered_inputs(parent.plan));
+    } else {
+      nest_queries(*child, max_cost);
+    }
+  };
+  visit_child(parent.lefttree);
+  visit_child(parent.righttree);
+  if (IsA(&parent, SubqueryScanState)) visit_child(castNode(SubqueryScanState, &parent)->subplan);
+  if (IsA(&parent, AppendState)) {
+    const AppendState& append = *castNode(AppendState, &parent);
+    for (int index = 0; index < append.as_nplans; ++index) visit_child(append.appendplans[index]);
+  }
+}
+
+void prepare_fallback(QueryState& state) {
+  if (std::exchange(state.has_used_fallback, true) || state.execution->has_exchange_failure())
+    return;
+  PlanState& fallback = *outerPlanState(&state);
+  const MemoryContext caller = MemoryContextSwitchTo(fallback.state->es_query_cxt);
+  nest_queries(fallback, fallback.plan->total_cost);
+  MemoryContextSwitchTo(caller);
+}
+
 TupleTableSlot* execute_query(CustomScanState* node) {
   QueryState& state = get_state(node);
   if (state.source == RowSource::kUndecided) {
     const bool needs_order = linitial_int(castNode(CustomScan, node->ss.ps.plan)->custom_private);
     const bool has_result = cpp_call([&] { return state.execution->run_plan(needs_order); });
     state.source = has_result ? RowSource::kQuery : RowSource::kFallback;
+    if (!has_result) prepare_fallback(state);
   }
   if (state.source == RowSource::kQuery) return state.execution->get_result().fetch_row();
   return copy_row(ExecProcNode(outerPlanState(node)), node->ss.ps.ps_ResultTupleSlot);

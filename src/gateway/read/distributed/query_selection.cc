@@ -1,16 +1,16 @@
 #include "gateway/read/distributed/query_selection.h"
 
 #include "gateway/catalog/relation_table.h"
+#include "gateway/catalog/table_cache.h"
 #include "gateway/context/settings.h"
 #include "gateway/postgres/default_arguments.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/distributed/expression_trees.h"
+#include "gateway/read/distributed/plan_estimates.h"
 #include "gateway/read/distributed/plan_translator.h"
 #include "gateway/read/distributed/query_node.h"
 #include "gateway/read/executor/aggregate_node.h"
-#include "gateway/read/executor/row_scan_node.h"
 #include "gateway/read/planner/plan_tree.h"
-#include "gateway/read/planner/scan_path.h"
 
 extern "C" {
 #include <optimizer/clauses.h>
@@ -25,10 +25,15 @@ namespace {
 constexpr int kMaxSimpleTableCount = 3;
 /// table_paths.cc estimates fewer rows only for a condition on the primary key.
 constexpr double kMaxLookupRowCount = 99;
+/// Above this number of servers, the requests of the stages cost more than
+/// nyala.distributed_query_rows rows in the gateway, so that threshold grows in proportion.
+constexpr double kBaseServerCount = 16;
 
 struct StatementSurvey {
   int table_count = 0;
   double row_count = 0;
+  /// Of the table that has the most.
+  size_t server_count = 0;
 };
 
 bool survey_statement(Node* node, StatementSurvey* survey) {
@@ -37,8 +42,13 @@ bool survey_statement(Node* node, StatementSurvey* survey) {
     const RangeTblEntry* entry = castNode(RangeTblEntry, node);
     if (entry->rtekind != RTE_RELATION || !is_nyala_relation(entry->relid)) return false;
     ++survey->table_count;
-    survey->row_count += cpp_call(
-        [&] { return get_row_count_estimate(OpenRelation(entry->relid, NoLock).get_relation()); });
+    cpp_call([&] {
+      const OpenRelation table(entry->relid, NoLock);
+      survey->row_count += get_row_count_estimate(table.get_relation());
+      if (const TableId id = get_relation_table(table.get_relation())->table_id) {
+        survey->server_count = std::max(survey->server_count, count_cached_table_servers(id));
+      }
+    });
     return false;
   }
   if (!IsA(node, Query)) return expression_tree_walker(node, survey_statement, survey);
@@ -54,49 +64,7 @@ bool has_operators(const Query* query) {
           linitial_node(RangeTblEntry, query->rtable)->rtekind != RTE_RELATION);
 }
 
-bool is_row_scan(Plan* plan) { return is_custom_node(plan, kRowScanMethods); }
-
-/// Requires C++ mode.
-bool has_subquery(const Plan* plan) {
-  return !find_nodes(plan->targetlist, [](const Node* node) { return IsA(node, SubPlan); }).empty();
-}
-
-/// Estimates the rows that the gateway receives from the servers in one execution of `plan`. A row
-/// that it sends back to each server counts as several.
-double estimate_received_rows(Plan* plan) {
-  if (is_custom_node(plan, kQueryMethods)) return 0;
-  double row_count = 0;
-  const bool is_aggregate = is_custom_node(plan, kAggregateScanMethods);
-  if (is_aggregate || is_row_scan(plan)) {
-    const CustomScan& scan = *castNode(CustomScan, plan);
-    const ScanDescription description = unpack_description(scan);
-    const bool is_limited = description.limits != NIL || description.group_limit != 0;
-    if (!is_limited || is_aggregate) row_count = plan->plan_rows;
-    // PostgreSQL gives a time bucket as many values as its column, which is often one per row.
-    if (description.groups_per_time_bucket != 0) {
-      row_count = std::min<double>(row_count, description.groups_per_time_bucket);
-    }
-    foreach_ptr(Plan, input, scan.custom_plans) {
-      // The first input of an aggregation is its fallback.
-      if (!is_aggregate || foreach_current_index(input) > 0) {
-        row_count += estimate_received_rows(input) * kJoinedRowCost / DEFAULT_CPU_TUPLE_COST;
-      }
-    }
-    return row_count;
-  }
-  // A limit per group still returns a row of each group.
-  if (IsA(plan, Unique)) return std::max(plan->plan_rows, estimate_received_rows(plan->lefttree));
-  if (IsA(plan, NestLoop) && castNode(NestLoop, plan)->nestParams != NIL) {
-    // The outer input's own estimate ignores a pushed limit.
-    row_count = estimate_received_rows(plan->lefttree);
-    return row_count +
-           std::min(row_count, plan->lefttree->plan_rows) * estimate_received_rows(plan->righttree);
-  }
-  visit_children(plan, [&](Plan* child) { row_count += estimate_received_rows(child); });
-  return row_count;
-}
-
-bool is_cheap_in_gateway(const PlannedStmt& planned, double max_row_count) {
+bool is_cheap_in_gateway(const PlannedStmt& planned, double max_row_count, double server_factor) {
   bool has_subquery_filter = false;
   visit_statement_nodes(planned, [&](Plan* node) {
     has_subquery_filter |=
@@ -106,11 +74,11 @@ bool is_cheap_in_gateway(const PlannedStmt& planned, double max_row_count) {
   if (!has_subquery_filter && planned.planTree->total_cost < max_row_count * cpu_tuple_cost) {
     return true;
   }
-  double row_count = estimate_received_rows(planned.planTree);
+  double row_count = estimate_received_rows(planned.planTree, server_factor);
   foreach_ptr(Plan, subplan, planned.subplans) {
     if (subplan == nullptr) continue;
     if (subplan->extParam != nullptr) max_row_count = std::min(max_row_count, kMaxLookupRowCount);
-    row_count += estimate_received_rows(subplan);
+    row_count += estimate_received_rows(subplan, server_factor);
   }
   return row_count < max_row_count;
 }
@@ -130,6 +98,42 @@ bool has_key_lookup(const PlannedStmt& planned, double max_row_count) {
   return has_lookup;
 }
 
+/// Returns the plan IDs of the EXISTS subqueries of `planned`. Requires C++ mode.
+absl::flat_hash_set<int> list_exists_plans(const PlannedStmt& planned) {
+  std::vector<const void*> expressions;
+  pg_call([&] {
+    visit_statement_nodes(planned, [&](Plan* node) {
+      expressions.insert(expressions.end(), {node->initPlan, node->targetlist, node->qual});
+      if (IsA(node, NestLoop) || IsA(node, HashJoin) || IsA(node, MergeJoin)) {
+        expressions.push_back(reinterpret_cast<Join*>(node)->joinqual);
+      }
+    });
+  });
+  absl::flat_hash_set<int> plan_ids;
+  for (const void* expression : expressions) {
+    for (Node* node : find_nodes(expression, [](const Node* part) { return IsA(part, SubPlan); })) {
+      const SubPlan& subquery = *castNode(SubPlan, node);
+      if (subquery.subLinkType == EXISTS_SUBLINK) plan_ids.insert(subquery.plan_id);
+    }
+  }
+  return plan_ids;
+}
+
+/// Returns LIMIT 1 of `input`.
+Plan* make_first_row_node(Plan* input) {
+  Limit* const limit = makeNode(Limit);
+  Plan& plan = limit->plan;
+  initialize_parent_node(plan, input);
+  plan.total_cost =
+      plan.startup_cost + (plan.total_cost - plan.startup_cost) / clamp_row_est(plan.plan_rows);
+  plan.plan_rows = 1;
+  limit->limitOption = LIMIT_OPTION_COUNT;
+  limit->limitCount =
+      reinterpret_cast<Node*>(makeConst(INT8OID, -1, InvalidOid, sizeof(int64), Int64GetDatum(1),
+                                        /*constisnull=*/false, /*constbyval=*/true));
+  return &plan;
+}
+
 /// Puts a NyalaQuery above each largest subtree that can be translated. Requires C++ mode.
 class SubtreeSelection {
  public:
@@ -138,54 +142,22 @@ class SubtreeSelection {
 
   /// Returns true if the gateway receives few rows of the remaining scans.
   bool add_query_nodes() {
-    select_subtrees(planned_.planTree, /*needs_order=*/true);
+    select_subtrees(planned_.planTree, planned_.planTree->total_cost, /*needs_order=*/true);
+    const absl::flat_hash_set<int> exists_plan_ids = list_exists_plans(planned_);
     // A subplan follows those that it uses.
     for (int index = list_length(planned_.subplans); index-- > 0;) {
       auto* plan = static_cast<Plan*>(list_nth(planned_.subplans, index));
       if (plan == nullptr || distributed_nodes_.contains(plan)) continue;
-      select_subtrees(plan, /*needs_order=*/true);
+      if (exists_plan_ids.contains(index + 1)) {
+        plan = pg_call([&] { return make_first_row_node(plan); });
+      }
+      select_subtrees(plan, plan->total_cost, /*needs_order=*/true);
       lfirst(list_nth_cell(planned_.subplans, index)) = plan;
     }
     return !distributed_nodes_.empty() && remaining_row_count_ <= distributed_row_count_;
   }
 
  private:
-  /// False for a node that only passes on rows, or whose parent requires its type.
-  bool can_benefit(Plan* plan) const {
-    if (is_custom_node(plan, kAggregateScanMethods)) return plan->plan_rows >= max_row_count_;
-    if (is_row_scan(plan)) return plan->qual != NIL || has_subquery(plan);
-    switch (nodeTag(plan)) {
-      case T_IncrementalSort:
-      case T_Sort:
-        return plan->plan_rows >= max_row_count_;
-      case T_Limit:
-      case T_SubqueryScan:
-      case T_Result: {
-        Plan* input =
-            IsA(plan, SubqueryScan) ? castNode(SubqueryScan, plan)->subplan : plan->lefttree;
-        if (input == nullptr) return false;
-        if (IsA(input, Sort) || IsA(input, IncrementalSort)) {
-          // A scan or an aggregation applies a limit by itself.
-          input = input->lefttree;
-          if (IsA(input, Append)) return true;
-        }
-        return can_benefit(input) || plan->qual != NIL || has_subquery(plan);
-      }
-      case T_Agg:
-      case T_CteScan:
-      case T_Group:
-      case T_HashJoin:
-      case T_MergeJoin:
-      case T_NestLoop:
-      case T_SetOp:
-      case T_Unique:
-      case T_WindowAgg:
-        return true;
-      default:
-        return false;
-    }
-  }
-
   /// A WITH query must run once. Returns false, and leaves it to the gateway, if a node outside the
   /// last translation reads one that is inside.
   bool has_all_with_readers() {
@@ -217,8 +189,10 @@ class SubtreeSelection {
     return false;
   }
 
-  void select_subtrees(Plan*& plan, bool needs_order, bool can_replace = true) {
-    if (can_replace && can_benefit(plan) && try_translation(plan, needs_order)) {
+  /// See is_stopped_early for `max_cost`.
+  void select_subtrees(Plan*& plan, Cost max_cost, bool needs_order, bool can_replace = true) {
+    if (can_replace && !is_stopped_early(*plan, max_cost) && can_benefit(plan, max_row_count_) &&
+        try_translation(plan, needs_order)) {
       for (const Plan* node : translation_.translated_nodes) {
         if (distributed_nodes_.insert(node).second && is_row_scan(const_cast<Plan*>(node))) {
           distributed_row_count_ += node->plan_rows;
@@ -233,11 +207,10 @@ class SubtreeSelection {
     }
     std::vector<Plan*> children;
     pg_call([&] { visit_children(plan, [&](Plan* child) { children.push_back(child); }); });
-    // A hash join keeps the order of its outer input in practice, but promises none.
-    const bool ignores_order = IsA(plan, Sort) || IsA(plan, Hash) || IsA(plan, HashJoin);
     for (Plan*& child : children) {
       // A merge join moves backward in its inner input.
-      select_subtrees(child, !ignores_order, !IsA(plan, MergeJoin) || child != plan->righttree);
+      select_subtrees(child, std::min(max_cost, plan->total_cost), needs_ordered_inputs(plan),
+                      !IsA(plan, MergeJoin) || child != plan->righttree);
     }
     auto next_child = children.begin();
     pg_call([&] { visit_children(plan, [&](Plan*& child) { child = *next_child++; }); });
@@ -292,14 +265,17 @@ void restore_group_expressions(PlannerInfo* root) {
 
 PlannedStmt* plan_best_placement(const PlannerCall& call, QueryPlanner plan_query) {
   Query* const query = call.query;
-  const double max_row_count = get_settings().distributed_query_rows;
+  const int base_row_count = get_settings().distributed_query_rows;
   // As for a parallel plan, the statement must only read, and run to its end in one direction.
-  if (max_row_count < 0 || (call.cursor_options & CURSOR_OPT_PARALLEL_OK) == 0 ||
+  if (base_row_count < 0 || (call.cursor_options & CURSOR_OPT_PARALLEL_OK) == 0 ||
       query->commandType != CMD_SELECT || query->hasModifyingCTE || !has_operators(query)) {
     return plan_query(query, /*is_distributed=*/false);
   }
   StatementSurvey survey;
   survey_statement(reinterpret_cast<Node*>(query), &survey);
+  const double server_factor =
+      std::max(static_cast<double>(survey.server_count) / kBaseServerCount, 1.0);
+  const double max_row_count = base_row_count * server_factor;
   if (survey.table_count == 0 || survey.row_count < max_row_count ||
       may_call_volatile_function(query)) {
     return plan_query(query, /*is_distributed=*/false);
@@ -313,7 +289,7 @@ PlannedStmt* plan_best_placement(const PlannerCall& call, QueryPlanner plan_quer
     if (distributed != nullptr && !has_key_lookup(*distributed, max_row_count)) return distributed;
   }
   PlannedStmt* const local = plan_query(query, /*is_distributed=*/false);
-  if (is_cheap_in_gateway(*local, max_row_count)) return local;
+  if (is_cheap_in_gateway(*local, max_row_count, server_factor)) return local;
   if (!is_distributed_first) distributed = plan_distributed(copy, plan_query, max_row_count);
   return distributed != nullptr ? distributed : local;
 }

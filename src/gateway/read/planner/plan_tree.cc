@@ -49,9 +49,7 @@ bool is_custom_node(const Plan* plan, const CustomScanMethods& methods) {
   return IsA(plan, CustomScan) && reinterpret_cast<const CustomScan*>(plan)->methods == &methods;
 }
 
-CustomScan* make_parent_node(Plan* input, const CustomScanMethods& methods) {
-  CustomScan* node = makeNode(CustomScan);
-  Plan& plan = node->scan.plan;
+void initialize_parent_node(Plan& plan, Plan* input) {
   plan.disabled_nodes = input->disabled_nodes;
   plan.startup_cost = input->startup_cost;
   plan.total_cost = input->total_cost;
@@ -65,6 +63,11 @@ CustomScan* make_parent_node(Plan* input, const CustomScanMethods& methods) {
     column->expr = reinterpret_cast<Expr*>(makeVarFromTargetEntry(OUTER_VAR, output));
     plan.targetlist = lappend(plan.targetlist, column);
   }
+}
+
+CustomScan* make_parent_node(Plan* input, const CustomScanMethods& methods) {
+  CustomScan* node = makeNode(CustomScan);
+  initialize_parent_node(node->scan.plan, input);
   node->methods = &methods;
   return node;
 }

@@ -18,5 +18,7 @@ bool is_custom_node(const Plan* plan, const CustomScanMethods& methods);
 
 /// Returns a node that has `input` as its outer child, and the same columns and parameters.
 CustomScan* make_parent_node(Plan* input, const CustomScanMethods& methods);
+/// Does the same for the new node `plan` of any type.
+void initialize_parent_node(Plan& plan, Plan* input);
 
 }  // namespace nyala
