@@ -149,10 +149,11 @@ ScanOutcome run_cached_scan(const ShipmentStores& server,
   std::vector<VersionedRows*> tablets;
   tablets.reserve(server.stores.size());
   for (const auto& store : server.stores) tablets.push_back(store.get());
-  ViewCache::Lookup lookup = caches.views.answer_scan(
-      *plan, {tablets, server.schema.version, timestamp}, /*may_prune_groups=*/true);
+  ViewCache::Lookup lookup =
+      caches.views.answer_scan(*plan, {tablets, server.schema.version, timestamp},
+                               std::vector<TabletId>(tablets.size()), /*may_prune_groups=*/true);
   while (lookup.build != nullptr && !lookup.build->run_step()) continue;
-  if (lookup.partial_result) return {*std::move(lookup.partial_result), lookup.counters};
+  if (lookup.is_complete) return {std::move(lookup.partial_results[0]), lookup.counters};
   return run_block_scan(server, plan, timestamp, &caches.entries);
 }
 

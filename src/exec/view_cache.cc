@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "exec/kernels/hash_table.h"
 #include "exec/view/aggregate_view.h"
 
 namespace nyala {
@@ -23,18 +24,8 @@ constexpr uint32_t kTokensPerHit = 4;
 constexpr uint32_t kMaxTokenCount = 3 * kTokensPerBuild;
 /// After a sliced view has failed, this many scans keep the constants in the key.
 constexpr uint32_t kUnslicedScanCount = 4096;
-
-std::string encode_tablet_key(const TabletSetSnapshot& snapshot) {
-  absl::InlinedVector<uint64_t, 64> ids;
-  for (const VersionedRows* tablet : snapshot.tablets) ids.push_back(tablet->get_instance_id());
-  std::ranges::sort(ids);
-  std::string key;
-  ByteWriter writer(key);
-  writer.write_varint(snapshot.schema_version);
-  writer.write_varint(ids.size());
-  writer.write_array(std::span<const uint64_t>(ids));
-  return key;
-}
+/// A scan combines this many views at most. If they lack a tablet, a new view gets all of them.
+constexpr size_t kMaxCombinedViewCount = 4;
 
 uint64_t measure_distance(int64_t left, int64_t right) {
   return Bounds{std::min(left, right), std::max(left, right)}.get_span();
@@ -43,13 +34,56 @@ uint64_t measure_distance(int64_t left, int64_t right) {
 }  // namespace
 
 struct ViewCache::PlanStatistics {
+  void add_tokens(uint32_t count) { token_count = std::min(token_count + count, kMaxTokenCount); }
+
   uint64_t key_hash = 0;
   uint32_t token_count = 0;
   uint32_t unsliced_scan_count = 0;
 };
 
+struct ViewCache::Request {
+  void derive_key(const CompiledPlan& scan_plan, bool allows_slicing) {
+    key = plan.emplace(scan_plan, allows_slicing).encode_key();
+    ByteWriter(key).write_fixed(snapshot.schema_version);
+    // Unlike absl::Hash and the instance IDs, this is the same in every process, so simulations
+    // repeat.
+    key_hash = std::hash<std::string_view>()(key);
+  }
+  /// Calls `visit(size_t index)` for the tablets that have `ids`, which are some of instance_ids.
+  template <class Visit>
+  void visit_tablets(std::span<const uint64_t> ids, Visit visit) const {
+    for (const auto& [id, index] : sorted_tablets) {
+      if (ids.empty() || ids.front() != id) continue;
+      visit(index);
+      ids = ids.subspan(1);
+    }
+  }
+  absl::InlinedVector<VersionedRows*, 64> select_tablets(std::span<const uint64_t> ids) const {
+    absl::InlinedVector<VersionedRows*, 64> tablets;
+    visit_tablets(ids, [&](size_t index) { tablets.push_back(snapshot.tablets[index]); });
+    return tablets;
+  }
+
+  const TabletSetSnapshot& snapshot;
+  const std::span<const TabletId> tablet_ids;
+  const bool may_prune_groups;
+  /// The instance ID and the index of each tablet, ascending.
+  absl::InlinedVector<std::pair<uint64_t, size_t>, 64> sorted_tablets;
+  InstanceIdList instance_ids;
+  std::optional<ViewPlan> plan;
+  std::string key;
+  uint64_t key_hash = 0;
+};
+
 struct ViewCache::TabletSet {
-  const std::string key;
+  void remove_from(InstanceIdList& ids) const {
+    InstanceIdList remaining_ids;
+    std::ranges::set_difference(ids, instance_ids, std::back_inserter(remaining_ids));
+    ids = std::move(remaining_ids);
+  }
+
+  const InstanceIdList instance_ids;
+  const uint32_t schema_version;
   const std::shared_ptr<ChangeFeed> feed;
   // Guarded by the cache's mutex.
   size_t entry_count = 0;
@@ -81,6 +115,8 @@ struct ViewCache::Entry {
 
   const std::string key;
   const uint64_t key_hash;
+  /// Also covers the tablets.
+  const uint64_t token_hash;
   const std::shared_ptr<TabletSet> tablet_set;
   std::atomic<State> state = State::kBuilding;
   std::atomic<size_t> view_bytes = 0;
@@ -124,27 +160,26 @@ ViewCache::ViewCache(const ViewCacheOptions& options)
 ViewCache::~ViewCache() = default;
 
 ViewCache::Lookup ViewCache::answer_scan(const CompiledPlan& plan,
-                                         const TabletSetSnapshot& snapshot, bool may_prune_groups) {
+                                         const TabletSetSnapshot& snapshot,
+                                         std::span<const TabletId> tablet_ids,
+                                         bool may_prune_groups) {
   if (!is_viewable_plan(plan)) return {};
-  std::string tablet_key = encode_tablet_key(snapshot);
-  std::optional<ViewPlan> view_plan;
-  std::string key;
-  uint64_t key_hash = 0;
-  const auto derive_key = [&](bool allows_slicing) {
-    key = view_plan.emplace(plan, allows_slicing).encode_key();
-    // Unlike absl::Hash and the instance IDs, this is the same in every process, so simulations
-    // repeat.
-    key_hash = std::hash<std::string_view>()(key) + snapshot.tablet_set_hash;
-    key.insert(0, tablet_key);
-  };
-  derive_key(/*allows_slicing=*/true);
+  Request request{snapshot, tablet_ids, may_prune_groups};
+  for (size_t index = 0; index < snapshot.tablets.size(); ++index) {
+    request.sorted_tablets.emplace_back(snapshot.tablets[index]->get_instance_id(), index);
+  }
+  std::ranges::sort(request.sorted_tablets);
+  for (const auto& tablet : request.sorted_tablets) request.instance_ids.push_back(tablet.first);
+  request.derive_key(plan, /*allows_slicing=*/true);
+  // These are destroyed after the release of the lock.
+  EntryList found;
   EntryList removed;
   std::unique_lock lock(mutex_);
-  if (uint32_t& count = get_statistics(key_hash).unsliced_scan_count;
-      count != 0 && view_plan->get_entry_plan().has_slices()) {
+  if (uint32_t& count = get_statistics(request.key_hash).unsliced_scan_count;
+      count != 0 && request.plan->get_entry_plan().has_slices()) {
     --count;
     lock.unlock();
-    derive_key(/*allows_slicing=*/false);
+    request.derive_key(plan, /*allows_slicing=*/false);
     lock.lock();
   }
   ++lookup_count_;
@@ -155,59 +190,74 @@ ViewCache::Lookup ViewCache::answer_scan(const CompiledPlan& plan,
   }
 
   Lookup lookup;
-  bool needs_view = true;
-  if (const std::shared_ptr<Entry> found = find_entry(key, *view_plan)) {
-    Entry& entry = *removed.emplace_back(found);
+  InstanceIdList ids_without_view = request.instance_ids;
+  found = find_entries(request);
+  for (const std::shared_ptr<Entry>& entry : found) {
     lock.unlock();
-    read_entry(entry, *view_plan, snapshot, may_prune_groups, lookup);
+    const bool is_hit = read_entry(*entry, request, lookup);
     lock.lock();
-    account_entry(entry, removed);
-    needs_view = !lookup.partial_result &&
-                 (!entry.list_position || entry.measure_distance(*view_plan) > entry.max_distance);
+    account_entry(*entry, removed);
+    if (is_hit) get_statistics(entry->token_hash).add_tokens(kTokensPerHit);
+    if (is_hit ||
+        (entry->list_position && entry->measure_distance(*request.plan) <= entry->max_distance)) {
+      entry->tablet_set->remove_from(ids_without_view);
+    }
   }
   while (size_bytes_ > options_.limit_bytes) remove_entry(*entries_.front(), removed);
-  uint32_t& token_count = get_statistics(key_hash).token_count;
-  token_count = std::min(token_count + (lookup.partial_result ? kTokensPerHit : 1), kMaxTokenCount);
-  if (!needs_view) return lookup;
+  if (ids_without_view.empty()) {
+    lookup.is_complete = lookup.partial_results.size() == found.size();
+    return lookup;
+  }
   std::shared_ptr<Entry> entry =
-      admit_entry(std::move(key), key_hash, std::move(tablet_key), *view_plan, removed);
+      admit_entry(request,
+                  lookup.partial_results.size() == kMaxCombinedViewCount ? request.instance_ids
+                                                                         : ids_without_view,
+                  removed);
   lock.unlock();
-  if (entry != nullptr) lookup.build = start_build(std::move(entry), *view_plan, snapshot);
+  if (entry != nullptr) lookup.build = start_build(std::move(entry), request);
   return lookup;
 }
 
-void ViewCache::read_entry(Entry& entry, const ViewPlan& plan, const TabletSetSnapshot& snapshot,
-                           bool may_prune_groups, Lookup& lookup) {
+bool ViewCache::read_entry(Entry& entry, const Request& request, Lookup& lookup) {
   using enum AggregateView::UpdateOutcome;
+  const ViewPlan& plan = *request.plan;
+  const InstanceIdList& instance_ids = entry.tablet_set->instance_ids;
+  const auto tablets = request.select_tablets(instance_ids);
   const std::scoped_lock view_lock(entry.view_mutex);
-  if (entry.state != Entry::State::kReady) return;
+  if (entry.state != Entry::State::kReady) return false;
   AggregateView& view = *entry.view;
-  const Result<AggregateView::UpdateOutcome> outcome = view.update_state(plan, snapshot);
-  if (!outcome) return entry.mark_failed(outcome.error().code);
-  if (*outcome == kSnapshotTooOld) return;
+  const Result<AggregateView::UpdateOutcome> outcome = view.update_state(
+      plan, {tablets, request.snapshot.schema_version, request.snapshot.timestamp});
+  if (!outcome) entry.mark_failed(outcome.error().code);
+  if (!outcome || *outcome == kSnapshotTooOld) return false;
   entry.view_bytes = view.get_size_bytes();
-  lookup.counters.corrected_row_count = view.take_applied_row_count();
-  if (*outcome == kUpdated) {
-    if (Result<std::string> result = view.encode_result(plan, may_prune_groups)) {
-      lookup.partial_result = *std::move(result);
-      lookup.counters.cached_row_count = view.get_covered_row_count();
+  lookup.counters.corrected_row_count += view.take_applied_row_count();
+  {
+    const std::scoped_lock lock(mutex_);
+    if (*outcome == kBoundTooFar) {
+      entry.max_distance = std::min(entry.max_distance, entry.measure_distance(plan) / 2);
+      return false;
     }
+    entry.set_positions(plan);
+    entry.last_lookup_number = lookup_count_;
+    if (entry.list_position) entries_.splice(entries_.end(), entries_, *entry.list_position);
   }
-  const std::scoped_lock lock(mutex_);
-  if (*outcome == kBoundTooFar) {
-    entry.max_distance = std::min(entry.max_distance, entry.measure_distance(plan) / 2);
-    return;
-  }
-  entry.set_positions(plan);
-  entry.last_lookup_number = lookup_count_;
-  if (entry.list_position) entries_.splice(entries_.end(), entries_, *entry.list_position);
+  Result<std::string> result = view.encode_result(plan, request.may_prune_groups);
+  if (!result) return false;
+  lookup.partial_results.push_back(*std::move(result));
+  lookup.counters.cached_row_count += view.get_covered_row_count();
+  lookup.is_answered.resize(request.instance_ids.size());
+  request.visit_tablets(instance_ids, [&](size_t index) { lookup.is_answered[index] = true; });
+  return true;
 }
 
 std::unique_ptr<ViewCache::Build> ViewCache::start_build(std::shared_ptr<Entry> entry,
-                                                         const ViewPlan& plan,
-                                                         const TabletSetSnapshot& snapshot) const {
+                                                         const Request& request) const {
+  const auto tablets = request.select_tablets(entry->tablet_set->instance_ids);
+  const TabletSetSnapshot snapshot{tablets, request.snapshot.schema_version,
+                                   request.snapshot.timestamp};
   AggregateView& view =
-      entry->view.emplace(plan, entry->tablet_set->feed,
+      entry->view.emplace(*request.plan, entry->tablet_set->feed,
                           AggregateView::Options{options_.limit_bytes / 3,
                                                  options_.margin_row_count, options_.pruning_mode});
   if (const Result<void> started = view.start_build(snapshot); !started) {
@@ -227,30 +277,41 @@ ViewCache::PlanStatistics& ViewCache::get_statistics(uint64_t key_hash) {
   return statistics;
 }
 
-std::shared_ptr<ViewCache::Entry> ViewCache::find_entry(std::string_view key,
-                                                        const ViewPlan& plan) const {
-  const auto found = entries_by_key_.find(key);
-  if (found == entries_by_key_.end()) return nullptr;
-  std::shared_ptr<Entry> nearest;
-  uint64_t min_distance = UINT64_MAX;
-  for (const std::shared_ptr<Entry>& entry : found->second) {
-    const uint64_t distance = entry->measure_distance(plan);
-    if (entry->state != Entry::State::kReady ||
-        distance > std::min(entry->max_distance, min_distance)) {
-      continue;
+ViewCache::EntryList ViewCache::find_entries(const Request& request) const {
+  const auto candidates = entries_by_key_.find(request.key);
+  if (candidates == entries_by_key_.end()) return {};
+  EntryList found;
+  for (InstanceIdList remaining_ids = request.instance_ids;
+       !remaining_ids.empty() && found.size() < kMaxCombinedViewCount;) {
+    const std::shared_ptr<Entry>* best = nullptr;
+    std::pair<size_t, uint64_t> best_rank;
+    for (const std::shared_ptr<Entry>& entry : candidates->second) {
+      const InstanceIdList& ids = entry->tablet_set->instance_ids;
+      const uint64_t distance = entry->measure_distance(*request.plan);
+      const std::pair rank(ids.size(), UINT64_MAX - distance);
+      if (entry->state == Entry::State::kReady && distance <= entry->max_distance &&
+          rank > best_rank && std::ranges::includes(remaining_ids, ids)) {
+        best = &entry;
+        best_rank = rank;
+      }
     }
-    nearest = entry;
-    min_distance = distance;
+    if (best == nullptr) break;
+    found.emplace_back(*best)->tablet_set->remove_from(remaining_ids);
   }
-  return nearest;
+  return found;
 }
 
-std::shared_ptr<ViewCache::Entry> ViewCache::admit_entry(std::string key, uint64_t key_hash,
-                                                         std::string tablet_key,
-                                                         const ViewPlan& plan, EntryList& removed) {
-  uint32_t& token_count = get_statistics(key_hash).token_count;
-  if (built_entry_ != nullptr || token_count < kTokensPerBuild ||
-      key.size() * kBytesPerKeyByte > options_.limit_bytes / 4) {
+std::shared_ptr<ViewCache::Entry> ViewCache::admit_entry(const Request& request,
+                                                         InstanceIdList instance_ids,
+                                                         EntryList& removed) {
+  uint64_t token_hash = request.key_hash;
+  request.visit_tablets(instance_ids, [&](size_t index) {
+    token_hash = mix_hash(token_hash, request.tablet_ids[index].value);
+  });
+  PlanStatistics& statistics = get_statistics(token_hash);
+  statistics.add_tokens(1);
+  if (built_entry_ != nullptr || statistics.token_count < kTokensPerBuild ||
+      request.key.size() * kBytesPerKeyByte > options_.limit_bytes / 4) {
     return nullptr;
   }
   // If views in use evicted each other, each would be built again and again without a hit.
@@ -258,15 +319,17 @@ std::shared_ptr<ViewCache::Entry> ViewCache::admit_entry(std::string key, uint64
     if (entries_.front()->last_lookup_number + kMinIdleLookupCount > lookup_count_) return nullptr;
     remove_entry(*entries_.front(), removed);
   }
-  token_count -= kTokensPerBuild;
-  std::shared_ptr<TabletSet>& tablet_set = tablet_sets_[tablet_key];
+  statistics.token_count -= kTokensPerBuild;
+  const uint32_t schema_version = request.snapshot.schema_version;
+  std::shared_ptr<TabletSet>& tablet_set = tablet_sets_[{instance_ids, schema_version}];
   if (tablet_set == nullptr) {
-    tablet_set = std::make_shared<TabletSet>(
-        std::move(tablet_key), std::make_shared<ChangeFeed>(options_.limit_bytes / 4));
+    tablet_set =
+        std::make_shared<TabletSet>(std::move(instance_ids), schema_version,
+                                    std::make_shared<ChangeFeed>(options_.limit_bytes / 4));
   }
   ++tablet_set->entry_count;
-  built_entry_ = std::make_shared<Entry>(std::move(key), key_hash, tablet_set);
-  built_entry_->set_positions(plan);
+  built_entry_ = std::make_shared<Entry>(request.key, request.key_hash, token_hash, tablet_set);
+  built_entry_->set_positions(*request.plan);
   built_entry_->last_lookup_number = lookup_count_;
   built_entry_->list_position = entries_.insert(entries_.end(), built_entry_);
   entries_by_key_[built_entry_->key].push_back(built_entry_);
@@ -297,13 +360,13 @@ void ViewCache::remove_entry(Entry& entry, EntryList& removed) {
   const std::shared_ptr<Entry>& owner = removed.emplace_back(std::move(*position));
   entries_.erase(position);
   const auto found = entries_by_key_.find(entry.key);
-  std::erase(found->second, owner);
+  found->second.erase(std::ranges::find(found->second, owner));
   if (found->second.empty()) entries_by_key_.erase(found);
   size_bytes_ -= entry.accounted_bytes;
   TabletSet& tablet_set = *entry.tablet_set;
   if (--tablet_set.entry_count != 0) return;
   size_bytes_ -= tablet_set.accounted_bytes;
-  tablet_sets_.erase(tablet_set.key);
+  tablet_sets_.erase(std::pair(tablet_set.instance_ids, tablet_set.schema_version));
 }
 
 }  // namespace nyala

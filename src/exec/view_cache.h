@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <atomic>
 #include <list>
@@ -56,8 +57,12 @@ class ViewCache {
   };
 
   struct Lookup {
-    /// Nothing if the scan must read the blocks, which also reveals any error.
-    std::optional<std::string> partial_result;
+    /// Each has the rows of other tablets.
+    std::vector<std::string> partial_results;
+    /// By tablet, or empty without a result. The scan must read the blocks of the others, which
+    /// also reveals any error.
+    absl::InlinedVector<bool, 64> is_answered;
+    bool is_complete = false;
     ScanCounters counters;
     /// If it is not null, the caller should run it.
     std::unique_ptr<Build> build;
@@ -70,30 +75,33 @@ class ViewCache {
   ViewCache(const ViewCache&) = delete;
   ~ViewCache();
 
-  /// Answers a scan of all rows of `snapshot`, whose tablets are distinct. May read files. Unless
-  /// may_prune_groups, the result has every group.
+  /// Answers a scan of all rows of `snapshot`, or of some of its tablets, which must be distinct.
+  /// tablet_ids, in the same order, only separate the statistics. Unless may_prune_groups, the
+  /// results have every group. May read files.
   Lookup answer_scan(const CompiledPlan& plan, const exec::TabletSetSnapshot& snapshot,
-                     bool may_prune_groups);
+                     std::span<const TabletId> tablet_ids, bool may_prune_groups);
   size_t get_size_bytes() const { return size_bytes_; }
 
  private:
   struct TabletSet;
   struct PlanStatistics;
-  using EntryList = std::vector<std::shared_ptr<Entry>>;
+  struct Request;
+  using EntryList = absl::InlinedVector<std::shared_ptr<Entry>, 4>;
+  /// Ascending.
+  using InstanceIdList = absl::InlinedVector<uint64_t, 64>;
 
-  /// Sets the members of `lookup`, unless the entry cannot answer.
-  void read_entry(Entry& entry, const exec::ViewPlan& plan, const exec::TabletSetSnapshot& snapshot,
-                  bool may_prune_groups, Lookup& lookup);
-  std::unique_ptr<Build> start_build(std::shared_ptr<Entry> entry, const exec::ViewPlan& plan,
-                                     const exec::TabletSetSnapshot& snapshot) const;
+  /// Returns false if the entry cannot answer, and otherwise adds its result to `lookup`.
+  bool read_entry(Entry& entry, const Request& request, Lookup& lookup);
+  std::unique_ptr<Build> start_build(std::shared_ptr<Entry> entry, const Request& request) const;
 
   // These require mutex_. They move entries to `removed`, to be destroyed after its release.
   PlanStatistics& get_statistics(uint64_t key_hash);
-  /// Returns the entry of `key` whose bounds are nearest to those of `plan`, or null.
-  std::shared_ptr<Entry> find_entry(std::string_view key, const exec::ViewPlan& plan) const;
-  /// Returns null unless a view is due and there is memory for it.
-  std::shared_ptr<Entry> admit_entry(std::string key, uint64_t key_hash, std::string tablet_key,
-                                     const exec::ViewPlan& plan, EntryList& removed);
+  /// Returns ready entries with disjoint sets of the request's tablets. It prefers large sets, and
+  /// then near bounds.
+  EntryList find_entries(const Request& request) const;
+  /// Returns null unless a view of the tablets is due and there is memory for it.
+  std::shared_ptr<Entry> admit_entry(const Request& request, InstanceIdList instance_ids,
+                                     EntryList& removed);
   /// Records the entry's size and its feed's, or removes it if it has failed.
   void account_entry(Entry& entry, EntryList& removed);
   void remove_entry(Entry& entry, EntryList& removed);
@@ -110,7 +118,7 @@ class ViewCache {
   std::list<std::shared_ptr<Entry>> entries_;
   absl::flat_hash_map<std::string, EntryList> entries_by_key_;
   /// By the instance IDs and the schema version.
-  absl::flat_hash_map<std::string, std::shared_ptr<TabletSet>> tablet_sets_;
+  absl::flat_hash_map<std::pair<InstanceIdList, uint32_t>, std::shared_ptr<TabletSet>> tablet_sets_;
   /// The entry of the last build, until its end has been accounted.
   std::shared_ptr<Entry> built_entry_;
 };

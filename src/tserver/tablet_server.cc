@@ -45,10 +45,10 @@ Result<TabletDescriptor> make_descriptor(const pb::TableDefinition& table, Parti
 }
 
 template <class Cache, class CacheOptions>
-std::unique_ptr<Cache> create_cache(const TabletServerOptions& options,
-                                    CacheOptions cache_options) {
+std::unique_ptr<Cache> create_cache(const TabletServerOptions& options, CacheOptions cache_options,
+                                    size_t quarter_count) {
   cache_options.limit_bytes =
-      options.scan_cache_bytes.value_or(options.memory_limit_bytes / 32) / 2;
+      options.scan_cache_bytes.value_or(options.memory_limit_bytes / 32) / 4 * quarter_count;
   return cache_options.limit_bytes != 0 ? std::make_unique<Cache>(cache_options) : nullptr;
 }
 
@@ -79,8 +79,8 @@ class TabletServer final : public Server, public TabletService {
         budget_(options.memory_limit_bytes, read_resident_bytes_ ? read_resident_bytes_() : 0),
         read_memory_(budget_.get_scan_bytes(),
                      [this] { environment_.get_loop().post_task([this] { balance_memory(); }); }),
-        scan_cache_(create_cache<ScanCache>(options, options.scan_cache)),
-        view_cache_(create_cache<ViewCache>(options, options.view_cache)),
+        scan_cache_(create_cache<ScanCache>(options, options.scan_cache, /*quarter_count=*/1)),
+        view_cache_(create_cache<ViewCache>(options, options.view_cache, /*quarter_count=*/3)),
         metrics_(environment.get_metrics()),
         storage_(StorageContext::create_context(environment,
                                                 budget_.fit_storage_options(options.storage))),

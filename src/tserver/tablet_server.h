@@ -22,7 +22,7 @@ struct TabletServerOptions {
   MaintenanceOptions maintenance;
   /// 0 turns the scan cache off. The default is 1/32 of the memory limit, and the maximum is 1/8.
   std::optional<size_t> scan_cache_bytes;
-  /// Their limit_bytes are ignored: each gets half of scan_cache_bytes.
+  /// Their limit_bytes are ignored: they share scan_cache_bytes.
   ScanCacheOptions scan_cache;
   ViewCacheOptions view_cache;
   /// Reads and writes that take this long are logged.

@@ -51,11 +51,13 @@ std::optional<std::string> read_view(const CompiledPlan& plan, const Table& tabl
                                      const BlockScanSetup& setup, Random& random) {
   TableHistory history(table, *setup.layout);
   VersionedRows* const tablet = &history;
-  ViewCache::Lookup lookup = setup.views->answer_scan(
-      plan, {{&tablet, 1}, table.schema.version, setup.layout->snapshot}, random.draw_bool(0.7));
+  ViewCache::Lookup lookup =
+      setup.views->answer_scan(plan, {{&tablet, 1}, table.schema.version, setup.layout->snapshot},
+                               std::array{TabletId{1}}, random.draw_bool(0.7));
   while (lookup.build != nullptr && !lookup.build->run_step()) continue;
   if (setup.counters != nullptr) *setup.counters = lookup.counters;
-  return std::move(lookup.partial_result);
+  if (!lookup.is_complete) return std::nullopt;
+  return std::move(lookup.partial_results[0]);
 }
 
 }  // namespace

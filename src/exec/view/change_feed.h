@@ -20,8 +20,6 @@ struct TabletSetSnapshot {
   std::span<VersionedRows* const> tablets;
   uint32_t schema_version = 0;
   Timestamp timestamp;
-  /// Usually differs between sets of tablets. It only separates their statistics.
-  uint64_t tablet_set_hash = 0;
 };
 
 /// A sequence of *steps*, each of which leads from the snapshot of one scan to that of the next.

@@ -66,12 +66,14 @@ class AggregationChecker {
       cached_row_count += scan.get_counters().cached_row_count;
 
       VersionedRows* const tablet = &store;
-      const ViewCache::Lookup lookup = views_->answer_scan(
-          *plan, {{&tablet, 1}, schema.version, timestamp, store.get_instance_id()},
-          /*may_prune_groups=*/true);
+      const ViewCache::Lookup lookup =
+          views_->answer_scan(*plan, {{&tablet, 1}, schema.version, timestamp},
+                              std::array{TabletId{store.get_instance_id()}},
+                              /*may_prune_groups=*/true);
       while (lookup.build != nullptr && !lookup.build->run_step()) between_steps();
-      if (!lookup.partial_result) continue;
-      EXPECT_EQ(expected_groups, list_groups(*plan, *lookup.partial_result)) << "shape=" << shape;
+      if (!lookup.is_complete) continue;
+      EXPECT_EQ(expected_groups, list_groups(*plan, lookup.partial_results[0]))
+          << "shape=" << shape;
       corrected_row_count += lookup.counters.corrected_row_count;
     }
     return {};

@@ -82,8 +82,9 @@ class ScanJob final : public ReadJob {
 
   /// Sets plan_ and has_whole_groups_.
   Result<void> compile_plan(const Schema& schema);
-  /// Sets view_result_ if a view has it.
+  /// Sets view_lookup_.
   void read_view(const Schema& schema);
+  bool is_answered_by_view(const ReadTarget& target) const;
   void add_morsels();
   void start_block_scan(bool is_whole_table);
   /// True if further workers would use CPU time that nothing else needs.
@@ -104,7 +105,7 @@ class ScanJob final : public ReadJob {
   std::shared_ptr<const CompiledPlan> plan_;
   /// No other job has a part of this one's groups.
   bool has_whole_groups_ = false;
-  std::optional<std::string> view_result_;
+  ViewCache::Lookup view_lookup_;
   KeySelection selection_;
   /// With a key list: the keys of each target, and their morsels. Otherwise block_scan_ is set.
   std::vector<std::vector<std::string>> target_keys_;
@@ -209,7 +210,7 @@ bool ScanJob::try_answer_early() {
   // prepare_job reports the errors.
   if (schema->version != input.schema_version || !compile_plan(*schema)) return false;
   read_view(*schema);
-  return view_result_.has_value();
+  return view_lookup_.is_complete;
 }
 
 void ScanJob::read_view(const Schema& schema) {
@@ -225,19 +226,18 @@ void ScanJob::read_view(const Schema& schema) {
     return;
   }
   absl::InlinedVector<VersionedRows*, 64> tablets;
-  uint64_t tablet_set_hash = 0;
+  absl::InlinedVector<TabletId, 64> tablet_ids;
   for (const ReadTarget& target : input.targets) {
     if (target.is_empty) return;
     tablets.push_back(target.store.get());
-    tablet_set_hash += target.tablet_id.value;
+    tablet_ids.push_back(target.tablet_id);
   }
   prefetch_metadata(0, {});
-  ViewCache::Lookup lookup = resources.view_cache->answer_scan(
-      *plan_, {tablets, schema.version, input.snapshot, tablet_set_hash}, !has_whole_groups_);
-  add_counters(lookup.counters);
-  view_result_ = std::move(lookup.partial_result);
-  if (lookup.build == nullptr) return;
-  run_view_build(resources, std::move(lookup.build),
+  view_lookup_ = resources.view_cache->answer_scan(
+      *plan_, {tablets, schema.version, input.snapshot}, tablet_ids, !has_whole_groups_);
+  add_counters(view_lookup_.counters);
+  if (view_lookup_.build == nullptr) return;
+  run_view_build(resources, std::move(view_lookup_.build),
                  resources.environment.get_loop().get_monotonic_time());
 }
 
@@ -246,8 +246,10 @@ Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
   if (plan_ == nullptr) {
     RETURN_IF_ERROR(compile_plan(schema));
     read_view(schema);
-    if (view_result_) return nullptr;
+    if (view_lookup_.is_complete) return nullptr;
   }
+  // A target whose snapshot did not open has become an error, and must have no rows in the result.
+  if (view_lookup_.is_answered.size() != get_input().targets.size()) view_lookup_ = {};
   selection_ = derive_key_selection(get_scan_plan(*plan_), schema);
   const std::vector<ColumnId> columns = get_referenced_columns(get_scan_plan(*plan_));
   const bool is_whole_table =
@@ -263,12 +265,18 @@ Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
   return std::make_unique<Worker>(*this);
 }
 
+bool ScanJob::is_answered_by_view(const ReadTarget& target) const {
+  return !view_lookup_.is_answered.empty() &&
+         view_lookup_.is_answered[&target - get_input().targets.data()];
+}
+
 void ScanJob::add_morsels() {
   const ReadInput& input = get_input();
   // The event loop reads no file.
   if (!input.runs_on_event_loop) read_columns_ = get_referenced_columns(get_scan_plan(*plan_));
   target_keys_.reserve(input.targets.size());
   for (const ReadTarget& target : input.targets) {
+    if (is_answered_by_view(target)) continue;
     std::vector<std::string>& keys = target_keys_.emplace_back();
     std::ranges::copy_if(*selection_.keys, std::back_inserter(keys),
                          [&](const auto& key) { return target.descriptor->contains_key(key); });
@@ -293,7 +301,8 @@ void ScanJob::start_block_scan(bool is_whole_table) {
   exec::DirectoryList directories;
   directories.reserve(targets.size());
   for (const ReadTarget& target : targets) {
-    directories.push_back(target.snapshot->open_directory(selection));
+    directories.push_back(is_answered_by_view(target) ? nullptr
+                                                      : target.snapshot->open_directory(selection));
   }
   // A background scan exists to load pages, which a hit would skip.
   const bool is_background = get_priority() == TaskPriority::kLongScan;
@@ -399,11 +408,14 @@ Result<std::string> ScanJob::encode_response() {
     add_counters(block_scan_->get_counters());
     block_scan_.reset();
   }
-  if (view_result_ && has_whole_groups_) {
-    merged_state_.emplace(plan_, get_resources().get_max_state_bytes());
-    RETURN_IF_ERROR(merged_state_->get_aggregation().merge_partial_result(*view_result_));
-  } else if (view_result_) {
-    response.partial_result = SharedBytes(*std::move(view_result_));
+  std::vector<std::string>& view_results = view_lookup_.partial_results;
+  if (view_results.size() == 1 && !merged_state_ && !has_whole_groups_) {
+    response.partial_result = SharedBytes(std::move(view_results[0]));
+    view_results.clear();
+  }
+  for (const std::string& result : view_results) {
+    if (!merged_state_) merged_state_.emplace(plan_, get_resources().get_max_state_bytes());
+    RETURN_IF_ERROR(merged_state_->get_aggregation().merge_partial_result(result));
   }
   if (merged_state_) {
     add_counters(merged_state_->get_counters());

@@ -131,6 +131,29 @@ TEST_F(ReadTest, reads_only_the_changed_rows_of_a_repeated_aggregate) {
   EXPECT_EQ(scan_totals(leader, first_timestamp), (Totals{1000, 1000}));
 }
 
+TEST_F(ReadTest, combines_the_view_of_some_tablets_with_blocks_and_then_with_another_view) {
+  options_.tserver.scan_cache.min_block_age = 1h;
+  start_cluster(6);
+  ScanRequest request = make_scan(make_totals_plan(), write_keys(0, 1000));
+  const SimulatedNode& node = find_leader();
+  ScanRequest partial_request = request;
+  partial_request.tablets.resize(4);
+  const auto count_scanned_rows = [&](const ScanRequest& scan, const Totals& expected) {
+    run_for(1s);
+    const double initial_count = node.get_metric("nyala_scanned_rows_total");
+    EXPECT_EQ(scan_totals(node, scan), expected);
+    return node.get_metric("nyala_scanned_rows_total") - initial_count;
+  };
+  const Totals partial_totals = check_ok(scan_totals(node, partial_request));
+  const double partial_row_count = count_scanned_rows(partial_request, partial_totals);
+  for (int round = 0; round < 2; ++round) count_scanned_rows(partial_request, partial_totals);
+  EXPECT_EQ(count_scanned_rows(request, {1000, 1000}), 1000 - partial_row_count);
+  for (int round = 0; round < 3; ++round) count_scanned_rows(request, {1000, 1000});
+  request.timestamp = write_keys(0, 100);
+  EXPECT_EQ(count_scanned_rows(request, {1000, 1100}), 0);
+  EXPECT_EQ(node.get_metric("nyala_view_builds_total"), 2);
+}
+
 TEST_F(ReadTest, has_no_scan_cache_of_size_zero) {
   options_.tserver.scan_cache_bytes = 0;
   start_cluster();
