@@ -53,6 +53,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Which outages one ordinary fault causes](design/outage-triage.md)
 - [Page faults set the tail latency](design/page-faults.md)
 - [Pageable metadata](design/pageable-metadata.md)
+- [PARTITION OF](design/partition-of.md)
 - [Driver batches of one-row statements](design/pipelined-writes.md)
 - [Misplaced tablets, and the capacity of a copy's target](design/placement-repair.md)
 - [Translating PostgreSQL's plans into distributed queries](design/plan-translation.md)

@@ -5,6 +5,7 @@
 #include "gateway/ddl/statement/ddl_statement.h"
 #include "gateway/ddl/statement/materialized_views.h"
 #include "gateway/ddl/table/create_table_as.h"
+#include "gateway/ddl/table/partition_statements.h"
 #include "gateway/ddl/table/rewrite_before_write.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/hooks/steps.h"
@@ -53,6 +54,8 @@ void dispatch_utility(PlannedStmt* planned, const char* query_string, bool is_re
       rewrite_copy_target,
       // These run a query outside the DDL that is logged.
       run_create_table_as, fill_materialized_view,
+      // It replaces a statement by range changes and the DDL of a view.
+      run_partition_statement,
       // Each of these handles other statements, so their order does not matter.
       run_copy_statement, discard_sequence_state, run_ddl_statement, run_snapshot_statement,
       check_notification_statement, run_in_postgres>(call);

@@ -20,7 +20,7 @@ CREATE TABLE trucks (
 CREATE TABLE events (truck bigint, time timestamptz, PRIMARY KEY (truck, time))
     PARTITION BY RANGE (time) WITH (tablets = 2);
 SELECT nyala.add_range_partition('events', NULL, '2027-01-02 03:04:05.678+01');
-SELECT nyala.add_range_partition('events', '2027-02-01', 'infinity');
+CREATE TABLE new_events PARTITION OF events FOR VALUES FROM ('2027-02-01') TO ('infinity');
 CREATE TABLE scans (unused int, "Site's name" text, note text) PARTITION BY RANGE ("Site's name");
 SELECT nyala.add_range_partition('scans', '', 'NULL');
 SELECT nyala.add_range_partition('scans', 'a''"\,{} =', NULL);
@@ -101,7 +101,7 @@ def test_one_table_is_restored(cluster, session, schema_name, tmp_path):
     session.execute(DEFINITIONS)
     expected = describe_schema(cluster, session, schema_name)
     dsn, path = cluster.get_dsn(), tmp_path / "dump"
-    run_program("pg_dump", "-Fc", "-t", f"{schema_name}.events", "-f", path, dsn)
+    run_program("pg_dump", "-Fc", "-t", f"{schema_name}.*events", "-f", path, dsn)
     session.execute("SELECT nyala.drop_range_partition('events', '2027-02-01', 'infinity')")
     run_program("pg_restore", "--clean", "--if-exists", "-d", dsn, path)
     assert describe_schema(cluster, session, schema_name) == expected

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "gateway/catalog/internal_objects.h"
+#include "gateway/catalog/partition_views.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
@@ -26,6 +27,7 @@
 #include "gateway/ddl/statement/temporary_objects.h"
 #include "gateway/ddl/statement/type_rules.h"
 #include "gateway/ddl/statement/type_statements.h"
+#include "gateway/ddl/table/partition_definition.h"
 #include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/postgres/sql_execution.h"
@@ -85,7 +87,10 @@ void run_cluster_statement(Node* statement, const RunStatement& run_statement) {
     case T_CreateStmt:
       return create_table(castNode(CreateStmt, statement), run_statement);
     case T_AlterTableStmt:
-      return alter_table(castNode(AlterTableStmt, statement), run_statement);
+      return alter_with_partitions(
+          statement, [&] { alter_table(castNode(AlterTableStmt, statement), run_statement); });
+    case T_ViewStmt:
+      return create_view(castNode(ViewStmt, statement), run_statement);
     case T_CreateSeqStmt:
       return create_sequence(castNode(CreateSeqStmt, statement), run_statement);
     case T_AlterSeqStmt:
@@ -108,8 +113,9 @@ void run_cluster_statement(Node* statement, const RunStatement& run_statement) {
     case T_TruncateStmt:
       return truncate_tables(castNode(TruncateStmt, statement), run_statement);
     case T_AlterObjectSchemaStmt:
-    case T_RenameStmt:
       return rename_objects(statement, run_statement);
+    case T_RenameStmt:
+      return alter_with_partitions(statement, [&] { rename_objects(statement, run_statement); });
     default:
       return run_statement();
   }
@@ -309,6 +315,9 @@ void check_object_change(ObjectAccessType access, Oid class_id, Oid object_id, i
   } else if (access == OAT_DROP && class_id == RelationRelationId && column_number == 0 &&
              is_nyala_relation(object_id)) {
     cpp_call([&] { record_dropped_table(object_id); });
+  } else if (access == OAT_DROP && class_id == RelationRelationId && column_number == 0 &&
+             !is_catalog_worker() && OidIsValid(find_partition_parent(object_id))) {
+    cpp_call([&] { check_partition_drop(find_cluster_statement(), object_id); });
   } else if (access == OAT_POST_CREATE && find_cluster_statement() == nullptr &&
              !is_catalog_worker() &&
              !static_cast<const ObjectAccessPostCreate*>(argument)->is_internal) {

@@ -30,8 +30,8 @@ namespace {
 
 void check_create_statement(const CreateStmt* statement) {
   if (statement->partbound != nullptr) {
-    throw_unsupported("PARTITION OF is not supported by Nyala",
-                      "Use SELECT nyala.add_range_partition('table', lower, upper).");
+    throw_unsupported("PARTITION OF is not supported within CREATE SCHEMA",
+                      "Use a separate statement.");
   }
   if (statement->inhRelations != NIL || statement->ofTypename != nullptr) {
     throw_unsupported("inheritance and typed tables are not supported by Nyala");

@@ -1,6 +1,6 @@
 // range_partitions.h, and the SQL functions that add, drop and list the range partitions of a
 // table.
-#include "protocol/master.pb.h"
+#include "protocol/master_conversion.h"
 
 #include <algorithm>
 #include <array>
@@ -16,12 +16,14 @@
 #include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/column_types.h"
 #include "gateway/postgres/error_bridge.h"
+#include "gateway/postgres/sql_execution.h"
 #include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
 #include <access/reloptions.h>
 #include <funcapi.h>
 #include <parser/parsetree.h>
+#include <storage/lmgr.h>
 #include <tcop/utility.h>
 #include <utils/acl.h>
 #include <utils/array.h>
@@ -105,20 +107,6 @@ BoundTexts format_bounds(std::span<const KeyRange> ranges, Type type) {
   return texts;
 }
 
-/// The inverse of parse_ranges. The result means the same in every session.
-const char* format_ranges(std::span<const KeyRange> ranges, Type type) {
-  BoundTexts texts;
-  run_with_rule_settings([&] { texts = format_bounds(ranges, type); });
-  return pg_call([&] {
-    std::array dimensions = {static_cast<int>(ranges.size()), 2};
-    std::array first_indexes = {1, 1};
-    const ArrayType* array =
-        construct_md_array(texts.values, texts.nulls, 2, dimensions.data(), first_indexes.data(),
-                           TEXTOID, -1, false, TYPALIGN_INT);
-    return format_datum(TEXTARRAYOID, PointerGetDatum(array));
-  });
-}
-
 /// Returns the DefElems range_column and ranges, or NIL for a relation without a range column.
 /// Takes no lock, as a query of pg_class does not.
 List* list_range_options(Oid relation_id) {
@@ -158,21 +146,6 @@ Node* wrap_options_column(Node* node, void* range_table) {
                    COERCE_EXPLICIT_CALL));
 }
 
-/// Raises the error at the call, where it can be caught. The masters check again at the commit.
-void check_overlap(Relation relation, const KeyRange& added) {
-  const auto overlaps = [&](const KeyRange& range) {
-    return range.contains_key(added.lower) || added.contains_key(range.lower);
-  };
-  // The masters reject an empty range with another error.
-  if (!added.contains_key(added.lower)) return;
-  for (const bool needs_current_ranges : {false, true}) {
-    const TableHandle table = open_relation_table(relation, needs_current_ranges);
-    const auto ranges = get_pending_ddl().list_ranges(RelationGetRelid(relation), table.get());
-    if (std::ranges::none_of(ranges, overlaps)) return;
-  }
-  throw_error({ErrorCode::kAlreadyExists, "the range overlaps an existing range"});
-}
-
 void change_range(FunctionCallInfo fcinfo, bool is_addition) {
   const Oid relation_id = PG_ARGISNULL(0) ? InvalidOid : PG_GETARG_OID(0);
   pg_call([&] {
@@ -182,19 +155,16 @@ void change_range(FunctionCallInfo fcinfo, bool is_addition) {
     }
   });
   begin_ddl();
-  // A drop makes the earlier snapshots of the table unreadable, so it waits for their readers.
   const OpenRelation table(relation_id, is_addition ? AccessShareLock : AccessExclusiveLock);
   const ColumnSchema column =
       get_range_column(table.get_relation(), open_relation_table(table.get_relation(), false));
-  if (!is_addition && get_transaction().get_writes().has_writes(relation_id)) {
-    throw_unsupported("cannot drop a range of a table that this transaction has written");
-  }
-  pb::TableChange change;
-  pb::RangeBounds& range = is_addition ? *change.mutable_add_range() : *change.mutable_drop_range();
-  range.set_lower(encode_bound(fcinfo, 1, column));
-  range.set_upper(encode_bound(fcinfo, 2, column));
-  if (is_addition) check_overlap(table.get_relation(), {range.lower(), range.upper()});
-  record_table_change(relation_id, get_table_name(relation_id), std::move(change));
+  const KeyRange range{encode_bound(fcinfo, 1, column), encode_bound(fcinfo, 2, column)};
+  if (!is_addition) return record_dropped_range(relation_id, range);
+  // At the call, the error can be caught. The masters check again at the commit, and reject an
+  // empty range with another error.
+  if (range.contains_key(range.lower) && overlaps_existing_range(table.get_relation(), range))
+    throw_error({ErrorCode::kAlreadyExists, "the range overlaps an existing range"});
+  record_added_range(relation_id, range);
 }
 
 void list_ranges(FunctionCallInfo fcinfo) {
@@ -256,6 +226,70 @@ std::vector<KeyRange> parse_ranges(const std::string& array_text, const ColumnSc
     }
   }
   return ranges;
+}
+
+const char* format_ranges(std::span<const KeyRange> ranges, Type type) {
+  BoundTexts texts;
+  run_with_rule_settings([&] { texts = format_bounds(ranges, type); });
+  return pg_call([&] {
+    std::array dimensions = {static_cast<int>(ranges.size()), 2};
+    std::array first_indexes = {1, 1};
+    const ArrayType* array =
+        construct_md_array(texts.values, texts.nulls, 2, dimensions.data(), first_indexes.data(),
+                           TEXTOID, -1, false, TYPALIGN_INT);
+    return format_datum(TEXTARRAYOID, PointerGetDatum(array));
+  });
+}
+
+std::string make_range_filter(const KeyRange& range, const ColumnSchema& column) {
+  const BoundTexts texts = format_bounds({&range, 1}, column.type);
+  std::string filter;
+  for (const int index : {0, 1}) {
+    if (texts.nulls[index]) continue;
+    filter += fmt::format(
+        " {} {} {} {}", filter.empty() ? "WHERE" : "AND", quote_sql_identifier(column.name),
+        index == 0 ? ">=" : "<",
+        quote_sql_literal(pg_call([&] { return TextDatumGetCString(texts.values[index]); })));
+  }
+  return filter;
+}
+
+ColumnSchema get_partition_column(Relation relation) {
+  const AttrNumber attribute = get_range_attribute(RelationGetRelid(relation));
+  if (attribute == InvalidAttrNumber) {
+    throw SqlError{
+        .sqlstate = ERRCODE_INVALID_OBJECT_DEFINITION,
+        .message = fmt::format("\"{}\" is not partitioned", RelationGetRelationName(relation))};
+  }
+  return *get_relation_table(relation)->schema.find_column(get_column_id(attribute));
+}
+
+bool overlaps_existing_range(Relation relation, const KeyRange& range) {
+  const auto overlaps = [&](const KeyRange& other) {
+    return other.contains_key(range.lower) || range.contains_key(other.lower);
+  };
+  for (const bool needs_current_ranges : {false, true}) {
+    const TableHandle table = open_relation_table(relation, needs_current_ranges);
+    const auto ranges = get_pending_ddl().list_ranges(RelationGetRelid(relation), table.get());
+    if (std::ranges::none_of(ranges, overlaps)) return false;
+  }
+  return true;
+}
+
+void record_added_range(Oid relation_id, const KeyRange& range) {
+  pb::TableChange change;
+  *change.mutable_add_range() = convert_to_message(range);
+  record_table_change(relation_id, get_table_name(relation_id), std::move(change));
+}
+
+void record_dropped_range(Oid relation_id, const KeyRange& range) {
+  // A drop makes the earlier snapshots of the table unreadable, so it waits for their readers.
+  pg_call([&] { LockRelationOid(relation_id, AccessExclusiveLock); });
+  if (get_transaction().get_writes().has_writes(relation_id))
+    throw_unsupported("cannot drop a range of a table that this transaction has written");
+  pb::TableChange change;
+  *change.mutable_drop_range() = convert_to_message(range);
+  record_table_change(relation_id, get_table_name(relation_id), std::move(change));
 }
 
 PlannedStmt* plan_range_options(const PlannerCall& call, NextPlanner plan_next) {

@@ -1,5 +1,6 @@
 #include "gateway/ddl/table/rewrite_before_write.h"
 
+#include "gateway/catalog/partition_views.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
@@ -46,7 +47,10 @@ void rewrite_query_targets(const PlannerCall& call) {
 void rewrite_copy_target(const UtilityCall& call) {
   if (!IsA(call.get_statement(), CopyStmt) || !can_rewrite_tables()) return;
   const CopyStmt* copy = castNode(CopyStmt, call.get_statement());
-  if (copy->is_from) rewrite_target(RangeVarGetRelid(copy->relation, RowExclusiveLock, false));
+  if (!copy->is_from) return;
+  const Oid relation_id = RangeVarGetRelid(copy->relation, RowExclusiveLock, false);
+  const Oid parent_id = find_partition_parent(relation_id);
+  rewrite_target(OidIsValid(parent_id) ? parent_id : relation_id);
 }
 
 }  // namespace nyala

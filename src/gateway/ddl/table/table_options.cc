@@ -128,14 +128,18 @@ void store_table_options(Oid relation_id, List* options) {
   if (options != NIL) pg_call([&] { update_class_options(relation_id, options); });
 }
 
-TableOptions read_table_options(Oid relation_id) {
-  return parse_table_options(pg_call([&] {
+List* list_stored_options(Oid relation_id) {
+  return pg_call([&] {
     bool is_null = false;
     const Datum options =
         SysCacheGetAttr(RELOID, SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(relation_id)),
                         Anum_pg_class_reloptions, &is_null);
     return is_null ? NIL : untransformRelOptions(options);
-  }));
+  });
+}
+
+TableOptions read_table_options(Oid relation_id) {
+  return parse_table_options(list_stored_options(relation_id));
 }
 
 }  // namespace nyala

@@ -36,6 +36,8 @@ TableOptions parse_table_options(List* options);
 
 /// Adds `options` to those that pg_class holds for the relation.
 void store_table_options(Oid relation_id, List* options);
+/// Returns a list of DefElem.
+List* list_stored_options(Oid relation_id);
 TableOptions read_table_options(Oid relation_id);
 
 }  // namespace nyala

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "gateway/catalog/partition_views.h"
+
 extern "C" {
 #include <access/sysattr.h>
 #include <catalog/pg_operator_d.h>
@@ -48,7 +50,8 @@ void reject_system_column() {
           errmsg("a Nyala table has no system column other than tableoid"));
 }
 
-void resolve_system_conditions(RelOptInfo* table) {
+void resolve_system_conditions(RelOptInfo* table, Oid relation_id) {
+  bool uses_table_oid = table->attr_needed[TableOidAttributeNumber - table->min_attr] != nullptr;
   foreach_node(RestrictInfo, condition, table->baserestrictinfo) {
     if (is_satisfied_by_all_rows(condition->clause)) {
       table->baserestrictinfo = foreach_delete_current(table->baserestrictinfo, condition);
@@ -59,7 +62,12 @@ void resolve_system_conditions(RelOptInfo* table) {
     for (int member = -1; (member = bms_next_member(attributes, member)) >= 0;) {
       const int attribute = member + FirstLowInvalidHeapAttributeNumber;
       if (attribute < 0 && attribute != TableOidAttributeNumber) reject_system_column();
+      uses_table_oid |= attribute == TableOidAttributeNumber;
     }
+  }
+  if (uses_table_oid && list_partitions(relation_id) != NIL) {
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("tableoid is not supported on a Nyala table that has partitions"));
   }
 }
 

@@ -16,6 +16,7 @@ namespace nyala {
 /// Removes the bounds on ctid that every row of any table satisfies, which readers that split a
 /// scan by pages send for a table of one page. Rejects any other condition of `table` on a system
 /// column without a value. The columns of a join condition are among the table's outputs instead.
-void resolve_system_conditions(RelOptInfo* table);
+/// Also rejects every use of tableoid if the relation has partitions.
+void resolve_system_conditions(RelOptInfo* table, Oid relation_id);
 
 }  // namespace nyala

@@ -307,7 +307,7 @@ void replace_table_paths(PlannerInfo* root, RelOptInfo* table, ScanPlanningOptio
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
             errmsg("TABLESAMPLE is not supported on a Nyala table"));
   }
-  resolve_system_conditions(table);
+  resolve_system_conditions(table, planner_rt_fetch(table->relid, root)->relid);
   table->pathlist = table->partial_pathlist = NIL;
   table->consider_parallel = false;
   const double examined_rows =

@@ -70,7 +70,7 @@ BlindWriter::BlindWriter(const WritePlan& plan, StatementWrites& writes, EState*
   pg_call([&] {
     for (ValueSource& source : sources_) source.state = ExecInitExpr(source.expression, nullptr);
     if (std::ranges::none_of(sources_, &ValueSource::expression)) return;
-    update_constraints_ = RowConstraints::create_for_update(writes.get_relation(), executor,
+    update_constraints_ = RowConstraints::create_for_update(plan, writes.get_relation(), executor,
                                                             list_evaluated_assignments(plan, spec));
     updated_row_ = create_row_slot(writes.get_relation(), executor);
   });

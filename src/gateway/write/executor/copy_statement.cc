@@ -1,5 +1,6 @@
 #include "gateway/write/executor/copy_statement.h"
 
+#include "gateway/catalog/partition_views.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/statement/materialized_views.h"
 #include "gateway/sequence/sequence_functions.h"
@@ -42,8 +43,10 @@ void convert_to_query(CopyStmt* statement, Relation relation) {
   statement->attlist = NIL;
 }
 
-/// Applies the checks of PostgreSQL's DoCopy, and adds the relation to `parse_state`.
-void check_copy_privileges(const CopyStmt* statement, Relation relation, ParseState* parse_state) {
+/// Applies the checks of PostgreSQL's DoCopy, and adds the relation to `parse_state`. A valid
+/// `role_id` replaces the current role in the checks of the relation.
+void check_copy_privileges(const CopyStmt* statement, Relation relation, ParseState* parse_state,
+                           Oid role_id) {
   PreventCommandIfReadOnly("COPY FROM");
   const Oid required_role =
       statement->is_program ? ROLE_PG_EXECUTE_SERVER_PROGRAM : ROLE_PG_READ_SERVER_FILES;
@@ -57,12 +60,13 @@ void check_copy_privileges(const CopyStmt* statement, Relation relation, ParseSt
   addNSItemToQuery(parse_state, item, false, true, true);
   RTEPermissionInfo* permissions = item->p_perminfo;
   permissions->requiredPerms = ACL_INSERT;
+  permissions->checkAsUser = role_id;
   foreach_int(attribute, CopyGetAttnums(RelationGetDescr(relation), relation, statement->attlist)) {
     permissions->insertedCols =
         bms_add_member(permissions->insertedCols, attribute - FirstLowInvalidHeapAttributeNumber);
   }
   ExecCheckPermissions(parse_state->p_rtable, lappend(NIL, permissions), true);
-  if (check_enable_rls(RelationGetRelid(relation), InvalidOid, false) == RLS_ENABLED) {
+  if (check_enable_rls(RelationGetRelid(relation), role_id, false) == RLS_ENABLED) {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
             errmsg("COPY FROM is not supported with row-level security"));
   }
@@ -152,14 +156,20 @@ uint64_t write_rows(CopyReader& reader, const WritePlan& plan, Relation relation
   return writer.finish_statement();
 }
 
-uint64_t copy_into_table(const CopyStmt* statement, Relation relation, const char* query_string) {
+/// `partition` is the partition of `relation` that the statement names, or nullptr.
+uint64_t copy_into_table(const CopyStmt* statement, Relation relation, Relation partition,
+                         const char* query_string) {
   ParseState* parse_state = make_parsestate(nullptr);
   parse_state->p_sourcetext = query_string;
-  check_copy_privileges(statement, relation, parse_state);
+  if (partition != nullptr)
+    check_copy_privileges(statement, partition, make_parsestate(nullptr), InvalidOid);
+  check_copy_privileges(statement, relation, parse_state,
+                        partition != nullptr ? partition->rd_rel->relowner : InvalidOid);
 
   EState* executor = CreateExecutorState();
   const MemoryContext caller_memory = MemoryContextSwitchTo(executor->es_query_cxt);
   WritePlan plan{.relation_id = RelationGetRelid(relation), .is_blind = true};
+  if (partition != nullptr) plan.partition_checks = list_partition_checks(partition);
   for (int attribute = 1; attribute <= RelationGetNumberOfAttributes(relation); ++attribute) {
     plan.source_attributes = lappend_int(plan.source_attributes, attribute);
   }
@@ -185,10 +195,15 @@ void run_copy_statement(const UtilityCall& call, NextStep<UtilityCall> run_next)
   if (statement->relation == nullptr) return run_next(copy);
   const Relation relation =
       table_openrv(statement->relation, statement->is_from ? RowExclusiveLock : AccessShareLock);
-  const bool is_nyala_table = is_nyala_relation(relation);
+  const Oid parent_id = find_partition_parent(RelationGetRelid(relation));
+  const bool is_nyala_table = is_nyala_relation(relation) || OidIsValid(parent_id);
   if (is_nyala_table && statement->is_from) {
-    check_writable_relation(relation);
-    const uint64_t row_count = copy_into_table(statement, relation, call.query_string);
+    const Relation partition = OidIsValid(parent_id) ? relation : nullptr;
+    const Relation table =
+        table_open(partition != nullptr ? parent_id : RelationGetRelid(relation), RowExclusiveLock);
+    check_writable_relation(table);
+    const uint64_t row_count = copy_into_table(statement, table, partition, call.query_string);
+    table_close(table, NoLock);
     if (call.completion != nullptr) SetQueryCompletion(call.completion, CMDTAG_COPY, row_count);
     CommandCounterIncrement();
   } else if (is_nyala_table) {

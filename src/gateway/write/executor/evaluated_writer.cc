@@ -98,7 +98,8 @@ void EvaluatedWriter::initialize_expressions() {
       clause.assignment_states =
           lappend(clause.assignment_states, ExecInitExpr(entry->expr, nullptr));
     }
-    clause.constraints = RowConstraints::create_for_update(relation, executor_, clause.assignments);
+    clause.constraints =
+        RowConstraints::create_for_update(plan_, relation, executor_, clause.assignments);
     if (clause.command != WriteCommand::kInsert)
       attributes = bms_join(attributes, find_read_attributes(clause));
   }

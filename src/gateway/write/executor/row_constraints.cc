@@ -2,8 +2,6 @@
 
 #include <span>
 
-#include "gateway/write/planner/write_plan.h"
-
 extern "C" {
 #include <optimizer/optimizer.h>
 }
@@ -64,16 +62,18 @@ Bitmapset* find_checked_attributes(Relation relation, List* assignments) {
                               kTargetVarno, relation);
 }
 
-RowConstraints RowConstraints::create_for_insert(Relation relation, EState* executor) {
-  return {relation, executor, get_all_attributes(relation)};
+RowConstraints RowConstraints::create_for_insert(const WritePlan& plan, Relation relation,
+                                                 EState* executor) {
+  return {plan, relation, executor, get_all_attributes(relation)};
 }
 
-RowConstraints RowConstraints::create_for_update(Relation relation, EState* executor,
-                                                 List* assignments) {
-  return {relation, executor, get_assigned_attributes(assignments)};
+RowConstraints RowConstraints::create_for_update(const WritePlan& plan, Relation relation,
+                                                 EState* executor, List* assignments) {
+  return {plan, relation, executor, get_assigned_attributes(assignments)};
 }
 
-RowConstraints::RowConstraints(Relation relation, EState* executor, const Bitmapset* attributes)
+RowConstraints::RowConstraints(const WritePlan& plan, Relation relation, EState* executor,
+                               const Bitmapset* attributes)
     : relation_(relation), context_(GetPerTupleExprContext(executor)) {
   if (attributes == nullptr) return;
   for (int attribute = -1; (attribute = bms_next_member(attributes, attribute)) >= 0;) {
@@ -83,10 +83,17 @@ RowConstraints::RowConstraints(Relation relation, EState* executor, const Bitmap
   }
   for (const ConstrCheck& check : get_checks(relation)) {
     if (Node* expression = find_affected_check(relation, check, attributes)) {
-      check_names_ = lappend(check_names_, pstrdup(check.ccname));
+      check_sources_ = lappend(check_sources_, makeString(pstrdup(check.ccname)));
       check_states_ =
           lappend(check_states_, ExecPrepareExpr(reinterpret_cast<Expr*>(expression), executor));
     }
+  }
+  foreach_node(WithCheckOption, check, plan.partition_checks) {
+    if (!bms_overlap(find_used_attributes(check->qual, kTargetVarno, relation), attributes))
+      continue;
+    check_sources_ = lappend(check_sources_, check);
+    check_states_ =
+        lappend(check_states_, ExecPrepareExpr(reinterpret_cast<Expr*>(check->qual), executor));
   }
 }
 
@@ -104,7 +111,13 @@ bool RowConstraints::check_row(TupleTableSlot* row, bool should_raise) const {
   foreach_ptr(ExprState, state, check_states_) {
     if (ExecCheck(state, context_)) continue;
     if (!should_raise) return false;
-    const auto* name = static_cast<char*>(list_nth(check_names_, foreach_current_index(state)));
+    auto* source = static_cast<Node*>(list_nth(check_sources_, foreach_current_index(state)));
+    if (IsA(source, WithCheckOption)) {
+      ereport(ERROR, errcode(ERRCODE_CHECK_VIOLATION),
+              errmsg("new row for relation \"%s\" violates partition constraint",
+                     castNode(WithCheckOption, source)->relname));
+    }
+    const char* name = strVal(source);
     ereport(ERROR, errcode(ERRCODE_CHECK_VIOLATION),
             errmsg("new row for relation \"%s\" violates check constraint \"%s\"",
                    RelationGetRelationName(relation_), name),

@@ -1,7 +1,7 @@
-// Evaluates NOT NULL and CHECK constraints. Requires PostgreSQL mode.
+// Evaluates NOT NULL, CHECK and partition constraints. Requires PostgreSQL mode.
 #pragma once
 
-#include "gateway/postgres.h"
+#include "gateway/write/planner/write_plan.h"
 
 namespace nyala {
 
@@ -20,9 +20,11 @@ Bitmapset* find_checked_attributes(Relation relation, List* assignments);
 class RowConstraints {
  public:
   /// The constraints on a new row.
-  static RowConstraints create_for_insert(Relation relation, EState* executor);
+  static RowConstraints create_for_insert(const WritePlan& plan, Relation relation,
+                                          EState* executor);
   /// The constraints that `assignments` (TargetEntry) can violate.
-  static RowConstraints create_for_update(Relation relation, EState* executor, List* assignments);
+  static RowConstraints create_for_update(const WritePlan& plan, Relation relation,
+                                          EState* executor, List* assignments);
 
   bool has_checks() const { return check_states_ != NIL; }
   /// `row` is a virtual tuple of the relation, with at least the attributes that are checked.
@@ -30,13 +32,15 @@ class RowConstraints {
   void enforce_constraints(TupleTableSlot* row) const { check_row(row, true); }
 
  private:
-  RowConstraints(Relation relation, EState* executor, const Bitmapset* attributes);
+  RowConstraints(const WritePlan& plan, Relation relation, EState* executor,
+                 const Bitmapset* attributes);
   bool check_row(TupleTableSlot* row, bool should_raise) const;
 
   Relation relation_;
   ExprContext* context_;
   List* not_null_attributes_ = NIL;
-  List* check_names_ = NIL;
+  /// For each of check_states_: the String with its name, or the WithCheckOption of a partition.
+  List* check_sources_ = NIL;
   List* check_states_ = NIL;
 };
 

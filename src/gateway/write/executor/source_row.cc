@@ -55,7 +55,7 @@ SourceRow::SourceRow(const WritePlan& plan, Relation relation, const Schema& sch
   if (has_hidden_key(schema)) key_generator_ = create_key_generator();
   pg_call([&] {
     proposed_row_ = create_row_slot(relation, executor);
-    constraints_ = RowConstraints::create_for_insert(relation, executor);
+    constraints_ = RowConstraints::create_for_insert(plan, relation, executor);
   });
 }
 

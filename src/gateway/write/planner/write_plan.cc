@@ -65,7 +65,7 @@ List* encode_write_plan(const WritePlan& plan) {
                           plan.assigns_read_values, plan.scans_target, plan.is_deferrable),
         plan.source_attributes, plan.assignments, plan.conditions, plan.assumed_values,
         plan.returning, plan.blind_values, plan.program, plan.program_inputs, plan.merge_clauses,
-        plan.input_writes}) {
+        plan.input_writes, plan.partition_checks}) {
     encoded = lappend(encoded, element);
   }
   return encoded;
@@ -93,7 +93,8 @@ WritePlan decode_write_plan(const List* encoded) {
           .scans_target = get_integer(8) != 0,
           .is_deferrable = get_integer(9) != 0,
           .merge_clauses = get_list(9),
-          .input_writes = get_list(10)};
+          .input_writes = get_list(10),
+          .partition_checks = get_list(11)};
 }
 
 void append_blind_value(WritePlan& plan, const BlindValue& value) {

@@ -90,6 +90,8 @@ struct WritePlan {
   List* merge_clauses = NIL;
   /// Integers: the indexes among the subplans of the writes in WITH whose results this one reads.
   List* input_writes = NIL;
+  /// WithCheckOption: the bounds of the partition through which the statement writes.
+  List* partition_checks = NIL;
 };
 
 /// These require PostgreSQL mode.

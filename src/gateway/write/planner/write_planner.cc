@@ -1,6 +1,7 @@
 #include "gateway/write/planner/write_planner.h"
 
 #include "gateway/catalog/function_privileges.h"
+#include "gateway/catalog/partition_views.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/ddl/statement/materialized_views.h"
 #include "gateway/postgres/default_arguments.h"
@@ -21,6 +22,7 @@ extern "C" {
 #include <optimizer/optimizer.h>
 #include <optimizer/planner.h>
 #include <parser/parsetree.h>
+#include <rewrite/rewriteManip.h>
 }
 
 namespace nyala {
@@ -60,6 +62,7 @@ struct StatementPart {
   bool reads_local_write = false;
   /// Another part writes the same table.
   bool shares_table = false;
+  List* partition_checks = NIL;
   WritePlan plan;
   /// See list_stateful_returning_columns.
   const List* deferred_columns = NIL;
@@ -100,9 +103,31 @@ List* list_parts(Query* statement) {
   return parts;
 }
 
+/// Removes the check options of partitions from `query`, and returns them for WritePlan.
+List* extract_partition_checks(Query* query) {
+  List* checks = NIL;
+  foreach_node(RangeTblEntry, entry, query->withCheckOptions != NIL ? query->rtable : NIL) {
+    if (!OidIsValid(find_partition_parent(entry->relid))) continue;
+    const Relation partition = table_open(entry->relid, NoLock);
+    foreach_node(WithCheckOption, check, list_partition_checks(partition)) {
+      auto* condition = static_cast<Node*>(copyObjectImpl(check->qual));
+      ChangeVarNodes(condition, kTargetVarno, query->resultRelation, 0);
+      foreach_node(WithCheckOption, option, query->withCheckOptions) {
+        if (option->kind != WCO_VIEW_CHECK || !equal(option->qual, condition)) continue;
+        query->withCheckOptions = foreach_delete_current(query->withCheckOptions, option);
+        checks = lappend(checks, check);
+      }
+    }
+    table_close(partition, NoLock);
+  }
+  return checks;
+}
+
 void check_write_statement(const Query* query) {
-  if (query->withCheckOptions != NIL ||
-      rt_fetch(query->resultRelation, query->rtable)->securityQuals != NIL) {
+  const RangeTblEntry* target = rt_fetch(query->resultRelation, query->rtable);
+  if (query->commandType != CMD_INSERT && !target->inh && list_partitions(target->relid) != NIL)
+    raise_unsupported("ONLY with a table that has partitions", "The table holds all their rows.");
+  if (query->withCheckOptions != NIL || target->securityQuals != NIL) {
     raise_unsupported("writing under row security, a security barrier or a check option",
                       "Write to the table as a role that is not subject to them.");
   }
@@ -179,6 +204,7 @@ void split_part(StatementPart& part, Query* statement) {
                        QTW_DONT_COPY_QUERY | QTW_IGNORE_RC_SUBQUERIES);
   }
   part.plan = split_statement(query, statement, part.relation, part.key_attributes);
+  part.plan.partition_checks = part.partition_checks;
   classify_function_calls(part.plan, query, part.definition != nullptr ? statement->cteList : NIL,
                           part.relation);
   part.deferred_columns = list_stateful_returning_columns(part.plan, query);
@@ -225,6 +251,7 @@ PlannedStmt* plan_parts(const PlannerCall& call, const List* parts, NextPlanner 
   const CmdType command_type = query->commandType;
   List* evaluated_nodes = lappend(NIL, query);
   foreach_ptr(StatementPart, part, parts) {
+    part->partition_checks = extract_partition_checks(part->query);
     check_write_statement(part->query);
     check_writable_relation(part->relation);
     convert_values_to_arrays(part->query, call.parameters);

@@ -1,0 +1,29 @@
+# PARTITION OF
+
+**Problem.** Schemas and retention jobs that were written for PostgreSQL create and drop ranges as tables. Nyala had only functions for that,
+because a Nyala table is one relation, and only the masters know its ranges.
+
+Only the last option was built.
+
+| Option | Assessment |
+|---|---|
+| PostgreSQL's partitioned table, with one Nyala table per partition | Native clients, imports and the pushdown of aggregates would each need to route among tables. A query would cost a scan per partition |
+| An empty child table, whose accesses the planner redirects | Inheritance would propagate DDL. But `pg_dump` would copy each row twice, and every path that the redirection misses reads an empty table without an error |
+| **An updatable view of one range** | PostgreSQL's rewriter handles every read and write, with the partition's own privileges. `pg_dump` copies the rows once. A statement that is not handled fails, because it requires a table |
+
+`PARTITION OF` adds the range and runs `CREATE VIEW ... WITH (partition_bounds)`. Only the view is in the DDL log, so a bound such as
+`current_date` is evaluated once. `pg_dump` writes the same statement.
+
+## What the view alone got wrong
+
+- Nyala rejects writes with a check option. Those of partitions use one key column, so `RowConstraints` evaluates them as it does a `CHECK`.
+  General check options would need all columns of an updated row.
+- A view has fixed columns, and blocks `DROP COLUMN` and `ALTER TYPE`. Dropping and creating it would lose its privileges. So its
+  dependencies are removed for the statement, and its columns are replaced from the first changed one on.
+- The first plan dropped the range whenever the view was dropped. `DROP DOMAIN ... CASCADE` of one column's type would then have deleted every row,
+  and so would `pg_restore --clean` of the view alone. Only `DROP TABLE` deletes rows, and other cascades fail.
+
+## Not built
+
+`ATTACH PARTITION`, with which PostgreSQL's own dumps restore partitions: they load as separate tables, and the `ATTACH` fails.
+A transaction cannot write a table after it has added a range to it.

@@ -1,0 +1,20 @@
+// The relations that CREATE TABLE ... PARTITION OF creates. A Nyala table holds the rows of all its
+// ranges, so a partition is an updatable view of one range. Requires PostgreSQL mode.
+#pragma once
+
+#include "gateway/postgres.h"
+
+namespace nyala {
+
+/// Returns InvalidOid unless the relation is a partition.
+Oid find_partition_parent(Oid relation_id);
+/// Makes a view a partition, which PostgreSQL drops with `table_id` without CASCADE.
+void set_partition_parent(Oid view_id, Oid table_id);
+/// Returns the OIDs of the partitions of a table, in ascending order.
+List* list_partitions(Oid table_id);
+
+/// Returns a list with the WithCheckOption that the rows of `partition` satisfy, or NIL if it has
+/// no bounds. Range table entry 1 is the parent.
+List* list_partition_checks(Relation partition);
+
+}  // namespace nyala

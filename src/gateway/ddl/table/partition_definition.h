@@ -1,0 +1,30 @@
+// Defines the views of catalog/partition_views.h, and keeps their columns equal to their parent's.
+// The DDL log and pg_dump hold a partition as CREATE VIEW ... WITH (partition_bounds = '...').
+// Requires C++ mode and the DDL lock.
+#pragma once
+
+#include <string>
+
+#include "common/data/schema.h"
+#include "gateway/ddl/table/table_statements.h"
+
+namespace nyala {
+
+/// Returns the CREATE VIEW for a partition of `table_id`. `bounds` is a result of format_ranges.
+std::string make_partition_sql(const RangeVar* name, Oid table_id, const std::string& bounds);
+KeyRange read_partition_range(Oid partition_id, const ColumnSchema& range_column);
+
+/// Throws unless the role owns the relation. Returns its OID.
+Oid lock_owned_table(const RangeVar* name);
+
+/// For CREATE VIEW of any view.
+void create_view(ViewStmt* statement, const RunStatement& run_statement);
+
+/// Runs an AlterTableStmt or a RenameStmt, and applies its changes of columns to the partitions of
+/// its table. Rejects those changes of a partition that would make it differ from its parent.
+void alter_with_partitions(Node* statement, const RunStatement& run_statement);
+
+/// Throws if `statement` would drop the partition `view_id` by a cascade, and keep its rows.
+void check_partition_drop(Node* statement, Oid view_id);
+
+}  // namespace nyala
