@@ -530,14 +530,19 @@ class ModelRun {
   std::vector<OpenSnapshot> snapshots_;
 };
 
-void run_seeds(bool has_faults, bool has_aggregations = false, unsigned first_seed = 1,
-               unsigned seed_count = 30) {
+/// Under a sanitizer, 30 seeds take over 10 minutes. So each test is a shard of the seeds.
+constexpr unsigned kShardCount = 10;
+
+void run_seeds(unsigned shard_index, bool has_faults, bool has_aggregations = false) {
+  unsigned first_seed = 1;
+  unsigned seed_count = 30;
   if (const char* seeds = std::getenv("NYALA_STORAGE_SEEDS")) {
     ASSERT_EQ(2, std::sscanf(seeds, "%u:%u", &first_seed, &seed_count));
   }
   uint64_t cached_row_count = 0;
   uint64_t corrected_row_count = 0;
-  for (unsigned index = 0; index < seed_count && !::testing::Test::HasFailure(); ++index) {
+  for (unsigned index = shard_index; index < seed_count && !::testing::Test::HasFailure();
+       index += kShardCount) {
     SCOPED_TRACE(fmt::format("seed={}", first_seed + index));
     ModelRun run(2 * uint64_t{first_seed + index} + has_faults);
     run.run_steps(300, has_faults, has_aggregations);
@@ -552,16 +557,22 @@ void run_seeds(bool has_faults, bool has_aggregations = false, unsigned first_se
   }
 }
 
-TEST(StoreModelTest, matches_model_across_maintenance_restarts_and_copies) { run_seeds(false); }
+using StoreModelTest = ::testing::TestWithParam<unsigned>;
+INSTANTIATE_TEST_SUITE_P(Shards, StoreModelTest, ::testing::Range(0U, kShardCount));
 
-TEST(StoreModelTest, matches_model_across_power_loss_and_full_disk) { run_seeds(true); }
+TEST_P(StoreModelTest, matches_model_across_maintenance_restarts_and_copies) {
+  run_seeds(GetParam(), /*has_faults=*/false);
+}
 
-/// The parameter is the first seed. Under a sanitizer, all 30 together take over 10 minutes.
+TEST_P(StoreModelTest, matches_model_across_power_loss_and_full_disk) {
+  run_seeds(GetParam(), /*has_faults=*/true);
+}
+
 using StoreAggregationTest = ::testing::TestWithParam<unsigned>;
-INSTANTIATE_TEST_SUITE_P(Seeds, StoreAggregationTest, ::testing::Range(1U, 31U, 6U));
+INSTANTIATE_TEST_SUITE_P(Shards, StoreAggregationTest, ::testing::Range(0U, kShardCount));
 
 TEST_P(StoreAggregationTest, gives_the_same_aggregates_with_a_scan_cache) {
-  run_seeds(/*has_faults=*/false, /*has_aggregations=*/true, GetParam(), /*seed_count=*/6);
+  run_seeds(GetParam(), /*has_faults=*/false, /*has_aggregations=*/true);
 }
 
 }  // namespace
