@@ -102,6 +102,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [DDL in transactions](design/transactional-ddl.md)
 - [Aggregation in two levels](design/two-level-aggregation.md)
 - [Numerics, intervals, enums, domains and arrays](design/types-stored-as-text.md)
+- [Version columns and tombstones](design/version-columns.md)
 - [Row values that look like WAL headers](design/wal-framing.md)
 - [The shared WAL](design/wal-group-commit.md)
 - [Division, variance, text functions, HAVING and duplicate join keys](design/wider-pushdown.md)

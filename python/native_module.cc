@@ -237,8 +237,12 @@ struct NativeTable {
     return call_client(*client, [&](BlockingClient& blocking) -> Result<ExportedRows> {
       ASSIGN_OR_RETURN(const auto columns, find_columns(table->schema, column_names));
       ASSIGN_OR_RETURN(const auto key_rows, convert_result(keys->CombineChunksToBatch()));
+      // Without a version column, a deletion consists of exactly the key columns.
+      Schema key_schema{.key_columns = table->schema.key_columns};
+      for (const ColumnId id : key_schema.key_columns)
+        key_schema.columns.push_back(*table->schema.find_column(id));
       ASSIGN_OR_RETURN(const auto converter,
-                       ArrowWriteConverter::create_converter(table->schema, *keys->schema(),
+                       ArrowWriteConverter::create_converter(key_schema, *keys->schema(),
                                                              {OperationKind::kDelete}));
       ASSIGN_OR_RETURN(const WriteBatch key_batch,
                        converter.convert_batch(*key_rows, 0, current->sql_rules));
@@ -331,11 +335,17 @@ std::shared_ptr<SharedClient> connect_client(const std::optional<std::string>& d
 
 NativeTable create_table(SharedClient& client, const std::string& name,
                          const nb::object& empty_table, const Names& primary_key,
-                         uint32_t tablet_count) {
+                         uint32_t tablet_count, const std::optional<std::string>& version_column,
+                         int64_t tombstone_retention_ms) {
   CreateTable request{
       remove_public_schema(name),
       get_or_raise(make_table_schema(*import_table(empty_table)->schema(), primary_key))};
   request.partition_schema.bucket_count = tablet_count;
+  if (version_column) {
+    request.schema.version_column =
+        get_or_raise(find_columns(request.schema, {&*version_column, 1})).front();
+    request.schema.tombstone_retention = std::chrono::milliseconds(tombstone_retention_ms);
+  }
   return {client.shared_from_this(), call_client(client, [&](BlockingClient& blocking) {
             return blocking.create_table(std::move(request));
           })};
@@ -359,7 +369,8 @@ void define_client(nb::module_& module) {
   module.def("connect_client", &connect_client, nb::arg().none(), nb::arg(), nb::arg(), nb::arg(),
              nb::arg());
   nb::class_<SharedClient>(module, "Client")
-      .def("create_table", &create_table)
+      .def("create_table", &create_table, nb::arg(), nb::arg(), nb::arg(), nb::arg(),
+           nb::arg().none(), nb::arg())
       .def("open_table",
            [](SharedClient& client, const std::string& name) {
              return NativeTable{

@@ -58,7 +58,14 @@ class Transaction:
 
 class Client:
     def create_table(
-        self, name: str, empty_table: pa.Table, primary_key: list[str], tablet_count: int, /
+        self,
+        name: str,
+        empty_table: pa.Table,
+        primary_key: list[str],
+        tablet_count: int,
+        version_column: str | None,
+        tombstone_retention_ms: int,
+        /,
     ) -> Table: ...
     def open_table(self, name: str, /) -> Table: ...
     def drop_table(self, name: str, /) -> None: ...

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Sequence
+from datetime import timedelta
 
 import pyarrow as pa
 
@@ -33,9 +34,17 @@ class Client:
         primary_key: Names = (),
         *,
         tablet_count: int | None = None,
+        version_column: str | None = None,
+        tombstone_retention: timedelta = timedelta(days=1),
     ) -> Table:
+        """With `version_column`, the write or deletion with the highest version of a key wins."""
         table = self._client.create_table(
-            name, schema.empty_table(), make_name_list(primary_key), tablet_count or 0
+            name,
+            schema.empty_table(),
+            make_name_list(primary_key),
+            tablet_count or 0,
+            version_column,
+            tombstone_retention // timedelta(milliseconds=1),
         )
         return Table(self._client, table)
 

@@ -106,6 +106,7 @@ class Writer:
         return self._write_rows(OperationKind.UPDATE, rows, guard, increment, sequence)
 
     def delete(self, keys: RowData, *, sequence: int | None = None) -> WriteResult:
+        """Ignores the other columns of `keys`, except the table's version column."""
         return self._write_rows(OperationKind.DELETE, keys, None, (), sequence)
 
     def _write_rows(

@@ -16,6 +16,7 @@ Result<void> reject_affected_write(const SqlRules& rules, const Schema& schema,
   const bool may_insert =
       spec.kind == OperationKind::kInsert || spec.kind == OperationKind::kUpsert;
   const auto is_changed = [&](ColumnId id) {
+    if (spec.kind == OperationKind::kDelete) return false;
     return std::ranges::any_of(spec.assignments, [&](const Assignment& assignment) {
       return assignment.column == id && assignment.update_action != UpdateAction::kKeep;
     });

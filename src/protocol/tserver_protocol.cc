@@ -53,7 +53,7 @@ void visit_fields(auto& codec, MessageOf<ScanResponse> auto& value) {
                     value.queue_wait, value.scan_time, value.other_leaders);
 }
 void visit_fields(auto& codec, MessageOf<ChangeSelection> auto& value) {
-  codec.code_fields(value.since, value.includes_replaced_rows);
+  codec.code_fields(value.since, value.includes_replaced_rows, value.selects_tombstones);
 }
 void visit_fields(auto& codec, MessageOf<ReadChunkRequest> auto& value) {
   codec.code_fields(value.scan, value.start_keys, value.target_bytes, value.changes);

@@ -50,12 +50,18 @@ StorageOptions draw_options(Random& random) {
               std::max(min_rowset_row_count, rows_per_block * (1 + random.draw_below(8)))};
 }
 
+WorkloadGenerator make_generator(uint64_t seed, bool has_version_column) {
+  WorkloadGenerator generator(seed);
+  if (has_version_column) generator.add_version_column();
+  return generator;
+}
+
 /// Plays the tablet layer: it keeps a log, and replays it after a restart or a copy.
 class ModelRun {
  public:
-  explicit ModelRun(uint64_t seed)
+  ModelRun(uint64_t seed, bool has_version_column)
       : random_(seed),
-        generator_(random_()),
+        generator_(make_generator(random_(), has_version_column)),
         model_(generator_.schema),
         initial_schema_(generator_.schema),
         machine_(seed, draw_options(random_)),
@@ -167,6 +173,7 @@ class ModelRun {
         check_ok(store_->apply_operations(entry.timestamp, write->operations, outcomes));
       }
       ASSERT_EQ(write->outcomes, outcomes);
+      store_->set_tombstone_horizon(entry.timestamp);
       return;
     }
     if (const auto* schema = std::get_if<Schema>(&entry.command)) {
@@ -348,6 +355,8 @@ class ModelRun {
     last_read_time_ = std::max(last_read_time_, until);
     const ChangeSelection changes{.since = random_.draw_bool(0.05) ? Timestamp() : since,
                                   .includes_replaced_rows = random_.draw_bool(0.5)};
+    check_ok(
+        check_tombstones(*store_, model_, random_.draw_bool(0.5) ? since : Timestamp(), until));
     check_selection({until, check_ok(store_->open_changes(changes, until)), changes}, selection);
   }
 
@@ -544,7 +553,8 @@ void run_seeds(unsigned shard_index, bool has_faults, bool has_aggregations = fa
   for (unsigned index = shard_index; index < seed_count && !::testing::Test::HasFailure();
        index += kShardCount) {
     SCOPED_TRACE(fmt::format("seed={}", first_seed + index));
-    ModelRun run(2 * uint64_t{first_seed + index} + has_faults);
+    ModelRun run(2 * uint64_t{first_seed + index} + has_faults,
+                 /*has_version_column=*/(first_seed + index) % 3 == 0);
     run.run_steps(300, has_faults, has_aggregations);
     cached_row_count += run.get_aggregations().cached_row_count;
     corrected_row_count += run.get_aggregations().corrected_row_count;

@@ -102,6 +102,9 @@ struct StoreState final : CacheMember {
   Timestamp last_rowset_discard_time ABSL_GUARDED_BY(mutex);
   /// No row was deleted after this store timestamp. It is not saved.
   Timestamp last_deletion_time ABSL_GUARDED_BY(mutex);
+  /// See the setters of these two in TabletStore. Only writer methods use the first.
+  Timestamp decision_time = kMaxTimestamp;
+  Timestamp tombstone_horizon ABSL_GUARDED_BY(mutex);
 
   HistoryPolicy policy ABSL_GUARDED_BY(mutex);
   TimestampSet servable ABSL_GUARDED_BY(mutex);

@@ -147,6 +147,14 @@ class Store final : public TabletStore {
     state_->timestamps.advance_log_time(timestamp);
   }
 
+  void set_decision_time(Timestamp timestamp) override { state_->decision_time = timestamp; }
+
+  void set_tombstone_horizon(Timestamp timestamp) override {
+    const StoreLock lock(state_->mutex);
+    // Snapshots from the log time on read the outputs of a merge.
+    state_->tombstone_horizon = std::min(timestamp, state_->timestamps.get_log_time());
+  }
+
   void set_caller_buffer_bytes(size_t size_bytes) override { caller_charge_.set_bytes(size_bytes); }
 
   std::unique_ptr<FlushJob> begin_flush(FlushMark mark, CallerStateEncoder finish_state) override {
@@ -194,7 +202,7 @@ class Store final : public TabletStore {
       ASSIGN_OR_RETURN(earlier, open_snapshot(selection.since));
     }
     ASSIGN_OR_RETURN(const std::shared_ptr<const TabletSnapshot> later, open_snapshot(timestamp));
-    return create_change_snapshot(selection, static_cast<const Snapshot*>(earlier.get()),
+    return create_change_snapshot(selection, timestamp, static_cast<const Snapshot*>(earlier.get()),
                                   static_cast<const Snapshot&>(*later));
   }
 

@@ -303,6 +303,12 @@ class TabletStore : public VersionedRows {
   /// Raises the log time without a write, so that the history of an idle tablet expires. Requires
   /// that later writes have no lower timestamp. Ignores a `timestamp` below the log time.
   virtual void advance_log_time(Timestamp timestamp) = 0;
+  /// Makes the following writes judge the expiry of tombstones at `timestamp`, if that is below
+  /// their own, so that they agree with a dry run at that time.
+  virtual void set_decision_time(Timestamp timestamp) = 0;
+  /// Lets merges purge the tombstones that expire by `timestamp`. Requires that no later write or
+  /// dry run judges them at an earlier time. It is not saved.
+  virtual void set_tombstone_horizon(Timestamp timestamp) = 0;
   /// Counts memory of the caller as a write buffer, because the next flush frees it.
   virtual void set_caller_buffer_bytes(size_t size_bytes) = 0;
   /// Starts a flush of the present state, in microseconds and without a file operation. The flush

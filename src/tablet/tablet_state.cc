@@ -471,6 +471,8 @@ void TabletState::finish_entry() {
   store_->set_caller_buffer_bytes(get_spilled_bytes());
   const WorkQueue& queue = transactions_.get_queue();
   store_->advance_log_time(std::min(log_time_, queue.get_first_unexecuted_time()));
+  if (descriptor_->schema->version_column)
+    store_->set_tombstone_horizon(std::min(log_time_, queue.get_first_decision_time()));
   if (pending_descriptor_ && queue.get_first_undecided_time() == kMaxTimestamp) {
     store_->alter_schema(*pending_descriptor_->schema);
     set_descriptor(*std::exchange(pending_descriptor_, {}));

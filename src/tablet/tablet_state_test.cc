@@ -260,6 +260,50 @@ TEST_F(SlicedApplyTest, applies_each_row_of_a_transaction_once) {
   EXPECT_EQ(check_ok(apply_command(command)).transaction->outcomes, expected_outcomes_);
 }
 
+TEST_F(TabletTransactionTest, executes_with_the_tombstones_of_its_vote) {
+  TabletDescriptor descriptor =
+      make_descriptor([](auto& columns) { columns[1].is_nullable = false; });
+  Schema schema = *descriptor.schema;
+  schema.version_column = kCountColumn;
+  schema.tombstone_retention = 1s;
+  descriptor.schema = std::make_shared<const Schema>(schema);
+  check_ok(apply_command(AlterCommand{descriptor}));
+  // Enough tombstones of version 5 to make a merge due once they have expired.
+  WriteBatch deletions{{OperationKind::kDelete, {{kCountColumn}}},
+                       {kMaxBlockRows, {Column({}), Column({})}}};
+  std::vector<uint32_t> rows;
+  for (uint32_t key = 0; key < kMaxBlockRows; ++key) {
+    deletions.rows.columns[0].append_int64(key);
+    deletions.rows.columns[1].append_int64(5);
+    rows.push_back(key);
+  }
+  std::string operations;
+  OperationEncoder(deletions).append_run(operations, rows);
+  check_ok(apply_command(WriteCommand{{ClientId{1}, 1, 1, 0, now_}, 2, operations}));
+
+  const Timestamp commit_time = add_duration(now_, 3s);
+  std::string groups;
+  append_group(groups, {.allowed_outcomes = OutcomeSet{RowOutcome::kSkipped},
+                        .operations = encode_increment(7)});
+  const CommandReply vote = check_ok(apply_command(TransactionCommand{
+      {.step = kPrepare, .id = kFirstId, .attempt_time = now_, .min_commit_time = commit_time},
+      {.schema_version = 2, .operations = SharedBytes(std::move(groups))}}));
+  ASSERT_EQ(vote.transaction->state, kPrepared);
+  const auto count_rows_after_maintenance = [this] {
+    check_ok(apply_command(AdvanceTimeCommand{}, 2s));
+    check_ok(state_->begin_flush().run_flush());
+    check_ok(state_->get_store()->run_compaction());
+    flush_and_reopen_state();
+    return state_->get_store()->get_status().row_count_bound;
+  };
+  EXPECT_EQ(count_rows_after_maintenance(), kMaxBlockRows);
+  now_ = commit_time;
+  apply_step(kCommit, kFirstId, commit_time);
+  flush_and_reopen_state();
+  execute_blocked_work();
+  EXPECT_EQ(count_rows_after_maintenance(), 0);
+}
+
 TEST_F(TabletTransactionTest, a_prepare_blocks_only_the_work_from_its_min_commit_time_on) {
   const Timestamp min_commit_time = add_duration(now_, 10ms);
   std::string groups;

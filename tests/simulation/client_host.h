@@ -12,6 +12,7 @@
 #include "simulation/order_prober.h"
 #include "simulation/query_runner.h"
 #include "simulation/reader.h"
+#include "simulation/versioned_writer.h"
 #include "simulation/writer.h"
 
 namespace nyala::simulation {
@@ -49,6 +50,7 @@ class ClientHost {
   std::list<LedgerClient> ledger_clients_;
   std::optional<OrderProber> order_prober_;
   std::optional<ChangeFollower> change_follower_;
+  std::optional<VersionedWriter> versioned_writer_;
   std::optional<QueryRunner> query_runner_;
   std::optional<CachedRouteReader> cached_route_reader_;
 };

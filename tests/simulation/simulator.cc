@@ -109,6 +109,7 @@ class Simulator {
     skew_clocks();
     RETURN_IF_ERROR(create_table());
     RETURN_IF_ERROR(create_query_tables());
+    RETURN_IF_ERROR(create_versioned_table());
     for (size_t index = 0; index < scenario_.client_count; ++index) {
       clients_.emplace_back(workload_, fmt::format("client{}", index), client_options_, false);
     }
@@ -275,6 +276,17 @@ class Simulator {
       if (result.error) return std::unexpected(*result.error);
       workload_.query_handles.push_back(table);
     }
+    return {};
+  }
+
+  Result<void> create_versioned_table() {
+    Random random(hash_bytes("versions", scenario_.simulation.seed));
+    if (!random.draw_bool(0.3)) return {};
+    ASSIGN_OR_RETURN(workload_.versioned_table.table,
+                     run_operation<TableHandle>("the creation of a table", [&](auto on_result) {
+                       process_->client.create_table(make_versioned_table(scenario_, random),
+                                                     on_result);
+                     }));
     return {};
   }
 

@@ -21,6 +21,16 @@ inline constexpr RowKey kHotKeyCount = 4;
 /// Event counts by name, which show what a range of seeds has exercised.
 using Statistics = std::map<std::string, uint64_t, std::less<>>;
 
+/// See versioned_writer.h.
+struct VersionedTable {
+  /// Null unless the seed has such a table.
+  TableHandle table;
+  uint64_t event_count = 0;
+  /// The highest versions by key.
+  std::map<int64_t, int64_t> acknowledged_versions;
+  std::map<int64_t, int64_t> sent_deletions;
+};
+
 struct Workload {
   Workload(const Scenario& scenario, Simulation& simulation)
       : scenario(scenario),
@@ -51,6 +61,7 @@ struct Workload {
   std::vector<TableHandle> query_handles;
   History history;
   Ledger ledger;
+  VersionedTable versioned_table;
   /// Per key, the writes that are in flight or have an unknown outcome.
   std::vector<uint32_t> unresolved_write_counts;
   Timestamp max_read_timestamp;

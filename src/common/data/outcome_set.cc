@@ -27,6 +27,7 @@ OutcomeSet find_spec_outcomes(const Schema& schema, const WriteSpec& spec,
                               const RowProgram* program, bool may_insert) {
   OutcomeSet outcomes{may_insert ? RowOutcome::kInserted : RowOutcome::kNotFound};
   if (may_insert && omits_required_column(schema, spec)) outcomes = {RowOutcome::kNullViolation};
+  if (schema.version_column) outcomes.add_outcome(RowOutcome::kSkipped);
   if (spec.kind == OperationKind::kInsert) {
     outcomes.add_outcome(RowOutcome::kDuplicateKey);
     return outcomes;

@@ -14,6 +14,9 @@ struct ChangeSelection {
   Timestamp since;
   /// Adds the rows of kReplacedChange. The client sets it for a table without a primary key.
   bool includes_replaced_rows = false;
+  /// Selects only the later snapshot's tombstones that were written after `since`, as
+  /// kDeleteChange. Only their keys and Schema::version_column are defined.
+  bool selects_tombstones = false;
 };
 
 /// A row of the later snapshot that was inserted or updated after the earlier one.

@@ -139,7 +139,8 @@ enum class RowOutcome : uint8_t {
   kInserted = 1,
   kUpdated,
   kDeleted,
-  kSkipped,  ///< A guard failed, or an upsert or update of an existing row had nothing to set.
+  /// A guard failed, the version was outdated, or an update of an existing row had nothing to set.
+  kSkipped,
   kDuplicateKey,
   kNotFound,
   kConflict,

@@ -10,8 +10,10 @@
 namespace nyala {
 namespace {
 
-/// Only a schema with an index has this version. The others have version 1, without is_indexed.
-constexpr uint8_t kSchemaFormatVersion = 2;
+/// Version 2 added is_indexed, and version 3 the version column. A schema has the lowest that it
+/// can.
+constexpr uint8_t kSchemaFormatVersion = 3;
+constexpr std::chrono::days kMaxTombstoneRetention{3660};
 
 Result<void> validate_column(const ColumnSchema& column) {
   if (!column.id || column.name.empty() || !validate_value({TypeKind::kText}, column.name)) {
@@ -79,14 +81,40 @@ Result<void> validate_schema(const Schema& schema) {
       return make_error(ErrorCode::kInvalidArgument, "key column \"{}\" is nullable", column->name);
     }
   }
-  return {};
+  if (!schema.version_column) return {};
+  if (has_hidden_key(schema))
+    return make_error(ErrorCode::kInvalidArgument, "a version column requires a primary key");
+  if (schema.tombstone_retention < std::chrono::seconds(1) ||
+      schema.tombstone_retention > kMaxTombstoneRetention) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "tombstone_retention must be from 1 s to {} days: tombstone_retention_ms={}",
+                      kMaxTombstoneRetention.count(), schema.tombstone_retention.count());
+  }
+  const ColumnSchema* version_column = schema.find_column(schema.version_column);
+  if (version_column != nullptr) return validate_version_column(schema, *version_column);
+  return make_error(ErrorCode::kInvalidArgument, "the table needs its version column: column_id={}",
+                    schema.version_column);
+}
+
+Result<void> validate_version_column(const Schema& schema, const ColumnSchema& column) {
+  if (get_physical_type(column.type) == PhysicalType::kInt64 &&
+      column.type.kind != TypeKind::kBoolean && !column.is_nullable &&
+      !schema.is_key_column(column.id)) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "version column \"{}\" must be NOT NULL, outside the primary key, and an integer, "
+      "a date, a timestamp or a numeric of up to 18 digits: type={}",
+      column.name, column.type);
 }
 
 std::string encode_schema(const Schema& schema) {
   std::string encoded;
   ByteWriter writer(encoded);
   const bool has_index = std::ranges::any_of(schema.columns, &ColumnSchema::is_indexed);
-  writer.write_fixed<uint8_t>(has_index ? kSchemaFormatVersion : 1);
+  const uint8_t version = schema.version_column ? kSchemaFormatVersion : has_index ? 2 : 1;
+  writer.write_fixed(version);
   writer.write_fixed(schema.version);
   writer.write_varint(schema.columns.size());
   for (const ColumnSchema& column : schema.columns) {
@@ -95,10 +123,14 @@ std::string encode_schema(const Schema& schema) {
     write_type(writer, column.type);
     writer.write_fixed<uint8_t>(column.is_nullable);
     write_value(writer, view_value(column.default_value));
-    if (has_index) writer.write_fixed<uint8_t>(column.is_indexed);
+    if (version >= 2) writer.write_fixed<uint8_t>(column.is_indexed);
   }
   writer.write_varint(schema.key_columns.size());
   writer.write_array<ColumnId>(schema.key_columns);
+  if (version >= 3) {
+    writer.write_fixed(schema.version_column);
+    writer.write_varint(schema.tombstone_retention.count());
+  }
   return encoded;
 }
 
@@ -120,6 +152,10 @@ Result<Schema> decode_schema(std::string_view encoded) {
   }
   for (size_t count = reader.read_count(); count > 0; --count) {
     schema.key_columns.push_back(reader.read_fixed<ColumnId>());
+  }
+  if (version >= 3) {
+    schema.version_column = reader.read_fixed<ColumnId>();
+    schema.tombstone_retention = std::chrono::milliseconds(reader.read_varint());
   }
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kCorruption, "decode_schema: malformed schema: size={}",

@@ -1,6 +1,7 @@
 // Table schemas.
 #pragma once
 
+#include <chrono>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -32,6 +33,11 @@ struct Schema {
   std::vector<ColumnSchema> columns;
   /// The primary key in key order. Never changes.
   std::vector<ColumnId> key_columns;
+  /// If set, a write that would lower this column of a row gives kSkipped. For tombstone_retention
+  /// after a deletion, so does an insert that does not exceed the deleted version. A deletion that
+  /// assigns the column has that version, and applies to an absent row too. Neither ever changes.
+  ColumnId version_column;
+  std::chrono::milliseconds tombstone_retention = std::chrono::days(1);
 
   /// Return nullptr if there is no such column.
   const ColumnSchema* find_column(ColumnId id) const;
@@ -44,6 +50,8 @@ struct Schema {
 
 /// Checks limits, unique names and IDs, defaults, and that key columns exist and are not nullable.
 Result<void> validate_schema(const Schema& schema);
+/// Checks that `column` of `schema` can be its version column.
+Result<void> validate_version_column(const Schema& schema, const ColumnSchema& column);
 
 std::string encode_schema(const Schema& schema);
 /// Decodes and validates.

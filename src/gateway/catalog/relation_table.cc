@@ -7,6 +7,7 @@
 #include "gateway/catalog/relation_cache.h"
 #include "gateway/catalog/table_access_method.h"
 #include "gateway/catalog/table_cache.h"
+#include "gateway/catalog/version_column.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/postgres/column_types.h"
 #include "gateway/postgres/error_bridge.h"
@@ -138,6 +139,7 @@ std::shared_ptr<const RelationTable> get_relation_table(Relation relation) {
     if (!attribute->attisdropped) table->schema.columns.push_back(read_column(relation, attribute));
   }
   if (table->schema.key_columns.empty()) define_hidden_key(relation_id, table->schema);
+  define_version_column(relation, table->schema);
   // After a rollback, an open relation keeps its stale columns until it is opened again.
   if (cache.invalidation_count == initial_invalidation_count && relation->rd_isvalid) {
     cache.values[relation_id] = table;

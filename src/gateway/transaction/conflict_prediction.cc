@@ -43,7 +43,7 @@ bool has_changed_group_outcome(WriteBuffer& buffer, std::span<const WriteChunk* 
     const std::shared_ptr<const WriteBatch> batch = buffer.load_batch(*chunk);
     const std::vector<std::string> keys = encode_keys(batch->rows, chunk->key_column_count);
     for (size_t row = 0; row < keys.size(); ++row) {
-      const RowOutcome outcome = apply_operation(local->schema, *batch, row, rows[keys[row]].row);
+      const RowOutcome outcome = apply_operation(local->schema, *batch, row, rows[keys[row]]);
       if (!is_expected_outcome(*chunk, batch->spec, outcome)) return true;
     }
   }

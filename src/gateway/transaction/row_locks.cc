@@ -138,7 +138,9 @@ void RowLocks::append_checks(OperationIndex operation, OperationIndex operation_
     }
     if (group.chunk == nullptr) group.chunk = &chunk;
     if (is_insert) group.absence_time = absence_time;
-    const bool may_insert = chunk.kind == OperationKind::kUpsert && !chunk.options.is_lock_only;
+    // A tombstone makes an upsert skip a key that has no row.
+    const bool may_insert = chunk.kind == OperationKind::kUpsert &&
+                            (!chunk.options.is_lock_only || table->schema.version_column);
     std::vector<std::string>& keys = chunk.options.is_plain_insert          ? group.inserted_keys
                                      : chunk.kind == OperationKind::kInsert ? group.absent_keys
                                      : may_insert                           ? group.upserted_keys

@@ -67,10 +67,11 @@ Result<ArrowWriteConverter> ArrowWriteConverter::create_converter(
     const ColumnSchema& column = *schema.find_column(id);
     converter.sources_.push_back({fields.GetFieldIndex(column.name), column});
   }
-  for (int index = 0; options.kind != OperationKind::kDelete && index < fields.num_fields();
-       ++index) {
+  for (int index = 0; index < fields.num_fields(); ++index) {
     const std::string& name = fields.field(index)->name();
     const ColumnSchema* column = schema.find_column(name);
+    const bool is_version = column != nullptr && column->id == schema.version_column;
+    if (options.kind == OperationKind::kDelete && !is_version) continue;
     if (column == nullptr)
       return make_error(ErrorCode::kInvalidArgument, "the table has no column \"{}\"", name);
     if (schema.is_key_column(column->id)) continue;

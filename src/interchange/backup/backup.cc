@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "client/tombstones.h"
 #include "interchange/backup/backup_manifest.h"
 #include "interchange/backup/logged_row_security.h"
 #include "interchange/export/table_export.h"
@@ -213,6 +214,19 @@ Result<void> prepare_directory(FileSystem& file_system, const std::string& direc
                     directory);
 }
 
+/// Returns the digest of the file.
+Result<std::string> save_tombstones(BlockingClient& client, FileSystem& file_system,
+                                    const TableHandle& table, const Snapshot& snapshot,
+                                    const std::string& path, const ProgressObserver& observer) {
+  const ExportOptions options{.path = path,
+                              .snapshot = snapshot,
+                              .is_backup = true,
+                              .changes = kAllTombstones,
+                              .columns = list_tombstone_columns(table->schema)};
+  RETURN_IF_ERROR(export_table(client, file_system, table, options, observer));
+  return hash_file(file_system, path, observer);
+}
+
 }  // namespace
 
 Result<BackupSummary> back_up_tables(BlockingClient& client, FileSystem& file_system,
@@ -260,6 +274,13 @@ Result<BackupSummary> back_up_tables(BlockingClient& client, FileSystem& file_sy
     summary.row_count += *row_count;
     ASSIGN_OR_RETURN(*table.mutable_file_sha256(),
                      hash_file(file_system, export_options.path, observer));
+    if (!source.tables[index]->schema.version_column) continue;
+    table.set_tombstone_file_name(fmt::format("tombstones-{}.parquet", index + 1));
+    ASSIGN_OR_RETURN(
+        *table.mutable_tombstone_file_sha256(),
+        save_tombstones(client, file_system, source.tables[index], source.snapshot,
+                        paths.emplace_back(options.directory + '/' + table.tombstone_file_name()),
+                        observer));
   }
   RETURN_IF_ERROR(write_manifest(file_system, options.directory, manifest));
   std::move(remove_files).Cancel();

@@ -28,6 +28,7 @@ constexpr std::string_view kStagingPrefix = "nyala_restore_";
 struct RestoredTable {
   pb::BackupManifest::Table source;
   InputFile file;
+  InputFile tombstone_file;
   std::string staging_name;
   /// 0 until the staging table exists.
   uint64_t table_id = 0;
@@ -60,21 +61,19 @@ class Restoration {
     }
     for (const pb::BackupManifest::Table& source : manifest_.tables()) {
       if (!names.empty() && !std::ranges::contains(names, get_name(source))) continue;
-      const std::string path = options_.directory + '/' + source.file_name();
-      const auto open_file = [&] -> Result<InputFile> {
-        ASSIGN_OR_RETURN(const std::string digest, hash_file(file_system, path, observer_));
-        if (digest != source.file_sha256()) {
-          return make_error(ErrorCode::kCorruption, "{} is damaged: expected_sha256={} actual={}",
-                            path, source.file_sha256(), digest);
-        }
-        return open_parquet_file(path);
-      };
       InputFile file;
+      InputFile tombstone_file;
       if (!options_.is_cleanup) {
-        ASSIGN_OR_RETURN(file, open_with_change_check(path, open_file));
+        ASSIGN_OR_RETURN(file,
+                         open_verified_file(file_system, source.file_name(), source.file_sha256()));
+      }
+      if (!options_.is_cleanup && !source.tombstone_file_name().empty()) {
+        ASSIGN_OR_RETURN(tombstone_file,
+                         open_verified_file(file_system, source.tombstone_file_name(),
+                                            source.tombstone_file_sha256()));
       }
       // Every attempt uses the same name, so that it finds the leftovers of one that was killed.
-      tables_.push_back({source, std::move(file),
+      tables_.push_back({source, std::move(file), std::move(tombstone_file),
                          fmt::format("{}{:x}_{}", kStagingPrefix, manifest_.snapshot_timestamp(),
                                      source.definition().table_id())});
     }
@@ -192,6 +191,17 @@ class Restoration {
     return std::ranges::contains(tables_, name, &RestoredTable::staging_name);
   }
 
+  Result<InputFile> open_verified_file(FileSystem& file_system, const std::string& name,
+                                       const std::string& expected_digest) const {
+    const std::string path = options_.directory + '/' + name;
+    return open_with_change_check(path, [&] -> Result<InputFile> {
+      ASSIGN_OR_RETURN(const std::string digest, hash_file(file_system, path, observer_));
+      if (digest == expected_digest) return open_parquet_file(path);
+      return make_error(ErrorCode::kCorruption, "{} is damaged: expected_sha256={} actual={}", path,
+                        expected_digest, digest);
+    });
+  }
+
   Result<pb::ListTablesResponse> list_tables() {
     pb::ListTablesRequest request;
     request.set_includes_sql_objects(true);
@@ -256,6 +266,8 @@ class Restoration {
                      call_master(client_, kGetTableMethod, request, 2 * kCatalogTimeout));
     ASSIGN_OR_RETURN(const TableHandle table, convert_table(response));
     loaded_tables_.push_back({table});
+    if (!restored.source.tombstone_file_name().empty())
+      RETURN_IF_ERROR(load_tombstones(table, restored.tombstone_file));
     if (remove_hidden_key(table->schema).columns.empty())
       return insert_empty_rows(table, restored.source.row_count());
     ASSIGN_OR_RETURN(const FileConverter converter,
@@ -265,6 +277,13 @@ class Restoration {
     if (row_count == restored.source.row_count()) return {};
     return make_error(ErrorCode::kCorruption, "{} has {} rows; expected {}", restored.file.path,
                       row_count, restored.source.row_count());
+  }
+
+  Result<uint64_t> load_tombstones(const TableHandle& table, const InputFile& file) {
+    ASSIGN_OR_RETURN(const FileConverter converter,
+                     FileConverter::create_converter(file, *table,
+                                                     {.is_restore = true, .has_tombstones = true}));
+    return load_file(client_.get_options(), table, file, converter, observer_);
   }
 
   /// A Parquet file without columns has no rows, so only the manifest has their number.

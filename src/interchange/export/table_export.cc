@@ -125,21 +125,34 @@ class CsvWriter final : public BatchWriter {
   OrderedTasks<std::string> formatters_{std::bind_front(&CsvWriter::write_text, this)};
 };
 
+bool has_label_column(const ExportOptions& options) {
+  return options.changes && !options.changes->selects_tombstones;
+}
+
+Schema make_file_schema(const Schema& table_schema, const ExportOptions& options) {
+  Schema schema = options.columns.empty() ? remove_hidden_key(table_schema) : Schema();
+  for (const ColumnId id : options.columns) schema.columns.push_back(*table_schema.find_column(id));
+  if (has_label_column(options))
+    schema.columns.push_back(add_change_column(table_schema).columns.back());
+  return schema;
+}
+
 Result<uint64_t> write_rows(BlockingClient& client, const TableHandle& table,
                             const ExportOptions& options, const ProgressObserver& observer,
                             BatchWriter& writer) {
-  ASSIGN_OR_RETURN(ScanPlan plan, make_projection_plan(table->schema, {}));
+  ASSIGN_OR_RETURN(ScanPlan plan, make_projection_plan(table->schema, options.columns));
   const auto scanner = client.open_scanner(
       table, std::move(plan), {.snapshot = options.snapshot, .changes = options.changes});
   const std::string stage = "Saving " + table->name;
-  const EnumLabelDecoder labels = options.is_backup
-                                      ? EnumLabelDecoder()
-                                      : EnumLabelDecoder(table->sql_rules, table->schema, {});
+  const EnumLabelDecoder labels =
+      options.is_backup ? EnumLabelDecoder()
+                        : EnumLabelDecoder(table->sql_rules, table->schema, options.columns);
   uint64_t row_count = 0;
   while (true) {
     ASSIGN_OR_RETURN(std::optional<ColumnBatch> batch, client.read_batch(*scanner));
     if (!batch) break;
     row_count += batch->row_count;
+    if (options.changes && !has_label_column(options)) batch->columns.pop_back();
     labels.decode_batch(*batch);
     RETURN_IF_ERROR(writer.write_batch(*std::move(batch)));
     RETURN_IF_ERROR(observer.report_progress(
@@ -174,8 +187,7 @@ Result<uint64_t> export_table(BlockingClient& client, FileSystem& file_system,
   };
   if (exists(status)) std::filesystem::permissions(temporary_path, status.permissions(), error);
   const char delimiter = absl::EndsWithIgnoreCase(options.path, ".tsv") ? '\t' : ',';
-  Schema schema = remove_hidden_key(table->schema);
-  if (options.changes) schema = add_change_column(std::move(schema));
+  const Schema schema = make_file_schema(table->schema, options);
   ASSIGN_OR_RETURN(const auto writer, format == FileFormat::kParquet
                                           ? ParquetWriter::create_writer(schema, output)
                                           : CsvWriter::create_writer(schema, output, delimiter));

@@ -22,6 +22,8 @@ struct ExportOptions {
   bool is_backup = false;
   /// If set, the file has these changes and their labels instead of the snapshot's rows.
   std::optional<ChangeSelection> changes;
+  /// All columns if empty.
+  std::vector<ColumnId> columns;
 };
 
 /// Returns the row count once the file is durable under its name. After an error, an earlier file

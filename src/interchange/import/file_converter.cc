@@ -103,7 +103,7 @@ Result<FileConverter> FileConverter::create_converter(const InputFile& file, con
   converter.file_format_ = file.format;
   ASSIGN_OR_RETURN(const arrow::FieldVector fields, converter.match_fields(*file.fields));
   for (const ColumnSchema& column : converter.visible_schema_.columns) {
-    if (!column.is_nullable && is_null(column.default_value) &&
+    if (!options.has_tombstones && !column.is_nullable && is_null(column.default_value) &&
         !std::ranges::contains(fields, column.name, &arrow::Field::name)) {
       return make_error(
           ErrorCode::kInvalidArgument,
@@ -111,9 +111,10 @@ Result<FileConverter> FileConverter::create_converter(const InputFile& file, con
           column.name);
     }
   }
-  ASSIGN_OR_RETURN(
-      const auto field_converter,
-      ArrowWriteConverter::create_converter(converter.visible_schema_, arrow::Schema(fields), {}));
+  ASSIGN_OR_RETURN(const auto field_converter,
+                   ArrowWriteConverter::create_converter(
+                       converter.visible_schema_, arrow::Schema(fields),
+                       {options.has_tombstones ? OperationKind::kDelete : OperationKind::kUpsert}));
   converter.spec_ = field_converter.get_spec();
   RETURN_IF_ERROR(converter.check_sql_rules(converter.spec_));
   RETURN_IF_ERROR(converter.detect_formats(file));

@@ -29,6 +29,8 @@ struct ConversionOptions {
   /// The rows come from a backup, so they are kept as they were stored. That includes the invalid
   /// values and oversized rows that earlier versions accepted.
   bool is_restore = false;
+  /// Each row is the key and the version of a deletion.
+  bool has_tombstones = false;
 };
 
 /// Thread-safe once created.

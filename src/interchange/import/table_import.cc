@@ -106,7 +106,8 @@ Result<uint64_t> check_duplicate_keys(const ImportPlan& plan, const ImportOption
                       message);
   }
   observer.report_notice(
-      fmt::format("{}, and overwrite it. --duplicate-keys error rejects such input", message));
+      fmt::format("{}, and {}. --duplicate-keys error rejects such input", message,
+                  plan.schema.version_column ? "the highest version wins" : "overwrite it"));
   return duplicates.duplicate_count;
 }
 

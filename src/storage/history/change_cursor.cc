@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "storage/read/snapshot_cursor.h"
+#include "storage/write/version_rules.h"
 
 namespace nyala::storage {
 namespace {
@@ -99,13 +100,24 @@ class ChangeCursor final : public BlockCursor {
   }
 
   Result<void> find_changed_rows() {
+    labels_.resize(std::max(labels_.size(), row_count_ + kVectorPaddingBytes));
+    if (get_source().kind == Kind::kTombstones) return find_tombstones();
     changed_rows_ = {};
     std::fill_n(changed_rows_.begin(), row_count_ / 64, ~uint64_t{0});
     changed_rows_[row_count_ / 64] = (uint64_t{1} << row_count_ % 64) - 1;
     ASSIGN_OR_RETURN(const uint64_t* visible_rows, cursor_->read_visible_rows());
     if (visible_rows != nullptr) restrict_changed_rows(visible_rows);
-    labels_.resize(std::max(labels_.size(), row_count_ + kVectorPaddingBytes));
     return get_source().kind == Kind::kLaterRows ? find_written_rows() : find_removed_rows();
+  }
+
+  Result<void> find_tombstones() {
+    const Timestamp since = sources_->selection.since;
+    const Timestamp last_earlier_expiry =
+        since ? convert_to_timestamp(make_deletion_flag(later_.get_schema(), since)) : Timestamp();
+    ASSIGN_OR_RETURN(changed_rows_,
+                     cursor_->read_tombstones(std::max(sources_->until, last_earlier_expiry)));
+    visit_changed_rows([this](size_t row) { labels_[row] = kDeleteChange; });
+    return {};
   }
 
   Result<void> find_written_rows() {

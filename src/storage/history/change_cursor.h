@@ -16,6 +16,8 @@ struct ChangeSource {
     kKeptRows,
     /// The other rows of the earlier snapshot, which only a lookup of their keys can follow.
     kMergedRows,
+    /// Deleted rows of the later snapshot.
+    kTombstones,
   };
 
   Kind kind = Kind::kLaterRows;
@@ -24,6 +26,8 @@ struct ChangeSource {
 
 struct ChangeSources {
   ChangeSelection selection;
+  /// The caller's timestamp of the later snapshot.
+  Timestamp until;
   /// All rows of the later snapshot.
   std::shared_ptr<const Snapshot> later;
   std::vector<ChangeSource> list;

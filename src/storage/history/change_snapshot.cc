@@ -84,14 +84,22 @@ void add_earlier_sources(ChangeSources& sources, const StoreState& state, const 
 }  // namespace
 
 std::shared_ptr<const TabletSnapshot> create_change_snapshot(const ChangeSelection& selection,
+                                                             Timestamp until,
                                                              const Snapshot* earlier,
                                                              const Snapshot& later) {
-  const auto sources = std::make_shared<ChangeSources>(selection);
+  const auto sources = std::make_shared<ChangeSources>(selection, until);
   const StoreState& state = *later.state;
   // One hold of the mutex gives all snapshots of `sources` the same layout.
   const StoreLock lock(state.mutex);
   sources->later = std::make_shared<Snapshot>(later.state, later.version, later.timestamp);
   std::optional<ChangeFilter> filter;
+  if (selection.selects_tombstones) {
+    // After a later reinsertion, the bounds of the deletion flags may omit a tombstone.
+    filter = ChangeFilter{.deleted_after = later.timestamp, .expires_after = until};
+    add_source(*sources, ChangeSource::Kind::kTombstones, later, later.version->get_rowsets(),
+               filter);
+    return std::make_shared<ChangeSnapshot>(sources);
+  }
   if (earlier != nullptr) filter = ChangeFilter{.written_after = selection.since};
   add_source(*sources, ChangeSource::Kind::kLaterRows, later, later.version->get_rowsets(), filter);
   if (earlier != nullptr) add_earlier_sources(*sources, state, *earlier);

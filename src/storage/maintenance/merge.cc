@@ -9,6 +9,7 @@
 #include "storage/maintenance/merge_policy.h"
 #include "storage/maintenance/rowset_builder.h"
 #include "storage/read/snapshot_cursor.h"
+#include "storage/write/version_rules.h"
 
 namespace nyala::storage {
 namespace {
@@ -46,8 +47,22 @@ bool is_tail_due(const StoreState& state) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mu
   return add_duration(appended_at, kTailIdleTime) <= state.log_time;
 }
 
-RowsetSummary summarize_rowset(const StoreState& state, const Rowset& rowset,
-                               const RowsetShape& shape)
+/// Estimates the share of the rowset's deleted rows that a merge would purge. It is 0 for the
+/// outputs of a merge until the horizon advances.
+double estimate_expired_share(const StoreState& state, Rowset& rowset)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
+  if (!state.layout->get_schema().version_column) return 1;
+  const BlockRange blocks{.end_block = static_cast<uint32_t>(rowset.get_block_count())};
+  const ValueBounds expiries =
+      rowset.statistics.summarize_column(blocks, state.layout->get_deleted_column()).bounds;
+  const auto horizon = static_cast<int64_t>(state.tombstone_horizon.value);
+  if (horizon >= expiries.max) return 1;
+  if (horizon < expiries.min) return 0;
+  return static_cast<double>(horizon - expiries.min) /
+         static_cast<double>(expiries.max - expiries.min);
+}
+
+RowsetSummary summarize_rowset(const StoreState& state, Rowset& rowset, const RowsetShape& shape)
     ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   const StorageOptions& options = state.context.options;
   RowsetSummary summary{.fullness = rowset.get_fullness(options),
@@ -57,8 +72,8 @@ RowsetSummary summarize_rowset(const StoreState& state, const Rowset& rowset,
   summary.needs_rewrite |= rowset.is_inherited;
   // A small tail is not worth sealing for a few deleted rows.
   const size_t row_count = std::max(rowset.row_count, summary.is_tail ? options.rows_per_block : 0);
-  summary.deleted_share =
-      static_cast<double>(shape.deleted_row_weight) / static_cast<double>(row_count);
+  summary.deleted_share = estimate_expired_share(state, rowset) * shape.deleted_row_weight /
+                          static_cast<double>(row_count);
   return summary;
 }
 
@@ -136,6 +151,7 @@ class Merge {
   Timestamp timestamp_;
   /// The caller's log time at snapshot_.
   Timestamp base_timestamp_;
+  Timestamp tombstone_horizon_;
 };
 
 Merge::Merge(const std::shared_ptr<StoreState>& state, RowsetList inputs) : state_(*state) {
@@ -146,6 +162,7 @@ Merge::Merge(const std::shared_ptr<StoreState>& state, RowsetList inputs) : stat
   if (std::ranges::any_of(inputs, is_tail)) state_.seal_tail();
   timestamp_ = state_.log_time;
   base_timestamp_ = state_.timestamps.get_log_time();
+  tombstone_horizon_ = state_.tombstone_horizon;
   snapshot_ = std::make_shared<Snapshot>(
       state, std::make_shared<RowsetVersion>(std::move(inputs), nullptr), timestamp_);
 }
@@ -191,11 +208,13 @@ Result<void> Merge::add_range(RowsetBuilder& builder, const KeyRange& range) {
   while (true) {
     ASSIGN_OR_RETURN(const size_t row_count, cursor.advance_block());
     if (row_count == 0) return {};
+    ASSIGN_OR_RETURN(const RowBitmap tombstones, cursor.read_tombstones(tombstone_horizon_));
     ASSIGN_OR_RETURN(const uint64_t* visible_rows, cursor.read_visible_rows());
     const RowLocation first = cursor.get_first_location();
     rows.clear();
     for (size_t row = 0; row < row_count; ++row) {
-      if (visible_rows == nullptr || is_bit_set(visible_rows, row)) {
+      if (visible_rows == nullptr || is_bit_set(visible_rows, row) ||
+          is_bit_set(tombstones.data(), row)) {
         rows.push_back(static_cast<uint16_t>(first.row + row));
       }
     }
@@ -277,9 +296,12 @@ Result<size_t> Merge::replay_block(Block& block, Timestamp target_timestamp,
       location.block->set_cell(*column, location.row, page.get_value(cell.row), target_timestamp);
     }
   }
-  // A row that is not in the outputs was deleted when they were built.
+  // A row that is not in the outputs was purged when they were built.
   ASSIGN_OR_RETURN(const Page deleted, target.read_page(layout.get_deleted_column()));
-  std::erase_if(rows, [&](uint16_t row) { return locations[row] || !deleted.is_null(row); });
+  std::erase_if(rows, [&](uint16_t row) {
+    return locations[row] ||
+           !(deleted.is_null(row) || is_tombstone(deleted.get_value(row), tombstone_horizon_));
+  });
   RETURN_IF_ERROR(reinserted.add_rows(block, rows));
   return changed_row_count;
 }

@@ -210,6 +210,10 @@ Result<void> RowsetBuilder::copy_column(const ColumnInfo& column,
       values.push_back(source_pages[source.source_index].get_value(source.row));
       output.stored.summary.string_bytes += get_own_size(column, values.back());
     }
+    if (column.id == kDeletedColumnId) {
+      output.stored.summary.deleted_row_count =
+          std::ranges::count_if(values, [](const ValueView& flag) { return !is_null(flag); });
+    }
     if (column.is_indexed) {
       std::vector<uint32_t>& hashes = output.value_hashes[column.id];
       for (const ValueView& value : values) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "storage/history/key_history.h"
+#include "storage/write/version_rules.h"
 
 namespace nyala::storage {
 namespace {
@@ -421,6 +422,17 @@ Result<const uint64_t*> SnapshotCursor::read_visible_rows() {
     selected_rows_[word] &= live_rows[word];
   }
   return selected;
+}
+
+Result<RowBitmap> SnapshotCursor::read_tombstones(Timestamp time) {
+  RowBitmap tombstones{};
+  if (!layout_.get_schema().version_column) return tombstones;
+  ASSIGN_OR_RETURN(const Page flags, read_page(layout_.get_deleted_column()));
+  for (size_t row = first_row_; row < end_row_; ++row) {
+    if (has_selected_rows_ && !is_bit_set(selected_rows_.data(), row)) continue;
+    if (is_tombstone(flags.get_value(row), time)) set_bit(tombstones.data(), row - first_row_);
+  }
+  return tombstones;
 }
 
 Result<Vector> SnapshotCursor::read_column(ColumnId column_id,

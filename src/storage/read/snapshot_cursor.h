@@ -30,6 +30,9 @@ class SnapshotCursor final : public BlockCursor {
   Result<const uint64_t*> read_visible_rows() override;
   Result<Vector> read_column(ColumnId column, std::span<const uint16_t> selected_rows) override;
 
+  /// Returns the selected rows that are tombstones which expire after `time`. Call it before
+  /// read_visible_rows.
+  Result<RowBitmap> read_tombstones(Timestamp time);
   /// Returns the location of the current row 0.
   RowLocation get_first_location() const { return {&reader_.get_block(), first_row_}; }
 

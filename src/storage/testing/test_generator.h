@@ -120,12 +120,24 @@ class WorkloadGenerator {
     toggle_indexes();
   }
 
+  /// Requires that no write has been drawn.
+  void add_version_column() {
+    schema.version_column = ++last_column_id_;
+    schema.tombstone_retention = std::chrono::seconds(1 << random_.draw_below(6));
+    schema.columns.push_back({last_column_id_,
+                              "version",
+                              {TypeKind::kInt64},
+                              false,
+                              random_.draw_bool(0.8) ? Value(int64_t{1}) : Value()});
+  }
+
   void alter_schema() {
     ++schema.version;
     const auto column = schema.columns.begin() + random_.draw_below(schema.columns.size());
     if (random_.draw_bool(0.2)) {
       column->name += "_renamed";
-    } else if (random_.draw_bool(0.5) && !schema.is_key_column(column->id)) {
+    } else if (random_.draw_bool(0.5) && !schema.is_key_column(column->id) &&
+               column->id != schema.version_column) {
       schema.columns.erase(column);
     } else {
       add_column();

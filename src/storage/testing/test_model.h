@@ -42,6 +42,10 @@ class TableModel {
       outcomes.push_back(stored != nullptr
                              ? change_row(batch.spec, std::span(values).subspan(key_count), *row)
                              : insert_row(batch.spec, values, *row));
+      if (schema.version_column) {
+        apply_version_rules(timestamp, key, batch.spec, std::span(values).subspan(key_count),
+                            stored, outcomes.back());
+      }
       if (stored == nullptr && batch.spec.checks_locks &&
           get_last_use_time(key) > batch.spec.unchanged_since) {
         outcomes.back() = RowOutcome::kConflict;
@@ -61,7 +65,8 @@ class TableModel {
       if (stored == nullptr && outcomes.back() == RowOutcome::kNotFound &&
           batch.spec.locks_skipped_row)
         absent_lock_times_[key] = timestamp;
-      if (outcomes.back() == RowOutcome::kSkipped && batch.spec.locks_skipped_row) {
+      if (stored != nullptr && outcomes.back() == RowOutcome::kSkipped &&
+          batch.spec.locks_skipped_row) {
         lock_times_[key] = timestamp;
         writes_.emplace(key, timestamp);
       }
@@ -79,6 +84,18 @@ class TableModel {
     if (entry == versions.end()) return nullptr;
     const auto later = std::ranges::upper_bound(entry->second, timestamp, {}, &Version::timestamp);
     return later == entry->second.begin() || !later[-1].row ? nullptr : &*later[-1].row;
+  }
+
+  /// Returns the version of the key's tombstone at `until`, if it was written after `since`.
+  const Value* find_tombstone(const std::string& key, Timestamp since, Timestamp until) const {
+    const auto entry = deleted_versions.find(key);
+    if (entry == deleted_versions.end() || find_row(key, until) != nullptr) return nullptr;
+    const auto later = entry->second.upper_bound(until);
+    if (later == entry->second.begin()) return nullptr;
+    const auto& [timestamp, version] = *std::prev(later);
+    return timestamp > since && add_duration(timestamp, schema.tombstone_retention) > until
+               ? &version
+               : nullptr;
   }
 
   /// True if a row with `key` was inserted in (begin, end].
@@ -113,6 +130,8 @@ class TableModel {
   Schema schema;
   /// By encoded key, in timestamp order.
   std::map<std::string, std::vector<Version>> versions;
+  /// By encoded key and timestamp: the value of Schema::version_column that each deletion kept.
+  std::map<std::string, std::map<Timestamp, Value>> deleted_versions;
 
  private:
   std::map<std::string, Timestamp> insertion_times_;
@@ -120,6 +139,39 @@ class TableModel {
   std::set<std::pair<std::string, Timestamp>> writes_;
   std::map<std::string, Timestamp> lock_times_;
   std::map<std::string, Timestamp> absent_lock_times_;
+
+  bool lowers_version(const ModelRow& stored, const ModelRow& row) const {
+    const ColumnSchema* column = schema.find_column(schema.version_column);
+    return column != nullptr && get_cell(row, *column) < get_cell(stored, *column);
+  }
+
+  /// Handles deletions and tombstones.
+  void apply_version_rules(Timestamp timestamp, const std::string& key, const WriteSpec& spec,
+                           std::span<const Value> values, const ModelRow* stored,
+                           RowOutcome& outcome) {
+    const ColumnSchema& column = *schema.find_column(schema.version_column);
+    const bool is_deletion = spec.kind == OperationKind::kDelete;
+    if (spec.kind == OperationKind::kUpdate) return;
+    Value version = is_deletion ? Value() : column.default_value;
+    for (size_t index = 0; index < spec.assignments.size(); ++index) {
+      const Assignment& assignment = spec.assignments[index];
+      const bool is_used =
+          is_deletion ? assignment.update_action == UpdateAction::kSet : assignment.sets_on_insert;
+      if (assignment.column == column.id && is_used) version = values[index];
+    }
+    const bool has_own_version = !is_null(version);
+    if (stored == nullptr && has_own_version) {
+      const Value* tombstone = find_tombstone(key, {}, timestamp);
+      if (is_deletion) outcome = RowOutcome::kDeleted;
+      if (tombstone != nullptr && version <= *tombstone) outcome = RowOutcome::kSkipped;
+    } else if (stored != nullptr && outcome == RowOutcome::kDeleted) {
+      if (is_null(version)) version = get_cell(*stored, column);
+      if (version < get_cell(*stored, column)) outcome = RowOutcome::kSkipped;
+    }
+    if (outcome != RowOutcome::kDeleted) return;
+    deleted_versions[key][timestamp] = version;
+    if (has_own_version) writes_.emplace(key, timestamp);
+  }
 
   bool has_null_violation(const ModelRow& row) const {
     return std::ranges::any_of(schema.columns, [&](const ColumnSchema& column) {
@@ -162,10 +214,15 @@ class TableModel {
         return RowOutcome::kSkipped;
       }
     }
-    if (spec.program.empty()) return assign_values(spec, values, false, row);
+    const ModelRow stored = row;
+    const auto assign_newer_values = [&](bool is_updated) {
+      const RowOutcome outcome = assign_values(spec, values, is_updated, row);
+      return outcome == RowOutcome::kUpdated && lowers_version(stored, row) ? RowOutcome::kSkipped
+                                                                            : outcome;
+    };
+    if (spec.program.empty()) return assign_newer_values(false);
     RowEvaluator evaluator(check_ok(decode_row_program(spec.program)));
     const DecodedProgram& program = evaluator.get_program();
-    const ModelRow stored = row;
     const auto read_stored = [&](size_t index) {
       return view_value(get_cell(stored, *schema.find_column(program.stored_columns[index])));
     };
@@ -178,7 +235,7 @@ class TableModel {
       row[program.assignments[index].column] = copy_value(results[index]);
     }
     if (has_null_violation(row)) return RowOutcome::kNullViolation;
-    outcome = assign_values(spec, values, !results.empty(), row);
+    outcome = assign_newer_values(!results.empty());
     return outcome == RowOutcome::kUpdated ? evaluator.check_row({views.data(), read_stored})
                                            : outcome;
   }

@@ -8,6 +8,7 @@
 #include "storage/lock_yielder.h"
 #include "storage/write/latest_row.h"
 #include "storage/write/operation_batch.h"
+#include "storage/write/version_rules.h"
 
 namespace nyala::storage {
 namespace {
@@ -69,6 +70,7 @@ class Evaluator final : public OperationEvaluator {
   }
   /// Fills changed_cells_.
   void decode_cells(const ChangedRow* changed);
+  void add_tombstone_cells(const RowOperation& operation, UndoRecordBuilder& builder) const;
   void record_change(const RowOperation& operation, RowOutcome outcome, OperationBatch& batch);
 
   const std::shared_ptr<StoreState> state_;
@@ -257,15 +259,33 @@ Result<RowOutcome> Evaluator::evaluate_row(StoreLock& lock, const RowOperation& 
     }
     is_live = is_row_live(layout, operation);
   }
-  if (!is_live)
-    return decision.decide_absent_row(layout, operation, last_write_, state_->deleted_rows);
-  return decision.decide_live_row(layout, operation, [&](const ColumnInfo& column) {
+  const auto read_cell = [&](const ColumnInfo& column) {
     if (changed != nullptr) {
       if (const auto& cell = changed_cells_[layout.get_index(column)]) return *cell;
     }
     return origin == RowOutcome::kInserted ? column.default_value
                                            : read_latest_cell(operation, column);
-  });
+  };
+  if (is_live) return decision.decide_live_row(layout, operation, read_cell);
+  if (operation.plan->version_column != nullptr) {
+    const std::optional<RowOutcome> outcome =
+        decide_by_tombstone(layout, operation, convert_to_timestamp(last_write_),
+                            changed != nullptr || operation.location, read_cell);
+    if (outcome) return *outcome;
+  }
+  return decision.decide_absent_row(layout, operation, last_write_, state_->deleted_rows);
+}
+
+void Evaluator::add_tombstone_cells(const RowOperation& operation,
+                                    UndoRecordBuilder& builder) const {
+  const ColumnLayout& layout = *state_->get_writer_layout();
+  const ColumnInfo& column = *operation.plan->version_column;
+  ValueView version = get_proposed_version(operation);
+  if (is_null(version) && !changed_cells_.empty())
+    version = changed_cells_[layout.get_index(column)].value_or(ValueView());
+  builder.add_cell(column.id, is_null(version) ? read_latest_cell(operation, column) : version);
+  builder.add_cell(kDeletedColumnId,
+                   make_deletion_flag(layout.get_schema(), convert_to_timestamp(last_write_)));
 }
 
 void Evaluator::record_change(const RowOperation& operation, RowOutcome outcome,
@@ -290,6 +310,8 @@ void Evaluator::record_change(const RowOperation& operation, RowOutcome outcome,
       const auto& cell = changed_cells_[layout.get_index(column)];
       if (cell && is_input_column(column)) builder.add_cell(column.id, *cell);
     }
+  } else if (operation.plan->version_column != nullptr) {
+    add_tombstone_cells(operation, builder);
   }
   const auto [entry, is_new] = changed_rows_.try_emplace(operation.key.key);
   ChangedRow& changed = entry->second;

@@ -1,8 +1,31 @@
 #include "storage/write/row_decision.h"
 
 #include "common/data/key_encoding.h"
+#include "storage/write/version_rules.h"
 
 namespace nyala::storage {
+
+[[gnu::always_inline]] inline void RowDecision::decode_inserted_key(const ColumnLayout& layout,
+                                                                    const RowOperation& operation) {
+  std::string_view key = operation.key.key;
+  const ColumnSpan key_columns = layout.get_key_columns();
+  for (size_t index = 0; index < key_columns.size(); ++index) {
+    const PhysicalType type = key_columns[index]->physical_type;
+    key_values_[index] = decode_key_column(split_key_column(key, type), type, key_bytes_[index]);
+    if ((operation.negative_zero_mask >> index & 1) != 0 && key_values_[index] == ValueView(0.0)) {
+      key_values_[index] = -0.0;
+    }
+    inserted_values_[layout.get_index(*key_columns[index])] = &key_values_[index];
+  }
+}
+
+void RowDecision::make_key_row(const ColumnLayout& layout, const RowOperation& operation,
+                               const ValueView& last_write) {
+  static constexpr ValueView kNull;
+  inserted_values_.assign(layout.get_columns().size(), &kNull);
+  inserted_values_[ColumnLayout::kLastWriteSlot] = &last_write;
+  decode_inserted_key(layout, operation);
+}
 
 RowOutcome RowDecision::decide_absent_row(const ColumnLayout& layout, const RowOperation& operation,
                                           const ValueView& last_write,
@@ -24,16 +47,7 @@ RowOutcome RowDecision::decide_absent_row(const ColumnLayout& layout, const RowO
         source.value_index < 0 ? &source.default_value : &operation.values[source.value_index];
   }
   values[ColumnLayout::kLastWriteSlot] = values[ColumnLayout::kInsertionSlot] = &last_write;
-  std::string_view key = operation.key.key;
-  const ColumnSpan key_columns = layout.get_key_columns();
-  for (size_t index = 0; index < key_columns.size(); ++index) {
-    const PhysicalType type = key_columns[index]->physical_type;
-    key_values_[index] = decode_key_column(split_key_column(key, type), type, key_bytes_[index]);
-    if ((operation.negative_zero_mask >> index & 1) != 0 && key_values_[index] == ValueView(0.0)) {
-      key_values_[index] = -0.0;
-    }
-    values[layout.get_index(*key_columns[index])] = &key_values_[index];
-  }
+  decode_inserted_key(layout, operation);
   const auto is_missing = [=](uint32_t index) { return is_null(*values[index]); };
   if (std::ranges::any_of(plan.required_columns, is_missing)) return RowOutcome::kNullViolation;
   // Validation has limited the operation's values, but not the defaults.
@@ -42,6 +56,18 @@ RowOutcome RowDecision::decide_absent_row(const ColumnLayout& layout, const RowO
     row_bytes += get_counted_bytes(*values[layout.get_index(*column)]);
   }
   return row_bytes > kMaxRowBytes ? RowOutcome::kRowTooLarge : RowOutcome::kInserted;
+}
+
+bool RowDecision::is_outdated(const RowOperation& operation,
+                              const ValueView& stored_version) const {
+  const WritePlan& plan = *operation.plan;
+  const size_t index =
+      std::ranges::find(plan.updates, plan.version_column, &WritePlan::Action::column) -
+      plan.updates.begin();
+  const ValueView version = index < plan.updates.size() ? get_updated_value(operation, index)
+                            : plan.may_insert()         ? ValueView()
+                                                        : get_proposed_version(operation);
+  return is_guard_satisfied(VersionGuard::kGreater, stored_version, version);
 }
 
 bool RowDecision::is_updated_row_too_large(const RowOperation& operation,

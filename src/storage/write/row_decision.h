@@ -39,6 +39,10 @@ class RowDecision {
                                                     const RowOperation& operation,
                                                     ReadCell read_cell);
 
+  /// Sets the inserted values to the key of `operation`, `last_write` and NULLs.
+  void make_key_row(const ColumnLayout& layout, const RowOperation& operation,
+                    const ValueView& last_write);
+
   /// After kInserted: the value of each column of the layout.
   std::span<const ValueView* const> get_inserted_values() const { return inserted_values_; }
   /// After kUpdated: the value of the plan's update number `index`.
@@ -50,7 +54,10 @@ class RowDecision {
  private:
   using CellReader = absl::FunctionRef<ValueView(const ColumnInfo&)>;
 
+  void decode_inserted_key(const ColumnLayout& layout, const RowOperation& operation);
   bool is_updated_row_too_large(const RowOperation& operation, CellReader read_cell) const;
+  /// True if the update or deletion would lower `stored_version`.
+  bool is_outdated(const RowOperation& operation, const ValueView& stored_version) const;
 
   /// By update.
   std::vector<ValueView> computed_values_;
@@ -88,8 +95,6 @@ inline RowOutcome RowDecision::decide_live_row(const ColumnLayout& layout,
         plan.program->compute_row({operation.values, read_stored}, computed_values_.data());
     if (outcome != RowOutcome::kUpdated) return outcome;
   }
-  if (plan.spec.kind == OperationKind::kDelete) return RowOutcome::kDeleted;
-  if (plan.updates.empty() && !plan.spec.is_rewrite) return RowOutcome::kSkipped;
   for (size_t index = 0; index < plan.updates.size(); ++index) {
     const WritePlan::Action& update = plan.updates[index];
     const ColumnInfo& column = *update.column;
@@ -103,6 +108,10 @@ inline RowOutcome RowDecision::decide_live_row(const ColumnLayout& layout,
       return RowOutcome::kNullViolation;
     }
   }
+  if (plan.version_column != nullptr && is_outdated(operation, read_cell(*plan.version_column)))
+    return RowOutcome::kSkipped;
+  if (plan.spec.kind == OperationKind::kDelete) return RowOutcome::kDeleted;
+  if (plan.updates.empty() && !plan.spec.is_rewrite) return RowOutcome::kSkipped;
   if (plan.has_checks) {
     const RowOutcome outcome = plan.program->check_row({operation.values, read_stored});
     if (outcome != RowOutcome::kUpdated) return outcome;

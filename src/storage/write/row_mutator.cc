@@ -1,6 +1,7 @@
 #include "storage/write/row_mutator.h"
 
 #include "storage/write/latest_row.h"
+#include "storage/write/version_rules.h"
 
 namespace nyala::storage {
 namespace {
@@ -47,7 +48,7 @@ Result<void> RowMutator::load_operation_pages(const RowOperation& operation, Loa
     RETURN_IF_ERROR(load_pages(state_, lock_, *block, plan.live_row_columns, mode));
     if (!block->is_deleted(operation.location.row)) return {};
   }
-  if (!plan.may_insert()) return {};
+  if (!plan.may_insert() && (block != nullptr || !plan.is_versioned_deletion())) return {};
   if (block == nullptr) block = find_append_block();
   if (block == nullptr) return {};
   if (block->deferred != nullptr) {
@@ -93,6 +94,14 @@ Result<RowOutcome> RowMutator::apply_operation(RowOperation& operation) {
   RETURN_IF_ERROR(load_operation_pages(operation, LoadMode::kMayBlock));
   const RowLocation location = operation.location;
   if (location && is_row_live(layout_, operation)) return apply_to_live_row(operation);
+  if (operation.plan->version_column != nullptr) {
+    const std::optional<RowOutcome> outcome = decide_by_tombstone(
+        layout_, operation, std::min(state_.decision_time, caller_timestamp_),
+        static_cast<bool>(location),
+        [&](const ColumnInfo& column) { return read_latest_cell(operation, column); });
+    if (outcome == RowOutcome::kDeleted) write_tombstone(operation);
+    if (outcome) return *outcome;
+  }
   const RowOutcome outcome =
       decision_.decide_absent_row(layout_, operation, last_write_, state_.deleted_rows);
   if (outcome == RowOutcome::kNotFound && operation.plan->spec.locks_skipped_row) {
@@ -167,6 +176,25 @@ void RowMutator::finish_row(RowLocation location) {
   state_.context.metrics.deferred_writes.Increment();
 }
 
+void RowMutator::mark_deleted(const RowOperation& operation) {
+  set_cell(operation.location, layout_.get_deleted_column(),
+           make_deletion_flag(layout_.get_schema(), caller_timestamp_));
+  const ValueView version = get_proposed_version(operation);
+  if (is_null(version)) return;
+  set_cell(operation.location, *operation.plan->version_column, version);
+  // A flush finds the rows of a page's delta by this column.
+  set_cell(operation.location, layout_.get_last_write_column(), last_write_);
+}
+
+void RowMutator::write_tombstone(RowOperation& operation) {
+  if (!operation.location) {
+    decision_.make_key_row(layout_, operation, last_write_);
+    operation.location = append_row(operation.key);
+  }
+  mark_deleted(operation);
+  finish_row(operation.location);
+}
+
 RowOutcome RowMutator::apply_to_live_row(const RowOperation& operation) {
   const RowLocation location = operation.location;
   const RowOutcome outcome = decision_.decide_live_row(
@@ -181,7 +209,7 @@ RowOutcome RowMutator::apply_to_live_row(const RowOperation& operation) {
     state_.deleted_rows.add_row(operation.key.hash, convert_to_timestamp(insertion_time),
                                 caller_timestamp_);
     state_.last_deletion_time = timestamp_;
-    set_cell(location, layout_.get_deleted_column(), int64_t{0});
+    mark_deleted(operation);
   } else {
     const std::span<const WritePlan::Action> updates = operation.plan->updates;
     for (size_t index = 0; index < updates.size(); ++index) {

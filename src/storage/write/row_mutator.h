@@ -44,6 +44,9 @@ class RowMutator {
 
   RowOutcome apply_to_live_row(const RowOperation& operation)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
+  void mark_deleted(const RowOperation& operation) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
+  /// For a versioned deletion of a key without a live row.
+  void write_tombstone(RowOperation& operation) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
   void reinsert_row(RowLocation location) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
   RowLocation append_row(const HashedKey& key) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
   /// Returns the last block of the tail if it has room.

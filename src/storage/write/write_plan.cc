@@ -41,6 +41,7 @@ WritePlan::WritePlan(const ColumnLayout& layout, WriteSpec write_spec, bool chec
   }
   if (program != nullptr) add_program(layout);
   add_assignments(layout);
+  if (layout.get_schema().version_column) add_version_column(layout);
   for (const ColumnInfo& column :
        checks_row_size ? layout.get_columns() : std::span<ColumnInfo>()) {
     if (get_max_counted_bytes(column.type) != 0) sized_columns.push_back(&column);
@@ -50,7 +51,7 @@ WritePlan::WritePlan(const ColumnLayout& layout, WriteSpec write_spec, bool chec
   live_row_columns = input_columns;
   live_row_columns.push_back(&layout.get_deleted_column());
   if (spec.locks_skipped_row) live_row_columns.push_back(&layout.get_last_lock_column());
-  if (!updates.empty() || spec.is_rewrite)
+  if (!updates.empty() || spec.is_rewrite || is_versioned_deletion())
     live_row_columns.push_back(&layout.get_last_write_column());
   for (const Action& update : updates) live_row_columns.push_back(update.column);
   for (auto* columns : {&input_columns, &live_row_columns}) {
@@ -94,6 +95,18 @@ void WritePlan::add_assignments(const ColumnLayout& layout) {
     if (may_insert() && assignment.sets_on_insert) {
       insert_sources[layout.get_index(*action.column)].value_index = static_cast<int32_t>(index);
     }
+  }
+}
+
+void WritePlan::add_version_column(const ColumnLayout& layout) {
+  version_column = &get_column(layout, layout.get_schema().version_column);
+  input_columns.push_back(version_column);
+  if (may_insert()) proposed_version = insert_sources[layout.get_index(*version_column)];
+  if (spec.kind != OperationKind::kDelete) return;
+  for (int32_t index = 0; index < std::ssize(spec.assignments); ++index) {
+    const Assignment& assignment = spec.assignments[index];
+    if (assignment.column == version_column->id && assignment.update_action == UpdateAction::kSet)
+      proposed_version.value_index = index;
   }
 }
 

@@ -37,12 +37,18 @@ struct WritePlan {
     return spec.kind == OperationKind::kInsert || spec.kind == OperationKind::kUpsert;
   }
 
+  bool is_versioned_deletion() const {
+    return spec.kind == OperationKind::kDelete && proposed_version.value_index >= 0;
+  }
+
   uint64_t layout_id;
   WriteSpec spec;
   /// For the rows for which size_bound.may_exceed_limit is true.
   bool checks_row_size;
   /// The program has checks.
   bool has_checks = false;
+  /// Null unless the schema has a version column.
+  const ColumnInfo* version_column = nullptr;
   /// Null without a program.
   std::unique_ptr<RowEvaluator> program;
   RowSizeBound size_bound;
@@ -56,6 +62,8 @@ struct WritePlan {
   std::vector<const ColumnInfo*> sized_columns;
   /// For each column of the layout, the value that an insert stores.
   std::vector<InsertSource> insert_sources;
+  /// See get_proposed_version.
+  InsertSource proposed_version;
   /// The indexes in insert_sources of the NOT NULL columns.
   std::vector<uint32_t> required_columns;
   /// The pages that the operation uses on a live row.
@@ -68,6 +76,7 @@ struct WritePlan {
  private:
   void add_program(const ColumnLayout& layout);
   void add_assignments(const ColumnLayout& layout);
+  void add_version_column(const ColumnLayout& layout);
 };
 
 /// Returns true if `guard` holds between an assignment's value and the stored one.

@@ -96,6 +96,14 @@ Timestamp WorkQueue::get_first_unexecuted_time() const {
   return find_min_commit_time(ordered_.empty() ? kMaxTimestamp : ordered_.begin()->first.first);
 }
 
+Timestamp WorkQueue::get_first_decision_time() const {
+  Timestamp time = std::min(get_first_undecided_time(), get_first_unexecuted_time());
+  for (const Work& work : ordered_ | std::views::values) {
+    if (work.prepare_time) time = std::min(time, work.prepare_time);
+  }
+  return time;
+}
+
 bool WorkQueue::has_conflict(const Work& work) const {
   const auto is_excluded_by = [&](const Work& reservation) {
     return excludes_work(reservation, work);

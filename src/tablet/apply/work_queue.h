@@ -31,6 +31,8 @@ struct Work {
   std::optional<Timestamp> applied_catalog_time;
   std::map<TableId, uint32_t> min_write_versions;
   Timestamp min_commit_time;
+  /// Of a committed transaction with several tablets: the timestamp of its dry run.
+  Timestamp prepare_time;
   /// Computed when it is first needed, which a stream of unchecked rows never does.
   mutable std::shared_ptr<const ReadWriteSet> read_write_set;
 
@@ -67,6 +69,8 @@ class WorkQueue {
   bool has_undecided_ddl() const;
   /// Returns the lowest timestamp at which prepared or ordered work can execute, or kMaxTimestamp.
   Timestamp get_first_unexecuted_time() const;
+  /// The same for the timestamps at which such work judges the expiry of tombstones.
+  Timestamp get_first_decision_time() const;
   size_t get_memory_bytes() const { return memory_bytes_; }
 
   /// True if `work` cannot be prepared now: a lock or an older reservation excludes it, other

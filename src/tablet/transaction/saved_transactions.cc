@@ -35,6 +35,7 @@ void visit_fields(auto& codec, MessageOf<Work> auto& value) {
     codec.code_fields(value.locks_all_keys, value.applied_catalog_time, value.min_write_versions);
   if (codec.has_version(4)) codec.code_fields(value.write_outcomes);
   if (codec.has_version(10)) codec.code_fields(value.min_commit_time);
+  if (codec.has_version(11)) codec.code_fields(value.prepare_time);
 }
 void visit_fields(auto& codec, MessageOf<TransactionRecord> auto& value) {
   codec.code_fields(value.sequence, value.attempt_time, value.expiry_time, value.last_index,

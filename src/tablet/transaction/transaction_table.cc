@@ -435,6 +435,7 @@ Result<void> TransactionTable::commit_work(const Step& step) {
     return {};
   }
   if (work.body.removes_tablet) close_tablet(commit_time);
+  work.prepare_time = prepare_time;
   queue_.add_committed_work(commit_time, std::move(work));
   max_commit_time_ = std::max(max_commit_time_, commit_time);
   record.reply = {.state = kCommitted, .timestamp = commit_time};
@@ -508,7 +509,12 @@ Result<bool> TransactionTable::execute_chunk(const ExecutionContext& context,
                        work.body.load_groups(context.staging, work.body.next_chunk_index));
       marks_.record_commit(groups.get_view());
     }
-    ASSIGN_OR_RETURN(const bool is_done, work.body.execute_chunk(context, timestamp, record.reply));
+    // A tombstone that has expired since the vote must not change the outcomes.
+    const bool uses_prepare_time = work.prepare_time && context.schema.version_column;
+    if (uses_prepare_time) context.store.set_decision_time(work.prepare_time);
+    const Result<bool> executed = work.body.execute_chunk(context, timestamp, record.reply);
+    if (uses_prepare_time) context.store.set_decision_time(kMaxTimestamp);
+    ASSIGN_OR_RETURN(const bool is_done, executed);
     if (!is_done || !work.body.is_executed()) return is_done;
   }
   const Work executed_work = queue_.take_executable_work();

@@ -138,6 +138,11 @@ std::string make_table_options(const pb::TableDefinition& table, const Schema& s
   if (table.history_window_ms() != kDefaultHistoryWindowMs) {
     options += ", " + make_history_option(table.history_window_ms());
   }
+  if (schema.version_column) {
+    options += fmt::format(", version_column = {}, tombstone_retention = '{} ms'",
+                           quote_sql_literal(schema.find_column(schema.version_column)->name),
+                           schema.tombstone_retention.count());
+  }
   return options;
 }
 

@@ -192,6 +192,8 @@ void record_created_table(Relation relation, const TableOptions& options,
       column.default_value = find_constant_default(relation, column).value_or(Value());
     }
   }
+  if (schema.version_column && options.tombstone_retention_ms != 0)
+    schema.tombstone_retention = std::chrono::milliseconds(options.tombstone_retention_ms);
   // The masters have accepted a replayed table, which can have placeholders for dropped columns.
   if (!is_catalog_worker()) get_or_throw(validate_schema(schema));
   // Without a primary key, hash_columns waits for ADD PRIMARY KEY, as in the output of pg_dump.

@@ -36,7 +36,7 @@ uint32_t parse_count(DefElem* option, uint32_t max_count) {
   return count;
 }
 
-uint64_t parse_history_window_ms(DefElem* option) {
+uint64_t parse_duration_ms(DefElem* option) {
   const Interval* interval = pg_call([&] {
     return DatumGetIntervalP(DirectFunctionCall3(interval_in, CStringGetDatum(defGetString(option)),
                                                  ObjectIdGetDatum(InvalidOid), Int32GetDatum(-1)));
@@ -108,16 +108,19 @@ TableOptions parse_table_options(List* options) {
     } else if (name == "replication_factor") {
       parsed.replication_factor = parse_count(option, kMaxReplicationFactor);
     } else if (name == "history_window") {
-      parsed.history_window_ms = parse_history_window_ms(option);
+      parsed.history_window_ms = parse_duration_ms(option);
     } else if (name == "range_column") {
       parsed.range_column = pg_call([&] { return defGetString(option); });
     } else if (name == "ranges") {
       parsed.ranges = pg_call([&] { return defGetString(option); });
-    } else if (!is_heap_option(option)) {
+    } else if (name == "tombstone_retention") {
+      parsed.tombstone_retention_ms = parse_duration_ms(option);
+    } else if (name != "version_column" && !is_heap_option(option)) {
       throw_unsupported(
           fmt::format("table option \"{}\" is not supported by Nyala", option->defname),
-          "The options are tablets, hash_columns, replication_factor, history_window, range_column "
-          "and ranges.");
+          "The options are tablets, hash_columns, replication_factor, history_window, "
+          "range_column, "
+          "ranges, version_column and tombstone_retention.");
     }
   }
   return parsed;

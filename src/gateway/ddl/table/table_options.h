@@ -20,6 +20,8 @@ struct TableOptions {
   /// See range_partitions.h.
   std::optional<std::string> range_column;
   std::optional<std::string> ranges;
+  /// define_version_column reads the option version_column.
+  uint64_t tombstone_retention_ms = 0;
   /// pb::CreateTable::is_rewrite, which no WITH clause sets.
   bool is_rewrite = false;
 };

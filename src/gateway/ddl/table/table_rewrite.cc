@@ -20,6 +20,7 @@
 #include "gateway/ddl/table/table_options.h"
 #include "gateway/ddl/table/table_query.h"
 #include "gateway/ddl/table/table_statements.h"
+#include "gateway/ddl/table/tombstone_copy.h"
 #include "gateway/postgres/sql_execution.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -212,18 +213,22 @@ void rewrite_table(Oid relation_id, List* commands,
   TableOptions options;
   std::vector<KeyRange> ranges;
   std::optional<SavedRows> rows;
+  TableHandle old_table;
   if (!is_catalog_worker()) {
     options = fetch_table_options(relation_id);
     if (get_range_attribute(relation_id) != InvalidAttrNumber) ranges = fetch_ranges(relation_id);
     rows = save_table_rows(relation_id);
     const OpenRelation table(relation_id, NoLock);
     conversions = pg_call([&] { return list_column_conversions(table.get_relation(), commands); });
+    old_table = open_table_for_scan(table.get_relation());
+    check_tombstones_are_stored(table.get_relation());
   }
   change_definition();
   pg_call([] { CommandCounterIncrement(); });
   const OpenRelation table(relation_id, NoLock);
   check_table_definition(table.get_relation());
   replace_cluster_table(table.get_relation(), std::move(options), ranges);
+  if (old_table) copy_tombstones(old_table, table.get_relation(), conversions);
   if (rows) load_rows(table.get_relation(), *rows, conversions);
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "client/tombstones.h"
 #include "common/data/key_encoding.h"
 #include "exec/expression/row_evaluator.h"
 #include "exec/expression_builder.h"
@@ -68,6 +69,19 @@ std::optional<Value> add_values(Type type, const Value& stored, const ValueView&
   return is_wide ? Value(sum) : Value(static_cast<int64_t>(sum));
 }
 
+/// Returns NULL if the table has no version column.
+ValueView get_version(const Schema& schema, const Row& row) {
+  return schema.version_column ? view_value(row[get_column_index(schema, schema.version_column)])
+                               : ValueView();
+}
+
+void delete_row(const Schema& schema, PendingRow& pending) {
+  if (const ValueView version = pending.row ? get_version(schema, *pending.row) : ValueView();
+      !is_null(version))
+    pending.tombstone_version = std::get<int64_t>(version);
+  pending.row.reset();
+}
+
 Row make_default_row(const Schema& schema) {
   Row row;
   row.reserve(schema.columns.size());
@@ -91,6 +105,13 @@ Row make_inserted_row(const Schema& schema, const WriteBatch& batch, size_t batc
 
 /// New values by the index of their column.
 using RowChanges = std::vector<std::pair<size_t, Value>>;
+
+bool lowers_version(const Schema& schema, const Row& row, const RowChanges& changes) {
+  return schema.version_column && std::ranges::any_of(changes, [&](const auto& change) {
+           return schema.columns[change.first].id == schema.version_column &&
+                  change.second < row[change.first];
+         });
+}
 
 RowEvaluator& get_evaluator(std::string_view encoded_program) {
   std::optional<RowEvaluator>& evaluator =
@@ -123,6 +144,7 @@ RowOutcome run_program(const Schema& schema, const WriteBatch& batch, size_t bat
     changes.emplace_back(column_index, copy_value(results[index]));
   }
   if (outcome == RowOutcome::kUpdated) {
+    if (!failure && lowers_version(schema, row, changes)) failure = RowOutcome::kSkipped;
     outcome = failure ? *failure : evaluator.check_row({values.data(), read_stored});
   }
   if (cause != nullptr) *cause = evaluator.take_error();
@@ -150,6 +172,7 @@ RowOutcome update_row(const Schema& schema, const WriteBatch& batch, size_t batc
       changes.emplace_back(index, std::move(sum).value_or(Value{}));
     }
   }
+  if (!failure && lowers_version(schema, row, changes)) failure = RowOutcome::kSkipped;
   const RowOutcome outcome = batch.spec.program.empty() ? failure.value_or(RowOutcome::kUpdated)
                                                         : run_program(schema, batch, batch_row, row,
                                                                       failure, changes, cause);
@@ -228,6 +251,27 @@ Timestamp read_stored_rows(const TableHandle& table, const Schema& schema, RowRe
   return result.timestamp;
 }
 
+/// Adds the tombstones of those `keys` that are not in `rows`.
+void read_tombstones(const TableHandle& table, std::vector<std::string> keys, Timestamp timestamp,
+                     PendingRows& rows) {
+  std::erase_if(keys, [&](const std::string& key) { return rows.contains(key); });
+  if (keys.empty() || !timestamp) return;
+  const Schema& schema = table->schema;
+  ScanPlan plan = get_or_throw(make_projection_plan(schema, list_tombstone_columns(schema)));
+  plan.keys = std::move(keys);
+  const Result<ScanResult> result = get_backend_client().collect_rows(
+      table, std::move(plan), {.snapshot = Snapshot{timestamp}, .changes = kAllTombstones});
+  if (!result) throw_error(explain_replaced_table(table, timestamp, result.error()));
+  const size_t key_column_count = schema.key_columns.size();
+  for (const ColumnBatch& batch : result->batches) {
+    for (size_t row = 0; row < batch.row_count; ++row) {
+      std::string key;
+      append_row_key(key, batch, key_column_count, row);
+      rows[key].tombstone_version = batch.columns[key_column_count].get_int64(row);
+    }
+  }
+}
+
 /// The buffered operations on one row that remain to be applied.
 struct RowHistory {
   std::string key;
@@ -283,11 +327,15 @@ void apply_buffered_operation(const Schema& schema, OperationIndex operation, Pe
   const bool is_required_delete = is_required && chunk.kind == OperationKind::kDelete;
   // If another client's write keeps these from applying, the commit fails. Until then they do
   // apply.
-  if (is_insert || is_required_delete) pending.row.reset();
+  if (is_required_delete) delete_row(schema, pending);
+  if (is_insert) {
+    pending.row.reset();
+    pending.tombstone_version.reset();
+  }
   const RowOutcome outcome = is_required_delete
                                  ? RowOutcome::kDeleted
                                  : apply_operation(schema, *buffer.load_batch(chunk),
-                                                   operation - chunk.first_operation, pending.row);
+                                                   operation - chunk.first_operation, pending);
   if (is_applied(outcome)) pending.last_operation = operation;
   pending.has_conflict |= is_required && !is_applied(outcome);
   pending.is_determined |= is_required && (is_insert || is_required_delete);
@@ -333,19 +381,36 @@ Timestamp apply_histories(const std::shared_ptr<const Schema>& shared_schema,
 }  // namespace
 
 RowOutcome apply_operation(const Schema& schema, const WriteBatch& batch, size_t batch_row,
-                           std::optional<Row>& row, std::optional<Error>* cause) {
+                           PendingRow& pending, std::optional<Error>* cause) {
+  std::optional<Row>& row = pending.row;
   const OperationKind kind = batch.spec.kind;
   if (!row) {
+    if (kind == OperationKind::kDelete && schema.version_column &&
+        std::ranges::equal(batch.spec.assignments, std::array{Assignment{schema.version_column}})) {
+      // Only copy_tombstones buffers such a deletion, as the first operation of its key.
+      pending.tombstone_version = batch.rows.columns.back().get_int64(batch_row);
+      return RowOutcome::kDeleted;
+    }
     if (kind == OperationKind::kUpdate || kind == OperationKind::kDelete)
       return RowOutcome::kNotFound;
-    row = make_inserted_row(schema, batch, batch_row);
+    Row inserted_row = make_inserted_row(schema, batch, batch_row);
+    if (is_outdated_version(schema, pending, get_version(schema, inserted_row)))
+      return RowOutcome::kSkipped;
+    row = std::move(inserted_row);
     return RowOutcome::kInserted;
   }
   if (kind == OperationKind::kInsert) return RowOutcome::kDuplicateKey;
   const RowOutcome outcome = update_row(schema, batch, batch_row, *row, cause);
   if (kind != OperationKind::kDelete || outcome != RowOutcome::kUpdated) return outcome;
-  row.reset();
+  delete_row(schema, pending);
   return RowOutcome::kDeleted;
+}
+
+bool is_outdated_version(const Schema& schema, const PendingRow& pending,
+                         const ValueView& version) {
+  if (is_null(version)) return false;
+  return pending.row ? version < get_version(schema, *pending.row)
+                     : std::get<int64_t>(version) <= pending.tombstone_version;
 }
 
 std::vector<ColumnId> list_input_columns(const WriteSpec& spec) {
@@ -387,6 +452,9 @@ PendingRows read_pending_rows(Relation relation, RowRequest request, Timestamp* 
     const MarkAction action = request.deferred_mark;
     const bool reveals_values = request.reveals_values;
     auto marked_keys = action != MarkAction::kNone ? keys : std::vector<std::string>();
+    auto versioned_keys = schema.version_column ? keys : std::vector<std::string>();
+    if (schema.version_column && !std::ranges::contains(request.columns, schema.version_column))
+      request.columns.push_back(schema.version_column);
     timestamp = read_stored_rows(table, schema, std::move(request), rows);
     const auto absent_keys = std::ranges::stable_partition(
         marked_keys, [&](const std::string& key) { return rows.contains(key); });
@@ -395,6 +463,7 @@ PendingRows read_pending_rows(Relation relation, RowRequest request, Timestamp* 
                       action, RowOutcome::kSkipped, reveals_values ? timestamp : Timestamp());
     marks.defer_marks(RelationGetRelid(relation), table, absent_keys, action, RowOutcome::kNotFound,
                       {});
+    read_tombstones(table, std::move(versioned_keys), timestamp, rows);
   }
   timestamp = apply_histories({local, &schema}, histories, accepts_stale_rows,
                               timestamp ? timestamp : kMaxTimestamp, rows);

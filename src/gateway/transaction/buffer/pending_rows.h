@@ -16,7 +16,10 @@ namespace nyala {
 /// Applies one row of `batch` to `row` as a tablet would, without regard to unchanged_since.
 /// `cause` receives the error of a failed program.
 RowOutcome apply_operation(const Schema& schema, const WriteBatch& batch, size_t batch_row,
-                           std::optional<Row>& row, std::optional<Error>* cause = nullptr);
+                           PendingRow& pending, std::optional<Error>* cause = nullptr);
+
+/// True if the table has a version column, and skips a write that gives `pending` this `version`.
+bool is_outdated_version(const Schema& schema, const PendingRow& pending, const ValueView& version);
 
 /// Returns the stored columns on which the outcome of an operation can depend.
 std::vector<ColumnId> list_input_columns(const WriteSpec& spec);

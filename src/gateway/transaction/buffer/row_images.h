@@ -26,6 +26,8 @@ struct PendingRow {
   bool is_determined = false;
   /// An operation that was reported as applied would not apply to the stored row as it is now.
   bool has_conflict = false;
+  /// If `row` is absent: the version that an insert must exceed. See Schema::version_column.
+  std::optional<int64_t> tombstone_version;
 };
 
 struct RowImage {

@@ -27,6 +27,8 @@ struct ChunkOptions {
   OutcomeSet allowed_outcomes = kSuccessfulOutcomes;
   /// An existing row is a constraint violation. For other inserts it is a concurrency conflict.
   bool is_plain_insert : 1 = false;
+  /// The upserts stand for a plain insert into a table with a version column, and need no read.
+  bool is_replacing_insert : 1 = false;
   /// The outcomes were computed from a read, so only a concurrent write can cause another.
   bool is_predicted : 1 = false;
   /// Those outcomes depend on stored values, which no check covers.

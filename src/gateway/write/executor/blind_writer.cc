@@ -76,17 +76,27 @@ BlindWriter::BlindWriter(const WritePlan& plan, StatementWrites& writes, EState*
   });
   spec.locks_skipped_row = spec.kind == OperationKind::kUpsert && has_version_guard_;
   values_.resize(writes.get_schema().key_columns.size() + sources_.size());
-  builder_.emplace(writes.get_schema(), std::move(spec),
-                   ChunkOptions{.is_plain_insert = plan.command == WriteCommand::kInsert});
+  ChunkOptions options{.is_plain_insert = plan.command == WriteCommand::kInsert};
+  if (writes.get_schema().version_column) {
+    has_version_guard_ = true;
+    if (options.is_plain_insert) {
+      options = {.is_replacing_insert = true};
+      spec.kind = OperationKind::kUpsert;
+      for (Assignment& assignment : spec.assignments) assignment.update_action = UpdateAction::kSet;
+    }
+  }
+  builder_.emplace(writes.get_schema(), std::move(spec), options);
 }
 
 void BlindWriter::add_inserted_columns(const WritePlan& plan, WriteSpec& spec) {
   const Schema& schema = writes_.get_schema();
   const TableHandle& table = writes_.get_table();
+  const bool replaces_rows = schema.version_column && plan.command == WriteCommand::kInsert;
   for (const ColumnSchema& column : schema.columns) {
     if (schema.is_key_column(column.id)) continue;
     // A column without a value is NULL, and need not be sent if that is also the table's default.
-    if (!list_member_int(plan.source_attributes, get_attribute_number(column.id))) {
+    if (!replaces_rows &&
+        !list_member_int(plan.source_attributes, get_attribute_number(column.id))) {
       const ColumnSchema* stored =
           table == nullptr ? nullptr : table->schema.find_column(column.id);
       if (stored != nullptr && is_null(stored->default_value)) continue;

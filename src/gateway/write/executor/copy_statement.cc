@@ -1,6 +1,7 @@
 #include "gateway/write/executor/copy_statement.h"
 
 #include "gateway/catalog/partition_views.h"
+#include "gateway/catalog/version_column.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/statement/materialized_views.h"
 #include "gateway/sequence/sequence_functions.h"
@@ -44,9 +45,10 @@ void convert_to_query(CopyStmt* statement, Relation relation) {
 }
 
 /// Applies the checks of PostgreSQL's DoCopy, and adds the relation to `parse_state`. A valid
-/// `role_id` replaces the current role in the checks of the relation.
-void check_copy_privileges(const CopyStmt* statement, Relation relation, ParseState* parse_state,
-                           Oid role_id) {
+/// `role_id` replaces the current role in the checks of `relation`, which is `table` or its
+/// partition.
+void check_copy_privileges(const CopyStmt* statement, Relation table, Relation relation,
+                           ParseState* parse_state, Oid role_id) {
   PreventCommandIfReadOnly("COPY FROM");
   const Oid required_role =
       statement->is_program ? ROLE_PG_EXECUTE_SERVER_PROGRAM : ROLE_PG_READ_SERVER_FILES;
@@ -65,6 +67,7 @@ void check_copy_privileges(const CopyStmt* statement, Relation relation, ParseSt
     permissions->insertedCols =
         bms_add_member(permissions->insertedCols, attribute - FirstLowInvalidHeapAttributeNumber);
   }
+  check_replacing_insert(table, parse_state->p_rteperminfos);
   ExecCheckPermissions(parse_state->p_rtable, lappend(NIL, permissions), true);
   if (check_enable_rls(RelationGetRelid(relation), role_id, false) == RLS_ENABLED) {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
@@ -162,8 +165,8 @@ uint64_t copy_into_table(const CopyStmt* statement, Relation relation, Relation 
   ParseState* parse_state = make_parsestate(nullptr);
   parse_state->p_sourcetext = query_string;
   if (partition != nullptr)
-    check_copy_privileges(statement, partition, make_parsestate(nullptr), InvalidOid);
-  check_copy_privileges(statement, relation, parse_state,
+    check_copy_privileges(statement, relation, partition, make_parsestate(nullptr), InvalidOid);
+  check_copy_privileges(statement, relation, relation, parse_state,
                         partition != nullptr ? partition->rd_rel->relowner : InvalidOid);
 
   EState* executor = CreateExecutorState();

@@ -218,14 +218,22 @@ EvaluatedWriter::RowAction EvaluatedWriter::evaluate_row(const QueuedRow& queued
     return RowAction::kSkip;
   }
   source_.load_row(ExecStoreMinimalTuple(queued.tuple, source_slot_, false));
-  if (!pending.row) return RowAction::kWrite;
+  const auto is_outdated = [&](const TupleTableSlot* row) {
+    return schema_.version_column &&
+           is_outdated_version(schema_, pending,
+                               get_slot_value(row, *schema_.find_column(schema_.version_column)));
+  };
+  // The version of a key never decreases, so a tombstone needs no check.
+  if (!pending.row)
+    return is_outdated(source_.get_proposed_row()) ? RowAction::kIgnore : RowAction::kWrite;
   load_old_row(*pending.row);
   context_->ecxt_scantuple = old_row_;
   if (!ExecQual(condition_, context_)) return RowAction::kSkip;
   if (!has_assumed_values()) return RowAction::kConflict;
   if (is_deletion(queued)) return RowAction::kWrite;
   compute_new_row(clauses_[queued.clause_index]);
-  return has_changed_key() ? RowAction::kMove : RowAction::kWrite;
+  if (has_changed_key()) return RowAction::kMove;
+  return is_outdated(new_row_) ? RowAction::kSkip : RowAction::kWrite;
 }
 
 BatchBuilder& EvaluatedWriter::get_builder(ClauseState& clause, OperationKind kind) {
@@ -265,6 +273,11 @@ void EvaluatedWriter::append_operation(const QueuedRow& queued, OperationKind ki
 }
 
 void EvaluatedWriter::move_row(const QueuedRow& queued) {
+  // A tombstone of the new key would discard the row.
+  if (schema_.version_column) {
+    throw_unsupported("the key of a table with a version column cannot be updated",
+                      "Delete the row, and insert another.");
+  }
   append_operation(queued, OperationKind::kDelete);
   deferred_inserts_->add_row(new_row_);
   ++moved_row_count_;
@@ -279,6 +292,10 @@ void EvaluatedWriter::move_row(const QueuedRow& queued) {
 }
 
 void EvaluatedWriter::insert_unmatched_row(const QueuedRow& queued) {
+  if (schema_.version_column && plan_.returning != NIL) {
+    throw_unsupported("MERGE with RETURNING cannot insert into a table with a version column",
+                      "Use INSERT ... ON CONFLICT.");
+  }
   pg_call([&] {
     source_.load_row(ExecStoreMinimalTuple(queued.tuple, source_slot_, false));
     compute_new_row(clauses_[queued.clause_index]);

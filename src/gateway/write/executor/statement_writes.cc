@@ -30,24 +30,26 @@ OutcomeSet get_applied_outcomes(OperationKind kind) {
 }
 
 OutcomeSet get_skipped_outcomes(OperationKind kind) {
-  if (kind == OperationKind::kInsert) return {RowOutcome::kDuplicateKey};
+  if (kind == OperationKind::kInsert) return {RowOutcome::kDuplicateKey, RowOutcome::kSkipped};
   return {RowOutcome::kSkipped, RowOutcome::kNotFound};
 }
 
 /// True if the outcome for an existing row can depend on its values, other than by an overflow.
-bool has_condition(const WriteSpec& spec) {
-  const auto is_guard = [](const Assignment& assignment) {
-    return assignment.guard != VersionGuard::kNone;
+bool has_condition(const Schema& schema, const WriteSpec& spec) {
+  const auto is_guard = [&](const Assignment& assignment) {
+    return assignment.guard != VersionGuard::kNone || assignment.column == schema.version_column;
   };
   if (std::ranges::any_of(spec.assignments, is_guard)) return true;
   if (spec.program.empty()) return false;
   const auto program = get_or_throw(decode_row_program(spec.program));
-  return !program->conditions.empty() || !program->checks.empty();
+  return !program->conditions.empty() || !program->checks.empty() ||
+         std::ranges::contains(program->assignments, schema.version_column,
+                               &ComputedColumn::column);
 }
 
 /// Also true if a stored value can be a divisor of zero, which a success then rules out.
-bool depends_on_values(const WriteSpec& spec) {
-  return has_condition(spec) ||
+bool depends_on_values(const Schema& schema, const WriteSpec& spec) {
+  return has_condition(schema, spec) ||
          (!spec.program.empty() &&
           std::ranges::contains(get_or_throw(decode_row_program(spec.program))->possible_failures,
                                 RowOutcome::kDivisionByZero));
@@ -221,7 +223,8 @@ void StatementWrites::validate_rows(WriteBatch& batch) {
 bool StatementWrites::is_prediction_needed(const WriteBatch& batch) const {
   const WriteSpec& spec = batch.spec;
   if (!is_immediate_ && !spec.program.empty()) return !is_always_applied(get_schema(), batch);
-  return !is_immediate_ && (spec.kind != OperationKind::kUpsert || has_condition(spec));
+  return !is_immediate_ &&
+         (spec.kind != OperationKind::kUpsert || has_condition(get_schema(), spec));
 }
 
 void StatementWrites::check_distinct_keys(std::span<const std::string> keys) {
@@ -264,16 +267,17 @@ std::vector<bool> StatementWrites::predict_outcomes(BatchBuilder& builder, bool 
                                               : has_distinct_blind_keys_ &&
                                                     &own_operations_ == &unshared_operations_ &&
                                                     !has_nested_operations();
-  RowRequest request{.keys = encode_keys(batch.rows, get_schema().key_columns.size()),
-                     .columns = list_input_columns(batch.spec),
-                     .operation_limit = skips_own_operations
-                                            ? first_operation_
-                                            : get_transaction().get_writes().get_operation_count(),
-                     .expects_absence = is_insert,
-                     .accepts_stale_rows = reveals_values == depends_on_values(batch.spec),
-                     .check_subtransaction_id = origin_.subtransaction_id,
-                     .reveals_values = reveals_values,
-                     .skips_existing_rows = is_insert && !builder.options.is_plain_insert};
+  RowRequest request{
+      .keys = encode_keys(batch.rows, get_schema().key_columns.size()),
+      .columns = list_input_columns(batch.spec),
+      .operation_limit = skips_own_operations
+                             ? first_operation_
+                             : get_transaction().get_writes().get_operation_count(),
+      .expects_absence = is_insert,
+      .accepts_stale_rows = reveals_values == depends_on_values(get_schema(), batch.spec),
+      .check_subtransaction_id = origin_.subtransaction_id,
+      .reveals_values = reveals_values,
+      .skips_existing_rows = is_insert && !builder.options.is_plain_insert};
   if (builder.options.is_plain_insert && has_distinct_keys) check_distinct_keys(request.keys);
   Timestamp& read_timestamp = builder.options.read_timestamp;
   auto pending_rows = read_rows_for_write(relation_, std::move(request), read_timestamp);
@@ -285,8 +289,7 @@ std::vector<bool> StatementWrites::predict_outcomes(BatchBuilder& builder, bool 
     key.clear();
     append_row_key(key, batch.rows, get_schema().key_columns.size(), row);
     std::optional<Error> cause;
-    const RowOutcome outcome =
-        apply_operation(get_schema(), batch, row, pending_rows[key].row, &cause);
+    const RowOutcome outcome = apply_operation(get_schema(), batch, row, pending_rows[key], &cause);
     // In an attempt, the check of the skipped row fails, and reserves the keys for the next.
     if (outcome == RowOutcome::kNotFound && requires_scanned_rows() &&
         !get_transaction().is_retriable()) {
@@ -410,7 +413,8 @@ void StatementWrites::buffer_blind_rows(BatchBuilder& builder, bool can_defer) {
     // Generated keys are new. With both outcomes allowed, the tablets need not check or lock them.
     full.options.allowed_outcomes = {RowOutcome::kInserted, RowOutcome::kDuplicateKey};
   } else {
-    needs_prediction = full.options.is_predicted || is_prediction_needed(full.batch);
+    needs_prediction = full.options.is_predicted ||
+                       (!full.options.is_replacing_insert && is_prediction_needed(full.batch));
   }
   if (can_defer && full.batch.rows.row_count > 0 && own_operations_.operation_count == 0) {
     if (const std::optional<uint64_t> row_count = defer_statement(*this, full, needs_prediction)) {
@@ -425,10 +429,10 @@ void StatementWrites::buffer_blind_rows(BatchBuilder& builder, bool can_defer) {
 std::vector<bool> StatementWrites::buffer_validated_rows(BatchBuilder rows, bool needs_prediction) {
   std::vector<bool> is_row_applied(rows.batch.rows.row_count, true);
   if (needs_prediction) {
-    is_row_applied = predict_outcomes(rows, depends_on_values(rows.batch.spec));
+    is_row_applied = predict_outcomes(rows, depends_on_values(get_schema(), rows.batch.spec));
     remove_skipped_rows(rows.batch, is_row_applied);
     rows.options.is_predicted = true;
-    rows.options.has_condition = has_condition(rows.batch.spec);
+    rows.options.has_condition = has_condition(get_schema(), rows.batch.spec);
     if (is_atomic_commit_enabled()) {
       rows.options.allowed_outcomes = get_applied_outcomes(rows.batch.spec.kind);
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "gateway/catalog/version_column.h"
 #include "gateway/postgres/column_types.h"
 #include "gateway/write/executor/row_constraints.h"
 #include "gateway/write/executor/speculative_evaluation.h"
@@ -105,7 +106,7 @@ bool is_returning_known(const WritePlan& plan, Relation relation, List* key_attr
   if (plan.returning == NIL) return true;
   auto* returning = reinterpret_cast<Node*>(plan.returning);
   if (plan.command != WriteCommand::kUpsert || plan.conditions != NIL ||
-      uses_old_row(returning, nullptr))
+      uses_old_row(returning, nullptr) || has_version_column(relation))
     return false;
   Bitmapset* unknown_attributes = find_used_attributes(returning, kTargetVarno, relation);
   foreach_int(attribute, key_attributes) {

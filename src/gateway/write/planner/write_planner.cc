@@ -3,6 +3,7 @@
 #include "gateway/catalog/function_privileges.h"
 #include "gateway/catalog/partition_views.h"
 #include "gateway/catalog/relation_table.h"
+#include "gateway/catalog/version_column.h"
 #include "gateway/ddl/statement/materialized_views.h"
 #include "gateway/postgres/default_arguments.h"
 #include "gateway/postgres/error_bridge.h"
@@ -254,6 +255,8 @@ PlannedStmt* plan_parts(const PlannerCall& call, const List* parts, NextPlanner 
     part->partition_checks = extract_partition_checks(part->query);
     check_write_statement(part->query);
     check_writable_relation(part->relation);
+    if (part->query->commandType == CMD_INSERT && part->query->onConflict == nullptr)
+      check_replacing_insert(part->relation, part->query->rteperminfos);
     convert_values_to_arrays(part->query, call.parameters);
     evaluated_nodes = list_concat(evaluated_nodes, list_checks(part->relation));
   }

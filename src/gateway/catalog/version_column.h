@@ -1,0 +1,21 @@
+// The table option version_column. See docs/guide/version-columns.md.
+#pragma once
+
+#include "common/data/schema.h"
+#include "gateway/postgres.h"
+
+namespace nyala {
+
+/// Sets Schema::version_column from the relation's option, which waits for a primary key, as in the
+/// output of pg_dump. Throws if the option names no suitable column. Requires C++ mode.
+void define_version_column(Relation relation, Schema& schema);
+
+/// Requires PostgreSQL mode.
+bool has_version_column(Relation relation);
+
+/// With a version column, COPY and INSERT without ON CONFLICT replace rows. This adds the UPDATE
+/// privilege to those RTEPermissionInfo nodes of such a statement that require INSERT, and rejects
+/// row security. Requires PostgreSQL mode.
+void check_replacing_insert(Relation relation, List* permissions);
+
+}  // namespace nyala

@@ -1,0 +1,207 @@
+"""The table option version_column."""
+
+import random
+
+import pytest
+from cluster_control import wait_until
+from sql.client_programs import run_program
+from sql.statements import execute_statements, try_statement
+
+COLUMNS = "id int PRIMARY KEY, version bigint NOT NULL, note text"
+SET_ALL = "SET version = excluded.version, note = excluded.note"
+READ_ROWS = "SELECT id, version, note FROM t ORDER BY id"
+# Each gives the key {0} the version {1} and the note {2}.
+UPSERTS = [
+    "INSERT INTO t VALUES ({0}, {1}, '{2}') ON CONFLICT (id) DO UPDATE " + SET_ALL,
+    "INSERT INTO t VALUES ({0}, {1}, '{2}') ON CONFLICT (id) DO UPDATE "
+    + SET_ALL
+    + " RETURNING id",
+    "MERGE INTO t USING (VALUES ({0})) s (id) ON t.id = s.id"
+    " WHEN MATCHED THEN UPDATE SET version = {1}, note = '{2}'"
+    " WHEN NOT MATCHED THEN INSERT VALUES ({0}, {1}, '{2}')",
+]
+UPDATES = [
+    "UPDATE t SET version = {1}, note = '{2}' WHERE id = {0}",
+    "UPDATE t SET version = version * 0 + {1}, note = '{2}' WHERE id = {0}",
+    "UPDATE t SET version = {1}, note = '{2}' WHERE id = {0} RETURNING old.note",
+]
+PLAIN_INSERT = "INSERT INTO t VALUES ({0}, {1}, '{2}')"
+INSERT_OR_SKIP = PLAIN_INSERT + " ON CONFLICT DO NOTHING"
+DELETES = ["DELETE FROM t WHERE id = {0}", "DELETE FROM t WHERE id = {0} RETURNING note"]
+
+
+def create_table(session, options=""):
+    session.execute(
+        f"CREATE TABLE t ({COLUMNS}) WITH (tablets = 2, version_column = version {options})"
+    )
+
+
+def apply_to_model(model, statement, key, version, note):
+    """Returns whether the row changes. `model` maps a key to its version, and its note or None."""
+    stored_version, stored_note = model.get(key, (-1, None))
+    if statement in DELETES:
+        is_applied, version, note = stored_note is not None, stored_version, None
+    elif stored_note is None:
+        is_applied = statement not in UPDATES and version > stored_version
+    else:
+        is_applied = statement != INSERT_OR_SKIP and version >= stored_version
+    if is_applied:
+        model[key] = version, note
+    return is_applied
+
+
+@pytest.mark.parametrize(
+    "begin",
+    [
+        None,
+        "BEGIN",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ",
+        "SET nyala.atomic_commit = off; BEGIN",
+    ],
+)
+def test_random_statements_match_a_model(session, begin):
+    create_table(session)
+    generator = random.Random(str(begin))
+    model = {}
+
+    def check_rows():
+        assert try_statement(session, READ_ROWS) == [
+            (key, *row) for key, row in sorted(model.items()) if row[1] is not None
+        ]
+
+    for round_index in range(40):
+        if begin:
+            session.execute(begin)
+        for index in range(6):
+            template = generator.choice(
+                [*UPSERTS, *UPDATES, *DELETES, PLAIN_INSERT, INSERT_OR_SKIP]
+            )
+            event = generator.randrange(3), round_index + generator.randrange(4), str(index)
+            row_count = session.execute(template.format(*event)).rowcount
+            is_applied = apply_to_model(model, template, *event)
+            is_counted = is_applied or (template == PLAIN_INSERT and begin is not None)
+            assert row_count == is_counted, template.format(*event)
+            if generator.random() < 0.3:
+                check_rows()
+        if begin:
+            session.execute("COMMIT")
+        check_rows()
+
+
+@pytest.mark.parametrize("is_autocommit", [True, False])
+def test_copy_keeps_the_highest_version_of_each_key(open_session, is_autocommit):
+    session = open_session(autocommit=is_autocommit)
+    create_table(session)
+    session.commit()
+    execute_statements(
+        session,
+        "INSERT INTO t VALUES (1, 5, 'old'), (2, 5, 'old'), (3, 5, 'old'), (4, 5, 'old')",
+        "DELETE FROM t WHERE id IN (3, 4)",
+    )
+    with session.cursor().copy("COPY t FROM STDIN") as copy:
+        for row in [(1, 7, "new"), (1, 6, "late"), (2, 4, "late"), (3, 5, "late"), (4, 6, "new")]:
+            copy.write_row(row)
+    expected = [(1, 7, "new"), (2, 5, "old"), (4, 6, "new")]
+    assert try_statement(session, READ_ROWS) == expected
+    session.commit()
+    assert try_statement(session, READ_ROWS) == expected
+
+
+def test_a_plain_insert_replaces_the_whole_row(session):
+    create_table(session)
+    session.execute("INSERT INTO t VALUES (1, 1, 'old')")
+    session.cursor().executemany("INSERT INTO t VALUES (%s, %s)", [(1, 3), (2, 1), (1, 2), (2, 2)])
+    assert try_statement(session, READ_ROWS) == [(1, 3, None), (2, 2, None)]
+
+
+def test_a_deletion_after_a_reported_insert_fails_its_commit(session, open_session):
+    create_table(session)
+    session.execute("BEGIN")
+    assert session.execute(UPSERTS[0].format(1, 1, "late")).rowcount == 1
+    execute_statements(open_session(), "INSERT INTO t VALUES (1, 2)", "DELETE FROM t WHERE id = 1")
+    assert try_statement(session, "COMMIT") == "40001"
+    assert try_statement(session, READ_ROWS) == []
+
+
+def test_a_tombstone_expires(session):
+    create_table(session, ", tombstone_retention = '1 second'")
+    execute_statements(session, "INSERT INTO t VALUES (1, 5)", "DELETE FROM t")
+    wait_until(lambda: session.execute("INSERT INTO t VALUES (1, 4)").rowcount)
+
+
+def test_a_rewrite_keeps_the_tombstones_unless_it_changes_the_key(session):
+    create_table(session)
+    notices = []
+    session.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    execute_statements(
+        session,
+        "INSERT INTO t VALUES (1, 5, 'old'), (2, 5, 'old')",
+        "DELETE FROM t WHERE id = 1",
+        "ALTER TABLE t ALTER note SET NOT NULL",
+        "INSERT INTO t VALUES (1, 4, 'late'), (2, 4, 'late')",
+    )
+    assert (try_statement(session, READ_ROWS), notices) == ([(2, 5, "old")], [])
+    rewrite = "ALTER TABLE t ALTER id TYPE bigint"
+    assert try_statement(session, f"DELETE FROM t; {rewrite}") == "0A000"
+    session.execute(rewrite)
+    assert "loses the versions of its deleted rows" in notices[0]
+
+
+def test_pg_dump_keeps_the_options(session, schema_dsn, schema_name, tmp_path):
+    create_table(session, ", tombstone_retention = '2 days'")
+    session.execute("INSERT INTO t VALUES (1, 5, 'old')")
+    run_program("pg_dump", schema_dsn, "-t", f"{schema_name}.t", "-f", tmp_path / "dump.sql")
+    assert "tombstone_retention='2 days'" in (tmp_path / "dump.sql").read_text()
+    session.execute("DROP TABLE t")
+    run_program("psql", "-X", "-vON_ERROR_STOP=1", "-f", tmp_path / "dump.sql", schema_dsn)
+    session.execute("INSERT INTO t VALUES (1, 4, 'late')")
+    assert try_statement(session, READ_ROWS) == [(1, 5, "old")]
+
+
+def test_invalid_definitions_and_writes_are_rejected(session):
+    create_table(session)
+    session.execute("INSERT INTO t VALUES (1, 5)")
+    option = "WITH (version_column = version)"
+    expected_errors = {
+        f"CREATE TABLE u (id int PRIMARY KEY) {option}": "42P16",
+        f"CREATE TABLE u (version int PRIMARY KEY) {option}": "42P16",
+        f"CREATE TABLE u (id int PRIMARY KEY, version int) {option}": "42P16",
+        f"CREATE TABLE u (id int PRIMARY KEY, version text NOT NULL) {option}": "42P16",
+        f"CREATE TABLE u ({COLUMNS}) WITH (tombstone_retention = 0)": "22023",
+        "ALTER TABLE t DROP version": "42P16",
+        "ALTER TABLE t RENAME version TO other": "42P16",
+        "ALTER TABLE t ALTER version DROP NOT NULL": "42P16",
+        "ALTER TABLE t ALTER version TYPE text": "42P16",
+        "ALTER TABLE t SET (version_column = id)": "0A000",
+        "ALTER TABLE t SET (tombstone_retention = '1 hour')": "0A000",
+        "ALTER TABLE t RESET (version_column)": "0A000",
+        "UPDATE t SET id = 2": "0A000",
+        UPSERTS[2].format(2, 1, "") + " RETURNING t.id": "0A000",
+        "INSERT INTO t VALUES (1, NULL)": "23502",
+    }
+    assert expected_errors == {
+        statement: try_statement(session, statement) for statement in expected_errors
+    }
+    assert try_statement(session, READ_ROWS) == [(1, 5, None)]
+
+
+def test_an_insert_that_can_replace_rows_needs_the_update_privilege(gateway_pair):
+    owner, role = gateway_pair.owner, gateway_pair.name
+    create_table(owner)
+    owner.execute(
+        f"CREATE VIEW v AS TABLE t; GRANT USAGE ON SCHEMA {role} TO PUBLIC;"
+        f"GRANT INSERT ON t, v TO {role}; GRANT UPDATE (id, version) ON t TO {role}"
+    )
+    session = gateway_pair.open_role_session(1)
+    for statement in [
+        "INSERT INTO t VALUES (1, 1)",
+        "INSERT INTO v VALUES (1, 1)",
+        "COPY t FROM STDIN",
+    ]:
+        assert try_statement(session, statement) == "42501"
+    assert try_statement(session, INSERT_OR_SKIP.format(1, 1, "")) == "INSERT 0 1"
+    owner.execute(f"GRANT UPDATE ON t TO {role}")
+    assert try_statement(session, "INSERT INTO t VALUES (1, 2)") == "INSERT 0 1"
+    owner.execute("ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t WITH CHECK (true)")
+    for statement in ["INSERT INTO t VALUES (1, 3)", "COPY t FROM STDIN"]:
+        assert try_statement(session, statement) == "0A000"
