@@ -315,7 +315,7 @@ Result<void> recover_tablets(MasterConnection& masters, const AdminArguments& ar
   size_t waiting_count = 0;
   for (const auto& tablet : response.tablets()) {
     if (tablet.is_dropped()) {
-      fmt::println("Tablet {}: removed by DDL, which waits for its lost servers",
+      fmt::println("Tablet {}: removed by DDL, which waits for its lost servers or failed replicas",
                    tablet.tablet_id());
       continue;
     }

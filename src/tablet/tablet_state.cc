@@ -531,10 +531,6 @@ Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp tim
       return true;
     }
   }
-  // The outcomes of a producer outlive a truncated tablet.
-  if (discards_writes() && command.identity.is_restartable && !command.identity.is_binding) {
-    return make_error(ErrorCode::kDiskFull, "a producer's write needs the discarded rows");
-  }
   thread_local std::vector<RowOutcome> outcomes;
   outcomes.clear();
   ASSIGN_OR_RETURN(const bool is_done,
@@ -545,6 +541,8 @@ Result<bool> TabletState::apply_write(const WriteCommand& command, Timestamp tim
     return false;
   }
   outcomes.insert(outcomes.begin(), earlier_outcomes.begin(), earlier_outcomes.end());
+  // The record of a producer outlives a truncated tablet.
+  if (discards_writes()) outcomes = {RowOutcome::kUnknown};
   retry_records_.record_write(command.identity, timestamp, outcomes, log_time_);
   empty_until_ = std::min(empty_until_, timestamp);
   result->commit_timestamp = timestamp;

@@ -137,6 +137,9 @@ void RemovedWriteLookup::record_answer(const pb::FindArchivedWriteResponse& answ
   if (result.status == WriteStatus::kPurged && !std::exchange(sends_operations_, true)) {
     return ask_next_tablet();
   }
+  // The replica has discarded the write on a full disk.
+  if (std::ranges::contains(result.outcomes, RowOutcome::kUnknown))
+    result.status = WriteStatus::kPurged;
   auto& tablets = *removed_.mutable_tablets();
   const std::vector<size_t> rows = select_rows(*tablets.rbegin());
   const KeyRange range = convert_from_message(tablets.rbegin()->range());

@@ -132,6 +132,7 @@ void Catalog::abandon_servers(const pb::CatalogEntry::AbandonServers& entry) {
     mark_abandoned(server->second);
     fence_server(server->second);
   }
+  undrained_tablet_ids_.insert_range(entry.undrained_tablet_ids());
   for (const uint64_t server_id : entry.lost_server_ids()) {
     if (servers_.contains({server_id})) declare_server_lost(servers_.at({server_id}));
   }

@@ -68,12 +68,31 @@ class RecoveryPlanner {
                              }));
   }
 
+  /// True if a dropped tablet has no majority without its failed replicas and servers.
+  bool awaits_failed_replicas(const pb::TabletRecord& tablet, const ServerList& voters) const {
+    const TabletView& tablet_view = view_.get_tablet({tablet.tablet_id()});
+    const size_t failed_count = std::ranges::count_if(voters, [&](const ServerLoad* voter) {
+      if (!voter->is_live) return voter->has_failed;
+      const ReplicaView* replica = tablet_view.find_replica(voter->server_id);
+      return replica != nullptr && replica->state == pb::REPLICA_STATE_FAILED;
+    });
+    return 2 * failed_count >= voters.size() && view_.find_leader(tablet_view) == nullptr &&
+           !catalog_.is_tablet_undrained({tablet.tablet_id()});
+  }
+
   void plan_tablet(const pb::TabletRecord& tablet) {
     const ServerList voters = load_.list_voters(tablet.membership());
     const size_t failed_count = std::ranges::count_if(voters, &ServerLoad::has_failed);
     const TabletView& tablet_view = view_.get_tablet({tablet.tablet_id()});
     // The successor of a planned split need not exist.
     if (tablet.parent_id() != 0 && !tablet.is_dropped() && tablet_view.replicas.empty()) return;
+    if (tablet.is_dropped() && 2 * failed_count < voters.size() &&
+        awaits_failed_replicas(tablet, voters)) {
+      plan_.abandonment.add_undrained_tablet_ids(tablet.tablet_id());
+      pb::RecoverTabletsResponse::Tablet& entry = *plan_.description.add_tablets();
+      entry.set_tablet_id(tablet.tablet_id());
+      return entry.set_is_dropped(true);
+    }
     // Its missed members may have returned since, and discarded their replicas.
     const bool is_interrupted =
         std::max(tablet.recovery_epoch(), tablet_view.recovery_epoch) <

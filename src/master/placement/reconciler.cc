@@ -16,8 +16,6 @@ namespace {
 
 /// A running server finds a new leading master within this time.
 constexpr Duration kReportTimeout = std::chrono::seconds(2);
-/// A replica that has failed with a resource error opens its files again within this time.
-constexpr Duration kReopenTimeout = std::chrono::seconds(10);
 
 bool has_dropped_replica(const TabletView& tablet_view) {
   return std::ranges::contains(tablet_view.replicas, pb::REPLICA_STATE_DROPPED,
@@ -504,8 +502,9 @@ class ReconciliationPass {
   bool can_drain(const pb::TabletRecord& tablet, const TabletView& tablet_view,
                  const ServerList& voters, MonotonicTime drop_time) const {
     if (has_dropped_replica(tablet_view)) return false;
-    // Only a table that still exists needs the records of its producers.
-    const bool awaits_failed_replicas = view_.get_time() - drop_time < kReopenTimeout &&
+    // Only a table that still exists needs the records of its producers, and only
+    // `nyala recover` gives them up.
+    const bool awaits_failed_replicas = !catalog_.is_tablet_undrained({tablet.tablet_id()}) &&
                                         catalog_.get_tables().contains({tablet.table_id()});
     const auto may_have_data = [&](const ServerLoad* server) {
       if (!server->is_live) return !is_lost(*server, tablet);

@@ -212,6 +212,52 @@ TEST_P(ReplicatedRecordsTest, survive_the_loss_of_one_disk_after_another) {
 
 INSTANTIATE_TEST_SUITE_P(ReplicationFactors, ReplicatedRecordsTest, testing::Values(3));
 
+/// The replicas fail for a minute of a truncation, while their servers run.
+class FailedReplicaRecordsTest : public RemovedRecordsTest {
+ protected:
+  void SetUp() override {
+    cluster_options_.replica_directories = {"/disk1"};
+    RemovedRecordsTest::SetUp();
+    send_sequences(false);
+    set_mount_states(MountState::kFailed);
+    get_simulation().run_for(10s);
+    start_truncation();
+    get_simulation().run_for(1min);
+  }
+
+  void set_mount_states(MountState state) {
+    for (SimulatedNode& node : cluster_->get_tservers())
+      node.get_machine().set_mount_state("/disk1", state);
+  }
+
+  pb::RecoverTabletsResponse recover_tablets(bool accepts_data_loss) {
+    pb::RecoverTabletsRequest request;
+    request.set_accepts_data_loss(accepts_data_loss);
+    return check_ok(client_->get_master_client().run_call(kRecoverTabletsMethod, request, 1min));
+  }
+};
+
+TEST_P(FailedReplicaRecordsTest, survive_until_the_disks_work_again) {
+  set_mount_states(MountState::kHealthy);
+  expect_delivered_resends();
+}
+
+TEST_P(FailedReplicaRecordsTest, are_given_up_only_by_a_recovery) {
+  ASSERT_EQ(recover_tablets(true).tablets_size(), 1);
+  get_simulation().run_for(5s);
+  EXPECT_EQ(recover_tablets(false).tablets_size(), 0);
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    node.get_machine().kill_process();
+    node.get_machine().restore_mount("/disk1", nullptr);
+  }
+  set_mount_states(MountState::kHealthy);
+  for (SimulatedNode& node : cluster_->get_tservers()) check_ok(node.start_server());
+  reopen_table();
+  send_sequences(false);
+}
+
+INSTANTIATE_TEST_SUITE_P(ReplicationFactors, FailedReplicaRecordsTest, testing::Values(1, 3));
+
 using TruncationDrainTest = ClientTest;
 
 TEST_F(TruncationDrainTest, slow_deletions_do_not_mark_a_tablet_as_undrained) {
