@@ -44,6 +44,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Import and restore](design/import-and-restore.md)
 - [Duplicate keys in an import](design/import-duplicate-keys.md)
 - [The I/O layer](design/io-layer.md)
+- [Isolation, memory and early ends of distributed queries](design/isolation-and-limits-of-queries.md)
 - [Updates overwrite pages, and history is undo](design/latest-value-pages.md)
 - [Enforcing the memory limit](design/memory-limit.md)
 - [MERGE, updates of a key and writes in WITH](design/merge-and-writes-in-with.md)

@@ -62,7 +62,7 @@ The analyst's queries on a million shipments, old and new plans alternately, in 
 
 - TPC-DS q39 takes 2.2 s against 41 to 89 ms: the gateway computes `stddev` for 540,000 groups, to filter by it. The servers need an exact square root.
 - q14 (1.7 times DuckDB's time) leaves its last aggregations to the gateway, because its `HAVING` is not translated.
-- A fallback is PostgreSQL's plan with hash joins and no nested `NyalaQuery`, so one numeric overflow costs the whole gain.
+- A fallback distributes [only the parts that reduce their rows](isolation-and-limits-of-queries.md), so an overflow in the sum over a large join costs the whole gain.
 - Writes, cursors, temporary tables and tables with uncommitted writes are not distributed.
 - `join_analysis`, `joined_input`, `copy_count`, `join_aggregation` and `union_aggregation` remain. They serve those statements, and joins with small
   tables, whose partial aggregates the scan cache keeps. On 4 million rows and 520 depots, at a load of 70 on 32 cores, three alternating medians of 15 runs gave:

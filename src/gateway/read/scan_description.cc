@@ -15,16 +15,12 @@ namespace {
 /// No Param of this kind survives the planning of sublinks.
 constexpr ParamKind kPlaceholderKind = PARAM_SUBLINK;
 
-constexpr std::array kIntegerFields = {&ScanDescription::relation_index,
-                                       &ScanDescription::first_relation_index,
-                                       &ScanDescription::ordered_filter_count,
-                                       &ScanDescription::is_grouped,
-                                       &ScanDescription::is_regrouped,
-                                       &ScanDescription::has_security_order,
-                                       &ScanDescription::group_limit,
-                                       &ScanDescription::security_filter_count,
-                                       &ScanDescription::groups_per_time_bucket,
-                                       &ScanDescription::distinct_value_count};
+constexpr std::array kIntegerFields = {
+    &ScanDescription::relation_index,        &ScanDescription::first_relation_index,
+    &ScanDescription::ordered_filter_count,  &ScanDescription::is_grouped,
+    &ScanDescription::is_regrouped,          &ScanDescription::has_security_order,
+    &ScanDescription::group_limit,           &ScanDescription::security_filter_count,
+    &ScanDescription::groups_per_time_bucket};
 constexpr std::array kExpressionFields = {
     &ScanDescription::filters,      &ScanDescription::group_keys,   &ScanDescription::aggregates,
     &ScanDescription::join_keys,    &ScanDescription::limits,       &ScanDescription::sort_keys,

@@ -46,8 +46,6 @@ struct ScanDescription {
   /// If a group key is computed from timestamp columns alone, the estimated number of groups of the
   /// other keys. Otherwise 0.
   int groups_per_time_bucket = 0;
-  /// The estimated number of different arguments of the DISTINCT aggregates.
-  int distinct_value_count = 0;
 
   /// One element each per joined input, which is a child plan: the JoinType, and the Lists of the
   /// expressions that are looked up, of those that they must equal, and of the child's outputs.

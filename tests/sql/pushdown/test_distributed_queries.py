@@ -409,24 +409,22 @@ def test_time_buckets_do_not_count_as_groups(sample_tables):
         assert is_distributed("ticket, date_trunc('hour', departed_at)")
 
 
-def test_repeated_scans_and_distinct_values_count_as_received_rows(sample_tables):
+def test_repeated_scans_count_as_received_rows_but_distinct_values_do_not(sample_tables):
     sample_tables.create_table(
         "receipts",
         "id integer PRIMARY KEY, shop integer, serial_number integer",
         ((n, n % 7, n) for n in range(5000)),
     )
     sample_tables.connection.execute(f"ANALYZE {sample_tables.schema}.receipts")
-
-    def is_distributed(query):
-        return bool(find_query_nodes(sample_tables.explain_query(query)))
-
+    query = """
+        SELECT first, count(id) FROM generate_series(1, 9) first, LATERAL (
+            SELECT id FROM receipts WHERE serial_number > first OFFSET 0) later GROUP BY 1"""
     with sample_tables.use_setting("nyala.distributed_query_rows", "500"):
         # The table's row count arrives from the masters.
-        wait_until(lambda: is_distributed("SELECT count(DISTINCT serial_number) FROM receipts"))
-        assert not is_distributed("SELECT count(DISTINCT shop) FROM receipts")
-        assert is_distributed("""
-            SELECT first, count(id) FROM generate_series(1, 9) first, LATERAL (
-                SELECT id FROM receipts WHERE serial_number > first OFFSET 0) later GROUP BY 1""")
+        wait_until(lambda: find_query_nodes(sample_tables.explain_query(query)))
+        # The scan cache serves this one.
+        query = "SELECT shop, count(DISTINCT serial_number) FROM receipts GROUP BY 1"
+        assert not find_query_nodes(sample_tables.explain_query(query))
 
 
 def test_threshold_grows_with_the_servers_of_a_table(create_cluster):

@@ -1,6 +1,5 @@
 #include "gateway/read/distributed/plan_estimates.h"
 
-#include "gateway/postgres/error_bridge.h"
 #include "gateway/read/distributed/expression_trees.h"
 #include "gateway/read/distributed/query_node.h"
 #include "gateway/read/executor/aggregate_node.h"
@@ -15,8 +14,6 @@ extern "C" {
 namespace nyala {
 namespace {
 
-/// The gateway merges this many values of a distinct aggregate in the time that a row takes.
-constexpr double kDistinctValuesPerRow = 8;
 /// About how much sooner the servers compute a subtree than one backend.
 constexpr double kDistributionSpeedup = 16;
 
@@ -53,7 +50,6 @@ double estimate_received_rows(Plan* plan, double server_factor) {
     if (description.groups_per_time_bucket != 0) {
       row_count = std::min<double>(row_count, description.groups_per_time_bucket);
     }
-    row_count += description.distinct_value_count / kDistinctValuesPerRow;
     foreach_ptr(Plan, input, scan.custom_plans) {
       // The first input of an aggregation is its fallback.
       if (!is_aggregate || foreach_current_index(input) > 0) {
@@ -78,11 +74,7 @@ double estimate_received_rows(Plan* plan, double server_factor) {
 }
 
 bool can_benefit(Plan* plan, double max_row_count) {
-  if (is_custom_node(plan, kAggregateScanMethods)) {
-    const int value_count = pg_call(
-        [&] { return unpack_description(*castNode(CustomScan, plan)).distinct_value_count; });
-    return plan->plan_rows + value_count / kDistinctValuesPerRow >= max_row_count;
-  }
+  if (is_custom_node(plan, kAggregateScanMethods)) return plan->plan_rows >= max_row_count;
   if (is_row_scan(plan)) return plan->qual != NIL || has_subquery(plan);
   switch (nodeTag(plan)) {
     case T_IncrementalSort:

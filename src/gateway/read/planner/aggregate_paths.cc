@@ -141,17 +141,6 @@ int estimate_groups_per_time_bucket(PlannerInfo* root, List* keys, double row_co
       estimate_num_groups(root, other_keys, row_count, nullptr, nullptr), INT_MAX));
 }
 
-int estimate_distinct_values(PlannerInfo* root, List* aggregates, double row_count) {
-  double value_count = 0;
-  foreach_node(Aggref, call, aggregates) {
-    if (call->aggdistinct == NIL) continue;
-    List* const arguments = get_sortgrouplist_exprs(call->aggdistinct, call->args);
-    if (is_time_bucket(static_cast<Node*>(linitial(arguments)))) continue;
-    value_count += estimate_num_groups(root, arguments, row_count, nullptr, nullptr);
-  }
-  return static_cast<int>(std::min<double>(value_count, INT_MAX));
-}
-
 void push_aggregation(PlannerInfo* root, RelOptInfo* input, RelOptInfo* output, Grouping grouping) {
   const ScanSource* source = find_scan_source(root, input);
   grouping.fallback = source != nullptr ? find_fallback(output) : nullptr;
@@ -181,8 +170,6 @@ void push_aggregation(PlannerInfo* root, RelOptInfo* input, RelOptInfo* output, 
   }
   scan->description.groups_per_time_bucket =
       estimate_groups_per_time_bucket(root, grouping.keys, input->rows);
-  scan->description.distinct_value_count =
-      estimate_distinct_values(root, grouping.aggregates, input->rows);
   Path& path = scan->base.path;
   path.rows = grouping.fallback->rows;
   path.startup_cost += kRoundTripCost + source->table->rows * kRemoteRowCost;
