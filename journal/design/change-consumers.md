@@ -14,4 +14,7 @@
 Opening and acknowledging a batch take three catalog entries and two log entries per tablet: 6 to 26 ms together with 4 tablets on a busy machine.
 A client that fails between the acknowledgment and the release leaves one lease until its retention ends.
 
+The first version retried a lost compare-and-set at once. Four clients that opened a batch together then replaced each other's pending lease until one gave up.
+They now back off at random and read the record again.
+
 In 300 simulator seeds, followers rebuilt the table from 1,237 batches, 97 of them older than the history window. Each copy matched the history.

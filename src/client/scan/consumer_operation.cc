@@ -8,7 +8,10 @@
 namespace nyala::client_internal {
 namespace {
 
-constexpr size_t kMaxConflictCount = 8;
+constexpr size_t kMaxConflictCount = 10;
+/// Doubles with each conflict. Without a delay, clients that open a batch keep preempting each
+/// other.
+constexpr Duration kInitialConflictDelay = std::chrono::milliseconds(20);
 constexpr Duration kReleaseTimeout = std::chrono::seconds(2);
 
 std::vector<uint64_t> list_lease_ids(const pb::ChangeConsumer& record) {
@@ -18,7 +21,10 @@ std::vector<uint64_t> list_lease_ids(const pb::ChangeConsumer& record) {
 }  // namespace
 
 ConsumerOperation::ConsumerOperation(Context& context, TableHandle table, std::string name)
-    : context_(context), table_(std::move(table)), name_(std::move(name)) {}
+    : context_(context),
+      table_(std::move(table)),
+      name_(std::move(name)),
+      retry_timer_(context.scheduler) {}
 
 void ConsumerOperation::list_consumers(Callback<std::vector<ChangeConsumer>> on_result) {
   const auto convert_list = [this] {
@@ -140,6 +146,10 @@ void ConsumerOperation::acknowledge_batch(Timestamp until, Callback<void> on_res
 void ConsumerOperation::start_operation(Callback<void> on_done, std::function<void()> decide) {
   on_done_ = std::move(on_done);
   decide_ = std::move(decide);
+  read_record();
+}
+
+void ConsumerOperation::read_record() {
   pb::ListConsumersRequest request;
   request.set_table_id(table_->id.value);
   context_.master.send_call(kListConsumersMethod, request, context_.options.default_timeout,
@@ -148,13 +158,19 @@ void ConsumerOperation::start_operation(Callback<void> on_done, std::function<vo
                               if (!checked) return finish_operation(checked);
                               if (!list) return finish_operation(std::unexpected(list.error()));
                               accept_list(*std::move(list));
-                              run_decision();
+                              const auto decide = decide_;  // The call may destroy the object.
+                              decide();
                             }));
 }
 
-void ConsumerOperation::run_decision() {
-  const std::function<void()> decide = decide_;  // The call may destroy the object.
-  decide();
+void ConsumerOperation::retry_after_conflict() {
+  const Duration min_delay = kInitialConflictDelay * (1 << conflict_count_);
+  if (++conflict_count_ == kMaxConflictCount) {
+    return finish_operation(make_error(
+        ErrorCode::kConflict, "other clients keep changing it: attempt_count={}", conflict_count_));
+  }
+  const Duration jitter(context_.environment.get_random().draw_below(min_delay.count()));
+  retry_timer_.start_timer(min_delay + jitter, [this] { read_record(); });
 }
 
 void ConsumerOperation::accept_list(pb::ConsumerList list) {
@@ -185,12 +201,7 @@ void ConsumerOperation::replace_record(std::optional<pb::ChangeConsumer> record,
     // No revision recurs, so a delayed copy of the request changes nothing either.
     const uint64_t lease_id = std::exchange(unrecorded_lease_id_, 0);
     const bool is_named = std::ranges::contains(list_lease_ids(record_), lease_id);
-    release_leases({is_named ? 0 : lease_id}, [this] {
-      if (++conflict_count_ < kMaxConflictCount) return run_decision();
-      finish_operation(make_error(ErrorCode::kConflict,
-                                  "other clients keep changing it: attempt_count={}",
-                                  conflict_count_));
-    });
+    release_leases({is_named ? 0 : lease_id}, [this] { retry_after_conflict(); });
   };
   context_.master.send_call(kUpdateConsumerMethod, request, context_.options.default_timeout,
                             lifetime_.guard_callback(std::move(on_response)));

@@ -29,7 +29,8 @@ class ConsumerOperation {
   /// Reads the record and runs `decide`, which runs again whenever another client's update has
   /// preceded one of this operation.
   void start_operation(Callback<void> on_done, std::function<void()> decide);
-  void run_decision();
+  void read_record();
+  void retry_after_conflict();
   void accept_list(pb::ConsumerList list);
   /// Completes the operation with kNotFound and returns false if there is no record.
   bool require_record();
@@ -53,6 +54,7 @@ class ConsumerOperation {
   Callback<void> on_done_;
   std::unique_ptr<LatestSnapshotOperation> snapshot_choice_;
   std::unique_ptr<LeaseRequest> lease_request_;
+  Timer retry_timer_;
   Lifetime lifetime_;
 };
 

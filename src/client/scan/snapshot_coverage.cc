@@ -5,6 +5,17 @@
 #include "client/context.h"
 
 namespace nyala::client_internal {
+namespace {
+
+Result<void> check_name_reuse(const Table& table, Timestamp snapshot) {
+  if (snapshot >= table.name_reuse_time) return {};
+  return make_error(ErrorCode::kSnapshotTooOld,
+                    "table \"{}\" or one of its columns took another's name after the snapshot: "
+                    "snapshot={} name_reuse_time={}",
+                    table.name, snapshot, table.name_reuse_time);
+}
+
+}  // namespace
 
 // A range that was added after the snapshot has neither confirmed nor leased it, and need not: the
 // confirmation of any older tablet, at a clock below the addition, shows that it did not exist yet.
@@ -36,13 +47,8 @@ Result<void> check_snapshot_coverage(const Context& context, const Table& reques
                       snapshot.timestamp, table.earliest_snapshot);
   }
   // A gateway resolves names in its own catalog.
-  if (snapshot.timestamp < requested_table.name_reuse_time &&
-      !context.options.get_gateway_generation) {
-    return make_error(ErrorCode::kSnapshotTooOld,
-                      "table \"{}\" or one of its columns took another's name after the snapshot: "
-                      "snapshot={} name_reuse_time={}",
-                      requested_table.name, snapshot.timestamp, requested_table.name_reuse_time);
-  }
+  if (!context.options.get_gateway_generation)
+    RETURN_IF_ERROR(check_name_reuse(requested_table, snapshot.timestamp));
   if (!snapshot.confirmed_tablets) return {};
   for (const RemoteTablet* tablet : tablets) {
     if (!std::ranges::binary_search(*snapshot.confirmed_tablets, tablet->origin_id)) {
@@ -61,7 +67,10 @@ Result<void> check_change_interval(const Context& context, const Table& requeste
                       "the changes would start after their end: since={} until={}", since, until);
   }
   if (!since) return {};
-  return check_snapshot_coverage(context, requested_table, routes, {since}, {});
+  RETURN_IF_ERROR(check_snapshot_coverage(context, requested_table, routes, {since}, {}));
+  // Unlike a historical read, a gateway's change scan accepts later columns.
+  if (!context.options.get_gateway_generation) return {};
+  return check_name_reuse(*routes.table, since);
 }
 
 }  // namespace nyala::client_internal

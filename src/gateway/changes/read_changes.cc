@@ -14,6 +14,7 @@
 #include "gateway/context/settings.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/executor/row_buffer.h"
+#include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
 #include <catalog/pg_namespace.h>
@@ -232,6 +233,8 @@ void read_changes(FunctionCallInfo fcinfo) {
   const Timestamp since = get_timestamp_argument(fcinfo, 1, "since");
   const Timestamp until = get_timestamp_argument(fcinfo, 2, "until");
   const TableHandle table = open_changed_table(relation);
+  if (get_transaction().get_ddl().get_definition(RelationGetRelid(relation)).is_changed)
+    throw_unsupported("cannot read the changes of a table that this transaction has altered");
   const std::vector<ColumnId> columns =
       get_columns_argument(fcinfo, 3, get_relation_table(relation)->schema);
   check_select_privilege(relation, columns, since ? since : until);

@@ -2,6 +2,7 @@
 
 import random
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
 import nyala
@@ -56,6 +57,22 @@ def test_the_number_of_consumers_is_limited(table):
     assert table.list_consumers()[0] == nyala.Consumer("sink_00", 0, timedelta(hours=1))
     with pytest.raises(nyala.Error, match="max_consumer_count=32"):
         table.create_consumer("excess")
+
+
+def test_concurrent_clients_get_the_same_batch(cluster, table, table_name):
+    table.create_consumer("sink")
+    tables = [nyala.connect(cluster.directory).open_table(table_name) for _ in range(4)]
+    position = 0
+    with ThreadPoolExecutor(len(tables)) as executor:
+        for _ in range(20):
+            [batch] = set(executor.map(lambda handle: handle.open_change_batch("sink"), tables))
+            assert batch.since == position
+            position = batch.until
+            calls = [
+                executor.submit(handle.acknowledge_change_batch, "sink", position)
+                for handle in tables
+            ]
+            assert [call.exception() for call in calls] == [None] * len(tables)
 
 
 def test_export_acknowledges_only_a_batch_that_it_has_written(cluster, table, table_name, tmp_path):

@@ -50,6 +50,18 @@ def test_read_only_role_cannot_write(cluster, admin_client, table_name, tmp_path
     assert read_rows(client, table_name) == read_rows(admin_client, table_name) == [INITIAL_ROW]
 
 
+def test_only_a_writing_role_can_change_consumers(cluster, table_name, tmp_path):
+    table = connect_as(cluster, "read-write", tmp_path / "writer").open_table(table_name)
+    table.create_consumer("sink")
+    batch = table.open_change_batch("sink")
+    table = connect_as(cluster, "read-only", tmp_path / "reader").open_table(table_name)
+    assert table.read_changes(batch.since, batch.until).read_all().num_rows == 1
+    expect_permission_denied(table.create_consumer, "other")
+    expect_permission_denied(table.acknowledge_change_batch, "sink", batch.until)
+    expect_permission_denied(table.drop_consumer, "sink")
+    assert [consumer.position for consumer in table.list_consumers()] == [0]
+
+
 def test_read_write_role_can_write(cluster, admin_client, table_name, tmp_path):
     connect_as(cluster, "read-write", tmp_path).open_table(table_name).delete([{"id": 1}])
     assert read_rows(admin_client, table_name) == []

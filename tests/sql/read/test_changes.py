@@ -87,6 +87,36 @@ def test_replaced_tablets_fail_the_scan(session, statement):
     assert read_changes(session, since) == "72000"
 
 
+@pytest.mark.parametrize(
+    "statements",
+    [
+        ["ALTER TABLE t DROP note", "ALTER TABLE t ADD note text"],
+        ["ALTER TYPE mood RENAME VALUE 'calm' TO 'idle'"],
+        ["ALTER TABLE t RENAME TO former", "ALTER TABLE u RENAME TO t"],
+    ],
+)
+def test_ddl_that_changes_values_without_a_write_fails_the_scan(session, statements):
+    execute_statements(
+        session,
+        "CREATE TYPE mood AS ENUM ('calm')",
+        "ALTER TABLE t ADD mood mood DEFAULT 'calm'",
+        "CREATE TABLE u (id int PRIMARY KEY)",
+    )
+    since = take_timestamp(session)
+    assert read_changes(session, since) == []
+    execute_statements(session, *statements)
+    assert read_changes(session, since) == "72000"
+    assert read_changes(session, take_timestamp(session)) == []
+
+
+def test_uncommitted_changes_are_excluded(session):
+    since = take_timestamp(session)
+    session.execute("BEGIN; DELETE FROM t")
+    assert read_changes(session, since) == []
+    session.execute("ROLLBACK; BEGIN; ALTER TABLE t ADD extra int")
+    assert read_changes(session, 0, since) == "0A000"
+
+
 def test_an_added_range_is_included_and_a_dropped_one_fails_the_scan(session):
     execute_statements(
         session,

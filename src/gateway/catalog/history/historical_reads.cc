@@ -20,7 +20,6 @@ extern "C" {
 #include <catalog/pg_namespace_d.h>
 #include <catalog/pg_proc_d.h>
 #include <utils/fmgroids.h>
-#include <utils/rls.h>
 #include <utils/varlena.h>
 }
 
@@ -116,10 +115,8 @@ class DependencyCheck {
     const OpenRelation relation(permission.relid, AccessShareLock);
     check_current_role();
     check_role_access(relation.get_relation(), permission);
-    // A renamed enum value can change which rows a policy selects.
-    if (pg_call([&] { return check_enable_rls(permission.relid, InvalidOid, true); }) ==
-        RLS_ENABLED)
-      check_column_types(relation.get_relation());
+    // A renamed enum value changes rows without a write.
+    check_column_types(relation.get_relation());
   }
 
   void check_function(Oid function_id) const {
