@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <mutex>
 
 #include "common/process/heap_prefaulter.h"
 #include "common/process/machine_resources.h"
@@ -22,23 +23,42 @@ namespace {
 
 /// A thread of each pool needs about this much for its buffers and its allocator heap.
 constexpr size_t kBytesPerThread = size_t{32} << 20;
+/// Below this limit, the allocator's overhead would take much of the cache of a server whose data
+/// exceeds its memory. See journal/design/cold-at-full-size.md.
+[[maybe_unused]] constexpr size_t kMediumLimitBytes = size_t{4} << 30;
 /// Memory that was returned to the kernel costs a page fault when it is used again, so free memory
 /// stays resident for this long, unless the process nears its limit.
 [[maybe_unused]] constexpr std::chrono::milliseconds kPurgeDelay = std::chrono::minutes(10);
+
+/// The allocator keeps 2 to 5 MB for each thread of each pool.
+size_t get_max_thread_count(size_t limit_bytes) {
+  constexpr size_t kBaseThreadCount = 8;
+  constexpr size_t kSharesPerFurtherThread = 3;
+  const size_t share_count = std::max<size_t>(2, limit_bytes / kBytesPerThread);
+  if (share_count <= kBaseThreadCount) return share_count;
+  return kBaseThreadCount + (share_count - kBaseThreadCount) / kSharesPerFurtherThread;
+}
+
+/// Trades the allocator's speed for less memory per thread. Thread-safe.
+void minimize_allocator_overhead() {
+  prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+#ifdef NYALA_MIMALLOC
+  mi_option_set(mi_option_minimal_purge_size, /*value=*/64);
+  nyala::share_large_object_heap(8 << 10);
+#endif
+}
 
 /// journal/design/memory-limit.md has what each setting saves.
 void fit_process_to_limit(nyala::RealEnvironmentOptions& environment, size_t limit_bytes) {
   size_t& thread_count = environment.executor_thread_count;
   if (thread_count == 0) thread_count = nyala::get_available_cpu_count();
-  thread_count = std::min(thread_count, std::max<size_t>(2, limit_bytes / kBytesPerThread));
+  thread_count = std::min(thread_count, get_max_thread_count(limit_bytes));
   const bool is_limit_small = limit_bytes < nyala::kSmallLimitBytes;
-  if (is_limit_small) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  if (is_limit_small) minimize_allocator_overhead();
 #ifdef NYALA_MIMALLOC
   nyala::use_one_malloc_arena();
   if (is_limit_small) {
     mi_option_set_default(mi_option_purge_delay, 0);
-    mi_option_set_default(mi_option_minimal_purge_size, /*value=*/64);
-    nyala::share_large_object_heap(8 << 10);
   } else {
     mi_option_set_default(mi_option_purge_delay, kPurgeDelay.count());
     static const nyala::HeapPrefaulter kPrefaulter(
@@ -55,7 +75,12 @@ int main(int argc, char** argv) {
       .read_resident_bytes = nyala::read_resident_bytes};
 #ifdef NYALA_MIMALLOC
   options.storage.read_heap_bytes = nyala::read_heap_bytes;
-  options.release_free_memory = nyala::release_free_memory;
+  options.release_free_memory = [&options] {
+    static std::once_flag flag;
+    if (options.memory_limit_bytes < kMediumLimitBytes)
+      std::call_once(flag, minimize_allocator_overhead);
+    nyala::release_free_memory();
+  };
   // The pages of fixed-size values are smaller, and so stay on huge pages.
   options.on_memory_shortage = [] { nyala::share_large_object_heap(64 << 10); };
 #endif
