@@ -57,6 +57,17 @@ CacheEntryList choose_combined_entries(const CacheEntryList& hits, uint64_t entr
   return chosen;
 }
 
+/// A large scan gets longer tasks, because each needs a request per column that is not cached.
+uint32_t choose_task_block_count(std::span<const SelectedRange> ranges,
+                                 const BlockScanOptions& options) {
+  constexpr uint32_t kMinTaskCount = 64;
+  constexpr uint32_t kMaxFactor = 4;
+  uint32_t block_count = 0;
+  for (const SelectedRange& range : ranges) block_count += range.blocks.get_block_count();
+  return options.max_task_block_count *
+         std::clamp(block_count / (kMinTaskCount * options.max_task_block_count), 1U, kMaxFactor);
+}
+
 }  // namespace
 
 BlockScan::BlockScan(std::shared_ptr<const CompiledPlan> plan, DirectoryList directories,
@@ -71,7 +82,8 @@ BlockScan::BlockScan(std::shared_ptr<const CompiledPlan> plan, DirectoryList dir
   if (std::optional<CacheMatch> match = match_cache(ranges, options)) {
     add_cache_tasks(*std::move(match), options);
   } else {
-    for (const SelectedRange& range : ranges) add_scan_tasks(range, options.max_task_block_count);
+    const uint32_t task_block_count = choose_task_block_count(ranges, options);
+    for (const SelectedRange& range : ranges) add_scan_tasks(range, task_block_count);
   }
   order_tasks(options.is_descending);
 }
@@ -140,9 +152,8 @@ void BlockScan::add_cache_tasks(CacheMatch match, const BlockScanOptions& option
   std::ranges::sort(scanned_ranges, {}, [](const SelectedRange& range) {
     return std::tuple(range.directory_index, range.blocks.rowset_index, range.blocks.first_block);
   });
-  for (const SelectedRange& range : scanned_ranges) {
-    add_scan_tasks(range, options.max_task_block_count);
-  }
+  const uint32_t task_block_count = choose_task_block_count(scanned_ranges, options);
+  for (const SelectedRange& range : scanned_ranges) add_scan_tasks(range, task_block_count);
 }
 
 void BlockScan::add_scan_tasks(const SelectedRange& range, uint32_t max_block_count) {

@@ -98,7 +98,7 @@ void Block::restore_from(BlockImage image, const ColumnLayout& layout) {
 
 void Block::restore_slots(std::shared_ptr<const StoredPageList> pages,
                           std::vector<Slot> stored_slots) {
-  stored_pages = std::move(pages);
+  if (std::exchange(stored_pages, std::move(pages)) != nullptr) page_list_usage.record_costly_use();
   slots = std::move(stored_slots);
   if (deferred != nullptr) {
     deferred->visit_all_cells([&](const ColumnInfo& column, const ValueView& value,
@@ -116,7 +116,7 @@ void Block::try_evict_slots() {
     return;
   }
   std::vector<Slot>().swap(slots);
-  stored_pages.reset();
+  if (!page_list_usage.has_recent_use()) stored_pages.reset();
   slot_usage = {};
   update_metadata_charge();
 }
@@ -125,7 +125,8 @@ void Block::complete_flush(const BlockImage& image, const ColumnLayout& layout,
                            Timestamp flush_timestamp) {
   stored = image.block;
   summary.deleted_row_weight = stored->summary.deleted_row_weight;
-  if (has_slots() && image.pages != nullptr) stored_pages = image.pages;
+  if ((has_slots() || stored_pages != nullptr) && image.pages != nullptr)
+    stored_pages = image.pages;
   undo.discard_through(flush_timestamp);
   old_versions.clear_versions();
   report_change();
@@ -192,6 +193,9 @@ void Block::age_pages() {
     if (slot.page && !slot.is_dirty && slot.usage.advance_age()) release_page(slot);
   }
   if (slot_usage.advance_age()) try_evict_slots();
+  if (page_list_usage.advance_age() && !has_slots() &&
+      std::exchange(stored_pages, nullptr) != nullptr)
+    update_metadata_charge();
 }
 
 void Block::evict_clean_pages() {

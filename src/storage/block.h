@@ -146,7 +146,9 @@ class Block {
   void restore_from(BlockImage image, const ColumnLayout& layout);
   /// Requires !has_slots(), the page list of `stored`, and create_slots of it.
   void restore_slots(std::shared_ptr<const StoredPageList> pages, std::vector<Slot> stored_slots);
-  /// Has no effect if a page is present, or the slots are pinned or unsaved.
+  /// Has no effect if a page is present, or the slots are pinned or unsaved. A page list with a
+  /// recent use stays. It takes less than half of the memory, and restores the slots without a
+  /// read.
   void try_evict_slots();
   /// Records that `image` has the contents at `flush_timestamp`, which releases the pages, undo and
   /// deferred writes that it covers, and the columns that `layout` has dropped. Its page list may
@@ -247,6 +249,7 @@ class Block {
   /// The slots, but not their pages, stay while this is positive.
   PinCount slot_pin_count = 0;
   UsageCounter slot_usage;
+  UsageCounter page_list_usage;
   /// Some page is dirty.
   bool has_dirty_page = false;
   /// Every page is dirty, and so present.
@@ -262,7 +265,7 @@ class Block {
   OldVersionCache old_versions;
   /// Null until the first flush. Only the maintenance operation replaces it.
   std::shared_ptr<const StoredBlock> stored;
-  /// The page list of `stored`. Null without that, and while the slots are evicted.
+  /// The page list of `stored`. Null without that, and once it is evicted, after the slots.
   std::shared_ptr<const StoredPageList> stored_pages;
   /// In an inherited rowset: the rows that pass the key filter, once a scan has needed them.
   std::unique_ptr<const RowBitmap> contained_rows;

@@ -48,7 +48,8 @@ void Rowset::age_blocks() {
   keys.age_cache();
   for (const auto& index : indexes.get_indexes()) index->age_runs();
   const auto is_in_use = [](const auto& block) {
-    return block->has_slots() || block->keys.charge.get_bytes() != 0;
+    return block->has_slots() || block->stored_pages != nullptr ||
+           block->keys.charge.get_bytes() != 0;
   };
   if (!usage.advance_age() || !is_loaded() || has_unsaved_blocks() ||
       pin_count.load(std::memory_order_acquire) != 0 || std::ranges::any_of(blocks, is_in_use)) {

@@ -135,6 +135,8 @@ struct StoreState final : CacheMember {
   uint64_t last_file_number = 0;
   SharedContext& context;
   const std::string directory;
+  /// The row bytes of `durable`.
+  MemoryCharge stored_data ABSL_GUARDED_BY(mutex){context.stored_data};
 
  private:
   std::atomic<uint64_t> last_block_id_ = 0;

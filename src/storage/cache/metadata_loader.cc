@@ -15,12 +15,18 @@ Result<void> read_slots(SharedContext& context, const ColumnLayout& layout,
                         std::span<LoadedSlots> blocks) {
   context.evict_excess();
   std::vector<Extent> extents;
-  for (const LoadedSlots& loaded : blocks) extents.push_back(loaded.image.block->page_list);
+  for (const LoadedSlots& loaded : blocks) {
+    if (loaded.image.pages == nullptr) extents.push_back(loaded.image.block->page_list);
+  }
   ExtentBuffer buffer(context.working_memory);
-  if (blocks.size() > 1)
+  if (extents.size() > 1)
     RETURN_IF_ERROR(buffer.load_extents(extents, context.get_read_ahead_bytes()));
-  context.metrics.page_list_loads.Increment(static_cast<double>(blocks.size()));
+  context.metrics.page_list_loads.Increment(static_cast<double>(extents.size()));
   for (LoadedSlots& loaded : blocks) {
+    if (loaded.image.pages != nullptr) {
+      loaded.slots = create_slots(layout, *loaded.image.pages);
+      continue;
+    }
     loaded.slots = create_slots(layout, {});
     const auto set_summary = [&](size_t slot, const PageSummary& summary) {
       loaded.slots[slot].bounds = summary.bounds;
@@ -55,7 +61,7 @@ Result<void> load_directory(StoreState& state, StoreLock& lock, Rowset& rowset, 
 Result<void> try_load_slots(StoreState& state, StoreLock& lock, std::span<Block* const> blocks) {
   std::vector<LoadedSlots> absent;
   for (Block* block : blocks) {
-    if (!block->has_slots()) absent.push_back({block, {block->stored}});
+    if (!block->has_slots()) absent.push_back({block, block->get_image()});
   }
   if (absent.empty()) return {};
   const std::shared_ptr<const ColumnLayout> layout = state.layout;

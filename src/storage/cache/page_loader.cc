@@ -50,14 +50,14 @@ Result<Page> read_stored_page(SharedContext& context, const BlockImage& image,
                               const ExtentBuffer& buffer) {
   const StoredBlock* block = image.block.get();
   const StoredPage stored = image.pages ? image.pages->get_page(column.slot) : StoredPage();
-  if (!stored.base) return column.create_default_page(row_count);
+  if (!stored.has_base()) return column.create_default_page(row_count);
   context.metrics.page_loads.Increment();
   // The strings are decompressed, and then copied into the page.
   const int64_t string_bytes =
       column.physical_type == PhysicalType::kBytes ? block->summary.string_bytes : 0;
   AllocationScope::prepare_allocation(2 * std::max<int64_t>(stored.base.size, string_bytes));
   std::string scratch;
-  ASSIGN_OR_RETURN(const std::string_view base, buffer.read_contents(stored.base, scratch));
+  ASSIGN_OR_RETURN(const std::string_view base, stored.read_base(buffer, scratch));
   ASSIGN_OR_RETURN(Page page, decode_page(base, column.physical_type, column.dictionary.get()));
   if (stored.delta) {
     ASSIGN_OR_RETURN(const std::string_view delta, buffer.read_contents(stored.delta, scratch));
@@ -66,7 +66,8 @@ Result<Page> read_stored_page(SharedContext& context, const BlockImage& image,
   if (page.get_row_count() != block->summary.row_count) {
     return make_error(ErrorCode::kCorruption,
                       "read_stored_page: wrong row count: path={} expected={} actual={}",
-                      stored.base.file->path, block->summary.row_count, page.get_row_count());
+                      stored.base ? stored.base.file->path : "(inline)", block->summary.row_count,
+                      page.get_row_count());
   }
   return page;
 }
@@ -74,11 +75,11 @@ Result<Page> read_stored_page(SharedContext& context, const BlockImage& image,
 Result<Value> read_stored_cell(SharedContext& context, const BlockImage& image,
                                const ColumnInfo& column, size_t row, const ExtentBuffer& buffer) {
   const StoredPage stored = image.pages->get_page(column.slot);
-  if (!stored.base) return copy_value(column.default_value);
+  if (!stored.has_base()) return copy_value(column.default_value);
   context.metrics.cell_reads.Increment();
   std::string base_scratch;
   std::string delta_scratch;
-  ASSIGN_OR_RETURN(const std::string_view base, buffer.read_contents(stored.base, base_scratch));
+  ASSIGN_OR_RETURN(const std::string_view base, stored.read_base(buffer, base_scratch));
   std::string_view delta;
   if (stored.delta) {
     ASSIGN_OR_RETURN(delta, buffer.read_contents(stored.delta, delta_scratch));

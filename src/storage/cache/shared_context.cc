@@ -12,6 +12,10 @@ constexpr size_t kMinCacheShareDivisor = 16;
 /// threads may exceed the limit by as much meanwhile.
 constexpr size_t kBatchShareDivisor = 64;
 constexpr size_t kMaxBatchBytes = 2 << 20;
+/// While pins exceed the limit, a sweep follows once the cache's size has changed by this share of
+/// the limit, or after this many misses, because the pins may have been released.
+constexpr size_t kPinnedSlackDivisor = 16;
+constexpr int kMaxSkippedSweepCount = 64;
 /// A full cache admits one in this many of a scan's misses.
 constexpr uint64_t kAdmissionInterval = 16;
 
@@ -66,6 +70,7 @@ StorageMemoryUsage SharedContext::get_memory_usage() const {
 
 void SharedContext::set_block_cache_limit(size_t limit_bytes) {
   cache_limit_bytes_ = limit_bytes;
+  skippable_sweep_count_ = 0;
   evict_excess();
 }
 
@@ -103,7 +108,7 @@ void SharedContext::evict_excess() {
     const StoreLock lock(members_mutex_);
     return sweep_members([] { return true; });
   }
-  if (!has_excess(0)) return;
+  if (!has_excess(0) || should_skip_sweep()) return;
   const auto batch_bytes =
       static_cast<int64_t>(std::min(cache_limit_bytes_ / kBatchShareDivisor, kMaxBatchBytes));
   if (!members_mutex_.try_lock()) {
@@ -115,14 +120,25 @@ void SharedContext::evict_excess() {
   sweep_members([&] { return has_excess(-batch_bytes); });
 }
 
+bool SharedContext::should_skip_sweep() {
+  if (skippable_sweep_count_ <= 0) return false;
+  const auto [low_bytes, high_bytes] =
+      std::minmax({accounts.cache.get_bytes(), pinned_cache_bytes_.load()});
+  return high_bytes - low_bytes < cache_limit_bytes_ / kPinnedSlackDivisor &&
+         skippable_sweep_count_-- > 0;
+}
+
 void SharedContext::sweep_members(absl::FunctionRef<bool()> should_continue) {
-  for (size_t swept_count = 0;
-       swept_count < kMaxSweepPassCount * members_.size() && should_continue();) {
+  skippable_sweep_count_ = 0;
+  for (size_t swept_count = 0; swept_count < kMaxSweepPassCount * members_.size();) {
+    if (!should_continue()) return;
     if (members_.front()->sweep_cache()) {
       members_.splice(members_.end(), members_, members_.begin());
       ++swept_count;
     }
   }
+  pinned_cache_bytes_ = accounts.cache.get_bytes();
+  skippable_sweep_count_ = kMaxSkippedSweepCount;
 }
 
 }  // namespace storage

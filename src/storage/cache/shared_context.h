@@ -74,6 +74,8 @@ class SharedContext final : public StorageContext {
   }
   /// Returns true if a new page displaces another.
   bool is_cache_full() const { return has_excess(-static_cast<int64_t>(cache_limit_bytes_ / 16)); }
+  /// Returns true if the files of all stores cannot fit the cache at its configured size.
+  bool exceeds_cache() const { return stored_data.get_bytes() > options.block_cache_bytes; }
   /// Returns true for a pseudo-random share of the calls. See ReadAhead.
   bool draw_admission();
   /// Returns the limit of one ExtentBuffer.
@@ -96,6 +98,8 @@ class SharedContext final : public StorageContext {
   /// For these two, see AllocationScope.
   MemoryAccount announced_memory;
   std::mutex shortage_mutex;
+  /// Not memory: the sum of StoreStatus::row_bytes.
+  MemoryAccount stored_data;
   /// Part of the metadata.
   MemoryAccount dictionary_memory{&accounts.metadata, options.dictionary_limit_bytes};
   /// The OperationEvaluators that exist, which share one memory limit.
@@ -106,11 +110,17 @@ class SharedContext final : public StorageContext {
  private:
   /// Returns true if the cache exceeds its limit plus `slack_bytes`, or must yield to the heap.
   bool has_excess(int64_t slack_bytes) const;
+  /// Returns true if the cache has little that the last sweep did not find pinned.
+  bool should_skip_sweep();
   /// Ends at the latest when everything without a pin has been evicted.
   void sweep_members(absl::FunctionRef<bool()> should_continue)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(members_mutex_);
 
   std::atomic<uint64_t> admission_count_ = 0;
+  /// After a sweep that left an excess because of pins: the cache's size then, and the number of
+  /// evictions that may still be skipped.
+  std::atomic<size_t> pinned_cache_bytes_ = 0;
+  std::atomic<int> skippable_sweep_count_ = 0;
   std::atomic<size_t> cache_limit_bytes_;
   std::atomic<size_t> dirty_page_limit_bytes_;
   Mutex members_mutex_;

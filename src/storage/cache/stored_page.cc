@@ -32,16 +32,21 @@ ExtentFields read_extent_fields(ByteReader& reader) {
   return {file_number, reader.read_varint(), read_uint32(reader), reader.read_fixed<uint32_t>()};
 }
 
-/// `page` lacks its extents.
+/// `page` lacks its extents and its inline base.
 struct PageFields {
   ExtentFields base;
+  std::string_view inline_base;
   ExtentFields delta;
   StoredPage page;
 };
 
-PageFields read_page_fields(ByteReader& reader) {
+/// A directory before format version 5 lists absent pages, and has no inline bases.
+PageFields read_page_fields(ByteReader& reader, bool may_be_absent = false) {
   PageFields fields{.base = read_extent_fields(reader)};
-  if (fields.base.file_number == 0) return fields;
+  if (fields.base.file_number == 0) {
+    if (may_be_absent) return fields;
+    fields.inline_base = reader.read_string();
+  }
   fields.delta = read_extent_fields(reader);
   StoredPage& page = fields.page;
   page.base_timestamp = read_timestamp(reader);
@@ -54,6 +59,7 @@ PageFields read_page_fields(ByteReader& reader) {
 
 void write_page_entry(ByteWriter& writer, const StoredPage& page) {
   write_extent(writer, page.base);
+  if (!page.base) writer.write_string(page.inline_base);
   write_extent(writer, page.delta);
   writer.write_varint(page.base_timestamp.value);
   writer.write_varint(page.updated_at.value);
@@ -123,7 +129,7 @@ void write_column_code(ByteWriter& writer, ColumnId id) {
 ColumnId read_column_code(ByteReader& reader) { return {read_uint32(reader) - kColumnCodeOffset}; }
 
 StoredPage read_page_entry(ByteReader& reader, const FileMap& files) {
-  auto [base, delta, page] = read_page_fields(reader);
+  auto [base, inline_base, delta, page] = read_page_fields(reader, /*may_be_absent=*/true);
   page.base = resolve_extent(reader, base, files);
   page.delta = resolve_extent(reader, delta, files);
   return std::move(page);
@@ -133,7 +139,7 @@ StoredPageList::StoredPageList(std::span<const StoredPage> pages) {
   ByteWriter writer(entries_);
   entry_ends_.reserve(pages.size());
   for (const StoredPage& page : pages) {
-    if (page.base) write_page_entry(writer, page);
+    if (page.has_base()) write_page_entry(writer, page);
     entry_ends_.push_back(static_cast<uint32_t>(entries_.size()));
     add_extent(page.base);
     add_extent(page.delta);
@@ -174,7 +180,7 @@ Result<StoredPageList> StoredPageList::decode_list(std::string_view encoded,
     const ColumnInfo* column = layout.find_column(read_column_code(reader));
     const std::string_view start = reader.get_remaining();
     const PageFields fields = read_page_fields(reader);
-    if (column == nullptr || !is_valid(fields.base) ||
+    if (column == nullptr || (fields.inline_base.empty() && !is_valid(fields.base)) ||
         (fields.delta.file_number != 0 && !is_valid(fields.delta))) {
       reader.mark_failed();
       break;
@@ -217,8 +223,10 @@ std::string_view StoredPageList::get_entry(size_t slot) const {
 StoredPage StoredPageList::get_page(size_t slot) const {
   if (!has_page(slot)) return {};
   ByteReader reader(get_entry(slot));
-  auto [base, delta, page] = read_page_fields(reader);
-  page.base = base.make_extent(find_share(file_shares_, base.file_number)->file);
+  auto [base, inline_base, delta, page] = read_page_fields(reader);
+  page.inline_base = inline_base;
+  if (inline_base.empty())
+    page.base = base.make_extent(find_share(file_shares_, base.file_number)->file);
   if (delta.file_number != 0) {
     page.delta = delta.make_extent(find_share(file_shares_, delta.file_number)->file);
   }

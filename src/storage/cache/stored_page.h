@@ -12,7 +12,7 @@
 #include "common/bytes.h"
 #include "common/ids.h"
 #include "storage/format/column_layout.h"
-#include "storage/format/data_file.h"
+#include "storage/format/extent_buffer.h"
 #include "storage/format/value_bounds.h"
 
 namespace nyala::storage {
@@ -23,7 +23,16 @@ using FileMap = std::map<uint64_t, std::shared_ptr<const DataFile>>;
 /// One column of a block: a full page and at most one delta. Without a base, every row has the
 /// column's default value.
 struct StoredPage {
+  bool has_base() const { return base || !inline_base.empty(); }
+  size_t get_base_size() const { return base.size + inline_base.size(); }
+  /// As ExtentBuffer::read_contents. The result may refer to this object too.
+  Result<std::string_view> read_base(const ExtentBuffer& buffer, std::string& scratch) const {
+    return base ? buffer.read_contents(base, scratch) : std::string_view(inline_base);
+  }
+
   Extent base;
+  /// A small base is saved in the page list instead, and so costs no read of its own.
+  std::string inline_base;
   /// The latest value of at least the rows that differ from the base. Their last-write column is
   /// above base_timestamp.
   Extent delta;

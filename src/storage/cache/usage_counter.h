@@ -13,6 +13,7 @@ class UsageCounter {
   }
   /// For an object that takes far longer to load than others of its size.
   void record_costly_use() { count_ = kMaxCount; }
+  bool has_recent_use() const { return count_ != 0; }
   /// Returns true if the object has aged enough to be evicted.
   bool advance_age() {
     if (count_ == 0) return true;

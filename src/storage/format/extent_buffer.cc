@@ -6,7 +6,7 @@ namespace nyala::storage {
 namespace {
 
 /// Reading a gap of this size costs less than another request.
-constexpr uint64_t kMaxGapBytes = 2 * kDiskBlockBytes;
+constexpr uint64_t kMaxGapBytes = kRequestCostBytes / 2;
 
 std::pair<uint64_t, uint64_t> get_position(const auto& range) {
   return {range.file->number, range.offset};

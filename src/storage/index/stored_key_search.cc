@@ -18,7 +18,7 @@ Result<size_t> search_key_pages(const StoredPageList& pages, ColumnSpan columns,
   for (const ColumnInfo* column : columns) {
     const StoredPage page = pages.get_page(column->slot);
     std::string base_scratch, delta_scratch, key_scratch;
-    ASSIGN_OR_RETURN(const std::string_view base, buffer.read_contents(page.base, base_scratch));
+    ASSIGN_OR_RETURN(const std::string_view base, page.read_base(buffer, base_scratch));
     std::string_view delta;
     if (page.delta) {
       ASSIGN_OR_RETURN(delta, buffer.read_contents(page.delta, delta_scratch));
@@ -63,7 +63,8 @@ Result<std::optional<size_t>> search_stored_keys(StoreState& state, StoreLock& l
                                                  std::string_view key, const ExtentBuffer* buffer) {
   const ColumnSpan columns = layout.get_key_columns();
   RETURN_IF_ERROR(load_slots(state, lock, block, LoadMode::kMayBlock));
-  block.slot_usage.record_costly_use();
+  block.slot_usage.record_use();
+  block.page_list_usage.record_costly_use();
   // An insert makes all pages dirty, so the saved ones have every key unless all are present.
   const auto is_present = [&](const ColumnInfo* column) { return block.has_page(column->slot); };
   if (std::ranges::all_of(columns, is_present) || !is_searchable(columns, key)) return std::nullopt;

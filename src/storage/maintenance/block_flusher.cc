@@ -9,6 +9,11 @@ namespace {
 
 /// A delta has at most this share of its page's rows.
 constexpr size_t kMaxDeltaShareDivisor = 3;
+/// A base with at least this many rows per byte is inline. Such pages, as the deletion flags of a
+/// block with a few deleted rows, would otherwise be spread over many files.
+constexpr size_t kMinRowsPerInlineByte = 32;
+/// A page that waits for its group gets a new base once its deltas have cost this many bases.
+constexpr size_t kMaxGroupedDeltaCost = 3;
 /// Deleted rows are weighed by their size in a block of which strings take this share on disk.
 constexpr double kMinWeighedStringShare = 0.5;
 
@@ -21,12 +26,19 @@ int64_t sum_string_sizes(const Page& page, std::span<const int64_t> rows) {
 
 }  // namespace
 
-Result<void> write_base_page(DataFileWriter& writer, const Page& page, size_t row_count,
-                             Timestamp timestamp, StoredPage& stored) {
+Result<void> write_base_page(Environment& environment, DataFileWriter& writer, const Page& page,
+                             size_t row_count, Timestamp timestamp, StoredPage& stored) {
   AllocationScope::prepare_allocation(2 * page.get_size_bytes());
   std::string encoded;
   encode_page(encoded, page, row_count);
-  ASSIGN_OR_RETURN(stored.base, writer.append_extent(encoded));
+  if (encoded.size() * kMinRowsPerInlineByte <=
+      (environment.should_inject_fault("storage.inline_page") ? kMaxBlockRows : row_count)) {
+    stored.base = {};
+    stored.inline_base = std::move(encoded);
+  } else {
+    stored.inline_base.clear();
+    ASSIGN_OR_RETURN(stored.base, writer.append_extent(encoded));
+  }
   stored.base_timestamp = timestamp;
   stored.base_row_count = static_cast<uint32_t>(row_count);
   stored.delta = {};
@@ -141,9 +153,16 @@ void BlockFlusher::collect_moved_extents(const ColumnInfo& column,
     extents.push_back(page.delta);
 }
 
-Result<void> BlockFlusher::flush_column(const ColumnInfo& column) {
+void BlockFlusher::add_delta_cost(const ColumnInfo& column, DeltaCost& cost) const {
+  if (slots_[column.slot].delta_rows == nullptr) return;
+  const StoredPage& page = pages_[column.slot];
+  cost.delta_bytes += size_t{page.delta_bytes_written} + page.delta.size;
+  cost.base_bytes += page.get_base_size();
+}
+
+Result<void> BlockFlusher::flush_column(const ColumnInfo& column, bool rewrites_group) {
   StoredPage& page = pages_[column.slot];
-  if (slots_[column.slot].is_changed) RETURN_IF_ERROR(write_column(column, page));
+  if (slots_[column.slot].is_changed) RETURN_IF_ERROR(write_column(column, rewrites_group, page));
   RETURN_IF_ERROR(move_extent(target_, buffer_, target_.survivor_writer, page.base));
   return move_extent(target_, buffer_, target_.writer, page.delta);
 }
@@ -152,7 +171,8 @@ Result<void> BlockFlusher::weigh_deleted_rows() {
   if (!slots_[ColumnLayout::kDeletedSlot].is_changed) return {};
   summary_.deleted_row_weight = 0;
   const auto get_size = [&](const ColumnInfo& column) {
-    return static_cast<double>(pages_[column.slot].base.size) + pages_[column.slot].delta.size;
+    return static_cast<double>(pages_[column.slot].get_base_size()) +
+           pages_[column.slot].delta.size;
   };
   double total_bytes = 0;
   double string_bytes = 0;
@@ -192,7 +212,8 @@ std::shared_ptr<const StoredPageList> BlockFlusher::finish_pages(StoredBlock& st
   return pages;
 }
 
-Result<void> BlockFlusher::write_column(const ColumnInfo& column, StoredPage& stored) {
+Result<void> BlockFlusher::write_column(const ColumnInfo& column, bool rewrites_group,
+                                        StoredPage& stored) {
   const CapturedSlot& slot = slots_[column.slot];
   const size_t row_count = summary_.row_count;
   ASSIGN_OR_RETURN(const Page page, read_page(column));
@@ -203,7 +224,7 @@ Result<void> BlockFlusher::write_column(const ColumnInfo& column, StoredPage& st
   if (column.id == kDeletedColumnId) {
     uint32_t& deleted_row_count = summary_.deleted_row_count = 0;
     for (size_t row = 0; row < row_count; ++row) deleted_row_count += page.is_null(row) ? 0 : 1;
-  } else if (stored.base && column.id != kLastLockColumnId) {
+  } else if (stored.has_base() && column.id != kLastLockColumnId) {
     // A write may have followed the base at the same timestamp.
     if (target_.timestamps.is_shifted(stored.base_timestamp)) {
       stored.base_timestamp = stored.base_timestamp - 1;
@@ -212,10 +233,13 @@ Result<void> BlockFlusher::write_column(const ColumnInfo& column, StoredPage& st
     if (rows && rows->empty()) return {};
     // A delta copies each value, also those that share their bytes in the page.
     if (rows && sum_string_sizes(page, *rows) > kMaxBlockStringBytes) rows.reset();
+    const bool is_grouped = slot.delta_rows != nullptr;
+    if (is_grouped && rewrites_group) rows.reset();
     std::string encoded;
     if (rows) encode_delta(encoded, page, *rows);
     // Deltas are written until together they have cost as much as a new base does.
-    if (rows && stored.delta_bytes_written + encoded.size() < stored.base.size) {
+    const size_t max_cost = (is_grouped ? kMaxGroupedDeltaCost : 1) * stored.get_base_size();
+    if (rows && stored.delta_bytes_written + encoded.size() < max_cost) {
       ASSIGN_OR_RETURN(stored.delta, target_.writer.append_extent(encoded));
       stored.delta_bytes_written += stored.delta.size;
       return {};
@@ -224,7 +248,8 @@ Result<void> BlockFlusher::write_column(const ColumnInfo& column, StoredPage& st
   // Only an overwritten value can have left the bounds too wide.
   if (slot.updated_at) stored.bounds = compute_bounds(page, row_count);
   const bool is_long_lived = !slot.updated_at || stored.delta_bytes_written > stored.delta.size;
-  return write_base_page(is_long_lived ? target_.survivor_writer : target_.writer, page, row_count,
+  return write_base_page(state_.context.environment,
+                         is_long_lived ? target_.survivor_writer : target_.writer, page, row_count,
                          target_.timestamps.get_log_time(), stored);
 }
 

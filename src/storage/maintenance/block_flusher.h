@@ -12,12 +12,19 @@ namespace nyala::storage {
 
 /// Writes the first `row_count` rows of `page`, which has the values at `timestamp`, as the base of
 /// `stored`, and removes its delta.
-Result<void> write_base_page(DataFileWriter& writer, const Page& page, size_t row_count,
-                             Timestamp timestamp, StoredPage& stored);
+Result<void> write_base_page(Environment& environment, DataFileWriter& writer, const Page& page,
+                             size_t row_count, Timestamp timestamp, StoredPage& stored);
 
 /// Copies `extent` to `writer` if its own file is being emptied.
 Result<void> move_extent(const FlushTarget& target, const ExtentBuffer& buffer,
                          DataFileWriter& writer, Extent& extent);
+
+/// The totals of one column's pages in a group of blocks.
+struct DeltaCost {
+  /// Of all deltas since the bases, with an estimate for the next ones.
+  size_t delta_bytes = 0;
+  size_t base_bytes = 0;
+};
 
 /// Writes the pages of one block. Its methods are called in the order of their declaration, for
 /// several blocks in turn. It reads as a snapshot does, so the writer continues meanwhile.
@@ -40,7 +47,11 @@ class BlockFlusher {
   Result<void> apply_deferred_writes();
   /// Appends the extents that flush_column may copy.
   void collect_moved_extents(const ColumnInfo& column, std::vector<Extent>& extents) const;
-  Result<void> flush_column(const ColumnInfo& column);
+  /// Adds the page to `cost` if only deferred writes have changed it. Such pages are read from
+  /// files, so they get their new bases together, which keeps them adjacent.
+  void add_delta_cost(const ColumnInfo& column, DeltaCost& cost) const;
+  /// With `rewrites_group`, a page that add_delta_cost counts gets a new base.
+  Result<void> flush_column(const ColumnInfo& column, bool rewrites_group);
   bool is_column_changed(const ColumnInfo& column) const { return slots_[column.slot].is_changed; }
   /// Sets BlockSummary::deleted_row_weight, if rows were deleted or reinserted.
   Result<void> weigh_deleted_rows();
@@ -74,7 +85,7 @@ class BlockFlusher {
   Result<void> load_delta_rows(const ColumnInfo& column);
   /// Returns the values at the flush's timestamp.
   Result<Page> read_page(const ColumnInfo& column);
-  Result<void> write_column(const ColumnInfo& column, StoredPage& stored);
+  Result<void> write_column(const ColumnInfo& column, bool rewrites_group, StoredPage& stored);
   /// Returns the rows that may differ from the base of `stored`, or nullopt if they are too many
   /// for a delta.
   Result<std::optional<std::vector<int64_t>>> find_delta_rows(const CapturedSlot& slot,

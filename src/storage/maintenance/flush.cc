@@ -201,6 +201,7 @@ void Flush::install_result() {
     result_.file_usage.record_cleanup(state.durable.file_usage);
   }
   state.durable = std::move(result_);
+  state.stored_data.set_bytes(state.durable.file_usage.get_row_bytes());
   state.has_unsaved_merge = false;
   // After a schema change during the flush, another one must examine the indexes.
   state.has_unsaved_index_change &=

@@ -34,11 +34,6 @@ bool has_oversized_block(const RowsetShape& shape, size_t limit_bytes) {
 
 /// Returns true if so many blocks overlap that pruning is ineffective. The disorder of a parallel
 /// load of ascending keys stays below this, because sorting would double the cost of the load.
-bool is_unordered(const Rowset& rowset, const RowsetShape& shape) {
-  return !rowset.is_clustered &&
-         shape.overlap_depth > std::max<size_t>(kMaxClusteredDepth, shape.block_count / 2);
-}
-
 bool is_tail_due(const StoreState& state) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   if (!state.has_unordered_tail) return false;
   const Rowset& tail = *state.live->get_tail();
@@ -67,7 +62,8 @@ RowsetSummary summarize_rowset(const StoreState& state, Rowset& rowset, const Ro
   const StorageOptions& options = state.context.options;
   RowsetSummary summary{.fullness = rowset.get_fullness(options),
                         .is_tail = &rowset == state.live->get_tail()};
-  summary.needs_rewrite = summary.is_tail ? is_tail_due(state) : is_unordered(rowset, shape);
+  summary.needs_rewrite =
+      summary.is_tail ? is_tail_due(state) : is_unordered(rowset.is_clustered, shape);
   summary.needs_rewrite |= has_oversized_block(shape, get_split_threshold_bytes(options));
   summary.needs_rewrite |= rowset.is_inherited;
   // A small tail is not worth sealing for a few deleted rows.
@@ -99,7 +95,7 @@ MergePlan plan_merge(StoreState& state) {
     }
     summaries.push_back(summarize_rowset(state, *rowset, shape));
     key_bounds.emplace_back(rowset->min_key, rowset->max_key);
-    if (!is_unordered(*rowset, shape)) {
+    if (!is_unordered(rowset->is_clustered, shape)) {
       sample_keys.append_range(shape.sample_keys);
       sample_keys.push_back(rowset->max_key);
     }
@@ -362,7 +358,8 @@ void update_merge_score(StoreState& state) {
   {
     const StoreLock lock(state.mutex);
     const Rowset* tail = state.live->get_tail();
-    state.has_unordered_tail = tail != nullptr && is_unordered(*tail, tail->get_shape());
+    state.has_unordered_tail =
+        tail != nullptr && is_unordered(tail->is_clustered, tail->get_shape());
   }
   const MergePlan plan = plan_merge(state);
   const StoreLock lock(state.mutex);

@@ -7,6 +7,12 @@
 
 namespace nyala::storage {
 
+/// Returns true if the blocks of a rowset overlap so much that a merge will sort it.
+inline bool is_unordered(bool is_clustered, const RowsetShape& shape) {
+  return !is_clustered &&
+         shape.overlap_depth > std::max<size_t>(kMaxClusteredDepth, shape.block_count / 2);
+}
+
 /// Returns StoreStatus::compaction_score.
 double get_merge_score(const StoreState& state) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 

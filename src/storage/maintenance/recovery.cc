@@ -97,6 +97,7 @@ Result<void> restore_rowsets(StoreState& state, const Manifest& manifest) {
   const StoreLock lock(state.mutex);
   state.live = std::make_shared<RowsetVersion>(std::move(live_rowsets), tail);
   state.durable.file_usage.compute_totals();
+  state.stored_data.set_bytes(state.durable.file_usage.get_row_bytes());
   return {};
 }
 

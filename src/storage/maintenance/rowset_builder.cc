@@ -231,7 +231,8 @@ Result<void> RowsetBuilder::copy_column(const ColumnInfo& column,
     }
     StoredPage& stored = output.pages[column.slot];
     stored.bounds = compute_bounds(page, output.rows.size());
-    RETURN_IF_ERROR(write_base_page(*writer_, page, output.rows.size(), base_timestamp_, stored));
+    RETURN_IF_ERROR(write_base_page(state_.context.environment, *writer_, page, output.rows.size(),
+                                    base_timestamp_, stored));
     if (state_.context.has_spare_cache()) output.block->cache_page(column.slot, std::move(page));
   }
   return {};

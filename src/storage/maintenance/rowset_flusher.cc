@@ -2,23 +2,34 @@
 
 #include <deque>
 
+#include "common/random.h"
 #include "storage/allocation_scope.h"
 #include "storage/index/key_lookup.h"
-#include "storage/read/read_ahead.h"
+#include "storage/maintenance/merge.h"
 
 namespace nyala::storage {
 namespace {
 
-/// A group of blocks ends once its private pages or its strings have these sizes.
-constexpr size_t kMaxGroupPageBytes = 4 << 20;
+/// A group of blocks ends once its private pages have the size of this many batches of reads, which
+/// suffices for 10 columns of a rowset, but not before they have kMinGroupPageBytes.
+constexpr size_t kBatchesPerGroup = 5;
+constexpr size_t kMinGroupPageBytes = 4 << 20;
+/// It also ends once its strings have this size.
 constexpr int64_t kMaxGroupStringBytes = 16 << 20;
+
+/// Returns true once the deltas have cost about as much as new bases do. The threshold varies with
+/// `seed`, or the groups that were loaded together would all be rewritten by one flush.
+bool should_rewrite_bases(const DeltaCost& cost, uint64_t seed) {
+  return static_cast<double>(cost.delta_bytes) >
+         (0.5 + Random(seed).draw_fraction()) * static_cast<double>(cost.base_bytes);
+}
 
 }  // namespace
 
 RowsetFlusher::RowsetFlusher(StoreState& state, const FlushTarget& target,
                              std::shared_ptr<const ColumnLayout> layout, MemoryCharge& charge)
     : state_(state),
-      target_(target),
+      flush_target_(target),
       layout_(std::move(layout)),
       charge_(charge),
       undo_flusher_(target),
@@ -34,30 +45,56 @@ bool RowsetFlusher::has_dropped_column(const Rowset& rowset) const {
 
 bool RowsetFlusher::must_examine(const StoredRowset& stored, bool is_tail) const {
   return (stored.has_open_block && !is_tail) ||
-         stored.first_undo_expiry <= target_.retained.horizon ||
+         stored.first_undo_expiry <= target_->retained.horizon ||
          std::ranges::any_of(stored.usages, [&](const StoredRowset::Usage& usage) {
-           return target_.must_empty(*usage.file);
+           return target_->must_empty(*usage.file);
          });
+}
+
+void RowsetFlusher::choose_target(const FlushedRowset& flushed) {
+  const FlushTarget& base = flush_target_;
+  const auto set_writers = [&](DataFileWriter& writer, DataFileWriter& survivor_writer) {
+    target_.emplace(base.layout, base.timestamp, base.timestamps, base.retained, base.emptied_files,
+                    writer, survivor_writer);
+  };
+  const StoredRowset* previous = flushed.entry.stored.get();
+  SharedContext& context = state_.context;
+  // Each flush of the tail has left a few of its blocks in another file, and a cold scan would need
+  // a request for each of those and each column. So they are copied once the rowset is complete.
+  if (previous != nullptr && previous->has_open_block && !flushed.entry.is_tail &&
+      !is_unordered(flushed.entry.is_clustered, previous->shape) &&
+      flushed.entry.retired_at > kMaxTimestamp &&
+      (context.exceeds_cache() || context.environment.should_inject_fault("storage.defragment"))) {
+    set_writers(base.survivor_writer, base.survivor_writer);
+    for (const StoredRowset::Usage& usage : previous->usages)
+      target_->emptied_files.insert(usage.file->number);
+    has_defragmented_rowset_ = true;
+  } else if (has_defragmented_rowset_ && flushed.entry.is_tail) {
+    // These pages will be copied too, and would leave unreferenced bytes in a long-lived file.
+    set_writers(base.writer, base.writer);
+  } else {
+    set_writers(base.writer, base.survivor_writer);
+  }
 }
 
 std::vector<RowsetFlusher::ChangedBlock> RowsetFlusher::find_changed_blocks(
     FlushedRowset& flushed) const {
   const bool drops_pages = has_dropped_column(*flushed.rowset);
-  const auto must_empty = [&](const FileShare& share) { return target_.must_empty(*share.file); };
+  const auto must_empty = [&](const FileShare& share) { return target_->must_empty(*share.file); };
   std::vector<ChangedBlock> changed_blocks;
   for (size_t index = 0; index < flushed.block_count; ++index) {
     StoreLock lock(state_.mutex);
     Block& block = *flushed.rowset->blocks[index];
     const StoredBlock* stored = flushed.blocks.emplace_back(block.get_image()).block.get();
     const bool has_writes = block.has_dirty_page || !block.undo.is_empty() ||
-                            block.has_deferred_write(target_.timestamp);
+                            block.has_deferred_write(target_->timestamp);
     lock.unlock();
     const bool may_grow = flushed.entry.is_tail && index + 1 == flushed.block_count;
     const bool needs_page_list = has_writes || drops_pages || stored == nullptr ||
-                                 !stored->page_list || target_.must_move(stored->page_list) ||
+                                 !stored->page_list || target_->must_move(stored->page_list) ||
                                  std::ranges::any_of(stored->page_shares, must_empty);
     if (needs_page_list || (!may_grow && !stored->bloom_filter) ||
-        target_.must_move(stored->bloom_filter) ||
+        target_->must_move(stored->bloom_filter) ||
         undo_flusher_.must_rewrite(stored->undo_segments)) {
       changed_blocks.push_back({index, &block, may_grow, needs_page_list,
                                 std::make_shared<StoredBlock>(stored ? *stored : StoredBlock())});
@@ -71,15 +108,17 @@ Result<void> RowsetFlusher::flush_rowset(FlushedRowset& flushed) {
   const std::shared_ptr<const StoredRowset> previous = flushed.entry.stored = rowset.get_stored();
   if (previous != nullptr) flushed.entry.directory = previous->directory;
   flushed.blocks.clear();
+  choose_target(flushed);
   const bool is_stale = previous == nullptr || must_examine(*previous, flushed.entry.is_tail) ||
                         has_dropped_column(rowset);
   {
     StoreLock lock(state_.mutex);
     if (!is_stale && !rowset.has_unsaved_blocks()) return {};
     RETURN_IF_ERROR(load_rowset(state_, lock, rowset, flushed.pins));
+    rowset_hash_ = hash_bytes(rowset.min_key);
   }
   std::vector<ChangedBlock> changed_blocks = find_changed_blocks(flushed);
-  if (changed_blocks.empty() && !target_.must_move(flushed.entry.directory)) return {};
+  if (changed_blocks.empty() && !target_->must_move(flushed.entry.directory)) return {};
 
   std::vector<ChangedBlock*> paged_blocks;
   for (ChangedBlock& changed : changed_blocks) {
@@ -91,9 +130,7 @@ Result<void> RowsetFlusher::flush_rowset(FlushedRowset& flushed) {
     }
   }
   for (std::span<ChangedBlock* const> rest = paged_blocks; !rest.empty();) {
-    ASSIGN_OR_RETURN(
-        const size_t count,
-        write_group(rest.first(std::min(rest.size(), ReadAhead::kMaxBlockCount)), flushed.indexes));
+    ASSIGN_OR_RETURN(const size_t count, write_group(rest, flushed.indexes));
     rest = rest.subspan(count);
   }
   // The page lists are together, so that a scan reads them with one request.
@@ -102,7 +139,7 @@ Result<void> RowsetFlusher::flush_rowset(FlushedRowset& flushed) {
     BlockImage& image = flushed.blocks[changed.index];
     if (changed.needs_page_list) {
       ASSIGN_OR_RETURN(changed.stored->page_list,
-                       target_.writer.append_extent(changed.pages->encode_list(*layout_)));
+                       target_->writer.append_extent(changed.pages->encode_list(*layout_)));
       changed.stored->layout = layout_;
       size_bytes += changed.pages->get_size_bytes();
       image.pages = std::move(changed.pages);
@@ -111,12 +148,13 @@ Result<void> RowsetFlusher::flush_rowset(FlushedRowset& flushed) {
     image.block = std::move(changed.stored);
   }
   ASSIGN_OR_RETURN(flushed.entry.directory,
-                   target_.writer.append_extent(encode_directory(flushed.blocks)));
-  flushed.entry.stored = std::make_shared<const StoredRowset>(summarize_blocks(
-      *layout_, flushed.entry.directory, flushed.blocks, previous.get(), target_.retained.horizon));
+                   target_->writer.append_extent(encode_directory(flushed.blocks)));
+  flushed.entry.stored = std::make_shared<const StoredRowset>(
+      summarize_blocks(*layout_, flushed.entry.directory, flushed.blocks, previous.get(),
+                       target_->retained.horizon));
   // The unchanged page lists were needed only for the summary.
   for (BlockImage& image : flushed.blocks) {
-    if (image.block->page_list.file != target_.writer.get_file()) image.pages.reset();
+    if (image.block->page_list.file != target_->writer.get_file()) image.pages.reset();
   }
   state_.context.charge_working_memory(charge_, charge_.get_bytes() + size_bytes);
   return {};
@@ -140,23 +178,30 @@ Result<size_t> RowsetFlusher::write_group(std::span<ChangedBlock* const> blocks,
   std::deque<BlockFlusher> flushers;
   std::vector<Extent> extents;
   size_t page_bytes = 0;
-  while (flushers.size() < loaded_blocks.size() && page_bytes < kMaxGroupPageBytes) {
+  const size_t limit_bytes = kBatchesPerGroup * state_.context.get_read_ahead_bytes();
+  while (flushers.size() < loaded_blocks.size() &&
+         page_bytes < std::max(kMinGroupPageBytes, limit_bytes)) {
     Block& block = *loaded_blocks[flushers.size()];
-    BlockFlusher& flusher = flushers.emplace_back(state_, target_, buffer_);
+    BlockFlusher& flusher = flushers.emplace_back(state_, *target_, buffer_);
     RETURN_IF_ERROR(flusher.open_block(block));
     flusher.collect_deferred_extents(extents);
     page_bytes += flusher.estimate_page_bytes();
   }
   MemoryCharge page_charge(state_.context.working_memory);
   state_.context.charge_working_memory(page_charge, page_bytes);
-  const size_t limit_bytes = state_.context.get_read_ahead_bytes();
   RETURN_IF_ERROR(buffer_.load_extents(extents, limit_bytes));
   for (BlockFlusher& flusher : flushers) RETURN_IF_ERROR(flusher.apply_deferred_writes());
   for (const ColumnInfo& column : layout_->get_columns()) {
     extents.clear();
-    for (const BlockFlusher& flusher : flushers) flusher.collect_moved_extents(column, extents);
+    DeltaCost cost;
+    for (const BlockFlusher& flusher : flushers) {
+      flusher.collect_moved_extents(column, extents);
+      flusher.add_delta_cost(column, cost);
+    }
     RETURN_IF_ERROR(buffer_.load_extents(extents, limit_bytes));
-    for (BlockFlusher& flusher : flushers) RETURN_IF_ERROR(flusher.flush_column(column));
+    const bool rewrites_group = should_rewrite_bases(cost, rowset_hash_ + column.id.value);
+    for (BlockFlusher& flusher : flushers)
+      RETURN_IF_ERROR(flusher.flush_column(column, rewrites_group));
   }
   for (size_t index = 0; index < flushers.size(); ++index) {
     ChangedBlock& changed = *blocks[index];
@@ -174,7 +219,7 @@ Result<size_t> RowsetFlusher::write_group(std::span<ChangedBlock* const> blocks,
 Result<void> RowsetFlusher::write_filter_and_undo(ChangedBlock& changed,
                                                   std::span<const UndoChunk> chunks) {
   StoredBlock& stored = *changed.stored;
-  RETURN_IF_ERROR(move_extent(target_, buffer_, target_.survivor_writer, stored.bloom_filter));
+  RETURN_IF_ERROR(move_extent(*target_, buffer_, target_->survivor_writer, stored.bloom_filter));
   if (!changed.may_grow && !stored.bloom_filter) {
     ASSIGN_OR_RETURN(stored.bloom_filter, write_bloom_filter(*changed.block));
   }
@@ -188,7 +233,7 @@ Result<Extent> RowsetFlusher::write_bloom_filter(Block& block) {
   lock.unlock();
   std::vector<uint64_t> hashes(keys.get_row_count());
   for (size_t row = 0; row < hashes.size(); ++row) hashes[row] = hash_bytes(keys.read_key(row));
-  return target_.writer.append_extent(build_bloom_filter(hashes));
+  return target_->writer.append_extent(build_bloom_filter(hashes));
 }
 
 }  // namespace nyala::storage

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "storage/maintenance/block_flusher.h"
@@ -57,6 +58,8 @@ class RowsetFlusher {
   bool has_dropped_column(const Rowset& rowset) const;
   /// Returns true if `stored` cannot stay as it is even without a write.
   bool must_examine(const StoredRowset& stored, bool is_tail) const;
+  /// Sets target_ for `flushed`.
+  void choose_target(const FlushedRowset& flushed);
   /// Also fills flushed.blocks with the previous images.
   std::vector<ChangedBlock> find_changed_blocks(FlushedRowset& flushed) const;
   /// Writes the pages, Bloom filters and undo of some leading `blocks`, and returns their number.
@@ -66,7 +69,12 @@ class RowsetFlusher {
   Result<Extent> write_bloom_filter(Block& block);
 
   StoreState& state_;
-  const FlushTarget& target_;
+  const FlushTarget& flush_target_;
+  /// For the current rowset, apart from its undo.
+  std::optional<FlushTarget> target_;
+  /// Of the current rowset's least key.
+  uint64_t rowset_hash_ = 0;
+  bool has_defragmented_rowset_ = false;
   const std::shared_ptr<const ColumnLayout> layout_;
   MemoryCharge& charge_;
   UndoFlusher undo_flusher_;

@@ -23,7 +23,9 @@ Result<void> ReadAhead::load_slots(StoreLock& lock, Rowset& rowset,
                                    std::span<Block* const> blocks) {
   lock.assert_held(state_.mutex);
   release_slots();
-  if (!should_admit()) {
+  if (should_admit()) {
+    for (Block* block : blocks) block->page_list_usage.record_costly_use();
+  } else {
     transient_rowset_ = &rowset;
     std::ranges::remove_copy_if(blocks, std::back_inserter(transient_blocks_), &Block::has_slots);
   }
@@ -60,6 +62,15 @@ Result<void> ReadAhead::fill_buffer(StoreLock& lock, std::span<Block* const> blo
   });
 }
 
+bool ReadAhead::should_read_ahead(const Block& block, const ColumnInfo& column) {
+  // The first misses say little about the next blocks.
+  constexpr size_t kAssumedHitCount = 4;
+  if (block.stored_pages == nullptr || std::ranges::contains(columns_, &column)) return true;
+  sparse_miss_counts_.resize(std::max<size_t>(sparse_miss_counts_.size(), column.slot + 1));
+  return ++sparse_miss_counts_[column.slot] * kRequestCostBytes >=
+         (block_count_ + kAssumedHitCount) * block.stored_pages->get_page(column.slot).base.size;
+}
+
 Result<void> ReadAhead::prepare_buffer(StoreLock& lock, std::span<Block* const> blocks,
                                        const ColumnInfo& column) {
   const Block& block = *blocks.front();
@@ -91,10 +102,11 @@ Result<Value> ReadAhead::load_cell(StoreLock& lock, Block& block, const ColumnIn
 }
 
 Result<Page> ReadAhead::load_page(StoreLock& lock, std::span<Block* const> blocks,
-                                  const ColumnInfo& column) {
+                                  const ColumnInfo& column, bool is_sparse) {
   lock.assert_held(state_.mutex);
   Block& block = *blocks.front();
-  RETURN_IF_ERROR(prepare_buffer(lock, blocks, column));
+  if (!is_sparse || should_read_ahead(block, column))
+    RETURN_IF_ERROR(prepare_buffer(lock, blocks, column));
   RETURN_IF_ERROR(
       load_absent_pages(state_, lock, block, std::array{&column}, LoadMode::kMayBlock, &buffer_));
   Slot& slot = block.slots[column.slot];

@@ -19,7 +19,7 @@ namespace nyala::storage {
 /// take `lock` may release it meanwhile.
 class ReadAhead {
  public:
-  static constexpr size_t kMaxBlockCount = 32;
+  static constexpr size_t kMaxBlockCount = KeyIndex::kMaxBlockCount;
   using BlockList = absl::InlinedVector<Block*, kMaxBlockCount>;
 
   explicit ReadAhead(StoreState& state) : state_(state), buffer_(state.context.working_memory) {}
@@ -40,14 +40,19 @@ class ReadAhead {
   /// before their rowset is unpinned. Requires the store's mutex.
   void release_slots();
   /// Returns the page that the current block's slot has or would have, until `lock` is released.
-  /// Requires that the block's slots are pinned. Errors: those of load_pages.
-  Result<Page> load_page(StoreLock& lock, std::span<Block* const> blocks, const ColumnInfo& column);
+  /// Requires that the block's slots are pinned. If `is_sparse`, few of its rows are needed, so the
+  /// next blocks may need none. Errors: those of load_pages.
+  Result<Page> load_page(StoreLock& lock, std::span<Block* const> blocks, const ColumnInfo& column,
+                         bool is_sparse = false);
   /// Returns one row of that page, and adds nothing to the cache.
   Result<Value> load_cell(StoreLock& lock, Block& block, const ColumnInfo& column, size_t row);
   /// Returns true if what is loaded for the current block stays in the cache.
   bool should_admit();
 
  private:
+  /// Counts a miss of a sparse column. Returns true if the column is expected, or missed so often
+  /// that its unneeded pages cost less than a request for each needed one.
+  bool should_read_ahead(const Block& block, const ColumnInfo& column);
   /// Fills the buffer if it lacks the current block's page of `column`.
   Result<void> prepare_buffer(StoreLock& lock, std::span<Block* const> blocks,
                               const ColumnInfo& column);
@@ -57,6 +62,8 @@ class ReadAhead {
   ExtentBuffer buffer_;
   std::vector<const ColumnInfo*> columns_;
   size_t block_count_ = 0;
+  /// By slot.
+  std::vector<uint32_t> sparse_miss_counts_;
   /// Whether the current blocks are admitted to a full cache. Drawn on first use.
   std::optional<bool> is_sampled_;
   Rowset* transient_rowset_ = nullptr;

@@ -382,11 +382,11 @@ void SnapshotCursor::forward_column_hints() {
   if (!std::exchange(has_missed_, true)) expect_columns(selection_.columns);
 }
 
-Result<Page> SnapshotCursor::read_page(const ColumnInfo& column) {
+Result<Page> SnapshotCursor::read_page(const ColumnInfo& column, bool is_sparse) {
   return reader_.read_page(column, [&](StoreLock& lock) -> Result<Page> {
     if (selection_.is_cached_only) return make_not_cached_error();
     forward_column_hints();
-    return read_ahead_.load_page(lock, list_next_blocks(reader_.get_block()), column);
+    return read_ahead_.load_page(lock, list_next_blocks(reader_.get_block()), column, is_sparse);
   });
 }
 
@@ -447,7 +447,7 @@ Result<Vector> SnapshotCursor::read_column(ColumnId column_id,
                       std::ranges::equal(selected_rows, std::array{*single_row_ - first_row_}))) {
     return read_single_row(*column);
   }
-  ASSIGN_OR_RETURN(Page page, read_page(*column));
+  ASSIGN_OR_RETURN(Page page, read_page(*column, !selected_rows.empty()));
   return pages_.emplace_back(std::move(page)).get_vector(first_row_);
 }
 

@@ -48,7 +48,7 @@ class SnapshotCursor final : public BlockCursor {
   /// Returns the current block, and the next ones that a scan selects in its rowset.
   ReadAhead::BlockList list_next_blocks(Block& current) const;
   void forward_column_hints();
-  Result<Page> read_page(const ColumnInfo& column);
+  Result<Page> read_page(const ColumnInfo& column, bool is_sparse = false);
   /// Returns the current rows, of which only single_row_ has its value.
   Result<Vector> read_single_row(const ColumnInfo& column);
   /// Returns the block of this part that is `distance` after the current one in its rowset, or

@@ -55,7 +55,8 @@ Result<void> load_filters(StoreState& state, StoreLock& lock,
     for (const KeyCandidate& candidate : candidates) {
       const StoredPageList* pages = candidate.segment.block->stored_pages.get();
       if (pages == nullptr) continue;
-      for (const ColumnSpan columns : {layout.get_key_columns(), candidate.columns}) {
+      for (const ColumnSpan columns :
+           {layout.get_key_columns(), ColumnSpan(candidate.plan->input_columns)}) {
         for (const ColumnInfo* column : columns) pages->prefetch_page(column->slot, depth);
       }
     }
@@ -75,16 +76,22 @@ Result<void> load_candidate_pages(StoreState& state, StoreLock& lock,
   std::vector<Extent> extents;
   for (const KeyCandidate& candidate : candidates) {
     Block& block = *candidate.segment.block;
+    if (!block.has_slots() || block.stored_pages == nullptr) continue;
     const bool is_admitted = should_cache_lookup(state, block);
     const auto add_page = [&](const ColumnInfo* column) {
-      if (block.stored_pages == nullptr || block.has_page(column->slot)) return;
+      if (block.has_page(column->slot)) return;
       StoredPage page = block.stored_pages->get_page(column->slot);
       if (is_admitted) pages.push_back({&block, column, page.base});
       extents.push_back(std::move(page.base));
       if (page.delta) extents.push_back(std::move(page.delta));
     };
     std::ranges::for_each(state.layout->get_key_columns(), add_page);
-    std::ranges::for_each(candidate.columns, add_page);
+    for (const ColumnInfo* column : candidate.plan->input_columns) {
+      if (is_admitted || !candidate.plan->find_equivalent_cell(
+                             *column, block.slots[column->slot].bounds, candidate.values)) {
+        add_page(column);
+      }
+    }
     if (block.summary.deleted_row_count != 0) add_page(&state.layout->get_deleted_column());
   }
   if (extents.empty()) return {};
@@ -106,7 +113,7 @@ bool needs_loading(const ColumnLayout& layout, const KeyCandidate& candidate) {
   if (should_load_filter(candidate.segment)) return true;
   const auto is_absent = [&](const ColumnInfo* column) { return !block.has_page(column->slot); };
   return (std::ranges::any_of(layout.get_key_columns(), is_absent) ||
-          std::ranges::any_of(candidate.columns, is_absent)) &&
+          std::ranges::any_of(candidate.plan->input_columns, is_absent)) &&
          !is_excluded(candidate);
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "storage/cache/page_loader.h"
+#include "storage/write/write_plan.h"
 
 namespace nyala::storage {
 
@@ -12,8 +13,9 @@ namespace nyala::storage {
 struct KeyCandidate {
   KeySegment segment;
   uint64_t key_hash = 0;
-  /// Needed besides the key columns, if the block has the key.
-  ColumnSpan columns;
+  /// Of the operation, whose input columns are needed too if the block has the key.
+  const WritePlan* plan = nullptr;
+  const ValueView* values = nullptr;
 };
 
 /// Returns true if the lookup of `candidate` would read a file.

@@ -124,7 +124,7 @@ Result<void> OperationBatch::load_absent_candidates(StoreState& state, StoreLock
   for (size_t index = 0; index < rows_.size(); ++index) {
     const RowOperation& row = rows_[index];
     for (const KeySegment& segment : get_segments(index)) {
-      const KeyCandidate candidate{segment, row.key.hash, row.plan->input_columns};
+      const KeyCandidate candidate{segment, row.key.hash, row.plan, row.values};
       if (segment.block != nullptr && needs_loading(*state.layout, candidate)) {
         candidates.push_back(candidate);
       }
@@ -152,8 +152,8 @@ Result<void> OperationBatch::locate_rows(StoreState& state, StoreLock& lock, Row
     if (mode == LoadMode::kCachedOnly || !row.location ||
         should_cache_lookup(state, *row.location.block))
       continue;
-    RETURN_IF_ERROR(stored_cells_[index].read_cells(state, lock, row.location,
-                                                    row.plan->input_columns, buffer));
+    RETURN_IF_ERROR(
+        stored_cells_[index].read_cells(state, lock, row.location, *row.plan, row.values, buffer));
     row.stored_cells = &stored_cells_[index];
   }
   return {};

@@ -10,10 +10,11 @@ constexpr int64_t kMaxCellBytes = 1 << 10;
 }  // namespace
 
 Result<void> StoredCells::read_cells(StoreState& state, StoreLock& lock, RowLocation location,
-                                     ColumnSpan columns, const ExtentBuffer& buffer) {
+                                     const WritePlan& plan, const ValueView* values,
+                                     const ExtentBuffer& buffer) {
   cells_.clear();
   const Block& block = *location.block;
-  if (block.stored_pages == nullptr) return {};
+  if (!block.has_slots() || block.stored_pages == nullptr) return {};
   absl::InlinedVector<const ColumnInfo*, 8> absent_columns;
   const auto add_column = [&](const ColumnInfo* column) {
     if (block.has_page(column->slot) || block.find_deferred_value(*column, location.row) ||
@@ -21,12 +22,17 @@ Result<void> StoredCells::read_cells(StoreState& state, StoreLock& lock, RowLoca
          block.summary.string_bytes > kMaxStringBytes)) {
       return;
     }
-    absent_columns.push_back(column);
+    if (const auto cell =
+            plan.find_equivalent_cell(*column, block.slots[column->slot].bounds, values)) {
+      cells_.emplace_back(column->id, *cell);
+    } else {
+      absent_columns.push_back(column);
+    }
   };
-  std::ranges::for_each(columns, add_column);
+  std::ranges::for_each(plan.input_columns, add_column);
   if (block.summary.deleted_row_count != 0) add_column(&state.layout->get_deleted_column());
-  if (absent_columns.empty()) return {};
   source_ = block.stored;
+  if (absent_columns.empty()) return {};
   return run_unlocked(lock, [&, image = block.get_image()]() -> Result<void> {
     for (const ColumnInfo* column : absent_columns) {
       ASSIGN_OR_RETURN(Value value,

@@ -48,6 +48,14 @@ WritePlan::WritePlan(const ColumnLayout& layout, WriteSpec write_spec, bool chec
   }
   input_columns.append_range(sized_columns);
 
+  for (const Action& guard : guards) {
+    if (guard.guard != VersionGuard::kUnchanged && !guard.is_computed &&
+        guard.column->physical_type == PhysicalType::kInt64 &&
+        std::ranges::count(input_columns, guard.column) == 1) {
+      sole_guards_.push_back(guard);
+    }
+  }
+
   live_row_columns = input_columns;
   live_row_columns.push_back(&layout.get_deleted_column());
   if (spec.locks_skipped_row) live_row_columns.push_back(&layout.get_last_lock_column());
@@ -61,6 +69,17 @@ WritePlan::WritePlan(const ColumnLayout& layout, WriteSpec write_spec, bool chec
   for (const ColumnInfo* column : layout.get_key_columns())
     prefetched_slots.push_back(column->slot);
   for (const ColumnInfo* column : live_row_columns) prefetched_slots.push_back(column->slot);
+}
+
+std::optional<int64_t> WritePlan::find_equivalent_cell(const ColumnInfo& column,
+                                                       const ValueBounds& bounds,
+                                                       const ValueView* values) const {
+  const auto guard = std::ranges::find(sole_guards_, &column, &Action::column);
+  if (guard == sole_guards_.end() || bounds.has_nulls ||
+      !is_guard_satisfied(guard->guard, values[guard->value_index], bounds.max)) {
+    return std::nullopt;
+  }
+  return bounds.max;
 }
 
 void WritePlan::add_program(const ColumnLayout& layout) {

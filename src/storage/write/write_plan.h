@@ -9,6 +9,7 @@
 #include "common/data/row_size_limit.h"
 #include "exec/expression/row_evaluator.h"
 #include "storage/format/column_layout.h"
+#include "storage/format/value_bounds.h"
 
 namespace nyala::storage {
 
@@ -40,6 +41,10 @@ struct WritePlan {
   bool is_versioned_deletion() const {
     return spec.kind == OperationKind::kDelete && proposed_version.value_index >= 0;
   }
+  /// Returns a value of the input column `column` that decides an operation with `values` as every
+  /// value within `bounds` does, if there is one.
+  std::optional<int64_t> find_equivalent_cell(const ColumnInfo& column, const ValueBounds& bounds,
+                                              const ValueView* values) const;
 
   uint64_t layout_id;
   WriteSpec spec;
@@ -74,6 +79,9 @@ struct WritePlan {
   std::vector<uint32_t> prefetched_slots;
 
  private:
+  /// The guards of kInt64 columns that are an input for no other reason.
+  std::vector<Action> sole_guards_;
+
   void add_program(const ColumnLayout& layout);
   void add_assignments(const ColumnLayout& layout);
   void add_version_column(const ColumnLayout& layout);
