@@ -5,14 +5,18 @@
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <filesystem>
+#include <mutex>
 
 #include "common/check.h"
+#include "io/direct_read_batch.h"
 #include "io/resource_errors.h"
 
 namespace nyala {
@@ -63,7 +67,26 @@ Result<FileDescriptor> open_descriptor(const std::string& path, int flags) {
   return FileDescriptor(number);
 }
 
-class PosixFile final : public File, public std::enable_shared_from_this<PosixFile> {
+/// Opens the file of `descriptor` again, which may have been renamed or removed meanwhile.
+Result<FileDescriptor> reopen_descriptor(const FileDescriptor& descriptor, int flags) {
+  return open_descriptor(fmt::format("/proc/self/fd/{}", descriptor.get_number()), flags);
+}
+
+/// Returns false if the page cache has the whole range, or if the kernel is older than Linux 6.5.
+bool has_uncached_page(const FileDescriptor& descriptor, uint64_t offset, uint64_t size) {
+  // The C library's headers may lack cachestat.
+  constexpr int kCachestatNumber = 451;
+  static const auto kPageBytes = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
+  const std::array range{offset, size};
+  // The first is the number of cached pages.
+  std::array<uint64_t, 5> counts{};
+  return syscall(kCachestatNumber, descriptor.get_number(), range.data(), counts.data(), 0) == 0 &&
+         counts[0] <= (offset + size - 1) / kPageBytes - offset / kPageBytes;
+}
+
+class PosixFile final : public File,
+                        public DirectReadSource,
+                        public std::enable_shared_from_this<PosixFile> {
  public:
   PosixFile(std::string path, FileDescriptor descriptor, EventLoop& loop,
             ThreadPool& durable_writer)
@@ -97,6 +120,15 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
       posix_fadvise(descriptor_.get_number(), position, std::ssize(output), POSIX_FADV_WILLNEED);
     }
     return false;
+  }
+
+  int prepare_direct_read(uint64_t offset, uint64_t size) const override {
+    if (!has_uncached_page(descriptor_, offset, size)) return -1;
+    std::call_once(direct_read_flag_, [this] {
+      direct_read_descriptor_ =
+          reopen_descriptor(descriptor_, O_RDONLY | O_DIRECT).value_or(FileDescriptor());
+    });
+    return direct_read_descriptor_.get_number();
   }
 
   void disable_read_ahead() override {
@@ -179,9 +211,7 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
   /// Requires the durable writer's thread.
   Result<void> write_direct(uint64_t offset, std::string_view bytes) {
     if (direct_descriptor_.get_number() < 0) {
-      // The file may have been renamed since it was opened.
-      const std::string path = fmt::format("/proc/self/fd/{}", descriptor_.get_number());
-      ASSIGN_OR_RETURN(direct_descriptor_, open_descriptor(path, O_WRONLY | O_DSYNC));
+      ASSIGN_OR_RETURN(direct_descriptor_, reopen_descriptor(descriptor_, O_WRONLY | O_DSYNC));
       // A file system without O_DIRECT rejects this; O_DSYNC alone is as durable.
       fcntl(direct_descriptor_.get_number(), F_SETFL, O_DIRECT);
     }
@@ -203,6 +233,8 @@ class PosixFile final : public File, public std::enable_shared_from_this<PosixFi
   const std::string path_;
   const FileDescriptor descriptor_;
   FileDescriptor direct_descriptor_;
+  mutable std::once_flag direct_read_flag_;
+  mutable FileDescriptor direct_read_descriptor_;
   std::atomic<int> sync_error_number_ = 0;
   EventLoop& loop_;
   ThreadPool& durable_writer_;

@@ -20,14 +20,15 @@ struct DescriptorBudget {
     const size_t eighth_count = std::min<size_t>(total_count / 8, 1024);
     return {.client_end = total_count - 4 * eighth_count,
             .connection_end = total_count - 3 * eighth_count,
-            .max_cached_file_count = eighth_count};
+            .max_cached_file_count = eighth_count / 2};
   }
 
   /// Connections from this number on serve only other servers and administrators.
   size_t client_end = 0;
   /// Connections from this number on are closed at once.
   size_t connection_end = 0;
-  /// For the data files that stay open between reads.
+  /// For the data files that stay open between reads. Each may have a second descriptor for direct
+  /// reads.
   size_t max_cached_file_count = 0;
 };
 

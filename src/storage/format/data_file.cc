@@ -3,12 +3,16 @@
 #include <limits>
 
 #include "common/bytes.h"
+#include "common/random.h"
 
 namespace nyala::storage {
 namespace {
 
 /// Each part of this size is synced, because a WAL sync on the same disk waits behind it.
 constexpr uint64_t kSyncIntervalBytes = 1 << 20;
+/// One in this many batches of reads fills the kernel's page cache. So what is read repeatedly gets
+/// in if the machine has spare memory, at a small part of the cost.
+constexpr uint64_t kBufferedBatchInterval = 8;
 
 uint32_t compute_checksum(std::string_view contents) {
   return static_cast<uint32_t>(hash_bytes(contents));
@@ -66,6 +70,11 @@ void OpenFileCache::close_file(const DataFile& file) {
   if (file.handle_ != nullptr) open_files_.erase(file.cache_position_);
 }
 
+bool OpenFileCache::draw_buffered_batch() {
+  return Random(batch_count_.fetch_add(1, std::memory_order_relaxed))
+             .draw_below(kBufferedBatchInterval) == 0;
+}
+
 std::string get_file_name(uint64_t number, FileKind kind) {
   return fmt::format("{:012}.{}", number, kind == FileKind::kFlush ? "flush" : "merge");
 }
@@ -86,31 +95,44 @@ Result<std::string> DataFile::read_range(uint64_t offset, size_t size) const {
 }
 
 Result<void> DataFile::read_ranges(std::span<FileRange> ranges) {
-  // One file is open at a time, so that a batch stays within the limit on descriptors.
+  if (ranges.empty()) return {};
+  OpenFileCache& cache = ranges.front().file->cache_;
+  // Two files are open at a time, so that a batch stays within the limit on descriptors.
   const DataFile* current_file = nullptr;
   std::shared_ptr<File> handle;
   const auto switch_file = [&](const DataFile& file) -> Result<void> {
     if (std::exchange(current_file, &file) == &file) return {};
     handle.reset();
-    ASSIGN_OR_RETURN(handle, file.cache_.open_file(file));
+    ASSIGN_OR_RETURN(handle, cache.open_file(file));
     return {};
   };
-  std::vector<FileRange*> pending_ranges;
+  const auto allocate_buffer = [](FileRange& range) {
+    ReadBuffer& buffer =
+        range.buffer = {std::make_unique_for_overwrite<char[]>(range.size), range.size};
+    return buffer.bytes = {buffer.allocation.get(), range.size};
+  };
+  const bool is_buffered = cache.draw_buffered_batch();
+  DirectReadBatch direct_reads;
+  std::vector<bool> is_pending(ranges.size());
   uint64_t size_bytes = 0;
-  for (FileRange& range : ranges) {
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    FileRange& range = ranges[index];
     RETURN_IF_ERROR(switch_file(*range.file));
-    range.bytes = std::make_unique_for_overwrite<char[]>(range.size);
     size_bytes += range.size;
-    if (ranges.size() == 1 || !handle->start_read(range.offset, {range.bytes.get(), range.size})) {
-      pending_ranges.push_back(&range);
-    }
+    if (!is_buffered && direct_reads.add_read(handle, range.offset, range.size, range.buffer))
+      continue;
+    const std::span<char> output = allocate_buffer(range);
+    is_pending[index] = ranges.size() == 1 || !handle->start_read(range.offset, output);
   }
-  if (current_file == nullptr) return {};
-  current_file->cache_.file_reads_.Increment(static_cast<double>(ranges.size()));
-  current_file->cache_.file_read_bytes_.Increment(static_cast<double>(size_bytes));
-  for (FileRange* range : pending_ranges) {
-    RETURN_IF_ERROR(switch_file(*range->file));
-    RETURN_IF_ERROR(handle->read_bytes(range->offset, {range->bytes.get(), range->size}));
+  cache.file_reads_.Increment(static_cast<double>(ranges.size()));
+  cache.file_read_bytes_.Increment(static_cast<double>(size_bytes));
+  direct_reads.wait_for_reads();
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    FileRange& range = ranges[index];
+    if (range.buffer.allocation != nullptr && !is_pending[index]) continue;
+    RETURN_IF_ERROR(switch_file(*range.file));
+    RETURN_IF_ERROR(handle->read_bytes(
+        range.offset, is_pending[index] ? range.buffer.bytes : allocate_buffer(range)));
   }
   return {};
 }

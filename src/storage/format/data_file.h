@@ -1,6 +1,7 @@
 // Immutable files that consist of checksummed extents.
 #pragma once
 
+#include <atomic>
 #include <list>
 #include <memory>
 #include <span>
@@ -9,6 +10,7 @@
 
 #include "common/process/metrics.h"
 #include "common/result.h"
+#include "io/direct_read_batch.h"
 #include "io/environment.h"
 #include "io/file_system.h"
 #include "storage/mutex.h"
@@ -17,12 +19,12 @@ namespace nyala::storage {
 
 class DataFile;
 
-/// A request of DataFile::read_ranges, which sets `bytes`.
+/// A request of DataFile::read_ranges, which sets `buffer`.
 struct FileRange {
   std::shared_ptr<const DataFile> file;
   uint64_t offset = 0;
   uint64_t size = 0;
-  std::unique_ptr<char[]> bytes;
+  ReadBuffer buffer;
 };
 
 /// Bounds the descriptors of a server's data files by closing the least recently used. Thread-safe.
@@ -39,11 +41,14 @@ class OpenFileCache {
   /// Closes the less recently used half, because the process has no descriptor left.
   void close_idle_files();
   void close_file(const DataFile& file);
+  /// Returns true for a pseudo-random share of the calls.
+  bool draw_buffered_batch();
 
   FileSystem& file_system_;
   const size_t max_file_count_;
   prometheus::Counter& file_reads_;
   prometheus::Counter& file_read_bytes_;
+  std::atomic<uint64_t> batch_count_ = 0;
   Mutex mutex_;
   /// The most recently used file is first.
   std::list<const DataFile*> open_files_ ABSL_GUARDED_BY(mutex_);
@@ -73,7 +78,8 @@ class DataFile {
   /// These block. A missing or short file gives kCorruption.
   Result<uint64_t> read_size() const;
   Result<std::string> read_range(uint64_t offset, size_t size) const;
-  /// Starts every read before it waits for one. The ranges of a file should be adjacent.
+  /// Starts every read before it waits for one. The ranges of a file should be adjacent. Most
+  /// calls read directly what the kernel's page cache lacks.
   static Result<void> read_ranges(std::span<FileRange> ranges);
 
   const uint64_t number;

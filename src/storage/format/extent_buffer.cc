@@ -68,7 +68,7 @@ Result<void> ExtentBuffer::load_extents(std::span<const Extent> extents, size_t 
         get_end(range) <= get_end(ranges_.back())) {
       continue;
     }
-    size_bytes += range.size;
+    size_bytes += range.buffer.allocation_bytes;
     ranges_.push_back(std::move(range));
   }
   charge_.set_bytes(size_bytes);
@@ -82,7 +82,7 @@ Result<std::string_view> ExtentBuffer::read_contents(const Extent& extent,
     ASSIGN_OR_RETURN(scratch, extent.read_contents());
     return scratch;
   }
-  const std::string_view contents(range->bytes.get() + (extent.offset - range->offset),
+  const std::string_view contents(range->buffer.bytes.data() + (extent.offset - range->offset),
                                   extent.size);
   RETURN_IF_ERROR(extent.verify_contents(contents));
   return contents;

@@ -1,0 +1,54 @@
+// Reads that bypass the kernel's page cache. See journal/design/direct-reads.md.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "io/file_system.h"
+
+namespace nyala {
+
+/// A File that can take part in a DirectReadBatch.
+class DirectReadSource {
+ public:
+  /// Returns a descriptor with O_DIRECT, which is valid while the file exists. Returns -1 if the
+  /// page cache has the whole range, or the system does not support this. Thread-safe.
+  virtual int prepare_direct_read(uint64_t offset, uint64_t size) const = 0;
+
+ protected:
+  ~DirectReadSource() = default;
+};
+
+/// Some bytes of a file, in an allocation that may be larger.
+struct ReadBuffer {
+  std::unique_ptr<char[]> allocation;
+  size_t allocation_bytes = 0;
+  std::span<char> bytes;
+};
+
+/// Concurrent reads, which take a fraction of the CPU time of buffered ones. Any of them may be
+/// declined or fail. The caller then uses File::read_bytes, which reports errors. Not thread-safe.
+class DirectReadBatch {
+ public:
+  static constexpr size_t kMaxReadCount = 64;
+
+  DirectReadBatch();
+  DirectReadBatch(const DirectReadBatch&) = delete;
+  /// Waits for the reads that have started.
+  ~DirectReadBatch();
+
+  /// Returns false if it declines. `output` must stay valid until wait_for_reads. The reads of one
+  /// file start together, when one of another file is added. Until then `file` stays open.
+  bool add_read(const std::shared_ptr<File>& file, uint64_t offset, size_t size,
+                ReadBuffer& output);
+  /// Sets the outputs of the reads that succeed. Blocks. Call it once.
+  void wait_for_reads();
+
+ private:
+  class Queue;
+
+  /// Null until a read is added.
+  std::unique_ptr<Queue> queue_;
+};
+
+}  // namespace nyala
