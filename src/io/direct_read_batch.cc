@@ -51,7 +51,8 @@ uint64_t round_up_to_block(uint64_t value) {
 
 class DirectReadBatch::Queue {
  public:
-  Queue() : context_(ContextPool::get_pool().acquire_context()) {}
+  explicit Queue(ReadBufferPool& buffer_pool)
+      : buffer_pool_(buffer_pool), context_(ContextPool::get_pool().acquire_context()) {}
   Queue(const Queue&) = delete;
   ~Queue() {
     collect_events();
@@ -72,12 +73,9 @@ class DirectReadBatch::Queue {
     request.aio_fildes = descriptor;
     request.aio_offset = static_cast<int64_t>(offset - skipped_bytes);
     request.aio_nbytes = round_up_to_block(read.required_bytes);
-    ReadBuffer& buffer = read.buffer;
-    buffer.allocation_bytes = request.aio_nbytes + kDiskBlockBytes;
-    buffer.allocation = std::make_unique_for_overwrite<char[]>(buffer.allocation_bytes);
-    const auto address = reinterpret_cast<uintptr_t>(buffer.allocation.get());
-    request.aio_buf = round_up_to_block(address);
-    buffer.bytes = {&buffer.allocation[request.aio_buf - address + skipped_bytes], size};
+    read.buffer = buffer_pool_.allocate_buffer(request.aio_nbytes, kDiskBlockBytes);
+    request.aio_buf = reinterpret_cast<uintptr_t>(read.buffer.bytes.data());
+    read.buffer.bytes = read.buffer.bytes.subspan(skipped_bytes, size);
     reads_.push_back(std::move(read));
   }
 
@@ -125,6 +123,7 @@ class DirectReadBatch::Queue {
     }
   }
 
+  ReadBufferPool& buffer_pool_;
   const aio_context_t context_;
   std::vector<Read> reads_;
   size_t submitted_count_ = 0;
@@ -133,7 +132,7 @@ class DirectReadBatch::Queue {
   std::shared_ptr<File> unsubmitted_file_;
 };
 
-DirectReadBatch::DirectReadBatch() = default;
+DirectReadBatch::DirectReadBatch(ReadBufferPool& buffer_pool) : buffer_pool_(buffer_pool) {}
 DirectReadBatch::~DirectReadBatch() = default;
 
 bool DirectReadBatch::add_read(const std::shared_ptr<File>& file, uint64_t offset, size_t size,
@@ -142,7 +141,7 @@ bool DirectReadBatch::add_read(const std::shared_ptr<File>& file, uint64_t offse
   if (source == nullptr || size == 0 || (queue_ != nullptr && queue_->is_full())) return false;
   const int descriptor = source->prepare_direct_read(offset, size);
   if (descriptor < 0) return false;
-  if (queue_ == nullptr) queue_ = std::make_unique<Queue>();
+  if (queue_ == nullptr) queue_ = std::make_unique<Queue>(buffer_pool_);
   if (queue_->is_full()) return false;
   queue_->add_read(file, descriptor, offset, size, output);
   return true;

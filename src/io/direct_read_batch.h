@@ -5,6 +5,7 @@
 #include <span>
 
 #include "io/file_system.h"
+#include "io/read_buffer_pool.h"
 
 namespace nyala {
 
@@ -19,20 +20,13 @@ class DirectReadSource {
   ~DirectReadSource() = default;
 };
 
-/// Some bytes of a file, in an allocation that may be larger.
-struct ReadBuffer {
-  std::unique_ptr<char[]> allocation;
-  size_t allocation_bytes = 0;
-  std::span<char> bytes;
-};
-
 /// Concurrent reads, which take a fraction of the CPU time of buffered ones. Any of them may be
 /// declined or fail. The caller then uses File::read_bytes, which reports errors. Not thread-safe.
 class DirectReadBatch {
  public:
   static constexpr size_t kMaxReadCount = 64;
 
-  DirectReadBatch();
+  explicit DirectReadBatch(ReadBufferPool& buffer_pool);
   DirectReadBatch(const DirectReadBatch&) = delete;
   /// Waits for the reads that have started.
   ~DirectReadBatch();
@@ -47,6 +41,7 @@ class DirectReadBatch {
  private:
   class Queue;
 
+  ReadBufferPool& buffer_pool_;
   /// Null until a read is added.
   std::unique_ptr<Queue> queue_;
 };

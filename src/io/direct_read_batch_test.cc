@@ -24,12 +24,13 @@ class DirectReadBatchTest : public ::testing::Test {
     posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
     close(descriptor);
     check_ok(environment_->get_file_system().remove_path(path));
-    if (ReadBuffer buffer; !DirectReadBatch().add_read(file_, 0, 1, buffer)) {
+    if (ReadBuffer buffer; !DirectReadBatch(pool_).add_read(file_, 0, 1, buffer)) {
       GTEST_SKIP() << "the kernel or the file system of " << path << " has no direct reads";
     }
   }
 
   const std::unique_ptr<Environment> environment_ = check_ok(create_real_environment({}));
+  ReadBufferPool pool_{2 << 20};
   Random random_{1};
   std::string contents_ = std::string(1'000'003, '\0');
   std::shared_ptr<File> file_;
@@ -41,7 +42,7 @@ TEST_F(DirectReadBatchTest, reads_unaligned_ranges_up_to_its_capacity) {
     ranges.emplace_back(random_.draw_below(900'000), 1 + random_.draw_below(100'000));
   }
   std::vector<ReadBuffer> buffers(ranges.size() + 1);
-  DirectReadBatch batch;
+  DirectReadBatch batch(pool_);
   for (size_t index = 0; index < ranges.size(); ++index) {
     ASSERT_TRUE(batch.add_read(file_, ranges[index].first, ranges[index].second, buffers[index]));
   }
@@ -56,7 +57,7 @@ TEST_F(DirectReadBatchTest, reads_unaligned_ranges_up_to_its_capacity) {
 
 TEST_F(DirectReadBatchTest, read_past_the_end_fails_alone) {
   std::array<ReadBuffer, 2> buffers;
-  DirectReadBatch batch;
+  DirectReadBatch batch(pool_);
   ASSERT_TRUE(batch.add_read(file_, contents_.size() - 5, 6, buffers[0]));
   ASSERT_TRUE(batch.add_read(file_, 10, 6, buffers[1]));
   batch.wait_for_reads();
@@ -67,7 +68,7 @@ TEST_F(DirectReadBatchTest, read_past_the_end_fails_alone) {
 TEST_F(DirectReadBatchTest, declines_a_range_that_the_page_cache_has) {
   check_ok(file_->write_bytes(5000, "unsynced"));
   ReadBuffer buffer;
-  EXPECT_FALSE(DirectReadBatch().add_read(file_, 5000, 8, buffer));
+  EXPECT_FALSE(DirectReadBatch(pool_).add_read(file_, 5000, 8, buffer));
 }
 
 }  // namespace

@@ -39,14 +39,13 @@ size_t get_max_thread_count(size_t limit_bytes) {
   return kBaseThreadCount + (share_count - kBaseThreadCount) / kSharesPerFurtherThread;
 }
 
-/// Trades the allocator's speed for less memory per thread. Thread-safe.
-void minimize_allocator_overhead() {
-  prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
 #ifdef NYALA_MIMALLOC
+/// Trades the allocator's speed for less memory per thread. Thread-safe.
+void reduce_allocator_overhead(size_t max_unshared_bytes) {
   mi_option_set(mi_option_minimal_purge_size, /*value=*/64);
-  nyala::share_large_object_heap(8 << 10);
-#endif
+  nyala::share_large_object_heap(max_unshared_bytes);
 }
+#endif
 
 /// journal/design/memory-limit.md has what each setting saves.
 void fit_process_to_limit(nyala::RealEnvironmentOptions& environment, size_t limit_bytes) {
@@ -54,11 +53,12 @@ void fit_process_to_limit(nyala::RealEnvironmentOptions& environment, size_t lim
   if (thread_count == 0) thread_count = nyala::get_available_cpu_count();
   thread_count = std::min(thread_count, get_max_thread_count(limit_bytes));
   const bool is_limit_small = limit_bytes < nyala::kSmallLimitBytes;
-  if (is_limit_small) minimize_allocator_overhead();
+  if (is_limit_small) prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
 #ifdef NYALA_MIMALLOC
   nyala::use_one_malloc_arena();
   if (is_limit_small) {
     mi_option_set_default(mi_option_purge_delay, 0);
+    reduce_allocator_overhead(8 << 10);
   } else {
     mi_option_set_default(mi_option_purge_delay, kPurgeDelay.count());
     static const nyala::HeapPrefaulter kPrefaulter(
@@ -78,7 +78,7 @@ int main(int argc, char** argv) {
   options.release_free_memory = [&options] {
     static std::once_flag flag;
     if (options.memory_limit_bytes < kMediumLimitBytes)
-      std::call_once(flag, minimize_allocator_overhead);
+      std::call_once(flag, reduce_allocator_overhead, 32 << 10);
     nyala::release_free_memory();
   };
   // The pages of fixed-size values are smaller, and so stay on huge pages.

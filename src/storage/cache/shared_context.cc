@@ -16,6 +16,9 @@ constexpr size_t kMaxBatchBytes = 2 << 20;
 /// the limit, or after this many misses, because the pins may have been released.
 constexpr size_t kPinnedSlackDivisor = 16;
 constexpr int kMaxSkippedSweepCount = 64;
+/// The ReadBufferPool has this share of the cache's size, up to kMaxBufferPoolBytes.
+constexpr size_t kBufferPoolShareDivisor = 16;
+constexpr size_t kMaxBufferPoolBytes = 128 << 20;
 /// A full cache admits one in this many of a scan's misses.
 constexpr uint64_t kAdmissionInterval = 16;
 
@@ -54,7 +57,9 @@ SharedContext::SharedContext(Environment& environment, const StorageOptions& opt
     : environment(environment),
       options(options),
       metrics(environment.get_metrics()),
-      open_files(environment, options.max_open_file_count),
+      open_files(
+          environment, options.max_open_file_count,
+          std::min(options.block_cache_bytes / kBufferPoolShareDivisor, kMaxBufferPoolBytes)),
       layouts(dictionary_memory),
       cache_limit_bytes_(options.block_cache_bytes),
       dirty_page_limit_bytes_(options.dirty_page_limit_bytes) {

@@ -20,13 +20,15 @@ uint32_t compute_checksum(std::string_view contents) {
 
 }  // namespace
 
-OpenFileCache::OpenFileCache(Environment& environment, size_t max_file_count)
+OpenFileCache::OpenFileCache(Environment& environment, size_t max_file_count,
+                             size_t buffer_pool_bytes)
     : file_system_(environment.get_file_system()),
       max_file_count_(max_file_count),
       file_reads_(get_counter(environment.get_metrics(), "nyala_storage_file_reads_total",
                               "Read requests to data files")),
       file_read_bytes_(get_counter(environment.get_metrics(), "nyala_storage_file_read_bytes_total",
-                                   "Bytes requested from data files")) {}
+                                   "Bytes requested from data files")),
+      buffer_pool_(buffer_pool_bytes) {}
 
 Result<std::shared_ptr<File>> OpenFileCache::open_file(const DataFile& file) {
   std::shared_ptr<File> evicted;  // Closed after the mutex is released.
@@ -106,13 +108,12 @@ Result<void> DataFile::read_ranges(std::span<FileRange> ranges) {
     ASSIGN_OR_RETURN(handle, cache.open_file(file));
     return {};
   };
-  const auto allocate_buffer = [](FileRange& range) {
-    ReadBuffer& buffer =
-        range.buffer = {std::make_unique_for_overwrite<char[]>(range.size), range.size};
-    return buffer.bytes = {buffer.allocation.get(), range.size};
+  const auto allocate_buffer = [&](FileRange& range) {
+    range.buffer = cache.buffer_pool_.allocate_buffer(range.size);
+    return range.buffer.bytes;
   };
   const bool is_buffered = cache.draw_buffered_batch();
-  DirectReadBatch direct_reads;
+  DirectReadBatch direct_reads(cache.buffer_pool_);
   std::vector<bool> is_pending(ranges.size());
   uint64_t size_bytes = 0;
   for (size_t index = 0; index < ranges.size(); ++index) {

@@ -30,7 +30,7 @@ struct FileRange {
 /// Bounds the descriptors of a server's data files by closing the least recently used. Thread-safe.
 class OpenFileCache {
  public:
-  OpenFileCache(Environment& environment, size_t max_file_count);
+  OpenFileCache(Environment& environment, size_t max_file_count, size_t buffer_pool_bytes = 0);
 
   FileSystem& get_file_system() { return file_system_; }
 
@@ -48,6 +48,7 @@ class OpenFileCache {
   const size_t max_file_count_;
   prometheus::Counter& file_reads_;
   prometheus::Counter& file_read_bytes_;
+  ReadBufferPool buffer_pool_;
   std::atomic<uint64_t> batch_count_ = 0;
   Mutex mutex_;
   /// The most recently used file is first.

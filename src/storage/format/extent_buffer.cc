@@ -68,7 +68,7 @@ Result<void> ExtentBuffer::load_extents(std::span<const Extent> extents, size_t 
         get_end(range) <= get_end(ranges_.back())) {
       continue;
     }
-    size_bytes += range.buffer.allocation_bytes;
+    size_bytes += range.size;
     ranges_.push_back(std::move(range));
   }
   charge_.set_bytes(size_bytes);
