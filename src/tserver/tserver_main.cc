@@ -41,9 +41,9 @@ size_t get_max_thread_count(size_t limit_bytes) {
 
 #ifdef NYALA_MIMALLOC
 /// Trades the allocator's speed for less memory per thread. Thread-safe.
-void reduce_allocator_overhead(size_t max_unshared_bytes) {
+void reduce_allocator_overhead() {
   mi_option_set(mi_option_minimal_purge_size, /*value=*/64);
-  nyala::share_large_object_heap(max_unshared_bytes);
+  nyala::share_large_object_heap(8 << 10);
 }
 #endif
 
@@ -58,7 +58,7 @@ void fit_process_to_limit(nyala::RealEnvironmentOptions& environment, size_t lim
   nyala::use_one_malloc_arena();
   if (is_limit_small) {
     mi_option_set_default(mi_option_purge_delay, 0);
-    reduce_allocator_overhead(8 << 10);
+    reduce_allocator_overhead();
   } else {
     mi_option_set_default(mi_option_purge_delay, kPurgeDelay.count());
     static const nyala::HeapPrefaulter kPrefaulter(
@@ -78,7 +78,7 @@ int main(int argc, char** argv) {
   options.release_free_memory = [&options] {
     static std::once_flag flag;
     if (options.memory_limit_bytes < kMediumLimitBytes)
-      std::call_once(flag, reduce_allocator_overhead, 32 << 10);
+      std::call_once(flag, reduce_allocator_overhead);
     nyala::release_free_memory();
   };
   // The pages of fixed-size values are smaller, and so stay on huge pages.

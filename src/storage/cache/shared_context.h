@@ -72,8 +72,11 @@ class SharedContext final : public StorageContext {
   bool has_spare_cache() const {
     return accounts.cache.get_bytes() < cache_limit_bytes_ / 4 * 3 && !has_excess_heap();
   }
-  /// Returns true if a new page displaces another.
-  bool is_cache_full() const { return has_excess(-static_cast<int64_t>(cache_limit_bytes_ / 16)); }
+  /// Returns true if a new page displaces another. If the data exceeds the cache, that includes the
+  /// next fall of the limit, which varies with the memory of the running scans.
+  bool is_cache_full() const {
+    return has_excess(-static_cast<int64_t>(cache_limit_bytes_ / (exceeds_cache() ? 3 : 16)));
+  }
   /// Returns true if the files of all stores cannot fit the cache at its configured size.
   bool exceeds_cache() const { return stored_data.get_bytes() > options.block_cache_bytes; }
   /// Returns true for a pseudo-random share of the calls. See ReadAhead.

@@ -52,11 +52,11 @@ Result<void> ReadAhead::fill_buffer(StoreLock& lock, std::span<Block* const> blo
   }
   return run_unlocked(lock, [&] {
     std::vector<Extent> extents;
-    extents.reserve(2 * absent_pages.size());
+    extents.reserve(absent_pages.size());
     for (const auto& [page_list, slot] : absent_pages) {
       StoredPage page = page_list->get_page(slot);
-      extents.push_back(std::move(page.base));
-      extents.push_back(std::move(page.delta));
+      if (page.base) extents.push_back(std::move(page.base));
+      if (page.delta) extents.push_back(std::move(page.delta));
     }
     return buffer_.load_extents(extents, state_.context.get_read_ahead_bytes());
   });
