@@ -20,11 +20,13 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The client's requests: failure detection, ordering and the single-round read](design/client-requests.md)
 - [Cluster time](design/cluster-time.md)
 - [A cluster version and rolling upgrades](design/cluster-version.md)
+- [The cold profile at its real size](design/cold-at-full-size.md)
 - [Reads of data that is not in memory](design/cold-reads.md)
 - [Fixed against adaptive limits on copies](design/copy-throttling.md)
 - [Copyset placement](design/copyset-placement.md)
 - [Deferring the follower that no majority waits for](design/deferred-follower.md)
 - [Deferred writes, for data larger than memory](design/deferred-writes.md)
+- [Direct reads beside the kernel's cache](design/direct-reads.md)
 - [Hedging early, and followers that are ready](design/early-hedging.md)
 - [Lookups in encoded pages](design/encoded-lookups.md)
 - [Several writes at one timestamp](design/equal-timestamps.md)
