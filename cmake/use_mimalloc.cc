@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "common/process/allocation_failure.h"
+#include "common/process/object_cache.h"
 
 namespace {
 
@@ -38,8 +39,38 @@ void* count_mimalloc_object(void* object) {
   return object;
 }
 
+/// Its objects count as allocated.
+constinit thread_local nyala::ObjectCache object_cache;
+constinit thread_local bool has_cache_closer = false;
+
+/// A destructor of object_cache itself would add a check to each of its uses.
+[[gnu::noinline]] void register_cache_closer() {
+  struct CacheCloser {
+    ~CacheCloser() {
+      object_cache.close_cache([](void* object) {
+        count_bytes(-static_cast<int64_t>(mi_usable_size(object)));
+        mi_free(object);
+      });
+    }
+  };
+  has_cache_closer = true;
+  thread_local const CacheCloser closer;
+}
+
+void free_mimalloc_object(void* object) {
+  const size_t size = mi_usable_size(object);
+  if (!object_cache.try_add_object(object, size)) {
+    count_bytes(-static_cast<int64_t>(size));
+    mi_free(object);
+  } else if (!has_cache_closer) [[unlikely]] {
+    register_cache_closer();
+  }
+}
+
 void* allocate_object(size_t size) {
+  if (void* const object = object_cache.take_object(size)) return object;
   if (size <= get_max_mimalloc_bytes()) {
+    size = nyala::ObjectCache::round_size(size);
     return count_mimalloc_object(nyala::repeat_allocation([size] { return mi_malloc(size); }));
   }
   void* const object = nyala::repeat_allocation([size] { return malloc(size); });
@@ -49,8 +80,7 @@ void* allocate_object(size_t size) {
 
 void free_object(void* object) {
   if (get_max_mimalloc_bytes() == SIZE_MAX || mi_is_in_heap_region(object)) {
-    count_bytes(-static_cast<int64_t>(mi_usable_size(object)));
-    return mi_free(object);
+    return free_mimalloc_object(object);
   }
   count_bytes(-static_cast<int64_t>(malloc_usable_size(object)));
   free(object);
