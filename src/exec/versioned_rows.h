@@ -16,7 +16,8 @@ struct RowChanges {
   std::vector<ColumnId> columns;
   ColumnBatch removed_rows;
   ColumnBatch added_rows;
-  /// The work so far, and its limit, in units of about one changed row.
+  /// The work so far, and its limit, in units of about one changed row. A row that has changed and
+  /// changed back counts too.
   uint64_t cost = 0;
   uint64_t max_cost = 0;
 };

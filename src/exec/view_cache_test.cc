@@ -195,6 +195,38 @@ TEST_F(ViewCacheTest, serves_an_earlier_snapshot_only_if_it_is_recent) {
   for (int round = 0; round < 4; ++round, swap_snapshots()) EXPECT_EQ(round % 2 == 0, is_hit(plan));
 }
 
+TEST_F(ViewCacheTest, serves_a_snapshot_inside_a_step_in_which_a_row_changed_back) {
+  const ScanPlan plan = make_plan();
+  EXPECT_EQ(4, count_misses(plan));
+  const Value amount = table_.rows[77][kAmount];
+  update_cell(77, kAmount, int64_t{-1});
+  Table other_table = table_;
+  Timestamp other_snapshot = layout_.snapshot;
+  update_cell(77, kAmount, amount);
+  for (const uint64_t row_version_count : {0, 2, 2, 2}) {
+    expect_update(plan, row_version_count);
+    std::swap(table_, other_table);
+    std::swap(layout_.snapshot, other_snapshot);
+  }
+}
+
+TEST_F(ViewCacheTest, builds_and_serves_views_with_snapshots_in_any_order) {
+  table_.rows.resize(400);
+  Random random(1);
+  for (int64_t amount = 0; amount < 60; ++amount) {
+    update_cell(195 + random.draw_below(10), random.draw_bool(0.5) ? kAmount : kStatus, amount % 2);
+  }
+  int hit_count = 0;
+  for (int round = 0; round < 200; ++round) {
+    std::tie(layout_.snapshot, table_.rows) = *std::next(
+        layout_.history.begin(), 1 + round / 4 + static_cast<int>(random.draw_below(10)));
+    const auto time = static_cast<int64_t>(195 + random.draw_below(10));
+    hit_count +=
+        is_hit(round < 50 || random.draw_bool(0.5) ? make_plan() : make_window(time)) ? 1 : 0;
+  }
+  EXPECT_EQ(192, hit_count);
+}
+
 TEST_F(ViewCacheTest, drops_its_views_if_the_changes_are_unknown) {
   EXPECT_EQ(4, count_misses(make_plan()));
   table_.rows[3][kAmount] = int64_t{-1};

@@ -76,6 +76,7 @@ Result<void> TableHistory::read_changes(uint32_t, Timestamp origin, Timestamp ta
   if (later_version == layout_.history.begin()) {
     return make_error(ErrorCode::kSnapshotTooOld, "origin={} has no history", origin);
   }
+  changes.cost += later_version != layout_.history.upper_bound(target) ? 1 : 0;
   const auto append_row = [&](const Row& row, ColumnBatch& batch) {
     for (size_t index = 0; index < changes.columns.size(); ++index) {
       batch.columns[index].append_value(view_value(row[changes.columns[index].value - 1]));

@@ -107,13 +107,13 @@ Result<AggregateView::UpdateOutcome> AggregateView::update_state(
 Result<void> AggregateView::apply_steps(const ChangeFeed::StepList& steps) {
   for (const RowSign sign : {1, -1}) {
     for (const auto& step : steps) {
-      const LabeledBatch batch{step->columns, sign > 0 ? &step->added_rows : &step->removed_rows};
+      const LabeledBatch batch = sign > 0 ? step.get_added_rows() : step.get_removed_rows();
       RETURN_IF_ERROR(select_rows(batch, accepted_values_, 0, sign));
     }
     RETURN_IF_ERROR(apply_pending_rows(sign));
   }
   for (Bound& bound : bounds_) {
-    for (const auto& step : steps) bound.margin.apply_changes(*step, get_max_margin_row_count());
+    for (const auto& step : steps) bound.margin.apply_changes(step, get_max_margin_row_count());
   }
   return {};
 }

@@ -86,10 +86,10 @@ Result<void> BoundMargin::read_range(const TabletSetSnapshot& snapshot, Bounds v
   return {};
 }
 
-void BoundMargin::apply_changes(const RowChanges& changes, uint64_t max_row_count) {
+void BoundMargin::apply_changes(const ChangeFeed::DirectedStep& step, uint64_t max_row_count) {
   if (values_.is_empty()) return;
-  copy_rows_in_range({changes.columns, &changes.added_rows}, rows_.added_rows);
-  copy_rows_in_range({changes.columns, &changes.removed_rows}, rows_.removed_rows);
+  copy_rows_in_range(step.get_added_rows(), rows_.added_rows);
+  copy_rows_in_range(step.get_removed_rows(), rows_.removed_rows);
   if (rows_.added_rows.row_count > max_row_count) clear_rows();
 }
 

@@ -30,7 +30,7 @@ class BoundMargin {
   Result<void> load_rows(const TabletSetSnapshot& snapshot, Bounds required, bool is_rising,
                          const Limits& limits);
   /// Takes the changes within its range. It gives the range up once they outnumber max_row_count.
-  void apply_changes(const RowChanges& changes, uint64_t max_row_count);
+  void apply_changes(const ChangeFeed::DirectedStep& step, uint64_t max_row_count);
 
   /// The margin's rows are the added ones without the removed ones.
   const RowChanges& get_rows() const { return rows_; }
