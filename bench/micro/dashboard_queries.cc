@@ -5,10 +5,8 @@
 
 #include <map>
 #include <numeric>
-#include <set>
 
 #include "exec/block_scan.h"
-#include "exec/scan_merger.h"
 #include "exec/view_cache.h"
 #include "shipment_stores.h"
 #include "workload/queries.h"
@@ -32,31 +30,6 @@ constexpr Profile kFull{{50, 1'000'000, 17}, 0.006};
 /// A sixth and a sixtieth of 30 million rows, of which 2 million are active.
 constexpr Profile kDense{{8, 625'000, 167}, 2.0 / 30};
 constexpr Profile kWide{{50, 10'000, 17}, 2.0 / 30};
-
-/// Leaves the columns that no query reads NULL, which shortens the load.
-void load_queried_columns(ShipmentStores& server) {
-  constexpr uint64_t kBatchRowCount = 20'000;
-  const uint64_t row_count = server.dataset.get_initial_row_count();
-  workload::TextBuffer buffer;
-  for (uint64_t first_id = 0; first_id < row_count; first_id += kBatchRowCount) {
-    WriteBatch batch{.rows = {.row_count = std::min(kBatchRowCount, row_count - first_id)}};
-    for (const std::string_view name :
-         {"shipment_id", "status", "region", "carrier", "created_at", "promised_at", "eta",
-          "truck_id", "customer_id", "depot_id", "weight_kg", "event_seq", "charge"}) {
-      const size_t index = workload::find_column_index(name);
-      const ColumnSchema& schema = server.schema.columns[index];
-      if (index != 0) batch.spec.assignments.push_back({.column = schema.id});
-      Column& column = batch.rows.columns.emplace_back(schema.type);
-      for (uint64_t id = first_id; id < first_id + batch.rows.row_count; ++id) {
-        column.append_value(server.dataset.generate_value(index, id, 0, buffer));
-      }
-    }
-    server.apply_entries(server.encode_batches({&batch, 1}));
-  }
-  server.now = add_duration(server.now, 2min);
-  for (const auto& store : server.stores) store->advance_log_time(server.now);
-  server.run_maintenance();
-}
 
 Expression make_country_lookup(const ShipmentStores& server) {
   constexpr auto kDepotCount = static_cast<int64_t>(workload::kDepotCount);
@@ -157,20 +130,6 @@ ScanOutcome run_cached_scan(const ShipmentStores& server,
   return run_block_scan(server, plan, timestamp, &caches.entries);
 }
 
-std::multiset<std::string> finalize_rows(const ScanPlan& plan, std::string_view partial_result) {
-  ScanMerger merger(plan);
-  check_ok(merger.add_partial_result(partial_result));
-  const ColumnBatch batch = check_ok(merger.take_result());
-  std::multiset<std::string> rows;
-  for (size_t index = 0; index < batch.row_count; ++index) {
-    std::string row;
-    ByteWriter writer(row);
-    for (const Column& column : batch.columns) write_value(writer, column.get_value(index));
-    rows.insert(std::move(row));
-  }
-  return rows;
-}
-
 double get_mean(const std::vector<double>& values) {
   return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
 }
@@ -207,7 +166,8 @@ struct Scenario {
 class DashboardServer {
  public:
   explicit DashboardServer(const Profile& profile) : profile_(profile), server_(profile.shape) {
-    load_queried_columns(server_);
+    server_.prepare_columns({"shipment_id", "status", "region", "carrier", "created_at", "promised_at", "eta",
+          "truck_id", "customer_id", "depot_id", "weight_kg", "event_seq", "charge"});
   }
 
   /// The first fifth of the time fills the cache, and is not measured.

@@ -8,10 +8,12 @@
 #include <algorithm>
 #include <ctime>
 #include <filesystem>
+#include <set>
 
 #include "common/check.h"
 #include "exec/expression_builder.h"
 #include "exec/scan_executor.h"
+#include "exec/scan_merger.h"
 #include "storage/tablet_store.h"
 #include "workload/operations.h"
 
@@ -33,6 +35,20 @@ double measure_nanoseconds(Function function) {
 inline double get_median(std::vector<double> values) {
   std::ranges::sort(values);
   return values[values.size() / 2];
+}
+
+inline std::multiset<std::string> finalize_rows(const ScanPlan& plan, std::string_view partial_result) {
+  ScanMerger merger(plan);
+  check_ok(merger.add_partial_result(partial_result));
+  const ColumnBatch batch = check_ok(merger.take_result());
+  std::multiset<std::string> rows;
+  for (size_t index = 0; index < batch.row_count; ++index) {
+    std::string row;
+    ByteWriter writer(row);
+    for (const Column& column : batch.columns) write_value(writer, column.get_value(index));
+    rows.insert(std::move(row));
+  }
+  return rows;
 }
 
 struct StoreShape {
@@ -144,6 +160,30 @@ class ShipmentStores {
   /// Loads the rows, and saves them without history.
   void prepare_rows() {
     load_rows();
+    discard_history();
+  }
+
+  /// The same with NULL in the other columns, which shortens the load. The first name is the key's.
+  void prepare_columns(const std::vector<std::string_view>& names) {
+    constexpr uint64_t kBatchRowCount = 20'000;
+    const uint64_t row_count = dataset.get_initial_row_count();
+    workload::TextBuffer buffer;
+    for (uint64_t first_id = 0; first_id < row_count; first_id += kBatchRowCount) {
+      WriteBatch batch{.rows = {.row_count = std::min(kBatchRowCount, row_count - first_id)}};
+      for (const std::string_view name : names) {
+        const size_t index = workload::find_column_index(name);
+        if (index != 0) batch.spec.assignments.push_back({.column = schema.columns[index].id});
+        Column& column = batch.rows.columns.emplace_back(schema.columns[index].type);
+        for (uint64_t id = first_id; id < first_id + batch.rows.row_count; ++id) {
+          column.append_value(dataset.generate_value(index, id, 0, buffer));
+        }
+      }
+      apply_entries(encode_batches({&batch, 1}));
+    }
+    discard_history();
+  }
+
+  void discard_history() {
     now = add_duration(now, std::chrono::minutes(2));
     for (const auto& store : stores) store->advance_log_time(now);
     run_maintenance();

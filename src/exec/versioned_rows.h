@@ -20,6 +20,10 @@ struct RowChanges {
   /// changed back counts too.
   uint64_t cost = 0;
   uint64_t max_cost = 0;
+  /// If set, the next two get the index in its block of each row, which ascends within a block.
+  bool lists_row_indexes = false;
+  std::vector<uint16_t> removed_indexes;
+  std::vector<uint16_t> added_indexes;
 };
 
 /// The rows of one tablet replica at any timestamp up to which its writes have been applied.

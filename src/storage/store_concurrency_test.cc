@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "storage/testing/test_aggregation.h"
+#include "storage/testing/test_clustering.h"
 #include "storage/testing/test_generator.h"
 #include "storage/testing/test_scan.h"
 
@@ -31,6 +32,7 @@ class ConcurrentRun {
       : generator_(seed),
         model_(generator_.schema),
         aggregations_(seed),
+        clustering_(context, seed),
         store_(TabletStore::create_store(context, directory, generator_.schema)) {
     store_->set_history_policy({.window = 100ms});
     Random random(seed);
@@ -100,6 +102,7 @@ class ConcurrentRun {
   void read_snapshots(uint64_t seed) {
     Random random(seed);
     AggregationChecker aggregations = aggregations_.share_cache(seed);
+    ClusteringChecker clustering = clustering_.share_copies(seed);
     do {
       const size_t applied_count = applied_count_;
       const size_t lag = random.draw_bool(0.5) ? 0 : random.draw_below(100);
@@ -124,9 +127,9 @@ class ConcurrentRun {
       }
       ASSERT_TRUE(
           are_contents_equal(read_model(model_, schema, timestamp, selection), check_ok(actual)));
-      if (const Result<void> checked =
-              aggregations.check_snapshot(*store_, timestamp, **snapshot, [] {});
-          !checked) {
+      Result<void> checked = aggregations.check_snapshot(*store_, timestamp, **snapshot, [] {});
+      if (checked) checked = clustering.check_snapshots({*snapshot}, [] {});
+      if (!checked) {
         EXPECT_EQ(ErrorCode::kSchemaMismatch, checked.error().code);
         EXPECT_NE(schema.version, store_->get_schema()->version);
       }
@@ -138,6 +141,7 @@ class ConcurrentRun {
   std::vector<PlannedEntry> entries_;
   std::vector<std::string> keys_;
   const AggregationChecker aggregations_;
+  const ClusteringChecker clustering_;
   std::unique_ptr<TabletStore> store_;
   /// Serializes the writer methods, as the tablet layer does.
   std::mutex writer_mutex_;

@@ -11,6 +11,7 @@
 #include "common/data/outcome_set.h"
 #include "storage/testing/test_aggregation.h"
 #include "storage/testing/test_changes.h"
+#include "storage/testing/test_clustering.h"
 #include "storage/testing/test_generator.h"
 #include "storage/testing/test_machine.h"
 #include "storage/testing/test_scan.h"
@@ -71,10 +72,14 @@ class ModelRun {
   }
 
   const AggregationChecker& get_aggregations() const { return aggregations_; }
+  uint64_t get_clustered_row_count() const { return clustered_row_count_; }
+
+  bool checks_clustered_copies = false;
 
   void run_steps(size_t step_count, bool has_faults, bool has_aggregations) {
     for (size_t step = 0; step < step_count && !::testing::Test::HasFailure(); ++step) {
       if (has_aggregations && random_.draw_bool(0.4)) check_aggregations();
+      if (checks_clustered_copies && random_.draw_bool(0.6)) check_clustered_copies();
       evict_at_random();
       const uint64_t choice = random_.draw_below(has_faults ? 110 : 100);
       if (choice < 56) {
@@ -390,6 +395,20 @@ class ModelRun {
                                           }));
   }
 
+  void check_clustered_copies() {
+    if (!clustering_) {
+      // A small cache would soon evict a copy.
+      machine_.context->set_block_cache_limit(machine_.options.block_cache_bytes = size_t{1} << 30);
+      clustering_.emplace(*machine_.context, random_());
+    }
+    const Timestamp timestamp = random_.draw_bool(0.7) ? now_ : draw_servable_timestamp();
+    last_read_time_ = std::max(last_read_time_, timestamp);
+    check_ok(clustering_->check_snapshots({check_ok(store_->open_snapshot(timestamp))}, [this] {
+      if (random_.draw_bool(0.02)) write_rows();
+    }));
+    clustered_row_count_ += std::exchange(clustering_->clustered_row_count, 0);
+  }
+
   void check_selection(const OpenSnapshot& open, const RowSelection& selection) {
     size_t interruption_count = random_.draw_below(4);
     const auto change_store = [&] {
@@ -442,6 +461,7 @@ class ModelRun {
   }
 
   void restart_store() {
+    clustering_.reset();
     snapshots_.clear();
     store_.reset();
     if (random_.draw_bool(0.3)) machine_.options = draw_options(random_);
@@ -537,6 +557,8 @@ class ModelRun {
   LogIndex flushed_index_;
   std::unique_ptr<TabletStore> store_;
   std::vector<OpenSnapshot> snapshots_;
+  std::optional<ClusteringChecker> clustering_;
+  uint64_t clustered_row_count_ = 0;
 };
 
 /// Under a sanitizer, 30 seeds take over 10 minutes. So each test is a shard of the seeds.
@@ -576,6 +598,18 @@ TEST_P(StoreModelTest, matches_model_across_maintenance_restarts_and_copies) {
 
 TEST_P(StoreModelTest, matches_model_across_power_loss_and_full_disk) {
   run_seeds(GetParam(), /*has_faults=*/true);
+}
+
+TEST(StoreClusteringTest, gives_the_same_rows_with_clustered_copies) {
+  uint64_t row_count = 0;
+  for (uint64_t seed = 1; seed <= 12 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    ModelRun run(seed, /*has_version_column=*/seed % 3 == 0);
+    run.checks_clustered_copies = true;
+    run.run_steps(300, /*has_faults=*/false, /*has_aggregations=*/false);
+    row_count += run.get_clustered_row_count();
+  }
+  EXPECT_GT(row_count, 10'000);
 }
 
 using StoreAggregationTest = ::testing::TestWithParam<unsigned>;

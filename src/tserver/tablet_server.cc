@@ -52,6 +52,14 @@ std::unique_ptr<Cache> create_cache(const TabletServerOptions& options, CacheOpt
   return cache_options.limit_bytes != 0 ? std::make_unique<Cache>(cache_options) : nullptr;
 }
 
+std::unique_ptr<ClusteredCopies> create_clustered_copies(StorageContext& storage,
+                                                         const TabletServerOptions& options) {
+  if (options.scan_cache_bytes == 0U) return nullptr;
+  ClusteredCopyOptions copy_options = options.clustered_copies;
+  copy_options.limit_bytes = options.memory_limit_bytes / 8;
+  return ClusteredCopies::create_copies(storage, copy_options);
+}
+
 /// True if the stored values under `current` are valid for every column of `previous`.
 bool can_revert_to(const Schema& current, const Schema& previous) {
   return std::ranges::all_of(previous.columns, [&](const ColumnSchema& column) {
@@ -84,6 +92,7 @@ class TabletServer final : public Server, public TabletService {
         metrics_(environment.get_metrics()),
         storage_(StorageContext::create_context(environment,
                                                 budget_.fit_storage_options(options.storage))),
+        clustered_copies_(create_clustered_copies(*storage_, options)),
         registry_(
             environment, *storage_, budget_, metrics_,
             {.on_schema_change = [this](TabletId id) { member_->report_tablet(id); },
@@ -137,7 +146,7 @@ class TabletServer final : public Server, public TabletService {
     write_service_.emplace(environment_, rpc_server, host, registry_, scheduler_, budget_, metrics_,
                            *timestamps_);
     read_service_.emplace(environment_, rpc_server, host, registry_, read_memory_,
-                          scan_cache_.get(), view_cache_.get(), metrics_, *timestamps_);
+                          scan_cache_.get(), view_cache_.get(), clustered_copies_.get(), metrics_, *timestamps_);
     exchange_service_.emplace(rpc_server, host, *member_, *read_service_, data_directory_);
     producer_transfer_.emplace(environment_, rpc_server, host, registry_,
                                member_->get_master_client(), member_->get_server_id(),
@@ -379,6 +388,7 @@ class TabletServer final : public Server, public TabletService {
   const std::unique_ptr<ViewCache> view_cache_;
   TabletServerMetrics metrics_;
   const std::unique_ptr<StorageContext> storage_;
+  const std::unique_ptr<ClusteredCopies> clustered_copies_;
   TabletRegistry registry_;
   MaintenanceScheduler scheduler_;
   Scrubber scrubber_;

@@ -8,6 +8,7 @@
 #include "exec/cache/scan_cache.h"
 #include "exec/view_cache.h"
 #include "server/server.h"
+#include "storage/clustered_copies.h"
 #include "storage/tablet_store.h"
 #include "tserver/maintenance/maintenance_policy.h"
 #include "tserver/slow_request_log.h"
@@ -25,6 +26,8 @@ struct TabletServerOptions {
   /// Their limit_bytes are ignored: they share scan_cache_bytes.
   ScanCacheOptions scan_cache;
   ViewCacheOptions view_cache;
+  /// Its limit_bytes is ignored: it is 1/8 of the memory limit. They are off with the scan cache.
+  ClusteredCopyOptions clustered_copies;
   /// Reads and writes that take this long are logged.
   Duration slow_request_threshold = SlowRequestLog::kDefaultThreshold;
   /// Returns the resident size of the process. Null where that says nothing about this server, as

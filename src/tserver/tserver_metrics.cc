@@ -20,6 +20,7 @@ TabletServerMetrics::TabletServerMetrics(MetricRegistry& registry)
                                "Rows in the blocks that scans have read")),
       pruned_blocks(get_counter(registry, "nyala_pruned_blocks_total",
                                 "Blocks that scans skipped by their statistics")),
+      clustered_scans(get_counter(registry, "nyala_clustered_scans_total", "Scans that read a clustered copy instead of blocks")),
       scan_cache_hit_rows(get_counter(registry, "nyala_scan_cache_hit_rows_total",
                                       "Rows in the blocks that scan cache entries replaced")),
       scan_cache_corrected_rows(get_counter(registry, "nyala_scan_cache_corrected_rows_total",

@@ -20,6 +20,7 @@ struct TabletServerMetrics {
 
   prometheus::Counter& scanned_rows;
   prometheus::Counter& pruned_blocks;
+  prometheus::Counter& clustered_scans;
   prometheus::Counter& scan_cache_hit_rows;
   prometheus::Counter& scan_cache_corrected_rows;
   prometheus::Counter& view_builds;

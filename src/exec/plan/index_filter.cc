@@ -97,6 +97,16 @@ void IndexFilter::unite_clauses(Clause& target, const Clause& source) {
   }
 }
 
+const IndexFilter::Term* IndexFilter::find_narrowest_term() const {
+  const Term* narrowest = nullptr;
+  for (const Clause& clause : clauses_) {
+    if (clause.size() != 1) continue;
+    const Term& term = clause.front();
+    if (narrowest == nullptr || term.hashes.size() < narrowest->hashes.size()) narrowest = &term;
+  }
+  return narrowest;
+}
+
 BlockSet IndexFilter::find_blocks(const BlockDirectory& directory, uint32_t rowset_index) const {
   BlockSet candidates = ~BlockSet();
   for (const Clause& clause : clauses_) {

@@ -20,6 +20,12 @@ uint32_t hash_indexed_value(const ValueView& value);
 /// equalities between indexed columns and constants.
 class IndexFilter {
  public:
+  struct Term {
+    ColumnId column;
+    /// Sorted and distinct.
+    absl::InlinedVector<uint32_t, 4> hashes;
+  };
+
   IndexFilter() = default;
   /// Uses kEqual, kIn, kAnd and kOr. Requires a valid `filter`.
   IndexFilter(const std::optional<Expression>& filter,
@@ -29,13 +35,10 @@ class IndexFilter {
   bool is_empty() const { return clauses_.empty(); }
   /// Returns a superset of the rowset's blocks that have a matching row. May read files.
   BlockSet find_blocks(const BlockDirectory& directory, uint32_t rowset_index) const;
+  /// Returns the term with the fewest values among those that every matching row satisfies, or null.
+  const Term* find_narrowest_term() const;
 
  private:
-  struct Term {
-    ColumnId column;
-    /// Sorted and distinct.
-    absl::InlinedVector<uint32_t, 4> hashes;
-  };
   /// A disjunction, with at most one term per column.
   using Clause = absl::InlinedVector<Term, 1>;
   using ClauseList = absl::InlinedVector<Clause, 1>;

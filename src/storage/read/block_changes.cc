@@ -192,19 +192,24 @@ class ChangeReader {
     const auto block_indexes = rowset.statistics.find_changed_blocks(timestamps_[0]);
     for (const uint32_t index : block_indexes) prefetch_block(*rowset.blocks[index]);
     for (const uint32_t index : block_indexes) {
-      Block& block = *rowset.blocks[index];
-      contained_rows_.reset();
-      if (rowset.is_inherited) {
-        if (block.contained_rows == nullptr) return make_not_cached_error();
-        contained_rows_ = *block.contained_rows;
-      }
-      ASSIGN_OR_RETURN(const bool is_read, try_read_records(block));
-      if (!is_read) RETURN_IF_ERROR(compare_pages(block));
+      RETURN_IF_ERROR(read_block(rowset, index));
       if (changes_.cost < unlock_cost_) continue;
       unlock_cost_ = changes_.cost + kCostPerLock;
       run_unlocked(lock_, [] {});
     }
     return {};
+  }
+
+  /// Requires a pinned rowset.
+  Result<void> read_block(Rowset& rowset, size_t index) {
+    Block& block = *rowset.blocks[index];
+    contained_rows_.reset();
+    if (rowset.is_inherited) {
+      if (block.contained_rows == nullptr) return make_not_cached_error();
+      contained_rows_ = *block.contained_rows;
+    }
+    ASSIGN_OR_RETURN(const bool is_read, try_read_records(block));
+    return is_read ? Result<void>() : compare_pages(block);
   }
 
  private:
@@ -289,6 +294,10 @@ class ChangeReader {
     size_t string_bytes = 0;
     if (removed) string_bytes += append_row(*removed, changes_.removed_rows);
     if (added) string_bytes += append_row(*added, changes_.added_rows);
+    if (changes_.lists_row_indexes) {
+      if (removed) changes_.removed_indexes.push_back(row);
+      if (added) changes_.added_indexes.push_back(row);
+    }
     return add_cost(string_bytes / kStringBytesPerCost);
   }
 
@@ -347,6 +356,28 @@ Result<void> read_row_changes(StoreState& state, StoreLock& lock, Timestamp orig
     return make_error(ErrorCode::kSchemaMismatch, "read_changes: the schema has changed");
   }
   return check_history(state, first_timestamp);
+}
+
+Result<void> read_block_changes(const Snapshot& snapshot, Rowset& rowset, size_t block_index,
+                                Timestamp origin, RowChanges& changes) {
+  StoreState& state = *snapshot.state;
+  StoreLock lock(state.mutex);
+  const auto check_store = [&]() -> Result<void> {
+    lock.assert_held(state.mutex);
+    if (state.layout == snapshot.layout &&
+        origin >= state.timestamps.map_timestamp(state.servable.horizon)) {
+      return {};
+    }
+    return make_error(ErrorCode::kSnapshotTooOld,
+                      "read_block_changes: the schema or the history of origin={} is gone", origin);
+  };
+  RowsetPins pins;
+  RETURN_IF_ERROR(load_rowset(state, lock, rowset, pins));
+  RETURN_IF_ERROR(check_store());
+  RETURN_IF_ERROR(ChangeReader(state, lock, origin, snapshot.timestamp, changes)
+                      .read_block(rowset, block_index));
+  // A flush that began meanwhile may have discarded undo or a dropped column.
+  return check_store();
 }
 
 }  // namespace nyala::storage

@@ -21,7 +21,26 @@ SnapshotDirectory::SnapshotDirectory(std::shared_ptr<const Snapshot> snapshot,
   for (uint32_t index = 0; index < snapshot_->version->get_rowsets().size(); ++index) {
     const StoreLock lock(snapshot_->state->mutex);
     add_selected_blocks(index);
+    last_write_time_ = snapshot_->state->last_write_time;
   }
+}
+
+BlockSet SnapshotDirectory::remove_blocks(uint32_t rowset_index, const BlockSet& blocks) {
+  const auto [begin, end] =
+      std::ranges::equal_range(ranges_, rowset_index, {}, &BlockRange::rowset_index);
+  BlockSet selected;
+  for (const BlockRange& range : std::span(begin, end)) {
+    selected |= (~BlockSet() << range.first_block) & ~(~BlockSet() << range.end_block);
+  }
+  const BlockSet remaining = selected & ~blocks;
+  auto* position = ranges_.erase(begin, end);
+  for (size_t first = remaining._Find_first(); first < remaining.size();) {
+    const size_t end_block = (~remaining)._Find_next(first);
+    position = std::next(ranges_.insert(
+        position, {rowset_index, static_cast<uint32_t>(first), static_cast<uint32_t>(end_block)}));
+    first = remaining._Find_next(end_block);
+  }
+  return selected & blocks;
 }
 
 void SnapshotDirectory::add_selected_blocks(uint32_t rowset_index) {

@@ -6,12 +6,15 @@
 #include <memory>
 
 #include "exec/block_directory.h"
+#include "storage/read/block_changes.h"
 #include "storage/read/snapshot.h"
 
 namespace nyala::storage {
 
 class SnapshotDirectory final : public BlockDirectory {
  public:
+  using RangeList = absl::InlinedVector<BlockRange, 8>;
+
   SnapshotDirectory(std::shared_ptr<const Snapshot> snapshot, const RowSelection& selection);
 
   Timestamp get_timestamp() const override { return snapshot_->timestamp; }
@@ -26,6 +29,22 @@ class SnapshotDirectory final : public BlockDirectory {
                                std::span<const uint32_t> hashes) const override;
   std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const override;
 
+  const std::shared_ptr<const ColumnLayout>& get_layout() const { return snapshot_->layout; }
+  size_t get_rowset_count() const { return snapshot_->version->get_rowsets().size(); }
+  /// No write after this, up to the snapshot, has changed a rowset since the store was opened.
+  Timestamp get_last_write_time() const { return last_write_time_; }
+  /// See read_block_changes.
+  Result<void> read_changes(uint32_t rowset_index, uint32_t block_index, Timestamp origin,
+                            RowChanges& changes) const {
+    return read_block_changes(*snapshot_, get_rowset(rowset_index), block_index, origin, changes);
+  }
+
+  // These two are not thread-safe.
+  /// Removes `blocks` from the ranges, and returns those that the ranges had.
+  BlockSet remove_blocks(uint32_t rowset_index, const BlockSet& blocks);
+  /// `ranges` are parts of the present ones, in their order.
+  void keep_ranges(RangeList ranges) { ranges_ = std::move(ranges); }
+
  private:
   Rowset& get_rowset(uint32_t rowset_index) const {
     return *snapshot_->version->get_rowsets()[rowset_index];
@@ -35,7 +54,8 @@ class SnapshotDirectory final : public BlockDirectory {
 
   const std::shared_ptr<const Snapshot> snapshot_;
   const RowSelection selection_;
-  absl::InlinedVector<BlockRange, 8> ranges_;
+  RangeList ranges_;
+  Timestamp last_write_time_;
 };
 
 }  // namespace nyala::storage

@@ -14,6 +14,7 @@
 #include "exec/view_cache.h"
 #include "io/environment.h"
 #include "protocol/tserver_protocol.h"
+#include "storage/clustered_copies.h"
 #include "storage/tablet_store.h"
 #include "tablet/tablet_descriptor.h"
 #include "tserver/read/read_memory.h"
@@ -30,6 +31,7 @@ struct ReadResources {
   /// Null if they are turned off.
   ScanCache* scan_cache = nullptr;
   ViewCache* view_cache = nullptr;
+  ClusteredCopies* clustered_copies = nullptr;
   ReadQueue short_queue{environment.get_executor(), TaskPriority::kShortScan};
   ReadQueue long_queue{environment.get_executor(), TaskPriority::kLongScan,
                        [this] { return get_long_thread_limit(); }};

@@ -149,8 +149,11 @@ class ScanJob::Worker final : public ReadWorker {
     Result<bool> is_finished = block_worker_->run_step(*executor_, step_block_count);
     job_.finished_cost_ += step_block_count * kMaxBlockRows;
     if (is_finished) return *is_finished ? finish_scan() : false;
-    return job_.attribute_error(job_.get_input().targets[block_worker_->get_directory_index()],
-                                std::move(is_finished).error());
+    const std::vector<ReadTarget>& targets = job_.get_input().targets;
+    const size_t index = block_worker_->get_directory_index();
+    // The directory of a clustered copy follows those of the targets.
+    if (index == targets.size()) return is_finished;
+    return job_.attribute_error(targets[index], std::move(is_finished).error());
   }
 
   Result<bool> read_morsels(size_t step_block_count) {
@@ -309,6 +312,17 @@ void ScanJob::start_block_scan(bool is_whole_table) {
   BlockScanOptions options{.cache = is_background ? nullptr : get_resources().scan_cache,
                            .table_id = targets.front().descriptor->table_id,
                            .is_descending = selection.is_descending};
+  if (ClusteredCopies* copies = get_resources().clustered_copies;
+      copies != nullptr && !is_background) {
+    const auto substitution = copies->substitute_blocks(options.table_id, *plan_, directories);
+    if (substitution.uses_copy) {
+      options.cache = nullptr;
+      get_resources().metrics.clustered_scans.Increment();
+    }
+    if (substitution.removed_block_count != 0) {
+      add_counters({.pruned_block_count = substitution.removed_block_count});
+    }
+  }
   const bool uses_small_tasks =
       get_resources().environment.should_inject_fault("tserver.small_morsels");
   if (uses_small_tasks) options.max_task_block_count = 1;

@@ -31,16 +31,20 @@ LOOKUPS = [
 INDEX_QUERY = "SELECT indexdef FROM pg_indexes WHERE schemaname = current_schema ORDER BY indexname"
 
 
-def count_pruned_blocks(cluster):
-    """Unlike the scanned rows, these do not include the gateways' background samples."""
+def sum_server_counter(cluster, name):
     status = cluster.get_status()
     pages = [
         fetch_page(node["http_address"], "/metrics", status["http_password"])[1]
         for node in status["nodes"]
         if node["role"] == "tserver"
     ]
-    pattern = re.compile(r"^nyala_pruned_blocks_total\S* (\S+)", re.MULTILINE)
+    pattern = re.compile(rf"^{name}\S* (\S+)", re.MULTILINE)
     return sum(float(pattern.search(page)[1]) for page in pages)
+
+
+def count_pruned_blocks(cluster):
+    """Unlike the scanned rows, these do not include the gateways' background samples."""
+    return sum_server_counter(cluster, "nyala_pruned_blocks_total")
 
 
 @pytest.fixture
@@ -256,3 +260,22 @@ def test_index_statements_have_the_errors_of_postgresql(session):
     assert {statement: observe_statement(session, statement) for statement in expected} == expected
     with pytest.raises(psycopg.errors.ActiveSqlTransaction), session.transaction():
         session.execute("CREATE INDEX CONCURRENTLY ON t (a)")
+
+
+def test_repeated_queries_by_frequent_values_use_exact_clustered_copies(parcels):
+    parcels.change_both_tables("UPDATE parcels SET serial = id % 500")
+    parcels.change_both_tables("CREATE INDEX ON parcels (serial)")
+    queries = [
+        "SELECT id % 3, count(*), sum(amount) FROM parcels WHERE serial = {} GROUP BY 1 ORDER BY 1",
+        "SELECT code, label FROM parcels WHERE serial = {} AND id > 99 ORDER BY amount, id LIMIT 9",
+    ]
+    for value in range(70):
+        parcels.change_both_tables(
+            f"UPDATE parcels SET serial = {value}, amount = -1e12 WHERE id = {2001 * value + 107};"
+            f"DELETE FROM parcels WHERE id = {1501 * value};"
+            f"INSERT INTO parcels VALUES ({ROW_COUNT + 1 + value}, 'new', NULL, {value}, -1e13)"
+        )
+        for query in queries:
+            expected = fetch_rows(parcels.reference, query.format(value))
+            assert fetch_rows(parcels.reader, query.format(value)) == expected
+    assert sum_server_counter(parcels.cluster, "nyala_clustered_scans_total") >= 40
