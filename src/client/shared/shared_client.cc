@@ -78,6 +78,10 @@ class SharedClient::Impl {
     } else if (ServerPool::is_ping(call->method, call->request.get_view())) {
       share_ping(servers_.get_server(call->address), call);
     } else {
+      // A scan needs the responses of all of its servers.
+      if (call->method == kScanMethod || call->method == kReadChunkMethod) {
+        call->allow_response_delay();
+      }
       schedule_call(servers_.get_server(call->address), call);
     }
   }

@@ -9,6 +9,7 @@
 #include "gateway/hooks/hooks.h"
 #include "gateway/hooks/steps.h"
 #include "gateway/postgres/sql_function_results.h"
+#include "gateway/read/planner/generic_plans.h"
 #include "gateway/read/planner/read_planner.h"
 #include "gateway/read/planner/table_paths.h"
 #include "gateway/write/pipeline/pipelined_writes.h"
@@ -59,6 +60,8 @@ PlannedStmt* dispatch_planner(Query* query, const char* query_string, int cursor
       rewrite_query_targets,
       // The version must be older than anything that a later step reads from the catalog.
       record_planning_version,
+      // Needs the final plan.
+      adjust_generic_cost,
       // Turns a write into a query for its source rows.
       plan_writes,
       // After plan_writes, which would take the added call for one that runs queries.

@@ -168,3 +168,27 @@ def test_statistics_appear_without_analyze(session, schema_name, key):
         return 75_000 < plan.fetchone()[0][0]["Plan"]["Plan Rows"] < 85_000
 
     wait_until(has_good_estimate)
+
+
+@pytest.mark.parametrize(
+    "query, generic_count",
+    [
+        ("SELECT site, sum(amount) FROM visits WHERE id >= $1 GROUP BY 1 ORDER BY 1", 3),
+        ("SELECT id FROM visits WHERE id >= $1 ORDER BY amount, id LIMIT 5", 3),
+        # Only a custom plan omits the condition that the servers cannot evaluate.
+        ("SELECT id FROM visits WHERE id > $1 AND ($1 > 0 OR md5(id::text) < '8') ORDER BY 1", 0),
+    ],
+)
+def test_stops_planning_prepared_query_whose_plans_are_equal(tables, query, generic_count):
+    connection = tables.connection
+    connection.execute(f"PREPARE recent_visits AS {query}")
+    try:
+        for first_id in range(ROW_COUNT - 8, ROW_COUNT):
+            expected = connection.execute(query.replace("$1", str(first_id))).fetchall()
+            assert connection.execute(f"EXECUTE recent_visits({first_id})").fetchall() == expected
+        counts = connection.execute(
+            "SELECT generic_plans FROM pg_prepared_statements WHERE name = 'recent_visits'"
+        )
+        assert counts.fetchall() == [(generic_count,)]
+    finally:
+        connection.execute("DEALLOCATE recent_visits")
