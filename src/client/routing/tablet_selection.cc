@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "exec/plan/index_filter.h"
 #include "exec/plan/key_selection.h"
 #include "exec/plan/plan_codec.h"
 #include "exec/plan/plan_validation.h"
@@ -54,7 +55,7 @@ Result<std::vector<RemoteTablet*>> select_tablets(const TableRoutes& routes, con
 }
 
 BoundPlan::BoundPlan(RoutesHandle routes, const ScanPlan& plan)
-    : routes_(std::move(routes)), has_key_list_(plan.keys.has_value()) {
+    : routes_(std::move(routes)), has_key_list_(plan.keys.has_value()), uses_index_(!plan.keys && exec::has_index_filter(plan.filter, routes_->table->schema)) {
   if (!plan.keys || plan.keys->size() <= kMaxBroadcastKeyCount) {
     encoded_plan_ = SharedBytes(encode_scan_plan(plan));
     return;

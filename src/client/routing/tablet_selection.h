@@ -24,6 +24,8 @@ class BoundPlan {
 
   const RoutesHandle& get_routes() const { return routes_; }
   bool has_key_list() const { return has_key_list_; }
+  /// True if a secondary index serves the filter.
+  bool uses_index() const { return uses_index_; }
   /// Returns the request for `tablets`. A long key list is reduced to their keys. If some were
   /// split from the tablets of get_routes(), `bound_tablets` has the ID there of each, and is
   /// otherwise empty.
@@ -33,6 +35,7 @@ class BoundPlan {
  private:
   RoutesHandle routes_;
   bool has_key_list_;
+  bool uses_index_;
   /// Empty if the keys are divided, which uses the other members.
   SharedBytes encoded_plan_;
   ScanPlan plan_without_keys_;

@@ -38,13 +38,21 @@ RowStream::RowStream(Context& context, ReadSettings settings,
     cursors.emplace_back(tablet->shared_from_this());
     leaders.insert(tablet->leader);
   }
-  if (settings_.snapshot_mode == SnapshotMode::kAtTimestamp) {
+  const size_t target_bytes =
+      std::min(window_bytes_ / leaders.size(), context_.options.scan_chunk_bytes);
+  if (settings_.snapshot_mode != SnapshotMode::kAtTimestamp) {
+    start_read(std::move(cursors), target_bytes);
+  } else if (settings_.plan->uses_index()) {
+    // Most lookups return little, so one call to every server at once usually ends them.
+    std::map<size_t, CursorGroup> groups_by_server;
+    for (TabletCursor& cursor : cursors) {
+      groups_by_server[cursor.tablet->leader->index].push_back(std::move(cursor));
+    }
+    for (auto& [server_index, group] : groups_by_server) start_read(std::move(group), target_bytes);
+  } else {
     add_groups(std::move(cursors));
     fill_pipeline();
-    return;
   }
-  const size_t share_bytes = window_bytes_ / leaders.size();
-  start_read(std::move(cursors), std::min(share_bytes, context_.options.scan_chunk_bytes));
 }
 
 Result<void> RowStream::resume_reading(std::shared_ptr<const BoundPlan> plan) {

@@ -120,4 +120,12 @@ BlockSet IndexFilter::find_blocks(const BlockDirectory& directory, uint32_t rows
   return candidates;
 }
 
+bool has_index_filter(const std::optional<Expression>& filter, const Schema& schema) {
+  const auto is_indexed = [&](ColumnId id) {
+    const ColumnSchema* column = schema.find_column(id);
+    return column != nullptr && column->is_indexed;
+  };
+  return !IndexFilter(filter, is_indexed).is_empty();
+}
+
 }  // namespace nyala::exec

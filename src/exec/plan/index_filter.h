@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "common/data/expression.h"
+#include "common/data/schema.h"
 #include "exec/block_directory.h"
 
 namespace nyala::exec {
@@ -49,5 +50,8 @@ class IndexFilter {
 
   ClauseList clauses_;
 };
+
+/// True if an index of `schema` serves `filter`, which must be valid.
+bool has_index_filter(const std::optional<Expression>& filter, const Schema& schema);
 
 }  // namespace nyala::exec

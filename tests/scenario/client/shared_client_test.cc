@@ -80,6 +80,18 @@ TEST_F(SharedClientTest, fetches_timestamps_after_its_restart_without_the_master
   EXPECT_EQ(check_ok(read_counts()), make_counts(0, 100, 1));
 }
 
+TEST_F(SharedClientTest, scan_is_hedged_although_one_response_never_arrives) {
+  increment_rows(0, 100);
+  ScanPlan plan = make_plan();
+  plan.limit = 1000;
+  check_ok(collect_rows(plan));
+  get_simulation().get_machine(find_leader(0).get_host_name()).set_executor_delay(1h);
+  const MonotonicTime start_time = get_time();
+  EXPECT_EQ(check_ok(collect_rows(plan)).batches.at(0).row_count, 100);
+  EXPECT_GT(client_->get_statistics().hedged_tablet_count, 0);
+  EXPECT_LT(get_time() - start_time, 100ms);
+}
+
 TEST_F(SharedClientTest, relays_around_a_blocked_link) {
   increment_rows(0, 100);
   get_simulation().set_link_blocked(kSharedHostName, find_leader(0).get_host_name(), true);
