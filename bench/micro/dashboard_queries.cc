@@ -166,8 +166,9 @@ struct Scenario {
 class DashboardServer {
  public:
   explicit DashboardServer(const Profile& profile) : profile_(profile), server_(profile.shape) {
-    server_.prepare_columns({"shipment_id", "status", "region", "carrier", "created_at", "promised_at", "eta",
-          "truck_id", "customer_id", "depot_id", "weight_kg", "event_seq", "charge"});
+    server_.prepare_columns({"shipment_id", "status", "region", "carrier", "created_at",
+                             "promised_at", "eta", "truck_id", "customer_id", "depot_id",
+                             "weight_kg", "event_seq", "charge"});
   }
 
   /// The first fifth of the time fills the cache, and is not measured.

@@ -18,8 +18,8 @@ using workload::QueryKind;
 
 constexpr size_t kComparisonInterval = 50;
 const std::vector<std::string_view> kLoadedColumns{
-    "shipment_id", "status", "destination_city", "tracking_code", "created_at",
-    "eta",         "customer_id", "event_seq", "charge"};
+    "shipment_id", "status",      "destination_city", "tracking_code", "created_at",
+    "eta",         "customer_id", "event_seq",        "charge"};
 
 struct Scenario {
   StoreShape shape;

@@ -37,7 +37,8 @@ inline double get_median(std::vector<double> values) {
   return values[values.size() / 2];
 }
 
-inline std::multiset<std::string> finalize_rows(const ScanPlan& plan, std::string_view partial_result) {
+inline std::multiset<std::string> finalize_rows(const ScanPlan& plan,
+                                                std::string_view partial_result) {
   ScanMerger merger(plan);
   check_ok(merger.add_partial_result(partial_result));
   const ColumnBatch batch = check_ok(merger.take_result());

@@ -71,6 +71,8 @@ class BlockDirectory {
                                        std::span<const uint32_t> /*hashes*/) const {
     return ~BlockSet();
   }
+  /// A hint that find_indexed_blocks follows for all rowsets. It reads no file.
+  virtual void prefetch_index(ColumnId /*column*/, uint32_t /*hash*/) const {}
   /// If `reads_all_keys`, the cursor ignores the selection's keys. It must not outlive this object.
   virtual std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const = 0;
 };

@@ -34,8 +34,8 @@ class MultiplexedCall {
 
   /// False after the response, a cancellation or the caller's disconnection.
   bool is_pending() const { return channel_ != nullptr; }
-  /// Lets a small response wait for up to kMaxResponseDelay, until the caller has no other such call
-  /// pending. A fan-out then wakes its caller once. Requires that the call is pending.
+  /// Lets a small response wait for up to kMaxResponseDelay, until the caller has no other such
+  /// call pending. A fan-out then wakes its caller once. Requires that the call is pending.
   void allow_response_delay();
   /// `server_cluster_id` is 0 if it is unknown.
   void send_response(std::string_view response, uint64_t server_cluster_id);

@@ -40,8 +40,9 @@ class ClusteredCopies {
   /// superset of their rows that pass the filter of `plan`. It may also remove blocks without such
   /// a row. The filter must imply the selections of the directories, which may be null.
   /// Blocks, to bring the copy up to date and to extend it.
-  virtual Substitution substitute_blocks(TableId table_id, const CompiledPlan& plan,
-                                 std::vector<std::unique_ptr<BlockDirectory>>& directories) = 0;
+  virtual Substitution substitute_blocks(
+      TableId table_id, const CompiledPlan& plan,
+      std::vector<std::unique_ptr<BlockDirectory>>& directories) = 0;
   virtual size_t get_size_bytes() const = 0;
 };
 

@@ -146,7 +146,8 @@ class TabletServer final : public Server, public TabletService {
     write_service_.emplace(environment_, rpc_server, host, registry_, scheduler_, budget_, metrics_,
                            *timestamps_);
     read_service_.emplace(environment_, rpc_server, host, registry_, read_memory_,
-                          scan_cache_.get(), view_cache_.get(), clustered_copies_.get(), metrics_, *timestamps_);
+                          scan_cache_.get(), view_cache_.get(), clustered_copies_.get(), metrics_,
+                          *timestamps_);
     exchange_service_.emplace(rpc_server, host, *member_, *read_service_, data_directory_);
     producer_transfer_.emplace(environment_, rpc_server, host, registry_,
                                member_->get_master_client(), member_->get_server_id(),

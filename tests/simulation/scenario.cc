@@ -37,7 +37,10 @@ void draw_servers(Random& random, Scenario& scenario) {
   scenario.tablet_server.scan_cache = {.min_block_age = 0s, .entry_row_count = 1};
   scenario.tablet_server.view_cache = {
       .first_build_scan = draw_element<uint32_t>(random, {1, 1, 4}), .margin_row_count = 256};
-  scenario.tablet_server.clustered_copies = {.min_block_count = 0, .min_miss_count = 0, .min_distinct_count = 0, .expiry_check_interval = 2};
+  scenario.tablet_server.clustered_copies = {.min_block_count = 0,
+                                             .min_miss_count = 0,
+                                             .min_distinct_count = 0,
+                                             .expiry_check_interval = 2};
   scenario.tablet_server.maintenance.flush_threshold_bytes =
       draw_element<size_t>(random, {4 << 10, 32 << 10, 1 << 20});
   scenario.tablet_server.maintenance.max_unflushed_age = draw_element<Duration>(random, {1s, 2min});

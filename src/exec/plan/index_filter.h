@@ -36,7 +36,8 @@ class IndexFilter {
   bool is_empty() const { return clauses_.empty(); }
   /// Returns a superset of the rowset's blocks that have a matching row. May read files.
   BlockSet find_blocks(const BlockDirectory& directory, uint32_t rowset_index) const;
-  /// Returns the term with the fewest values among those that every matching row satisfies, or null.
+  /// Returns the term with the fewest values among those that every matching row satisfies, or
+  /// null.
   const Term* find_narrowest_term() const;
 
  private:

@@ -7,13 +7,25 @@
 
 namespace nyala::exec {
 
-void RangePruner::select_ranges(const BlockDirectory& directory, uint32_t directory_index,
-                                std::vector<SelectedRange>& ranges) {
+void RangePruner::set_directory(const BlockDirectory& directory) {
   if (directory_ == nullptr) {
     index_filter_ = IndexFilter(plan_.source.filter,
                                 [&](ColumnId column) { return directory.is_indexed(column); });
   }
   directory_ = &directory;
+}
+
+void RangePruner::prefetch_index(const BlockDirectory& directory) {
+  set_directory(directory);
+  const IndexFilter::Term* term = index_filter_.find_narrowest_term();
+  if (term != nullptr && term->hashes.size() == 1) {
+    directory.prefetch_index(term->column, term->hashes.front());
+  }
+}
+
+void RangePruner::select_ranges(const BlockDirectory& directory, uint32_t directory_index,
+                                std::vector<SelectedRange>& ranges) {
+  set_directory(directory);
   candidate_rowset_index_.reset();
   const ConjunctSet all_conjuncts = plan_.conjuncts.size() >= kMaxConjunctCount
                                         ? ~ConjunctSet{0}

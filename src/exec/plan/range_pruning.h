@@ -28,6 +28,8 @@ class RangePruner {
  public:
   explicit RangePruner(const CompiledPlan& plan) : plan_(plan) {}
 
+  /// Call it for all directories before select_ranges, so that their cache misses overlap.
+  void prefetch_index(const BlockDirectory& directory);
   /// Appends the parts of the directory's ranges that may have a matching row, in their order.
   /// May read index files. All directories must be of one table.
   void select_ranges(const BlockDirectory& directory, uint32_t directory_index,
@@ -35,6 +37,7 @@ class RangePruner {
   uint64_t get_pruned_block_count() const { return pruned_block_count_; }
 
  private:
+  void set_directory(const BlockDirectory& directory);
   /// Sets candidate_blocks_, and returns the part of `range` from its first to its last candidate.
   BlockRange narrow_range(BlockRange range);
   /// Extends the last of `ranges` instead, if `range` continues it.

@@ -92,7 +92,7 @@ struct SessionContext {
   ModuleState<QueryIndex> queries;                     // context/query_context.cc
   ModuleState<SessionCatalogView> catalog_view;        // catalog/catalog_use.cc
   ModuleState<CatalogCheckHistory> catalog_checks;     // catalog/catalog_check.cc
-  ModuleState<CustomPlanHistory> custom_plans;  // read/planner/generic_plans.cc
+  ModuleState<CustomPlanHistory> custom_plans;         // read/planner/generic_plans.cc
   ModuleState<SnapshotHistory> snapshots;              // transaction/snapshot.cc
   ModuleState<CurrentSequenceValues> sequence_values;  // sequence/sequence_functions.cc
   ModuleState<ClientReplies> replies;                  // write/retry/client_protocol.cc

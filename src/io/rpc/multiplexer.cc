@@ -109,9 +109,9 @@ void MultiplexedCall::allow_response_delay() {
 void MultiplexedCall::send_response(std::string_view response, uint64_t server_cluster_id) {
   if (!is_pending()) return;
   channel_->caller.send_response(channel_->id,
-                     {FrameKind::kResponse, 0, call_id_, 0, server_cluster_id,
-                      channel_->version_gate.get_cluster_version()},
-                     response, allows_delay_);
+                                 {FrameKind::kResponse, 0, call_id_, 0, server_cluster_id,
+                                  channel_->version_gate.get_cluster_version()},
+                                 response, allows_delay_);
   channel_->remove_call(call_id_);
 }
 

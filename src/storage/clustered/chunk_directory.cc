@@ -19,7 +19,8 @@ class ChunkCursor final : public BlockCursor {
     if (next_index_ == end_index_) return 0;
     chunk_ = selection_.chunks[next_index_++].get();
     if (next_index_ != end_index_) {
-      for (const auto& column : selection_.chunks[next_index_]->columns) __builtin_prefetch(&column);
+      for (const auto& column : selection_.chunks[next_index_]->columns)
+        __builtin_prefetch(&column);
     }
     return chunk_->get_row_count();
   }

@@ -31,9 +31,13 @@ struct CopyKey {
 };
 
 std::vector<SelectedRange> select_ranges(const CompiledPlan& plan,
-                                         ClusteredCopy::Directories directories) {
+                                         ClusteredCopy::Directories directories,
+                                         bool prefetches_index = false) {
   std::vector<SelectedRange> ranges;
   exec::RangePruner pruner(plan);
+  for (const SnapshotDirectory* directory : directories) {
+    if (prefetches_index && directory != nullptr) pruner.prefetch_index(*directory);
+  }
   for (uint32_t index = 0; index < directories.size(); ++index) {
     if (directories[index] != nullptr) pruner.select_ranges(*directories[index], index, ranges);
   }
@@ -136,7 +140,8 @@ ClusteredCopies::Substitution CopyRegistry::substitute_blocks(TableId table_id,
   std::optional<ChunkSelection> selection;
   if (copy != nullptr) selection = copy->select_rows(directories, term->hashes);
 
-  const std::vector<SelectedRange> missed_ranges = select_ranges(plan, directories);
+  const std::vector<SelectedRange> missed_ranges =
+      select_ranges(plan, directories, /*prefetches_index=*/!selection);
   keep_ranges(directories, missed_ranges);
   size_t missed_block_count = 0;
   for (const SelectedRange& range : missed_ranges) {

@@ -1,4 +1,5 @@
-// When clustered copies are built, used and removed. StoreModelTest checks them on random histories.
+// When clustered copies are built, used and removed. StoreModelTest checks them on random
+// histories.
 #include <gtest/gtest.h>
 
 #include <ranges>

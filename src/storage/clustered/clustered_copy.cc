@@ -157,8 +157,7 @@ BlockSet ClusteredCopy::update_rowset(const SnapshotDirectory& directory, uint32
 
 bool ClusteredCopy::correct_block(BlockReference block, Timestamp origin, BlockState& state) {
   state.paid_scan_number = std::max(state.paid_scan_number, scan_number_);
-  const uint64_t allowed_cost =
-      scan_number_ + kMaxAdvanceCost - state.paid_scan_number;
+  const uint64_t allowed_cost = scan_number_ + kMaxAdvanceCost - state.paid_scan_number;
   const uint64_t previous_cost = changes_.cost;
   changes_.max_cost = std::min(previous_cost + allowed_cost, kMaxChangeCostPerScan);
   // After an error, the scan reads the block and reports it.

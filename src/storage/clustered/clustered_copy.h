@@ -29,7 +29,8 @@ class ClusteredCopy {
                 std::vector<const ColumnInfo*> columns, size_t clustering_index);
 
   /// Applies the writes up to the snapshots, and removes the blocks from `directories` that the
-  /// copy then has. Returns their rows that may have one of `hashes`, or nothing if it removed none.
+  /// copy then has. Returns their rows that may have one of `hashes`, or nothing if it removed
+  /// none.
   std::optional<ChunkSelection> select_rows(Directories directories,
                                             std::span<const uint32_t> hashes);
   /// Records that a scan must read `ranges`, and adds a few blocks for which that is frequent.

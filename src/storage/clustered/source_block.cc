@@ -39,7 +39,8 @@ void SourceBlock::read_value(size_t column_index, size_t row, ValueView& value) 
     return load_unaligned<uint64_t>(data + row * vector.width) & get_max_element(vector.width);
   };
   const auto read_integer = [&] {
-    return static_cast<int64_t>(static_cast<uint64_t>(vector.base) + vector.multiplier * read_element());
+    return static_cast<int64_t>(static_cast<uint64_t>(vector.base) +
+                                vector.multiplier * read_element());
   };
   const bool is_plain = vector.encoding == VectorEncoding::kPlain;
   if (vector.null_bitmap != nullptr && is_bit_set(vector.null_bitmap, row)) {
@@ -52,8 +53,9 @@ void SourceBlock::read_value(size_t column_index, size_t row, ValueView& value) 
   } else if (type == PhysicalType::kInt128) {
     value.emplace<Int128>(load_unaligned<Int128>(data + row * sizeof(Int128)));
   } else {
-    value.emplace<std::string_view>(is_plain ? static_cast<const std::string_view*>(vector.data)[row]
-                                             : vector.dictionary.entries[read_element()]);
+    value.emplace<std::string_view>(is_plain
+                                        ? static_cast<const std::string_view*>(vector.data)[row]
+                                        : vector.dictionary.entries[read_element()]);
   }
 }
 

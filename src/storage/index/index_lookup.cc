@@ -109,4 +109,25 @@ Result<BlockSet> find_candidate_blocks(StoreState& state, const Rowset& rowset, 
   return blocks;
 }
 
+void prefetch_index_entries(StoreState& state, const RowsetList& rowsets, ColumnId column,
+                            uint32_t hash) {
+  const StoreLock lock(state.mutex);
+  for (const auto& rowset : rowsets) {
+    const RowsetIndex* index = rowset->indexes.find_index(column);
+    if (index == nullptr) continue;
+    for (const CachedRun* cached : {index->get_base().get(), index->get_delta().get()}) {
+      if (cached == nullptr || cached->chunks.empty()) continue;
+      const size_t chunk_count = cached->chunks.size();
+      const auto& [bytes, location] = cached->chunks[get_chunk_index(hash, chunk_count)];
+      if (bytes == nullptr) continue;
+      const size_t offset =
+          estimate_entry_index(hash, chunk_count, location.entry_count) * sizeof hash;
+      __builtin_prefetch(&bytes[offset]);
+      __builtin_prefetch(&bytes[offset - std::min(offset, kCacheLineBytes)]);
+      __builtin_prefetch(
+          &bytes[std::min(offset + kCacheLineBytes, location.entry_count * sizeof hash)]);
+    }
+  }
+}
+
 }  // namespace nyala::storage

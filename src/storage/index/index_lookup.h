@@ -14,4 +14,8 @@ Result<BlockSet> find_candidate_blocks(StoreState& state, const Rowset& rowset, 
                                        Timestamp timestamp, std::span<const uint32_t> hashes)
     ABSL_LOCKS_EXCLUDED(state.mutex);
 
+/// Prefetches the cached entries that find_candidate_blocks would read for each of `rowsets`.
+void prefetch_index_entries(StoreState& state, const RowsetList& rowsets, ColumnId column,
+                            uint32_t hash) ABSL_LOCKS_EXCLUDED(state.mutex);
+
 }  // namespace nyala::storage

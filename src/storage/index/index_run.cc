@@ -43,8 +43,7 @@ Extent get_chunk_extent(const IndexRun& run, const ChunkLocation& chunk) {
 
 void search_chunk(std::string_view chunk, size_t chunk_count, uint32_t hash, BlockSet& blocks) {
   const size_t entry_count = chunk.size() / IndexRun::kEntryBytes;
-  // Hashes are uniform, so interpolation usually ends within a cache line of the result.
-  size_t index = uint64_t{static_cast<uint32_t>(hash * chunk_count)} * entry_count >> 32;
+  size_t index = estimate_entry_index(hash, chunk_count, entry_count);
   for (const size_t step : {kHashesPerCacheLine, size_t{1}}) {
     while (index + step <= entry_count && read_hash(chunk, index + step - 1) < hash) index += step;
     while (index >= step && read_hash(chunk, index - step) >= hash) index -= step;

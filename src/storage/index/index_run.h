@@ -56,6 +56,10 @@ struct ChunkLocation {
 constexpr size_t get_chunk_index(uint32_t hash, size_t chunk_count) {
   return uint64_t{hash} * chunk_count >> 32;
 }
+/// Hashes are uniform, so this is usually within a cache line of the entries of `hash`.
+constexpr size_t estimate_entry_index(uint32_t hash, size_t chunk_count, size_t entry_count) {
+  return uint64_t{static_cast<uint32_t>(hash * chunk_count)} * entry_count >> 32;
+}
 Extent get_chunk_extent(const IndexRun& run, const ChunkLocation& chunk);
 /// Adds the blocks that have `hash`, which belongs to `chunk`, one of `chunk_count`.
 void search_chunk(std::string_view chunk, size_t chunk_count, uint32_t hash, BlockSet& blocks);

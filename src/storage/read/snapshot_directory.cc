@@ -112,6 +112,10 @@ BlockSet SnapshotDirectory::find_indexed_blocks(uint32_t rowset_index, ColumnId 
       .value_or(~BlockSet());
 }
 
+void SnapshotDirectory::prefetch_index(ColumnId column, uint32_t hash) const {
+  prefetch_index_entries(*snapshot_->state, snapshot_->version->get_rowsets(), column, hash);
+}
+
 std::unique_ptr<BlockCursor> SnapshotDirectory::open_cursor(BlockRange range,
                                                             bool reads_all_keys) const {
   RowSelection selection = selection_;

@@ -27,6 +27,7 @@ class SnapshotDirectory final : public BlockDirectory {
   bool is_indexed(ColumnId column) const override;
   BlockSet find_indexed_blocks(uint32_t rowset_index, ColumnId column,
                                std::span<const uint32_t> hashes) const override;
+  void prefetch_index(ColumnId column, uint32_t hash) const override;
   std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const override;
 
   const std::shared_ptr<const ColumnLayout>& get_layout() const { return snapshot_->layout; }

@@ -75,13 +75,14 @@ class ClusteringChecker {
   /// The columns recur, and the constants are values of the table.
   Result<ScanPlan> draw_plan(const SnapshotList& snapshots, const ColumnSchema& indexed) {
     const Schema& schema = snapshots.front()->get_schema();
-    ScanPlan plan{.projections = {make_column_reference(indexed),
-                                  make_column_reference(*schema.find_column(schema.key_columns[0]))}};
+    ScanPlan plan{
+        .projections = {make_column_reference(indexed),
+                        make_column_reference(*schema.find_column(schema.key_columns[0]))}};
     ASSIGN_OR_RETURN(const ColumnBatch rows, read_rows(snapshots, plan));
     const auto draw_constant = [&](size_t index) {
-      const ValueView value = rows.row_count == 0
-                                  ? ValueView()
-                                  : rows.columns[index].get_value(random_.draw_below(rows.row_count));
+      const ValueView value =
+          rows.row_count == 0 ? ValueView()
+                              : rows.columns[index].get_value(random_.draw_below(rows.row_count));
       return is_null(value) ? draw_value(random_, plan.projections[index].type, /*style=*/0)
                             : copy_value(value);
     };

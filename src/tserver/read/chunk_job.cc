@@ -107,6 +107,14 @@ class ChunkJob final : public ReadJob {
                                             input.errors, input.catalog_commit_time});
   }
 
+  /// Ends the chunks of the unread tablets in which the indexes and statistics leave no block.
+  void finish_excluded_tablets();
+  /// Returns the first tablet from `index` on that has not ended, or the number of tablets.
+  size_t find_unfinished_tablet(size_t index) const {
+    while (index < chunks_.size() && !chunks_[index].next_key) ++index;
+    return index;
+  }
+
   const ReadChunkRequest request_;
   const size_t target_bytes_;
   std::shared_ptr<const CompiledPlan> plan_;
@@ -120,7 +128,9 @@ class ChunkJob final : public ReadJob {
 class ChunkJob::Worker final : public ReadWorker {
  public:
   Worker(ChunkJob& job, size_t interval_row_count)
-      : job_(job), interval_row_count_(interval_row_count) {}
+      : job_(job),
+        target_index_(job.find_unfinished_tablet(0)),
+        interval_row_count_(interval_row_count) {}
 
   Result<bool> run_step() override {
     // A step costs a system call, which is more than a tablet that an index excludes does.
@@ -235,7 +245,7 @@ class ChunkJob::Worker final : public ReadWorker {
     if (rows.row_count != 0) chunk.batches.emplace_back(std::move(encoded_rows));
     if (interval_.end.empty()) {
       chunk.next_key.reset();
-      ++target_index_;
+      target_index_ = job_.find_unfinished_tablet(target_index_);
       return;
     }
     chunk.next_key = std::move(interval_.end);
@@ -248,7 +258,7 @@ class ChunkJob::Worker final : public ReadWorker {
   }
 
   ChunkJob& job_;
-  size_t target_index_ = 0;
+  size_t target_index_;
   size_t interval_row_count_;
   size_t response_bytes_ = 0;
   KeyInterval interval_;
@@ -288,8 +298,33 @@ Result<std::unique_ptr<ReadWorker>> ChunkJob::prepare_job() {
   for (const ReadTarget& target : targets) {
     chunks_.push_back({target.tablet_id, request_.start_keys[target.request_index]});
   }
+  if (uses_index_) finish_excluded_tablets();
+  if (find_unfinished_tablet(0) == chunks_.size()) return nullptr;
   return std::make_unique<Worker>(
       *this, std::clamp<size_t>(target_bytes_ / row_bytes, 1, kMaxIntervalRowCount));
+}
+
+void ChunkJob::finish_excluded_tablets() {
+  if (choose_priority(request_) != TaskPriority::kShortScan) return;
+  RowSelection selection;
+  if (selection_.ranges.front() != KeyRange{}) selection.key_ranges = selection_.ranges;
+  exec::RangePruner pruner(*plan_);
+  exec::DirectoryList directories;
+  directories.reserve(chunks_.size());
+  for (const ReadTarget& target : get_input().targets) {
+    directories.push_back(target.snapshot->open_directory(selection));
+    if (directories.back() != nullptr) pruner.prefetch_index(*directories.back());
+  }
+  ScanCounters counters;
+  std::vector<exec::SelectedRange> ranges;
+  for (size_t index = 0; index < chunks_.size(); ++index, ranges.clear()) {
+    const uint64_t previous_count = pruner.get_pruned_block_count();
+    if (directories[index] != nullptr) pruner.select_ranges(*directories[index], 0, ranges);
+    if (!ranges.empty()) continue;
+    counters.pruned_block_count += pruner.get_pruned_block_count() - previous_count;
+    chunks_[index].next_key.reset();
+  }
+  add_counters(counters);
 }
 
 }  // namespace

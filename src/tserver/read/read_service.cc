@@ -52,8 +52,8 @@ std::string_view describe_rejection(ErrorCode code) {
 
 ReadService::ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
                          TabletRegistry& registry, ReadMemory& memory, ScanCache* scan_cache,
-                         ViewCache* view_cache, ClusteredCopies* clustered_copies, TabletServerMetrics& metrics,
-                         TimestampSource& timestamps)
+                         ViewCache* view_cache, ClusteredCopies* clustered_copies,
+                         TabletServerMetrics& metrics, TimestampSource& timestamps)
     : host_(host),
       registry_(registry),
       timestamps_(timestamps),

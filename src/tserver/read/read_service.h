@@ -39,7 +39,8 @@ class ReadService {
   /// Registers its handlers with `rpc_server`.
   ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
               TabletRegistry& registry, ReadMemory& memory, ScanCache* scan_cache,
-              ViewCache* view_cache, ClusteredCopies* clustered_copies, TabletServerMetrics& metrics, TimestampSource& timestamps);
+              ViewCache* view_cache, ClusteredCopies* clustered_copies,
+              TabletServerMetrics& metrics, TimestampSource& timestamps);
 
   /// Waits for the snapshot of `request`, whose tablets may be of any tables and schema versions,
   /// and responds with the result of a job. Requires that the call has not been cancelled.

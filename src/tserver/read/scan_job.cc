@@ -220,12 +220,8 @@ void ScanJob::read_view(const Schema& schema) {
   const ReadInput& input = get_input();
   ReadResources& resources = get_resources();
   const ScanPlan& plan = get_scan_plan(*plan_);
-  const auto is_indexed = [&](ColumnId id) {
-    const ColumnSchema* column = schema.find_column(id);
-    return column != nullptr && column->is_indexed;
-  };
   if (resources.view_cache == nullptr || !plan.is_aggregation ||
-      !exec::IndexFilter(plan.filter, is_indexed).is_empty()) {
+      exec::has_index_filter(plan.filter, schema)) {
     return;
   }
   absl::InlinedVector<VersionedRows*, 64> tablets;
