@@ -20,6 +20,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The client's requests: failure detection, ordering and the single-round read](design/client-requests.md)
 - [Cluster time](design/cluster-time.md)
 - [A cluster version and rolling upgrades](design/cluster-version.md)
+- [Clustered copies](design/clustered-copies.md)
 - [The cold profile at its real size](design/cold-at-full-size.md)
 - [Reads of data that is not in memory](design/cold-reads.md)
 - [Fixed against adaptive limits on copies](design/copy-throttling.md)
@@ -37,6 +38,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [One catalog on every gateway](design/gateway-fence.md)
 - [The gateway's dispatchers and contexts](design/gateway-hooks-and-contexts.md)
 - [The gateway's process and catalog](design/gateway-process.md)
+- [The gateway's CPU time per query](design/gateway-query-costs.md)
 - [The gateway's cost per read](design/gateway-read-costs.md)
 - [A rejected prepare holds its work](design/held-rejections.md)
 - [The catalog of a historical read](design/historical-reads.md)
