@@ -6,9 +6,13 @@ import signal
 import subprocess
 
 import pandas as pd
+import polars as pl
 import psycopg
 import pytest
 import sqlalchemy as sa
+from alembic.autogenerate import compare_metadata
+from alembic.migration import MigrationContext
+from alembic.operations import Operations
 from cluster_control import wait_until
 from sql.client_programs import run_program
 from sql.write_comparison import fetch_rows, fetch_value
@@ -173,6 +177,38 @@ def test_pandas_creates_and_replaces_a_table(session, engine):
     assert fetch_rows(session, "SELECT * FROM margins WHERE index = 7") == [(7, "a", 0.5)] * 2
     frame.head(1).to_sql("margins", engine, if_exists="replace")
     assert pd.read_sql("margins", engine).values.tolist() == [[7, "a", 0.5]]
+
+
+def test_polars_creates_and_reads_a_table(session, engine):
+    frame = pl.DataFrame({"lane": ["a", None], "day": [datetime.date(2027, 1, 2)] * 2})
+    frame.write_database("lanes", engine)
+    assert pl.read_database("SELECT * FROM lanes ORDER BY lane", session).equals(frame)
+
+
+def test_alembic_migrates_a_table_to_its_model(orders, engine):
+    model = sa.MetaData()
+    sa.Table(
+        "orders",
+        model,
+        sa.Column("id", sa.BigInteger, primary_key=True),
+        sa.Column("customer", sa.Text, nullable=False, index=True),
+        sa.Column("cents", sa.Integer, nullable=False),
+        sa.Column("order_date", sa.Date),
+    )
+    with engine.begin() as connection:
+        context = MigrationContext.configure(connection)
+        assert compare_metadata(context, model) != []
+        operations = Operations(context)
+        operations.add_column("orders", sa.Column("cents", sa.Integer))
+        operations.execute("UPDATE orders SET cents = total * 100")
+        operations.alter_column("orders", "cents", nullable=False)
+        operations.drop_column("orders", "total")
+        operations.alter_column("orders", "customer", type_=sa.Text)
+        operations.alter_column("orders", "placed_on", new_column_name="order_date")
+        operations.create_index("ix_orders_customer", "orders", ["customer"])
+    with engine.connect() as connection:
+        assert compare_metadata(MigrationContext.configure(connection), model) == []
+    assert fetch_rows(orders, "TABLE orders") == [(1, "Ada", datetime.date(2026, 3, 1), 1250)]
 
 
 def test_pgbench_initializes_and_runs_its_own_script(session, schema_dsn):
