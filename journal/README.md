@@ -130,6 +130,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Runs on separate machines](results/separate-machines.md)
 - [The speed of 0.5.0 against 0.4.0](results/speed-of-0.5.0.md)
 - [Sustained load, with 0.2.0](results/sustained-load.md)
+- [Twelve machines](results/twelve-machines.md)
 
 ## Open bugs
 

@@ -153,6 +153,11 @@ def test_query_that_is_known_to_be_empty_reads_no_rows(tables, clauses):
 
 
 def test_condition_on_outer_values_precedes_the_join_of_a_subquery(tables):
+    def estimate_rows(name):
+        return tables.explain_query(f"TABLE {name}")[0]["Plan Rows"]
+
+    # The smaller side runs first, and row counts reach the planner after a few seconds.
+    wait_until(lambda: estimate_rows("depots") < estimate_rows("samples"))
     query = """SELECT (SELECT count(*) FROM samples s WHERE s.id < d.depot_id AND d.fee > 100)
         FROM depots d"""
     assert_distributed(tables, query)
