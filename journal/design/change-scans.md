@@ -37,6 +37,7 @@ A tenth of the changed rows are deletions. About 110 ms of each export is the st
 | | For comparison, a full scan | 382 to 593 | | | |
 
 Scattered changes cost about 20 µs per changed block, however few of its rows changed.
+After a restart of all tablet servers, with the files in the kernel's cache, 100 changes among 3,000,000 random keys took 7.9, 4.1 and 1.9 ms, and a full scan 1.3 to 1.4 s.
 
 ## Row security
 

@@ -36,6 +36,9 @@ the option uses a guard for upserts, and none for import.
 | `COPY` over existing keys | Fails | 6.4 to 16.1 | Fails | 331 to 343 |
 | `nyala import` | 152 to 189 | 144 to 221 | 364 to 440 | 367 to 451 |
 
+A table without the option pays one branch per written row. In `write_and_scan/dense_newest`, a guarded upsert took 504, 642, 613 and 589 ns before, and 513, 488 and 582 ns after,
+so the machine's noise hides any difference.
+
 ## Not done
 
 - A tombstone keeps all values of its row. A merge could drop them, but its replay of a reinsertion copies only the cells that differ from those values.
