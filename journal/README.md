@@ -84,6 +84,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Threads per scan](design/scan-parallelism.md)
 - [Secondary indexes](design/secondary-indexes.md)
 - [Sequences](design/sequences.md)
+- [One condition per server, for leaders and clients](design/server-conditions.md)
 - [Server identity and old disks](design/server-identity.md)
 - [Several disks in one tablet server](design/several-disks.md)
 - [One shared client per gateway](design/shared-client.md)

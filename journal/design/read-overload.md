@@ -109,6 +109,7 @@ only that nothing collapses.
 ## Limits
 
 - That run rejected only 29 queries, and scans still waited up to 730 ms for a thread. Clients avoided servers that looked slow, so one server got all 24 tablets in turn. An avoided server is idle and releases its
-  queue, whose queries the others had admitted earlier. The overshoot is bounded by the queues. Suppressing hedges during admission would end it, but hedges are the only way around one stuck server.
+  queue, whose queries the others had admitted earlier. The overshoot is bounded by the queues. Suppressing hedges during admission would end it, but hedges were the only way around one stuck server.
+  [That is fixed](server-conditions.md#wrong-guesses), and its main cause was another.
 - Reads at a given timestamp and long scans need no admission, so enough of them can still overload a server, or hold the other queries at two a second.
 - A statement with several scans waits at one server per table, and is never rejected.

@@ -5,6 +5,8 @@ was stopped for 300 ms of every second, or lost 3% of its packets, about doubled
 saw nothing, since the server was never silent for 750 ms. Moving leaders off briefly slow machines had gained little, so only a
 lasting fault is worth a move.
 
+[A later version](server-conditions.md) has replaced the signals and limits below.
+
 ## Options
 
 | Option | Verdict |

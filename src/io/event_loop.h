@@ -51,6 +51,8 @@ class Executor {
   /// The CPU time of the calling thread. Costs a system call. In simulation, every call adds 200
   /// microseconds.
   virtual Duration get_thread_cpu_time() const = 0;
+  /// The CPU time of all threads of the process. Costs a system call.
+  virtual Duration get_process_cpu_time() const = 0;
 };
 
 }  // namespace nyala

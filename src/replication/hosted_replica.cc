@@ -476,8 +476,9 @@ void HostedReplica::handle_tick() {
 
 void HostedReplica::handle_leader_tick() {
   quorumless_tick_count_ = group_.has_quorum() ? 0 : quorumless_tick_count_ + 1;
-  const bool yields_leadership = context_.transport->is_saturated() &&
-                                 context_.tick_count >= next_transfer_tick_ && has_fast_majority();
+  const bool yields_leadership =
+      context_.transport->get_own_condition() == ServerCondition::kStalled &&
+      context_.tick_count >= next_transfer_tick_ && has_fast_majority();
   if (yields_leadership) next_transfer_tick_ = context_.tick_count + kTicksPerTransferAttempt;
   const bool is_blocked = is_blocked_by_full_voters();
   if (is_blocked) next_campaign_tick_ = context_.tick_count + kMaxBlockedTicks;
@@ -529,10 +530,10 @@ void HostedReplica::offer_leadership_if_lagging() {
 }
 
 void HostedReplica::handle_leadership_offer(LogIndex term_start_index) {
-  // A full, saturated or isolated server would give the leadership up again.
+  // A full, stalled or isolated server would give the leadership up again.
   if (is_running() && get_applier()->get_applied_index() >= term_start_index &&
       !context_.is_disk_full() && !context_.is_isolated_from_masters &&
-      !context_.transport->is_saturated()) {
+      context_.transport->get_own_condition() != ServerCondition::kStalled) {
     group_.request_leadership();
   }
 }
@@ -542,7 +543,8 @@ void HostedReplica::choose_quorum() {
   // All groups that this server leads choose from one order, so that few peers get urgent frames.
   group_.choose_quorum([&](ServerId server_id) {
     const auto tie_breaker = static_cast<uint32_t>(context_.options.server_id - server_id);
-    return uint64_t{!context_.transport->is_peer_late(server_id)} << 63 |
+    return uint64_t{context_.transport->get_condition(server_id) == ServerCondition::kNormal}
+               << 63 |
            uint64_t{context_.followed_group_counts[server_id]} << 32 | tie_breaker;
   });
 }
@@ -694,7 +696,7 @@ bool HostedReplica::has_fast_majority() const {
   const size_t count = std::ranges::count_if(group_.get_progress(), [&](const Progress& progress) {
     return progress.is_voter && is_peer_up(progress.server_id) &&
            progress.mode == Progress::Mode::kReplicating &&
-           !context_.transport->is_server_slow(progress.server_id);
+           context_.transport->get_condition(progress.server_id) != ServerCondition::kStalled;
   });
   // The masters' group has no preferred leader, and its leader does most of the work.
   return configuration.preferred_leader && 2 * count > configuration.count_voters();

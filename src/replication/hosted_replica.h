@@ -61,7 +61,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   /// See ReplicaHost::find_voter_configuration.
   const Configuration* find_voter_configuration() const;
   bool has_slow_leader() const {
-    return context_.transport->is_server_slow(group_.get_leader_id());
+    return context_.transport->get_condition(group_.get_leader_id()) != ServerCondition::kNormal;
   }
   const RaftGroup& get_group() const { return group_; }
   const LogStore& get_log_store() const { return store_; }

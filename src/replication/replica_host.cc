@@ -228,7 +228,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   }
   bool is_disk_hung() const override { return get_health().is_disk_hung; }
   bool is_slow() const override {
-    return context_->transport->is_server_slow(context_->options.server_id);
+    return context_->transport->get_own_condition() != ServerCondition::kNormal;
   }
   Result<void> check_health() const override {
     if (const std::optional<Error> error = context_->wal->get_blocking_error()) {
@@ -357,6 +357,11 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   void join_groups() {
     context_->transport->start_transport(rpc_server_);
     copy_source_.register_handlers(rpc_server_);
+    rpc_server_.register_handler(
+        kPingMethod, PeerRole::kReadOnly,
+        [this](const SharedBytes&, const RpcResponder& responder) {
+          responder.send_response(encode_condition(context_->transport->get_own_condition()));
+        });
   }
 
   void handle_message(ServerId sender, TabletId tablet_id, const RaftMessage& message) override {
@@ -515,7 +520,8 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
         is_recovering_ && (write_pressure_percent_ > 0 ||
                            std::ranges::any_of(live_replicas_, &HostedReplica::has_apply_backlog));
     const bool is_stable = !health.is_disk_hung && !health.is_disk_full && !health.is_congested &&
-                           !is_catching_up && !context_->is_isolated_from_masters;
+                           !is_catching_up && !context_->is_isolated_from_masters &&
+                           context_->transport->get_own_condition() != ServerCondition::kStalled;
     stable_tick_count_ = is_stable ? stable_tick_count_ + 1 : 0;
     if (stable_tick_count_ >= kStableTicksBeforeLeading) is_recovering_ = false;
   }

@@ -204,14 +204,19 @@ void NetworkFabric::accept_connection(const EndpointPointer& client,
 void NetworkFabric::transmit_packet(const EndpointPointer& receiver,
                                     std::optional<SharedBytes> frame) {
   if (receiver->is_closed) return;
-  receiver->input_bytes += frame ? frame->get_size() : 0;
-  Duration delay = scheduler_.draw_delay(scheduler_.get_options().max_network_delay);
-  if (const Host& sender = hosts_[receiver->peer_host_name];
-      sender.send_delay_probability > 0 &&
+  const size_t size_bytes = frame ? frame->get_size() : 0;
+  receiver->input_bytes += size_bytes;
+  const MonotonicTime now = scheduler_.get_time();
+  Host& sender = hosts_[receiver->peer_host_name];
+  Duration delay =
+      scheduler_.draw_delay(scheduler_.get_options().max_network_delay) +
+      std::max(sender.send_queue.reserve_bytes(size_bytes, now),
+               hosts_[receiver->host_name].receive_queue.reserve_bytes(size_bytes, now));
+  if (sender.send_delay_probability > 0 &&
       scheduler_.get_random().draw_bool(sender.send_delay_probability)) {
     delay += sender.send_delay;
   }
-  receiver->input.push_back({scheduler_.get_time() + delay, std::move(frame)});
+  receiver->input.push_back({now + delay, std::move(frame)});
   schedule_delivery(receiver);
 }
 
@@ -219,6 +224,17 @@ void NetworkFabric::set_send_delay(const std::string& host_name, Duration delay,
                                    double probability) {
   hosts_[host_name].send_delay = delay;
   hosts_[host_name].send_delay_probability = probability;
+}
+
+void NetworkFabric::set_bandwidth(const std::string& host_name, double bytes_per_second) {
+  hosts_[host_name].send_queue = hosts_[host_name].receive_queue = {bytes_per_second};
+}
+
+Duration NetworkFabric::LinkQueue::reserve_bytes(size_t size_bytes, MonotonicTime now) {
+  if (bytes_per_second == 0) return {};
+  const std::chrono::duration<double> time(static_cast<double>(size_bytes) / bytes_per_second);
+  idle_time = std::max(idle_time, now) + std::chrono::duration_cast<Duration>(time);
+  return idle_time - now;
 }
 
 void NetworkFabric::schedule_delivery(const EndpointPointer& receiver) {

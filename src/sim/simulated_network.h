@@ -26,6 +26,7 @@ class NetworkFabric {
   }
   void unblock_links();
   void set_send_delay(const std::string& host_name, Duration delay, double probability);
+  void set_bandwidth(const std::string& host_name, double bytes_per_second);
   void reset_connections(const std::string& host_name);
   size_t count_connections(const std::string& host_name) const {
     return hosts_.at(host_name).endpoints.size();
@@ -38,11 +39,21 @@ class NetworkFabric {
   class SimulatedNetwork;
   using EndpointPointer = std::shared_ptr<Endpoint>;
 
+  struct LinkQueue {
+    /// Returns the time until the last of `size_bytes` has passed.
+    Duration reserve_bytes(size_t size_bytes, MonotonicTime now);
+
+    double bytes_per_second = 0;
+    MonotonicTime idle_time;
+  };
+
   struct Host {
     std::shared_ptr<EventOwner> process;
     bool is_powered_off = false;
     Duration send_delay{};
     double send_delay_probability = 0;
+    LinkQueue send_queue;
+    LinkQueue receive_queue;
     std::map<uint64_t, EndpointPointer> endpoints;
     /// The peers of connections that a power loss ended silently.
     std::vector<EndpointPointer> orphaned_peers;

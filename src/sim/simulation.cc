@@ -46,6 +46,8 @@ struct Hardware {
   DriftingClock wall_clock;
   Duration wall_clock_offset{};
   Duration executor_delay{};
+  Duration scan_task_time{};
+  double cpu_share = 1;
   std::optional<Error> abort_reason;
   ProgramVersion program = get_build_version();
 };
@@ -118,8 +120,21 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
         priority >= TaskPriority::kLongScan && scheduler.get_random().draw_bool(0.2);
     start_timer(
         scheduler.draw_delay(scheduler.get_options().max_executor_delay * (is_slow ? 100 : 1)) +
-            hardware_.executor_delay,
+            hardware_.executor_delay + reserve_thread(priority),
         std::move(task));
+  }
+  /// Returns the time until a new task would end.
+  Duration reserve_thread(TaskPriority priority) {
+    if (priority != TaskPriority::kShortScan || hardware_.scan_task_time == Duration()) return {};
+    Scheduler& scheduler = world_.scheduler;
+    thread_idle_times_.resize(get_thread_count());
+    MonotonicTime& idle_time = *std::ranges::min_element(thread_idle_times_);
+    // The mean of draw_delay is 11/20 of its argument.
+    const Duration cpu_time = scheduler.draw_delay(hardware_.scan_task_time * 20 / 11);
+    scan_cpu_time_ += cpu_time;
+    idle_time = std::max(idle_time, scheduler.get_time()) +
+                std::chrono::duration_cast<Duration>(cpu_time / hardware_.cpu_share);
+    return idle_time - scheduler.get_time();
   }
   size_t get_thread_count() const override {
     return world_.scheduler.get_options().executor_thread_count;
@@ -127,11 +142,20 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
   Duration get_thread_cpu_time() const override {
     return cpu_time_ += std::chrono::microseconds(200);
   }
+  Duration get_process_cpu_time() const override {
+    Duration queued_time{};
+    for (const MonotonicTime idle_time : thread_idle_times_) {
+      queued_time += std::max(idle_time - world_.scheduler.get_time(), Duration());
+    }
+    return scan_cpu_time_ - std::chrono::duration_cast<Duration>(queued_time * hardware_.cpu_share);
+  }
 
   World& world_;
   Hardware& hardware_;
   Task on_abort_;
   mutable Duration cpu_time_{};
+  Duration scan_cpu_time_{};
+  std::vector<MonotonicTime> thread_idle_times_;
   const std::shared_ptr<EventOwner> events_ = std::make_shared<EventOwner>(hardware_.host_name);
   MetricRegistry metrics_;
   VersionGate version_gate_{hardware_.program};
@@ -209,6 +233,10 @@ class Machine final : public SimulatedMachine {
   void set_wall_clock_offset(Duration offset) override { hardware_.wall_clock_offset = offset; }
 
   void set_executor_delay(Duration delay) override { hardware_.executor_delay = delay; }
+  void set_scan_task_time(Duration task_time, double cpu_share) override {
+    hardware_.scan_task_time = task_time;
+    hardware_.cpu_share = cpu_share;
+  }
   void set_disk_delay(Duration delay) override { hardware_.disk_faults.write_delay = delay; }
   void set_disk_hung(bool is_hung) override { hardware_.disk_faults.is_hung = is_hung; }
   void set_disk_full(bool is_full) override { hardware_.disk_faults.is_full = is_full; }
@@ -313,6 +341,9 @@ class SimulationImpl final : public Simulation {
   void unblock_links() override { world_.fabric.unblock_links(); }
   void set_send_delay(const std::string& host_name, Duration delay, double probability) override {
     world_.fabric.set_send_delay(host_name, delay, probability);
+  }
+  void set_bandwidth(const std::string& host_name, double bytes_per_second) override {
+    world_.fabric.set_bandwidth(host_name, bytes_per_second);
   }
   void reset_connections(const std::string& host_name) override {
     world_.fabric.reset_connections(host_name);

@@ -93,6 +93,10 @@ class SimulatedMachine {
 
   /// Adds `delay` to every executor task, as a saturated CPU or a slow disk does.
   virtual void set_executor_delay(Duration delay) = 0;
+  /// Each task of TaskPriority::kShortScan first occupies one of the threads for `task_time` on
+  /// average, so the machine has a capacity, beyond which tasks queue. With a `cpu_share` below
+  /// 1, it takes correspondingly longer for the same CPU time.
+  virtual void set_scan_task_time(Duration task_time, double cpu_share) = 0;
   /// Adds `delay` to every write_durably.
   virtual void set_disk_delay(Duration delay) = 0;
   /// While hung, write_durably does not complete.
@@ -149,6 +153,8 @@ class Simulation {
   /// Adds `delay` to each frame that `host_name` sends, with `probability`. Later frames of the
   /// connection wait for it, as they do for a lost TCP packet.
   virtual void set_send_delay(const std::string& host_name, Duration delay, double probability) = 0;
+  /// The frames of `host_name` pass one FIFO queue per direction at this rate. 0 is unlimited.
+  virtual void set_bandwidth(const std::string& host_name, double bytes_per_second) = 0;
   /// Resets the connections of `host_name`, which loses the frames in flight.
   virtual void reset_connections(const std::string& host_name) = 0;
   virtual void set_fault_injection(bool is_enabled) = 0;

@@ -82,7 +82,8 @@ void QueryOperation::start_attempt() {
     }
     const Duration attempt_time = context_.scheduler.get_time() - start_time;
     failure_duration_ += std::min(attempt_time, settings_.stall_timeout);
-    if (attempt_time >= settings_.stall_timeout) {
+    if (attempt_time >= settings_.stall_timeout ||
+        result.error().error.code == ErrorCode::kTimedOut) {
       settings_.stall_timeout = std::min(2 * settings_.stall_timeout, kMaxStallTimeout);
     }
     if (Result<void> recorded = record_failure(result.error()); !recorded) {

@@ -85,6 +85,13 @@ void FanOut::send_calls(std::span<const uint32_t> positions, const RemoteServer*
   for (const uint32_t position : positions) {
     TabletProgress& progress = progress_[position];
     if (progress.is_served) continue;
+    RemoteTablet& tablet = *tablets_.tablets[position];
+    // A slow server has probably lost the leadership, and would take long to say so.
+    if (options_.routing == Routing::kLeader && progress.attempt_count == 0 &&
+        tablet.leader->circuit_breaker->is_reported_slow()) {
+      context_.router.handle_failure(tablet, *tablet.leader, {.error = {ErrorCode::kNotLeader}},
+                                     0s);
+    }
     RemoteServer& server = choose_server(position, excluded);
     auto& [call_id, call] = calls_by_server[server.index];
     if (call == nullptr) {
@@ -323,7 +330,8 @@ Duration FanOut::get_slow_latency() const {
 }
 
 bool FanOut::is_call_slow(const Call& call, MonotonicTime now) const {
-  if (options_.routing == Routing::kLeader) return false;
+  // Under overload, a hedge is work that no server has admitted.
+  if (options_.routing == Routing::kLeader || context_.are_queries_delayed) return false;
   const Duration latency = now - call.start_time;
   return median_latency_ ? latency >= get_slow_latency()
                          : options_.has_small_calls && latency > kSlowSmallCallLatency;

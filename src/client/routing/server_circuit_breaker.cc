@@ -38,6 +38,11 @@ void ServerCircuitBreaker::record_slowness(MonotonicTime now) {
   end_time_ = now + duration;
 }
 
+bool ServerCircuitBreaker::claim_poll(MonotonicTime now, Duration interval) {
+  MonotonicTime poll_time = next_poll_time_;
+  return poll_time <= now && next_poll_time_.compare_exchange_strong(poll_time, now + interval);
+}
+
 ServerCircuitBreaker* CircuitBreakerTable::find_or_add_server(std::string_view address) {
   const size_t hash = std::max<size_t>(std::hash<std::string_view>{}(address), 1);
   for (size_t step = 0; step < slots_.size(); ++step) {

@@ -23,7 +23,15 @@ class ServerCircuitBreaker {
   /// short at first, and doubles while the server is slow again soon after its end.
   void record_slowness(MonotonicTime now);
 
+  /// The server's own verdict, which holds until it answers another ping.
+  bool is_reported_slow() const { return is_reported_slow_; }
+  void set_reported_slow(bool is_slow) { is_reported_slow_ = is_slow; }
+  /// Returns true at most once per `interval`, to the one process that should send that ping.
+  bool claim_poll(MonotonicTime now, Duration interval);
+
  private:
+  std::atomic<bool> is_reported_slow_ = false;
+  std::atomic<MonotonicTime> next_poll_time_ = MonotonicTime::min();
   std::atomic<MonotonicTime> end_time_ = MonotonicTime::min();
   std::atomic<Duration> slowness_duration_{};
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/shared/shared_protocol.h"
+#include "protocol/admission_protocol.h"
 #include "protocol/query_protocol.h"
 #include "protocol/transaction_protocol.h"
 
@@ -14,11 +15,14 @@ using namespace std::chrono_literals;
 constexpr Duration kUnresponsiveIdleDuration = 150ms;
 /// Long enough for the largest request to pass a slow link ahead of the ping.
 constexpr Duration kMaxIdleDuration = 10s;
+/// The idle duration of a stalled server, and the time for which its report holds.
+constexpr Duration kStallDuration = 1s;
+constexpr Duration kConditionPollInterval = 250ms;
+constexpr size_t kServersPerAvoidedServer = 3;
 
-const std::string& get_ping_request() {
-  static const std::string request =
-      encode_message(LatestSnapshotRequest{.timeout = kMaxIdleDuration});
-  return request;
+bool is_read_method(RpcMethod method) {
+  return method == kLatestSnapshotMethod || method == kScanMethod || method == kReadChunkMethod ||
+         method == kRunTaskMethod;
 }
 
 }  // namespace
@@ -57,8 +61,7 @@ RemoteServer& ServerPool::get_server(const Address& address) {
 }
 
 RpcFence ServerPool::make_fence(RpcMethod method) const {
-  const bool is_read = method == kLatestSnapshotMethod || method == kScanMethod ||
-                       method == kReadChunkMethod || method == kRunTaskMethod;
+  const bool is_read = is_read_method(method);
   const bool is_fenced = is_read || method == kWriteMethod || method == kTransactionMethod ||
                          method == kCatalogPrepareMethod;
   return {is_fenced ? get_gateway_generation() : 0, is_read};
@@ -66,11 +69,15 @@ RpcFence ServerPool::make_fence(RpcMethod method) const {
 
 RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::string_view request,
                                 RpcCallback on_response) {
-  ++call_count_;
+  call_count_ += method != kPingMethod;
   const RpcFence fence = make_fence(method);
+  if (is_read_method(method)) {
+    server.has_received_read = true;
+    poll_conditions();
+  }
   return rpc_client_.send_call(
       server.address, method, request, kMaxCallDuration,
-      [this, &server, fence, disconnect_count = server.disconnect_count,
+      [this, &server, method, fence, disconnect_count = server.disconnect_count,
        on_response = std::move(on_response)](Result<SharedBytes> response) mutable {
         // The denial of a single method leaves the connection open.
         if (!response && response.error().code == ErrorCode::kPermissionDenied &&
@@ -81,6 +88,10 @@ RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::str
         if (response) {
           server.last_response_time = scheduler_.get_time();
           is_denied_by_masters_ = false;
+        } else if (method == kAdmitQueryMethod &&
+                   response.error().code == ErrorCode::kResourceExhausted) {
+          // Avoiding this server would let the next queries bypass its admission.
+          server.last_response_time = scheduler_.get_time();
         } else if (is_transient(response.error().code)) {
           server.circuit_breaker->record_failure(scheduler_.get_loop().get_monotonic_time());
         } else if (response.error().code == ErrorCode::kStaleCatalog && get_generation_ &&
@@ -104,34 +115,69 @@ RpcCallId ServerPool::forward_call(RemoteServer& server, RpcMethod method, std::
       fence);
 }
 
-bool ServerPool::is_ping(RpcMethod method, std::string_view request) {
-  return method == kLatestSnapshotMethod && request == get_ping_request();
+void ServerPool::poll_conditions() {
+  const MonotonicTime now = scheduler_.get_loop().get_monotonic_time();
+  if (!last_poll_time_) last_poll_time_ = now;
+  if (now - *last_poll_time_ < kConditionPollInterval) return;
+  last_poll_time_ = now;
+  for (RemoteServer& server : servers_) {
+    ServerCircuitBreaker& breaker = *server.circuit_breaker;
+    if ((std::exchange(server.has_received_read, false) || breaker.is_reported_slow()) &&
+        breaker.claim_poll(now, kConditionPollInterval)) {
+      send_ping(server);
+    }
+  }
 }
 
 void ServerPool::check_server(RemoteServer& server) {
-  if (server.ping_time || has_recent_response(server)) return;
+  if (scheduler_.get_time() - server.ping_end_time >= kCheckDelay) send_ping(server);
+}
+
+void ServerPool::send_ping(RemoteServer& server) {
+  if (server.ping_time) return;
   server.ping_time = scheduler_.get_time();
   enforce_idle_limit(server);
-  send_call(server, kLatestSnapshotMethod, get_ping_request(),
-            [&server](const Result<SharedBytes>&) {
-              server.ping_time.reset();
-              server.ping_timer.cancel_timer();
-            });
+  send_call(server, kPingMethod, {}, [this, &server](const Result<SharedBytes>& response) {
+    const ServerCondition condition = decode_condition(response ? response->get_view() : "");
+    server.ping_time.reset();
+    server.ping_timer.cancel_timer();
+    server.ping_end_time = scheduler_.get_time();
+    server.is_stalled = condition == ServerCondition::kStalled;
+    server.circuit_breaker->set_reported_slow(condition != ServerCondition::kNormal);
+  });
+}
+
+ServerCondition ServerPool::get_condition(const RemoteServer& server) const {
+  if (server.is_stalled && scheduler_.get_time() - server.ping_end_time < kStallDuration) {
+    return ServerCondition::kStalled;
+  }
+  return server.circuit_breaker->is_reported_slow() ? ServerCondition::kSlow
+                                                    : ServerCondition::kNormal;
 }
 
 void ServerPool::enforce_idle_limit(RemoteServer& server) {
-  const Duration remaining = kMaxIdleDuration - get_idle_duration(server);
+  const Duration remaining = kMaxIdleDuration - get_silence_duration(server);
   if (remaining <= 0s) return rpc_client_.close_connection(server.address);
   server.ping_timer.start_timer(remaining, [this, &server] { enforce_idle_limit(server); });
 }
 
 Duration ServerPool::get_idle_duration(const RemoteServer& server) const {
+  return std::max(get_silence_duration(server),
+                  get_condition(server) == ServerCondition::kStalled ? kStallDuration : 0s);
+}
+
+Duration ServerPool::get_silence_duration(const RemoteServer& server) const {
   if (!server.ping_time) return {};
   return scheduler_.get_time() - std::max(*server.ping_time, server.last_response_time);
 }
 
 bool ServerPool::is_unresponsive(const RemoteServer& server) const {
   return get_idle_duration(server) > kUnresponsiveIdleDuration;
+}
+
+bool ServerPool::may_have_lost_leaderships(const RemoteServer& server) const {
+  return is_unresponsive(server) || (server.ping_time && scheduler_.get_time() - *server.ping_time >
+                                                             kUnresponsiveIdleDuration);
 }
 
 void ServerPool::record_hedge(RemoteServer& server) {
@@ -143,6 +189,10 @@ void ServerPool::record_hedge(RemoteServer& server) {
 }
 
 void ServerPool::record_slowness(RemoteServer& server) {
+  // Otherwise the remaining servers would get its load, and be avoided in turn.
+  const size_t avoided_count = std::ranges::count_if(
+      servers_, [&](const RemoteServer& other) { return &other != &server && is_avoided(other); });
+  if (avoided_count >= std::max<size_t>(1, servers_.size() / kServersPerAvoidedServer)) return;
   server.circuit_breaker->record_slowness(scheduler_.get_loop().get_monotonic_time());
 }
 
@@ -152,7 +202,7 @@ bool ServerPool::is_avoided(const RemoteServer& server) const {
     if (server.circuit_breaker->is_avoided(now)) return true;
     server.circuit_breaker->expire_circuit_breaker(now);
   }
-  return is_unresponsive(server);
+  return server.circuit_breaker->is_reported_slow() || is_unresponsive(server);
 }
 
 std::vector<Address> ServerPool::list_healthy_addresses() const {

@@ -12,6 +12,7 @@
 #include "client/snapshot/cluster_clock.h"
 #include "io/rpc.h"
 #include "protocol/tserver_protocol.h"
+#include "replication/server_condition.h"
 
 namespace nyala::client_internal {
 
@@ -28,6 +29,11 @@ struct RemoteServer {
   /// Set while a ping is unanswered.
   std::optional<MonotonicTime> ping_time;
   Timer ping_timer;
+  /// The end of the last ping, and whether its response was ServerCondition::kStalled.
+  MonotonicTime ping_end_time;
+  bool is_stalled = false;
+  /// Since the last poll of the servers' conditions.
+  bool has_received_read = false;
   uint64_t disconnect_count = 0;
   /// In the loop's time, which unlike the scheduler's goes on while the application is idle.
   ServerCircuitBreaker private_circuit_breaker;
@@ -53,6 +59,7 @@ class ServerPool {
   void observe_catalog_commit_time(Timestamp commit_time) {
     catalog_commit_time_ = std::max(catalog_commit_time_, commit_time);
   }
+  /// Excludes pings.
   uint64_t get_call_count() const { return call_count_; }
 
   /// See ClientOptions::get_gateway_generation and ClientStatistics::last_confirmed_call.
@@ -104,17 +111,20 @@ class ServerPool {
     return response;
   }
 
-  /// Pings `server` if it has been unresponsive. A long silence fails its calls with
+  /// Pings `server`, at most once per kCheckDelay. A long silence fails its calls with
   /// kConnectionLost.
   void check_server(RemoteServer& server);
-  /// True for the calls that check_server sends.
-  static bool is_ping(RpcMethod method, std::string_view request);
+  /// Returns what the server's last ping has shown. A stall expires unless a ping confirms it.
+  ServerCondition get_condition(const RemoteServer& server) const;
   bool has_recent_response(const RemoteServer& server) const {
     return scheduler_.get_time() - server.last_response_time < kCheckDelay;
   }
-  /// The time for which a ping has been unanswered without any other response.
+  /// The time for which a ping has been unanswered without any other response. It is at least
+  /// 1 s for a stalled server, whose requests must move as if it were silent.
   Duration get_idle_duration(const RemoteServer& server) const;
   bool is_unresponsive(const RemoteServer& server) const;
+  /// Also true while the server works through a long backlog of earlier calls.
+  bool may_have_lost_leaderships(const RemoteServer& server) const;
 
   // When every server is overloaded, every call looks slow, and hedging them all would double the
   // load. So after a first few, only one fan-out in kFanOutsPerHedge may hedge a slow call.
@@ -134,7 +144,11 @@ class ServerPool {
   static constexpr int kMaxHedgeBurst = 8;
 
   RpcFence make_fence(RpcMethod method) const;
+  void send_ping(RemoteServer& server);
   void enforce_idle_limit(RemoteServer& server);
+  Duration get_silence_duration(const RemoteServer& server) const;
+  /// Periodically pings the servers that get reads, and those that are avoided as slow.
+  void poll_conditions();
 
   Scheduler& scheduler_;
   ClusterClock& clock_;
@@ -149,6 +163,8 @@ class ServerPool {
   std::function<std::vector<Address>()> list_master_addresses_;
   RpcCallId last_confirmed_call_;
   int hedge_debt_ = 0;
+  /// In the loop's time. Unset until the first read.
+  std::optional<MonotonicTime> last_poll_time_;
   std::function<void()> check_denial_;
   bool is_denied_by_masters_ = false;
   RpcClient rpc_client_;

@@ -14,10 +14,19 @@ AdmissionRound::AdmissionRound(Context& context, std::span<RemoteTablet* const> 
       on_done_(std::move(on_done)),
       ticker_(context.scheduler, [this] { check_calls(); }) {
   for (const RemoteTablet* tablet : tablets) {
-    calls_.try_emplace(tablet->leader->index, tablet->leader);
+    if (!context_.servers.is_avoided(*tablet->leader)) {
+      calls_.try_emplace(tablet->leader->index, tablet->leader);
+      continue;
+    }
+    // The scan will use another replica, or any if all are avoided.
+    const auto is_avoided = [&](const RemoteServer* server) {
+      return context_.servers.is_avoided(*server);
+    };
+    const bool are_all_avoided = std::ranges::all_of(tablet->replicas, is_avoided);
+    for (RemoteServer* server : tablet->replicas) {
+      if (are_all_avoided || !is_avoided(server)) calls_.try_emplace(server->index, server);
+    }
   }
-  std::erase_if(calls_,
-                [&](const auto& call) { return context_.servers.is_avoided(*call.second.server); });
   const std::string request = encode_message(AdmitQueryRequest{timeout});
   for (auto& [server_index, call] : calls_) {
     call.id = context_.servers.send_call(

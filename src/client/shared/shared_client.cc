@@ -75,7 +75,7 @@ class SharedClient::Impl {
       fetch_timestamp(call);
     } else if (call->method >= kFirstMasterMethod && call->method <= kLastMasterMethod) {
       forward_to_master(call);
-    } else if (ServerPool::is_ping(call->method, call->request.get_view())) {
+    } else if (call->method == kPingMethod) {
       share_ping(servers_.get_server(call->address), call);
     } else {
       // A scan needs the responses of all of its servers.
@@ -138,11 +138,12 @@ class SharedClient::Impl {
     return queues_[server.index];
   }
 
-  /// The caller ignores the contents of the response.
   void share_ping(RemoteServer& server, const CallHandle& call) {
-    if (servers_.has_recent_response(server)) return call->send_response({}, *cluster_pin_);
-    // This closes the connection after a long silence.
+    // This updates the condition, and closes the connection after a long silence.
     servers_.check_server(server);
+    if (servers_.has_recent_response(server)) {
+      return call->send_response(encode_condition(servers_.get_condition(server)), *cluster_pin_);
+    }
     std::vector<CallHandle>& pings = get_queue(server).pings;
     pings.push_back(call);
     if (pings.size() > 1) return;

@@ -785,13 +785,13 @@ void WritePipeline::check_calls() {
   for (const auto& [call_id, call] : calls_) {
     RemoteServer& server = *call.server;
     if (now - call.start_time >= ServerPool::kCheckDelay) context_.servers.check_server(server);
-    if (!context_.servers.is_unresponsive(server)) continue;
+    if (!context_.servers.may_have_lost_leaderships(server)) continue;
     for (PendingWrite* const pointer : call.list.writes) {
       PendingWrite& write = *pointer;
       if (!is_in_call(write, call_id)) continue;
       if (write.tablet->leader == &server && !write.tablet->is_deleted) {
         context_.router.probe_leader(*write.tablet);
-      } else {
+      } else if (!write.tablet->is_deleted || context_.servers.is_unresponsive(server)) {
         get_queue(write).is_leader_known = true;
         handle_failure(write, server,
                        {.error = {ErrorCode::kConnectionLost, server.address + " is silent"}});

@@ -15,6 +15,12 @@
 namespace nyala {
 namespace {
 
+Duration read_clock(clockid_t clock_id) {
+  timespec time{};
+  clock_gettime(clock_id, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 /// One pool per priority: no class can occupy the threads of another, and the kernel's weights
 /// rank the classes without starving any.
 class PriorityExecutor final : public Executor {
@@ -30,11 +36,8 @@ class PriorityExecutor final : public Executor {
     pools_[std::to_underlying(priority)].submit_task(std::move(task));
   }
   size_t get_thread_count() const override { return thread_count_; }
-  Duration get_thread_cpu_time() const override {
-    timespec time{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-  }
+  Duration get_thread_cpu_time() const override { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
+  Duration get_process_cpu_time() const override { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
   void start_threads() {
     for (ThreadPool& pool : pools_) pool.submit_task([] {});
   }

@@ -20,7 +20,7 @@ size_t ElectionTimer::compute_rank() const {
   const Configuration& configuration = group_.get_configuration();
   const auto get_order = [&](ServerId server_id) {
     const uint64_t hash = Random(server_id.value ^ (tablet_id_.value << 20)).draw_uint64();
-    return std::tuple(context_.transport->is_server_slow(server_id),
+    return std::tuple(context_.transport->get_condition(server_id),
                       server_id != configuration.preferred_leader, hash);
   };
   return std::ranges::count_if(configuration.members, [&](const Member& member) {

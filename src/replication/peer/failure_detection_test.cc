@@ -279,16 +279,18 @@ TEST(FailureDetection, full_disks_reject_writes_until_space_returns) {
 TEST(FailureDetection, an_overloaded_host_may_be_unresponsive_for_longer_until_it_has_recovered) {
   BalancedHosts cluster;
   SimulatedMachine& machine = *cluster.get_host(0).machine;
+  const auto is_down = [&] {
+    return !std::ranges::all_of(cluster.get_host(1).host->get_peers(), &PeerStatus::is_alive);
+  };
   for (const Duration pause : {500ms, 650ms, 800ms, 950ms, 1200ms}) {
     machine.set_paused(true);
-    cluster.get_simulation().run_for(pause);
-    EXPECT_TRUE(cluster.is_balanced()) << "pause=" << pause;
+    EXPECT_FALSE(cluster.wait_until(is_down, pause)) << "pause=" << pause;
     machine.set_paused(false);
     cluster.get_simulation().run_for(100ms);
   }
   cluster.get_simulation().run_for(11s);
   machine.set_paused(true);
-  EXPECT_LT(cluster.measure_failover(), 1s);
+  EXPECT_TRUE(cluster.wait_until(is_down, 900ms));
 }
 
 TEST(FailureDetection, a_restarted_host_neither_leads_nor_slows_its_peers_until_it_has_caught_up) {

@@ -10,7 +10,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint8_t kFrameFormatVersion = 7;
+constexpr uint8_t kFrameFormatVersion = 8;
 /// A longer body is sent in parts, each of which shows that the sender is alive.
 constexpr size_t kMaxPartBytes = 256 << 10;
 constexpr size_t kTicksPerPing = kTicksPerFailureTimeout / 4;
@@ -26,8 +26,6 @@ constexpr size_t kTicksPerReconnect = 2 * kTicksPerFailureTimeout;
 constexpr size_t kTicksBeforeForgetting = 600 * kTicksPerFailureTimeout;
 constexpr size_t kProbesPerTick = 8;
 constexpr uint64_t kWalBytesPerSpaceMeasurement = 1 << 20;
-/// A response time below ReplicaHostOptions::failure_timeout over this is never an outlier.
-constexpr int kOutlierMarginDivisor = 100;
 constexpr Duration kDelayUnit = std::chrono::microseconds(100);
 
 enum FrameFlag : uint8_t {
@@ -39,7 +37,6 @@ enum FrameFlag : uint8_t {
   /// The body is the sender's address, instead of messages.
   kPing = 32,
   kClockSynchronized = 64,
-  kSlow = 128,
 };
 
 enum ExtraFrameFlag : uint8_t { kWalReserveLow = 1, kMasterContact = 2 };
@@ -52,6 +49,29 @@ uint16_t encode_delay(Duration delay) {
 
 Duration decode_delay(uint16_t value) { return value * kDelayUnit; }
 
+/// A TickDelay or ReferenceDelays.
+struct [[gnu::packed]] EncodedDelays {
+  uint16_t usual;
+  uint16_t peak;
+};
+
+std::string format_delays(const DelaySummary& summary) {
+  constexpr std::chrono::duration<double, std::milli> kUnit(1);
+  return fmt::format("{:.1f}/{:.1f}/{:.1f}", summary.typical / kUnit, summary.recurring / kUnit,
+                     summary.current / kUnit);
+}
+
+void log_condition(const SlowServerDetector& detector) {
+  constexpr std::array kDescriptions{"no longer", "lastingly", "stalled, and far"};
+  spdlog::warn(
+      "this server is {} slower than its peers: round_trip_ms={} wal_write_ms={} worker_wait_ms={} "
+      "(typical/recurring/current)",
+      kDescriptions[std::to_underlying(detector.get_condition())],
+      format_delays(detector.get_delays(kNetworkResource)),
+      format_delays(detector.get_delays(kWalResource)),
+      format_delays(detector.get_delays(kWorkerResource)));
+}
+
 }  // namespace
 
 /// Each message in the body is a varint tablet ID and an encoded RaftMessage.
@@ -61,9 +81,9 @@ struct [[gnu::packed]] PeerTransport::FrameHeader {
   uint8_t write_pressure_percent;
   uint8_t extra_flags;
   uint32_t free_disk_mib;
-  uint16_t link_delay;
-  uint16_t round_trip;
-  uint16_t wal_write;
+  EncodedDelays round_trip;
+  ServerCondition condition;
+  std::array<EncodedDelays, kResourceCount> references;
   uint32_t session;
   uint64_t boot_id;
   uint64_t sender;
@@ -89,7 +109,8 @@ PeerTransport::PeerTransport(Environment& environment, const ReplicaHostOptions&
       handler_(handler),
       rpc_client_(environment),
       boot_id_(environment.get_random().draw_uint64() | 1),
-      slow_detector_(options.server_id, options.failure_timeout / kOutlierMarginDivisor),
+      worker_probe_(environment),
+      slow_detector_(options.server_id, options.failure_timeout),
       sent_frames_(get_counter(environment.get_metrics(), "nyala_raft_sent_frames_total",
                                "Frames sent to Raft peers, pings included.")),
       peer_failures_(get_counter(environment.get_metrics(), "nyala_raft_peer_failures_total",
@@ -97,7 +118,7 @@ PeerTransport::PeerTransport(Environment& environment, const ReplicaHostOptions&
       slow_gauge_(get_gauge(environment.get_metrics(), "nyala_slow_server",
                             "1 while this server is lastingly slower than its peers.")),
       round_trip_gauge_(get_gauge(environment.get_metrics(), "nyala_peer_round_trip_seconds",
-                                  "Root mean square round trip of the second slowest link.")) {
+                                  "Typical round trip of the second slowest link.")) {
   rpc_client_.set_disconnect_callback(
       [this](const Address& address, bool) { handle_disconnect(address); });
   rpc_client_.enable_relays([this](const Address&) { return list_relay_addresses(); });
@@ -120,7 +141,7 @@ void PeerTransport::start_transport(RpcServer& rpc_server) {
   rpc_server.register_handler(kPeerFrameMethod, PeerRole::kServer,
                               [this](SharedBytes frame, RpcResponder) { handle_frame(frame); });
   is_started_ = true;
-  start_time_ = environment_.get_loop().get_monotonic_time();
+  start_time_ = last_tick_time_ = environment_.get_loop().get_monotonic_time();
   for (auto& [server_id, peer] : peers_) open_frame(peer);
 }
 
@@ -197,15 +218,14 @@ void PeerTransport::send_frame(Peer& peer) {
           peer.is_inbound_alive * kReceivesFromTarget | peer.is_monitored() * kWantsPings |
           health_.is_disk_hung * kDiskHung | health_.is_disk_full * kDiskFull |
           health_.is_congested * kCongested | is_ping * kPing |
-          clock_.is_synchronized() * kClockSynchronized | slow_detector_.is_slow() * kSlow),
+          clock_.is_synchronized() * kClockSynchronized),
       .write_pressure_percent = health_.write_pressure_percent,
       .extra_flags = static_cast<uint8_t>(health_.is_wal_reserve_low * kWalReserveLow |
                                           health_.has_master_contact * kMasterContact),
       .free_disk_mib = static_cast<uint32_t>(
           std::min<uint64_t>(get_free_disk_bytes(options_.server_id) >> 20, UINT32_MAX)),
-      .link_delay = encode_delay(peer.round_trip),
-      .round_trip = encode_delay(slow_detector_.get_times().round_trip),
-      .wal_write = encode_delay(slow_detector_.get_times().wal_write),
+      .round_trip = {encode_delay(peer.round_trip.mean), encode_delay(peer.round_trip.peak)},
+      .condition = get_own_condition(),
       .session = peer.outgoing_session,
       .boot_id = boot_id_,
       .sender = options_.server_id.value,
@@ -217,6 +237,11 @@ void PeerTransport::send_frame(Peer& peer) {
       .max_replaced_timestamp = origin.max_replaced_timestamp.value,
       .clock_sample = peer.clock.make_sample(now, boot_id_),
       .body_bytes = static_cast<uint32_t>(peer.get_frame_bytes() - sizeof(FrameHeader))};
+  for (size_t resource = 0; resource < kResourceCount; ++resource) {
+    const auto [typical, peak] =
+        slow_detector_.get_delays(static_cast<ServerResource>(resource)).reference;
+    header.references[resource] = {encode_delay(typical), encode_delay(peak)};
+  }
   size_t frame_offset = sizeof header;
   const auto send_copied_parts = [&](size_t end_offset) {
     while (frame_offset < end_offset) {
@@ -342,10 +367,14 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
                  .is_wal_reserve_low = (header.extra_flags & kWalReserveLow) != 0,
                  .has_master_contact = (header.extra_flags & kMasterContact) != 0};
   peer.free_disk_bytes = uint64_t{header.free_disk_mib} << 20;
-  peer.timing = {peer.server_id,
-                 decode_delay(header.link_delay),
-                 {decode_delay(header.round_trip), decode_delay(header.wal_write)},
-                 (header.flags & kSlow) != 0};
+  peer.reported_round_trip = {decode_delay(header.round_trip.usual),
+                              decode_delay(header.round_trip.peak)};
+  peer.timing.server_id = peer.server_id;
+  peer.timing.condition = std::min(header.condition, ServerCondition::kStalled);
+  for (size_t resource = 0; resource < kResourceCount; ++resource) {
+    const EncodedDelays& delays = header.references[resource];
+    peer.timing.references[resource] = {decode_delay(delays.usual), decode_delay(delays.peak)};
+  }
   peer.wal_position = std::max(peer.wal_position, WalPosition{header.wal_position});
 
   clock_.observe_timestamp({header.timestamp});
@@ -423,11 +452,11 @@ void PeerTransport::handle_tick() {
   // After a pause of this server, its peers have been waiting for longer than the ticks say.
   const MonotonicTime now = environment_.get_loop().get_monotonic_time();
   const Duration tick_period = options_.failure_timeout / kTicksPerFailureTimeout;
-  const MonotonicTime previous_time = std::exchange(last_tick_time_, now);
-  const bool is_late = now - previous_time > tick_period * kTicksPerPing;
-  if (previous_time != MonotonicTime()) {
-    slow_detector_.record_tick_lag(std::max(now - previous_time - tick_period, Duration()));
-  }
+  const Duration elapsed_time = now - std::exchange(last_tick_time_, now);
+  const bool is_late = elapsed_time > tick_period * kTicksPerPing;
+  const WorkerSample workers =
+      worker_probe_.handle_tick(elapsed_time, std::max(elapsed_time - tick_period, Duration()),
+                                get_own_condition() == ServerCondition::kSlow);
   for (auto& [server_id, peer] : peers_) {
     if (peer.overload_tick_count > 0 && --peer.overload_tick_count == 0)
       peer.longest_idle_duration = 0;
@@ -456,12 +485,12 @@ void PeerTransport::handle_tick() {
     return true;
   });
   update_clock_reference();
-  compare_response_times();
+  compare_response_times(workers);
   probe_slow_links(kProbesPerTick);
 }
 
-void PeerTransport::compare_response_times() {
-  // A write that takes longer than the window would leave it without a sample.
+void PeerTransport::compare_response_times(const WorkerSample& workers) {
+  // A write that takes longer than a tick would leave it without a sample.
   if (wal_.get_stalled_tick_count() > 1 && !wal_.get_blocking_error()) {
     record_wal_write(options_.failure_timeout / kTicksPerFailureTimeout *
                      (wal_.get_stalled_tick_count() - 1));
@@ -471,31 +500,29 @@ void PeerTransport::compare_response_times() {
   for (auto& [server_id, peer] : peers_) {
     peer.round_trip = peer.round_trips.finish_tick();
     if (!peer.shares_group) continue;
-    impaired_count += !peer.is_up || peer.timing.is_slow || peer.health.is_disk_full;
-    if (!peer.is_up) continue;
-    timings.push_back(peer.timing);
-    timings.back().link_delay = std::max(peer.timing.link_delay, peer.round_trip);
+    impaired_count += !peer.is_up || peer.timing.condition != ServerCondition::kNormal ||
+                      peer.health.is_disk_full;
+    const TickDelay reported = std::exchange(peer.reported_round_trip, {});
+    peer.timing.link =
+        peer.round_trip_history.add_tick({std::max(reported.mean, peer.round_trip.mean),
+                                          std::max(reported.peak, peer.round_trip.peak)},
+                                         workers.is_loop_busy);
+    if (peer.is_up) timings.push_back(peer.timing);
   }
-  const bool was_slow = slow_detector_.is_slow();
-  slow_detector_.handle_tick(timings);
-  const bool is_slow = slow_detector_.is_slow();
-  const ResponseTimes times = slow_detector_.get_times();
-  if (is_slow != was_slow) {
-    spdlog::warn("this server is {} slower than its peers: round_trip_ms={} wal_write_ms={}",
-                 is_slow ? "lastingly" : "no longer",
-                 times.round_trip / std::chrono::milliseconds(1),
-                 times.wal_write / std::chrono::milliseconds(1));
-  }
+  const bool was_slow = get_own_condition() != ServerCondition::kNormal;
+  slow_detector_.handle_tick(timings, workers);
+  const bool is_slow = get_own_condition() != ServerCondition::kNormal;
+  if (is_slow != was_slow) log_condition(slow_detector_);
   slow_gauge_.Set(is_slow);
-  round_trip_gauge_.Set(std::chrono::duration<double>(times.round_trip).count());
+  round_trip_gauge_.Set(
+      std::chrono::duration<double>(slow_detector_.get_delays(kNetworkResource).reference.typical)
+          .count());
 
   left_behind_id_ = {};
+  if (impaired_count != 1 || is_slow) return;
   for (const PeerTiming& timing : timings) {
-    Peer& peer = *find_peer(timing.server_id);
-    peer.is_late =
-        timing.is_slow || slow_detector_.is_outlier({timing.link_delay, timing.times.wal_write});
-    if (timing.is_slow && peer.health.write_pressure_percent > 0 && impaired_count == 1 &&
-        !is_slow) {
+    if (timing.condition != ServerCondition::kNormal &&
+        find_peer(timing.server_id)->health.write_pressure_percent > 0) {
       left_behind_id_ = timing.server_id;
     }
   }
@@ -505,7 +532,7 @@ void PeerTransport::probe_slow_links(size_t remaining_count) {
   bool has_slow_link = false;
   for (auto& [server_id, peer] : peers_) {
     if (!peer.is_up || !peer.shares_group) continue;
-    if (!peer.timing.is_slow && !slow_detector_.is_slow()) continue;
+    if (std::max(peer.timing.condition, get_own_condition()) == ServerCondition::kNormal) continue;
     has_slow_link = true;
     open_frame(peer);
   }
@@ -515,15 +542,10 @@ void PeerTransport::probe_slow_links(size_t remaining_count) {
       [this, remaining_count] { probe_slow_links(remaining_count - 1); });
 }
 
-bool PeerTransport::is_server_slow(ServerId server_id) const {
-  if (server_id == options_.server_id) return slow_detector_.is_slow();
+ServerCondition PeerTransport::get_condition(ServerId server_id) const {
+  if (server_id == options_.server_id) return get_own_condition();
   const Peer* peer = find_peer(server_id);
-  return peer != nullptr && peer->timing.is_slow;
-}
-
-bool PeerTransport::is_peer_late(ServerId server_id) const {
-  const Peer* peer = find_peer(server_id);
-  return peer != nullptr && peer->is_late;
+  return peer == nullptr ? ServerCondition::kNormal : peer->timing.condition;
 }
 
 bool PeerTransport::awaits_peer_clock() const {

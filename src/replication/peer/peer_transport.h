@@ -12,6 +12,7 @@
 #include "replication/clock/server_clock.h"
 #include "replication/disk/replica_disks.h"
 #include "replication/peer/slow_server_detector.h"
+#include "replication/peer/worker_probe.h"
 #include "replication/replica_host.h"
 
 namespace nyala {
@@ -89,14 +90,8 @@ class PeerTransport {
   uint64_t get_free_disk_bytes(ServerId server_id);
   void record_wal_write(Duration write_time) { slow_detector_.record_wal_write(write_time); }
   /// Returns the server's own verdict. `server_id` may be this server.
-  bool is_server_slow(ServerId server_id) const;
-  /// True if this server is slow, and its frames wait for so long that a transfer would time out.
-  bool is_saturated() const {
-    return slow_detector_.is_slow() &&
-           slow_detector_.get_times().round_trip > options_.failure_timeout / 2;
-  }
-  /// True if the peer is slow, or if it or its link was an outlier at the last tick.
-  bool is_peer_late(ServerId server_id) const;
+  ServerCondition get_condition(ServerId server_id) const;
+  ServerCondition get_own_condition() const { return slow_detector_.get_condition(); }
   /// True for the only slow peer, while it reports write pressure and all other peers are up. That
   /// pressure does not slow this server's writers, so the peer must not get all their entries.
   bool is_peer_left_behind(ServerId server_id) const { return server_id == left_behind_id_; }
@@ -138,16 +133,18 @@ class PeerTransport {
     size_t longest_idle_duration = 0;
     size_t overload_tick_count = 0;
     /// Of the frames from the peer, and their result at the last tick.
-    DelayWindow round_trips;
-    Duration round_trip{};
-    bool is_late = false;
+    TickDelayRecorder round_trips;
+    TickDelay round_trip;
+    DelayHistory round_trip_history;
 
     // From the peer's latest frame.
     bool is_outbound_alive = false;
     bool wants_pings = false;
     ServerHealth health;
-    /// Its `link_delay` is the peer's `round_trip` for this server. Only the receiver of a frame
+    /// The peer's `round_trip` for this server. Only the receiver of a frame
     /// notices that it has waited, so the longer of the two counts.
+    TickDelay reported_round_trip;
+    /// Its `link` is set at each tick.
     PeerTiming timing;
     uint64_t boot_id = 0;
     uint32_t incoming_session = 0;
@@ -186,7 +183,7 @@ class PeerTransport {
   void update_peer_state(Peer& peer);
   void update_clock_reference();
   void reconnect_peer(const Peer& peer);
-  void compare_response_times();
+  void compare_response_times(const WorkerSample& workers);
   /// Pings the links of slow servers, which otherwise carry too few frames to show packet loss.
   void probe_slow_links(size_t remaining_count);
 
@@ -206,6 +203,7 @@ class PeerTransport {
   MonotonicTime last_tick_time_;
   ServerHealth health_;
   size_t full_peer_count_ = 0;
+  WorkerProbe worker_probe_;
   SlowServerDetector slow_detector_;
   ServerId left_behind_id_;
   std::map<ServerId, Peer> peers_;

@@ -1,87 +1,115 @@
-// Decides whether this server is lastingly slower than its peers. See
-// journal/design/slow-servers.md.
+// Decides whether this server is slower than its peers. See journal/design/slow-servers.md.
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <span>
 
 #include "common/ids.h"
+#include "replication/server_condition.h"
 
 namespace nyala {
 
-/// The delays of the last kTickCount ticks.
-class DelayWindow {
- public:
-  static constexpr size_t kTickCount = 8;
+/// Of one tick. Both are zero without a sample.
+struct TickDelay {
+  /// The root mean square, in which rare long delays count.
+  Duration mean{};
+  Duration peak{};
+};
 
+class TickDelayRecorder {
+ public:
   void record_delay(Duration delay);
-  /// Returns the root mean square, in which rare long delays count, or zero without a sample. Then
-  /// forgets the oldest tick.
-  Duration finish_tick();
+  /// Discards the samples.
+  TickDelay finish_tick();
 
  private:
-  struct Bucket {
-    double square_sum = 0;
-    uint32_t count = 0;
-  };
-
-  std::array<Bucket, kTickCount> buckets_;
-  size_t index_ = 0;
+  double square_sum_ = 0;
+  uint32_t sample_count_ = 0;
+  Duration peak_{};
 };
 
-/// Zero means unknown.
-struct ResponseTimes {
-  /// It includes the time for which frames wait for the event loop, and is at least the tick lag.
-  Duration round_trip{};
-  Duration wal_write{};
+/// What other servers compare their delays with. Zero means that no tick had a sample.
+struct ReferenceDelays {
+  /// The mean that three quarters of the ticks with a sample reach, among the last 32.
+  Duration typical{};
+  /// Of the last 40 ticks.
+  Duration peak{};
 };
+
+struct DelaySummary {
+  ReferenceDelays reference;
+  /// The mean that 24 of the last 32 ticks reach. This and `recurring` omit the ticks in which the
+  /// server's own work explains a delay.
+  Duration typical{};
+  /// The peak that 3 of the last 10 periods of 4 ticks reach, which one short pause cannot raise.
+  Duration recurring{};
+  /// The mean that each of the last 3 ticks with a sample reaches.
+  Duration current{};
+};
+
+class DelayHistory {
+ public:
+  static constexpr size_t kTickCount = 40;
+
+  DelaySummary add_tick(TickDelay delay, bool is_busy);
+
+ private:
+  /// Both have the latest tick first.
+  std::array<TickDelay, kTickCount> delays_{};
+  std::bitset<kTickCount> busy_ticks_;
+};
+
+enum ServerResource : uint8_t { kNetworkResource, kWalResource, kWorkerResource, kResourceCount };
 
 /// Of a peer that is up and shares a group.
 struct PeerTiming {
   ServerId server_id;
-  /// The round trip between the peer and this server.
-  Duration link_delay{};
+  /// The round trips between the peer and this server. They include the time for which frames wait
+  /// for the two event loops.
+  DelaySummary link;
   /// What the peer says about itself.
-  ResponseTimes times;
-  bool is_slow = false;
+  std::array<ReferenceDelays, kResourceCount> references;
+  ServerCondition condition = ServerCondition::kNormal;
 };
 
-/// Each server judges only itself, so all its peers agree without a vote. Performs no I/O.
+/// What WorkerProbe has measured in one tick.
+struct WorkerSample {
+  Duration delay{};
+  bool is_loop_busy = false;
+  bool are_workers_busy = false;
+};
+
+/// Each server judges only itself, so all its peers and clients agree without a vote. Performs no
+/// I/O.
 class SlowServerDetector {
  public:
-  /// A server becomes slow when its outlier ticks outnumber its other recent ones by this much. One
-  /// stall of any length affects only DelayWindow::kTickCount ticks.
-  static constexpr size_t kOutlierTickCount = 18;
-  /// It recovers after this many consecutive normal ticks. The number doubles with each relapse.
-  static constexpr size_t kMinRecoveryTickCount = 80;
-  static constexpr size_t kMaxRecoveryTickCount = 32 * kMinRecoveryTickCount;
+  /// A slow server recovers after this many consecutive ticks without an outlier. The number
+  /// doubles with each relapse.
+  static constexpr size_t kMinRecoveryTickCount = 48;
+  static constexpr size_t kMaxRecoveryTickCount = 64 * kMinRecoveryTickCount;
 
-  /// A time is an outlier above three times the servers' median plus `margin`.
-  SlowServerDetector(ServerId server_id, Duration margin)
-      : server_id_(server_id), margin_(margin) {}
+  /// The margins of the outlier limits are proportional to `failure_timeout`.
+  SlowServerDetector(ServerId server_id, Duration failure_timeout)
+      : server_id_(server_id), failure_timeout_(failure_timeout) {}
 
   void record_wal_write(Duration write_time) { wal_writes_.record_delay(write_time); }
-  /// Frames alone understate a pause, since their senders soon wait for it to end.
-  void record_tick_lag(Duration lag) { tick_lags_.record_delay(lag); }
-  void handle_tick(std::span<const PeerTiming> peers);
+  void handle_tick(std::span<const PeerTiming> peers, const WorkerSample& workers);
 
-  bool is_slow() const { return is_slow_; }
-  ResponseTimes get_times() const { return times_; }
-  /// Compares with the medians of the last tick.
-  bool is_outlier(ResponseTimes times) const;
+  ServerCondition get_condition() const;
+  const DelaySummary& get_delays(ServerResource resource) const { return summaries_[resource]; }
 
  private:
-  Duration compute_limit(std::span<const PeerTiming> peers, Duration ResponseTimes::* field) const;
-  void update_check_result(std::span<const PeerTiming> peers);
+  void update_slowness(std::span<const PeerTiming> peers, bool has_outlier);
 
   const ServerId server_id_;
-  const Duration margin_;
-  DelayWindow wal_writes_;
-  DelayWindow tick_lags_;
-  ResponseTimes times_;
-  ResponseTimes limits_{Duration::max(), Duration::max()};
+  const Duration failure_timeout_;
+  TickDelayRecorder wal_writes_;
+  DelayHistory wal_history_;
+  DelayHistory worker_history_;
+  std::array<DelaySummary, kResourceCount> summaries_;
+  bool is_stalled_ = false;
   bool is_slow_ = false;
-  size_t outlier_tick_count_ = 0;
   size_t normal_tick_count_ = 0;
   size_t ticks_since_recovery_ = 0;
   /// Zero if the server has not been slow in the last kMaxRecoveryTickCount ticks.

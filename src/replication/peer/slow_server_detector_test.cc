@@ -8,85 +8,131 @@ namespace nyala {
 namespace {
 
 using namespace std::chrono_literals;
+using enum ServerCondition;
 
 constexpr size_t kMaxTickCount = 10'000;
+/// The ticks after which a constant delay is the recurring one, and the typical one.
+constexpr size_t kRecurringTickCount = 9;
+constexpr size_t kTypicalTickCount = 24;
+constexpr ReferenceDelays kNormalDelays{2ms, 2ms};
+
+DelaySummary make_constant_summary(Duration delay) { return {{delay, delay}, delay, delay, delay}; }
 
 class SlowServerDetectorTest : public testing::Test {
  protected:
   void add_peers(size_t count) {
-    for (uint64_t id = 1; id <= count; ++id) peers_.push_back({{2 * id}, 2ms, {2ms, 2ms}});
+    for (uint64_t id = 1; id <= count; ++id) {
+      peers_.push_back(
+          {{2 * id}, make_constant_summary(2ms), {kNormalDelays, kNormalDelays, kNormalDelays}});
+    }
+    run_ticks(DelayHistory::kTickCount, 2ms);
   }
 
   void run_ticks(size_t count, Duration write_time) {
     for (; count > 0; --count) {
       detector_.record_wal_write(write_time);
-      detector_.handle_tick(peers_);
+      detector_.handle_tick(peers_, workers_);
     }
   }
 
   /// Returns kMaxTickCount if the verdict does not change.
   size_t count_ticks_until_change(Duration write_time) {
-    const bool was_slow = detector_.is_slow();
+    const ServerCondition condition = detector_.get_condition();
     size_t count = 0;
-    for (; count < kMaxTickCount && detector_.is_slow() == was_slow; ++count) {
+    for (; count < kMaxTickCount && detector_.get_condition() == condition; ++count) {
       run_ticks(1, write_time);
     }
     return count;
   }
 
-  SlowServerDetector detector_{ServerId{3}, 10ms};
+  SlowServerDetector detector_{ServerId{3}, 1s};
   std::vector<PeerTiming> peers_;
+  WorkerSample workers_{2ms};
 };
 
-TEST_F(SlowServerDetectorTest, occasional_stalls_do_not_make_a_server_slow) {
+TEST_F(SlowServerDetectorTest, occasional_pauses_do_not_make_a_server_slow) {
   add_peers(2);
-  for (size_t count = 0; count < 100; ++count) {
-    run_ticks(1, 5s);
-    run_ticks(2 * DelayWindow::kTickCount, 2ms);
-    ASSERT_FALSE(detector_.is_slow());
+  for (size_t count = 0; count < 1000; ++count) {
+    run_ticks(1, count % (DelayHistory::kTickCount / 2) == 0 ? 5s : 2ms);
+    ASSERT_EQ(detector_.get_condition(), kNormal);
   }
+}
+
+TEST_F(SlowServerDetectorTest, a_greater_delay_is_noticed_sooner) {
+  add_peers(2);
+  EXPECT_EQ(count_ticks_until_change(9ms), kMaxTickCount);
+  EXPECT_EQ(count_ticks_until_change(10ms), kTypicalTickCount);
+  EXPECT_LT(count_ticks_until_change(2ms), kMaxTickCount);
+  EXPECT_EQ(count_ticks_until_change(90ms), kRecurringTickCount);
+  EXPECT_EQ(detector_.get_condition(), kSlow);
+  EXPECT_LT(count_ticks_until_change(2ms), kMaxTickCount);
+  EXPECT_EQ(count_ticks_until_change(300ms), 3);
+  EXPECT_EQ(detector_.get_condition(), kStalled);
+  EXPECT_EQ(count_ticks_until_change(2ms), 1);
+  EXPECT_EQ(detector_.get_condition(), kNormal);
+}
+
+TEST_F(SlowServerDetectorTest, a_delay_near_the_limit_does_not_end_the_slowness) {
+  add_peers(2);
+  EXPECT_EQ(count_ticks_until_change(10ms), kTypicalTickCount);
+  EXPECT_EQ(count_ticks_until_change(7ms), kMaxTickCount);
 }
 
 TEST_F(SlowServerDetectorTest, recovery_time_doubles_with_each_relapse_and_is_then_purged) {
   add_peers(2);
   const auto measure_recovery = [&] {
-    EXPECT_EQ(count_ticks_until_change(90ms), SlowServerDetector::kOutlierTickCount);
-    return count_ticks_until_change(2ms) - (DelayWindow::kTickCount - 1);
+    EXPECT_EQ(count_ticks_until_change(90ms), kRecurringTickCount);
+    return count_ticks_until_change(2ms) - (DelayHistory::kTickCount - kRecurringTickCount);
   };
-  for (const size_t expected : {80, 160, 320, 640, 1280, 2560, 2560}) {
+  for (const size_t expected : {48, 96, 192, 384, 768, 1536, 3072, 3072}) {
     EXPECT_EQ(measure_recovery(), expected);
   }
   run_ticks(SlowServerDetector::kMaxRecoveryTickCount, 2ms);
-  EXPECT_EQ(measure_recovery(), 80);
+  EXPECT_EQ(measure_recovery(), 48);
 }
 
 TEST_F(SlowServerDetectorTest, one_slow_link_blames_neither_end) {
   add_peers(2);
-  peers_[0].link_delay = 500ms;
+  peers_[0].link = make_constant_summary(500ms);
   EXPECT_EQ(count_ticks_until_change(2ms), kMaxTickCount);
-  peers_[1].link_delay = 50ms;
-  EXPECT_EQ(count_ticks_until_change(2ms), SlowServerDetector::kOutlierTickCount);
+  peers_[1].link = make_constant_summary(50ms);
+  EXPECT_EQ(count_ticks_until_change(2ms), 1);
+}
+
+TEST_F(SlowServerDetectorTest, a_queue_of_busy_workers_is_no_outlier) {
+  add_peers(2);
+  workers_ = {.delay = 90ms, .are_workers_busy = true};
+  EXPECT_EQ(count_ticks_until_change(2ms), kMaxTickCount);
+  workers_.are_workers_busy = false;
+  EXPECT_EQ(count_ticks_until_change(2ms), kRecurringTickCount);
 }
 
 TEST_F(SlowServerDetectorTest, disks_without_writes_are_not_compared) {
   add_peers(8);
-  for (PeerTiming& peer : peers_) peer.times.wal_write = {};
-  EXPECT_EQ(count_ticks_until_change(30ms), kMaxTickCount);
-  peers_[0].times.wal_write = peers_[1].times.wal_write = 25ms;
-  EXPECT_EQ(count_ticks_until_change(30ms), kMaxTickCount);
+  for (PeerTiming& peer : peers_) peer.references[kWalResource] = {};
+  EXPECT_EQ(count_ticks_until_change(400ms), kMaxTickCount);
+  peers_[0].references[kWalResource] = peers_[1].references[kWalResource] = {300ms, 300ms};
+  EXPECT_EQ(count_ticks_until_change(400ms), kMaxTickCount);
 }
 
 TEST_F(SlowServerDetectorTest, at_most_a_third_of_the_servers_are_slow) {
   add_peers(5);
-  peers_[1].is_slow = peers_[2].is_slow = true;
+  peers_[1].condition = peers_[2].condition = kSlow;
   EXPECT_EQ(count_ticks_until_change(90ms), kMaxTickCount);
-  peers_[2].is_slow = false;
+  peers_[2].condition = kNormal;
   EXPECT_EQ(count_ticks_until_change(90ms), 1);
 
   peers_.resize(2);
   EXPECT_EQ(count_ticks_until_change(90ms), kMaxTickCount);
-  peers_[0].is_slow = true;
+  peers_[0].condition = kSlow;
   EXPECT_EQ(count_ticks_until_change(90ms), 1);
+}
+
+TEST_F(SlowServerDetectorTest, a_slow_peer_does_not_hide_a_stall) {
+  add_peers(2);
+  peers_[0].condition = kSlow;
+  run_ticks(3, 1s);
+  EXPECT_EQ(detector_.get_condition(), kStalled);
 }
 
 }  // namespace

@@ -192,7 +192,8 @@ TEST_F(SnapshotRead, a_follower_acknowledges_no_round_above_its_durable_clock_up
 
 TEST_F(SnapshotRead, a_leader_grants_nothing_above_its_durable_clock_upper_bound) {
   leader_.machine->set_disk_hung(true);
-  EXPECT_EQ(get_outcome(leader_, kConfirm), "TIMED_OUT");
+  // The request waits until the stall ends the leadership.
+  EXPECT_EQ(get_outcome(leader_, kConfirm), "NOT_LEADER");
 }
 
 TEST_F(SnapshotRead, one_wrong_wall_clock_does_not_move_cluster_time) {

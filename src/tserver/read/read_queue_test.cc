@@ -12,6 +12,7 @@ class ManualExecutor final : public Executor {
   void submit_task(TaskPriority, Task task) override { tasks_.push_back(std::move(task)); }
   size_t get_thread_count() const override { return 1; }
   Duration get_thread_cpu_time() const override { return {}; }
+  Duration get_process_cpu_time() const override { return {}; }
 
   size_t get_task_count() const { return tasks_.size(); }
   void run_task() {

@@ -160,13 +160,15 @@ TEST_F(FailoverTest, a_scan_names_the_server_and_the_stage_that_delayed_it) {
 TEST_F(FailoverTest, a_slow_hedge_does_not_void_the_original_response) {
   const TableHandle routes = client_->get_current_routes(table_);
   const std::vector<Address>& replicas = routes->tablets[0].replicas;
-  find_node(replicas[0]).get_machine().set_executor_delay(100ms);
+  SimulatedMachine& leader = find_node(replicas[0]).get_machine();
   for (SimulatedNode& node : cluster_->get_tservers()) {
     if (node.get_address() == replicas[0]) continue;
+    leader.set_executor_delay(100ms);
     // The node becomes slow after its own part of the scan, and before the hedge.
     get_simulation().schedule_task(10ms, [&] { node.get_machine().set_executor_delay(3s); });
     EXPECT_LT(measure_scan(count_plan_), 1s);
     node.get_machine().set_executor_delay(0s);
+    leader.set_executor_delay(0s);
     get_simulation().run_for(10s);
   }
   EXPECT_GT(client_->get_statistics().hedged_tablet_count, 0);

@@ -142,7 +142,7 @@ TEST_F(UnorderedTransactionTest, does_not_outrun_the_merges) {
   cluster_options_.tserver.maintenance.flush_threshold_bytes = 100 << 10;
   client_options_.max_tablet_write_bytes = 128 << 10;
   start_cluster(make_count_table(1));
-  find_leader(0).get_machine().set_executor_delay(100ms);
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_executor_delay(100ms);
   EXPECT_FALSE(commit_batch(make_inserts(make_unordered_keys(300'000)), {kInserted}).rejected_row);
   // Without the merges, 147 rowsets overlap.
   EXPECT_GT(find_leader(0).get_metric("nyala_compactions_total"), 10);

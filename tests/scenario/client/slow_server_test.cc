@@ -1,167 +1,188 @@
-// What a client notices of one lastingly slow server. All durations are virtual time.
-#include <algorithm>
-#include <iostream>
-
-#include "scenario/client/client_fixture.h"
+// What a client notices of one lastingly slow or failed server. All durations are virtual time.
+#include "scenario/client/traffic_fixture.h"
 
 namespace nyala {
 namespace {
 
-constexpr int64_t kRowCount = 200;
-constexpr Duration kRequestInterval = 10ms;
 constexpr Duration kSettlingTime = 5s;
 
-enum class Impairment : uint8_t { kBusyCpu, kSlowDisk, kDelay, kPacketLoss, kStutter };
-
-struct Percentiles {
-  Duration write_p99{};
-  Duration query_p99{};
+struct Impairment {
+  std::string name;
+  /// The process is stopped for `pause` after each `pause_gap`.
+  Duration pause{};
+  Duration pause_gap{};
+  double scan_cpu_share = 1;
+  Duration executor_delay{};
+  Duration disk_delay{};
+  Duration send_delay{};
+  double send_delay_probability = 1;
 };
 
-Duration get_p99(std::vector<Duration> latencies) {
-  std::ranges::sort(latencies);
-  return latencies[latencies.size() * 99 / 100];
+void PrintTo(const Impairment& impairment, std::ostream* stream) { *stream << impairment.name; }
+
+std::vector<Impairment> list_impairments() {
+  return {
+      {.name = "tenth_of_the_cpu", .pause = 54ms, .pause_gap = 6ms, .scan_cpu_share = 0.1},
+      {.name = "half_of_the_cpu", .pause = 4ms, .pause_gap = 4ms, .scan_cpu_share = 0.5},
+      {.name = "slow_scan_threads", .scan_cpu_share = 0.25},
+      {.name = "late_worker_threads", .executor_delay = 30ms},
+      // 100 operations per second, of which a write with its sync takes 9.
+      {.name = "disk_delay_90_ms", .disk_delay = 90ms},
+      {.name = "disk_delay_10_ms", .disk_delay = 10ms},
+      {.name = "network_delay_50_ms", .send_delay = 50ms},
+      {.name = "network_delay_8_ms", .send_delay = 8ms},
+      {.name = "packet_loss_3_percent", .send_delay = 200ms, .send_delay_probability = 0.03},
+      {.name = "packet_loss_with_fast_retransmission",
+       .send_delay = 20ms,
+       .send_delay_probability = 0.03},
+      {.name = "stutter_300_ms", .pause = 300ms, .pause_gap = 700ms},
+      {.name = "stutter_50_ms", .pause = 50ms, .pause_gap = 930ms},
+      {.name = "stutter_every_2_s", .pause = 300ms, .pause_gap = 1700ms},
+  };
 }
 
-class SlowServerTest : public ClientTest {
+class SlowServerTest : public TrafficTest {
  protected:
-  void start_servers(size_t server_count) {
-    cluster_options_.tserver_count = server_count;
-    cluster_options_.simulation.max_network_delay = 3ms;
-    cluster_options_.simulation.max_disk_delay = 4ms;
-    start_cluster(make_count_table(4 * server_count));
-    increment_rows(0, kRowCount);
-    get_simulation().run_for(5s);
+  void set_impairment(SimulatedNode& node, const Impairment& impairment) {
+    SimulatedMachine& machine = node.get_machine();
+    impairment_ = impairment;
+    repeat_pause(machine);
+    machine.set_scan_task_time(kScanTaskTime, impairment.scan_cpu_share);
+    machine.set_executor_delay(impairment.executor_delay);
+    machine.set_disk_delay(impairment.disk_delay);
+    get_simulation().set_send_delay(node.get_host_name(), impairment.send_delay,
+                                    impairment.send_delay_probability);
   }
 
-  /// Runs writes and aggregates, each on nearly all tablets, in an open loop.
-  Percentiles run_traffic(Duration duration) {
-    std::vector<Duration> write_latencies;
-    std::vector<Duration> query_latencies;
-    const WriteBatch batch = make_increments(0, kRowCount);
-    const size_t count = duration / kRequestInterval;
-    for (size_t index = 0; index < count; ++index, get_simulation().run_for(kRequestInterval)) {
-      const MonotonicTime start_time = get_time();
-      check_ok(session_->submit_write(table_, {&batch, 1}, {}, [&, start_time](const auto& result) {
-        EXPECT_FALSE(result.error);
-        write_latencies.push_back(get_time() - start_time);
-      }));
-      client_->collect_rows(table_, {.aggregates = {{}}, .is_aggregation = true}, {},
-                            [&, start_time](const Result<ScanResult>& result) {
-                              EXPECT_TRUE(result);
-                              query_latencies.push_back(get_time() - start_time);
-                            });
-    }
-    wait_until([&] { return write_latencies.size() + query_latencies.size() == 2 * count; });
-    write_count_ += static_cast<int64_t>(count);
-    return {get_p99(write_latencies), get_p99(query_latencies)};
-  }
-
-  void impair_server(SimulatedNode& node, Impairment impairment) {
-    is_impaired_ = true;
-    switch (impairment) {
-      case Impairment::kBusyCpu:
-        // The server gets a tenth of the CPU time, in a scheduler's time slices.
-        return repeat_pause(node.get_machine(), 54ms, 6ms);
-      case Impairment::kSlowDisk:
-        // 100 operations per second, of which a write with its sync takes 9.
-        return node.get_machine().set_disk_delay(90ms);
-      case Impairment::kDelay:
-        return get_simulation().set_send_delay(node.get_host_name(), 50ms, 1);
-      case Impairment::kPacketLoss:
-        return get_simulation().set_send_delay(node.get_host_name(), 200ms, 0.03);
-      case Impairment::kStutter:
-        return repeat_pause(node.get_machine(), 300ms, 700ms);
-    }
-  }
-
-  void restore_server(SimulatedNode& node) {
-    is_impaired_ = false;
-    node.get_machine().set_disk_delay({});
-    get_simulation().set_send_delay(node.get_host_name(), {}, 0);
-  }
-
-  void repeat_pause(SimulatedMachine& machine, Duration pause, Duration gap) {
-    if (!is_impaired_) return;
+  void repeat_pause(SimulatedMachine& machine) {
+    if (impairment_.pause == 0s) return;
     machine.set_paused(true);
-    get_simulation().schedule_task(pause, [&machine] { machine.set_paused(false); });
-    get_simulation().schedule_task(
-        pause + gap, [this, &machine, pause, gap] { repeat_pause(machine, pause, gap); });
+    get_simulation().schedule_task(impairment_.pause, [&machine] { machine.set_paused(false); });
+    get_simulation().schedule_task(impairment_.pause + impairment_.pause_gap,
+                                   [this, &machine] { repeat_pause(machine); });
   }
 
-  double sum_metric(std::string_view name) {
-    double sum = 0;
-    for (const SimulatedNode& node : cluster_->get_tservers()) sum += node.get_metric(name);
-    return sum;
-  }
-
-  std::vector<std::string> list_problems() {
+  /// Returns a leader that is also a voter of the timestamp tablet.
+  SimulatedNode& find_timestamp_voter() {
     const auto status = check_ok(client_->get_master_client().run_call(
         kGetClusterStatusMethod, pb::GetClusterStatusRequest(), 1min));
-    std::vector<std::string> problems;
-    for (const auto& problem : status.problems()) problems.push_back(problem.description());
-    return problems;
+    return find_node(
+        std::ranges::find_if(status.servers(), &pb::ServerStatus::has_timestamp_replica)
+            ->address());
   }
 
-  bool is_impaired_ = false;
-  int64_t write_count_ = 1;
+  Impairment impairment_;
 };
 
 class ImpairmentTest : public SlowServerTest,
                        public testing::WithParamInterface<std::tuple<Impairment, size_t>> {};
 
 TEST_P(ImpairmentTest, p99_rises_by_at_most_a_fifth_from_5_s_after_the_onset) {
-  const auto [impairment, server_count] = GetParam();
+  const auto& [impairment, server_count] = GetParam();
   start_servers(server_count);
-  const Percentiles healthy = run_traffic(10s);
-  SimulatedNode& node = find_leader(0);
+  const Latencies healthy = run_traffic(10s);
+  SimulatedNode& node = find_timestamp_voter();
   const double leader_count = node.get_metric("nyala_tablet_leaders");
   ASSERT_GT(leader_count, 0);
-  impair_server(node, impairment);
-  const Percentiles onset = run_traffic(kSettlingTime - 500ms);
+  set_impairment(node, impairment);
+  const MonotonicTime onset_time = get_time();
+  run_traffic(kSettlingTime - 100ms);
+  EXPECT_LE(get_time() - onset_time, kSettlingTime);
   const double election_count = sum_metric("nyala_raft_elections_won_total");
-  const Percentiles impaired = run_traffic(20s);
-  for (const Percentiles& percentiles : {healthy, onset, impaired}) {
-    std::cout << "write_p99_us=" << percentiles.write_p99 / 1us
-              << " query_p99_us=" << percentiles.query_p99 / 1us << "\n";
-  }
-  EXPECT_LE(impaired.write_p99, healthy.write_p99 * 6 / 5);
-  EXPECT_LE(impaired.query_p99, healthy.query_p99 * 6 / 5);
+  check_p99_ratio(run_traffic(20s), healthy, 1.2);
   EXPECT_EQ(sum_metric("nyala_raft_elections_won_total"), election_count);
   EXPECT_EQ(node.get_metric("nyala_slow_server"), 1);
   EXPECT_EQ(sum_metric("nyala_slow_server"), 1);
   EXPECT_EQ(list_problems(), std::vector{"tablet server " + node.get_address() + " is slow"});
 
-  restore_server(node);
+  set_impairment(node, {});
   get_simulation().run_for(15s);
   EXPECT_EQ(list_problems(), std::vector<std::string>());
   EXPECT_EQ(node.get_metric("nyala_tablet_leaders"), leader_count);
-  EXPECT_EQ(read_counts(), make_counts(0, kRowCount, write_count_));
+  check_counts();
 }
 
 INSTANTIATE_TEST_SUITE_P(Impairments, ImpairmentTest,
-                         testing::Combine(testing::Values(Impairment::kBusyCpu,
-                                                          Impairment::kSlowDisk, Impairment::kDelay,
-                                                          Impairment::kPacketLoss,
-                                                          Impairment::kStutter),
-                                          testing::Values(3, 9)));
+                         testing::Combine(testing::ValuesIn(list_impairments()),
+                                          testing::Values(3, 6)),
+                         [](const auto& info) {
+                           return fmt::format("{}_on_1_of_{}", std::get<0>(info.param).name,
+                                              std::get<1>(info.param));
+                         });
 
 TEST_F(SlowServerTest, no_leadership_moves_if_most_servers_are_slow) {
   start_servers(3);
   const double election_count = sum_metric("nyala_raft_elections_won_total");
-  impair_server(cluster_->get_tservers()[0], Impairment::kSlowDisk);
-  impair_server(cluster_->get_tservers()[1], Impairment::kSlowDisk);
+  set_impairment(cluster_->get_tservers()[0], {.disk_delay = 90ms});
+  set_impairment(cluster_->get_tservers()[1], {.disk_delay = 90ms});
   run_traffic(10s);
   EXPECT_EQ(sum_metric("nyala_raft_elections_won_total"), election_count);
 }
 
 TEST_F(SlowServerTest, a_slow_server_still_completes_a_majority) {
   start_servers(3);
-  impair_server(cluster_->get_tservers()[0], Impairment::kSlowDisk);
+  set_impairment(cluster_->get_tservers()[0], {.disk_delay = 90ms});
   run_traffic(kSettlingTime);
   cluster_->get_tservers()[1].get_machine().kill_process();
-  EXPECT_LT(run_traffic(5s).write_p99, 2s);
-  EXPECT_EQ(read_counts(), make_counts(0, kRowCount, write_count_));
+  EXPECT_LT(run_traffic(5s).get_p99(RequestKind::kWrite), 2s);
+  check_counts();
+}
+
+TEST_F(SlowServerTest, overload_moves_no_leadership_and_bypasses_no_admission) {
+  constexpr Duration kTaskTime = 10ms;
+  constexpr Duration kOverloadDuration = 6s;
+  start_servers(3);
+  // The slowest server limits the capacity to 180 scans a second.
+  for (double cpu_share = 1; SimulatedNode& node : cluster_->get_tservers()) {
+    node.get_machine().set_scan_task_time(kTaskTime, std::exchange(cpu_share, cpu_share - 0.05));
+  }
+  const double election_count = sum_metric("nyala_raft_elections_won_total");
+  Latencies latencies;
+  size_t pending_count = 0;
+  for (const MonotonicTime end_time = get_time() + kOverloadDuration; get_time() < end_time;
+       get_simulation().run_for(2ms)) {
+    ++pending_count;
+    client_->collect_rows(table_, {.aggregates = {{}}, .is_aggregation = true}, {},
+                          [&, start_time = get_time()](const Result<ScanResult>& result) {
+                            --pending_count;
+                            if (result)
+                              latencies.record_latency(RequestKind::kAggregate,
+                                                       get_time() - start_time);
+                          });
+  }
+  wait_until([&] { return pending_count == 0; });
+  EXPECT_GT(latencies.get_count(RequestKind::kAggregate), 160 * (kOverloadDuration / 1s));
+  EXPECT_LT(latencies.get_maximum(), 1500ms);
+  EXPECT_EQ(sum_metric("nyala_raft_elections_won_total"), election_count);
+}
+
+class ServerFailureTest : public SlowServerTest {
+ protected:
+  Duration measure_longest_request(const std::function<void(SimulatedMachine&)>& inject_fault) {
+    start_servers(6);
+    run_traffic(2s);
+    SimulatedMachine& machine = find_timestamp_voter().get_machine();
+    get_simulation().schedule_task(500ms, [&] { inject_fault(machine); });
+    const Duration longest = run_traffic(8s).get_maximum();
+    check_counts();
+    return longest;
+  }
+};
+
+TEST_F(ServerFailureTest, a_crash_delays_no_request_by_500_ms) {
+  EXPECT_LT(measure_longest_request(&SimulatedMachine::kill_process), 500ms);
+}
+
+TEST_F(ServerFailureTest, a_power_loss_delays_no_request_by_1500_ms) {
+  EXPECT_LT(measure_longest_request(&SimulatedMachine::cut_power), 1500ms);
+}
+
+TEST_F(ServerFailureTest, a_hung_wal_delays_no_request_by_1500_ms) {
+  EXPECT_LT(measure_longest_request([](auto& machine) { machine.set_disk_hung(true); }), 1500ms);
+}
+
+TEST_F(ServerFailureTest, blocked_worker_threads_delay_no_request_by_1500_ms) {
+  EXPECT_LT(measure_longest_request([](auto& machine) { machine.set_executor_delay(1h); }), 1500ms);
 }
 
 }  // namespace
