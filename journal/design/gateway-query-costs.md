@@ -46,3 +46,13 @@ returns to cold caches. A tenth of a server's time is the first access to a bloc
 On 8 shared cores, 5,000 sessions that connected at once read 12,100 to 15,300 rows a second, against 9,100 and 9,600 with 64. None failed. Their logins took 19 s.
 
 `SCHED_BATCH` for the sessions, so that they do not preempt the shared client, changed nothing: 6,400 and 8,200 reads a second against 7,700 and 7,400.
+
+**Huge pages for code were a wrong guess.** They cut unreplicated PostgreSQL's read from 71 µs to 56 and 45. But with two gateways side by side, a session's read took
+232, 220, 161 and 126 µs with them, and 251, 254, 161 and 126 without. That is about 3% of all CPU time, for code in which `perf` finds no symbols.
+The reverted commit "Keep the gateway's code in huge pages" has them.
+
+| Not built | Estimate |
+|---|---|
+| The shared client puts its fetched timestamp into a session's scans | One sleep of three, and about 100 µs per dashboard query |
+| Shared memory instead of the Unix socket | At most 30 µs per read. The two context switches remain |
+| Answering prepared point reads in the shared client, without their sessions | The only design found that reaches 0.5. It needs PostgreSQL's protocol, privileges and output formats there |

@@ -1,5 +1,4 @@
 // The entry point of the extension, which the postmaster preloads.
-#include "common/process/huge_code_pages.h"
 #include "gateway/context/settings.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
@@ -21,11 +20,6 @@ void _PG_init() {
     ereport(ERROR, errmsg("nyala must be loaded through shared_preload_libraries"));
   }
   nyala::define_settings();
-  if (nyala::get_settings().uses_huge_code_pages) {
-    // Every wakeup of a session otherwise walks that process's page table for hundreds of pages.
-    nyala::move_code_to_huge_pages(reinterpret_cast<const void*>(&palloc));
-    nyala::move_code_to_huge_pages(reinterpret_cast<const void*>(&nyala::define_settings));
-  }
   nyala::create_registration();
   nyala::create_gateway_transaction(nyala::get_pending_ddl());
   nyala::register_read_nodes();

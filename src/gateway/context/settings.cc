@@ -66,10 +66,6 @@ void define_cluster_settings() {
                           "The number of running statements from which new ones wait.", nullptr,
                           &settings.max_active_statements, get_default_statement_limit(), 1,
                           INT_MAX, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
-  DefineCustomBoolVariable(
-      "nyala.huge_code_pages",
-      "Whether the gateway moves its code into huge pages, where profilers find no symbols.",
-      nullptr, &settings.uses_huge_code_pages, true, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
   DefineCustomStringVariable("nyala.master_addresses", "The masters, as host:port,host:port.",
                              nullptr, &settings.master_addresses, "", PGC_POSTMASTER, 0, nullptr,
                              nullptr, nullptr);

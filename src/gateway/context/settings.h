@@ -14,7 +14,6 @@ struct GatewaySettings {
   /// Only a request. The masters decide whether the gateway is the primary.
   bool is_primary_gateway = false;
   int max_active_statements = 0;
-  bool uses_huge_code_pages = true;
 
   bool is_pushdown_enabled = true;
   /// -1 disables distributed queries.
