@@ -119,6 +119,9 @@ class Scanner {
 struct ScanResult {
   std::vector<ColumnBatch> batches;
   Timestamp timestamp;
+  /// Has the get_key_bit of each read key whose deletion an open transaction has announced with a
+  /// MarkIntent, or whose update one has announced recently.
+  uint64_t announced_key_bits = 0;
 };
 
 /// Destroying a lease releases it. If its process dies, it expires.

@@ -49,8 +49,8 @@ void visit_fields(auto& codec, MessageOf<TabletLeader> auto& value) {
 }
 void visit_fields(auto& codec, MessageOf<ScanResponse> auto& value) {
   codec.code_fields(value.server_clock, value.snapshot, value.covered_tablets, value.errors,
-                    value.partial_result, value.catalog_commit_time, value.snapshot_wait,
-                    value.queue_wait, value.scan_time, value.other_leaders);
+                    value.partial_result, value.catalog_commit_time, value.announced_key_bits,
+                    value.snapshot_wait, value.queue_wait, value.scan_time, value.other_leaders);
 }
 void visit_fields(auto& codec, MessageOf<ChangeSelection> auto& value) {
   codec.code_fields(value.since, value.includes_replaced_rows, value.selects_tombstones);
@@ -67,7 +67,7 @@ void visit_fields(auto& codec, MessageOf<TabletChunk> auto& value) {
 }
 void visit_fields(auto& codec, MessageOf<ReadChunkResponse> auto& value) {
   codec.code_fields(value.server_clock, value.snapshot, value.chunks, value.errors,
-                    value.catalog_commit_time);
+                    value.catalog_commit_time, value.announced_key_bits);
 }
 void visit_fields(auto& codec, MessageOf<ChecksumRequest> auto& value) {
   codec.code_fields(value.timeout, value.timestamp, value.tablets);

@@ -266,6 +266,8 @@ struct ScanResponse {
   /// The latest commit timestamp of a transaction with DDL on these tablets. A gateway must not
   /// show its rows under an older catalog.
   Timestamp catalog_commit_time;
+  /// See ScanResult::announced_key_bits.
+  uint64_t announced_key_bits = 0;
   /// The server's time: until the snapshot was safe, then until a thread began, and from then on.
   Duration snapshot_wait{};
   Duration queue_wait{};
@@ -304,6 +306,8 @@ struct ReadChunkResponse {
   std::vector<TabletError> errors;
   /// See ScanResponse.
   Timestamp catalog_commit_time;
+  /// See ScanResult::announced_key_bits.
+  uint64_t announced_key_bits = 0;
 };
 
 /// Any replica answers. Replicas with equal rows and schema versions have equal checksums.

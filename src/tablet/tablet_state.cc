@@ -13,7 +13,8 @@ namespace {
 /// version 4 the position within partly applied operations, version 5 the producers' files,
 /// version 6 the aborted bodies, version 7 the split, version 8 the origin, version 9 the term,
 /// version 10 Work::min_commit_time, and version 11 the inherited commits.
-constexpr uint8_t kFormatVersion = 11;
+/// Version 12 added the intents.
+constexpr uint8_t kFormatVersion = 12;
 /// Smaller records of producers stay in memory, and are part of each flush.
 constexpr size_t kMinSpilledBytes = 16 << 10;
 /// The cost of executing held work, apart from its operations.
@@ -595,6 +596,7 @@ StateSummary TabletState::get_summary() const {
       .origin_id = origin_id_,
       .held_bytes = queue.get_memory_bytes(),
       .mark_bytes = transactions_.get_mark_bytes(),
+      .intents = transactions_.get_intents(),
       .staged_bytes = staged_bytes_,
       .unpurged_count = transactions_.get_unpurged_count(),
       .has_open_transactions = !queue.is_empty() || transactions_.has_staged_chunks() ||

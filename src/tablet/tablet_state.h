@@ -54,6 +54,7 @@ struct StateSummary {
   size_t held_bytes = 0;
   /// The part of retry_record_bytes that row marks take.
   size_t mark_bytes = 0;
+  IntentSummary intents;
   /// The size of the staging files, which may include executed ones until the next flush.
   uint64_t staged_bytes = 0;
   /// Commits that other participants may still ask about.

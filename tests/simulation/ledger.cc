@@ -33,6 +33,7 @@ void read_tables(Client& client, const Ledger& ledger,
        on_done = std::move(on_done)](const Result<ScanResult>& result) mutable {
         if (!result) return on_done(std::unexpected(result.error()));
         read.timestamp = result->timestamp;
+        read.announced_key_bits |= result->announced_key_bits;
         for (const ColumnBatch& batch : result->batches) {
           for (size_t row = 0; row < batch.row_count; ++row) {
             const auto get_cell = [&](size_t column) {

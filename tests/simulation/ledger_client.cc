@@ -78,11 +78,35 @@ void LedgerClient::run_operation() {
                          .owner_id = random_.draw_uint64(),
                          .write_time = ledger_.history.reads.back().timestamp};
     for (Batch& batch : batches_) batch.rows.spec.mark = record.mark_check;
+    if (random_.draw_bool(0.4)) return announce_and_commit(record);
     // The transaction is open meanwhile, as a block of a SQL client is.
     return process_.schedule_task(ledger_.mean_interval,
                                   [this, &record] { commit_batches(record, {}); });
   }
   commit_batches(record, {.reports_row_outcomes = random_.draw_bool(0.5)});
+}
+
+void LedgerClient::announce_and_commit(LedgerTransaction& record) {
+  const LedgerKey key = record.writes.front().key;
+  const auto make_marks = [&](MarkAction action, MarkIntent intent) {
+    const MarkRequest mark{
+        .action = action, .intent = intent, .owner_id = record.mark_check.owner_id};
+    return make_ledger_batch({.kind = OperationKind::kUpdate, .mark = mark}, key.key);
+  };
+  const TableHandle& table = ledger_.tables[key.table_index];
+  batches_.push_front({table, make_marks(MarkAction::kRemove, MarkIntent::kNone)});
+  check_ok(
+      transaction_->add_writes(table, make_marks(MarkAction::kMarkExistence, MarkIntent::kDelete)));
+  transaction_->commit_writes({}, [this, &record](const Result<CommitResult>& result) {
+    if (!result) check_error("commit", result.error());
+    if (!result || result->rejected_row) {
+      record.outcome = Outcome::kNotApplied;
+      return schedule_operation();
+    }
+    ++workload_.statistics["ledger.announced"];
+    record.announcement_time = workload_.simulation.get_time();
+    process_.schedule_task(ledger_.mean_interval, [this, &record] { commit_batches(record, {}); });
+  });
 }
 
 void LedgerClient::mark_and_read() {

@@ -28,6 +28,7 @@ class LedgerClient {
   void read_rows(LedgerRead read, std::move_only_function<void(const LedgerRead&)> on_rows);
   void read_randomly();
   void mark_and_read();
+  void announce_and_commit(LedgerTransaction& record);
   void compare_and_set(LedgerKey key, int remaining_retry_count);
 
   LedgerTransaction& begin_transaction();

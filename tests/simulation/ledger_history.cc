@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "common/data/key_encoding.h"
+
 namespace nyala::simulation {
 namespace {
 
@@ -115,6 +117,26 @@ Result<void> check_real_time_order(const LedgerTransaction& transaction,
   return {};
 }
 
+/// A read that follows the announcement of a write, and precedes its commit, reports the key.
+Result<void> check_announcements(const LedgerRead& read, const WritesByKey& writes_by_key) {
+  for (const LedgerKey& key : read.keys) {
+    const auto writes = writes_by_key.find(key);
+    if (writes == writes_by_key.end()) continue;
+    std::string encoded_key;
+    append_key_column(encoded_key, ValueView(key.key));
+    if ((read.announced_key_bits & get_key_bit(encoded_key)) != 0) continue;
+    for (const auto [transaction, write] : writes->second) {
+      if (transaction->announcement_time && *transaction->announcement_time < read.start_time &&
+          transaction->writes.front().key == key &&
+          transaction->commit_timestamp > read.timestamp) {
+        return make_error(ErrorCode::kInternal, "P7: a read lacks an announced key: {} T={} C={}",
+                          describe_key(key), read.timestamp, transaction->commit_timestamp);
+      }
+    }
+  }
+  return {};
+}
+
 /// A write that precedes a mark of its key commits before the marker's read, or never.
 Result<void> check_marks(const LedgerRead& read, const WritesByKey& writes_by_key) {
   for (const LedgerKey& key : read.keys) {
@@ -169,6 +191,7 @@ Result<void> check_ledger(const LedgerHistory& history) {
   for (const LedgerRead& read : history.reads) {
     RETURN_IF_ERROR(check_rows(read, writes_by_key));
     RETURN_IF_ERROR(check_marks(read, writes_by_key));
+    RETURN_IF_ERROR(check_announcements(read, writes_by_key));
   }
   return {};
 }

@@ -60,6 +60,8 @@ struct LedgerTransaction {
   MonotonicTime start_time;
   /// Its writes have this check, which a mark after start_time must reject.
   MarkRequest mark_check;
+  /// When a mark that announces the deletion of its first key was acknowledged.
+  std::optional<MonotonicTime> announcement_time;
 };
 
 struct LedgerRead {
@@ -72,6 +74,7 @@ struct LedgerRead {
   std::map<LedgerKey, LedgerRow> rows;
   /// When the reader sent marks of `keys`, if they were acknowledged before the read.
   std::optional<MonotonicTime> mark_time;
+  uint64_t announced_key_bits = 0;
 
   bool covers_key(const LedgerKey& key) const;
 };

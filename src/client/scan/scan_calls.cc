@@ -75,6 +75,7 @@ std::string MergedRead::encode_request(std::span<const uint32_t> positions, Dura
 
 Result<std::vector<TabletError>> MergedRead::handle_response(const Result<SharedBytes>& bytes) {
   ASSIGN_OR_RETURN(auto response, context_.servers.decode_response<ScanResponse>(bytes));
+  add_announced_keys(response.announced_key_bits);
   ASSIGN_OR_RETURN(const bool is_claimed, claim_tablets(response.covered_tablets));
   if (is_claimed && !response.covered_tablets.empty()) {
     RETURN_IF_ERROR(accept_timestamp(response.snapshot));
@@ -120,6 +121,7 @@ std::string ChunkRead::encode_request(std::span<const uint32_t> positions, Durat
 
 Result<std::vector<TabletError>> ChunkRead::handle_response(const Result<SharedBytes>& bytes) {
   ASSIGN_OR_RETURN(auto response, context_.servers.decode_response<ReadChunkResponse>(bytes));
+  add_announced_keys(response.announced_key_bits);
   for (TabletChunk& chunk : response.chunks) {
     ASSIGN_OR_RETURN(const bool is_claimed, claim_tablets({&chunk.tablet_id, 1}));
     if (!is_claimed) continue;

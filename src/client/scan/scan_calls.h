@@ -24,6 +24,8 @@ struct ReadSettings {
   bool is_new_query = false;
   /// Only for a row stream.
   std::optional<ChangeSelection> changes;
+  /// If set, it accumulates that field of the responses, and must outlive the fan-outs.
+  uint64_t* announced_key_bits = nullptr;
 };
 
 class ReadFanOut : public FanOut {
@@ -40,6 +42,9 @@ class ReadFanOut : public FanOut {
   ScanRequest make_request(std::span<const uint32_t> positions, Duration timeout) const;
   /// Adopts or checks the timestamp of a response that served tablets.
   Result<void> accept_timestamp(Timestamp timestamp);
+  void add_announced_keys(uint64_t key_bits) const {
+    if (settings_.announced_key_bits != nullptr) *settings_.announced_key_bits |= key_bits;
+  }
 
  private:
   ReadSettings settings_;

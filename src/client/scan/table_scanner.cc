@@ -231,7 +231,8 @@ void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp
   timestamp_ = timestamp;
   const ReadSettings settings{
       bound_plan_,         snapshot_mode, timestamp,     options_.replica_preference,
-      get_retry_timeout(), issued_,       is_new_query_, options_.changes};
+      get_retry_timeout(), issued_,       is_new_query_, options_.changes,
+      &announced_key_bits_};
   const bool is_snapshot_fixed = snapshot_mode == SnapshotMode::kAtTimestamp && !tablets_.empty();
   // The consumer may not run the loop again for a long time, so a timer would not do for a scan
   // that cannot start again at a later snapshot.
@@ -411,6 +412,7 @@ void RowCollector::read_batch() {
     }
     if (!batch) return read_batch();
     result_.timestamp = scanner_.get_timestamp();
+    result_.announced_key_bits = scanner_.get_announced_key_bits();
     std::exchange(on_result_,
                   nullptr)(batch->transform([this](const auto&) { return std::move(result_); }));
   });

@@ -26,6 +26,7 @@ class TableScanner : public Scanner {
   void read_batch(Callback<std::optional<ColumnBatch>> on_batch) override;
   Timestamp get_timestamp() const override { return timestamp_; }
   const ScanTiming& get_timing() const override { return timing_; }
+  uint64_t get_announced_key_bits() const { return announced_key_bits_; }
 
   /// Returns what read_batch would deliver, if that needs no waiting.
   std::optional<BatchResult> poll_batch();
@@ -71,6 +72,7 @@ class TableScanner : public Scanner {
   IssuedTimestamp issued_;
   bool is_new_query_ = false;
   ScanTiming timing_;
+  uint64_t announced_key_bits_ = 0;
 
   /// Waiting for the master, for admission or for the choice of the snapshot.
   bool is_preparing_ = false;

@@ -50,7 +50,8 @@ std::string encode_spec(const WriteSpec& spec, bool has_negative_zeros) {
   }
   if ((flags & kHasMarkFlag) != 0) {
     writer.write_fixed(std::to_underlying(spec.mark.action));
-    writer.write_fixed<uint8_t>(spec.mark.can_wait ? 1 : 0);
+    writer.write_fixed<uint8_t>(2 * std::to_underlying(spec.mark.intent) +
+                                (spec.mark.can_wait ? 1 : 0));
     writer.write_fixed(spec.mark.owner_id);
     writer.write_varint(spec.mark.write_time.value);
   }
@@ -84,11 +85,15 @@ void read_spec(ByteReader& reader, WriteSpec& spec, bool& has_negative_zeros) {
   spec.inserted_by = {has_extension ? reader.read_varint() : 0};
   spec.mark = {};
   if ((flags & kHasMarkFlag) != 0) {
-    spec.mark = {.action = static_cast<MarkAction>(reader.read_fixed<uint8_t>()),
-                 .can_wait = reader.read_fixed<uint8_t>() != 0,
+    const auto action = static_cast<MarkAction>(reader.read_fixed<uint8_t>());
+    const auto mark_flags = reader.read_fixed<uint8_t>();
+    spec.mark = {.action = action,
+                 .can_wait = mark_flags % 2 != 0,
+                 .intent = static_cast<MarkIntent>(mark_flags / 2),
                  .owner_id = reader.read_fixed<uint64_t>(),
                  .write_time = {reader.read_varint()}};
-    if (spec.mark.action > MarkAction::kRemove) return reader.mark_failed();
+    if (spec.mark.action > MarkAction::kRemove || spec.mark.intent > MarkIntent::kDelete)
+      return reader.mark_failed();
   }
   spec.unchanged_since = {reader.read_varint()};
   const size_t assignment_count = reader.read_count();
@@ -144,6 +149,8 @@ std::vector<uint32_t> list_negative_zero_masks(const WriteBatch& batch, size_t k
 }
 
 }  // namespace
+
+uint64_t get_key_bit(std::string_view key) { return uint64_t{1} << hash_bytes(key) % 64; }
 
 std::string encode_write_spec(const WriteSpec& spec) { return encode_spec(spec, false); }
 

@@ -77,10 +77,18 @@ enum class MarkAction : uint8_t {
 
 constexpr MarkAction get_last_value(MarkAction) { return MarkAction::kRemove; }
 
+/// What the statement of a new mark may do to an existing row. See
+/// tablet/transaction/intent_filter.h.
+enum class MarkIntent : uint8_t { kNone, kUpdate, kDelete };
+
+/// Returns the element that stands for the encoded `key` in a set of 64 bits.
+uint64_t get_key_bit(std::string_view key);
+
 struct MarkRequest {
   MarkAction action = MarkAction::kNone;
   /// A new mark gives kNotApplied while another owner's mark of the key has priority.
   bool can_wait = false;
+  MarkIntent intent = MarkIntent::kNone;
   /// Identifies a session.
   uint64_t owner_id = 0;
   /// For a check: a timestamp that was issued before the operation's statement returned.

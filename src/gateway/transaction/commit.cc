@@ -231,6 +231,10 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
            .min_write_versions = ddl.min_write_versions,
            .row_size_check_times = ddl.row_size_check_times});
     });
+    // A commit with DDL may return before a slow tablet has executed it.
+    if (!has_only_marks &&
+        (has_ddl || (!result && result.error().code == ErrorCode::kOutcomeUnknown)))
+      get_transaction().get_marks().replace_owner();
     const bool is_stale_catalog = !result && result.error().code == ErrorCode::kStaleCatalog &&
                                   catalog_time && has_later_catalog_commit(*catalog_time);
     if (is_stale_catalog && std::chrono::steady_clock::now() < deadline) continue;

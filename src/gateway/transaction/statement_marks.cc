@@ -28,6 +28,7 @@ constexpr size_t kMaxReleasedKeyCount = 65'536;
 constexpr size_t kRowOverheadBytes = 4;
 /// A write time that is too early lets earlier marks of other gateways cause a conflict.
 constexpr auto kMaxTimestampAge = 10ms;
+constexpr size_t kMaxContendedRelationCount = 1024;
 constexpr uint64_t kMinBackoffMicroseconds = 2000;
 /// Above the initial priority of a mark, which each attempt renews on the tablets that accept it.
 constexpr uint64_t kMaxBackoffMicroseconds = 128'000;
@@ -60,10 +61,23 @@ WriteSpec StatementMarks::make_spec(MarkAction action, bool can_wait) {
 
 void StatementMarks::record_commit(Timestamp timestamp) {
   if (!timestamp) return;
-  issued_timestamp_ = std::max(issued_timestamp_, timestamp);
+  record_snapshot(timestamp);
   if (std::exchange(has_unpublished_marks_, false))
     Registration::raise_value(get_shared_state().last_mark_timestamp, timestamp.value);
+}
+
+void StatementMarks::record_snapshot(Timestamp timestamp) {
+  issued_timestamp_ = std::max(issued_timestamp_, timestamp);
   receive_time_ = std::chrono::steady_clock::now();
+}
+
+void StatementMarks::record_intents(Oid relation_id, bool has_intents) {
+  if (!has_intents) {
+    contended_relation_ids_.erase(relation_id);
+    return;
+  }
+  if (contended_relation_ids_.size() == kMaxContendedRelationCount) contended_relation_ids_.clear();
+  contended_relation_ids_.insert(relation_id);
 }
 
 bool StatementMarks::send_marks(WriteBuffer& marks, std::optional<Duration> attempt_duration) {
@@ -87,10 +101,12 @@ bool StatementMarks::send_marks(WriteBuffer& marks, std::optional<Duration> atte
 }
 
 void StatementMarks::mark_keys(Oid relation_id, const TableHandle& table,
-                               std::span<const std::string> keys, MarkAction action) {
+                               std::span<const std::string> keys, MarkAction action,
+                               MarkIntent intent) {
   if (sent_.is_empty()) release_time_ = issued_timestamp_;
   visit_key_groups(keys, [&](std::span<const std::string> group) {
     WriteBatch batch{make_spec(action, /*can_wait=*/true), decode_keys(table->schema, group)};
+    batch.spec.mark.intent = intent;
     batch.spec.mark.write_time = first_mark_time_;
     append_marks(sent_, relation_id, table, batch, kSuccessfulOutcomes);
     WriteBuffer marks;

@@ -16,12 +16,20 @@
 
 namespace nyala {
 
-/// Keys are encoded. Methods require C++ mode, except that the last three raise no error.
+/// Keys are encoded. Methods require C++ mode, except that the last four raise no error.
 class StatementMarks {
  public:
   /// Afterwards, each earlier write of `keys` is visible to a latest read or can no longer commit.
   void mark_keys(Oid relation_id, const TableHandle& table, std::span<const std::string> keys,
-                 MarkAction action);
+                 MarkAction action, MarkIntent intent);
+  /// True if the session's last blind update of the relation needed marks, which the next one then
+  /// sends without a read before them.
+  bool expects_intents(Oid relation_id) const {
+    return contended_relation_ids_.contains(relation_id);
+  }
+  void record_intents(Oid relation_id, bool has_intents);
+  /// Call it if a commit may still execute, so that it releases no mark of a later transaction.
+  void replace_owner() { owner_id_ = 0; }
   /// Marks the key for which a commit was rejected, without waiting. Returns false if `outcome` is
   /// kDuplicateKey and the row no longer exists.
   bool mark_rejected_key(Oid relation_id, const TableHandle& table, const std::string& key,
@@ -54,6 +62,8 @@ class StatementMarks {
   size_t get_release_count() const { return release_count_; }
 
   void record_commit(Timestamp timestamp);
+  /// For a read that replaces a mark.
+  void record_snapshot(Timestamp timestamp);
   void discard_subtransaction(SubTransactionId subtransaction_id);
   void clear_marks();
 
@@ -65,6 +75,7 @@ class StatementMarks {
   void copy_deferred_mark(const WriteChunk& mark, WriteBuffer& destination);
 
   uint64_t owner_id_ = 0;
+  absl::flat_hash_set<Oid> contended_relation_ids_;
   /// The greatest timestamp that is known to be issued, and when the last one was received.
   Timestamp issued_timestamp_;
   std::chrono::steady_clock::time_point receive_time_;

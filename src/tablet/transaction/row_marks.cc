@@ -59,6 +59,13 @@ class GroupKeys {
 
   std::string_view get_first_key() { return load_keys().empty() ? "" : keys_.front().second; }
 
+  uint64_t get_key_bits() {
+    uint64_t key_bits = 0;
+    for (const std::string_view key : load_keys() | std::views::values)
+      key_bits |= get_key_bit(key);
+    return key_bits;
+  }
+
   std::optional<std::string_view> find_covered_key(const RowMark& mark) {
     const std::vector<KeyEntry>& keys = load_keys();
     auto key = keys.begin();
@@ -280,6 +287,8 @@ std::optional<RowRejection> RowMarks::record_vote(std::string_view groups, Times
         if (keys.find_conflicting_key(mark)) extend_priority(mark, request.write_time, timestamp);
       }
     } else if (keys.is_mark()) {
+      if (request.intent != MarkIntent::kNone)
+        intents_.add_intent(request, keys.get_key_bits(), timestamp);
       bool has_priority = request.can_wait;
       for (const RowMark& mark : view_newest_marks(marks_)) {
         if (!request.can_wait ||
@@ -310,10 +319,11 @@ std::optional<RowRejection> RowMarks::record_vote(std::string_view groups, Times
   return std::nullopt;
 }
 
-void RowMarks::record_commit(std::string_view groups) {
+void RowMarks::record_commit(std::string_view groups, Timestamp commit_time) {
   for (ByteReader reader(groups); !is_empty() && !reader.is_at_end();) {
     const MarkRequest request = GroupKeys(read_group(reader)).get_request();
     if (request.action < MarkAction::kRelease) continue;
+    intents_.release_owner(request.owner_id, commit_time);
     if (request.owner_id == eviction_.holder_id) eviction_.holder_end_time = {};
     const auto later_marks = view_marks_after(marks_, request.write_time);
     for (RowMark& mark : later_marks) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/transaction_protocol.h"
+#include "tablet/transaction/intent_filter.h"
 
 namespace nyala {
 
@@ -64,7 +65,8 @@ class RowMarks {
     bool is_final = false;
   };
 
-  bool is_empty() const { return marks_.empty() && !eviction_.time; }
+  bool is_empty() const { return marks_.empty() && !eviction_.time && !intents_.has_deletions(); }
+  const IntentFilter& get_intents() const { return intents_; }
   size_t get_size_bytes() const { return size_bytes_; }
   /// The next mark evicts the excess.
   void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
@@ -74,7 +76,7 @@ class RowMarks {
   /// a rejection with kNotApplied if one of the marks must wait.
   std::optional<RowRejection> record_vote(std::string_view groups, Timestamp timestamp);
   /// Applies the kRelease and kRemove of a committed transaction.
-  void record_commit(std::string_view groups);
+  void record_commit(std::string_view groups, Timestamp commit_time);
   void remove_expired_marks(Timestamp log_time);
 
  private:
@@ -90,6 +92,7 @@ class RowMarks {
   size_t size_bytes_ = 0;
   uint64_t capacity_bytes_ = kMaxSizeBytes;
   MarkEviction eviction_;
+  IntentFilter intents_;
 };
 
 }  // namespace nyala

@@ -56,6 +56,13 @@ void SavedTransactions::code_table(auto& codec, auto& table) {
                     table.records_, table.staged_bodies_, queue.prepared_, queue.ordered_,
                     queue.parked_, queue.reservations_);
   if (codec.has_version(11)) codec.code_fields(table.inherited_commits_);
+  if (codec.has_version(12)) {
+    auto& intents = table.marks_.intents_;
+    auto& summary = intents.summary_;
+    codec.code_fields(intents.deletions_, intents.evicted_deletion_bits_, summary.deletion_bits,
+                      summary.release_time, summary.update_bits, summary.earlier_update_bits,
+                      summary.period_end_time);
+  }
 }
 
 std::string SavedTransactions::encode_table(const TransactionTable& table) {

@@ -507,7 +507,7 @@ Result<bool> TransactionTable::execute_chunk(const ExecutionContext& context,
         (work.body.staged_chunk_count == 0 || context.may_read_staged_chunks)) {
       ASSIGN_OR_RETURN(const SharedBytes groups,
                        work.body.load_groups(context.staging, work.body.next_chunk_index));
-      marks_.record_commit(groups.get_view());
+      marks_.record_commit(groups.get_view(), timestamp);
     }
     // A tombstone that has expired since the vote must not change the outcomes.
     const bool uses_prepare_time = work.prepare_time && context.schema.version_column;

@@ -132,6 +132,7 @@ class TransactionTable {
     return !records_.empty() || (!inherited_commits_.empty() && close_time_ == kMaxTimestamp);
   }
   size_t get_mark_bytes() const { return marks_.get_size_bytes(); }
+  const IntentSummary& get_intents() const { return marks_.get_intents().get_summary(); }
   /// Excludes the queue.
   size_t get_memory_bytes() const;
   std::vector<StagingFile> list_staging_files() const;

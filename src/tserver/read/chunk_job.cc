@@ -104,7 +104,8 @@ class ChunkJob final : public ReadJob {
   Result<std::string> encode_response() override {
     const ReadInput& input = get_input();
     return encode_message(ReadChunkResponse{input.server_clock, input.snapshot, std::move(chunks_),
-                                            input.errors, input.catalog_commit_time});
+                                            input.errors, input.catalog_commit_time,
+                                            input.announced_key_bits});
   }
 
   /// Ends the chunks of the unread tablets in which the indexes and statistics leave no block.

@@ -87,6 +87,7 @@ struct ReadInput {
   bool runs_without_targets = false;
   /// See ScanResponse.
   Timestamp catalog_commit_time;
+  uint64_t announced_key_bits = 0;
   Duration snapshot_wait{};
   std::vector<TabletLeader> other_leaders;
 };

@@ -327,6 +327,7 @@ Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& gra
     }
     input.catalog_commit_time =
         std::max(input.catalog_commit_time, tablet->get_summary().catalog_commit_time);
+    input.announced_key_bits |= tablet->get_summary().intents.get_key_bits(grant.timestamp);
     if (const Replica& replica = tablet->get_replica(); !replica.is_leader()) {
       input.other_leaders.push_back({tablet_id, replica.get_leader_hint().address});
     }

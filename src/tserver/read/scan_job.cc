@@ -411,6 +411,7 @@ Result<std::string> ScanJob::encode_response() {
                         .snapshot = input.snapshot,
                         .errors = input.errors,
                         .catalog_commit_time = input.catalog_commit_time,
+                        .announced_key_bits = input.announced_key_bits,
                         .other_leaders = input.other_leaders};
   for (const ReadTarget& target : input.targets)
     response.covered_tablets.push_back(target.tablet_id);

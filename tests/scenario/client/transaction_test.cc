@@ -356,6 +356,43 @@ TEST_F(TransactionTest, a_mark_rejects_earlier_writes_across_elections_flushes_a
   }
 }
 
+TEST_F(TransactionTest, reads_report_an_announced_deletion_until_its_owner_commits) {
+  cluster_options_.tserver.maintenance.flush_threshold_bytes = 1000;
+  start_cluster(make_count_table(1));
+  const auto commit_mark = [&](MarkAction action, MarkIntent intent, uint64_t owner_id) {
+    WriteBatch batch = make_marks(0, 1, owner_id);
+    batch.spec.mark = {.action = action, .intent = intent, .owner_id = owner_id};
+    ASSERT_FALSE(check_ok(commit_batches({batch})).rejected_row);
+  };
+  const auto count_announced_bits = [&](std::optional<Snapshot> snapshot = std::nullopt) {
+    std::optional<Result<ScanResult>> result;
+    client_->collect_rows(table_, {.limit = 1}, {.snapshot = snapshot},
+                          [&](Result<ScanResult> rows) { result = std::move(rows); });
+    wait_until([&] { return result.has_value(); });
+    return std::popcount(check_ok(*std::move(result)).announced_key_bits);
+  };
+  commit_mark(MarkAction::kMarkValues, MarkIntent::kNone, 1);
+  EXPECT_EQ(count_announced_bits(), 0);
+  commit_mark(MarkAction::kMarkValues, MarkIntent::kUpdate, 1);
+  EXPECT_EQ(count_announced_bits(), 1);
+  get_simulation().run_for(61s);
+  EXPECT_EQ(count_announced_bits(), 0);
+
+  commit_mark(MarkAction::kMarkValues, MarkIntent::kDelete, 1);
+  commit_mark(MarkAction::kRemove, MarkIntent::kNone, 2);
+  increment_rows(10'000, 11'000);
+  get_simulation().run_for(61s);
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    node.get_machine().cut_power();
+    check_ok(node.start_server());
+  }
+  EXPECT_EQ(count_announced_bits(), 1);
+  const Snapshot earlier_snapshot = get_latest_snapshot();
+  commit_mark(MarkAction::kRemove, MarkIntent::kNone, 1);
+  EXPECT_EQ(count_announced_bits(), 0);
+  EXPECT_EQ(count_announced_bits(earlier_snapshot), 64);
+}
+
 TEST_F(TransactionTest, a_commit_that_races_with_a_mark_is_visible_after_it_or_never_applies) {
   start_cluster();
   int64_t key = 0;

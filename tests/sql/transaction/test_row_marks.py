@@ -75,6 +75,21 @@ def test_the_existence_of_a_row_counts(sessions):
         assert run_schedule(sessions, earlier_write, later_write) == (expected, "40001")
 
 
+@pytest.mark.parametrize(
+    "deletion",
+    [
+        "DELETE FROM t WHERE id = 1",
+        "DELETE FROM t WHERE value = 0 RETURNING value",
+        "UPDATE t SET id = 5 WHERE id = 1",
+        "INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 5",
+        "MERGE INTO t USING (VALUES (1)) source (id) ON t.id = source.id WHEN MATCHED THEN DELETE",
+        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; DELETE FROM t WHERE id = 1",
+    ],
+)
+def test_a_blind_update_of_a_new_table_rejects_an_earlier_deletion(sessions, deletion):
+    assert run_schedule(sessions, deletion, f"BEGIN; {INCREMENT}") == ("BEGIN", "40001")
+
+
 def test_independent_writes_do_not_conflict(sessions):
     for earlier_write, later_write in [
         (INCREMENT, f"BEGIN; {INCREMENT}; COMMIT"),

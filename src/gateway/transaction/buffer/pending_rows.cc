@@ -232,6 +232,8 @@ Timestamp read_stored_rows(const TableHandle& table, const Schema& schema, RowRe
     column_indexes.push_back(get_column_index(schema, projection.column));
   }
   const ScanResult result = collect_stored_rows(table, std::move(plan), request.snapshot);
+  if (request.announced_key_bits != nullptr)
+    *request.announced_key_bits = result.announced_key_bits;
   const Row default_row = make_default_row(schema);
   size_t row_count = 0;
   for (const ColumnBatch& batch : result.batches) row_count += batch.row_count;
@@ -378,6 +380,31 @@ Timestamp apply_histories(const std::shared_ptr<const Schema>& shared_schema,
   return least_timestamp;
 }
 
+/// The marks of a blind update only reject deletions and order it among updates that read values.
+/// Both are announced, so it marks its keys only if the read reports one of them.
+PendingRows read_rows_for_blind_update(Relation relation, const TableHandle& table,
+                                       RowRequest request, Timestamp& read_timestamp) {
+  StatementMarks& marks = get_transaction().get_marks();
+  const Oid relation_id = RelationGetRelid(relation);
+  uint64_t announced_key_bits = 0;
+  request.announced_key_bits = &announced_key_bits;
+  const auto is_announced = [&](const std::string& key) {
+    return (announced_key_bits & get_key_bit(key)) != 0;
+  };
+  for (bool needs_marks = marks.expects_intents(relation_id);; needs_marks = true) {
+    if (needs_marks)
+      marks.mark_keys(relation_id, table, request.keys, MarkAction::kMarkExistence,
+                      MarkIntent::kNone);
+    PendingRows rows = read_pending_rows(relation, request, &read_timestamp);
+    const bool has_intents =
+        announced_key_bits != 0 && std::ranges::any_of(request.keys, is_announced);
+    marks.record_intents(relation_id, has_intents);
+    if (has_intents && !needs_marks) continue;
+    if (read_timestamp != kMaxTimestamp) marks.record_snapshot(read_timestamp);
+    return rows;
+  }
+}
+
 }  // namespace
 
 RowOutcome apply_operation(const Schema& schema, const WriteBatch& batch, size_t batch_row,
@@ -483,7 +510,10 @@ PendingRows read_rows_for_write(Relation relation, RowRequest request, Timestamp
   GatewayTransaction& transaction = get_transaction();
   const bool reveals_values = request.reveals_values;
   const TableHandle table = open_table_for_scan(relation);
-  if (table != nullptr && is_atomic_commit_enabled()) {
+  const bool uses_marks = table != nullptr && is_atomic_commit_enabled();
+  const bool is_blind_update = uses_marks && !transaction.is_retriable() && !reveals_values &&
+                               request.intent == MarkIntent::kUpdate;
+  if (uses_marks && !is_blind_update) {
     // Any write of an absent key changes the outcome of an insert.
     const MarkAction action = request.skips_existing_rows ? MarkAction::kMarkAbsence
                               : reveals_values || request.expects_absence
@@ -492,10 +522,14 @@ PendingRows read_rows_for_write(Relation relation, RowRequest request, Timestamp
     if (transaction.is_retriable()) {
       request.deferred_mark = action;
     } else {
-      transaction.get_marks().mark_keys(RelationGetRelid(relation), table, request.keys, action);
+      transaction.get_marks().mark_keys(RelationGetRelid(relation), table, request.keys, action,
+                                        request.intent);
     }
   }
-  PendingRows rows = read_pending_rows(relation, std::move(request), &read_timestamp);
+  PendingRows rows =
+      is_blind_update
+          ? read_rows_for_blind_update(relation, table, std::move(request), read_timestamp)
+          : read_pending_rows(relation, std::move(request), &read_timestamp);
   transaction.report_write_read(read_timestamp, reveals_values);
   return rows;
 }

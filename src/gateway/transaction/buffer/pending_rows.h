@@ -44,6 +44,10 @@ struct RowRequest {
   bool reveals_values = true;
   /// For ON CONFLICT DO NOTHING, whose outcome no update of the row changes.
   bool skips_existing_rows = false;
+  /// Must be kDelete if the statement may delete one of the rows.
+  MarkIntent intent = MarkIntent::kNone;
+  /// If set, it receives ScanResult::announced_key_bits.
+  uint64_t* announced_key_bits = nullptr;
   /// If set, the stored rows are passed to StatementMarks::defer_marks.
   MarkAction deferred_mark = MarkAction::kNone;
 };

@@ -131,8 +131,9 @@ void PendingScan::mark_rows(const std::vector<std::string>& keys,
   if (get_statement_context().ddl.cluster_statement != nullptr &&
       get_transaction().is_table_reserved(local_table_->table_id))
     return;
-  get_transaction().get_marks().mark_keys(
-      RelationGetRelid(relation_), open_table_for_scan(relation_), keys, MarkAction::kMarkValues);
+  get_transaction().get_marks().mark_keys(RelationGetRelid(relation_),
+                                          open_table_for_scan(relation_), keys,
+                                          MarkAction::kMarkValues, MarkIntent::kUpdate);
   // An earlier writer may have committed between the snapshot and the marks.
   const auto latest_rows =
       read_pending_rows(relation_, {.keys = keys,

@@ -445,11 +445,16 @@ std::vector<std::string> EvaluatedWriter::list_queued_keys() const {
 }
 
 RowRequest EvaluatedWriter::make_row_request(std::vector<std::string> keys) const {
+  const bool may_delete =
+      !moved_columns_.empty() || std::ranges::any_of(clauses_, [](const auto& clause) {
+        return clause.command == WriteCommand::kDelete;
+      });
   return {.keys = std::move(keys),
           .columns = moved_columns_.empty() ? read_columns_ : moved_columns_,
           .operation_limit = get_transaction().get_writes().get_operation_count(),
           .snapshot = checks_->snapshot,
-          .check_subtransaction_id = writes_.get_subtransaction_id()};
+          .check_subtransaction_id = writes_.get_subtransaction_id(),
+          .intent = may_delete ? MarkIntent::kDelete : MarkIntent::kUpdate};
 }
 
 void EvaluatedWriter::flush_rows() {

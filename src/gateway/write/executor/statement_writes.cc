@@ -34,6 +34,11 @@ OutcomeSet get_skipped_outcomes(OperationKind kind) {
   return {RowOutcome::kSkipped, RowOutcome::kNotFound};
 }
 
+MarkIntent get_mark_intent(OperationKind kind) {
+  if (kind == OperationKind::kInsert) return MarkIntent::kNone;
+  return kind == OperationKind::kDelete ? MarkIntent::kDelete : MarkIntent::kUpdate;
+}
+
 /// True if the outcome for an existing row can depend on its values, other than by an overflow.
 bool has_condition(const Schema& schema, const WriteSpec& spec) {
   const auto is_guard = [&](const Assignment& assignment) {
@@ -277,7 +282,8 @@ std::vector<bool> StatementWrites::predict_outcomes(BatchBuilder& builder, bool 
       .accepts_stale_rows = reveals_values == depends_on_values(get_schema(), batch.spec),
       .check_subtransaction_id = origin_.subtransaction_id,
       .reveals_values = reveals_values,
-      .skips_existing_rows = is_insert && !builder.options.is_plain_insert};
+      .skips_existing_rows = is_insert && !builder.options.is_plain_insert,
+      .intent = get_mark_intent(batch.spec.kind)};
   if (builder.options.is_plain_insert && has_distinct_keys) check_distinct_keys(request.keys);
   Timestamp& read_timestamp = builder.options.read_timestamp;
   auto pending_rows = read_rows_for_write(relation_, std::move(request), read_timestamp);
