@@ -5,10 +5,49 @@
 #include "protocol/transaction_protocol.h"
 
 namespace nyala {
+namespace {
+
+/// The first byte of an encoded set, apart from 0 for listed keys and 1 for all keys.
+constexpr uint8_t kIntervalForm = 2;
+
+}  // namespace
+
+void KeyInterval::add_key(std::string_view key) {
+  if (first_key.empty() || key < first_key) first_key = key;
+  if (key > last_key) last_key = key;
+}
+
+bool KeyInterval::contains_any_key(std::string_view operations) const {
+  thread_local OperationReader reader;
+  for (reader.reset_input(operations); reader.advance_run();) {
+    while (reader.advance_row()) {
+      if (contains_key(reader.get_key())) return true;
+    }
+  }
+  return false;
+}
+
+void StagedSummary::add_groups(std::string_view groups) {
+  OperationReader operations;
+  for (ByteReader reader(groups); !reader.is_at_end();) {
+    for (operations.reset_input(read_group(reader).operations); operations.advance_run();) {
+      const WriteSpec& spec = operations.get_spec();
+      if (!first_check && spec.mark.action == MarkAction::kCheck) first_check = spec.mark;
+      if (spec.mark.action >= MarkAction::kRelease) {
+        has_unequal_releases |= release && *release != spec.mark;
+        release = spec.mark;
+      }
+      checks_locks |= spec.checks_locks;
+      max_compared_time = std::max({max_compared_time, spec.unchanged_since, spec.inserted_by});
+      while (operations.advance_row()) keys.add_key(operations.get_key());
+    }
+  }
+}
 
 void ReadWriteSet::add_operations(std::string_view operations, bool is_checked) {
   has_checked_key_ |= is_checked;
   if (has_all_keys_) return;
+  operations_.push_back(operations);
   OperationReader reader;
   reader.reset_input(operations);
   while (reader.advance_run()) {
@@ -23,14 +62,26 @@ void ReadWriteSet::add_groups(std::string_view groups) {
   }
 }
 
-void ReadWriteSet::add_all_keys(bool is_checked) {
+void ReadWriteSet::add_all_keys(bool is_checked, std::optional<KeyInterval> interval) {
+  interval_ = std::move(interval);
   has_all_keys_ = true;
   has_checked_key_ |= is_checked;
   keys_.clear();
 }
 
+bool ReadWriteSet::may_use_interval(const KeyInterval& interval) const {
+  if (interval_)
+    return interval_->first_key <= interval.last_key && interval.first_key <= interval_->last_key;
+  return has_all_keys_ || operations_.empty() ||
+         std::ranges::any_of(operations_, [&](std::string_view operations) {
+           return interval.contains_any_key(operations);
+         });
+}
+
 bool ReadWriteSet::checks_key_of(const ReadWriteSet& other) const {
   if (!has_checked_key_ || other.is_empty()) return false;
+  if (interval_) return other.may_use_interval(*interval_);
+  if (other.interval_) return may_use_interval(*other.interval_);
   if (has_all_keys_ || other.has_all_keys_) return true;
   if (keys_.size() <= other.keys_.size()) {
     return std::ranges::any_of(
@@ -47,8 +98,12 @@ std::string ReadWriteSet::encode_read_write_set() const {
   std::ranges::sort(keys);
   std::string encoded;
   ByteWriter writer(encoded);
-  writer.write_fixed<uint8_t>(has_all_keys_);
+  writer.write_fixed<uint8_t>(interval_ ? kIntervalForm : uint8_t{has_all_keys_});
   writer.write_fixed<uint8_t>(has_checked_key_);
+  if (interval_) {
+    writer.write_string(interval_->first_key);
+    writer.write_string(interval_->last_key);
+  }
   for (const auto& [hash, is_checked] : keys) {
     writer.write_fixed(hash);
     writer.write_fixed<uint8_t>(is_checked);
@@ -59,8 +114,12 @@ std::string ReadWriteSet::encode_read_write_set() const {
 Result<ReadWriteSet> ReadWriteSet::decode_read_write_set(std::string_view encoded) {
   ReadWriteSet read_write_set;
   ByteReader reader(encoded);
-  read_write_set.has_all_keys_ = reader.read_fixed<uint8_t>() != 0;
+  const auto form = reader.read_fixed<uint8_t>();
+  read_write_set.has_all_keys_ = form != 0;
   read_write_set.has_checked_key_ = reader.read_fixed<uint8_t>() != 0;
+  if (form == kIntervalForm)
+    read_write_set.interval_ = {std::string(reader.read_string()),
+                                std::string(reader.read_string())};
   while (!reader.is_at_end()) {
     const auto hash = reader.read_fixed<uint64_t>();
     read_write_set.keys_[hash] = reader.read_fixed<uint8_t>() != 0;

@@ -3,23 +3,54 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "common/data/row_operation.h"
 #include "common/result.h"
 
 namespace nyala {
+
+/// The encoded keys from the least to the greatest of some operations. No key is empty.
+struct KeyInterval {
+  void add_key(std::string_view key);
+  bool contains_key(std::string_view key) const { return key >= first_key && key <= last_key; }
+  /// True if it contains a key of the validated `operations`.
+  bool contains_any_key(std::string_view operations) const;
+
+  std::string first_key;
+  std::string last_key;
+};
+
+/// What the chunks of a staged transaction have in common.
+struct StagedSummary {
+  /// Adds validated OperationGroups.
+  void add_groups(std::string_view groups);
+
+  KeyInterval keys;
+  /// The first request with MarkAction::kCheck, and the last with kRelease or kRemove.
+  std::optional<MarkRequest> first_check;
+  std::optional<MarkRequest> release;
+  bool has_unequal_releases = false;
+  /// See WriteSpec. The time is the greatest unchanged_since or inserted_by.
+  bool checks_locks = false;
+  Timestamp max_compared_time;
+};
 
 /// A key is *checked* if the outcome of one of its operations decides a vote. Keys are compared by
 /// hash_bytes, which is the same on every replica; a collision only causes a retry.
 class ReadWriteSet {
  public:
-  /// Adds the keys of validated operations.
+  /// Adds the keys of validated operations, which must outlive the comparisons.
   void add_operations(std::string_view operations, bool is_checked);
   /// Adds the keys of validated OperationGroups.
   void add_groups(std::string_view groups);
-  /// Stands for the keys of a staged transaction, which are too many to list.
-  void add_all_keys(bool is_checked);
+  /// Stands for the keys of a staged transaction, which are too many to list. With `interval`, it
+  /// stands only for the keys in that.
+  void add_all_keys(bool is_checked, std::optional<KeyInterval> interval = std::nullopt);
+  bool has_interval() const { return interval_.has_value(); }
 
   bool is_empty() const { return !has_all_keys_ && keys_.empty(); }
   /// True if `other` uses a key that is checked here.
@@ -32,8 +63,13 @@ class ReadWriteSet {
   static Result<ReadWriteSet> decode_read_write_set(std::string_view encoded);
 
  private:
+  bool may_use_interval(const KeyInterval& interval) const;
+
   /// From a key's hash to whether it is checked. Ignored with has_all_keys_.
   absl::flat_hash_map<uint64_t, bool> keys_;
+  /// The sources of keys_. Empty if the set was decoded.
+  std::vector<std::string_view> operations_;
+  std::optional<KeyInterval> interval_;
   bool has_all_keys_ = false;
   bool has_checked_key_ = false;
 };

@@ -210,6 +210,11 @@ class OperationEvaluator {
  public:
   virtual ~OperationEvaluator() = default;
 
+  /// Sets the timestamp of the operations that follow.
+  virtual void set_timestamp(Timestamp timestamp) = 0;
+  /// Makes the sequence follow that of `predecessor`, which must be of the same store, and have
+  /// needed no declaration and no second pass. The store may apply that one at any time.
+  virtual void set_predecessor(std::shared_ptr<const OperationEvaluator> predecessor) = 0;
   /// The first pass may be a declaration. The evaluator then keeps only the changed cells that a
   /// later operation may read, and so needs fewer passes. Does not block.
   virtual void declare_operations(std::string_view operations) = 0;

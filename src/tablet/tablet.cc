@@ -273,8 +273,7 @@ void Tablet::fail_proposals(Term last_term) {
 }
 
 void Tablet::discard_waiting_writes() {
-  const bool is_waiting =
-      !is_writer_busy_ && (summary_.has_executable_work || !queued_entries_.empty());
+  const bool is_waiting = !is_writer_busy_ && (has_waiting_entries() || summary_.background_work);
   if (!is_waiting || discard_deadline_) return;
   discard_deadline_ = environment_.get_loop().get_monotonic_time() + kDiscardTimeout;
   state_.discard_later_writes();
@@ -282,16 +281,29 @@ void Tablet::discard_waiting_writes() {
 }
 
 bool Tablet::admit_slice() {
+  const bool continues_slice =
+      has_background_slice_ && has_long_work_ && !store_->has_slice_ended();
+  bool admits_long_work = has_long_work_;
   if (!discard_deadline_) {
     if (chunk_delay_lifetime_ && summary_.has_unwritten_chunk) return false;
     if ((store_->needs_split() && owner_.request_split()) || !owner_.admit_apply()) return false;
-    if (has_long_work_ && !owner_.admit_long_slice(*this)) return false;
+    // The transactions of a simulation are too small for entries to pass them otherwise.
+    const bool is_background = summary_.background_work && !is_delivery_suspended_;
+    if (is_background && !chunk_delay_lifetime_ &&
+        environment_.should_inject_fault("tablet.delay_background_work"))
+      delay_chunk_write();
+    if ((is_background && chunk_delay_lifetime_) ||
+        (has_long_work_ && !continues_slice && !owner_.admit_long_slice(*this))) {
+      if (is_delivery_suspended_ || !has_waiting_entries()) return false;
+      admits_long_work = false;
+    }
   }
-  state_.set_staged_work_allowed(has_long_work_);
+  has_background_slice_ = admits_long_work && !is_delivery_suspended_;
+  state_.set_staged_work_allowed(admits_long_work);
   const bool may_hold_chunk = summary_.has_unwritten_chunk && owner_.admit_unwritten_chunk();
   state_.set_unwritten_chunks_allowed(may_hold_chunk);
   if (summary_.has_unwritten_chunk && !may_hold_chunk) delay_chunk_write();
-  store_->start_slice();
+  if (!continues_slice) store_->start_slice();
   return true;
 }
 
@@ -307,12 +319,19 @@ void Tablet::delay_chunk_write() {
 void Tablet::update_long_work() {
   const std::optional<RunningWork>& work = summary_.running_work;
   const bool is_long = work && (work->has_staged_chunks || is_work_repeated_);
-  if (std::exchange(has_long_work_, is_long) == is_long) return;
-  if (!is_long) {
+  set_delivery_suspended(is_long || summary_.awaits_backlog);
+  const bool has_long_work = is_long || summary_.background_work;
+  if (std::exchange(has_long_work_, has_long_work) != has_long_work)
+    owner_.handle_long_work_change(*this);
+}
+
+void Tablet::set_delivery_suspended(bool is_suspended) {
+  if (std::exchange(is_delivery_suspended_, is_suspended) == is_suspended) return;
+  if (!is_suspended) {
     fetch_lifetime_.reset();
     later_entries_.clear();
     replica_->resume_delivery();
-  } else if (summary_.has_executable_work) {
+  } else if (summary_.has_executable_work || !summary_.running_work) {
     queued_entries_.clear();
     replica_->suspend_delivery(summary_.applied_index, summary_.log_time);
   } else {
@@ -320,18 +339,17 @@ void Tablet::update_long_work() {
     queued_entries_.resize(1);
     replica_->suspend_delivery(queued_entries_.front().index, queued_entries_.front().timestamp);
   }
-  owner_.handle_long_work_change(*this);
 }
 
 void Tablet::apply_entries(std::span<const LogEntry> entries) {
   if (!is_active()) return;
   for (const LogEntry& entry : entries) applied_bytes_ += entry.payload.get_view().size();
   const size_t max_inline_bytes = proposals_.empty() ? kMaxInlineBytes : kMaxLeaderInlineBytes;
-  if (!is_writer_busy_ && queued_entries_.empty() && !summary_.has_executable_work &&
+  if (!is_writer_busy_ && !has_waiting_entries() && !has_long_work_ &&
       is_small_batch(entries, max_inline_bytes) && admit_slice() &&
       !environment_.should_inject_fault("tablet.apply_on_executor")) {
     entries = entries.subspan(apply_inline(entries, max_inline_bytes));
-    if (entries.empty() && !summary_.has_executable_work) return;
+    if (entries.empty() && !summary_.has_executable_work && !summary_.background_work) return;
   }
   queued_entries_.insert(queued_entries_.end(), entries.begin(), entries.end());
   run_next_writer_task();
@@ -370,8 +388,7 @@ void Tablet::run_next_writer_task() {
     submit_flush();
   } else if (is_active() && pending_chunk_removal_ && !is_in_maintenance_) {
     submit_chunk_removal();
-  } else if (is_active() && (!queued_entries_.empty() || summary_.has_executable_work) &&
-             admit_slice()) {
+  } else if (is_active() && (has_waiting_entries() || summary_.background_work) && admit_slice()) {
     submit_queued_entries();
   }
 }
@@ -390,8 +407,10 @@ void Tablet::submit_queued_entries() {
   fetch_later_entries();
   submit_work(
       TaskPriority::kWrite,
-      [this, entries = std::move(entries)] mutable {
-        return apply_batch(state_, std::move(entries));
+      [this, entries = std::move(entries)] mutable -> Result<AppliedBatch> {
+        ASSIGN_OR_RETURN(AppliedBatch batch, apply_batch(state_, std::move(entries)));
+        RETURN_IF_ERROR(state_.run_background_work(batch.deferred_results));
+        return batch;
       },
       [this, reserved_bytes](Result<AppliedBatch> batch) {
         is_writer_busy_ = false;
@@ -411,7 +430,8 @@ void Tablet::submit_queued_entries() {
 }
 
 void Tablet::fetch_later_entries() {
-  if (!has_long_work_ || !summary_.abort_search_index || fetch_lifetime_ || !later_entries_.empty())
+  if (!is_delivery_suspended_ || !summary_.abort_search_index || fetch_lifetime_ ||
+      !later_entries_.empty())
     return;
   auto on_done =
       fetch_lifetime_.emplace().guard_callback([this](Result<std::vector<LogEntry>> entries) {

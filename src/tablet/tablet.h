@@ -83,8 +83,8 @@ class Tablet final : public StateMachine {
   /// Replaces a pending call.
   void inspect_transactions(std::move_only_function<void(const TransactionTable&)> inspect);
   /// True while it checks or executes staged chunks, or other work that has outlasted a whole
-  /// slice. It then takes no entries and rejects writes, so that it holds none of the server's log
-  /// memory.
+  /// slice. Unless entries can pass that work, it then takes none and rejects writes, so that it
+  /// holds none of the server's log memory.
   bool has_long_work() const { return has_long_work_; }
   size_t get_proposal_count() const { return proposals_.size(); }
   /// True on a leader that has applied every entry of its predecessors.
@@ -92,7 +92,8 @@ class Tablet final : public StateMachine {
 
   /// Null while entries are being applied, or held work is executing.
   const TabletState* find_idle_state() const {
-    return is_writer_busy_ || summary_.has_executable_work ? nullptr : &state_;
+    return is_writer_busy_ || summary_.has_executable_work || summary_.background_work ? nullptr
+                                                                                       : &state_;
   }
 
   /// Each requires !is_in_maintenance(). `on_done` runs later, even if the tablet has stopped.
@@ -165,12 +166,17 @@ class Tablet final : public StateMachine {
   };
 
   bool is_active() const { return !has_failed_ && !on_stopped_; }
+  bool has_waiting_entries() const {
+    return !queued_entries_.empty() || summary_.has_executable_work;
+  }
   bool admit_slice();
-  /// Makes admit_slice fail until the next attempt to write a staged chunk is due.
+  /// Makes admit_slice refuse the next attempt to write a staged chunk, and background work, until
+  /// they are due.
   void delay_chunk_write();
   /// Requires !is_writer_busy_, and that queued_entries_ has every delivered entry that is not
   /// applied.
   void update_long_work();
+  void set_delivery_suspended(bool is_suspended);
   /// Returns the number of leading entries that it applied.
   size_t apply_inline(std::span<const LogEntry> entries, size_t max_held_bytes);
   void run_next_writer_task();
@@ -207,6 +213,9 @@ class Tablet final : public StateMachine {
   /// The previous summary had the same running_work.
   bool is_work_repeated_ = false;
   bool has_long_work_ = false;
+  bool is_delivery_suspended_ = false;
+  /// The store's slice was admitted for background work, which takes several tasks for it.
+  bool has_background_slice_ = false;
   /// Set during delay_chunk_write's delay.
   std::optional<Lifetime> chunk_delay_lifetime_;
   /// Set by discard_waiting_writes.

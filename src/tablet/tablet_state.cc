@@ -13,12 +13,16 @@ namespace {
 /// version 4 the position within partly applied operations, version 5 the producers' files,
 /// version 6 the aborted bodies, version 7 the split, version 8 the origin, version 9 the term,
 /// version 10 Work::min_commit_time, and version 11 the inherited commits.
-/// Version 12 added the intents.
-constexpr uint8_t kFormatVersion = 12;
+/// Version 12 added the intents, and version 13 the backlog.
+constexpr uint8_t kFormatVersion = 13;
 /// Smaller records of producers stay in memory, and are part of each flush.
 constexpr size_t kMinSpilledBytes = 16 << 10;
 /// The cost of executing held work, apart from its operations.
 constexpr size_t kWorkOverheadBytes = 32;
+/// The rows of background work between two batches of entries, with and without other writers.
+constexpr size_t kMinBackgroundRowCount = 4096;
+constexpr size_t kMaxBackgroundRowCount = 32'768;
+constexpr Duration kWriterIdleDuration = std::chrono::seconds(1);
 
 /// The fields with which FlushMark::caller_state begins.
 struct StatePrefix {
@@ -125,6 +129,7 @@ TabletState::TabletState(std::shared_ptr<TabletStore> store, TabletDescriptor de
 
 void TabletState::set_descriptor(TabletDescriptor descriptor) {
   descriptor.schema = store_->get_schema();
+  if (EarlyDryRun* early = transactions_.find_early_dry_run()) early->dry_run.reset();
   descriptor_ = std::make_shared<const TabletDescriptor>(std::move(descriptor));
 }
 
@@ -261,9 +266,15 @@ std::optional<ProducerCapture> TabletState::capture_producers() const {
                          producer_files_->get_directory(), encode_schema(*descriptor_->schema)};
 }
 
+Timestamp TabletState::get_first_unexecuted_time() const {
+  const WriteBacklog* backlog = transactions_.find_backlog();
+  return backlog != nullptr ? backlog->get_commit_time()
+                            : transactions_.get_queue().get_first_unexecuted_time();
+}
+
 void TabletState::discard_later_writes() {
-  first_discarded_time_ = std::min({first_discarded_time_, log_time_ + 1,
-                                    transactions_.get_queue().get_first_unexecuted_time()});
+  first_discarded_time_ =
+      std::min({first_discarded_time_, log_time_ + 1, get_first_unexecuted_time()});
 }
 
 void TabletState::remove_aborted_chunks(std::span<const AbortedBody> later_aborts) {
@@ -357,6 +368,13 @@ Result<bool> TabletState::apply_entry(const LogEntry& entry, ApplyMode mode,
 
 Result<bool> TabletState::apply_command(TabletCommand& command, const LogEntry& entry,
                                         ApplyMode mode, CommandResult& result) {
+  if (WriteBacklog* backlog = transactions_.find_backlog();
+      backlog != nullptr && (std::holds_alternative<AlterCommand>(command) ||
+                             std::holds_alternative<CloseCommand>(command) ||
+                             std::holds_alternative<SplitCommand>(command))) {
+    backlog->mark_awaited();
+    return false;
+  }
   if (is_split_ && !std::holds_alternative<TransactionCommand>(command)) {
     result = std::unexpected(make_closed_error());
   } else if (const auto* write = std::get_if<WriteCommand>(&command)) {
@@ -393,10 +411,9 @@ Result<bool> TabletState::apply_step(const TransactionCommand& command, const Lo
   const bool is_catalog_commit =
       command.header.is_decided_in_catalog && is_commit(command.header.step);
   const uint32_t min_version = is_catalog_commit ? find_min_write_version(command.header.id) : 0;
-  ASSIGN_OR_RETURN(
-      const bool is_done,
-      transactions_.apply_step(make_context(mode), command, entry.index, entry.timestamp,
-                               pending_descriptor_ || (split_ && !is_split_), result));
+  ASSIGN_OR_RETURN(const bool is_done,
+                   transactions_.apply_step(make_context(mode), command, entry.index,
+                                            entry.timestamp, is_altering(), result));
   if (!is_done || is_split_) return is_done;
   if (result && is_catalog_commit) {
     catalog_commit_time_ = std::max(catalog_commit_time_, command.header.timestamp);
@@ -406,7 +423,7 @@ Result<bool> TabletState::apply_step(const TransactionCommand& command, const Lo
       find_min_write_version(command.header.id) == 0) {
     TabletDescriptor descriptor = *descriptor_;
     descriptor.min_logged_version = min_version;
-    descriptor_ = std::make_shared<const TabletDescriptor>(std::move(descriptor));
+    set_descriptor(std::move(descriptor));
   }
   has_staged_files_ |= command.header.step == TransactionStep::kStage;
   if (command.header.step == TransactionStep::kStage || staged_bytes_ != 0) count_staged_bytes();
@@ -438,10 +455,36 @@ Result<void> TabletState::execute_blocked_work(ApplyMode mode, size_t& remaining
   return {};
 }
 
+Result<void> TabletState::run_background_work(std::vector<DeferredResult>& results) {
+  if (!is_staged_work_allowed_ || !transactions_.find_background_work()) return {};
+  ExecutionContext context = make_context(ApplyMode::kMayBlock);
+  const WriteBacklog* backlog = std::exchange(context.backlog, nullptr);
+  if (backlog == nullptr || !backlog->is_awaited()) {
+    const bool has_other_writers =
+        backlog != nullptr ? backlog->get_memory_bytes() != 0
+                           : add_duration(last_write_time_, kWriterIdleDuration) > log_time_;
+    context.remaining_row_count =
+        has_other_writers ? kMinBackgroundRowCount : kMaxBackgroundRowCount;
+  }
+  const size_t result_count = results.size();
+  ASSIGN_OR_RETURN(const size_t executed_bytes,
+                   transactions_.run_background_work(context, results));
+  applied_bytes_ += executed_bytes;
+  for (DeferredResult& deferred : std::span(results).subspan(result_count)) {
+    if (discards_writes()) deferred.result = make_discarded_result();
+  }
+  if (!has_executable_work()) finish_entry();
+  return {};
+}
+
 Result<void> TabletState::execute_queue(ApplyMode mode, size_t& remaining_bytes,
                                         std::vector<DeferredResult>& results) {
   WorkQueue& queue = transactions_.get_queue();
   while (auto* next = queue.find_executable_work()) {
+    // The outcomes of versioned rows depend on the time at which tombstones are judged.
+    if (!pending_descriptor_ && !split_ && !descriptor_->schema->version_column &&
+        transactions_.try_start_backlog(*store_))
+      continue;
     auto& [position, work] = *next;
     const size_t cost = kWorkOverheadBytes + (work.write_index ? work.write_command.get_size()
                                                                : work.body.get_next_chunk_bytes());
@@ -471,7 +514,7 @@ void TabletState::finish_entry() {
   if (is_split_) return;
   store_->set_caller_buffer_bytes(get_spilled_bytes());
   const WorkQueue& queue = transactions_.get_queue();
-  store_->advance_log_time(std::min(log_time_, queue.get_first_unexecuted_time()));
+  store_->advance_log_time(std::min(log_time_, get_first_unexecuted_time()));
   if (descriptor_->schema->version_column)
     store_->set_tombstone_horizon(std::min(log_time_, queue.get_first_decision_time()));
   if (pending_descriptor_ && queue.get_first_undecided_time() == kMaxTimestamp) {
@@ -571,42 +614,47 @@ void TabletState::update_history_policy() {
 
 StateSummary TabletState::get_summary() const {
   const WorkQueue& queue = transactions_.get_queue();
-  return {
-      .applied_index = applied_index_,
-      .log_time = log_time_,
-      .newest_schema_version = get_newest_descriptor().schema->version,
-      .empty_until = empty_until_,
-      .applied_row_count = applied_row_count_,
-      .applied_bytes = applied_bytes_,
-      .retry_record_bytes =
-          retry_records_.get_size_bytes() - get_spilled_bytes() + transactions_.get_memory_bytes(),
-      .has_expiring_retry_records = retry_records_.has_expiring_records() ||
-                                    transactions_.has_records() ||
-                                    transactions_.get_mark_bytes() > RowMarks::kMinSizeBytes,
-      .lease_count = leases_.get_lease_count(),
-      .oldest_leased_timestamp = leases_.get_oldest_timestamp(),
-      .next_lease_expiry = leases_.get_next_expiry(),
-      .first_unexecuted_time = std::min(queue.get_first_unexecuted_time(), first_discarded_time_),
-      .first_undecided_time = queue.get_first_undecided_time(),
-      .has_undecided_ddl = queue.has_undecided_ddl(),
-      .max_commit_time = transactions_.get_max_commit_time(),
-      .catalog_commit_time = catalog_commit_time_,
-      .close_time = transactions_.get_close_time(),
-      .split = is_split_ ? split_ : nullptr,
-      .origin_id = origin_id_,
-      .held_bytes = queue.get_memory_bytes(),
-      .mark_bytes = transactions_.get_mark_bytes(),
-      .intents = transactions_.get_intents(),
-      .staged_bytes = staged_bytes_,
-      .unpurged_count = transactions_.get_unpurged_count(),
-      .has_open_transactions = !queue.is_empty() || transactions_.has_staged_chunks() ||
-                               transactions_.get_abort_search_index(),
-      .has_executable_work = queue.has_executable_work(),
-      .has_unwritten_chunk = transactions_.has_unwritten_chunk(),
-      .running_work = transactions_.find_running_work(),
-      .abort_search_index = transactions_.get_abort_search_index(),
-      .aborted_bodies = transactions_.get_aborted_bodies(),
-      .has_aborted_files = transactions_.has_aborted_files()};
+  const WriteBacklog* backlog = transactions_.find_backlog();
+  return {.applied_index = applied_index_,
+          .log_time = log_time_,
+          .newest_schema_version = get_newest_descriptor().schema->version,
+          .empty_until = empty_until_,
+          .applied_row_count = applied_row_count_,
+          .applied_bytes = applied_bytes_,
+          .retry_record_bytes = retry_records_.get_size_bytes() - get_spilled_bytes() +
+                                transactions_.get_memory_bytes(),
+          .has_expiring_retry_records = retry_records_.has_expiring_records() ||
+                                        transactions_.has_records() ||
+                                        transactions_.get_mark_bytes() > RowMarks::kMinSizeBytes,
+          .lease_count = leases_.get_lease_count(),
+          .oldest_leased_timestamp = leases_.get_oldest_timestamp(),
+          .next_lease_expiry = leases_.get_next_expiry(),
+          .first_unexecuted_time = std::min(get_first_unexecuted_time(), first_discarded_time_),
+          .backlog_keys = backlog != nullptr ? backlog->get_keys() : nullptr,
+          .first_queued_time = std::min(queue.get_first_unexecuted_time(), first_discarded_time_),
+          .first_undecided_time = queue.get_first_undecided_time(),
+          .has_undecided_ddl = queue.has_undecided_ddl(),
+          .max_commit_time = transactions_.get_max_commit_time(),
+          .catalog_commit_time = catalog_commit_time_,
+          .close_time = transactions_.get_close_time(),
+          .split = is_split_ ? split_ : nullptr,
+          .origin_id = origin_id_,
+          .held_bytes =
+              queue.get_memory_bytes() + (backlog != nullptr ? backlog->get_memory_bytes() : 0),
+          .mark_bytes = transactions_.get_mark_bytes(),
+          .intents = transactions_.get_intents(),
+          .staged_bytes = staged_bytes_,
+          .unpurged_count = transactions_.get_unpurged_count(),
+          .has_open_transactions = !queue.is_empty() || transactions_.has_staged_chunks() ||
+                                   transactions_.get_abort_search_index(),
+          .has_executable_work = queue.has_executable_work(),
+          .has_unwritten_chunk = transactions_.has_unwritten_chunk(),
+          .running_work = transactions_.find_running_work(),
+          .background_work = transactions_.find_background_work(),
+          .awaits_backlog = backlog != nullptr && backlog->is_awaited(),
+          .abort_search_index = transactions_.get_abort_search_index(),
+          .aborted_bodies = transactions_.get_aborted_bodies(),
+          .has_aborted_files = transactions_.has_aborted_files()};
 }
 
 }  // namespace nyala

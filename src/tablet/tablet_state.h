@@ -37,6 +37,9 @@ struct StateSummary {
   /// No snapshot from this timestamp on is complete, because work waits for a decision or for
   /// execute_blocked_work.
   Timestamp first_unexecuted_time = kMaxTimestamp;
+  /// If set, first_queued_time replaces first_unexecuted_time for all other keys.
+  std::shared_ptr<const BacklogKeys> backlog_keys;
+  Timestamp first_queued_time = kMaxTimestamp;
   /// The timestamp of the first prepare without a decision.
   Timestamp first_undecided_time = kMaxTimestamp;
   /// That prepare is of a transaction with DDL, which excludes all others.
@@ -65,6 +68,9 @@ struct StateSummary {
   /// See TransactionTable::has_unwritten_chunk.
   bool has_unwritten_chunk = false;
   std::optional<RunningWork> running_work;
+  std::optional<RunningWork> background_work;
+  /// No further entry applies until the backlog, which is the background work, has ended.
+  bool awaits_backlog = false;
   /// See TransactionTable::get_abort_search_index.
   LogIndex abort_search_index;
   /// See TransactionTable for these two.
@@ -125,6 +131,9 @@ class TabletState {
   /// apply_entry.
   Result<void> execute_blocked_work(ApplyMode mode, size_t& remaining_bytes,
                                     std::vector<DeferredResult>& results);
+  /// Continues StateSummary::background_work, for a few milliseconds unless entries have to wait
+  /// for its end. Does nothing unless staged work is allowed. Blocks.
+  Result<void> run_background_work(std::vector<DeferredResult>& results);
   /// See TransactionTable. Call it before the prepare is applied again.
   void skip_aborted_dry_run(std::span<const LogEntry> later_entries) {
     transactions_.skip_aborted_dry_run(later_entries);
@@ -156,6 +165,8 @@ class TabletState {
   const RetryRecords& get_retry_records() const { return retry_records_; }
   /// Zero if no entry has been applied since a flush of a release before 0.5.0.
   Term get_applied_term() const { return applied_term_; }
+  /// True while a schema change or a split waits for the prepared transactions.
+  bool is_altering() const { return pending_descriptor_ || (split_ && !is_split_); }
   /// Returns StateSummary::split.
   const SplitCommand* find_split() const { return is_split_ ? split_.get() : nullptr; }
 
@@ -187,6 +198,8 @@ class TabletState {
   const TabletDescriptor& get_newest_descriptor() const {
     return pending_descriptor_ ? *pending_descriptor_ : *descriptor_;
   }
+  /// Includes the backlog.
+  Timestamp get_first_unexecuted_time() const;
   bool discards_writes() const { return first_discarded_time_ != kMaxTimestamp; }
   Result<void> execute_queue(ApplyMode mode, size_t& remaining_bytes,
                              std::vector<DeferredResult>& results);
@@ -201,7 +214,9 @@ class TabletState {
             descriptor_->min_logged_version,
             is_staged_work_allowed_ && mode == ApplyMode::kMayBlock,
             discards_writes(),
-            may_hold_unwritten_chunks_};
+            may_hold_unwritten_chunks_,
+            transactions_.find_backlog(),
+            transactions_.find_early_dry_run()};
   }
   Result<void> apply_lease(const LeaseCommand& command, Timestamp timestamp);
   void update_history_policy();

@@ -461,6 +461,58 @@ TEST_F(TabletTransactionTest, reports_only_decisions_after_it_has_discarded_writ
             ErrorCode::kDiskFull);
 }
 
+TEST_F(TabletTransactionTest, saves_the_writes_that_have_passed_a_staged_commit) {
+  apply_step(kStage, kFirstId, now_, {.operations = encode_checked_group(1)});
+  const Timestamp commit_time =
+      apply_step(kPrepare, kFirstId, now_, {.staged_chunk_count = 1}).transaction->timestamp;
+  apply_step(kCommit, kFirstId, commit_time);
+  EXPECT_TRUE(execute_blocked_work().empty());
+  EXPECT_EQ(check_ok(apply_increment(1)).outcomes, RowOutcomes{RowOutcome::kInserted});
+  EXPECT_EQ(check_ok(apply_increment(2)).outcomes, RowOutcomes{RowOutcome::kUpdated});
+  const WriteIdentity identity{ClientId{1}, 3, 3, 0, now_};
+  EXPECT_TRUE(
+      check_ok(apply_command(WriteCommand{identity, 1, encode_increment(1) + encode_increment(7)}))
+          .is_deferred);
+  EXPECT_TRUE(state_->get_summary().awaits_backlog);
+  flush_and_reopen_state();
+  EXPECT_EQ(state_->get_store()->get_status().row_count_bound, 0);
+  EXPECT_EQ(state_->get_summary().first_unexecuted_time, commit_time);
+  EXPECT_TRUE(execute_blocked_work().empty());
+  std::vector<DeferredResult> results;
+  check_ok(state_->run_background_work(results));
+  EXPECT_EQ(execute_blocked_work().at(0).result->outcomes, RowOutcomes(2, RowOutcome::kUpdated));
+  EXPECT_EQ(state_->get_summary().first_unexecuted_time, kMaxTimestamp);
+}
+
+TEST_F(TabletTransactionTest, repeats_an_early_dry_run_after_a_write_to_its_keys) {
+  std::string groups;
+  append_group(groups, {.allowed_outcomes = OutcomeSet{RowOutcome::kInserted},
+                        .operations = encode_increment(1)});
+  StagedSummary summary;
+  summary.add_groups(groups);
+  ReadWriteSet keys;
+  keys.add_all_keys(/*is_checked=*/true, summary.keys);
+  const Timestamp older_age = now_;
+  apply_step(kStage, kFirstId, now_, {.operations = SharedBytes(std::move(groups))});
+  const TransactionCommand reservation{{.step = kAbort,
+                                        .id = kFirstId,
+                                        .attempt_time = now_,
+                                        .timestamp = now_,
+                                        .first_sequence = 1,
+                                        .keeps_staged_chunks = true},
+                                       {.operations = SharedBytes(keys.encode_read_write_set())}};
+  EXPECT_TRUE(check_ok(apply_command(reservation)).transaction->is_contended);
+  std::vector<DeferredResult> results;
+  check_ok(state_->run_background_work(results));
+  EXPECT_FALSE(check_ok(apply_command(reservation)).transaction->is_contended);
+
+  apply_step(kExecute, kSecondId, older_age, {.operations = encode_checked_group(1)});
+  EXPECT_EQ(execute_blocked_work().size(), 1);
+  const CommandReply vote = apply_step(kPrepare, {kFirstId.coordinator_id, 2},
+                                       reservation.header.timestamp, {.staged_chunk_count = 1});
+  EXPECT_EQ(vote.transaction->rejection.value().outcome, RowOutcome::kUpdated);
+}
+
 TEST_F(TabletTransactionTest, keeps_the_record_of_a_late_prepare_between_its_slices) {
   // Only these chunks keep the record, and the prepare discards them for its other first_sequence.
   const Timestamp attempt_time = now_;

@@ -6,8 +6,6 @@
 #include <ranges>
 
 #include "client/context.h"
-#include "protocol/read_write_set.h"
-
 #include "client/write/batch_preparation.h"
 #include "client/write/operation_division.h"
 
@@ -29,10 +27,13 @@ SharedBytes BufferedTablet::get_last_chunk() const {
   return chunks.empty() ? SharedBytes() : SharedBytes(nullptr, chunks.front());
 }
 
-std::string BufferedTablet::encode_read_write_set(bool reserves_all_keys) const {
+std::string BufferedTablet::encode_read_write_set(bool reserves_all_keys, bool keeps_rows) const {
   ReadWriteSet read_write_set;
   const bool checks_all_keys = locks_all_keys() || (reserves_all_keys && has_checked_rows);
-  if (checks_all_keys || staged_chunk_count != 0) {
+  if (keeps_rows && staged_chunk_count != 0 && chunks.empty() && !reserves_all_keys && !is_locked &&
+      !is_removed) {
+    read_write_set.add_all_keys(has_checked_rows, staged_summary.keys);
+  } else if (checks_all_keys || staged_chunk_count != 0) {
     read_write_set.add_all_keys(checks_all_keys);
   } else {
     read_write_set.add_groups(get_last_chunk().get_view());
@@ -256,6 +257,7 @@ void TransactionBuffer::clear_rows() {
 
 void TransactionBuffer::mark_chunk_staged(BufferedTablet& tablet) {
   buffered_bytes_ -= tablet.chunks.front().size();
+  tablet.staged_summary.add_groups(tablet.chunks.front());
   tablet.chunks.pop_front();
   ++tablet.staged_chunk_count;
 }

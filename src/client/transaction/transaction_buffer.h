@@ -9,6 +9,7 @@
 
 #include "client/transaction.h"
 #include "client/write/submission.h"
+#include "protocol/read_write_set.h"
 #include "protocol/transaction_protocol.h"
 
 namespace nyala::client_internal {
@@ -22,6 +23,7 @@ struct BufferedTablet {
   /// OperationGroups that are not staged yet.
   std::deque<std::string> chunks;
   uint32_t staged_chunk_count = 0;
+  StagedSummary staged_summary;
   bool has_checked_rows = false;
   bool is_removed = false;
   /// It takes part even without rows.
@@ -32,14 +34,15 @@ struct BufferedTablet {
   /// The transaction's row numbers, while there are at most kMaxReportedRowCount.
   std::vector<uint32_t> row_indexes;
 
-  /// True if the tablet's vote locks all of its keys.
+  /// True if the tablet's vote locks all of its keys, or an interval of them.
   bool locks_all_keys() const {
     return is_locked || is_removed || (has_checked_rows && staged_chunk_count != 0);
   }
   /// Requires at most one chunk.
   SharedBytes get_last_chunk() const;
-  /// Returns the ReadWriteSet to reserve for another attempt. Requires at most one chunk.
-  std::string encode_read_write_set(bool reserves_all_keys) const;
+  /// Returns the ReadWriteSet to reserve for another attempt, which with `keeps_rows` has the same
+  /// rows. Requires at most one chunk.
+  std::string encode_read_write_set(bool reserves_all_keys, bool keeps_rows) const;
 };
 
 class TransactionBuffer {

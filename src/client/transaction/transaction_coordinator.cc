@@ -187,7 +187,13 @@ void TransactionCoordinator::schedule_progress_query() {
 
 void TransactionCoordinator::extend_timeouts() {
   if (call_->interruption || phase_ == Phase::kAborting) return;
-  if (vote_timer_.is_pending()) start_vote_timer();
+  if (vote_timer_.is_pending()) {
+    start_vote_timer();
+  } else if (phase_ == Phase::kUndecided) {
+    // The tablets that have finished their early dry runs must keep their reservations.
+    send_step_once(context_, buffer_.make_tablet_set().tablets,
+                   make_header(TransactionStep::kPing));
+  }
   const Duration extension =
       std::min(std::exchange(call_->uncredited_duration, {}), call_->options.max_timeout_extension);
   call_->options.max_timeout_extension -= extension;
@@ -685,10 +691,11 @@ void TransactionCoordinator::send_abort(bool reserves_keys, bool keeps_staged_ch
   StepOptions options{.header = make_header(TransactionStep::kAbort)};
   options.header.keeps_staged_chunks = keeps_staged_chunks;
   if (reserves_keys) {
-    options.fill_step = [this, reserves_all_keys = call_->options.reserves_all_keys](
-                            uint32_t position, TabletStep& step) {
-      step.operations =
-          SharedBytes(buffer_.get_tablets()[position].encode_read_write_set(reserves_all_keys));
+    options.fill_step = [this, keeps_staged_chunks,
+                         reserves_all_keys = call_->options.reserves_all_keys](uint32_t position,
+                                                                               TabletStep& step) {
+      step.operations = SharedBytes(buffer_.get_tablets()[position].encode_read_write_set(
+          reserves_all_keys, keeps_staged_chunks));
     };
   }
   send_step(buffer_.make_tablet_set(), std::move(options),

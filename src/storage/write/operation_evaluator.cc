@@ -39,6 +39,12 @@ class Evaluator final : public OperationEvaluator {
   }
   ~Evaluator() override { --state_->context.evaluator_count; }
 
+  void set_timestamp(Timestamp timestamp) override {
+    last_write_ = static_cast<int64_t>(timestamp.value);
+  }
+  void set_predecessor(std::shared_ptr<const OperationEvaluator> predecessor) override {
+    predecessor_ = std::static_pointer_cast<const Evaluator>(std::move(predecessor));
+  }
   void declare_operations(std::string_view operations) override;
   Result<bool> evaluate_operations(std::string_view operations, bool may_block,
                                    std::vector<RowOutcome>& outcomes) override;
@@ -68,13 +74,15 @@ class Evaluator final : public OperationEvaluator {
   bool is_input_column(const ColumnInfo& column) const {
     return !is_declared_ || input_columns_.contains(column.id);
   }
+  const ChangedRow* find_changed_row(std::string_view key) const;
   /// Fills changed_cells_.
   void decode_cells(const ChangedRow* changed);
   void add_tombstone_cells(const RowOperation& operation, UndoRecordBuilder& builder) const;
   void record_change(const RowOperation& operation, RowOutcome outcome, OperationBatch& batch);
 
   const std::shared_ptr<StoreState> state_;
-  const ValueView last_write_;
+  ValueView last_write_;
+  std::shared_ptr<const Evaluator> predecessor_;
   const bool has_injected_limit_;
   bool is_declaring_ = false;
   /// A declaration pass has finished.
@@ -232,6 +240,12 @@ Result<void> Evaluator::evaluate_batches(OperationBatch& batch, LoadMode mode,
   return make_error(ErrorCode::kCorruption, "evaluate_operations: malformed operations");
 }
 
+const ChangedRow* Evaluator::find_changed_row(std::string_view key) const {
+  if (const auto entry = changed_rows_.find(key); entry != changed_rows_.end())
+    return &entry->second;
+  return predecessor_ != nullptr ? predecessor_->find_changed_row(key) : nullptr;
+}
+
 void Evaluator::decode_cells(const ChangedRow* changed) {
   changed_cells_.clear();
   if (changed == nullptr) return;
@@ -247,8 +261,7 @@ void Evaluator::decode_cells(const ChangedRow* changed) {
 Result<RowOutcome> Evaluator::evaluate_row(StoreLock& lock, const RowOperation& operation,
                                            RowDecision& decision, LoadMode mode) {
   const ColumnLayout& layout = *state_->get_writer_layout();
-  const auto entry = changed_rows_.find(operation.key.key);
-  const ChangedRow* changed = entry != changed_rows_.end() ? &entry->second : nullptr;
+  const ChangedRow* changed = find_changed_row(operation.key.key);
   decode_cells(changed);
   const RowOutcome origin = changed != nullptr ? changed->origin : RowOutcome::kUpdated;
   bool is_live = origin == RowOutcome::kInserted;
@@ -315,6 +328,10 @@ void Evaluator::record_change(const RowOperation& operation, RowOutcome outcome,
   }
   const auto [entry, is_new] = changed_rows_.try_emplace(operation.key.key);
   ChangedRow& changed = entry->second;
+  if (is_new && predecessor_ != nullptr) {
+    if (const ChangedRow* earlier = predecessor_->find_changed_row(operation.key.key))
+      changed.origin = earlier->origin;
+  }
   changed_bytes_ -= changed.cells.size();
   changed.cells = builder.take_cells();
   builder.release_large_buffer();

@@ -2,11 +2,16 @@
 
 #include <algorithm>
 
+#include "tablet/apply/write_backlog.h"
+
 namespace nyala {
 namespace {
 
 /// Below this size, declaring the operations to an evaluator costs more than it saves.
 constexpr size_t kMinDeclaredBytes = 4 << 10;
+
+/// So many bytes take about as long to declare as one row to evaluate.
+constexpr size_t kDeclaredBytesPerRow = 64;
 
 bool needs_declaration(const TransactionBody& body) {
   return body.has_checked_rows &&
@@ -17,10 +22,17 @@ bool needs_declaration(const TransactionBody& body) {
 
 Result<bool> DryRun::verify_operations(const ExecutionContext& context, const TransactionBody& body,
                                        const RowMarks& marks, TransactionReply& reply) {
-  if (!mark_chunk_index_) {
-    ASSIGN_OR_RETURN(const bool is_done, verify_outcomes(context, body, reply));
-    if (!is_done || reply.error || reply.rejection || marks.is_empty()) return is_done;
-    mark_chunk_index_ = 0;
+  ASSIGN_OR_RETURN(const bool is_done, verify_outcomes(context, body));
+  if (!is_done) return false;
+  reply.error = vote_.error;
+  reply.rejection = vote_.rejection;
+  if (reply.error || reply.rejection || marks.is_empty()) return true;
+  if (body.summary != nullptr &&
+      !(body.summary->first_check && marks.has_later_mark(*body.summary->first_check))) {
+    // The first check that no mark follows is final.
+    if (!body.summary->first_check)
+      reply.rejection = marks.check_writes(body.chunks.back().groups.get_view()).rejection;
+    return true;
   }
   if (body.staged_chunk_count != 0 && !context.may_read_staged_chunks) return false;
   do {
@@ -34,8 +46,17 @@ Result<bool> DryRun::verify_operations(const ExecutionContext& context, const Tr
   return false;
 }
 
-Result<bool> DryRun::verify_outcomes(const ExecutionContext& context, const TransactionBody& body,
-                                     TransactionReply& reply) {
+Result<bool> DryRun::verify_outcomes(const ExecutionContext& context, const TransactionBody& body) {
+  if (has_verified_outcomes()) return true;
+  ASSIGN_OR_RETURN(const bool is_done, run_passes(context, body, vote_));
+  if (!is_done) return false;
+  evaluator_.reset();
+  mark_chunk_index_ = 0;
+  return true;
+}
+
+Result<bool> DryRun::run_passes(const ExecutionContext& context, const TransactionBody& body,
+                                TransactionReply& reply) {
   if (evaluator_ == nullptr) {
     // The coordinator has checked the staged chunks against the rules of the last one.
     if (body.chunks.back().schema_version < context.min_logged_version) {
@@ -47,12 +68,15 @@ Result<bool> DryRun::verify_outcomes(const ExecutionContext& context, const Tran
     };
     if (!body.has_checked_rows && std::ranges::all_of(body.chunks, is_current)) return true;
     if (body.staged_chunk_count != 0 && !context.may_read_staged_chunks) return false;
-    evaluator_ = context.store.create_evaluator(timestamp_);
+    evaluator_ = context.backlog != nullptr
+                     ? context.backlog->create_evaluator(context.store, timestamp_)
+                     : context.store.create_evaluator(timestamp_);
   }
   do {
     if (pass_ == EvaluatorPass::kDeclaration) {
       RETURN_IF_ERROR(declare_chunk(context, body, reply));
       if (reply.error) return true;
+      context.consume_rows(body.chunks[chunk_index_].get_size() / kDeclaredBytesPerRow);
     } else {
       ASSIGN_OR_RETURN(const bool is_done, evaluate_chunk(context, body));
       if (!is_done) return false;
@@ -67,7 +91,7 @@ Result<bool> DryRun::verify_outcomes(const ExecutionContext& context, const Tran
     const bool has_only_validated =
         std::exchange(is_first_pass_, false) && !needs_declaration(body);
     pass_ = has_only_validated ? EvaluatorPass::kEvaluation : evaluator_->finish_pass();
-  } while (pass_ != EvaluatorPass::kNone && !context.store.has_slice_ended());
+  } while (pass_ != EvaluatorPass::kNone && !context.has_task_ended());
   if (pass_ != EvaluatorPass::kNone) return false;
   if (rejected_row_) {
     reply.rejection = std::move(rejected_row_->rejection);
@@ -108,13 +132,14 @@ Result<bool> DryRun::evaluate_chunk(const ExecutionContext& context, const Trans
   }
   thread_local std::vector<RowOutcome> outcomes;
   while (next_row_ < chunk_->get_row_count()) {
-    if (context.store.has_slice_ended()) return false;
+    if (context.has_task_ended()) return false;
     outcomes.clear();
     ASSIGN_OR_RETURN(const bool is_done, evaluator_->evaluate_operations(
                                              chunk_->encode_rows(next_row_),
                                              context.mode != ApplyMode::kMustNotBlock, outcomes));
     if (!is_done) return false;
     context.store.observe_slice_time();
+    context.consume_rows(outcomes.size());
     for (size_t index = 0; index < outcomes.size(); ++index, ++next_row_) {
       const std::pair position(chunk_index_, chunk_->get_original_index(next_row_));
       if (outcomes[index] == RowOutcome::kUnknown ||

@@ -14,6 +14,10 @@ class DryRun {
   DryRun(TransactionId id, Timestamp timestamp) : id_(id), timestamp_(timestamp) {}
 
   TransactionId get_transaction_id() const { return id_; }
+  void set_transaction_id(TransactionId id) { id_ = id; }
+  /// The part of verify_operations that depends only on the rows of `body` and on the schema.
+  Result<bool> verify_outcomes(const ExecutionContext& context, const TransactionBody& body);
+  bool has_verified_outcomes() const { return mark_chunk_index_.has_value(); }
   /// Returns false at the end of the store's slice. Then call it again with the same `body` and
   /// unchanged rows. With kMustNotBlock, discard the object after false. Otherwise sets the
   /// rejection or the error of `reply`, unless every row's outcome would be allowed and no write
@@ -22,8 +26,8 @@ class DryRun {
                                  const RowMarks& marks, TransactionReply& reply);
 
  private:
-  Result<bool> verify_outcomes(const ExecutionContext& context, const TransactionBody& body,
-                               TransactionReply& reply);
+  Result<bool> run_passes(const ExecutionContext& context, const TransactionBody& body,
+                          TransactionReply& reply);
   /// Each of these two handles the chunk at chunk_index_.
   Result<void> declare_chunk(const ExecutionContext& context, const TransactionBody& body,
                              TransactionReply& reply);
@@ -48,6 +52,23 @@ class DryRun {
   std::optional<size_t> mark_chunk_index_;
   /// The first in the transaction's order, of those that have been evaluated.
   std::optional<RejectedRow> rejected_row_;
+  /// Has the rejection or the error of verify_outcomes.
+  TransactionReply vote_;
+};
+
+/// The dry run of staged chunks whose keys are reserved. It runs between log entries, and the
+/// prepare continues it. Not saved.
+struct EarlyDryRun {
+  void observe_write(std::string_view operations) {
+    if (dry_run != nullptr && body.summary->keys.contains_any_key(operations)) dry_run.reset();
+  }
+
+  /// Of the attempt that has reserved the keys.
+  TransactionId id;
+  /// As it will be in the prepare.
+  TransactionBody body;
+  /// Null once its rows or their schema may have changed.
+  std::unique_ptr<DryRun> dry_run;
 };
 
 }  // namespace nyala

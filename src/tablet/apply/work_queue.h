@@ -21,7 +21,7 @@ struct Work {
   SharedBytes write_command;
   /// Of a native write: those of the leading rows that earlier slices have applied.
   RowOutcomes write_outcomes;
-  /// Of a reservation: an encoded ReadWriteSet.
+  /// Of a reservation, and of the prepare that inherits its interval: an encoded ReadWriteSet.
   SharedBytes reserved_keys;
   TransactionBody body;
   /// The body's checks still have to pass.

@@ -12,6 +12,7 @@ constexpr size_t kMaxAbortedBodyCount = 64;
 }  // namespace
 
 void TransactionTable::abort_staged_body(ClientId coordinator_id, LogIndex index) {
+  remove_early_dry_run(coordinator_id);
   const auto removed = staged_bodies_.extract(coordinator_id);
   if (!removed || removed.mapped().is_needed_by_replay) return;
   const TransactionBody& body = removed.mapped();
@@ -33,6 +34,7 @@ void TransactionTable::discard_chunks(
     if (!body.file.index || !should_discard(coordinator_id, body)) return;
     aborted_files_.push_back(body.file);
     body.discard_chunks();
+    remove_early_dry_run(coordinator_id);
   };
   for (auto& [coordinator_id, body] : staged_bodies_) discard_body(coordinator_id, body);
   for (const Timestamp prepare_time :

@@ -255,21 +255,29 @@ void RowMarks::remove_expired_marks(Timestamp log_time) {
   }
 }
 
+bool RowMarks::has_later_eviction(const MarkRequest& check) const {
+  return (check.owner_id == eviction_.owner_id ? eviction_.other_time : eviction_.time) >
+         check.write_time;
+}
+
+bool RowMarks::has_later_mark(const MarkRequest& check) const {
+  return has_later_eviction(check) ||
+         std::ranges::any_of(view_marks_after(marks_, check.write_time),
+                             [&](const RowMark& mark) { return mark.owner_id != check.owner_id; });
+}
+
 RowMarks::CheckResult RowMarks::check_writes(std::string_view groups) const {
   for (ByteReader reader(groups); !reader.is_at_end();) {
     GroupKeys keys(read_group(reader));
     if (!keys.is_check()) continue;
     const MarkRequest& request = keys.get_request();
-    if ((request.owner_id == eviction_.owner_id ? eviction_.other_time : eviction_.time) >
-        request.write_time)
+    if (has_later_eviction(request))
       return {keys.make_rejection(keys.get_first_key(), RowOutcome::kConflict), true};
-    bool has_later_mark = false;
+    if (!has_later_mark(request)) return {.is_final = true};
     for (const RowMark& mark : view_marks_after(marks_, request.write_time)) {
-      has_later_mark |= mark.owner_id != request.owner_id;
       if (const auto key = keys.find_conflicting_key(mark))
         return {keys.make_rejection(*key, RowOutcome::kConflict), true};
     }
-    if (!has_later_mark) return {.is_final = true};
   }
   return {};
 }
@@ -323,21 +331,24 @@ void RowMarks::record_commit(std::string_view groups, Timestamp commit_time) {
   for (ByteReader reader(groups); !is_empty() && !reader.is_at_end();) {
     const MarkRequest request = GroupKeys(read_group(reader)).get_request();
     if (request.action < MarkAction::kRelease) continue;
-    intents_.release_owner(request.owner_id, commit_time);
-    if (request.owner_id == eviction_.holder_id) eviction_.holder_end_time = {};
-    const auto later_marks = view_marks_after(marks_, request.write_time);
-    for (RowMark& mark : later_marks) {
-      if (mark.owner_id != request.owner_id) continue;
-      mark.priority_end_time = {};
-      mark.is_released = true;
-      if (request.action == MarkAction::kRemove) size_bytes_ -= mark.get_size_bytes();
-    }
-    if (request.action == MarkAction::kRemove) {
-      marks_.erase(std::ranges::remove(later_marks, request.owner_id, &RowMark::owner_id).begin(),
-                   marks_.end());
-    }
     // A transaction's releases are equal.
-    return;
+    return release_marks(request, commit_time);
+  }
+}
+
+void RowMarks::release_marks(const MarkRequest& request, Timestamp commit_time) {
+  intents_.release_owner(request.owner_id, commit_time);
+  if (request.owner_id == eviction_.holder_id) eviction_.holder_end_time = {};
+  const auto later_marks = view_marks_after(marks_, request.write_time);
+  for (RowMark& mark : later_marks) {
+    if (mark.owner_id != request.owner_id) continue;
+    mark.priority_end_time = {};
+    mark.is_released = true;
+    if (request.action == MarkAction::kRemove) size_bytes_ -= mark.get_size_bytes();
+  }
+  if (request.action == MarkAction::kRemove) {
+    marks_.erase(std::ranges::remove(later_marks, request.owner_id, &RowMark::owner_id).begin(),
+                 marks_.end());
   }
 }
 

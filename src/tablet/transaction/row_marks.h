@@ -70,6 +70,8 @@ class RowMarks {
   size_t get_size_bytes() const { return size_bytes_; }
   /// The next mark evicts the excess.
   void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+  /// True if a mark of another owner follows the write time of `check`, whatever its keys.
+  bool has_later_mark(const MarkRequest& check) const;
   /// Rejects the first write that precedes another owner's mark of its key.
   CheckResult check_writes(std::string_view groups) const;
   /// Adds the marks of a transaction that votes at `timestamp`, and updates the priorities. Returns
@@ -77,11 +79,13 @@ class RowMarks {
   std::optional<RowRejection> record_vote(std::string_view groups, Timestamp timestamp);
   /// Applies the kRelease and kRemove of a committed transaction.
   void record_commit(std::string_view groups, Timestamp commit_time);
+  void release_marks(const MarkRequest& request, Timestamp commit_time);
   void remove_expired_marks(Timestamp log_time);
 
  private:
   friend struct SavedTransactions;
 
+  bool has_later_eviction(const MarkRequest& check) const;
   void add_mark(RowMark mark);
   void evict_mark(const std::deque<RowMark>::iterator& mark);
   /// Adds `mark` and evicts others. Returns false, without adding it, if `request` must wait.

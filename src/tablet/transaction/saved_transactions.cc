@@ -50,12 +50,22 @@ void visit_fields(auto& codec, MessageOf<RowMark> auto& value) {
                     value.is_released, value.key_hashes);
 }
 
+void visit_fields(auto& codec, MessageOf<WriteBacklog> auto& value) {
+  SavedTransactions::code_backlog(codec, value);
+}
+
+void SavedTransactions::code_backlog(auto& codec, auto& backlog) {
+  codec.code_fields(backlog.commit_time_, backlog.commit_, backlog.writes_,
+                    backlog.applied_row_count_, backlog.size_bytes_);
+}
+
 void SavedTransactions::code_table(auto& codec, auto& table) {
   auto& queue = table.queue_;
   codec.code_fields(table.max_commit_time_, table.close_time_, table.unpurged_count_,
                     table.records_, table.staged_bodies_, queue.prepared_, queue.ordered_,
                     queue.parked_, queue.reservations_);
   if (codec.has_version(11)) codec.code_fields(table.inherited_commits_);
+  if (codec.has_version(13)) codec.code_fields(table.backlog_);
   if (codec.has_version(12)) {
     auto& intents = table.marks_.intents_;
     auto& summary = intents.summary_;

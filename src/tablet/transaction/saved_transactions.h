@@ -13,6 +13,7 @@ struct SavedTransactions {
   static std::string encode_table(const TransactionTable& table);
   /// `format_version` is that of the tablet's state. Errors: kCorruption, kUnsupported.
   static Result<TransactionTable> decode_table(std::string_view encoded, uint8_t format_version);
+  static void code_backlog(auto& codec, auto& backlog);
 
  private:
   static void code_table(auto& codec, auto& table);

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "common/check.h"
+#include "tablet/apply/dry_run.h"
+#include "tablet/apply/write_backlog.h"
 #include "tablet/transaction/row_marks.h"
 
 namespace nyala {
@@ -29,6 +32,12 @@ Result<bool> apply_to_store(const ExecutionContext& context, Timestamp timestamp
                             std::string_view operations, size_t first_row_index,
                             std::vector<RowOutcome>& outcomes) {
   if (context.discards_writes) return true;
+  if (context.backlog != nullptr) {
+    NYALA_CHECK(first_row_index == 0, "first_row_index={}", first_row_index);
+    if (context.mode == ApplyMode::kMustNotBlock) return false;
+    return context.backlog->add_operations(timestamp, operations, outcomes);
+  }
+  if (context.early_dry_run != nullptr) context.early_dry_run->observe_write(operations);
   ASSIGN_OR_RETURN(const bool is_done,
                    context.store.apply_slice(timestamp, operations, first_row_index,
                                              context.mode == ApplyMode::kMayBlock, outcomes));
@@ -57,7 +66,8 @@ bool TransactionBody::stage_chunk(const ExecutionContext& context, LogIndex inde
     return false;
   }
   has_checked_rows |= has_checked_group(step.operations.get_view());
-  ++staged_chunk_count;
+  if (staged_chunk_count++ == 0) summary = std::make_shared<StagedSummary>();
+  if (summary != nullptr) summary->add_groups(step.operations.get_view());
   return true;
 }
 
@@ -128,6 +138,7 @@ Result<bool> TransactionBody::execute_chunk(const ExecutionContext& context, Tim
   const size_t row_count = sorted_chunk->get_row_count();
   thread_local std::vector<RowOutcome> outcomes;
   while (next_row_index < row_count) {
+    if (context.remaining_row_count == 0) return false;
     outcomes.clear();
     ASSIGN_OR_RETURN(
         const bool is_done,
@@ -144,6 +155,7 @@ Result<bool> TransactionBody::execute_chunk(const ExecutionContext& context, Tim
       ++next_row_index;
     }
     if (!is_done) return false;
+    context.consume_rows(outcomes.size());
   }
   ++next_chunk_index;
   next_group_offset = next_row_index = 0;

@@ -12,7 +12,16 @@
 
 namespace nyala {
 
+struct EarlyDryRun;
+class WriteBacklog;
+
 struct ExecutionContext {
+  /// Counts work toward remaining_row_count.
+  void consume_rows(size_t row_count) const {
+    remaining_row_count -= std::min(remaining_row_count, row_count);
+  }
+  bool has_task_ended() const { return remaining_row_count == 0 || store.has_slice_ended(); }
+
   TabletStore& store;
   const Schema& schema;
   const StagingDirectory& staging;
@@ -31,6 +40,12 @@ struct ExecutionContext {
   bool discards_writes = false;
   /// If false, a chunk that cannot be written to its file is not staged.
   bool may_hold_unwritten_chunks = true;
+  /// If set, it takes the writes instead of the store.
+  WriteBacklog* backlog = nullptr;
+  /// If set, it observes the writes to the store.
+  EarlyDryRun* early_dry_run = nullptr;
+  /// Background work stops after about so many rows, since entries wait for it.
+  mutable size_t remaining_row_count = SIZE_MAX;
 };
 
 /// The error of a logged write whose `schema_version` is below min_logged_version.
@@ -97,6 +112,8 @@ struct TransactionBody {
   uint64_t next_row_index = 0;
   /// That SortedChunk between two slices, or null. Not saved.
   std::shared_ptr<SortedChunk> sorted_chunk;
+  /// Of the staged chunks, if this process has staged them all. Not saved.
+  std::shared_ptr<StagedSummary> summary;
   /// An entry has depended on its vote, so its file must outlast an abort until a flush.
   bool is_needed_by_replay = false;
 };

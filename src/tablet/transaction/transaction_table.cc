@@ -141,6 +141,7 @@ Result<bool> TransactionTable::apply_step(const ExecutionContext& context,
                                           const TransactionCommand& command, LogIndex index,
                                           Timestamp timestamp, bool is_altering,
                                           CommandResult& result) {
+  if (!admit_step(command, timestamp)) return false;
   if (command.max_mark_bytes != 0) marks_.set_capacity(command.max_mark_bytes);
   const TransactionStep kind = command.header.step;
   if (kind == TransactionStep::kCommit) {
@@ -184,6 +185,10 @@ Result<bool> TransactionTable::apply_step(const ExecutionContext& context,
     if (reply.state == kPrepared && has_voted_no(reply) && has_operations(kind)) {
       reply.state = kAborted;
     }
+    // The coordinator repeats the step, so that its prepare need not wait for the dry run.
+    reply.is_contended |=
+        kind == TransactionStep::kAbort && command.step.operations.get_size() != 0 &&
+        staged_bodies_.contains(command.header.id.coordinator_id) && find_background_work();
     if (command.header.locks_all_keys) {
       reply.last_write_time = context.last_write_time;
       reply.last_row_growth_time =
@@ -264,6 +269,7 @@ bool TransactionTable::stage_chunk(const Step& step) {
       earlier->second.first_sequence != step.header.first_sequence) {
     abort_staged_body(step.get_coordinator_id(), step.index);
   }
+  remove_early_dry_run(step.get_coordinator_id());
   TransactionBody& body = staged_bodies_[step.get_coordinator_id()];
   body.first_sequence = step.header.first_sequence;
   const uint32_t chunk_index = step.tablet_step.staged_chunk_count;
@@ -290,6 +296,12 @@ std::optional<Work> TransactionTable::make_work(const Step& step) {
     reject_attempt(step.record, make_lost_chunk_error(step.tablet_step.staged_chunk_count,
                                                       work.body.staged_chunk_count));
     return std::nullopt;
+  }
+  if (const auto reserved = queue_.get_reservations().find(step.get_coordinator_id());
+      reserved != queue_.get_reservations().end() &&
+      reserved->second.id.sequence >= step.header.first_sequence &&
+      work.body.staged_chunk_count != 0 && reserved->second.get_read_write_set().has_interval()) {
+    work.reserved_keys = reserved->second.reserved_keys;
   }
   work.body.reports_row_outcomes = step.header.reports_row_outcomes;
   work.body.add_last_chunk(step.tablet_step);
@@ -318,6 +330,10 @@ Result<bool> TransactionTable::verify_work(const ExecutionContext& context, cons
   if (context.discards_writes && work.body.has_checked_rows) {
     return make_error(ErrorCode::kDiskFull,
                       "a vote of the dropped tablet needs its discarded rows");
+  }
+  if (dry_run_ == nullptr) {
+    if (backlog_ && work.body.has_checked_rows && !backlog_->admit_body(work.body)) return false;
+    dry_run_ = take_early_dry_run(work);
   }
   if (dry_run_ == nullptr) dry_run_ = std::make_unique<DryRun>(work.id, timestamp);
   ASSIGN_OR_RETURN(const bool is_done,
@@ -377,7 +393,10 @@ Result<bool> TransactionTable::prepare_work(const Step& step) {
     return false;
   }
   std::optional<Work> work = make_work(step);
-  if (!work) return true;
+  if (!work) {
+    remove_early_dry_run(step.get_coordinator_id());
+    return true;
+  }
   TransactionReply reply{.state = kAborted};
   if (dry_run_ == nullptr && (step.is_altering || queue_.has_conflict(*work))) {
     reply.error = Error{ErrorCode::kConflict, "concurrent work uses the same rows"};
@@ -399,6 +418,7 @@ Result<bool> TransactionTable::prepare_work(const Step& step) {
     retain_staged_chunks(*std::move(work));
     return true;
   }
+  remove_early_dry_run(step.get_coordinator_id());
   step.record.participants = SharedBytes(std::string(step.tablet_step.participants.get_view()));
   queue_.remove_reservation(step.get_coordinator_id());
   queue_.add_prepared_work(step.timestamp, *std::move(work));
@@ -407,6 +427,7 @@ Result<bool> TransactionTable::prepare_work(const Step& step) {
 
 void TransactionTable::enqueue_local_work(const Step& step) {
   std::optional<Work> work = make_work(step);
+  remove_early_dry_run(step.get_coordinator_id());
   queue_.remove_reservation(step.get_coordinator_id());
   if (!work) return;
   work->needs_verification = true;
@@ -463,6 +484,10 @@ void TransactionTable::abort_attempt(const Step& step) {
        .reserved_keys = SharedBytes(std::string(step.tablet_step.operations.get_view()))});
   record.reply.is_contended = step.is_altering || queue_.has_conflict(reservation);
   record.reply.preceding_reservation_count = queue_.count_preceding_reservations(reservation);
+  // A tombstone can expire before the prepare.
+  if (!record.reply.is_contended && !step.context.schema.version_column &&
+      reservation.get_read_write_set().has_interval())
+    start_early_dry_run(step.header, step.timestamp);
 }
 
 void TransactionTable::forget_commit(TransactionRecord& record) {
@@ -503,6 +528,10 @@ Result<bool> TransactionTable::execute_chunk(const ExecutionContext& context,
     record.reply = std::move(reply);
   }
   if (record.reply.state == kCommitted && !context.discards_writes) {
+    if (backlog_ && work.body.staged_chunk_count != 0) {
+      backlog_->mark_awaited();
+      return false;
+    }
     if (!marks_.is_empty() && work.body.sorted_chunk == nullptr &&
         (work.body.staged_chunk_count == 0 || context.may_read_staged_chunks)) {
       ASSIGN_OR_RETURN(const SharedBytes groups,
@@ -519,12 +548,17 @@ Result<bool> TransactionTable::execute_chunk(const ExecutionContext& context,
   }
   const Work executed_work = queue_.take_executable_work();
   if (is_local && wait_for_later_votes(executed_work, timestamp)) return true;
+  finish_execution(record, results);
+  return true;
+}
+
+void TransactionTable::finish_execution(TransactionRecord& record,
+                                        std::vector<DeferredResult>& results) {
   record.is_executing = false;
   for (const LogIndex index : record.waiting_indexes) {
     results.push_back({index, make_reply(record.reply)});
   }
   record.waiting_indexes.clear();
-  return true;
 }
 
 std::vector<UnresolvedTransaction> TransactionTable::list_unresolved(Timestamp commit_bound) const {
@@ -580,6 +614,7 @@ std::vector<StagingFile> TransactionTable::list_staging_files() const {
   };
   for (const TransactionBody& body : staged_bodies_ | std::views::values) add_file(body);
   queue_.visit_work([&](const Work& work) { add_file(work.body); });
+  if (backlog_ && backlog_->find_commit() != nullptr) add_file(backlog_->find_commit()->body);
   return files;
 }
 

@@ -7,6 +7,7 @@
 #include "tablet/apply/abort_search.h"
 #include "tablet/apply/dry_run.h"
 #include "tablet/apply/work_queue.h"
+#include "tablet/apply/write_backlog.h"
 #include "tablet/tablet_command.h"
 
 namespace nyala {
@@ -93,6 +94,17 @@ class TransactionTable {
 
   /// Returns the dry run or the executable work that must finish before the next entry.
   std::optional<RunningWork> find_running_work() const;
+  /// Returns the work that later entries need not wait for: the backlog, or else an early dry run.
+  std::optional<RunningWork> find_background_work() const;
+  /// Continues it, and returns the bytes of the staged chunks that it has finished executing.
+  /// Requires a `context` without a backlog. Blocks.
+  Result<size_t> run_background_work(const ExecutionContext& context,
+                                     std::vector<DeferredResult>& results);
+  /// Moves the queue's executable work to a new backlog, if it has staged chunks.
+  bool try_start_backlog(TabletStore& store);
+  WriteBacklog* find_backlog() { return backlog_ ? &*backlog_ : nullptr; }
+  const WriteBacklog* find_backlog() const { return backlog_ ? &*backlog_ : nullptr; }
+  EarlyDryRun* find_early_dry_run() { return early_dry_run_ ? &*early_dry_run_ : nullptr; }
   /// Returns the index of the first entry that skip_aborted_dry_run needs, or zero.
   LogIndex get_abort_search_index() const {
     return abort_search_ != nullptr ? abort_search_->get_next_index() : LogIndex{};
@@ -160,6 +172,16 @@ class TransactionTable {
   /// Call it once per vote. It may add a rejection to `reply`.
   void update_marks(const Work& work, Timestamp timestamp, TransactionReply& reply);
   void enqueue_local_work(const Step& step);
+  void finish_execution(TransactionRecord& record, std::vector<DeferredResult>& results);
+  /// False if the step must wait for the end of the backlog.
+  bool admit_step(const TransactionCommand& command, Timestamp timestamp);
+  Result<size_t> apply_backlog(const ExecutionContext& context,
+                               std::vector<DeferredResult>& results);
+  /// Requires that the coordinator has reserved its keys, and that no other work uses them.
+  void start_early_dry_run(const TransactionHeader& header, Timestamp timestamp);
+  /// Returns null unless its result is that of a new dry run of `work`.
+  std::unique_ptr<DryRun> take_early_dry_run(const Work& work);
+  void remove_early_dry_run(ClientId coordinator_id);
   /// The marks of one tablet's `work` count from its execution, so they miss the votes that were
   /// logged while it was blocked. Returns true, and queues empty work that delays its reply, if one
   /// of those is undecided. The read that follows the reply then includes their commits.
@@ -187,6 +209,8 @@ class TransactionTable {
   std::unique_ptr<DryRun> dry_run_;
   /// Set while dry_run_ is that of a prepare with holds_rejected_work.
   std::unique_ptr<AbortSearch> abort_search_;
+  std::optional<EarlyDryRun> early_dry_run_;
+  std::optional<WriteBacklog> backlog_;
   Timestamp max_commit_time_;
   Timestamp close_time_ = kMaxTimestamp;
   size_t unpurged_count_ = 0;

@@ -20,6 +20,12 @@ constexpr Duration kMaxMergeDelay = std::chrono::seconds(2);
 /// Work without a slice for this long is stalled.
 constexpr Duration kStallTimeout = std::chrono::seconds(10);
 
+bool has_work(const Tablet& tablet, const auto& is_match) {
+  const StateSummary& summary = tablet.get_summary();
+  return (summary.running_work && is_match(*summary.running_work)) ||
+         (summary.background_work && is_match(*summary.background_work));
+}
+
 }  // namespace
 
 void LongWorkScheduler::add_tablet(Tablet& tablet) {
@@ -74,7 +80,7 @@ bool LongWorkScheduler::admit_slice(const Tablet& tablet) {
   const MonotonicTime now = environment_.get_loop().get_monotonic_time();
   const StoreStatus status = tablet.get_store()->get_status();
   entry.is_executing = false;
-  if (!tablet.get_summary().running_work->is_dry_run) {
+  if (has_work(tablet, [](const RunningWork& work) { return !work.is_dry_run; })) {
     const Duration delay = now - entry.slice_time;
     if (delay < get_pressure_delay()) return false;
     const bool has_inserted = status.row_count_bound > entry.row_count;
@@ -99,8 +105,8 @@ void LongWorkScheduler::resume_tablets() {
 bool LongWorkScheduler::is_advancing(TransactionId id) const {
   const MonotonicTime now = environment_.get_loop().get_monotonic_time();
   return std::ranges::any_of(tablets_ | std::views::values, [&](const TabletEntry& entry) {
-    const std::optional<RunningWork>& work = entry.tablet->get_summary().running_work;
-    return work && work->transaction_id == id &&
+    return has_work(*entry.tablet,
+                    [id](const RunningWork& work) { return work.transaction_id == id; }) &&
            now - tables_.at(entry.table_id).slice_time < kStallTimeout;
   });
 }

@@ -257,6 +257,7 @@ void ReadService::wait_for_execution(std::unique_ptr<Read> read, Result<ReadGran
                                      bool must_be_latest) {
   if (!grant) return handle_grant(std::move(read), std::move(grant));
   const std::vector<TabletId>& tablet_ids = read->request.tablets;
+  const SharedBytes encoded_plan = read->request.plan;
   auto on_executed = [this, read = std::move(read), must_be_latest](
                          ReadGrant executed, Timestamp max_commit_time) mutable {
     if (must_be_latest && max_commit_time > executed.timestamp) {
@@ -266,7 +267,7 @@ void ReadService::wait_for_execution(std::unique_ptr<Read> read, Result<ReadGran
   };
   wait_for_decisions(resources_.environment.get_loop(), registry_, tablet_ids, *std::move(grant),
                      must_be_latest ? WaitTarget::kDecidedAndExecuted : WaitTarget::kExecuted,
-                     std::move(on_executed));
+                     std::move(on_executed), encoded_plan);
 }
 
 void ReadService::raise_snapshot(std::unique_ptr<Read> read, ReadGrant grant, Timestamp timestamp) {

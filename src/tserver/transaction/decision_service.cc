@@ -3,13 +3,10 @@
 #include <numeric>
 #include <ranges>
 
+#include "tserver/transaction/reservation_wait.h"
+
 namespace nyala {
 namespace {
-
-/// About the shortest time for which a commit holds its reservation.
-constexpr Duration kDelayPerReservation = std::chrono::milliseconds(2);
-/// The repeated step also renews the reservation.
-constexpr Duration kMaxReservationDelay = kCoordinatorTimeout / 2;
 
 bool is_ambiguous(const TabletError& failure) {
   return failure.error.code == ErrorCode::kOutcomeUnknown ||
@@ -19,36 +16,6 @@ bool is_ambiguous(const TabletError& failure) {
 bool is_closed_rejection(const TransactionReply& reply) {
   return reply.state == TransactionState::kAborted && reply.error &&
          reply.error->code == ErrorCode::kNotFound;
-}
-
-/// Replaces each contended reply by an error whose retry_delay grows with the number of preceding
-/// reservations. Replies and errors keep the order of `tablet_ids`.
-TransactionResponse add_retry_delays(const TransactionResponse& response,
-                                     std::span<const TabletId> tablet_ids) {
-  TransactionResponse result{.server_clock = response.server_clock};
-  size_t reply_index = 0;
-  size_t error_index = 0;
-  for (const TabletId tablet_id : tablet_ids) {
-    if (error_index < response.errors.size() &&
-        response.errors[error_index].tablet_id == tablet_id) {
-      result.errors.push_back(response.errors[error_index++]);
-      continue;
-    }
-    if (reply_index == response.tablets.size() || response.tablets[reply_index] != tablet_id)
-      continue;
-    const TransactionReply& reply = response.replies[reply_index++];
-    if (reply.is_contended) {
-      result.errors.push_back(
-          {.tablet_id = tablet_id,
-           .error = make_contention_error(),
-           .retry_delay = std::min(kDelayPerReservation * (reply.preceding_reservation_count + 1),
-                                   kMaxReservationDelay)});
-    } else {
-      result.tablets.push_back(tablet_id);
-      result.replies.push_back(reply);
-    }
-  }
-  return result;
 }
 
 }  // namespace
@@ -122,14 +89,19 @@ void DecisionService::handle_request(RpcMethod method, const SharedBytes& encode
                           [](const TabletStep& step) { return step.operations.get_size() != 0; })) {
     reserving_ids.append_range(request->steps | std::views::transform(&TabletStep::tablet_id));
   }
-  auto send_response = [this, step = request->header.step, reserving_ids = std::move(reserving_ids),
+  auto send_response = [this, step = request->header.step, id = request->header.id,
+                        reserving_ids = std::move(reserving_ids),
                         responder = std::move(responder)](const TransactionResponse& response) {
     if (step == TransactionStep::kCommit) {
       metrics_.written_rows.Increment(static_cast<double>(count_executed_rows(response)));
     }
-    responder.send_response(reserving_ids.empty()
-                                ? encode_message(response)
-                                : encode_message(add_retry_delays(response, reserving_ids)));
+    if (std::ranges::none_of(response.replies, &TransactionReply::is_contended) ||
+        reserving_ids.empty())
+      return responder.send_response(encode_message(response));
+    wait_for_reserved_keys(target_.loop, target_.registry, id.coordinator_id, reserving_ids,
+                           response, [responder](const TransactionResponse& result) {
+                             responder.send_response(encode_message(result));
+                           });
   };
   const auto batch = create_step_batch(target_, *request, std::move(send_response));
   for (const TabletStep& step : request->steps) {

@@ -24,9 +24,10 @@ using DecisionCallback = std::move_only_function<void(ReadGrant, Timestamp)>;
 
 /// Call it inside the callback that received `grant`. `on_done` runs inside this call if no tablet
 /// has to wait. Further rejections are kConflict after a second, and kNotFound for a tablet that
-/// has stopped or is closed at the grant's timestamp.
+/// has stopped or is closed at the grant's timestamp. If the `encoded_plan` of the read lists
+/// its keys, it does not wait for a WriteBacklog without them.
 void wait_for_decisions(EventLoop& loop, TabletRegistry& registry,
                         std::span<const TabletId> tablet_ids, ReadGrant grant, WaitTarget target,
-                        DecisionCallback on_done);
+                        DecisionCallback on_done, const SharedBytes& encoded_plan = {});
 
 }  // namespace nyala

@@ -64,6 +64,39 @@ TEST_P(LongTransactionTest, commits_although_its_work_outlasts_its_timeout_and_t
   EXPECT_GT(get_time() - start_time, kRetryWindow / std::min(GetParam(), 3U));
 }
 
+TEST_P(LongTransactionTest, delays_no_write_and_no_read_of_other_keys) {
+  increment_rows(-100, -90);
+  start_slow_commit(20ms);
+  const MonotonicTime start_time = get_time();
+  const auto other_transaction = client_->create_transaction();
+  ColumnBatch read_keys = make_increments(-100, -90).rows;
+  read_keys.columns.pop_back();
+  Duration max_duration{};
+  int64_t round_count = 0;
+  for (; !result_; ++round_count) {
+    const MonotonicTime round_time = get_time();
+    increment_rows(-10, 0);
+    check_ok(other_transaction->add_writes(table_, make_increments(-10, 0), {kUpdated}));
+    check_ok(other_transaction->add_writes(table_, make_increments(row_count_, row_count_ + 10)));
+    const CommitResult committed = check_ok(run_operation<CommitResult>(
+        [&](auto on_result) { other_transaction->commit_writes({}, on_result); }));
+    ASSERT_EQ(committed.outcome_counts.get_count(kUpdated), round_count == 0 ? 10 : 20);
+    const ScanResult read = check_ok(run_operation<ScanResult>([&](auto on_result) {
+      client_->get_rows(table_, read_keys, std::vector{kCountColumn}, {}, on_result);
+    }));
+    ASSERT_EQ(read.batches.at(0).row_count, 10);
+    max_duration = std::max(max_duration, get_time() - round_time);
+  }
+  EXPECT_LT(max_duration, 500ms);
+  EXPECT_GT(get_time() - start_time, 3s);
+  expect_commit();
+  Counts expected = make_counts(0, row_count_, 1);
+  expected.merge(make_counts(-100, -90, 1));
+  expected.merge(make_counts(-10, 0, 2 * round_count));
+  expected.merge(make_counts(row_count_, row_count_ + 10, round_count));
+  EXPECT_TRUE(check_ok(read_counts()) == expected);
+}
+
 TEST_P(LongTransactionTest, extends_its_timeout_by_at_most_the_given_duration) {
   start_slow_commit(1800ms, {.timeout = 5s, .max_timeout_extension = 5s});
   const MonotonicTime start_time = get_time();
