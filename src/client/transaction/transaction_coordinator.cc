@@ -402,11 +402,15 @@ void TransactionCoordinator::start_attempt() {
     return buffered.tablet->leader != buffer_.get_tablets()[0].tablet->leader;
   };
   if (std::ranges::any_of(buffer_.get_tablets(), has_other_leader)) {
-    fetch_ = context_.timestamps.fetch_for_writes([this](const IssuedTimestamp& issued) {
-      call_->issued = issued;
-      choose_min_commit_time();
-      collect_votes();
-    });
+    fetch_ = context_.timestamps.fetch_for_writes(
+        [this, start_time = context_.scheduler.get_time()](const IssuedTimestamp& issued) {
+          call_->issued = issued;
+          choose_min_commit_time();
+          // The estimate omits the time of a fetch, so that the second one ends with the votes.
+          if (call_->prepare_start_time)
+            *call_->prepare_start_time += context_.scheduler.get_time() - start_time;
+          collect_votes();
+        });
     return;
   }
   if (needs_votes()) return collect_votes();
@@ -541,7 +545,8 @@ void TransactionCoordinator::send_prepares(const SharedBytes& all, const SharedB
               if (!call_->unprepared_positions.empty()) return send_prepares(all, home);
               call_->awaits_votes = false;
               if (const auto start_time = call_->prepare_start_time)
-                context_.vote_latency.add_sample(context_.scheduler.get_time() - *start_time);
+                context_.vote_latency.add_sample(
+                    std::max(context_.scheduler.get_time() - *start_time, Duration()));
               decide_if_ready();
             });
 }
