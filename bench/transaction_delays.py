@@ -3,8 +3,8 @@
 Usage: python bench/transaction_delays.py [--rows N] [SCENARIO...]
 
 Each scenario runs on a new table of a local cluster with 6 tablet servers and 2 gateways. On the
-second gateway, one session upserts single rows of that table and another aggregates its balances,
-which must always be a total that some set of whole transactions gives.
+second gateway, one session upserts single rows of that table, one reads other keys, and one
+aggregates its balances, which must always be a total that some set of whole transactions gives.
 """
 
 import argparse
@@ -64,8 +64,10 @@ class Scenarios:
         upsert = "INSERT INTO accounts VALUES (%s, 0) ON CONFLICT (id) DO UPDATE SET note = 'x'"
         query = "SELECT coalesce(sum(balance), 0) FROM accounts "
         query += f"WHERE id BETWEEN %s AND {ACCOUNT_COUNT}"
+        lookup = "SELECT count(*) FROM accounts WHERE id = %s - 1000"
         is_stopped = threading.Event()
         with ThreadPoolExecutor() as pool:
+            key_reader = pool.submit(self.repeat_statement, lookup, {0}, is_stopped)
             writer = pool.submit(self.repeat_statement, upsert, None, is_stopped)
             reader = pool.submit(self.repeat_statement, query, totals, is_stopped)
             start_time = time.monotonic()
@@ -77,7 +79,7 @@ class Scenarios:
                 is_stopped.set()
         print(
             f"{name}: {seconds:.1f} s; slowest other write {writer.result():.3f} s, "
-            f"query {reader.result():.3f} s",
+            f"read by key {key_reader.result():.3f} s, query {reader.result():.3f} s",
             flush=True,
         )
 

@@ -169,7 +169,8 @@ Result<void> Tablet::propose_command(SharedBytes payload, CommandCallback on_don
     if (replicated) return;
     if (Tablet* tablet = owner.find_tablet(tablet_id)) tablet->fail_proposals(term);
   };
-  const bool must_wait = summary_.running_work || !queued_entries_.empty();
+  const bool must_wait =
+      summary_.running_work || summary_.awaits_backlog || !queued_entries_.empty();
   const std::optional<TransactionHeader> header =
       must_wait && proposal_class == ProposalClass::kReserved
           ? decode_control_step(payload.get_view())

@@ -92,8 +92,7 @@ class Tablet final : public StateMachine {
 
   /// Null while entries are being applied, or held work is executing.
   const TabletState* find_idle_state() const {
-    return is_writer_busy_ || summary_.has_executable_work || summary_.background_work ? nullptr
-                                                                                       : &state_;
+    return is_writer_busy_ || summary_.has_executable_work ? nullptr : &state_;
   }
 
   /// Each requires !is_in_maintenance(). `on_done` runs later, even if the tablet has stopped.

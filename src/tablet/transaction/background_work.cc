@@ -8,7 +8,9 @@ std::optional<RunningWork> TransactionTable::find_background_work() const {
     const Work* commit = backlog_->find_commit();
     return RunningWork{.transaction_id = commit != nullptr ? commit->id : TransactionId()};
   }
+  // It pauses while its coordinator is unresponsive.
   if (!early_dry_run_ || early_dry_run_->dry_run == nullptr ||
+      !queue_.get_reservations().contains(early_dry_run_->id.coordinator_id) ||
       early_dry_run_->dry_run->has_verified_outcomes()) {
     return std::nullopt;
   }

@@ -185,10 +185,9 @@ Result<bool> TransactionTable::apply_step(const ExecutionContext& context,
     if (reply.state == kPrepared && has_voted_no(reply) && has_operations(kind)) {
       reply.state = kAborted;
     }
-    // The coordinator repeats the step, so that its prepare need not wait for the dry run.
-    reply.is_contended |=
-        kind == TransactionStep::kAbort && command.step.operations.get_size() != 0 &&
-        staged_bodies_.contains(command.header.id.coordinator_id) && find_background_work();
+    reply.is_contended |= kind == TransactionStep::kAbort &&
+                          command.step.operations.get_size() != 0 &&
+                          must_delay_prepare(command.header.id.coordinator_id);
     if (command.header.locks_all_keys) {
       reply.last_write_time = context.last_write_time;
       reply.last_row_growth_time =
@@ -287,6 +286,8 @@ std::optional<Work> TransactionTable::make_work(const Step& step) {
   if (auto staged = staged_bodies_.extract(step.get_coordinator_id());
       staged && staged.mapped().first_sequence == step.header.first_sequence) {
     work.body = std::move(staged.mapped());
+  } else {
+    remove_early_dry_run(step.get_coordinator_id());
   }
   if (step.timestamp >= close_time_) {
     reject_attempt(step.record, make_closed_error());

@@ -96,6 +96,11 @@ class TransactionTable {
   std::optional<RunningWork> find_running_work() const;
   /// Returns the work that later entries need not wait for: the backlog, or else an early dry run.
   std::optional<RunningWork> find_background_work() const;
+  /// True if the prepare of the coordinator would have to wait for that work, and all entries with
+  /// it.
+  bool must_delay_prepare(ClientId coordinator_id) const {
+    return staged_bodies_.contains(coordinator_id) && find_background_work();
+  }
   /// Continues it, and returns the bytes of the staged chunks that it has finished executing.
   /// Requires a `context` without a backlog. Blocks.
   Result<size_t> run_background_work(const ExecutionContext& context,

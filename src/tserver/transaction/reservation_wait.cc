@@ -92,8 +92,10 @@ class ReservationWait : public std::enable_shared_from_this<ReservationWait> {
   /// Returns true if the keys are free. That is only a hint, which the next vote checks.
   bool refresh_reply(const Tablet& tablet, TransactionReply& reply) const {
     const Work* reservation = find_reservation(tablet);
-    reply.is_contended = reservation == nullptr || get_queue(tablet).has_conflict(*reservation) ||
-                         tablet.find_idle_state()->is_altering();
+    if (reservation == nullptr) return false;
+    const TabletState& state = *tablet.find_idle_state();
+    reply.is_contended = state.is_altering() || get_queue(tablet).has_conflict(*reservation) ||
+                         state.get_transactions().must_delay_prepare(coordinator_id_);
     return !reply.is_contended;
   }
 

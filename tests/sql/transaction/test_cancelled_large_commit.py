@@ -26,6 +26,21 @@ def test_a_new_leader_ends_the_dry_run_of_a_dead_client(create_cluster):
     assert reader.execute("SELECT sum(tag) FROM notes").fetchone() == (10,)
 
 
+def test_other_keys_are_available_during_the_dry_run_of_staged_rows(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1, memory_limit="1GiB")
+    session, other_session = cluster.open_connection(), cluster.open_connection()
+
+    def write_and_cancel():
+        try:
+            other_session.execute("INSERT INTO notes VALUES (-1, 'a', 5)")
+            assert other_session.execute("SELECT tag FROM notes WHERE id = -1").fetchone() == (5,)
+        finally:
+            session.cancel()
+
+    error = interrupt_dry_run(cluster, session, 1, write_and_cancel)
+    assert isinstance(error, psycopg.errors.QueryCanceled)
+
+
 @pytest.mark.parametrize("tablet_count", [1, 2])
 def test_table_is_available_after_a_cancelled_dry_run(create_cluster, tablet_count):
     cluster = create_cluster(masters=1, memory_limit="1GiB")

@@ -6,14 +6,25 @@ import nyala
 from cluster_control import wait_until
 
 
-def is_in_dry_run(cluster):
-    """Also leaves a write that the transaction's keys delay."""
+def try_upsert(cluster, key):
+    """Returns the error message, or None."""
     try:
         table = nyala.connect(cluster.directory, timeout_seconds=1).open_table("notes")
-        table.upsert({"id": [0], "tag": [0]})
+        table.upsert({"id": [key], "tag": [0]})
     except nyala.Error as error:
-        return "checking or executing a large transaction" in str(error)
-    return False
+        return str(error)
+    return None
+
+
+def is_in_dry_run(cluster):
+    """Also leaves a write that the transaction's keys delay."""
+    message = try_upsert(cluster, 300_000)
+    if message is None:
+        return False
+    # The dry run of staged rows delays only the writes to their interval.
+    return "checking or executing a large transaction" in message or (
+        try_upsert(cluster, 0) is None and try_upsert(cluster, 300_000) is not None
+    )
 
 
 def interrupt_dry_run(cluster, session, tablet_count, interrupt):
