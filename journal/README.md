@@ -8,6 +8,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [600 servers and 30,000 tablets](design/600-servers.md)
 - [Views instead of corrected cache entries](design/aggregate-views.md)
 - [Percentiles, rankings, unions, JSON and large joins](design/analyst-pushdown.md)
+- [Blind updates without marks](design/announced-keys.md)
 - [Atomic commits](design/atomic-commits.md)
 - [Backpressure for backlogs and followers](design/backpressure.md)
 - [Balancing by bytes, free space and write rate](design/balancing-by-size.md)
@@ -54,11 +55,13 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [MERGE, updates of a key and writes in WITH](design/merge-and-writes-in-with.md)
 - [A minimum commit time in each prepare](design/minimum-commit-time.md)
 - [Caching the blocks in which a moving bound lies](design/moving-bounds.md)
+- [One commit for a driver's batch](design/one-commit-per-batch.md)
 - [The cost of a one-row log entry](design/one-row-entries.md)
 - [Which outages one ordinary fault causes](design/outage-triage.md)
 - [Page faults set the tail latency](design/page-faults.md)
 - [Pageable metadata](design/pageable-metadata.md)
 - [PARTITION OF](design/partition-of.md)
+- [Requests that pass a large commit](design/passing-large-commits.md)
 - [Driver batches of one-row statements](design/pipelined-writes.md)
 - [Misplaced tablets, and the capacity of a copy's target](design/placement-repair.md)
 - [Translating PostgreSQL's plans into distributed queries](design/plan-translation.md)

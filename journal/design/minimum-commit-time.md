@@ -42,3 +42,5 @@ Each such commit costs one more fetch, which the sessions of a gateway share.
 - One entry per statement needs two changes, neither of them built. Recovery must commit a transaction whose prepares all voted yes, so a coordinator may no longer abort by
   itself after a timeout. And a guarded upsert's row count is known only after the execution, so a leader must execute before the commit entry is durable, although its state is a function of the committed log.
 - A large `UPDATE` still blocks its tablets, because a store applies writes in the order of their timestamps. Other rows could pass it only if its rows were written as uncommitted versions, and stamped at the commit.
+
+[One commit per batch](one-commit-per-batch.md) and [the backlog](passing-large-commits.md) came later.

@@ -18,8 +18,8 @@ when that delay decreases. No format changes: earlier clients treat the answer a
 | One row with `RETURNING`, after | 1.0 s | 1.0 s | 1.2 s |
 
 **Open.** The original case runs on four CPUs. With other work on them, at load averages of up to 158, it passed four runs in 19 to 24 s
-and timed out in two. Each poll is still a log entry, which is the likely cause. Removing the polls needs a leader that holds the reply
-until the keys are free, which was not attempted. No test shows this, since it depends on the load of the machine.
+and timed out in two. Each poll was a log entry, which is the likely cause. The leader now holds its reply
+until the keys are free, so a waiting commit logs one entry in 350 ms. The original case has not been repeated since. No test shows it, since it depends on the load of the machine.
 In seed 106004938, a contended commit with a timeout of 2 s also failed behind a broken link. Its log suggests that it spent 1 s on its own rerouting, and then waited for
 a commit whose client was rerouting. `contended_commits_wait_for_at_most_one_rerouting_per_client` in `tests/scenario/client/rerouting_test.cc` bounds that sum.
 

@@ -1,0 +1,39 @@
+# One commit for a driver's batch
+
+**Problem.** A batch of `nyala bench --via sql` took 36 ms against 3.5 natively. It was four statements in sequence, each a two-phase commit on nearly all tablets.
+Sending them in one pipeline, as drivers do, was no remedy: each statement that reports a row count first committed marks and read its rows.
+
+| Option | Result |
+|---|---|
+| One log entry per commit instead of two | Not built. Four statements would still take four times the native batch, and [recovery and row counts](minimum-commit-time.md#what-remains) both need a redesign |
+| **Hold the replies until Sync, and take the counts from the commit** | Built. The client sees nothing before the commit, so the transaction needs no more than an autocommit statement does |
+| Convert `unnest` arrays column by column | Not built. `unnest` and the writer's work per row are a fifth of the backend's CPU time, so the gain is below 0.3 ms |
+| End the second timestamp fetch with the votes | Built. A trace showed it starting after the last vote. Not measured alone |
+
+**The benchmark changed with this.** Its SQL writers now send a batch as one pipeline. `--commit-each-statement` is the earlier behavior, which has not become faster.
+With one commit timestamp per batch, the answers during the writes are now checked too.
+
+A rejected row names no statement's error. So the gateway then resolves the statements one group at a time, as it does in a block, and the failing one gets its error.
+
+A wrong guess: the first version made the benchmark slower. A cast above `unnest` adds a subquery scan, which did not count as a constant source, so every batch took marks and reads.
+
+## Timeline of one batch
+
+One writer, 1,000 rows, 48 tablets on 6 servers. The times are from one `strace` of the backend at a load average near 100, so only their proportions count. No commit was retried.
+
+| Part | ms |
+|---|---|
+| Receive, bind and execute four statements, and encode the rows | 1.7 |
+| Fetch a timestamp | 0.6 to 1.1 |
+| Prepare: one log entry on each tablet | 11.6 to 15.4 |
+| The rest of the second fetch, before the last option above | 0 to 3.8 |
+| Commit: one log entry on each tablet, and the execution | 10.5 |
+
+| Of the backend's CPU time | |
+|---|---|
+| The coordinator's messages and wakeups | 34% |
+| PostgreSQL's conversion of binary arrays | 11% |
+| `unnest` and casts | 10% |
+| Rows to columns | 10% |
+| Routing and encoding | 9% |
+| Executor start | 4% |
