@@ -85,3 +85,35 @@ The second was worse than a fixed limit on both counts. The receiver had no fore
 and its chunks grew. One 2 MiB chunk holds this link for 17 ms however long the pause after it, so the source
 kept backing off to no effect. The burst matters as much as the rate. Now both ends bound a chunk to 2 ms at
 their own rate, and a back-off starts from the measured throughput.
+
+## Round trips instead of commits
+
+**Problem.** `DataMovementTest` has whole simulated clusters under four kinds of requests, on links of 2 MB/s. When 3 servers joined 6, p99 rose fourfold: a new server leads nothing,
+so it had no commit latency and filled its own link. In a repair, a server with such a full link also slowed the commits, and so the copies, of all its peers.
+
+The signal is now the lower quartile of the round trips on a server's links, and a chunk takes 1 ms instead of 2. Ratios are p99 during the copies over normal, with one seed before and four after.
+
+| | Before | After |
+|---|---|---|
+| 3 servers join 6: aggregates; writes | 3.9x; 4.2x | 1.1x to 1.8x; 1.6x to 2.4x |
+| The same, MB/s | 3.6 | 1.3 to 2.9 |
+| Repair of 1 of 6 servers: aggregates; writes | 1.4x; 1.4x | 1.4x to 1.5x; 1.4x to 1.6x |
+| The same, seconds for 52 to 57 MB | 27 | 14 to 19 |
+| The same, share of the spare bandwidth while all servers send, with framing and pings | Not measured | 68% to 79% |
+| `copy_throttle_policies` at 10, 50 and 90 MB/s: share | 65%, 76%, 82% | 56%, 59%, 52% |
+| The same, write p99 | 5.0, 5.6, 6.0 ms | 3.8, 3.7, 4.2 ms |
+
+The first two rows moved 107 MB before and 53 MB after. The last two are a loss. That experiment's writes have one round trip, so they would tolerate a longer queue than a client's, which have three.
+Over a whole repair, only 30% to 40% of the spare bandwidth carries data, because the last copies have few sources. Writes miss twice their p99 while servers join, probably because these replicas are so small that over 1% of
+the writes meet a leadership transfer.
+
+| Tried | Result |
+|---|---|
+| The new signal alone, with chunks of 2 ms | Joining: 1.4x and 2.3x. The repair took 17 s |
+| A tolerance of 35% of a commit instead of 50% | Joining writes 1.9x, but shares of 59% in the repair and 41% to 53% in the experiment |
+| The same with chunks of 1 ms; of 0.5 ms | The repair's share was 69%; 74%. The latter doubles the messages again |
+| A tolerance of 100% | Joining: 3.2x and 3.6x |
+| A decrease to 90% instead of 85% | One run of the experiment built a queue of 50 ms, and its source lost its leadership as a slow server |
+| A new server averages its first second as its baseline, instead of taking the lowest value | The experiment reached 63% to 76%, but joining aggregates 2.2x to 2.5x, since that second includes copies |
+
+After a power loss of one of three racks, with its master, the longest request took 1.2 to 1.4 s in the simulator.

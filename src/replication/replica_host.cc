@@ -465,7 +465,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     context_->wal->handle_tick();
     count_unresponsive_ticks();
     if (!context_->transport->is_started()) return;
-    context_->transport->handle_tick();
+    context_->transport->handle_tick(context_->copy_throttle.is_copying());
     release_dropped_replicas();
     failed_replicas_.Set(static_cast<double>(std::ranges::count_if(live_replicas_, has_failed)));
     count_followed_groups();
@@ -482,6 +482,11 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     copy_source_.handle_tick();
     copy_target_.handle_tick();
     if (context_->tick_count % kTicksPerFailureTimeout == 0) poll_disks();
+    if (const Duration round_trip = context_->transport->get_own_round_trip();
+        round_trip != Duration()) {
+      context_->copy_throttle.record_latency(CopyThrottle::Signal::kRoundTrip, round_trip,
+                                             kProbesPerTick);
+    }
     context_->copy_throttle.adjust_rate(context_->loop.get_monotonic_time());
     copy_rate_.Set(static_cast<double>(context_->copy_throttle.get_bytes_per_second()));
     context_->schedule_flush();

@@ -5,8 +5,8 @@
 namespace nyala {
 namespace {
 
-/// A chunk takes 2 ms at the copy limit, so these cover a round trip and a write of 16 ms together.
-constexpr size_t kMaxTransferCount = 8;
+/// A chunk takes 1 ms at the copy limit, so these cover a round trip and a write of 16 ms together.
+constexpr size_t kMaxTransferCount = 16;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(250);
 /// Failed calls are repeated until no call has succeeded for this long.
 constexpr Duration kProgressTimeout = std::chrono::seconds(3);

@@ -8,7 +8,7 @@ namespace nyala {
 namespace {
 
 /// Twice what the most sessions have in flight.
-constexpr size_t kMaxPendingChunkCount = 16 * kMaxCopySessionCount;
+constexpr size_t kMaxPendingChunkCount = 32 * kMaxCopySessionCount;
 constexpr uint64_t kSessionExpiryTicks = 60 * kTicksPerFailureTimeout;
 
 Result<std::string> read_chunk(const File& file, uint64_t offset, uint64_t size_bytes) {

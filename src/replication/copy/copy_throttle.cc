@@ -16,16 +16,17 @@ constexpr double kSlowRangeEnd = 1.25;
 constexpr double kDecreaseFactor = 0.85;
 /// The rate also sizes the chunks, so it may exceed the throughput of a copy with long round trips.
 constexpr double kMaxRateOverThroughput = 2;
-constexpr uint64_t kChunksPerSecond = 500;
+constexpr uint64_t kChunksPerSecond = 1000;
 constexpr uint64_t kMinChunkBytes = 256;
 constexpr uint64_t kMaxChunkBytes = 2 << 20;
-/// Mean latency may exceed its baseline by the greatest of these: a fraction of the highest
-/// baseline, which is about what a write takes; a multiple of its usual deviation; and a constant.
+/// Mean latency may exceed its baseline by the greatest of these: a fraction of the sum of the
+/// baselines, which is about what a write takes; a multiple of its usual deviation; and a constant.
 constexpr double kToleratedFraction = 0.5;
 constexpr int kToleratedDeviationCount = 3;
 constexpr Duration kToleratedExcess = std::chrono::microseconds(300);
 /// The baseline is a moving average over about this many windows.
 constexpr int kBaselineWindowCount = 16;
+constexpr int64_t kMinBaselineWindowCount = 8;
 /// A window with fewer samples is extended, since their mean is mostly noise.
 constexpr int64_t kMinSampleCount = 8;
 
@@ -37,10 +38,10 @@ CopyThrottle::CopyThrottle(uint64_t min_bytes_per_second, uint64_t max_bytes_per
       max_rate_(std::max(min_rate_, static_cast<double>(max_bytes_per_second))),
       rate_(std::min(max_rate_, kInitialRateOverMinimum * min_rate_)) {}
 
-void CopyThrottle::record_latency(Signal signal, Duration latency) {
+void CopyThrottle::record_latency(Signal signal, Duration latency, int64_t sample_count) {
   LatencyWindow& window = windows_[std::to_underlying(signal)];
-  window.total += latency;
-  ++window.sample_count;
+  window.total += latency * sample_count;
+  window.sample_count += sample_count;
 }
 
 Duration CopyThrottle::reserve_bytes(Direction direction, uint64_t size_bytes, MonotonicTime now) {
@@ -57,23 +58,24 @@ uint64_t CopyThrottle::get_chunk_bytes() const {
 }
 
 CopyThrottle::Trend CopyThrottle::end_windows(bool is_normal) {
-  Duration min_tolerance = kToleratedExcess;
-  for (const LatencyWindow& window : windows_) {
-    min_tolerance =
-        std::max(min_tolerance, std::chrono::duration_cast<Duration>(
-                                    window.baseline.value_or(Duration()) * kToleratedFraction));
-  }
+  Duration commit_time{};
+  for (const LatencyWindow& window : windows_) commit_time += window.baseline.value_or(Duration());
+  const Duration min_tolerance = std::max(
+      kToleratedExcess, std::chrono::duration_cast<Duration>(commit_time * kToleratedFraction));
   Trend trend = Trend::kNormal;
   for (LatencyWindow& window : windows_) {
     if (window.sample_count < kMinSampleCount) continue;
     const Duration mean = std::exchange(window.total, {}) / std::exchange(window.sample_count, 0);
-    if (!window.baseline) window.baseline = mean;
+    // A new server has its first samples while it receives copies, so it uses the lowest.
+    const bool has_baseline = window.normal_window_count >= kMinBaselineWindowCount;
+    if (!window.baseline || (!has_baseline && mean < *window.baseline)) window.baseline = mean;
     const Duration excess = mean - *window.baseline;
     const bool is_falling = mean < std::exchange(window.previous_mean, mean);
     if (excess > std::max(min_tolerance, window.deviation * kToleratedDeviationCount)) {
       trend = std::max(trend, is_falling ? Trend::kRecovering : Trend::kRising);
     }
     if (!is_normal) continue;
+    ++window.normal_window_count;
     *window.baseline += excess / kBaselineWindowCount;
     window.deviation += (std::chrono::abs(excess) - window.deviation) / kBaselineWindowCount;
   }
@@ -83,9 +85,9 @@ CopyThrottle::Trend CopyThrottle::end_windows(bool is_normal) {
 void CopyThrottle::adjust_rate(MonotonicTime now) {
   const std::chrono::duration<double> window_time = now - std::exchange(window_start_time_, now);
   const uint64_t window_bytes = std::ranges::max(std::exchange(reserved_bytes_, {}));
-  const bool is_copying = window_bytes > 0 || now < std::ranges::max(next_transfer_times_);
+  is_copying_ = window_bytes > 0 || now < std::ranges::max(next_transfer_times_);
   // At the minimum rate, copies are not the cause: the load has changed.
-  const Trend trend = end_windows(/*is_normal=*/!is_copying || rate_ == min_rate_);
+  const Trend trend = end_windows(/*is_normal=*/!is_copying_ || rate_ == min_rate_);
   if (window_bytes == 0 || window_time <= Duration()) return;
   const double throughput = static_cast<double>(window_bytes) / window_time.count();
   const Trend previous_trend = std::exchange(trend_, trend);

@@ -13,16 +13,18 @@ namespace nyala {
 class CopyThrottle {
  public:
   enum class Direction : uint8_t { kSend, kReceive };
-  /// Commits show a saturated network. WAL writes show a saturated disk, even without leaderships.
-  enum class Signal : uint8_t { kCommit, kWalWrite };
+  /// They show this server's saturated network and disk, and not those of its peers.
+  enum class Signal : uint8_t { kRoundTrip, kWalWrite };
 
   CopyThrottle(uint64_t min_bytes_per_second, uint64_t max_bytes_per_second);
 
-  void record_latency(Signal signal, Duration latency);
+  void record_latency(Signal signal, Duration latency, int64_t sample_count = 1);
   /// Returns how long to wait before transferring `size_bytes`.
   Duration reserve_bytes(Direction direction, uint64_t size_bytes, MonotonicTime now);
   /// Ends a measurement window. To be called about eight times a second.
   void adjust_rate(MonotonicTime now);
+  /// As of the last window.
+  bool is_copying() const { return is_copying_; }
   uint64_t get_bytes_per_second() const { return static_cast<uint64_t>(rate_); }
   /// A chunk is a burst that foreground messages queue behind, so it is short at the current rate.
   uint64_t get_chunk_bytes() const;
@@ -35,6 +37,8 @@ class CopyThrottle {
     /// Moving averages of the mean without copies, and of its distance from that.
     std::optional<Duration> baseline;
     Duration deviation{};
+    /// The windows in those averages.
+    int64_t normal_window_count = 0;
   };
   /// Latency that is too high but falling is a queue that drains, and needs no further decrease.
   enum class Trend : uint8_t { kNormal, kRecovering, kRising };
@@ -47,6 +51,7 @@ class CopyThrottle {
   double rate_;
   /// The throughput at which latency last began to rise.
   double congested_rate_ = 0;
+  bool is_copying_ = false;
   Trend trend_ = Trend::kNormal;
   std::array<LatencyWindow, 2> windows_;
   /// Per direction, when the bytes reserved so far will have been paid for.

@@ -38,7 +38,7 @@ Measurement measure_copy(uint64_t spare_rate, Duration max_noise = {}) {
                                            125ms);
     const Duration latency = 2ms + queue_delay + Duration(random.draw_below(max_noise.count() + 1));
     for (size_t sample = 0; sample < 10; ++sample) {
-      throttle.record_latency(CopyThrottle::Signal::kCommit, latency);
+      throttle.record_latency(CopyThrottle::Signal::kRoundTrip, latency);
     }
     throttle.adjust_rate(now += 125ms);
     if (window < 260) continue;

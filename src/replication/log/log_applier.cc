@@ -11,7 +11,6 @@ namespace {
 constexpr size_t kMaxDeliveryBytes = 4 << 20;
 /// Above the server's limit, a larger delivery of cached entries needs a replay ticket too.
 constexpr size_t kSmallDeliveryBytes = 32 << 10;
-constexpr uint64_t kLatencySampleInterval = 4;
 /// One replica may replay at a time for this much of ReplicaHostOptions::max_unapplied_bytes,
 /// and fewer while the entries are larger.
 constexpr size_t kBytesPerReplay = 2 << 20;
@@ -180,10 +179,7 @@ Result<void> LogApplier::check_proposal_capacity() const {
 }
 
 void LogApplier::add_proposal(LogIndex index, size_t size_bytes, CompletionCallback on_done) {
-  const bool is_sampled = index.value % kLatencySampleInterval == 0;
-  proposals_.push_back({index, size_bytes,
-                        is_sampled ? context_.loop.get_monotonic_time() : MonotonicTime(),
-                        std::move(on_done)});
+  proposals_.push_back({index, size_bytes, std::move(on_done)});
   proposed_bytes_ += size_bytes;
   if (!is_suspended_) context_.proposed_bytes += size_bytes;
 }
@@ -199,10 +195,6 @@ LogApplier::Proposal LogApplier::take_proposal() {
 void LogApplier::complete_proposals() {
   while (!proposals_.is_empty() && proposals_.get_front().index <= applied_index_) {
     Proposal proposal = take_proposal();
-    if (proposal.start_time != MonotonicTime()) {
-      context_.copy_throttle.record_latency(
-          CopyThrottle::Signal::kCommit, context_.loop.get_monotonic_time() - proposal.start_time);
-    }
     if (proposal.on_done) proposal.on_done({});
   }
 }

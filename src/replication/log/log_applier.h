@@ -48,8 +48,6 @@ class LogApplier {
   struct Proposal {
     LogIndex index;
     size_t size_bytes = 0;
-    /// Zero unless this proposal's latency is sampled.
-    MonotonicTime start_time;
     CompletionCallback on_done;
   };
   struct Delivery {

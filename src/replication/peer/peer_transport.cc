@@ -24,7 +24,6 @@ constexpr size_t kMaxFailureTicks = 2 * kTicksPerFailureTimeout;
 constexpr size_t kTicksPerReconnect = 2 * kTicksPerFailureTimeout;
 /// A server that shares no group with this one is forgotten after this much silence.
 constexpr size_t kTicksBeforeForgetting = 600 * kTicksPerFailureTimeout;
-constexpr size_t kProbesPerTick = 8;
 constexpr uint64_t kWalBytesPerSpaceMeasurement = 1 << 20;
 constexpr Duration kDelayUnit = std::chrono::microseconds(100);
 
@@ -447,7 +446,7 @@ void PeerTransport::reconnect_peer(const Peer& peer) {
   if (!is_address_in_use) rpc_client_.close_connection(peer.address);
 }
 
-void PeerTransport::handle_tick() {
+void PeerTransport::handle_tick(bool is_copying) {
   measured_position_.reset();
   // After a pause of this server, its peers have been waiting for longer than the ticks say.
   const MonotonicTime now = environment_.get_loop().get_monotonic_time();
@@ -486,7 +485,7 @@ void PeerTransport::handle_tick() {
   });
   update_clock_reference();
   compare_response_times(workers);
-  probe_slow_links(kProbesPerTick);
+  probe_links(kProbesPerTick, is_copying);
 }
 
 void PeerTransport::compare_response_times(const WorkerSample& workers) {
@@ -528,18 +527,28 @@ void PeerTransport::compare_response_times(const WorkerSample& workers) {
   }
 }
 
-void PeerTransport::probe_slow_links(size_t remaining_count) {
-  bool has_slow_link = false;
+void PeerTransport::probe_links(size_t remaining_count, bool probes_all_links) {
+  bool has_probed_link = false;
   for (auto& [server_id, peer] : peers_) {
-    if (!peer.is_up || !peer.shares_group) continue;
-    if (std::max(peer.timing.condition, get_own_condition()) == ServerCondition::kNormal) continue;
-    has_slow_link = true;
+    const bool is_slow =
+        std::max(peer.timing.condition, get_own_condition()) != ServerCondition::kNormal;
+    if (!peer.is_up || !peer.shares_group || !(is_slow || probes_all_links)) continue;
+    has_probed_link = true;
     open_frame(peer);
   }
-  if (!has_slow_link || remaining_count == 1) return;
+  if (!has_probed_link || remaining_count == 1) return;
   environment_.get_loop().start_timer(
       options_.failure_timeout / (kTicksPerFailureTimeout * kProbesPerTick),
-      [this, remaining_count] { probe_slow_links(remaining_count - 1); });
+      [=, this] { probe_links(remaining_count - 1, probes_all_links); });
+}
+
+Duration PeerTransport::get_own_round_trip() const {
+  std::vector<Duration> round_trips;
+  for (const auto& [server_id, peer] : peers_) {
+    if (peer.round_trip.mean != Duration()) round_trips.push_back(peer.round_trip.mean);
+  }
+  std::ranges::sort(round_trips);
+  return round_trips.empty() ? Duration() : round_trips[round_trips.size() / 4];
 }
 
 ServerCondition PeerTransport::get_condition(ServerId server_id) const {

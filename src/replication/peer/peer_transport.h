@@ -20,6 +20,8 @@ namespace nyala {
 /// The host's periodic work runs this many times per ReplicaHostOptions::failure_timeout. Timeouts
 /// count ticks, not time, so a server that was itself paused or starved suspects nobody.
 inline constexpr size_t kTicksPerFailureTimeout = 8;
+/// A link that is probed carries at least this many frames per tick.
+inline constexpr size_t kProbesPerTick = 8;
 
 /// What a server says about itself in every frame.
 struct ServerHealth {
@@ -74,8 +76,11 @@ class PeerTransport {
   /// Queues `message` for the next frame.
   void send_message(ServerId target, TabletId tablet_id, const RaftMessage& message);
   void send_frames();
-  /// Sends pings and detects silence.
-  void handle_tick();
+  /// Sends pings and detects silence. While `is_copying`, every link is probed.
+  void handle_tick(bool is_copying);
+  /// Returns the lower quartile of the links' mean round trips in the last tick, or zero. A queue
+  /// on this server's own link raises them all.
+  Duration get_own_round_trip() const;
 
   bool is_peer_up(ServerId server_id) const;
   /// False while the peer is congested or has not received enough of what was sent.
@@ -184,8 +189,9 @@ class PeerTransport {
   void update_clock_reference();
   void reconnect_peer(const Peer& peer);
   void compare_response_times(const WorkerSample& workers);
-  /// Pings the links of slow servers, which otherwise carry too few frames to show packet loss.
-  void probe_slow_links(size_t remaining_count);
+  /// Pings the links of slow servers, or all. They may carry too few frames to show packet loss or
+  /// a growing queue.
+  void probe_links(size_t remaining_count, bool probes_all_links);
 
   Environment& environment_;
   const ReplicaHostOptions& options_;
