@@ -51,8 +51,10 @@ writes / aggregates / point reads / distributed queries, with one seed.
 | Hung WAL | 5,539 ms, and 7 requests failed | 827 ms |
 | Blocked worker threads | Requests failed | 776 ms |
 
-On real processes, with 6 servers, 96 tablets, 30,000 upserts/s and 300 queries/s, at load averages of 30 to 80 on 32 cores, `nyala bench --fault busy-server` stalled
-writes for 3,036 and 3,359 ms before, and for 1,191 ms after. At a load average of 106, three runs found no healthy server slow. They noticed a stop of 50 ms per second, but not one of 5 ms in every 10,
+On real processes, with 6 servers, 96 tablets, 30,000 upserts/s and 300 queries/s, at load averages of 30 to 105 on 32 cores, `nyala bench --fault busy-server` stalled
+writes for 3,036 and 3,359 ms before, and for 1,191 and 616 ms after. Query p99 from 5 s on was 2.1 times the normal one in the first of those two, probably because each gateway session asked the former
+leader once. In the second, sessions asked another replica first, and it was 1.01 times. With `stutter` it was 1.03 times, and that of writes 1.17.
+At a load average of 106, three runs found no healthy server slow. They noticed a stop of 50 ms per second, but not one of 5 ms in every 10,
 which the machine's noise exceeded.
 
 ## Wrong guesses
@@ -70,5 +72,6 @@ which the machine's noise exceeded.
 ## Limits
 
 - In the simulator the probe's task is as slow as a scan's. On a real machine, a CPU quota that only the full load reaches is invisible to an idle server, which then relapses at doubling intervals.
+- False verdicts were not counted on an idle machine, on `wide` or on separate machines. Delay, packet loss and slow disks were measured only in the simulator.
 - A lower CPU frequency looks like the server's own work.
 - A server whose scans wait for its disk while its peers have none can count as slow.

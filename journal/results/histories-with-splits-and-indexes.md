@@ -29,7 +29,7 @@ Loop disks discard unsynced writes at a reboot. Packet loss and slewed wall cloc
 | 60622 | a6fc9195 | 5 | Several loop disks; splits at 8 MiB | 33 | 54,077 | [One client hung](../bugs/open/error-at-sync-breaks-psycopg-pipeline.md) |
 | 60623 | a6fc9195 | 7 | | 34 | 51,650 | 0 |
 
-In seed 60623, a client's reads stalled for up to 32 s when a server was wiped 10 s after a reboot of all servers. The cause was not found.
+In seed 60623, a client's reads stalled for up to 32 s when a server was wiped 10 s after a reboot of all servers. The cause was not found. In the simulator, that schedule without a split delayed no request by over 90 ms, whichever of 7 servers was wiped.
 
 The control, `nyala trust-disk` on a restored image, at first lost nothing. With 8 s more before the last server returned, the checker reported the lost writes.
 

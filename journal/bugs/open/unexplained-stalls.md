@@ -31,6 +31,6 @@ The point reads' 10 s need no cause of their own: the load is open loop, and all
 
 One server without CPU time stalls writes for 2 to 6 s, with or without admission. It keeps its leaderships until it [finds itself slow](../../design/slow-servers.md), which takes
 at least 2.3 s of its own ticks. That could explain the stall at a load average of 107, but was not shown for it.
-[The new detector](../../design/server-conditions.md) has cut that stall to about 1.2 s.
+[The new detector](../../design/server-conditions.md) has cut that stall to between 0.6 and 1.2 s.
 
 **Test.** `tests/known_bugs/test_unexplained_stalls.py` has that write stall. Nothing reproduces the ceiling reliably.
