@@ -71,6 +71,10 @@ The last run is probably the effect of 07fb0560, after which a local cluster pla
 - **Snapshots arrive almost in order.** The first feed followed each scan backward and forward. A gateway fetches timestamps on four threads, and under load the views applied 4.5 times the written rows,
   which the feed read under its mutex.
 - **A rowset has no changes at its creation.** That holds for the outputs of a merge, but a tail is created by an insert. The storage model test and the simulator both found it, and the benchmark's checks did not.
+- **The client's work per tablet matters.** With 3,000 tablets it is 0.14 ms per query, 4.5% of the gateway's time with six servers.
+
+**Not kept: sending scans in bursts.** The gateway held its scans until the next multiple of 8 or 10 ms, so that a server would run several per wake-up. In three pairs on the slice of `wide` at 600 queries/s,
+the scan threads used 0.80, 0.90 and 1.04 cores against 1.16, 1.47 and 1.01. But the cheaper cluster of each pair also read fewer rows, and the context switches did not fall. It needs an idle machine.
 
 ## What remains
 
