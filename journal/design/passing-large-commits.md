@@ -18,6 +18,7 @@ Wrong guesses:
 - Tasks of 4,096 rows made a commit crawl on an executor whose tasks wait long. They now have 32,768 rows while the tablet has no other writer.
 - The leader first answered the reservation at once, because it looked at a summary that lacked the reservation's own entry. The simulator did not show that, since a dry run takes no time there.
   The tests that wait for a blocked tablet passed when they should have failed.
+- A prepare with DDL inherited the interval too. A commit under the older catalog could then vote beside it and take effect after it. A review found that.
 
 ## What remains
 

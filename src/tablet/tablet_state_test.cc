@@ -513,6 +513,29 @@ TEST_F(TabletTransactionTest, repeats_an_early_dry_run_after_a_write_to_its_keys
   EXPECT_EQ(vote.transaction->rejection.value().outcome, RowOutcome::kUpdated);
 }
 
+TEST_F(TabletTransactionTest, a_prepare_with_ddl_locks_the_keys_outside_its_reserved_interval) {
+  StagedSummary summary;
+  summary.add_groups(encode_checked_group(1).get_view());
+  ReadWriteSet keys;
+  keys.add_all_keys(/*is_checked=*/true, summary.keys);
+  apply_step(kStage, kFirstId, now_, {.operations = encode_checked_group(1)});
+  TransactionHeader header{.step = kAbort,
+                           .id = kFirstId,
+                           .attempt_time = now_,
+                           .timestamp = now_,
+                           .first_sequence = 1,
+                           .keeps_staged_chunks = true};
+  header.is_decided_in_catalog = header.locks_all_keys = true;
+  check_ok(apply_command(
+      TransactionCommand{header, {.operations = SharedBytes(keys.encode_read_write_set())}}));
+  header.step = kPrepare;
+  ++header.id.sequence;
+  const CommandReply vote = check_ok(
+      apply_command(TransactionCommand{header, {.schema_version = 1, .staged_chunk_count = 1}}));
+  ASSERT_EQ(vote.transaction->state, kPrepared);
+  EXPECT_EQ(prepare_increment(kSecondId, now_, 2).state, kAborted);
+}
+
 TEST_F(TabletTransactionTest, keeps_the_record_of_a_late_prepare_between_its_slices) {
   // Only these chunks keep the record, and the prepare discards them for its other first_sequence.
   const Timestamp attempt_time = now_;

@@ -299,7 +299,7 @@ std::optional<Work> TransactionTable::make_work(const Step& step) {
     return std::nullopt;
   }
   if (const auto reserved = queue_.get_reservations().find(step.get_coordinator_id());
-      reserved != queue_.get_reservations().end() &&
+      reserved != queue_.get_reservations().end() && !work.locks_all_keys &&
       reserved->second.id.sequence >= step.header.first_sequence &&
       work.body.staged_chunk_count != 0 && reserved->second.get_read_write_set().has_interval()) {
     work.reserved_keys = reserved->second.reserved_keys;
