@@ -80,6 +80,7 @@ the scan threads used 0.80, 0.90 and 1.04 cores against 1.16, 1.47 and 1.01. But
 
 | Target | Bottleneck | Next step |
 |---|---|---|
+| 4,000 queries/s in `dense` | Unknown. No idle machine has run it since b55cc6a7 restored the plan of `depot_join`. On one thread, the scans of a query take 0.09 ms per server | Measure it, also with `--scatter-active` and `--no-scan-cache` |
 | The p99 of `status_board` | It equals that of a write batch, in both profiles. A snapshot is above every write in flight, and so waits for their syncs: 5 ms at the median and 30 at the p99 in `wide`. Without writes its p50 is 4.7 ms | Let voters keep a second clock, to which a writer raises its commit timestamp before it acknowledges, and read at that. Every kind of acknowledgement must then do so. Not built |
 | 1,000 queries/s in `wide` | The machine is full at about 450. A scan takes 0.45 ms there, writes and the event loops take 14 cores, and the gateway takes 10 ms per query | The same scans take 0.06 ms on one thread. Sixty processes probably run each path with cold caches, so profile-guided code layout is the next general step |
 | | `customer_open` is about 30% of the scan time, and the only query that still has a snapshot, a directory and a cursor per tablet | An index |
