@@ -57,6 +57,9 @@ leader once. In the second, sessions asked another replica first, and it was 1.0
 At a load average of 106, three runs found no healthy server slow. They noticed a stop of 50 ms per second, but not one of 5 ms in every 10,
 which the machine's noise exceeded.
 
+The longest query took 107 ms with `kill` on 20 servers, and 870 and 1,061 ms with `pause`. That last run, at a load average of 128, also had two unexplained stalls of 0.5 and 1 s,
+late in the pause. Writes to tablets without a replica on that server stalled too.
+
 ## Wrong guesses
 
 - The second slowest link *of each tick* stood for the server. Packet loss hits the links at different times, so it went unnoticed. Each link now has its own history.
