@@ -156,12 +156,12 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Heavy packet loss restarts a large commit without end (open)](bugs/open/packet-loss-restarts-large-commit.md)
 - [PostgreSQL 18.6 crashes on some queries without tables (open)](bugs/open/postgresql-crashes-on-constant-grouping-sets.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
+- [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
 - [An autocommit `setval` gives 40001 beside `ALTER TABLE` (open)](bugs/open/setval-conflicts-with-alter-table.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)
 - [A write with a short timeout fails across a broken link and a truncation (open)](bugs/open/write-times-out-across-broken-link-and-truncate.md)
-- [A write with a short timeout fails across a truncation and splits (open)](bugs/open/write-times-out-across-truncate-and-splits.md)
 - [A write with a short timeout fails while its tablet moves across a broken link (open)](bugs/open/write-times-out-during-moves.md)
 - [A native write failed after its range was replaced (narrowed)](bugs/open/write-to-replaced-range-fails.md)
 

@@ -1,6 +1,7 @@
 # A write with a short timeout fails across a broken link and a truncation (open)
 
 **Found by.** The simulator, in seed 104030295 at 9069ced and 3a58844. Seed 7370095 at 0e8ab67b has the same symptom, with a broken link to a master.
+In seed 370103369 at fdebf22f, which was not traced, a commit timed out across a broken link and a split.
 
 **Symptom.** A producer's write timed out 1 s into a `TRUNCATE`, with "no replica of tablet". Its client could not reach one server, and each message
 and disk operation took up to 20 ms. No other fault ran.

@@ -395,7 +395,23 @@ void WritePipeline::abandon_blocked_submission(Submission& submission, const Err
   release_submissions(*submission.session);
 }
 
+bool WritePipeline::can_skip_tablet(const PendingWrite& write) const {
+  const RemoteTablet& tablet = *write.tablet;
+  const SessionState& session = *write.submission->session;
+  return !tablet.successors.empty() && !session.is_binding &&
+         !session.queues.contains(tablet.tablet_chain_id) &&
+         (tablet.is_split() ||
+          (!write.is_ambiguous && !lacks_truncating_ddl(*write.submission, *tablet.table->routes)));
+}
+
 void WritePipeline::enqueue_write(PendingWrite& write, MonotonicTime now) {
+  for (; can_skip_tablet(write); write.tablet = write.tablet->successors.front().get()) {
+    if (write.tablet->successors.size() == 1) continue;
+    divide_write(write);
+    write.state = WriteState::kFinished;
+    --write.submission->unfinished_write_count;
+    return;
+  }
   if (write.tablet->is_deleted) write.submission->session->checked_division_count.reset();
   WriteQueue& queue = write.submission->session->queues[write.tablet->tablet_chain_id];
   write.previous = std::exchange(queue.last, &write);

@@ -138,6 +138,9 @@ class WritePipeline {
   void finish_binding(OperationId id, const WriteResult& result);
   void release_submissions(SessionState& session);
   void abandon_blocked_submission(Submission& submission, const Error& cause);
+  /// True if the successors of its tablet can take `write`, which is in no queue, without an answer
+  /// of that tablet and without overtaking an earlier write.
+  bool can_skip_tablet(const PendingWrite& write) const;
   void enqueue_write(PendingWrite& write, MonotonicTime now);
   void dispatch_write(PendingWrite& write, WriteQueue& queue, MonotonicTime now);
   /// Dispatches the RemovedWrites::waiting of the write's table once the masters have answered.

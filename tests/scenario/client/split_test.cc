@@ -124,6 +124,26 @@ TEST_P(SplitRetentionTest, pipelined_writes_keep_their_order) {
   EXPECT_EQ(read_counts(), make_counts(0, 20, std::ssize(commit_times)));
 }
 
+TEST_P(SplitRetentionTest, held_submissions_are_not_sent_to_a_tablet_that_is_known_to_be_split) {
+  constexpr int64_t kSubmissionCount = 50;
+  start_split_cluster();
+  session_ = client_->create_session(kProducerId);
+  increment_rows(0, kKeyCount);
+  split_table(8);
+  get_simulation().run_for(2s);
+  get_simulation().set_send_delay("client", 20ms, 1);
+  const MonotonicTime start_time = get_time();
+  const WriteBatch batch = make_increments(0, kKeyCount);
+  for (int64_t index = 0; index < kSubmissionCount; ++index) {
+    check_ok(session_->submit_write(table_, {&batch, 1}, {},
+                                    [](const WriteResult& result) { EXPECT_FALSE(result.error); }));
+  }
+  wait_until([&] { return session_->get_unfinished_count() == 0; });
+  // In virtual time, one round trip for each submission would take a second.
+  EXPECT_LT(get_time() - start_time, 500ms);
+  EXPECT_EQ(read_counts(), make_counts(0, kKeyCount, 1 + kSubmissionCount));
+}
+
 TEST_P(SplitRetentionTest, a_retry_gets_the_outcomes_of_its_first_attempt) {
   client_options_.default_timeout = 100s;
   start_split_cluster();
