@@ -12,7 +12,7 @@
 namespace nyala {
 namespace {
 
-constexpr uint64_t kTableFormatVersion = 7;
+constexpr uint64_t kTableFormatVersion = 8;
 
 Result<void> validate_partitioning(const Table& table) {
   const PartitionSchema& partitioning = table.partition_schema;
@@ -178,6 +178,7 @@ std::string encode_table(const Table& table) {
   writer.write_fixed(table.catalog_commit_time.value);
   writer.write_fixed(table.cluster_id.value);
   writer.write_fixed(table.name_reuse_time.value);
+  writer.write_varint(table.is_small);
   return encoded;
 }
 
@@ -205,6 +206,7 @@ Result<TableHandle> decode_table(std::string_view encoded) {
   table.catalog_commit_time = {reader.read_fixed<uint64_t>()};
   table.cluster_id = {reader.read_fixed<uint64_t>()};
   table.name_reuse_time = {reader.read_fixed<uint64_t>()};
+  table.is_small = reader.read_varint() != 0;
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kCorruption, "decode_table: malformed input: size={}",
                       encoded.size());
@@ -231,7 +233,8 @@ Result<TableHandle> convert_cluster_table(const pb::GetTableResponse& response,
               .sql_rules = convert_sql_rules(definition.sql_rules()),
               .catalog_commit_time = {definition.catalog_commit_timestamp()},
               .cluster_id = cluster_id,
-              .name_reuse_time = {response.name_reuse_timestamp()}};
+              .name_reuse_time = {response.name_reuse_timestamp()},
+              .is_small = definition.is_small()};
   ASSIGN_OR_RETURN(table.schema, decode_schema(definition.schema()));
   table.tablets.reserve(response.tablets_size());
   for (const pb::TabletLocation& location : response.tablets()) {

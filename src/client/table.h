@@ -47,6 +47,8 @@ struct Table {
   /// Before this timestamp, the name of the table or of a column may have denoted another one. A
   /// scan through this handle rejects such a snapshot with kSnapshotTooOld.
   Timestamp name_reuse_time;
+  /// It has few tablets, until the masters learn of many rows or of a bulk load.
+  bool is_small = false;
 };
 
 /// Immutable, so any number of clients and threads may share it. A client needs no master to read

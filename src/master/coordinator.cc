@@ -37,7 +37,7 @@ bool has_changes(const pb::CatalogEntry::UpdateCluster& update) {
          update.has_preceding_timestamp_tablet_id() || update.has_timestamp_placement() ||
          !update.planned_split_ids().empty() || !update.completed_split_ids().empty() ||
          !update.cancelled_split_ids().empty() || !update.adopted_splits().empty() ||
-         !update.retired_skipped_ids().empty();
+         !update.retired_skipped_ids().empty() || !update.expansions().empty();
 }
 
 pb::DiskStateReport make_position(ServerId server_id, uint64_t wal_position) {

@@ -35,6 +35,11 @@ struct MasterOptions {
   uint64_t max_tablet_bytes = uint64_t{4} << 30;
   /// From this size on, so is a tablet of a table that has fewer than the default for the cluster.
   uint64_t min_split_bytes = 32 << 20;
+  /// Once this many tables have the default tablet count and few rows, further ones start small.
+  /// The first ones thus never wait for splits: see journal/design/small-tables.md.
+  size_t max_oversplit_table_count = 16;
+  /// A small table is expanded once a tablet has this many rows, or the size of that many.
+  uint64_t min_large_row_count = 1 << 17;
   /// How long a split tablet redirects clients, and answers the retries of its last transactions.
   Duration split_tablet_retention = std::chrono::minutes(2);
   /// Makes this master the only voter, and gives up the catalog changes that it has missed. It

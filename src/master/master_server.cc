@@ -13,6 +13,7 @@
 #include "master/membership/master_disk_check.h"
 #include "master/membership/master_group.h"
 #include "master/membership/server_service.h"
+#include "master/split/expansion_service.h"
 #include "server/identity/trust_disk.h"
 
 namespace nyala {
@@ -99,6 +100,7 @@ class MasterServer final : public Server {
     Services(ServerCore& core, CatalogReplica& replica, Coordinator& coordinator)
         : fence_logger(core, replica, coordinator),
           gate(core, replica, fence_logger),
+          expansion_service(gate, replica, coordinator),
           master_group(core, gate, replica),
           consumer_service(gate, replica),
           producer_service(gate, replica, coordinator),
@@ -107,6 +109,7 @@ class MasterServer final : public Server {
 
     FenceLogger fence_logger;
     LeaderGate gate;
+    ExpansionService expansion_service;
     MasterGroup master_group;
     ConsumerService consumer_service;
     ProducerService producer_service;

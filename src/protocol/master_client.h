@@ -64,6 +64,10 @@ inline constexpr ProtobufMethod<pb::SaveRemovedProducersRequest, pb::SaveRemoved
     kSaveRemovedProducersMethod{{230}, PeerRole::kServer};
 inline constexpr ProtobufMethod<pb::GetRemovedProducerRequest, pb::GetRemovedProducerResponse>
     kGetRemovedProducerMethod{{231}, PeerRole::kReadOnly};
+inline constexpr ProtobufMethod<pb::ExpandTablesRequest, pb::ExpandTablesResponse>
+    kExpandTablesMethod{{235}, PeerRole::kReadWrite};
+/// The longest that a bulk load waits for kExpandTablesMethod.
+inline constexpr Duration kMaxExpansionWait = std::chrono::seconds(5);
 /// A one-way pb::ExecuteCommandsRequest, served by tablet servers.
 inline constexpr RpcMethod kExecuteCommandsMethod{250};
 

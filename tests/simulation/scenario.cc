@@ -131,6 +131,10 @@ void draw_splits(Random& random, Scenario& scenario) {
   if (random.draw_bool(0.4)) return;
   scenario.max_tablet_count = draw_element<uint32_t>(random, {4, 8, 12});
   scenario.master.split_tablet_retention = draw_element<Duration>(random, {0s, 2s, 2min, 2min});
+  if (random.draw_bool(0.75)) return;
+  scenario.max_tablet_count = scenario.bucket_count = 0;
+  scenario.master.max_oversplit_table_count = 0;
+  scenario.master.min_large_row_count = draw_element<uint64_t>(random, {2, 20, 1000});
 }
 
 void draw_disks(Random& random, Scenario& scenario) {

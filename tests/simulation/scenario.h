@@ -80,6 +80,7 @@ struct Scenario {
   std::vector<std::string> replica_directories;
 
   uint32_t replication_factor = 3;
+  /// With 0, the table and the ledgers start small and are expanded during the run.
   uint32_t bucket_count = 1;
   /// If not 0, the table starts with one of these ranges and gains the others during the run.
   uint32_t range_count = 0;

@@ -307,6 +307,7 @@ class Simulator {
     if (!ledger.is_enabled) return {};
     for (CreateTable& definition : ledger.make_definitions()) {
       definition.replication_factor = scenario_.replication_factor;
+      if (scenario_.bucket_count == 0) definition.partition_schema.bucket_count = 0;
       ASSIGN_OR_RETURN(ledger.tables.emplace_back(),
                        run_operation<TableHandle>("the creation of a ledger", [&](auto on_result) {
                          process_->client.create_table(definition, on_result);
@@ -430,7 +431,7 @@ class Simulator {
   /// A split waits for the staged chunks of an abandoned transaction to expire. A new leader
   /// starts their timeout again.
   Result<void> wait_for_splits() {
-    if (scenario_.max_tablet_count == 0) return {};
+    if (scenario_.max_tablet_count == 0 && scenario_.bucket_count != 0) return {};
     const MonotonicTime deadline = simulation_.get_time() + 4 * kStagingTimeout;
     for (Result<void> result = check_splits(); !result; result = check_splits()) {
       if (simulation_.get_time() > deadline)

@@ -87,6 +87,7 @@ using RoutesHandle = std::shared_ptr<const TableRoutes>;
 
 struct RemoteTable {
   const Schema& get_schema() const { return routes->table->schema; }
+  bool needs_expansion() const { return routes->table->is_small && !has_requested_expansion; }
 
   /// The newest known version.
   RoutesHandle routes;
@@ -95,6 +96,10 @@ struct RemoteTable {
   bool has_split_tablet = false;
   bool is_refreshing = false;
   std::optional<MonotonicTime> last_refresh_time;
+  bool has_requested_expansion = false;
+  /// These two are for Router::record_written_bytes.
+  size_t written_bytes = 0;
+  MonotonicTime write_interval_end_time;
 };
 
 /// Tablets, with the routes that keep them alive.
@@ -129,6 +134,11 @@ class Router {
   /// Fetches `tables`, which must not be empty, in parallel. The result is one of their errors.
   /// A dropped table is no error, and is marked is_dropped.
   void fetch_tables(std::span<const TableHandle> tables, Duration timeout, Callback<void> on_done);
+  /// Has the masters split the small ones of the resolved `tables`, and runs `on_done` with the new
+  /// routes or after about `timeout`. Returns false, without running it, if no table needs that.
+  bool expand_tables(std::vector<TableHandle> tables, Duration timeout, Task on_done);
+  /// Expands a small table in the background once this client writes much to it.
+  void record_written_bytes(RemoteTable& table, size_t size_bytes);
   /// Adds the timestamp voters that the masters name to the server pool, in the background.
   void discover_servers();
   /// Fetches the table in the background, unless that was done within `min_interval`.

@@ -158,7 +158,7 @@ OperationId TransactionCoordinator::start_call(Callback<CommitResult> on_result,
   context_.scheduler.get_loop().defer_task(call_->lifetime.guard_callback([this, error] {
     if (phase_ != Phase::kUndecided) return;
     if (error) return fail_call(std::unexpected(*error));
-    renew_staged_chunks([this] { read_clock([this] { stage_chunks(); }); });
+    renew_staged_chunks([this] { expand_tables(); });
   }));
   return call_->operation_id;
 }
@@ -275,6 +275,22 @@ void TransactionCoordinator::renew_staged_chunks(Task on_done) {
       buffer_.make_tablet_set(),
       {.header = make_header(TransactionStep::kPing), .retry_timeout = kStagingRenewalInterval},
       [on_done = std::move(on_done)](const Result<void>&) mutable { on_done(); });
+}
+
+void TransactionCoordinator::expand_tables() {
+  const auto on_expanded = [this] {
+    if (phase_ != Phase::kUndecided) return;
+    buffer_.divide_tablets();
+    read_clock([this] { stage_chunks(); });
+  };
+  // A tablet with staged chunks cannot be split.
+  const bool stages_chunks = !call_->is_commit || buffer_.has_chunks_to_stage();
+  if (!stages_chunks || !context_.router.expand_tables(
+                            buffer_.list_tables(),
+                            (deadline_timer_.get_deadline() - context_.scheduler.get_time()) / 4,
+                            call_->lifetime.guard_callback(on_expanded))) {
+    read_clock([this] { stage_chunks(); });
+  }
 }
 
 void TransactionCoordinator::read_clock(Task on_done) {

@@ -87,6 +87,8 @@ class TransactionCoordinator final : public Transaction {
   void send_step(TabletSet tablets, StepOptions options, Callback<void> on_done);
   /// Sets attempt_time_, from a server's clock, and then runs `on_done`.
   void read_clock(Task on_done);
+  /// Has small tables split if the call will stage chunks, and continues with stage_chunks.
+  void expand_tables();
   void stage_chunks();
   /// False if one kExecute step commits. Nothing can abort that, so it must be short.
   bool needs_votes();

@@ -270,6 +270,10 @@ Result<OperationId> WritePipeline::submit_write(const std::shared_ptr<SessionSta
   if (!prepared_batches.empty()) batches = prepared_batches;
   RETURN_IF_ERROR(encoder_.encode_batches(batches, context_.options.max_tablet_write_bytes,
                                           *submission, session->is_restartable));
+  if (newest.is_small && !submission->writes.empty()) {
+    context_.router.record_written_bytes(*submission->writes[0].tablet->table,
+                                         submission->operations.get_size());
+  }
 
   add_submission(session, submission, std::move(on_result));
   submission->timeout_timer.start_timer(

@@ -247,6 +247,7 @@ class Restoration {
       *creation.mutable_partition_schema() = definition.partition_schema();
       creation.set_min_tablet_count(definition.min_tablet_count());
       creation.set_has_default_tablet_count(definition.has_default_tablet_count());
+      creation.set_is_small(definition.is_small());
       *creation.mutable_ranges() = table.source.ranges();
       creation.set_history_window_ms(definition.history_window_ms());
       creation.set_replication_factor(options_.replication_factor);
@@ -273,7 +274,7 @@ class Restoration {
     ASSIGN_OR_RETURN(const FileConverter converter,
                      FileConverter::create_converter(restored.file, *table, {.is_restore = true}));
     ASSIGN_OR_RETURN(const uint64_t row_count,
-                     load_file(client_.get_options(), table, restored.file, converter, observer_));
+                     load_file(client_, table, restored.file, converter, observer_));
     if (row_count == restored.source.row_count()) return {};
     return make_error(ErrorCode::kCorruption, "{} has {} rows; expected {}", restored.file.path,
                       row_count, restored.source.row_count());

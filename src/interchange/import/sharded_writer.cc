@@ -19,9 +19,17 @@ constexpr size_t kCpusPerShard = 2;
 constexpr size_t kMaxQueuedBatchCount = 8;
 constexpr auto kInterruptInterval = std::chrono::milliseconds(20);
 
-size_t choose_shard_count(const Table& table) {
+/// No tablet has keys of two subbuckets with the returned depth.
+uint32_t find_min_depth(const Table& table) {
+  uint32_t depth = Subbucket::kMaxDepth;
+  for (const TabletRoute& route : table.tablets)
+    depth = std::min(depth, route.partition.subbucket.get_depth());
+  return depth;
+}
+
+size_t choose_shard_count(size_t subbucket_count) {
   return std::clamp<size_t>(get_available_cpu_count() / kCpusPerShard, 1,
-                            std::min<size_t>(kMaxShardCount, table.partition_schema.bucket_count));
+                            std::min(kMaxShardCount, subbucket_count));
 }
 
 std::string make_session_name(const std::string& source_path) {
@@ -50,9 +58,11 @@ Result<void> check_outcomes(const WriteResult& result) {
 ShardedWriter::ShardedWriter(const ConnectOptions& options, TableHandle table,
                              const std::string& source_path)
     : table_(std::move(table)),
+      subbucket_depth_(find_min_depth(*table_)),
       session_name_(make_session_name(source_path)),
       is_interrupted_(options.is_interrupted),
-      queues_(choose_shard_count(*table_)) {
+      queues_(
+          choose_shard_count(size_t{table_->partition_schema.bucket_count} << subbucket_depth_)) {
   ConnectOptions shard_options = options;
   shard_options.client.max_buffered_write_bytes /= queues_.size();
   shard_options.client.trusts_sql_values = true;  // FileConverter has normalized them.
@@ -80,9 +90,10 @@ std::vector<ShardedWriter::Submission> ShardedWriter::split_batches(
     for (uint32_t row = 0; row < batch.rows.row_count; ++row) {
       key.clear();
       append_row_key(key, batch.rows, key_types.size(), row);
-      const uint32_t bucket =
-          get_partition_key(table_->partition_schema, key_types, key).hash.bucket;
-      rows_by_shard[bucket % queues_.size()].push_back(row);
+      const HashPosition hash = get_partition_key(table_->partition_schema, key_types, key).hash;
+      const uint64_t subbucket_index =
+          (uint64_t{hash.bucket} << 32 | hash.offset) >> (32 - subbucket_depth_);
+      rows_by_shard[subbucket_index % queues_.size()].push_back(row);
     }
     for (auto&& [submission, rows] : std::views::zip(submissions, rows_by_shard)) {
       if (rows.empty()) continue;

@@ -43,6 +43,8 @@ class ShardedWriter {
   bool has_failed();
 
   const TableHandle table_;
+  /// Each subbucket of this depth belongs to one shard.
+  const uint32_t subbucket_depth_;
   /// The shards can share it, because they share no tablet.
   const std::string session_name_;
   const std::function<bool()> is_interrupted_;

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "client/master_call.h"
 #include "client/write/sql_values.h"
 #include "common/data/hidden_key.h"
 #include "interchange/import/duplicate_keys.h"
@@ -17,6 +18,9 @@ namespace {
 
 /// Each this many rows add a second to the timeout of an atomic import's commit.
 constexpr uint64_t kCommitRowsPerSecond = 50'000;
+
+/// A small table is expanded before a file of this size is loaded into it.
+constexpr uint64_t kBulkLoadFileBytes = 1 << 20;
 
 struct InputSize {
   uint64_t row_count = 0;
@@ -182,12 +186,25 @@ Result<void> load_atomically(BlockingClient& client, const ImportPlan& plan,
                     result.rejected_row->outcome);
 }
 
+/// Returns the routes with which to load `file`. The load also works without an expansion.
+TableHandle expand_table(BlockingClient& client, const TableHandle& table, const InputFile& file) {
+  std::error_code error;
+  if (!table->is_small || std::filesystem::file_size(file.path, error) < kBulkLoadFileBytes ||
+      error)
+    return table;
+  pb::ExpandTablesRequest request;
+  request.add_table_ids(table->id.value);
+  request.set_wait_ms(kMaxExpansionWait / std::chrono::milliseconds(1));
+  return call_master(client, kExpandTablesMethod, request, 2 * kMaxExpansionWait)
+      .and_then([&](const pb::ExpandTablesResponse&) { return client.open_table(table->id); })
+      .value_or(table);
+}
+
 }  // namespace
 
-Result<uint64_t> load_file(const ConnectOptions& options, const TableHandle& table,
-                           const InputFile& file, const FileConverter& converter,
-                           const ProgressObserver& observer) {
-  ShardedWriter writer(options, table, file.path);
+Result<uint64_t> load_file(BlockingClient& client, const TableHandle& table, const InputFile& file,
+                           const FileConverter& converter, const ProgressObserver& observer) {
+  ShardedWriter writer(client.get_options(), expand_table(client, table, file), file.path);
   uint64_t row_count = 0;
   using Block = std::pair<int64_t, std::vector<ShardedWriter::Submission>>;
   const auto split_rows = [&](const InputBatch& batch) -> Result<Block> {
@@ -230,8 +247,8 @@ Result<ImportSummary> import_files(BlockingClient& client, const ImportOptions& 
                           : "Nothing was imported.");
   }
   for (size_t index = 0; index < plan->files.size(); ++index) {
-    const Result<uint64_t> row_count = load_file(
-        client.get_options(), plan->table, plan->files[index], plan->converters[index], observer);
+    const Result<uint64_t> row_count =
+        load_file(client, plan->table, plan->files[index], plan->converters[index], observer);
     if (!row_count) {
       return make_error(row_count.error().code, "{}\nSome rows may have been imported. {}",
                         row_count.error().message, retry_advice);

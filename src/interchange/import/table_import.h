@@ -46,8 +46,7 @@ Result<ImportSummary> import_files(BlockingClient& client, const ImportOptions& 
 
 /// Upserts the rows of `file`, those of one key in order, and returns their count once all are
 /// acknowledged.
-Result<uint64_t> load_file(const ConnectOptions& options, const TableHandle& table,
-                           const InputFile& file, const FileConverter& converter,
-                           const ProgressObserver& observer);
+Result<uint64_t> load_file(BlockingClient& client, const TableHandle& table, const InputFile& file,
+                           const FileConverter& converter, const ProgressObserver& observer);
 
 }  // namespace nyala

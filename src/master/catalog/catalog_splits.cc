@@ -20,6 +20,12 @@ void Catalog::update_splits(const pb::CatalogEntry::UpdateCluster& entry) {
     const auto tablet = tablets_.find({tablet_id});
     return tablet == tablets_.end() || tablet->second.is_dropped() ? nullptr : &tablet->second;
   };
+  for (const pb::CatalogEntry::ExpandTable& expansion : entry.expansions()) {
+    const auto table = tables_.find({expansion.table_id()});
+    if (table == tables_.end() || !table->second.definition().is_small()) continue;
+    table->second.mutable_definition()->clear_is_small();
+    table->second.mutable_definition()->set_min_tablet_count(expansion.tablet_count());
+  }
   for (const uint64_t tablet_id : entry.retired_skipped_ids()) skipped_ids_.remove_id(tablet_id);
   for (const pb::CatalogEntry::AdoptSplit& adoption : entry.adopted_splits()) {
     if (pb::TabletRecord* parent = find_listed_tablet(adoption.parent_id()))

@@ -90,6 +90,7 @@ Result<void> set_tablet_count(pb::TableRecord& table, uint32_t tablet_count) {
   RETURN_IF_ERROR(check_tablet_count(size_t{tablet_count} * std::max(table.ranges_size(), 1)));
   definition.set_min_tablet_count(tablet_count);
   definition.clear_has_default_tablet_count();
+  definition.clear_is_small();
   return {};
 }
 
@@ -267,6 +268,7 @@ Result<pb::TableRecord> make_table_record(const std::string& name, const pb::Cre
   RETURN_IF_ERROR(set_replication_factor(definition, request.replication_factor()));
   definition.set_max_column_id(request.max_column_id());
   definition.set_has_default_tablet_count(request.has_default_tablet_count());
+  definition.set_is_small(request.is_small());
   RETURN_IF_ERROR(check_tablet_count(request.min_tablet_count()));
   definition.set_min_tablet_count(request.min_tablet_count());
   for (const ColumnSchema& column : schema.columns) {
@@ -311,6 +313,8 @@ pb::TableRecord make_staged_record(const pb::TableRecord& table, uint64_t& next_
   pb::TableDefinition& definition = *staged.mutable_definition();
   definition.set_table_id(next_id++);
   definition.set_is_staged(true);
+  // Staged tablets are not split.
+  definition.clear_is_small();
   for (pb::RangeRecord& range : *staged.mutable_ranges()) {
     allocate_tablet_ids(range, next_id);
   }

@@ -7,7 +7,7 @@
 #include "master/console/cluster_report.h"
 #include "master/membership/server_memory.h"
 #include "master/placement/placement.h"
-#include "master/split/split_planner.h"
+#include "master/split/tablet_counts.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
 
@@ -109,7 +109,9 @@ void choose_range_tablet_count(const Catalog& catalog, Coordinator& coordinator,
   change.clear_range_tablet_count();
   if (!change.has_add_range()) return;
   const auto table = catalog.find_table({change.table_id()}, change.table_name());
-  if (!table || !(*table)->definition().has_default_tablet_count()) return;
+  if (!table) return;
+  const pb::TableDefinition& definition = (*table)->definition();
+  if (!definition.has_default_tablet_count() || definition.is_small()) return;
   ClusterLoad load(catalog, coordinator.get_view(), coordinator.get_options(),
                    ClusterLoad::Scope::kServers);
   change.set_range_tablet_count(choose_default_tablet_count(load, /*has_range_column=*/true));
@@ -238,6 +240,7 @@ void TableService::try_change(const pb::ChangeCatalogRequest& request,
   change_tables.set_starts_tables_at_commit(true);
   *change_tables.mutable_request() = request;
   bool follows_rename = false;
+  size_t default_table_count = 0;
   for (pb::TableChange& change : *change_tables.mutable_request()->mutable_changes()) {
     if (const auto checked = check_range_space(replica_.get_catalog(), coordinator_, change);
         !checked) {
@@ -248,7 +251,12 @@ void TableService::try_change(const pb::ChangeCatalogRequest& request,
     }
     choose_range_tablet_count(replica_.get_catalog(), coordinator_, change);
     if (!change.has_create_table()) continue;
-    if (const Result<void> filled = fill_defaults(*change.mutable_create_table()); !filled) {
+    const bool is_staged =
+        !request.staged_change_indexes().empty() || change.staged_table_id() != 0;
+    const bool starts_small =
+        !is_staged && change.create_table().partition_schema().bucket_count() == 0 &&
+        should_start_small(replica_.get_catalog(), coordinator_.get_view(), default_table_count++);
+    if (const auto filled = fill_defaults(*change.mutable_create_table(), starts_small); !filled) {
       return reply(std::unexpected(filled.error()));
     }
     // A transaction with a commit timestamp starts its tables exactly there.
@@ -315,7 +323,7 @@ void TableService::resolve_transaction(const pb::ResolveTransactionRequest& requ
   });
 }
 
-Result<void> TableService::fill_defaults(pb::CreateTable& request) {
+Result<void> TableService::fill_defaults(pb::CreateTable& request, bool starts_small) {
   const MasterOptions& options = coordinator_.get_options();
   ClusterLoad load(replica_.get_catalog(), coordinator_.get_view(), options,
                    ClusterLoad::Scope::kServers);
@@ -329,8 +337,11 @@ Result<void> TableService::fill_defaults(pb::CreateTable& request) {
   pb::PartitionSchema& partition_schema = *request.mutable_partition_schema();
   if (partition_schema.bucket_count() == 0) {
     request.set_has_default_tablet_count(true);
-    partition_schema.set_bucket_count(
-        choose_default_tablet_count(load, partition_schema.has_range_key_index()));
+    request.set_is_small(starts_small);
+    const bool has_range_column = partition_schema.has_range_key_index();
+    partition_schema.set_bucket_count(request.is_small()
+                                          ? choose_small_bucket_count(load, has_range_column)
+                                          : choose_default_tablet_count(load, has_range_column));
   }
   RETURN_IF_ERROR(check_placement_space(load, request.replication_factor()));
   return check_placement_capacity(load, request.replication_factor());

@@ -37,7 +37,7 @@ class TableService {
   void read_sequences(const pb::ReadSequencesRequest& request,
                       Reply<pb::ReadSequencesResponse> reply);
 
-  Result<void> fill_defaults(pb::CreateTable& request);
+  Result<void> fill_defaults(pb::CreateTable& request, bool starts_small);
   /// Requires that the catalog has the request's entry.
   void try_change(const pb::ChangeCatalogRequest& request, Reply<pb::ChangeCatalogResponse> reply);
   void propose_change(pb::CatalogEntry entry, Reply<pb::ChangeCatalogResponse> reply);

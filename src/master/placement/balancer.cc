@@ -203,7 +203,7 @@ class ReplicaBalancer {
       // A full disk is worse than a slower scan.
       const bool may_leave = compute_disk_pressure(source) > 0 ||
                              source_count > std::floor((1 - kTableSpreadTolerance) * mean_count);
-      if (!may_leave || target_count >= std::ceil((1 + kTableSpreadTolerance) * mean_count)) {
+      if (!may_leave || target_count >= get_max_table_replica_count(mean_count)) {
         return std::nullopt;
       }
     }
@@ -255,10 +255,17 @@ class ReplicaBalancer {
 /// that ends at an underloaded server and leaves the servers between unchanged.
 class LeaderBalancer {
  public:
-  LeaderBalancer(ClusterLoad& load, const MovableTabletFinder& find_movable_tablet)
+  /// Evens out the leaders of `table_id`, or if that is zero, those of all tables.
+  LeaderBalancer(ClusterLoad& load, const MovableTabletFinder& find_movable_tablet,
+                 std::span<const TableId> spread_table_ids, TableId table_id)
       : load_(load),
         find_movable_tablet_(find_movable_tablet),
-        distribution_(load, {[](const ServerLoad& server) { return server.total.leader_count; }}) {}
+        spread_table_ids_(spread_table_ids),
+        table_id_(table_id),
+        distribution_(
+            load, {[table_id](const ServerLoad& server) {
+              return (table_id ? server.get_table_counts(table_id) : server.total).leader_count;
+            }}) {}
 
   bool plan_chain(PlannedMoves& moves) {
     const std::vector<ServerLoad*> servers = distribution_.list_most_loaded_first();
@@ -296,11 +303,15 @@ class LeaderBalancer {
         const pb::TabletRecord* tablet = find_movable_tablet_(tablet_id);
         if (!tablet || tablet->membership().preferred_leader() != server.server_id.value) continue;
         const TableId table_id{tablet->table_id()};
+        if (table_id_ && table_id != table_id_) continue;
+        const bool must_stay_even =
+            !table_id_ && std::ranges::binary_search(spread_table_ids_, table_id);
         for (ServerLoad* peer : load_.list_voters(tablet->membership())) {
           if (!peer->is_assignable()) continue;
           const Step step{&server, tablet,
                           server.get_table_counts(table_id).leader_count -
                               peer->get_table_counts(table_id).leader_count};
+          if (must_stay_even && step.table_skew <= 0) continue;
           const auto [entry, is_new] = steps.try_emplace(peer->server_id, step);
           if (is_new) queue.push_back(peer);
           Step& known = entry->second;
@@ -313,6 +324,8 @@ class LeaderBalancer {
 
   ClusterLoad& load_;
   const MovableTabletFinder& find_movable_tablet_;
+  const std::span<const TableId> spread_table_ids_;
+  const TableId table_id_;
   const Distribution distribution_;
 };
 
@@ -336,12 +349,20 @@ void plan_replica_moves(ClusterLoad& load, const MovableTabletFinder& find_movab
   }
 }
 
+int get_max_table_replica_count(double mean_count) {
+  return static_cast<int>(std::ceil((1 + kTableSpreadTolerance) * mean_count));
+}
+
 void plan_leader_moves(ClusterLoad& load, const MovableTabletFinder& find_movable_tablet,
-                       PlannedMoves& moves) {
-  LeaderBalancer balancer(load, find_movable_tablet);
-  while (moves.leaders.size() < kMaxLeaderMoveCount) {
-    if (!balancer.plan_chain(moves)) break;
-  }
+                       std::span<const TableId> spread_table_ids, PlannedMoves& moves) {
+  const auto plan_chains = [&](TableId table_id) {
+    LeaderBalancer balancer(load, find_movable_tablet, spread_table_ids, table_id);
+    while (moves.leaders.size() < kMaxLeaderMoveCount) {
+      if (!balancer.plan_chain(moves)) break;
+    }
+  };
+  std::ranges::for_each(spread_table_ids, plan_chains);
+  plan_chains({});
 }
 
 }  // namespace nyala

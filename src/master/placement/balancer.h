@@ -37,8 +37,12 @@ using MovableTabletFinder = std::function<const pb::TabletRecord*(TabletId)>;
 void plan_replica_moves(ClusterLoad& load, const MovableTabletFinder& find_movable_tablet,
                         const MasterOptions& options, PlannedMoves& moves);
 
-/// Adds to `moves` and updates `load`.
+/// No balancing move gives a server more replicas of a table that has `mean_count` per server.
+int get_max_table_replica_count(double mean_count);
+
+/// Adds to `moves` and updates `load`. Evens out the leaders of each of the ascending
+/// `spread_table_ids` first, and keeps them even.
 void plan_leader_moves(ClusterLoad& load, const MovableTabletFinder& find_movable_tablet,
-                       PlannedMoves& moves);
+                       std::span<const TableId> spread_table_ids, PlannedMoves& moves);
 
 }  // namespace nyala

@@ -6,6 +6,7 @@
 #include "master/placement/failure_domains.h"
 #include "master/placement/membership_steps.h"
 #include "master/placement/placement.h"
+#include "master/placement/table_spread.h"
 
 namespace nyala {
 namespace {
@@ -28,6 +29,15 @@ const ServerLoad* find_relayed_voter(const ServerList& voters) {
 ServerList exclude_relayed_voter(const ServerList& voters) {
   const ServerLoad* voter = find_relayed_voter(voters);
   return voter == nullptr ? voters : exclude_server(voters, *voter);
+}
+
+/// Returns the tables whose tablet count was raised, in ascending order.
+std::vector<TableId> list_spread_tables(const Catalog& catalog) {
+  std::vector<TableId> table_ids;
+  for (const auto& [table_id, table] : catalog.get_tables()) {
+    if (table.definition().min_tablet_count() != 0) table_ids.push_back(table_id);
+  }
+  return table_ids;
 }
 
 }  // namespace
@@ -204,8 +214,14 @@ bool MembershipPlanner::plan_moves() {
                               !moves_.leaders.contains(tablet_id);
       return is_movable ? tablet->second : nullptr;
     };
-    plan_replica_moves(load_, find_movable_tablet, options_, moves_);
-    if (moves_.replicas.empty()) plan_leader_moves(load_, find_movable_tablet, moves_);
+    const std::vector<TableId> table_ids = list_spread_tables(catalog_);
+    size_t spread_count = 0;
+    for (const TableId table_id : table_ids) {
+      if (spread_count < kMaxMovesPerPass)
+        spread_count += plan_spread_moves(load_, table_id, find_movable_tablet, options_, moves_);
+    }
+    if (spread_count == 0) plan_replica_moves(load_, find_movable_tablet, options_, moves_);
+    if (moves_.replicas.empty()) plan_leader_moves(load_, find_movable_tablet, table_ids, moves_);
   }
   return moves_.replicas.size() + moves_.leaders.size() > move_count;
 }

@@ -5,6 +5,7 @@
 #include "common/limits.h"
 #include "master/catalog/table_change.h"
 #include "master/split/split_adoption.h"
+#include "master/split/tablet_counts.h"
 
 namespace nyala {
 namespace {
@@ -51,11 +52,13 @@ class SplitPlanner {
     const pb::TableDefinition& definition = table.definition();
     const TableId table_id{definition.table_id()};
     const uint32_t bucket_count = definition.partition_schema().bucket_count();
+    bool needs_expansion = false;
     for (const pb::RangeRecord& range : table.ranges()) {
       for (const pb::RangeTablet& listed : range.tablets()) {
         const TabletId tablet_id{listed.tablet_id()};
         const pb::TabletRecord& tablet = catalog_.get_tablets().at(tablet_id);
         const TabletView& tablet_view = view_.get_tablet(tablet_id);
+        needs_expansion |= definition.is_small() && is_tablet_large(tablet_view, options_);
         if (tablet.first_successor_id() != 0) {
           ++tablet_counts_[table_id];
           add_split_load(tablet);
@@ -70,6 +73,7 @@ class SplitPlanner {
       }
       tablet_counts_[table_id] += range.tablets_size();
     }
+    if (needs_expansion) *plan_.update.add_expansions() = plan_expansion(load_, table);
   }
 
   bool is_oversized(const pb::TableDefinition& table, const pb::RangeTablet& listed,
@@ -221,14 +225,6 @@ class SplitPlanner {
 };
 
 }  // namespace
-
-// The count leaves room for the cluster to double before any tablet has to be split. A table with a
-// range column has half as many in each range, since it also grows by adding ranges.
-uint32_t choose_default_tablet_count(ClusterLoad& load, bool has_range_column) {
-  const size_t server_count = std::ranges::count_if(load.get_servers(), &ServerLoad::is_active);
-  const size_t tablet_count = std::clamp<size_t>(2 * server_count, 4, 512);
-  return has_range_column ? tablet_count / 2 : tablet_count;
-}
 
 void plan_splits(const Catalog& catalog, const ClusterView& view, const MasterOptions& options,
                  ClusterLoad& load, const ReconcilerState& state, ReconciliationPlan& plan) {

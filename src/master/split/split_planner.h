@@ -7,9 +7,6 @@
 
 namespace nyala {
 
-/// Returns the number of tablets for each range of a table that specifies none.
-uint32_t choose_default_tablet_count(ClusterLoad& load, bool has_range_column);
-
 /// Adds to `plan`, in time linear in the number of tablets. Requires a complete view.
 void plan_splits(const Catalog& catalog, const ClusterView& view, const MasterOptions& options,
                  ClusterLoad& load, const ReconcilerState& state, ReconciliationPlan& plan);

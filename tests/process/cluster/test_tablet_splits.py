@@ -98,3 +98,26 @@ def test_a_new_range_follows_the_cluster(create_cluster):
         connection.execute("SELECT nyala.add_range_partition('events', 1, 2)")
         assert count_tablets(cluster, "events") == 6
         assert count_tablets(cluster, "small") == 6
+
+
+def test_small_tables_are_split_for_bulk_loads(create_cluster, tmp_path):
+    row_count = 100_000
+    cluster = create_cluster(masters=1, tservers=4)
+    path = tmp_path / "rows.csv"
+    path.write_text("id,label\n" + "".join(f"{key},{key:040}\n" for key in range(row_count)))
+    with cluster.open_connection() as connection:
+        table_names = [f"t{index}" for index in range(16)] + ["small", "copied", "imported"]
+        for name in table_names:
+            connection.execute(f"CREATE TABLE {name} (id int PRIMARY KEY, label text)")
+        assert [count_tablets(cluster, name) for name in table_names[15:]] == [8, 1, 1, 1]
+
+        connection.execute("INSERT INTO small SELECT generate_series(1, 1000), ''")
+        with connection.cursor().copy("COPY copied FROM STDIN (FORMAT csv, HEADER)") as copy:
+            copy.write(path.read_bytes())
+        cluster.run_command("import", "imported", path)
+        connection.execute("CREATE TABLE selected AS SELECT * FROM copied")
+        for name in ("copied", "imported", "selected"):
+            wait_until(lambda name=name: count_tablets(cluster, name) == 8)
+            summary = connection.execute(f"SELECT count(*), sum(id) FROM {name}").fetchone()
+            assert summary == (row_count, sum(range(row_count)))
+        assert count_tablets(cluster, "small") == 1

@@ -122,28 +122,32 @@ std::string make_key_name_clause(QualifiedName name, const std::string& key_name
   return "CONSTRAINT " + quote_name(key_name);
 }
 
-/// Returns the options with which a dump or a rewrite gives the table the same partitioning.
+/// Returns the WITH clause with which a dump or a rewrite gives the table the same partitioning.
 std::string make_table_options(const pb::TableDefinition& table, const Schema& schema) {
   const pb::PartitionSchema& partitioning = table.partition_schema();
-  std::string options =
-      fmt::format("tablets = {}", std::max(partitioning.bucket_count(), table.min_tablet_count()));
+  std::vector<std::string> options;
+  if (!table.is_small()) {
+    options.push_back(fmt::format("tablets = {}",
+                                  std::max(partitioning.bucket_count(), table.min_tablet_count())));
+  }
   if (!has_hidden_key(schema) && (partitioning.has_range_key_index() ||
                                   partitioning.hash_column_count() != schema.key_columns.size())) {
-    options += fmt::format(", hash_columns = {}", partitioning.hash_column_count());
+    options.push_back(fmt::format("hash_columns = {}", partitioning.hash_column_count()));
   }
   if (partitioning.has_range_key_index()) {
     const ColumnId id = schema.key_columns.at(partitioning.range_key_index());
-    options += ", range_column = " + quote_sql_literal(schema.find_column(id)->name);
+    options.push_back("range_column = " + quote_sql_literal(schema.find_column(id)->name));
   }
   if (table.history_window_ms() != kDefaultHistoryWindowMs) {
-    options += ", " + make_history_option(table.history_window_ms());
+    options.push_back(make_history_option(table.history_window_ms()));
   }
   if (schema.version_column) {
-    options += fmt::format(", version_column = {}, tombstone_retention = '{} ms'",
-                           quote_sql_literal(schema.find_column(schema.version_column)->name),
-                           schema.tombstone_retention.count());
+    options.push_back(
+        fmt::format("version_column = {}, tombstone_retention = '{} ms'",
+                    quote_sql_literal(schema.find_column(schema.version_column)->name),
+                    schema.tombstone_retention.count()));
   }
-  return options;
+  return options.empty() ? "" : fmt::format(" WITH ({})", fmt::join(options, ", "));
 }
 
 Oid create_relation(const pb::TableDefinition& table) {
@@ -173,9 +177,8 @@ Oid create_relation(const pb::TableDefinition& table) {
                                       make_key_name_clause(name, details.primary_key_name()),
                                       fmt::join(key_names, ", ")));
   }
-  execute_sql(fmt::format("CREATE TABLE {} ({}) WITH ({}){}", name.get_sql(),
-                          fmt::join(definitions, ", "), make_table_options(table, schema),
-                          gap_removal));
+  execute_sql(fmt::format("CREATE TABLE {} ({}){}{}", name.get_sql(), fmt::join(definitions, ", "),
+                          make_table_options(table, schema), gap_removal));
   set_table_id(name.find_relation(), {table.table_id()});
   return name.find_relation();
 }
