@@ -1,6 +1,7 @@
 #include "master/cluster_view.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "raft/recovery_epoch.h"
 
@@ -66,6 +67,8 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
   for (const pb::TabletReport& report : request.tablets()) apply_report(server_id, report);
   for (const pb::TabletStatistics& statistics : request.statistics()) {
     if (const auto tablet = tablets_.find({statistics.tablet_id()}); tablet != tablets_.end()) {
+      if (std::bit_width(statistics.row_count()) > std::bit_width(tablet->second.row_count))
+        changed_tablet_ids_.push_back(tablet->first);
       tablet->second.row_count = statistics.row_count();
       tablet->second.disk_bytes = statistics.disk_bytes();
       tablet->second.pinned_bytes = statistics.pinned_bytes();
@@ -178,9 +181,11 @@ void ClusterView::apply_report(ServerId server_id, const pb::TabletReport& repor
                 [&](const ReplicaView& old) { return old.server_id == server_id; });
   tablet.replicas.push_back(std::move(replica));
   servers_[server_id].tablet_ids.insert(tablet_id);
+  changed_tablet_ids_.push_back(tablet_id);
 }
 
 void ClusterView::remove_replica(ServerId server_id, TabletId tablet_id) {
+  changed_tablet_ids_.push_back(tablet_id);
   servers_[server_id].tablet_ids.erase(tablet_id);
   if (const auto tablet = tablets_.find(tablet_id); tablet != tablets_.end()) {
     std::erase_if(tablet->second.replicas, [&](const ReplicaView& replica) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "common/data/partition.h"
@@ -160,6 +161,10 @@ class ClusterView {
   /// Forgets the dropped replicas of a tablet that the catalog no longer has.
   void remove_dropped_replicas(TabletId tablet_id);
 
+  /// Returns the tablets whose replicas were reported or whose rows have doubled since the last
+  /// call, with duplicates.
+  std::vector<TabletId> take_changed_tablets() { return std::exchange(changed_tablet_ids_, {}); }
+
   /// These return an empty view for an unknown ID.
   const ServerView& get_server(ServerId server_id) const;
   const TabletView& get_tablet(TabletId tablet_id) const;
@@ -219,6 +224,7 @@ class ClusterView {
   Timestamp timestamp_;
   IndexedMap<ServerId, ServerView> servers_;
   IndexedMap<TabletId, TabletView> tablets_;
+  std::vector<TabletId> changed_tablet_ids_;
   std::map<std::string, GatewayView> gateways_;
 };
 

@@ -15,15 +15,14 @@ using namespace std::chrono_literals;
 constexpr Duration kIdlePassInterval = 1s;
 /// While commands are outstanding, so that they are repeated on time.
 constexpr Duration kBusyPassInterval = 100ms;
-/// A pass costs 1 to 2 microseconds per tablet, so passes use at most a fifth of the event loop.
+/// With these, passes use up to about a third of the event loop.
 constexpr Duration kPassSpacingPerTablet = 10us;
+constexpr Duration kPassSpacingPerServer = 50us;
 /// A statement waits for the passes over its tables, so these may use half of the event loop.
 constexpr Duration kTablePassSpacingPerTablet = 2us;
-/// For kIdlePassInterval after a catalog change, full passes are this much rarer: most reports then
-/// concern the change, and each full pass would delay the next one.
+/// For kIdlePassInterval after a catalog change, the other passes are this much rarer: most reports
+/// then concern the change, and each such pass would delay the next one.
 constexpr int kChangeSpacingFactor = 10;
-/// A change of a table usually takes effect within this time, without a full pass.
-constexpr Duration kSettlingTimeout = 500ms;
 /// Bounds how much newer than the last persisted position an undetected old disk can be.
 constexpr Duration kPositionUpdateInterval = 900ms;
 constexpr size_t kMaxWaiterCount = 10000;
@@ -101,8 +100,9 @@ Coordinator::Coordinator(Environment& environment, const MasterOptions& options,
       options_(options),
       replica_(replica),
       dispatcher_(environment, std::bind_front(&Coordinator::list_peer_addresses, this)),
-      full_pass_counter_(get_counter(environment.get_metrics(), "nyala_master_full_passes_total",
-                                     "Reconciliation passes over all tablets")) {
+      examined_tablet_counter_(get_counter(environment.get_metrics(),
+                                           "nyala_master_examined_tablets_total",
+                                           "Tablets that reconciliation passes have examined")) {
   publish_health(environment.get_metrics(), {}, 0, 0, false);
 }
 
@@ -177,16 +177,12 @@ bool Coordinator::is_timestamp_tablet_growing() const {
   return term_->reconciler_state.timestamp_growth_end_time < arrival_time;
 }
 
-void Coordinator::schedule_pass() {
-  term_->change_tracker.require_full_pass();
-  schedule_change_check();
+void Coordinator::schedule_full_pass() {
+  term_->reconciler_state.change_tracker.add_all_tablets();
+  schedule_pass();
 }
 
-void Coordinator::schedule_change_check(
-    const google::protobuf::RepeatedPtrField<pb::TabletReport>& reports) {
-  for (const pb::TabletReport& report : reports) {
-    term_->change_tracker.record_report({report.tablet_id()}, loop_.get_monotonic_time());
-  }
+void Coordinator::schedule_pass() {
   schedule_table_pass();
   start_pass_timer({});
 }
@@ -197,8 +193,6 @@ void Coordinator::schedule_table_pass() {
     for (const auto& change : ddl_log[term_->examined_version].changes()) {
       term_->change_time = loop_.get_monotonic_time();
       term_->changing_table_ids.insert({change.table().table_id()});
-      // Only a full pass plans splits.
-      if (change.change().has_set_tablet_count()) term_->change_tracker.require_full_pass();
     }
   }
   if (table_pass_timer_ || term_->changing_table_ids.empty()) return;
@@ -232,7 +226,6 @@ void Coordinator::run_table_pass() {
   ReconciliationPlan plan = reconcile_tables(get_catalog(), view, options_, term_->reconciler_state,
                                              term_->changing_table_ids);
   dispatcher_.dispatch_commands(get_catalog(), view.get_timestamp(), plan.commands);
-  if (!plan.update.memberships().empty()) term_->change_tracker.require_full_pass();
   const bool changes_tablets = has_changes(plan.update);
   commit_update(std::move(plan.update), changes_tablets);
   check_waiters();
@@ -240,10 +233,11 @@ void Coordinator::run_table_pass() {
 
 void Coordinator::start_pass_timer(Duration delay) {
   const MonotonicTime now = loop_.get_monotonic_time();
-  const auto tablet_count = static_cast<int64_t>(get_catalog().get_tablets().size());
   const int factor = now < term_->change_time + kIdlePassInterval ? kChangeSpacingFactor : 1;
   const Duration spacing =
-      std::min(factor * kPassSpacingPerTablet * tablet_count, kIdlePassInterval);
+      std::min(factor * (kPassSpacingPerTablet * term_->examined_count +
+                         kPassSpacingPerServer * std::ssize(get_catalog().get_servers())),
+               kIdlePassInterval);
   const MonotonicTime deadline = std::max(now + delay, last_pass_time_ + spacing);
   if (pass_timer_) {
     if (pass_deadline_ <= deadline) return;
@@ -258,10 +252,17 @@ void Coordinator::run_pass() {
   ClusterView& view = get_view();
   if (is_update_pending_) return start_pass_timer(kBusyPassInterval);
   last_pass_time_ = view.get_time();
-  ReconciliationPlan plan = needs_full_pass() ? run_full_pass() : ReconciliationPlan();
-  plan.update.set_timestamp(view.get_timestamp().value);
-  update_server_health();
-  const bool is_busy = !plan.commands.empty() || !is_view_complete(get_catalog(), view);
+  ReconcilerState& state = term_->reconciler_state;
+  state.unreplicated_successor_id = find_unreplicated_id();
+  ReconciliationPlan plan = reconcile_cluster(get_catalog(), view, options_, state);
+  dispatcher_.dispatch_commands(get_catalog(), view.get_timestamp(), plan.commands);
+  dispatcher_.forget_finished_commands();
+  term_->examined_count = static_cast<int64_t>(plan.examined_count);
+  examined_tablet_counter_.Increment(static_cast<double>(plan.examined_count));
+  term_->is_fully_replicated = plan.health.under_replicated_count() == 0;
+  update_server_health(plan.health);
+  const bool is_busy = !plan.commands.empty() || plan.has_deferred_balancing ||
+                       !is_view_complete(get_catalog(), view);
   start_pass_timer(plan.needs_next_pass ? Duration{}
                    : is_busy            ? kBusyPassInterval
                                         : kIdlePassInterval);
@@ -270,37 +271,6 @@ void Coordinator::run_pass() {
   add_listed_gateways(get_catalog(), view, plan.update);
   commit_update(std::move(plan.update), changes_tablets);
   check_waiters();
-}
-
-bool Coordinator::needs_full_pass() {
-  if (term_->change_tracker.needs_full_pass(get_catalog(), term_->view, kSettlingTimeout)) {
-    return true;
-  }
-  if (term_->view.get_time() < term_->change_time + kSettlingTimeout) return false;
-  // Only full passes repeat the commands for a change that causes no reports.
-  remove_ready_tables();
-  return !term_->changing_table_ids.empty();
-}
-
-ReconciliationPlan Coordinator::run_full_pass() {
-  full_pass_counter_.Increment();
-  const Catalog& catalog = get_catalog();
-  ClusterView& view = term_->view;
-  ReconcilerState& state = term_->reconciler_state;
-  state.unreplicated_successor_id = find_unreplicated_id();
-  ReconciliationPlan plan = reconcile_cluster(catalog, view, options_, state);
-  dispatcher_.dispatch_commands(catalog, view.get_timestamp(), plan.commands);
-  dispatcher_.forget_finished_commands();
-  const pb::TabletHealth& health = term_->health = assess_cluster_health(catalog, view);
-  term_->is_fully_replicated = health.under_replicated_count() == 0;
-  const bool has_work = !plan.commands.empty() || has_changes(plan.update) ||
-                        plan.has_pending_splits || !state.moves.replicas.empty() ||
-                        !state.moves.leaders.empty();
-  const bool is_healthy = term_->is_fully_replicated && health.leaderless_count() == 0 &&
-                          health.moving_count() == 0 && is_view_complete(catalog, view) &&
-                          catalog.is_fence_enforced();
-  term_->change_tracker.record_full_pass(catalog, view, is_healthy && !has_work);
-  return plan;
 }
 
 TabletId Coordinator::find_unreplicated_id() {
@@ -326,7 +296,7 @@ void Coordinator::commit_update(pb::CatalogEntry::UpdateCluster update, bool cha
   replica_.propose_entry(entry, [this, changes_tablets](const Result<void>& result) {
     if (!changes_tablets) return;
     is_update_pending_ = false;
-    if (term_ && result) schedule_change_check();
+    if (term_ && result) schedule_pass();
   });
 }
 
@@ -347,7 +317,7 @@ void Coordinator::add_wal_positions(pb::CatalogEntry::UpdateCluster& update) {
   }
 }
 
-void Coordinator::update_server_health() {
+void Coordinator::update_server_health(const pb::TabletHealth& health) {
   const ClusterView& view = term_->view;
   const size_t live_count =
       std::ranges::count_if(get_catalog().get_servers() | std::views::keys,
@@ -355,7 +325,7 @@ void Coordinator::update_server_health() {
   const auto links = list_broken_links(get_catalog(), view);
   term_->timestamp_proxies = choose_timestamp_proxies(get_catalog(), view);
   term_->relay_addresses = choose_relay_addresses(get_catalog(), view, links);
-  publish_health(environment_.get_metrics(), term_->health, live_count, links.size(), true);
+  publish_health(environment_.get_metrics(), health, live_count, links.size(), true);
 }
 
 void Coordinator::wait_until(std::function<bool()> is_satisfied, Duration timeout,

@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "master/catalog/catalog_replica.h"
-#include "master/placement/change_tracker.h"
 #include "master/placement/command_dispatcher.h"
 
 namespace nyala {
@@ -19,13 +18,11 @@ class Coordinator {
 
   /// Starts a term with an empty view, or ends one and fails the waiting requests with kNotLeader.
   void set_leadership(bool is_leader);
-  /// Runs a pass over all tablets soon, and first a short one for the tables whose changes are not
-  /// yet in effect. Call it after the catalog or a server has changed.
+  /// Runs a pass soon, and first a short one for the tables whose changes are not yet in effect.
+  /// Call it after the catalog or the view has changed.
   void schedule_pass();
-  /// Like schedule_pass, after an entry of the DDL log or after `reports`. ChangeTracker decides
-  /// whether those need the pass over all tablets.
-  void schedule_change_check(
-      const google::protobuf::RepeatedPtrField<pb::TabletReport>& reports = {});
+  /// Like schedule_pass, after a change that ChangeTracker does not detect.
+  void schedule_full_pass();
 
   Environment& get_environment() { return environment_; }
   const MasterOptions& get_options() const { return options_; }
@@ -62,8 +59,8 @@ class Coordinator {
   struct TermState {
     ClusterView view;
     ReconcilerState reconciler_state;
-    ChangeTracker change_tracker;
-    pb::TabletHealth health;
+    /// By the last pass.
+    int64_t examined_count = 0;
     bool is_fully_replicated = false;
     std::set<Address> relay_addresses;
     pb::TimestampRoute timestamp_proxies;
@@ -85,8 +82,6 @@ class Coordinator {
 
   void start_pass_timer(Duration delay);
   void run_pass();
-  bool needs_full_pass();
-  ReconciliationPlan run_full_pass();
   TabletId find_unreplicated_id();
   void schedule_table_pass();
   void run_table_pass();
@@ -95,7 +90,7 @@ class Coordinator {
   /// Another pass follows an update that `changes_tablets`.
   void commit_update(pb::CatalogEntry::UpdateCluster update, bool changes_tablets);
   void add_wal_positions(pb::CatalogEntry::UpdateCluster& update);
-  void update_server_health();
+  void update_server_health(const pb::TabletHealth& health);
   void finish_waiter(uint64_t waiter_id, Result<void> result);
 
   Environment& environment_;
@@ -103,7 +98,7 @@ class Coordinator {
   const MasterOptions& options_;
   CatalogReplica& replica_;
   CommandDispatcher dispatcher_;
-  prometheus::Counter& full_pass_counter_;
+  prometheus::Counter& examined_tablet_counter_;
   std::optional<TermState> term_;
   TimerId pass_timer_;
   TimerId table_pass_timer_;

@@ -31,6 +31,7 @@ class IndexedMap {
   auto begin() const { return entries_.begin(); }
   auto end() const { return entries_.end(); }
   auto rbegin() const { return entries_.rbegin(); }
+  auto upper_bound(const Key& key) const { return entries_.upper_bound(key); }
   size_t size() const { return entries_.size(); }
   bool empty() const { return entries_.empty(); }
   bool contains(const Key& key) const { return index_.contains(key); }

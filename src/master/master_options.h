@@ -29,6 +29,8 @@ struct MasterOptions {
   ResourceUsage min_balance_scale = {.disk_bytes = 64 << 20, .write_bytes_per_second = 2 << 20};
   /// Balancing waits this long after a server has become live, in case more are starting.
   Duration balance_delay = std::chrono::seconds(5);
+  /// Passes examine one unchanged tablet in this time. See ChangeTracker.
+  Duration sweep_duration_per_tablet = std::chrono::milliseconds(1);
   /// Bounds the replicas that one server receives at a time.
   uint32_t max_copies_per_server = 4;
   /// A tablet whose latest rows exceed this size on disk is split.

@@ -220,6 +220,8 @@ Scenario draw_scenario(uint64_t seed, const std::vector<FaultKind>& faults) {
   }
   Random split_random(hash_bytes("splits", seed));
   draw_splits(split_random, scenario);
+  Random sweep_random(hash_bytes("sweep", seed));
+  scenario.master.sweep_duration_per_tablet = draw_element<Duration>(sweep_random, {1ms, 1min});
   Random disk_random(hash_bytes("disks", seed));
   draw_disks(disk_random, scenario);
   scenario.has_final_repair = scenario.tablet_server_count > scenario.replication_factor &&

@@ -288,7 +288,7 @@ void TableService::propose_change(pb::CatalogEntry entry, Reply<pb::ChangeCatalo
     if (!replica_.is_leader()) {
       return reply(make_error(ErrorCode::kOutcomeUnknown, "this master has stopped leading"));
     }
-    coordinator_.schedule_change_check();
+    coordinator_.schedule_pass();
     coordinator_.check_waiters();
     reply_to_change(request, reply);
   });

@@ -111,7 +111,7 @@ void add_tablet_statistics(const TabletView& tablet, pb::TableStatistics& statis
                                          !tablet.has_statistics);
 }
 
-void add_tablet_health(const ClusterView& view, PlacementChecker& placement,
+bool add_tablet_health(const ClusterView& view, PlacementChecker& placement,
                        const pb::TabletRecord& record, uint32_t replication_factor,
                        pb::TabletHealth& health) {
   const TabletView& tablet = view.get_tablet({record.tablet_id()});
@@ -126,10 +126,11 @@ void add_tablet_health(const ClusterView& view, PlacementChecker& placement,
   health.set_under_replicated_count(health.under_replicated_count() +
                                     (connected_count < replication_factor));
   health.set_unavailable_count(health.unavailable_count() + (2 * connected_count <= voter_count));
-  health.set_moving_count(health.moving_count() +
-                          (voter_count > replication_factor || learner_count > 0));
-  health.set_misplaced_count(health.misplaced_count() +
-                             placement.is_misplaced(record.membership(), replication_factor));
+  const bool is_moving = voter_count > replication_factor || learner_count > 0;
+  health.set_moving_count(health.moving_count() + is_moving);
+  const bool is_misplaced = placement.is_misplaced(record.membership(), replication_factor);
+  health.set_misplaced_count(health.misplaced_count() + is_misplaced);
+  return leader != nullptr && connected_count >= replication_factor && !is_moving && !is_misplaced;
 }
 
 std::vector<pb::GetClusterStatusResponse::BrokenLink> list_broken_links(const Catalog& catalog,
@@ -214,7 +215,12 @@ pb::TabletHealth assess_cluster_health(const Catalog& catalog, const ClusterView
   for (const auto& [table_id, table] : catalog.get_tables()) {
     add_table_health(catalog, view, placement, table, health);
   }
-  // Procedures that wait for counts of zero, such as a rolling restart, must wait for this one too.
+  add_timestamp_health(catalog, view, health);
+  return health;
+}
+
+void add_timestamp_health(const Catalog& catalog, const ClusterView& view,
+                          pb::TabletHealth& health) {
   const pb::TabletHealth other = describe_timestamp_tablet(catalog, view).health();
   health.set_leaderless_count(std::max(health.leaderless_count(), other.leaderless_count()));
   health.set_under_replicated_count(
@@ -222,7 +228,6 @@ pb::TabletHealth assess_cluster_health(const Catalog& catalog, const ClusterView
   health.set_unavailable_count(std::max(health.unavailable_count(), other.unavailable_count()));
   health.set_moving_count(std::max(health.moving_count(), other.moving_count()));
   health.set_misplaced_count(std::max(health.misplaced_count(), other.misplaced_count()));
-  return health;
 }
 
 pb::GetClusterStatusResponse list_server_addresses(const Catalog& catalog,

@@ -21,7 +21,8 @@ pb::ListTablesResponse::Entry summarize_table(const Catalog& catalog, const Clus
 pb::GetClusterStatusResponse list_server_addresses(const Catalog& catalog, const ClusterView& view);
 
 void add_tablet_statistics(const TabletView& tablet, pb::TableStatistics& statistics);
-void add_tablet_health(const ClusterView& view, PlacementChecker& placement,
+/// Returns true if the tablet has only added to tablet_count.
+bool add_tablet_health(const ClusterView& view, PlacementChecker& placement,
                        const pb::TabletRecord& record, uint32_t replication_factor,
                        pb::TabletHealth& health);
 
@@ -33,6 +34,10 @@ pb::TimestampTabletStatus describe_timestamp_tablet(const Catalog& catalog,
                                                     const ClusterView& view);
 
 /// See pb::GetClusterStatusResponse::health.
+/// Procedures that wait for counts of zero, such as a rolling restart, must wait for the timestamp
+/// tablet too.
+void add_timestamp_health(const Catalog& catalog, const ClusterView& view,
+                          pb::TabletHealth& health);
 pb::TabletHealth assess_cluster_health(const Catalog& catalog, const ClusterView& view);
 
 /// Omits the servers that have left for good: replaced or decommissioned, down and without

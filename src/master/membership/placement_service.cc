@@ -172,7 +172,7 @@ void PlacementService::move_replica(const pb::MoveReplicaRequest& request,
                                     Reply<pb::MoveReplicaResponse> reply) {
   reply(plan_requested_move(replica_, coordinator_.get_view(), request,
                             coordinator_.get_reconciler_state().moves));
-  coordinator_.schedule_pass();
+  coordinator_.schedule_full_pass();
 }
 
 void PlacementService::repair_rack(const pb::RepairRackRequest& request,
@@ -196,7 +196,7 @@ void PlacementService::repair_rack(const pb::RepairRackRequest& request,
                             "no tablet server of rack \"{}\" is down: see `nyala status`",
                             request.rack()));
   }
-  coordinator_.schedule_pass();
+  coordinator_.schedule_full_pass();
   reply(pb::RepairRackResponse());
 }
 

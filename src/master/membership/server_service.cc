@@ -266,10 +266,9 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   const bool was_live = view.is_server_live(server_id);
   gate_.mark_catalog_verified();
   view.apply_heartbeat(request);
-  if (!was_live || request.is_full_report() || !catalog.is_timestamp_tablet_placed()) {
+  if (!was_live || request.is_full_report() || !request.tablets().empty() ||
+      !catalog.is_timestamp_tablet_placed()) {
     coordinator_.schedule_pass();
-  } else if (!request.tablets().empty()) {
-    coordinator_.schedule_change_check(request.tablets());
   }
   response.set_needs_full_report(!view.get_server(server_id).has_full_report);
   response.set_catalog_version(catalog.get_version());
@@ -397,7 +396,7 @@ void ServerService::set_server_mode(const pb::SetServerModeRequest& request,
     if (!replica_.is_leader()) {
       return reply(make_error(ErrorCode::kOutcomeUnknown, "this master has stopped leading"));
     }
-    coordinator_.schedule_pass();
+    coordinator_.schedule_full_pass();
     pb::SetServerModeResponse response;
     response.set_is_declared_lost(std::ranges::any_of(
         replica_.get_catalog().get_servers() | std::views::values, [&](const auto& server) {
@@ -424,7 +423,7 @@ void ServerService::recover_tablets(const pb::RecoverTabletsRequest& request,
   replica_.propose_entry(entry, [this, plan = std::move(plan), reply](const Result<void>& applied) {
     if (applied && replica_.is_leader()) {
       coordinator_.get_reconciler_state().recoveries = plan.commands;
-      coordinator_.schedule_pass();
+      coordinator_.schedule_full_pass();
     }
     reply(applied.transform([&] { return plan.description; }));
   });

@@ -11,10 +11,6 @@ constexpr uint64_t kReserveFactor = 64;
 constexpr uint64_t kMinReserveDivisor = 32;
 constexpr uint64_t kMaxReserveDivisor = 10;
 
-/// The allocator rounds sizes up by as much as a quarter. A server reports that for its own
-/// replicas, in base_pinned_bytes.
-uint64_t estimate_copy_bytes(const TabletView& tablet) { return tablet.pinned_bytes / 4 * 5; }
-
 }  // namespace
 
 ProjectedCapacity::ProjectedCapacity(const pb::ServerCapacity& report)
@@ -23,15 +19,15 @@ ProjectedCapacity::ProjectedCapacity(const pb::ServerCapacity& report)
   if (report.has_available_disk_bytes()) available_disk_bytes_ = report.available_disk_bytes();
 }
 
-void ProjectedCapacity::add_replica(const TabletView& tablet, bool has_data) {
-  pinned_bytes_ += has_data ? tablet.pinned_bytes : estimate_copy_bytes(tablet);
-  if (!has_data) available_disk_bytes_ -= std::min(available_disk_bytes_, tablet.disk_bytes);
+void ProjectedCapacity::add_replicas(uint64_t pinned_bytes, uint64_t missing_disk_bytes) {
+  pinned_bytes_ += pinned_bytes;
+  available_disk_bytes_ -= std::min(available_disk_bytes_, missing_disk_bytes);
 }
 
 std::string_view ProjectedCapacity::find_exhausted_resource(const TabletView& tablet,
                                                             CopyPurpose purpose) const {
   const uint64_t margin_factor = purpose == CopyPurpose::kBalance ? 2 : 1;
-  const uint64_t copy_bytes = estimate_copy_bytes(tablet);
+  const uint64_t copy_bytes = estimate_copy_bytes(tablet.pinned_bytes);
   const uint64_t reserve_bytes =
       std::clamp(kReserveFactor * copy_bytes, max_pinned_bytes_ / kMinReserveDivisor,
                  max_pinned_bytes_ / kMaxReserveDivisor);

@@ -14,14 +14,18 @@ enum class CopyPurpose : uint8_t {
   kBalance,
 };
 
+/// Returns the pinned memory of a new replica. The allocator rounds sizes up by as much as a
+/// quarter, which a server reports for its own replicas in base_pinned_bytes.
+constexpr uint64_t estimate_copy_bytes(uint64_t pinned_bytes) { return pinned_bytes / 4 * 5; }
+
 /// A server's resources once all of its copies have finished.
 class ProjectedCapacity {
  public:
   ProjectedCapacity() = default;
   explicit ProjectedCapacity(const pb::ServerCapacity& report);
 
-  /// `has_data` is false if the replica is yet to be copied.
-  void add_replica(const TabletView& tablet, bool has_data);
+  /// `missing_disk_bytes` are those of the replicas that are yet to be copied.
+  void add_replicas(uint64_t pinned_bytes, uint64_t missing_disk_bytes);
   /// Returns a value for pb::ServerStatus::exhausted_resource, which is empty if a copy of `tablet`
   /// leaves the server room for writes.
   std::string_view find_exhausted_resource(const TabletView& tablet, CopyPurpose purpose) const;

@@ -3,29 +3,110 @@
 #include <algorithm>
 
 #include "master/catalog/table_change.h"
-#include "master/placement/cluster_load.h"
 
 namespace nyala {
 namespace {
 
-/// Returns the flags of each server on which a pass's decisions depend.
-std::vector<uint32_t> list_server_states(const Catalog& catalog, const ClusterView& view) {
-  ClusterLoad load(catalog, view, view.get_options(), ClusterLoad::Scope::kServers);
-  std::vector<uint32_t> states;
-  for (const ServerLoad& server : load.get_servers()) {
-    uint32_t& state = states.emplace_back(server.record->mode());
-    for (const bool flag :
-         {server.is_live, server.is_newly_live, server.has_successor(), server.has_failed,
-          server.awaits_rack, server.is_stalled, server.is_disk_full, server.rejects_replicas,
-          server.capacity.is_memory_full(), server.unreachable_ids.empty(),
-          view.list_unreachable_peers(server.server_id, ClusterView::kLinkSetupTime).empty()}) {
-      state = 2 * state + flag;
-    }
+/// Returns the flags of `server` on which the decisions about its tablets depend.
+uint32_t get_server_state(const ClusterView& view, const ServerLoad& server) {
+  uint32_t state = server.record->mode();
+  for (const bool flag :
+       {server.is_live, server.has_successor(), server.has_failed, server.awaits_rack,
+        server.is_stalled, server.is_disk_full, server.rejects_replicas,
+        server.capacity.is_memory_full(), server.unreachable_ids.empty(),
+        view.list_unreachable_peers(server.server_id, ClusterView::kLinkSetupTime).empty()}) {
+    state = 2 * state + flag;
   }
-  return states;
+  return state;
 }
 
-/// True if the tablet is deleted everywhere, or runs on exactly its recorded voters.
+}  // namespace
+
+TabletSelection ChangeTracker::select_tablets(const Catalog& catalog, ClusterView& view,
+                                              ClusterLoad& load, const ReplicaIndex& index) {
+  if (std::exchange(selects_all_, false)) {
+    tablet_ids_.append_range(catalog.get_tablets() | std::views::keys);
+    tablet_ids_.append_range(view.get_tablets() | std::views::keys);
+  }
+  tablet_ids_.append_range(view.take_changed_tablets());
+  tablet_ids_.append_range(catalog.get_dropped_tablet_ids());
+  add_changed_tables(catalog);
+  TabletSelection selection;
+  const TabletId timestamp_tablet_id{catalog.get_timestamp_tablet().tablet_id()};
+  selection.may_affect_balance =
+      add_changed_servers(view, load, index) ||
+      std::ranges::any_of(tablet_ids_, [&](TabletId id) { return id != timestamp_tablet_id; });
+  selection.may_affect_balance |= continue_sweep(catalog, view);
+
+  std::set<TableId> table_ids;
+  for (const TabletId tablet_id : std::exchange(tablet_ids_, {})) {
+    if (!selection.id_set.insert(tablet_id).second) continue;
+    selection.tablet_ids.push_back(tablet_id);
+    const auto tablet = catalog.get_tablets().find(tablet_id);
+    if (tablet != catalog.get_tablets().end()) table_ids.insert({tablet->second.table_id()});
+  }
+  std::ranges::sort(selection.tablet_ids);
+  for (const TableId table_id : table_ids) {
+    const auto table = catalog.get_tables().find(table_id);
+    if (table != catalog.get_tables().end()) selection.tables.push_back(&table->second);
+  }
+  return selection;
+}
+
+void ChangeTracker::add_changed_tables(const Catalog& catalog) {
+  if (std::exchange(catalog_version_, catalog.get_version()) != catalog.get_version()) {
+    for (const auto& [table_id, table] : catalog.get_tables()) {
+      // A staged table keeps its version when it is attached.
+      const uint32_t version =
+          table.definition().is_staged() ? UINT32_MAX : get_schema_version(table.definition());
+      if (std::exchange(table_versions_[table_id], version) != version) add_table(table_id);
+    }
+    if (table_versions_.size() > 2 * catalog.get_tables().size()) {
+      absl::erase_if(table_versions_, [&](const auto& entry) {
+        return !catalog.get_tables().contains(entry.first);
+      });
+    }
+  }
+  for (const TableId table_id : std::exchange(table_ids_, {})) {
+    const auto table = catalog.get_tables().find(table_id);
+    if (table == catalog.get_tables().end()) continue;
+    for (const pb::RangeRecord& range : table->second.ranges())
+      tablet_ids_.append_range(list_tablet_ids(range));
+  }
+}
+
+bool ChangeTracker::add_changed_servers(const ClusterView& view, ClusterLoad& load,
+                                        const ReplicaIndex& index) {
+  bool has_change = false;
+  for (const ServerLoad& server : load.get_servers()) {
+    const uint32_t state = get_server_state(view, server);
+    if (std::exchange(server_states_[server.server_id], state) == state) continue;
+    has_change = true;
+    tablet_ids_.append_range(view.get_server(server.server_id).tablet_ids);
+    const auto replicas = index.get_servers().find(server.server_id);
+    if (replicas != index.get_servers().end())
+      tablet_ids_.append_range(replicas->second.tablet_ids);
+  }
+  return has_change;
+}
+
+bool ChangeTracker::continue_sweep(const Catalog& catalog, const ClusterView& view) {
+  const auto& tablets = catalog.get_tablets();
+  if (tablets.empty()) return false;
+  const Duration interval = std::min(view.get_options().sweep_duration_per_tablet,
+                                     kMaxSweepDuration / std::ssize(tablets));
+  const int64_t due_count = (view.get_time() - sweep_time_) / interval;
+  sweep_time_ += due_count * interval;
+  bool has_ended = false;
+  auto tablet = tablets.upper_bound(last_swept_id_);
+  for (int64_t count = std::min(due_count, std::ssize(tablets)); count > 0; --count) {
+    if (tablet == tablets.end()) tablet = tablets.begin();
+    add_tablet(last_swept_id_ = tablet->first);
+    has_ended |= ++tablet == tablets.end();
+  }
+  return has_ended;
+}
+
 bool is_tablet_settled(const Catalog& catalog, const ClusterView& view, TabletId tablet_id) {
   const TabletView& tablet_view = view.get_tablet(tablet_id);
   if (catalog.is_id_retired(tablet_id)) {
@@ -34,8 +115,9 @@ bool is_tablet_settled(const Catalog& catalog, const ClusterView& view, TabletId
     });
   }
   const auto entry = catalog.get_tablets().find(tablet_id);
-  if (entry == catalog.get_tablets().end() || entry->second.is_dropped()) return false;
+  if (entry == catalog.get_tablets().end()) return tablet_view.replicas.empty();
   const pb::TabletRecord& tablet = entry->second;
+  if (tablet.is_dropped() || tablet.parent_id() != 0) return false;
   const pb::TableDefinition& table = catalog.get_tables().at({tablet.table_id()}).definition();
   const auto is_current_voter = [&](const pb::Member& member) {
     const ServerId server_id{member.server_id()};
@@ -50,41 +132,6 @@ bool is_tablet_settled(const Catalog& catalog, const ClusterView& view, TabletId
          std::cmp_equal(members.size(), table.replication_factor()) &&
          std::cmp_equal(members.size(), tablet_view.replicas.size()) &&
          std::ranges::all_of(members, is_current_voter);
-}
-
-}  // namespace
-
-void ChangeTracker::record_report(TabletId tablet_id, MonotonicTime now) {
-  if (settled_server_states_) report_times_.try_emplace(tablet_id, now);
-}
-
-void ChangeTracker::record_full_pass(const Catalog& catalog, const ClusterView& view,
-                                     bool is_settled) {
-  full_pass_time_ = view.get_time();
-  report_times_.clear();
-  settled_server_states_.reset();
-  if (is_settled && catalog.get_tablets().size() > kMinTabletCount) {
-    settled_server_states_ = list_server_states(catalog, view);
-  }
-}
-
-bool ChangeTracker::needs_full_pass(const Catalog& catalog, const ClusterView& view,
-                                    Duration settling_timeout) {
-  const auto tablet_count = static_cast<int64_t>(catalog.get_tablets().size());
-  const Duration period = std::min(kPassPeriodPerTablet * tablet_count, kMaxPassPeriod);
-  if (!settled_server_states_ || view.get_time() - full_pass_time_ >= period ||
-      *settled_server_states_ != list_server_states(catalog, view)) {
-    return true;
-  }
-  // The drop command for a tablet can be lost before any replica has reported its effect.
-  for (const TabletId tablet_id : catalog.get_dropped_tablet_ids()) {
-    if (!catalog.get_tablets().at(tablet_id).is_split()) record_report(tablet_id, view.get_time());
-  }
-  std::erase_if(report_times_,
-                [&](const auto& entry) { return is_tablet_settled(catalog, view, entry.first); });
-  return std::ranges::any_of(report_times_ | std::views::values, [&](MonotonicTime report_time) {
-    return view.get_time() - report_time >= settling_timeout;
-  });
 }
 
 }  // namespace nyala

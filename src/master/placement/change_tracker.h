@@ -1,39 +1,64 @@
-// Decides whether a pass over all tablets can be skipped. Sans-IO.
+// Selects the tablets that a pass examines. Sans-IO.
 #pragma once
 
-#include <map>
-#include <optional>
+#include <absl/container/flat_hash_set.h>
 
-#include "master/catalog/catalog.h"
-#include "master/cluster_view.h"
+#include <map>
+#include <set>
+
+#include "master/placement/cluster_load.h"
 
 namespace nyala {
 
-/// After a full pass that found nothing to do, only a change of a server or of a reported tablet
-/// can need another. The tracker checks those, at no cost for the other tablets. Changes that it
-/// does not track, such as those of sizes, wait for a periodic pass, so a wrong skip only delays.
+struct TabletSelection {
+  bool contains_id(TabletId tablet_id) const { return id_set.contains(tablet_id); }
+
+  /// Ascending. The catalog may lack some.
+  std::vector<TabletId> tablet_ids;
+  absl::flat_hash_set<TabletId> id_set;
+  /// Those of the tablets, in the order of their IDs.
+  std::vector<const pb::TableRecord*> tables;
+  /// False if no server has changed, and only an unfinished sweep has selected tablets.
+  bool may_affect_balance = false;
+};
+
+/// A tablet is selected after a report of it, or a change of its table or of one of its servers,
+/// and then until it is settled. A *sweep* also selects all tablets in turn, so a change that is
+/// not tracked, such as one of a size, is only delayed.
 class ChangeTracker {
  public:
-  /// The period of full passes, which thereby use a constant share of the event loop.
-  static constexpr Duration kPassPeriodPerTablet = std::chrono::milliseconds(1);
-  static constexpr Duration kMaxPassPeriod = std::chrono::seconds(30);
-  /// A pass over so few tablets is too short to be worth skipping.
-  static constexpr size_t kMinTabletCount = 1000;
+  static constexpr Duration kMaxSweepDuration = std::chrono::seconds(30);
 
-  void require_full_pass() { settled_server_states_.reset(); }
-  void record_report(TabletId tablet_id, MonotonicTime now);
-  /// `is_settled` says that every tablet was healthy, and that the pass has planned nothing.
-  void record_full_pass(const Catalog& catalog, const ClusterView& view, bool is_settled);
-  /// A reported tablet may be unsettled for `settling_timeout`, in which the passes over changed
-  /// tables usually create, alter or drop it.
-  bool needs_full_pass(const Catalog& catalog, const ClusterView& view, Duration settling_timeout);
+  /// These three add to the next selection.
+  void add_all_tablets() { selects_all_ = true; }
+  void add_table(TableId table_id) { table_ids_.insert(table_id); }
+  void add_tablet(TabletId tablet_id) { tablet_ids_.push_back(tablet_id); }
+
+  /// `load` needs only the servers. `index` is that of the previous pass.
+  TabletSelection select_tablets(const Catalog& catalog, ClusterView& view, ClusterLoad& load,
+                                 const ReplicaIndex& index);
 
  private:
-  MonotonicTime full_pass_time_;
-  /// As of the last full pass, and absent if the next one must not be skipped.
-  std::optional<std::vector<uint32_t>> settled_server_states_;
-  /// The first report of each tablet since it was last found settled.
-  std::map<TabletId, MonotonicTime> report_times_;
+  void add_changed_tables(const Catalog& catalog);
+  /// Returns true if a server has changed.
+  bool add_changed_servers(const ClusterView& view, ClusterLoad& load, const ReplicaIndex& index);
+  /// Returns true if the sweep has reached the last tablet.
+  bool continue_sweep(const Catalog& catalog, const ClusterView& view);
+
+  bool selects_all_ = true;
+  std::set<TableId> table_ids_;
+  /// May have duplicates.
+  std::vector<TabletId> tablet_ids_;
+  /// These three are as of the last selection.
+  uint64_t catalog_version_ = 0;
+  absl::flat_hash_map<TableId, uint32_t> table_versions_;
+  absl::flat_hash_map<ServerId, uint32_t> server_states_;
+  /// The sweep has selected the tablets that were due by this time, up to this ID.
+  MonotonicTime sweep_time_;
+  TabletId last_swept_id_;
 };
+
+/// True if the tablet is deleted everywhere, or runs on exactly its recorded voters.
+bool is_tablet_settled(const Catalog& catalog, const ClusterView& view, TabletId tablet_id);
 
 }  // namespace nyala

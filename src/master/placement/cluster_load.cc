@@ -103,9 +103,25 @@ ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
   mark_provisional_servers(catalog);
   mark_rack_outages(options);
   if (scope == Scope::kServers) return;
-  for (const auto& [tablet_id, tablet] : catalog.get_tablets()) {
-    if (!tablet.is_dropped() && tablet.parent_id() == 0)
-      add_tablet(tablet_id, {tablet.table_id()}, tablet.membership());
+  ReplicaIndex index;
+  for (const TabletId tablet_id : catalog.get_tablets() | std::views::keys)
+    index.update_tablet(catalog, view, tablet_id);
+  set_replicas(index);
+}
+
+void ClusterLoad::set_replicas(const ReplicaIndex& index) {
+  for (const auto& [server_id, replicas] : index.get_servers()) {
+    ServerLoad& server = get_server(server_id);
+    server.total = replicas.total;
+    server.tables = replicas.tables;
+    server.usage = replicas.usage;
+    server.disk_capacity_bytes += static_cast<double>(replicas.stored_bytes);
+    server.capacity.add_replicas(replicas.pinned_bytes, replicas.missing_bytes);
+    server.incoming_copy_count = replicas.learner_count;
+    for (const ServerId peer_id : replicas.peer_counts | std::views::keys)
+      server.peer_ids.insert(server.peer_ids.end(), peer_id);
+    server.tablet_ids = replicas.tablet_ids;
+    server.tablet_usages = replicas.tablet_usages;
   }
 }
 
@@ -194,23 +210,11 @@ std::function<bool(const ServerLoad*)> ClusterLoad::make_copy_limit_test(
   };
 }
 
-void ClusterLoad::add_tablet(TabletId tablet_id, TableId table_id,
-                             const pb::Membership& membership) {
-  const TabletView& tablet = view_.get_tablet(tablet_id);
-  // A removed replica takes its space until it is deleted.
-  for (const ReplicaView& replica : tablet.replicas) {
-    if (!replica.membership_index) continue;
-    get_server(replica.server_id).disk_capacity_bytes += static_cast<double>(tablet.disk_bytes);
-  }
+void ClusterLoad::add_tablet(TableId table_id, const pb::Membership& membership) {
   for (const pb::Member& member : membership.members()) {
     ServerLoad& server = get_server({member.server_id()});
-    const ReplicaView* replica = tablet.find_replica(server.server_id);
-    server.capacity.add_replica(tablet, replica != nullptr && replica->membership_index);
-    server.add_replicas(table_id, tablet, 1);
+    server.add_replicas(table_id, {}, 1);
     if (member.server_id() == membership.preferred_leader()) server.add_leaders(table_id, 1);
-    if (member.is_learner()) ++server.incoming_copy_count;
-    server.tablet_ids.push_back(tablet_id);
-    server.tablet_usages.push_back(tablet.average.get_usage());
     for (const pb::Member& peer : membership.members()) {
       if (&peer != &member) server.peer_ids.insert({peer.server_id()});
     }
@@ -218,9 +222,11 @@ void ClusterLoad::add_tablet(TabletId tablet_id, TableId table_id,
 }
 
 void ClusterLoad::add_copy(const pb::TabletRecord& tablet, ServerId source_id, ServerLoad& target) {
-  target.add_replicas({tablet.table_id()}, get_tablet_view(tablet), 1);
+  const TabletView& tablet_view = get_tablet_view(tablet);
+  target.add_replicas({tablet.table_id()}, tablet_view, 1);
   ++target.incoming_copy_count;
-  target.capacity.add_replica(get_tablet_view(tablet), /*has_data=*/false);
+  target.capacity.add_replicas(estimate_copy_bytes(tablet_view.pinned_bytes),
+                               tablet_view.disk_bytes);
   for (ServerLoad* peer : list_voters(tablet.membership())) {
     if (peer->server_id == source_id) continue;
     target.peer_ids.insert(peer->server_id);

@@ -14,14 +14,9 @@
 #include "master/catalog/catalog.h"
 #include "master/cluster_view.h"
 #include "master/placement/capacity.h"
+#include "master/placement/replica_index.h"
 
 namespace nyala {
-
-struct ReplicaCounts {
-  int replica_count = 0;
-  /// Counts preferred leaders, to which leadership returns by itself.
-  int leader_count = 0;
-};
 
 struct ServerLoad {
   ServerId server_id;
@@ -111,8 +106,10 @@ class ClusterLoad {
   /// Returns a test, valid until a copy is added, for a server that may receive no further copy.
   /// The servers of one machine share its disks and its link, and so have a limit together too.
   std::function<bool(const ServerLoad*)> make_copy_limit_test(uint32_t max_copies_per_server) const;
+  /// Completes a load with Scope::kServers.
+  void set_replicas(const ReplicaIndex& index);
   /// Counts a tablet that has no replicas yet.
-  void add_tablet(TabletId tablet_id, TableId table_id, const pb::Membership& membership);
+  void add_tablet(TableId table_id, const pb::Membership& membership);
   /// Stops counting the replica of `tablet` that `source` is about to lose.
   void remove_replica(const pb::TabletRecord& tablet, ServerLoad& source) const {
     source.add_replicas({tablet.table_id()}, get_tablet_view(tablet), -1);

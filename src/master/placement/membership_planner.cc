@@ -113,7 +113,7 @@ std::optional<pb::ChangeMembership> MembershipPlanner::plan_change(const pb::Tab
     if (needs_repair) {
       repairs_.push_back({healthy_count, &tablet, staying.size() >= replication_factor});
     } else if (healthy_count == voters.size()) {
-      stable_tablets_[tablet_id] = &tablet;
+      stable_ids_.insert(tablet_id);
       if (!moves_.leaders.contains(tablet_id)) movable_tablets_.push_back(&tablet);
     }
   }
@@ -201,29 +201,26 @@ size_t MembershipPlanner::count_healthy_replicas(const pb::TabletRecord& tablet,
   });
 }
 
-bool MembershipPlanner::plan_moves() {
-  const size_t move_count = moves_.replicas.size() + moves_.leaders.size();
+bool MembershipPlanner::plan_required_moves() {
   plan_repairs();
-  // Balancing would take the copy slots that the remaining misplaced tablets need.
-  if (!plan_domain_moves(load_, movable_tablets_, options_.max_copies_per_server, moves_) &&
-      find_balance_wait_reason().empty()) {
-    const auto find_movable_tablet = [&](TabletId tablet_id) -> const pb::TabletRecord* {
-      const auto tablet = stable_tablets_.find(tablet_id);
-      const bool is_movable = tablet != stable_tablets_.end() &&
-                              !moves_.replicas.contains(tablet_id) &&
-                              !moves_.leaders.contains(tablet_id);
-      return is_movable ? tablet->second : nullptr;
-    };
-    const std::vector<TableId> table_ids = list_spread_tables(catalog_);
-    size_t spread_count = 0;
-    for (const TableId table_id : table_ids) {
-      if (spread_count < kMaxMovesPerPass)
-        spread_count += plan_spread_moves(load_, table_id, find_movable_tablet, options_, moves_);
-    }
-    if (spread_count == 0) plan_replica_moves(load_, find_movable_tablet, options_, moves_);
-    if (moves_.replicas.empty()) plan_leader_moves(load_, find_movable_tablet, table_ids, moves_);
+  return plan_domain_moves(load_, movable_tablets_, options_.max_copies_per_server, moves_);
+}
+
+void MembershipPlanner::plan_balancing_moves(const TabletSelection& selection) {
+  const auto find_movable_tablet = [&](TabletId tablet_id) -> const pb::TabletRecord* {
+    const bool is_movable = (!selection.contains_id(tablet_id) || is_tablet_stable(tablet_id)) &&
+                            !moves_.replicas.contains(tablet_id) &&
+                            !moves_.leaders.contains(tablet_id);
+    return is_movable ? find_tablet(tablet_id) : nullptr;
+  };
+  const std::vector<TableId> table_ids = list_spread_tables(catalog_);
+  size_t spread_count = 0;
+  for (const TableId table_id : table_ids) {
+    if (spread_count < kMaxMovesPerPass)
+      spread_count += plan_spread_moves(load_, table_id, find_movable_tablet, options_, moves_);
   }
-  return moves_.replicas.size() + moves_.leaders.size() > move_count;
+  if (spread_count == 0) plan_replica_moves(load_, find_movable_tablet, options_, moves_);
+  if (moves_.replicas.empty()) plan_leader_moves(load_, find_movable_tablet, table_ids, moves_);
 }
 
 void MembershipPlanner::plan_repairs() {

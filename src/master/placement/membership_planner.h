@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "master/placement/balancer.h"
+#include "master/placement/change_tracker.h"
 
 namespace nyala {
 
@@ -23,9 +24,12 @@ class MembershipPlanner {
                                                   uint32_t replication_factor);
 
   /// Starts repairs for the tablets for which plan_change found too few replicas, fewest replicas
-  /// first, then moves of misplaced tablets, or else balancing moves. Returns true if there are new
-  /// moves for the next pass.
-  bool plan_moves();
+  /// first, and then moves of misplaced tablets. Returns true if it has added one of the latter.
+  bool plan_required_moves();
+  /// The tablets outside `selection` count as stable.
+  void plan_balancing_moves(const TabletSelection& selection);
+  /// True if plan_change found the tablet healthy and left it unchanged.
+  bool is_tablet_stable(TabletId tablet_id) const { return stable_ids_.contains(tablet_id); }
 
   /// Returns why no balancing move may start, or an empty string.
   std::string_view find_balance_wait_reason() const;
@@ -58,8 +62,7 @@ class MembershipPlanner {
   ClusterLoad& load_;
   PlannedMoves& moves_;
   std::vector<Repair> repairs_;
-  /// The tablets that plan_change found healthy and left unchanged.
-  absl::flat_hash_map<TabletId, const pb::TabletRecord*> stable_tablets_;
+  absl::flat_hash_set<TabletId> stable_ids_;
   /// Those of them without a leader move, in a deterministic order.
   std::vector<const pb::TabletRecord*> movable_tablets_;
 };

@@ -147,8 +147,7 @@ Result<void> check_placement_space(ClusterLoad& load, uint32_t replication_facto
 
 Result<std::vector<pb::Membership>> place_tablets(ClusterLoad& load,
                                                   const pb::TableDefinition& table,
-                                                  TabletId first_tablet_id, size_t tablet_count,
-                                                  uint32_t copyset_width) {
+                                                  size_t tablet_count, uint32_t copyset_width) {
   RETURN_IF_ERROR(check_placement_capacity(load, table.replication_factor()));
   const TableId table_id{table.table_id()};
   const Ring ring(list_candidates(load, table.replication_factor()), table, copyset_width);
@@ -165,7 +164,7 @@ Result<std::vector<pb::Membership>> place_tablets(ClusterLoad& load,
     pb::Membership& membership = memberships[bucket];
     for (const ServerLoad* server : servers) *membership.add_members() = server->make_member();
     if (leader != nullptr) membership.set_preferred_leader(leader->server_id.value);
-    load.add_tablet(first_tablet_id + bucket, table_id, membership);
+    load.add_tablet(table_id, membership);
   }
   return memberships;
 }

@@ -15,13 +15,12 @@ Result<void> check_placement_capacity(ClusterLoad& load, uint32_t replication_fa
 /// created. Every read of its table, and every snapshot of all tables, would wait for that tablet.
 Result<void> check_placement_space(ClusterLoad& load, uint32_t replication_factor);
 
-/// Returns the initial memberships of `tablet_count` tablets from `first_tablet_id` on, and adds
+/// Returns the initial memberships of `tablet_count` new tablets, and adds
 /// them to `load`. Replicas go to different racks and machines where those exist. With racks of
 /// equal size, the table's replicas and leaders per server differ by at most about one.
 Result<std::vector<pb::Membership>> place_tablets(ClusterLoad& load,
                                                   const pb::TableDefinition& table,
-                                                  TabletId first_tablet_id, size_t tablet_count,
-                                                  uint32_t copyset_width);
+                                                  size_t tablet_count, uint32_t copyset_width);
 
 /// Returns the server for a further replica beside `staying`, or null if there is none or the best
 /// ones are busy with copies. The members of `tablet` are excluded. If no other server has the

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "master/catalog/table_change.h"
+#include "master/console/cluster_report.h"
 #include "master/placement/membership_planner.h"
 #include "master/placement/membership_steps.h"
 #include "master/placement/placement.h"
@@ -16,6 +17,10 @@ namespace {
 
 /// A running server finds a new leading master within this time.
 constexpr Duration kReportTimeout = std::chrono::seconds(2);
+/// The searches for balancing moves are this far apart while replicas move. One that finds no move
+/// may examine every replica, and so is followed by the second interval.
+constexpr Duration kBalancingIntervalPerServer = std::chrono::microseconds(200);
+constexpr Duration kBalancingIntervalPerTablet = std::chrono::microseconds(30);
 
 bool has_dropped_replica(const TabletView& tablet_view) {
   return std::ranges::contains(tablet_view.replicas, pb::REPLICA_STATE_DROPPED,
@@ -38,33 +43,50 @@ bool is_replica_abandoned(const pb::TabletRecord& tablet, const ReplicaView* rep
 class ReconciliationPass {
  public:
   ReconciliationPass(const Catalog& catalog, ClusterView& view, const MasterOptions& options,
-                     ReconcilerState& state, ClusterLoad::Scope scope)
+                     ReconcilerState& state)
       : catalog_(catalog),
         view_(view),
         options_(options),
         state_(state),
         is_view_complete_(is_view_complete(catalog, view)),
-        load_(catalog, view, options, scope) {}
+        load_(catalog, view, options, ClusterLoad::Scope::kServers) {}
 
-  ReconciliationPlan run_full_pass() && {
-    MembershipPlanner& planner = planner_.emplace(catalog_, view_, options_, load_, state_.moves);
+  ReconciliationPlan run_cluster_pass() && {
+    const TabletSelection& selection = selection_.emplace(
+        state_.change_tracker.select_tablets(catalog_, view_, load_, state_.replica_index));
+    plan_.examined_count = selection.tablet_ids.size();
+    for (const TabletId tablet_id : selection.tablet_ids)
+      state_.replica_index.update_tablet(catalog_, view_, tablet_id);
+    load_.set_replicas(state_.replica_index);
+    planner_.emplace(catalog_, view_, options_, load_, state_.moves);
     reconcile_timestamp_tablet();
-    for (const auto& [table_id, table] : catalog_.get_tables()) reconcile_table(table);
-    for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) {
-      if (tablet.is_dropped()) {
+    for (const pb::TableRecord* table : selection.tables) reconcile_table(*table);
+    PlacementChecker placement(catalog_, view_);
+    for (const TabletId tablet_id : selection.tablet_ids) {
+      const auto entry = catalog_.get_tablets().find(tablet_id);
+      if (entry == catalog_.get_tablets().end()) {
+        drop_orphan_replicas(tablet_id);
+      } else if (const pb::TabletRecord& tablet = entry->second; tablet.is_dropped()) {
         reconcile_dropped_tablet(tablet);
       } else if (tablet.parent_id() != 0) {
         record_membership(tablet, view_.get_tablet(tablet_id));
+      } else {
+        assess_tablet(tablet, placement);
       }
+      if (!is_tablet_settled(catalog_, view_, tablet_id))
+        state_.change_tracker.add_tablet(tablet_id);
     }
-    if (is_view_complete_) plan_splits(catalog_, view_, options_, load_, state_, plan_);
+    plan_.health.set_tablet_count(state_.replica_index.get_tablet_count());
+    add_timestamp_health(catalog_, view_, plan_.health);
+    if (is_view_complete_) plan_splits(catalog_, view_, selection, load_, state_, plan_);
     std::erase_if(state_.drop_times, [this](const auto& entry) {
       return !catalog_.get_tablets().contains(entry.first);
     });
     plan_adoptions(catalog_, view_, plan_.update);
-    drop_orphan_replicas();
     continue_recoveries();
-    plan_.needs_next_pass = is_view_complete_ && planner.plan_moves();
+    state_.needs_balancing |= selection.may_affect_balance;
+    if (is_view_complete_) plan_moves();
+    track_unfinished_work();
     for (const ServerLoad& server : load_.get_servers()) {
       view_.set_exhausted_resource(server.server_id, server.exhausted_resource);
     }
@@ -84,6 +106,8 @@ class ReconciliationPass {
     if (std::ranges::any_of(table_ids,
                             [&](TableId id) { return catalog_.has_unfenced_tablets(id); })) {
       for (const TabletId tablet_id : catalog_.get_dropped_tablet_ids()) {
+        // It may be deleted before the next pass over the cluster.
+        if (!state_.drop_times.contains(tablet_id)) state_.change_tracker.add_tablet(tablet_id);
         reconcile_dropped_tablet(catalog_.get_tablets().at(tablet_id));
       }
     }
@@ -91,6 +115,48 @@ class ReconciliationPass {
   }
 
  private:
+  /// An unhealthy tablet is examined by every pass, so the counts cover the whole cluster.
+  void assess_tablet(const pb::TabletRecord& tablet, PlacementChecker& placement) {
+    const pb::TableDefinition& table = catalog_.get_tables().at({tablet.table_id()}).definition();
+    const bool is_healthy =
+        add_tablet_health(view_, placement, tablet, table.replication_factor(), plan_.health);
+    if (!is_healthy || !planner_->is_tablet_stable({tablet.tablet_id()}))
+      state_.change_tracker.add_tablet({tablet.tablet_id()});
+  }
+
+  void plan_moves() {
+    const PlannedMoves& moves = state_.moves;
+    const size_t move_count = moves.replicas.size() + moves.leaders.size();
+    // Balancing would take the copy slots that the remaining misplaced tablets need.
+    if (!planner_->plan_required_moves() && state_.needs_balancing &&
+        planner_->find_balance_wait_reason().empty()) {
+      plan_.has_deferred_balancing = view_.get_time() < state_.next_balancing_time;
+      if (!plan_.has_deferred_balancing) {
+        planner_->plan_balancing_moves(*selection_);
+        state_.needs_balancing = false;
+        state_.next_balancing_time =
+            view_.get_time() +
+            (moves.replicas.empty()
+                 ? kBalancingIntervalPerTablet * std::ssize(catalog_.get_tablets())
+                 : kBalancingIntervalPerServer * std::ssize(load_.get_servers()));
+      }
+    }
+    plan_.needs_next_pass = moves.replicas.size() + moves.leaders.size() > move_count;
+  }
+
+  void track_unfinished_work() {
+    ChangeTracker& tracker = state_.change_tracker;
+    for (const PlannedCommand& planned : plan_.commands)
+      tracker.add_tablet({planned.command.tablet_id()});
+    for (const TabletId tablet_id : plan_.splitting_ids) tracker.add_tablet(tablet_id);
+    for (const TabletId id : state_.moves.replicas | std::views::keys) tracker.add_tablet(id);
+    for (const TabletId id : state_.moves.leaders | std::views::keys) tracker.add_tablet(id);
+    // These two change a table without an entry of the DDL log.
+    for (const uint64_t table_id : plan_.update.diverged_table_ids()) tracker.add_table({table_id});
+    for (const auto& expansion : plan_.update.expansions())
+      tracker.add_table({expansion.table_id()});
+  }
+
   /// Adds the counts that placement needs of the table's existing tablets, which the servers'
   /// totals include already.
   void add_table_counts(const pb::TableRecord& table) {
@@ -202,6 +268,7 @@ class ReconciliationPass {
       };
       for (const pb::RangeTablet& listed : range.tablets()) {
         const TabletId tablet_id{listed.tablet_id()};
+        if (selection_ && !selection_->contains_id(tablet_id)) continue;
         const pb::TabletRecord& tablet = catalog_.get_tablets().at(tablet_id);
         const TabletView& tablet_view = view_.get_tablet(tablet_id);
         if (record_membership(tablet, tablet_view)) continue;
@@ -407,8 +474,8 @@ class ReconciliationPass {
     if (!planner_) add_table_counts(table);
     for (const pb::RangeRecord& range : table.ranges()) {
       if (range.has_initial_table_index() || may_have_unreported_tablets(table, range)) continue;
-      auto memberships = place_tablets(load_, table.definition(), {range.first_tablet_id()},
-                                       range.tablets_size(), options_.copyset_width);
+      auto memberships =
+          place_tablets(load_, table.definition(), range.tablets_size(), options_.copyset_width);
       if (!memberships) return;
       for (auto [tablet_id, membership] : std::views::zip(list_tablet_ids(range), *memberships)) {
         if (is_membership_reported(tablet_id)) {
@@ -559,18 +626,14 @@ class ReconciliationPass {
 
   /// A tablet ID that this catalog has skipped or not reached is left alone: the catalog may be
   /// stale.
-  void drop_orphan_replicas() {
-    std::vector<TabletId> orphan_ids;
-    for (const auto& [tablet_id, tablet_view] : view_.get_tablets()) {
-      if (!catalog_.is_id_retired(tablet_id)) continue;
-      orphan_ids.push_back(tablet_id);
-      for (const ReplicaView& replica : tablet_view.replicas) {
-        if (replica.state != pb::REPLICA_STATE_DROPPED && view_.is_server_live(replica.server_id)) {
-          add_drop_command(replica.server_id, tablet_id);
-        }
+  void drop_orphan_replicas(TabletId tablet_id) {
+    if (!catalog_.is_id_retired(tablet_id) || !view_.get_tablets().contains(tablet_id)) return;
+    for (const ReplicaView& replica : view_.get_tablet(tablet_id).replicas) {
+      if (replica.state != pb::REPLICA_STATE_DROPPED && view_.is_server_live(replica.server_id)) {
+        add_drop_command(replica.server_id, tablet_id);
       }
     }
-    for (const TabletId tablet_id : orphan_ids) view_.remove_dropped_replicas(tablet_id);
+    view_.remove_dropped_replicas(tablet_id);
   }
 
   void continue_recoveries() {
@@ -591,7 +654,8 @@ class ReconciliationPass {
   ReconcilerState& state_;
   const bool is_view_complete_;
   ClusterLoad load_;
-  /// Only in a full pass.
+  /// These two are absent in a pass over tables.
+  std::optional<TabletSelection> selection_;
   std::optional<MembershipPlanner> planner_;
   ReconciliationPlan plan_;
 };
@@ -600,15 +664,13 @@ class ReconciliationPass {
 
 ReconciliationPlan reconcile_cluster(const Catalog& catalog, ClusterView& view,
                                      const MasterOptions& options, ReconcilerState& state) {
-  return ReconciliationPass(catalog, view, options, state, ClusterLoad::Scope::kServersAndTablets)
-      .run_full_pass();
+  return ReconciliationPass(catalog, view, options, state).run_cluster_pass();
 }
 
 ReconciliationPlan reconcile_tables(const Catalog& catalog, ClusterView& view,
                                     const MasterOptions& options, ReconcilerState& state,
                                     const std::set<TableId>& table_ids) {
-  return ReconciliationPass(catalog, view, options, state, ClusterLoad::Scope::kServers)
-      .run_table_pass(table_ids);
+  return ReconciliationPass(catalog, view, options, state).run_table_pass(table_ids);
 }
 
 bool is_view_complete(const Catalog& catalog, const ClusterView& view) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "master/placement/balancer.h"
+#include "master/placement/change_tracker.h"
 
 namespace nyala {
 
@@ -23,16 +24,26 @@ struct ReconciliationPlan {
   pb::CatalogEntry::UpdateCluster update;
   /// Moves were chosen, whose first commands the next pass plans.
   bool needs_next_pass = false;
-  /// A split is running, or waits for its turn.
-  bool has_pending_splits = false;
+  /// The search for balancing moves is needed, but not due yet.
+  bool has_deferred_balancing = false;
+  /// The tablets whose split is running, or waits for its turn.
+  std::vector<TabletId> splitting_ids;
+  size_t examined_count = 0;
+  /// Of all tablets.
+  pb::TabletHealth health;
 };
 
 /// The decisions that outlast a pass, within one term of the leading master.
 struct ReconcilerState {
+  ChangeTracker change_tracker;
+  ReplicaIndex replica_index;
   PlannedMoves moves;
+  /// Something has changed since the last search for balancing moves.
+  bool needs_balancing = false;
+  MonotonicTime next_balancing_time;
   /// The operator's recoveries: a command for the surviving replica of each tablet.
   std::map<TabletId, PlannedCommand> recoveries;
-  /// Each server's counts as of the last full pass, with the placements since.
+  /// Each server's counts as of the last reconcile_cluster, with the placements since.
   std::map<ServerId, ReplicaCounts> server_totals;
   /// When a pass first saw each dropped tablet. No replica of it is requested afterwards.
   std::map<TabletId, MonotonicTime> drop_times;
@@ -42,7 +53,7 @@ struct ReconcilerState {
   MonotonicTime timestamp_growth_end_time;
 };
 
-/// Runs one pass over every tablet, in time linear in their number.
+/// Runs one pass over the servers, and over the tablets that the ChangeTracker selects.
 ReconciliationPlan reconcile_cluster(const Catalog& catalog, ClusterView& view,
                                      const MasterOptions& options, ReconcilerState& state);
 

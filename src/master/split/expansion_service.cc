@@ -40,6 +40,8 @@ void ExpansionService::expand_tables(const pb::ExpandTablesRequest& request,
     if (!applied) return reply(std::unexpected(applied.error()));
     if (!replica_.is_leader())
       return reply(make_error(ErrorCode::kNotLeader, "this master has stopped leading"));
+    for (const uint64_t table_id : request.table_ids())
+      coordinator_.get_reconciler_state().change_tracker.add_table({table_id});
     coordinator_.schedule_pass();
     reply_after_splits(request, reply);
   });

@@ -22,20 +22,20 @@ struct SplitLoad {
 
 class SplitPlanner {
  public:
-  SplitPlanner(const Catalog& catalog, const ClusterView& view, const MasterOptions& options,
+  SplitPlanner(const Catalog& catalog, const ClusterView& view, const TabletSelection& selection,
                ClusterLoad& load, const ReconcilerState& state, ReconciliationPlan& plan)
       : catalog_(catalog),
         view_(view),
-        options_(options),
+        options_(view.get_options()),
+        selection_(selection),
         load_(load),
         state_(state),
         plan_(plan) {}
 
   void plan_splits() {
-    for (const pb::TableRecord& table : catalog_.get_tables() | std::views::values) {
-      if (!table.definition().is_staged()) examine_table(table);
+    for (const pb::TableRecord* table : selection_.tables) {
+      if (!table->definition().is_staged()) examine_table(*table);
     }
-    plan_.has_pending_splits = !candidates_.empty() || !split_loads_.empty();
     // The widest tablets go first, so that a table's tablets stay of similar size.
     std::ranges::stable_sort(candidates_, {}, &Candidate::depth);
     for (const Candidate& candidate : candidates_) start_split(*candidate.tablet, *candidate.table);
@@ -56,6 +56,7 @@ class SplitPlanner {
     for (const pb::RangeRecord& range : table.ranges()) {
       for (const pb::RangeTablet& listed : range.tablets()) {
         const TabletId tablet_id{listed.tablet_id()};
+        if (!selection_.contains_id(tablet_id)) continue;
         const pb::TabletRecord& tablet = catalog_.get_tablets().at(tablet_id);
         const TabletView& tablet_view = view_.get_tablet(tablet_id);
         needs_expansion |= definition.is_small() && is_tablet_large(tablet_view, options_);
@@ -69,7 +70,10 @@ class SplitPlanner {
         } else if (is_divided_in_layout(listed, bucket_count, definition.min_tablet_count()) ||
                    is_oversized(definition, listed, tablet_view.row_bytes)) {
           candidates_.push_back({Subbucket{listed.subbucket()}.get_depth(), &tablet, &definition});
+        } else {
+          continue;
         }
+        plan_.splitting_ids.push_back(tablet_id);
       }
       tablet_counts_[table_id] += range.tablets_size();
     }
@@ -215,6 +219,7 @@ class SplitPlanner {
   const Catalog& catalog_;
   const ClusterView& view_;
   const MasterOptions& options_;
+  const TabletSelection& selection_;
   ClusterLoad& load_;
   const ReconcilerState& state_;
   ReconciliationPlan& plan_;
@@ -226,9 +231,9 @@ class SplitPlanner {
 
 }  // namespace
 
-void plan_splits(const Catalog& catalog, const ClusterView& view, const MasterOptions& options,
+void plan_splits(const Catalog& catalog, const ClusterView& view, const TabletSelection& selection,
                  ClusterLoad& load, const ReconcilerState& state, ReconciliationPlan& plan) {
-  SplitPlanner(catalog, view, options, load, state, plan).plan_splits();
+  SplitPlanner(catalog, view, selection, load, state, plan).plan_splits();
 }
 
 bool may_retain_split_tablet(const Catalog& catalog, const pb::TabletRecord& tablet,

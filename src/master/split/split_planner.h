@@ -7,8 +7,9 @@
 
 namespace nyala {
 
-/// Adds to `plan`, in time linear in the number of tablets. Requires a complete view.
-void plan_splits(const Catalog& catalog, const ClusterView& view, const MasterOptions& options,
+/// Adds to `plan`. `selection` must have the splitting_ids of the previous plan. Requires a
+/// complete view.
+void plan_splits(const Catalog& catalog, const ClusterView& view, const TabletSelection& selection,
                  ClusterLoad& load, const ReconcilerState& state, ReconciliationPlan& plan);
 
 /// False if a tablet with is_split should be deleted now, because its rows were dropped or

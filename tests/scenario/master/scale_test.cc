@@ -6,8 +6,6 @@
 namespace nyala {
 namespace {
 
-constexpr std::string_view kFullPassMetric = "nyala_master_full_passes_total";
-
 TEST_F(ScaleTest, manages_60_servers_and_3000_tablets) {
   options_.master.repair_grace_period = 4s;
   start_cluster(3, 60);
@@ -95,43 +93,65 @@ TEST_F(ScaleTest, the_loss_of_a_rack_and_of_the_leading_master_stalls_writes_for
   EXPECT_EQ(count_rows(table), 30'000);
 }
 
-/// Has enough tablets for a period of 5 s between full passes.
-class SkippedPassTest : public ScaleTest {
+class IncrementalPassTest : public ScaleTest {
  protected:
   static constexpr int64_t kTabletCount = 5000;
-  static constexpr Duration kPassPeriod = ChangeTracker::kPassPeriodPerTablet * kTabletCount;
 
   void SetUp() override {
     options_.master.replication_factor = 1;
+    options_.master.sweep_duration_per_tablet = ChangeTracker::kMaxSweepDuration;
     start_loaded_cluster(6, kTabletCount);
     master_ = &find_leading_master();
+    run_for(options_.master.balance_delay);
   }
 
-  /// Returns how long that took.
-  Duration wait_for_full_pass() {
-    const MonotonicTime start_time = get_time();
-    const double pass_count = master_->get_metric(kFullPassMetric);
-    while (master_->get_metric(kFullPassMetric) == pass_count && get_time() - start_time < 1min) {
-      run_for(50ms);
-    }
-    return get_time() - start_time;
+  /// Returns how many tablets the passes examine during `operation`, apart from the sweep.
+  double count_examined_tablets(const std::function<void()>& operation) {
+    const auto get_count = [&] {
+      return master_->get_metric("nyala_master_examined_tablets_total") -
+             kTabletCount *
+                 (1.0 * get_time().time_since_epoch() / ChangeTracker::kMaxSweepDuration);
+    };
+    const double initial_count = get_count();
+    operation();
+    return get_count() - initial_count;
   }
 
   SimulatedNode* master_ = nullptr;
 };
 
-TEST_F(SkippedPassTest, changes_of_a_small_table_examine_no_other_tablet) {
-  wait_for_full_pass();
-  const double pass_count = master_->get_metric(kFullPassMetric);
-  for (int count = 0; count < 5; ++count) run_small_ddl();
-  run_for(3s);
-  EXPECT_EQ(master_->get_metric(kFullPassMetric), pass_count);
-  EXPECT_LE(wait_for_full_pass(), kPassPeriod);
+TEST_F(IncrementalPassTest, changes_of_a_small_table_examine_no_other_tablet) {
+  EXPECT_LT(count_examined_tablets([&] {
+              for (int count = 0; count < 5; ++count) run_small_ddl();
+              run_for(3s);
+            }),
+            kTabletCount / 2);
 }
 
-TEST_F(SkippedPassTest, a_split_a_lost_command_and_a_failure_do_not_wait_for_the_period) {
+TEST_F(IncrementalPassTest, repairs_splits_and_moves_examine_no_other_tablet) {
   create_table("small", 1);
-  wait_for_full_pass();
+  pb::TableChange change;
+  change.set_table_name("small");
+  EXPECT_LT(count_examined_tablets([&] {
+              change.set_set_replication_factor(3);
+              ASSERT_TRUE(change_table(change));
+              change.set_set_tablet_count(4);
+              ASSERT_TRUE(change_table(change));
+              run_for(5s);
+            }),
+            kTabletCount / 2);
+  std::map<Address, int> replica_counts;
+  const TableHandle table = open_table("small");
+  ASSERT_EQ(table->tablets.size(), 4);
+  for (const TabletRoute& tablet : table->tablets) {
+    EXPECT_EQ(tablet.replicas.size(), 3);
+    for (const Address& address : tablet.replicas) EXPECT_LE(++replica_counts[address], 3);
+  }
+}
+
+TEST_F(IncrementalPassTest, a_split_a_lost_command_and_a_failure_do_not_wait_for_the_sweep) {
+  create_table("small", 1);
+  run_for(5s);
   pb::TableChange change;
   change.set_table_name("small");
   change.set_set_tablet_count(2);
@@ -139,8 +159,7 @@ TEST_F(SkippedPassTest, a_split_a_lost_command_and_a_failure_do_not_wait_for_the
   run_for(3s);
   EXPECT_EQ(check_ok(get_table("small")).tablets_size(), 2);
 
-  run_for(kPassPeriod);
-  wait_for_full_pass();
+  run_for(5s);
   const MonotonicTime start_time = get_time();
   set_disconnected(*master_, cluster_->get_tservers(), true);
   cluster_->get_simulation().schedule_task(100ms, [&] {
@@ -152,8 +171,7 @@ TEST_F(SkippedPassTest, a_split_a_lost_command_and_a_failure_do_not_wait_for_the
   create_table("other", 1);
   EXPECT_LT(get_time() - start_time, 3s);
 
-  run_for(kPassPeriod);
-  wait_for_full_pass();
+  run_for(5s);
   const std::vector<SimulatedNode*> voters = list_timestamp_voters();
   std::ranges::find_if(cluster_->get_tservers(),
                        [&](SimulatedNode& node) { return !std::ranges::contains(voters, &node); })
@@ -163,7 +181,7 @@ TEST_F(SkippedPassTest, a_split_a_lost_command_and_a_failure_do_not_wait_for_the
   EXPECT_GT(master_->get_metric("nyala_master_unavailable_tablets"), 0);
 }
 
-TEST_F(SkippedPassTest, a_polled_list_has_the_current_tables_and_recent_statistics) {
+TEST_F(IncrementalPassTest, a_polled_list_has_the_current_tables_and_recent_statistics) {
   pb::ListTablesRequest request;
   request.set_omits_definitions(true);
   const auto list_tables = [&] { return check_ok(run_call(kListTablesMethod, request)); };
