@@ -9,5 +9,5 @@
 | A resend of over 1 MiB that a release before splits delivered has an unknown outcome after a split | Its fingerprint depends on the tablets' bounds | None planned |
 | The first scans of a successor are slow: [859 ms instead of 32](../../design/tablet-splits.md#measurement) for 10 million rows, so probably over 1 s for larger tablets | They hash every inherited key once | Compute the blocks' filters in the background |
 | `SET (tablets = N)` waits for the table's open transactions, and later statements wait behind it | It takes the lock of any `ALTER TABLE` | A weaker lock, and no new schema version |
-| An import has at most one writer per bucket of the table's creation | It shards by bucket | Shard by subbucket |
+| A transaction that truncates a small table loads into as few tablets, which are split after its commit | Staged tablets are not split | Stage the expanded layout if the transaction is large |
 | The tablet count cannot be lowered | No merge exists | |
