@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 constexpr Duration kIdlePassInterval = 1s;
 /// While commands are outstanding, so that they are repeated on time.
 constexpr Duration kBusyPassInterval = 100ms;
+constexpr Duration kMasterPollInterval = 20ms;
 /// With these, passes use up to about a third of the event loop.
 constexpr Duration kPassSpacingPerTablet = 10us;
 constexpr Duration kPassSpacingPerServer = 50us;
@@ -263,9 +264,10 @@ void Coordinator::run_pass() {
   update_server_health(plan.health);
   const bool is_busy = !plan.commands.empty() || plan.has_deferred_balancing ||
                        !is_view_complete(get_catalog(), view);
-  start_pass_timer(plan.needs_next_pass ? Duration{}
-                   : is_busy            ? kBusyPassInterval
-                                        : kIdlePassInterval);
+  start_pass_timer(plan.needs_next_pass  ? Duration{}
+                   : plan.awaits_masters ? kMasterPollInterval
+                   : is_busy             ? kBusyPassInterval
+                                         : kIdlePassInterval);
   const bool changes_tablets = has_changes(plan.update);
   add_wal_positions(plan.update);
   add_listed_gateways(get_catalog(), view, plan.update);

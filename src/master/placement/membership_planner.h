@@ -28,6 +28,7 @@ class MembershipPlanner {
   bool plan_required_moves();
   /// The tablets outside `selection` count as stable.
   void plan_balancing_moves(const TabletSelection& selection);
+  void exclude_from_balancing(TabletId tablet_id) { stable_ids_.erase(tablet_id); }
   /// True if plan_change found the tablet healthy and left it unchanged.
   bool is_tablet_stable(TabletId tablet_id) const { return stable_ids_.contains(tablet_id); }
 

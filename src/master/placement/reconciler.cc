@@ -127,6 +127,13 @@ class ReconciliationPass {
   void plan_moves() {
     const PlannedMoves& moves = state_.moves;
     const size_t move_count = moves.replicas.size() + moves.leaders.size();
+    // A move would cancel the split.
+    for (const TabletId tablet_id : plan_.splitting_ids) {
+      if (catalog_.get_tablets().at(tablet_id).first_successor_id() != 0)
+        planner_->exclude_from_balancing(tablet_id);
+    }
+    for (const uint64_t tablet_id : plan_.update.planned_split_ids())
+      planner_->exclude_from_balancing({tablet_id});
     // Balancing would take the copy slots that the remaining misplaced tablets need.
     if (!planner_->plan_required_moves() && state_.needs_balancing &&
         planner_->find_balance_wait_reason().empty()) {

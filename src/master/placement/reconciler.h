@@ -28,6 +28,8 @@ struct ReconciliationPlan {
   bool has_deferred_balancing = false;
   /// The tablets whose split is running, or waits for its turn.
   std::vector<TabletId> splitting_ids;
+  /// A split waits for ReconcilerState::unreplicated_successor_id, whose change causes no pass.
+  bool awaits_masters = false;
   size_t examined_count = 0;
   /// Of all tablets.
   pb::TabletHealth health;

@@ -177,9 +177,11 @@ class SplitPlanner {
     }
     // Masters that are recovered without the plan list the parent until they adopt both successors.
     // For the fence, see Catalog::update_splits.
-    if (TabletId{tablet.first_successor_id()} >= state_.unreplicated_successor_id ||
-        !catalog_.is_fence_enforced() || !is_ready(tablet, tablet_view))
+    if (TabletId{tablet.first_successor_id()} >= state_.unreplicated_successor_id) {
+      plan_.awaits_masters = true;
       return;
+    }
+    if (!catalog_.is_fence_enforced() || !is_ready(tablet, tablet_view)) return;
     const auto is_prepared = [&](const pb::Member& member) {
       return tablet_view.find_replica({member.server_id()})->split_state ==
              pb::SPLIT_STATE_PREPARED;
