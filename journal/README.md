@@ -94,6 +94,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The cost of a short request through the gateway](design/short-requests.md)
 - [The whole-cluster simulator and its checker](design/simulation.md)
 - [Leaving a lasting slow server](design/slow-servers.md)
+- [Small tables](design/small-tables.md)
 - [Snapshots without clock bounds](design/snapshots-without-clock-bounds.md)
 - [Atomic commits in the gateway](design/sql-commits.md)
 - [The SQL layer](design/sql-gateway.md)

@@ -52,14 +52,31 @@ and hashes their labels. It concerns the changes and the failover. The other row
 
 | Option | Outcome |
 |---|---|
-| Skip the pass while the servers and the reported tablets are settled | Chosen. One function still decides everything, and a missed trigger costs at most 30 s |
-| Keep the servers' loads incrementally, and reconcile only changed tablets | Not built. It would also cover repair and balancing, but every catalog change must then update the counts |
+| Skip the pass while the servers and the reported tablets are settled | Chosen at first. One function still decides everything, and a missed trigger costs at most 30 s |
+| Keep the servers' loads incrementally, and reconcile only changed tablets | [Built later](#incremental-passes), and replaces the skipping |
 
 **Wrong guesses.**
 
 - That a pass takes 40 ms, as the model without heartbeats had shown. With the health counts and cold caches it took 190 ms.
 - That tree lookups, which led the profile, were most of a pass. With hash indexes the longest pass of a repair went from 251 to 240 ms.
 - That listing the retired IDs once per server explained the failover. Caching them gained nothing there. Step 2 did: each full report could start a pass over all servers.
+
+## Incremental passes
+
+Skipping did not help while anything was repaired, split or moved. Every pass now examines only changed and unsettled tablets, and one more per millisecond.
+The feared cost, updating the counts in every catalog change, was not needed: an index remembers what each tablet has added to its servers, and the pass replaces that.
+Unhealthy tablets stay selected, so the health counts need no state.
+
+One run of each with 600 servers, not alternated, with two to three runnable threads per core:
+
+| CPU ms of the three masters, and their longest task | Before | After |
+|---|---|---|
+| 10 idle seconds. "Before" omits the full pass of every 30 s | 277, 3 | 362, 18 |
+| 30 changes of a small table | 282, 3 | 314, 9 |
+| A failover and 3 changes | 978, 98 | 590, 182 |
+| 10 s with the repair of one server, which include the end of the failover | 4,406, 286 | 1,141, 215 |
+| 15 s after adding a tenth more servers | 10,636, 442 | 6,673, 83 |
+| Replicas of the emptiest new server by then | 23 | 42 |
 
 ## Writes
 
@@ -87,6 +104,7 @@ After one of three racks lost power, at 10 batches a second, the slowest batch t
 
 ## Next steps
 
-- Passes during repair, balancing and failover still cover every tablet. Balancing also slows down: 15 s after a tenth more servers joined, the emptiest had 60 replicas on 60 servers and 22 on 600.
+- Balancing is still slower on 600 servers than on 60, where the emptiest new server had 60 replicas. One search plans at most 64 moves.
+- A pass still tests each tablet of a changed table for its selection, and copies each server's list of tablets. While a rack is down, every tablet is unhealthy and so is examined.
+- The cluster status examines every tablet: 120 to 150 ms.
 - Gateways fetch each table's whole routes every 5 s, and sample its statistics by hashing every key.
-- Default tables still start with two tablets per server, up to 512. Whether splits would keep up with a bulk load into fewer is unmeasured.

@@ -41,6 +41,20 @@ files. [splits.md](../../docs/internals/splits.md) has the protocol.
 - A commit that timed out and then met a split reported `SCHEMA_MISMATCH` instead of its timeout.
 - Distributed queries had a copy of the scanner's snapshot checks, which skipped successors. A review found it, and both now share the code.
 
+## Truncation as a replacement
+
+Truncations and range changes were meant to use this replacement too, with inherited retry records instead of the producers' archives. That was examined by reading, and not built.
+
+| Case | Obstacle to inheriting |
+|---|---|
+| A range is dropped, and added again later | No successor exists meanwhile, so the records need a holder with its own repair and expiry. That is what an archive is |
+| A `TRUNCATE` in a transaction that writes rows | Its new tablets run and vote before the old ones close, so they would need a log entry that imports files from another group |
+| Other bounds, or a rewrite | One successor has several parents, on other servers |
+| Data of 0.4.0 | Its archives must still answer |
+
+Only a plain truncation could inherit, which would add a second mechanism and remove none. The way to delete the archives is probably to keep each closed tablet, without its rows, as the holder:
+it has repair and copies already. That costs one idle Raft group per tablet and truncation for 8 days.
+
 ## Measurement
 
 One run, on a machine with four runnable threads per core: 3 servers, and a table of 10 million rows (255 MiB) that was split from 2 into 8 tablets in 33 s.

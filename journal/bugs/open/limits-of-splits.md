@@ -1,6 +1,6 @@
 # Limits of splits
 
-**Found by:** reading the code while [designing splits](../../design/tablet-splits.md). Only the slow scans and the lock were observed.
+**Found by:** reading the code while [designing splits](../../design/tablet-splits.md). Only the slow scans, the slow load and the lock were observed.
 
 | Limit | Cause | Possible fix |
 |---|---|---|
@@ -10,4 +10,5 @@
 | The first scans of a successor are slow: [859 ms instead of 32](../../design/tablet-splits.md#measurement) for 10 million rows, so probably over 1 s for larger tablets | They hash every inherited key once | Compute the blocks' filters in the background |
 | `SET (tablets = N)` waits for the table's open transactions, and later statements wait behind it | It takes the lock of any `ALTER TABLE` | A weaker lock, and no new schema version |
 | A transaction that truncates a small table loads into as few tablets, which are split after its commit | Staged tablets are not split | Stage the expanded layout if the transaction is large |
+| The first bulk load of a small table takes [over 1 s longer](../../design/small-tables.md#measurement) | It waits for several rounds of splits | Create more than two successors at once |
 | The tablet count cannot be lowered | No merge exists | |

@@ -284,7 +284,7 @@ class Restoration {
     ASSIGN_OR_RETURN(const FileConverter converter,
                      FileConverter::create_converter(file, *table,
                                                      {.is_restore = true, .has_tombstones = true}));
-    return load_file(client_.get_options(), table, file, converter, observer_);
+    return load_file(client_, table, file, converter, observer_);
   }
 
   /// A Parquet file without columns has no rows, so only the manifest has their number.
