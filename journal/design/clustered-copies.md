@@ -23,15 +23,22 @@ One mechanism covers older snapshots, hedged calls, merges and failed correction
 
 ## Measurements
 
-`portal_queries` runs one server's writes and queries on one thread, and compares every 50th answer. These are mean CPU µs per scan, from single runs at a load
-average of 50 to 70. The index alone runs second, so it has warmer caches.
+`portal_queries` runs one server's writes and queries on one thread, and compares every 50th answer. These are mean CPU µs per scan, from two runs at load
+averages of about 60 and 120. The second has the final code. The index alone runs second, so it has warmer caches: that halves the time of `find_by_code`, which uses no copy.
 
 | Scenario | Query | Index alone | With a copy | Its median |
 |---|---|---|---|---|
-| `full`, 10,000 queries/s | `customer_open` | 2,894 | 300 | 166 |
-| | `customer_summary` | 6,828 | 285 | 105 |
-| `dense`, 5,000 queries/s | `customer_open` | 365 | 110 | 40 |
-| | `customer_summary` | 553 | 67 | 19 |
+| `full`, 10,000 queries/s | `customer_open` | 2,894; 2,642 | 300; 270 | 166; 150 |
+| | `customer_summary` | 6,828; 6,388 | 285; 263 | 105; 97 |
+| The same with scattered updates | `customer_open` | 2,885 | 286 | 159 |
+| | `customer_summary` | 6,537 | 269 | 98 |
+| `dense`, 5,000 queries/s | `customer_open` | 365; 539 | 110; 194 | 40; 70 |
+| | `customer_summary` | 553; 792 | 67; 125 | 19; 36 |
+| `dense`, 300 queries/s | `customer_open` | 426; 458 | 975; 586 | 799; 484 |
+| | `customer_summary` | 623; 628 | 636; 501 | 523; 431 |
+
+`find_by_code` probes 200 rowsets on `full`. Prefetching all probes first took it from 277 to 183 µs between those runs. The mean of the mix is then 240 µs, or 2.4 of a server's
+4 cores at the target, without its messages and its writes. **No cluster has shown the target**, and `nyala bench` has not run the mix on an idle machine since.
 
 The two copies of `full` take 810 MB, and about 10 s of CPU time to build, spread over the first 600 scans.
 
@@ -41,6 +48,7 @@ The two copies of `full` take 810 MB, and about 10 s of CPU time to build, sprea
   about 2 µs, so the limit is now one.
 - The backlog of 8 s in [speed-of-0.5.0.md](../results/speed-of-0.5.0.md) was not an index build, because the indexes precede the load. Nor does a p50 near the p99 show a stall.
   A cluster that completes 2,750 of 5,000 queries a second during the writes, and 5,500 after their end, has a p50 of 8.2 s and a p99 of 9.0 s.
+  That is a calculation. The p99 of 2.7 s of its writes was not reproduced.
 
 ## What remains
 
