@@ -89,7 +89,10 @@ class CommandBatch : public std::enable_shared_from_this<CommandBatch<Reply>> {
 
   void set_error(size_t index, Error error) {
     const Tablet* tablet = target_.registry.find_tablet(tablet_ids_[index]);
-    if (!kHasSteps && (error.code == ErrorCode::kNotLeader || error.code == ErrorCode::kNotFound)) {
+    // A split tablet never gets a newer schema version, so it has applied no command with one.
+    if (error.code == ErrorCode::kReplicaLagging ||
+        (!kHasSteps &&
+         (error.code == ErrorCode::kNotLeader || error.code == ErrorCode::kNotFound))) {
       results_[index].failure = find_split_error(tablet);
       if (results_[index].failure) return;
     }

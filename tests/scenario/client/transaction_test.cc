@@ -393,6 +393,27 @@ TEST_F(TransactionTest, reads_report_an_announced_deletion_until_its_owner_commi
   EXPECT_EQ(count_announced_bits(earlier_snapshot), 64);
 }
 
+TEST_F(TransactionTest, a_split_tablet_names_its_successors_to_a_step_with_a_newer_schema_version) {
+  start_cluster(make_count_table(1));
+  increment_rows(0, 100);
+  const TransactionRequest request{
+      .timeout = 1s,
+      .header = {.step = TransactionStep::kExecute, .id = {ClientId{1}, 1}},
+      .steps = {{.tablet_id = table_->tablets[0].origin_id,
+                 .schema_version = table_->schema.version + 10}}};
+  const Address leader_address = find_leader(0).get_address();
+  check_ok(run_operation<void>(
+      [&](auto on_result) { client_->set_tablet_count(table_->name, 2, on_result); }));
+  get_simulation().run_for(1s);
+  RpcClient rpc_client(*environment_);
+  const SharedBytes response = check_ok(run_operation<SharedBytes>([&](auto on_result) {
+    rpc_client.send_call(leader_address, kTransactionMethod, encode_message(request), 10s,
+                         on_result);
+  }));
+  const TabletError error = check_ok(decode_message<TransactionResponse>(response)).errors.at(0);
+  EXPECT_TRUE(error.first_successor_id) << format_as(error.error);
+}
+
 TEST_F(TransactionTest, a_commit_that_races_with_a_mark_is_visible_after_it_or_never_applies) {
   start_cluster();
   int64_t key = 0;
