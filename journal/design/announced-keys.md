@@ -24,3 +24,20 @@ Details that were not obvious:
 **Cost.** The first update that reads values after a quiet minute no longer waits for the open blind updates of its row. Those get 40001.
 
 **Unchanged.** Inserts, deletions and updates that read values still mark their keys. An insert's mark must also reject upserts, which announce nothing.
+
+## Measurements
+
+`bench/experiments/transaction_costs.py`, in ms, in two alternating runs at a load average of 104. The newer build also had other changes.
+
+| Block | fdebf22f | After |
+|---|---|---|
+| An increment of one row, median | 8.0, 8.0 | 4.0, 3.9 |
+| The same in 4 sessions | 14.8, 15.0 | 6.3, 7.2 |
+| The same with `RETURNING` | 23.8, 23.9 | 25.4, 22.8 |
+| `SET value = 2` of a million rows | 2,561, 2,610 | 2,613, 2,446 |
+| An increment of a million rows | 2,958, 2,575 | 2,283, 2,085 |
+| `INSERT` of a million rows | 1,441, 1,251 | 1,378, 1,418 |
+
+Stalls kept the first run's rates near the old ones: 105 and 307 commits/s against 105 and 266. The second run had 229 and 511 against 119 and 270.
+
+A wrong guess: marks were at most a fifth of a large update. Of the statement's remaining CPU time, 84% is in the backend, mostly for hashing, sorting and copying the keys and rows.

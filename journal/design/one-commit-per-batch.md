@@ -37,3 +37,25 @@ One writer, 1,000 rows, 48 tablets on 6 servers. The times are from one `strace`
 | Rows to columns | 10% |
 | Routing and encoding | 9% |
 | Executor start | 4% |
+
+## Measurements
+
+    nyala bench --profile dense --duration 5 --rows 400000 --active-rows 200000 --write-rate 50000 --query-rate 40 --connections 16 --long-scans 0 --memory-limit 1GiB
+
+p50 in ms of three alternating runs, in wall time at load averages of 66 to 131. The third native run met a stall of the machine. All passed their checks.
+
+| Writers | Batch | `status_board` |
+|---|---|---|
+| Native | 10.2, 8.2, 86.3 | 7.7, 6.6, 100.7 |
+| SQL, one pipeline | 23.1, 17.7, 23.6 | 11.8, 9.4, 11.2 |
+| SQL, `--commit-each-statement` | 106.8, 75.7, 95.7 | 21.8, 14.7, 21.2 |
+
+`bench/experiments/transaction_costs.py`, in ms for 1,000 rows, in two alternating runs at a load average of 104. The times include psycopg's own.
+
+| In autocommit | `executemany` before | One statement before | `executemany` after | One statement after |
+|---|---|---|---|---|
+| `INSERT` | 45.5, 48.5 | 17.9, 16.3 | 31.4, 36.6 | 15.3, 20.2 |
+| Guarded upsert | 50.4, 47.4 | 14.8, 17.8 | 23.0, 31.7 | 11.5, 17.6 |
+
+In a block, `executemany` takes 1.3 to 1.6 times as long as one statement, before and after.
+One-row upserts in autocommit are unchanged. The servers' profile of them is flat, and 56% of it is in the kernel.

@@ -20,8 +20,18 @@ Wrong guesses:
   The tests that wait for a blocked tablet passed when they should have failed.
 - A prepare with DDL inherited the interval too. A commit under the older catalog could then vote beside it and take effect after it. A review found that.
 
+## Measurement
+
+`bench/transaction_delays.py --rows 5000000 update`, in seconds, one run each on a busy machine. It precedes the fix of the second wrong guess.
+
+| | The update | Slowest other write | Slowest read by key | Slowest aggregate of updated rows |
+|---|---|---|---|---|
+| fdebf22f | 5.8 | 1.59 | 1.62 | 1.67 |
+| After | 6.9 | 0.15 | 0.10 | 1.19 |
+
 ## What remains
 
+- Tables with a version column use neither the early dry run nor the backlog, because their outcomes depend on when tombstones expire.
 - A scan above the commit timestamp waits for the execution, whatever its rows.
 - The lock is one interval per tablet, so an update of scattered rows covers nearly all keys.
 - A write into the interval during the execution stops the entries behind it. Keeping the reservation until the end would park it instead.
