@@ -69,7 +69,8 @@ std::vector<size_t> RemovedWriteLookup::select_rows(const pb::RemovedTablet& tab
   return rows;
 }
 
-void RemovedWriteLookup::narrow_outcomes(const KeyRange& range, std::span<const size_t> rows,
+void RemovedWriteLookup::narrow_outcomes(const KeyRange& range, Subbucket subbucket,
+                                         std::span<const size_t> rows,
                                          RowOutcomes& outcomes) const {
   if (rows.empty() || outcomes.size() <= rows.size()) return;
   const TableRoutes& routes = *write_.submission->routes;
@@ -78,11 +79,10 @@ void RemovedWriteLookup::narrow_outcomes(const KeyRange& range, std::span<const 
   NYALA_CHECK(reader.advance_run() && reader.advance_row());
   // Only within one range are the tablets nested, so that equal row counts imply equal rows.
   if (routes.table->tablets[*routes.find_tablet(reader.get_key())].partition.range != range) return;
-  const std::optional<RowOutcomes> write_outcomes =
-      outcomes.size() == write_.row_count ? outcomes : select_outcomes(write_, outcomes);
-  if (!write_outcomes) return;
-  outcomes.clear();
-  for (const size_t row : rows) outcomes.push_back((*write_outcomes)[row]);
+  auto selected = select_outcomes(
+      write_, std::ranges::max(subbucket, write_.tablet->subbucket, {}, &Subbucket::get_depth),
+      outcomes);
+  if (selected && selected->size() == rows.size()) outcomes = *std::move(selected);
 }
 
 void RemovedWriteLookup::ask_next_tablet() {
@@ -143,13 +143,13 @@ void RemovedWriteLookup::record_answer(const pb::FindArchivedWriteResponse& answ
   auto& tablets = *removed_.mutable_tablets();
   const std::vector<size_t> rows = select_rows(*tablets.rbegin());
   const KeyRange range = convert_from_message(tablets.rbegin()->range());
-  const bool is_whole_bucket = tablets.rbegin()->subbucket() == 0;
+  const Subbucket subbucket{tablets.rbegin()->subbucket()};
   tablets.RemoveLast();
-  narrow_outcomes(range, rows, result.outcomes);
+  narrow_outcomes(range, subbucket, rows, result.outcomes);
   if (answer.status() == 0) {
     // The tablet has applied a lower sequence, which this one would have fenced, unless the two
     // went to different subbuckets.
-    if (answer.has_producer() && is_whole_bucket && !rows.empty() &&
+    if (answer.has_producer() && subbucket.is_whole_bucket() && !rows.empty() &&
         rows.size() == outcomes_.size()) {
       const auto excluded = std::ranges::remove_if(tablets, [&](const pb::RemovedTablet& tablet) {
         return convert_from_message(tablet.range()) == range && tablet.subbucket() == 0;

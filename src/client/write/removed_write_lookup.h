@@ -26,9 +26,9 @@ class RemovedWriteLookup {
  private:
   /// Returns the indexes of the rows without an outcome that `tablet` had.
   std::vector<size_t> select_rows(const pb::RemovedTablet& tablet) const;
-  /// If `outcomes` are those of a tablet of `range` with a larger subbucket, keeps only those of
+  /// If `outcomes` are those of a tablet of `range` with more than `subbucket`, keeps only those of
   /// `rows`.
-  void narrow_outcomes(const KeyRange& range, std::span<const size_t> rows,
+  void narrow_outcomes(const KeyRange& range, Subbucket subbucket, std::span<const size_t> rows,
                        RowOutcomes& outcomes) const;
   void ask_next_tablet();
   void handle_response(const Result<SharedBytes>& bytes);

@@ -62,7 +62,8 @@ uint64_t compute_fingerprint(const Submission& submission) {
   return rows_hash >> 32 << 32 | layout_hash >> 34 << 2 | 2;
 }
 
-std::optional<RowOutcomes> select_outcomes(const PendingWrite& write, const RowOutcomes& outcomes) {
+std::optional<RowOutcomes> select_outcomes(const PendingWrite& write, Subbucket selected_subbucket,
+                                           const RowOutcomes& outcomes) {
   const Submission& submission = *write.submission;
   const TableRoutes& routes = *submission.routes;
   const auto find_root = [&](const PendingWrite& other) {
@@ -82,7 +83,7 @@ std::optional<RowOutcomes> select_outcomes(const PendingWrite& write, const RowO
   }
   std::ranges::sort(rows);
   // The subbuckets are nested, so two with equally many rows have the same ones.
-  for (Subbucket subbucket = write.tablet->subbucket; !subbucket.is_whole_bucket();) {
+  for (Subbucket subbucket = selected_subbucket; !subbucket.is_whole_bucket();) {
     subbucket = subbucket.get_parent();
     auto offsets = rows | std::views::values | std::views::filter([&](uint32_t offset) {
                      return subbucket.contains_offset(offset);
@@ -90,9 +91,9 @@ std::optional<RowOutcomes> select_outcomes(const PendingWrite& write, const RowO
     if (std::ranges::distance(offsets) != std::ssize(outcomes)) continue;
     RowOutcomes selected;
     for (const auto [offset, outcome] : std::views::zip(offsets, outcomes)) {
-      if (write.tablet->subbucket.contains_offset(offset)) selected.push_back(outcome);
+      if (selected_subbucket.contains_offset(offset)) selected.push_back(outcome);
     }
-    if (selected.size() == write.row_count) return selected;
+    return selected;
   }
   return std::nullopt;
 }

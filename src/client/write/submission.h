@@ -104,7 +104,9 @@ uint64_t compute_fingerprint(const Submission& submission);
 
 /// Returns the outcomes of the rows of `write` among `outcomes`, which may be those of a tablet
 /// from which its own was split. Returns nothing if no such tablet had that many of its rows.
-std::optional<RowOutcomes> select_outcomes(const PendingWrite& write, const RowOutcomes& outcomes);
+/// It selects only the rows in `selected_subbucket`, which must lie within the write's tablet.
+std::optional<RowOutcomes> select_outcomes(const PendingWrite& write, Subbucket selected_subbucket,
+                                           const RowOutcomes& outcomes);
 
 HashPosition get_binding_position(const TableRoutes& routes, ClientId client_id);
 /// Returns the tablet that holds the producer's bindings: the oldest one at that hash position.

@@ -713,7 +713,8 @@ void WritePipeline::handle_result(PendingWrite& write, RemoteServer& server,
       result.status == WriteStatus::kApplied ||
       (result.status == WriteStatus::kAlreadyFinished && result.outcomes.size() > 1);
   if (has_row_outcomes && result.outcomes.size() != write.row_count) {
-    if (std::optional<RowOutcomes> outcomes = select_outcomes(write, result.outcomes)) {
+    if (auto outcomes = select_outcomes(write, write.tablet->subbucket, result.outcomes);
+        outcomes && outcomes->size() == write.row_count) {
       return handle_result(write, server,
                            {result.status, result.commit_timestamp, *std::move(outcomes)});
     }

@@ -335,6 +335,31 @@ TEST_F(SplitTest, a_resend_gets_the_outcomes_that_truncated_successors_have_inhe
   EXPECT_EQ(read_counts(), Counts());
 }
 
+TEST_F(SplitTest, an_undivided_resend_gets_the_outcomes_that_quarters_have_inherited_from_halves) {
+  CreateTable definition = make_count_table(1);
+  definition.partition_schema.range_key_index = 0;
+  definition.ranges = {make_range(0, kKeyCount)};
+  start_split_cluster(definition);
+  increment_rows(0, kKeyCount / 4);
+  const TableHandle unsplit_table = table_;
+  split_table(2);
+  const auto send_rows = [&] {
+    restart_client();
+    session_ = client_->create_session(kProducerId);
+    return write_batches({make_inserts(0, kKeyCount)}, {.sequence = 1});
+  };
+  EXPECT_FALSE(send_rows().error);
+  split_table(4);
+  pb::TableChange drop;
+  *drop.mutable_drop_range() = convert_to_message(definition.ranges[0]);
+  change_table(drop);
+
+  table_ = unsplit_table;
+  const WriteResult result = send_rows();
+  EXPECT_EQ(result.error.value_or(Error{}).message, "");
+  EXPECT_EQ(result.outcomes, make_insert_outcomes(RowOutcome::kSkipped));
+}
+
 TEST_F(SplitTest, a_snapshot_and_its_scan_parts_stay_valid) {
   start_split_cluster();
   increment_rows(0, kKeyCount);

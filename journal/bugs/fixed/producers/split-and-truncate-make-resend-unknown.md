@@ -8,6 +8,7 @@
 it can only use an outcome that all rows share. The first guess, a tablet that was marked as undrained, was wrong.
 
 **Fix.** If the range is the same, the lookup selects its rows' outcomes, as the client does for the response of a running successor.
+At first it looked only at the ancestors of the write's tablet. It now starts from the removed tablet if that is narrower, whose record can come from a tablet between the two.
 
 **Cost.** None.
 
