@@ -159,6 +159,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
+- [A resend can be unknown after a range drop with a full disk (open)](bugs/open/resend-after-range-drop-is-unknown.md)
 - [An autocommit `setval` gives 40001 beside `ALTER TABLE` (open)](bugs/open/setval-conflicts-with-alter-table.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)
