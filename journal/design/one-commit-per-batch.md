@@ -40,6 +40,18 @@ One writer, 1,000 rows, 48 tablets on 6 servers. The times are from one `strace`
 
 ## Measurements
 
+    nyala bench --profile dense --duration 10 --quiet-duration 1 --checked-answers 1 --no-table-check --memory-limit 8GiB --via client|sql
+
+147d780e on an idle machine with 32 AMD EPYC cores, p50/p99 in ms of three alternating runs. All passed their checks. The earlier commit was not run again.
+
+| Writers | Batch | `status_board` | `track` | Server cores |
+|---|---|---|---|---|
+| Native | 3.6/11.7, 4.9/14.8, 3.6/9.9 | 5.1/16.0, 6.0/17.1, 4.9/16.0 | 1.9/4.9, 2.5/6.6, 1.9/4.0 | 3.2, 3.6, 3.1 |
+| SQL | 12.2/51.0, 10.9/29.8, 11.1/25.9 | 7.8/28.7, 7.0/22.1, 6.9/19.1 | 4.7/20.5, 3.7/9.6, 4.0/11.8 | 4.0, 4.0, 4.0 |
+
+The medians' ratios are 3.1 for a batch, against a target of 3, and 1.38 for `status_board`, against 1.2. What remains is the second log entry.
+A read by key also waits for every undecided prepare of its tablet, whatever its keys.
+
     nyala bench --profile dense --duration 5 --rows 400000 --active-rows 200000 --write-rate 50000 --query-rate 40 --connections 16 --long-scans 0 --memory-limit 1GiB
 
 p50 in ms of three alternating runs, in wall time at load averages of 66 to 131. The third native run met a stall of the machine. All passed their checks.
