@@ -22,6 +22,10 @@ Only the last option was built.
   dependencies are removed for the statement, and its columns are replaced from the first changed one on.
 - The first plan dropped the range whenever the view was dropped. `DROP DOMAIN ... CASCADE` of one column's type would then have deleted every row,
   and so would `pg_restore --clean` of the view alone. Only `DROP TABLE` deletes rows, and other cascades fail.
+- PostgreSQL evaluates a view's condition after those of the statement. So `DELETE FROM late WHERE id = 1 AND day = 9 AND note::int = 5` failed
+  with another partition's value in its message, and without pushdown a cheap function saw every row. `security_barrier` would have cost the
+  pushdown of aggregates and all writes. Scans and writes by key now evaluate the bounds first.
+- `TRUNCATE ONLY` of the table deleted the rows of all partitions. Rejecting it always broke `pg_restore --jobs`, so an empty table ignores it.
 
 ## Not built
 

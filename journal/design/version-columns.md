@@ -22,6 +22,13 @@ No SQL or Python test saw it, because they never reload a page.
 
 A skipped upsert counted as the lock of an existing row, so a transaction that met a tombstone and then read the table failed with 40001. Random statements against a model found that.
 
+A review found four places in the gateway that still assumed that an insert applies and replaces nothing, or that an absent row has no state:
+
+- In autocommit, `ON CONFLICT DO NOTHING` took an outdated row for inserted, and dropped a newer row of the same key and statement.
+- Under `REPEATABLE READ`, `INSERT` and `COPY` replaced a row that had been written since the snapshot.
+- The cached result of a transaction's writes to a key outlived a concurrent tombstone.
+- Through a view or a partition, an insert reset the columns that the role could not update.
+
 ## Results
 
 Wall time in ms, the range of three runs, which alternated between the tables. Three local tablet servers, 4 tablets, 4 columns, random keys, on a virtual machine with 32 busy cores. The table without

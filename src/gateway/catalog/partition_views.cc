@@ -1,15 +1,40 @@
 #include "gateway/catalog/partition_views.h"
 
+#include "gateway/catalog/range_column.h"
 #include "gateway/catalog/user_types.h"
+#include "gateway/postgres/error_bridge.h"
 
 extern "C" {
 #include <catalog/dependency.h>
 #include <catalog/pg_depend.h>
+#include <nodes/pathnodes.h>
 #include <rewrite/rewriteHandler.h>
 #include <utils/inval.h>
 }
 
 namespace nyala {
+namespace {
+
+/// Returns the column of `column >= constant` or `column < constant` with a built-in operator, and
+/// otherwise InvalidAttrNumber. For the types of a range column, neither can fail.
+AttrNumber find_bounded_attribute(const Node* condition, int table_index) {
+  if (IsA(condition, RestrictInfo))
+    condition = reinterpret_cast<Node*>(reinterpret_cast<const RestrictInfo*>(condition)->clause);
+  if (!IsA(condition, OpExpr)) return InvalidAttrNumber;
+  const auto* comparison = reinterpret_cast<const OpExpr*>(condition);
+  const auto* operand = static_cast<Expr*>(linitial(comparison->args));
+  while (IsA(operand, RelabelType)) operand = reinterpret_cast<const RelabelType*>(operand)->arg;
+  if (!IsA(operand, Var) || !IsA(llast(comparison->args), Const) ||
+      comparison->opno >= FirstGenbkiObjectId) {
+    return InvalidAttrNumber;
+  }
+  const auto* column = reinterpret_cast<const Var*>(operand);
+  const std::string_view name = get_opname(comparison->opno);
+  if (column->varno != table_index || (name != ">=" && name != "<")) return InvalidAttrNumber;
+  return column->varattno;
+}
+
+}  // namespace
 
 Oid find_partition_parent(Oid relation_id) {
   Oid table_id = InvalidOid;
@@ -47,6 +72,23 @@ List* list_partition_checks(Relation partition) {
   check->relname = pstrdup(RelationGetRelationName(partition));
   check->qual = static_cast<Node*>(copyObjectImpl(condition));
   return lappend(NIL, check);
+}
+
+List* move_bounds_to_front(List* conditions, Oid table_id, int table_index) {
+  if (list_length(conditions) < 2) return conditions;
+  const AttrNumber attribute = cpp_call([&] { return get_range_attribute(table_id); });
+  if (attribute == InvalidAttrNumber) return conditions;
+  List* bounds = NIL;
+  List* others = NIL;
+  bool changes_order = false;
+  foreach_ptr(Node, condition, conditions) {
+    const bool is_bound = find_bounded_attribute(condition, table_index) == attribute;
+    changes_order |= is_bound && others != NIL;
+    List*& destination = is_bound ? bounds : others;
+    destination = lappend(destination, condition);
+  }
+  if (!changes_order || list_partitions(table_id) == NIL) return conditions;
+  return list_concat(bounds, others);
 }
 
 }  // namespace nyala

@@ -17,4 +17,9 @@ List* list_partitions(Oid table_id);
 /// no bounds. Range table entry 1 is the parent.
 List* list_partition_checks(Relation partition);
 
+/// Returns `conditions` with those first that may be the bounds of a partition, so that no other is
+/// evaluated for the rows of another partition. They are expressions or RestrictInfos, in which
+/// range table entry `table_index` is `table_id`.
+List* move_bounds_to_front(List* conditions, Oid table_id, int table_index);
+
 }  // namespace nyala

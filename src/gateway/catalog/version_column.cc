@@ -1,6 +1,7 @@
 #include "gateway/catalog/version_column.h"
 
 #include "common/data/hidden_key.h"
+#include "gateway/catalog/partition_views.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/postgres/error_bridge.h"
 
@@ -23,6 +24,18 @@ const char* find_version_column_name(Oid relation_id) {
     if (strcmp(option->defname, "version_column") == 0) return defGetString(option);
   }
   return nullptr;
+}
+
+/// Requires PostgreSQL mode, and a lock on the relation.
+void require_update_of_all_columns(RTEPermissionInfo& permission) {
+  permission.requiredPerms |= ACL_UPDATE;
+  const Relation relation = table_open(permission.relid, NoLock);
+  for (int index = 0; index < RelationGetNumberOfAttributes(relation); ++index) {
+    if (TupleDescAttr(RelationGetDescr(relation), index)->attisdropped) continue;
+    permission.updatedCols =
+        bms_add_member(permission.updatedCols, index + 1 - FirstLowInvalidHeapAttributeNumber);
+  }
+  table_close(relation, NoLock);
 }
 
 }  // namespace
@@ -51,13 +64,11 @@ void check_replacing_insert(Relation relation, List* permissions) {
   if (!has_version_column(relation)) return;
   foreach_node(RTEPermissionInfo, permission, permissions) {
     if ((permission->requiredPerms & ACL_INSERT) == 0) continue;
-    permission->requiredPerms |= ACL_UPDATE;
-    permission->updatedCols = bms_copy(permission->insertedCols);
-    if (permission->relid != RelationGetRelid(relation)) continue;
-    for (int index = 0; index < RelationGetNumberOfAttributes(relation); ++index) {
-      if (TupleDescAttr(RelationGetDescr(relation), index)->attisdropped) continue;
-      permission->updatedCols =
-          bms_add_member(permission->updatedCols, index + 1 - FirstLowInvalidHeapAttributeNumber);
+    require_update_of_all_columns(*permission);
+    // The insert also resets the columns that a view omits, which otherwise takes a deletion.
+    if (permission->relid != RelationGetRelid(relation) &&
+        !OidIsValid(find_partition_parent(permission->relid))) {
+      permission->requiredPerms |= ACL_DELETE;
     }
     if (check_enable_rls(permission->relid, permission->checkAsUser, false) == RLS_ENABLED) {
       ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),

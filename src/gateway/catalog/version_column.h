@@ -13,9 +13,9 @@ void define_version_column(Relation relation, Schema& schema);
 /// Requires PostgreSQL mode.
 bool has_version_column(Relation relation);
 
-/// With a version column, COPY and INSERT without ON CONFLICT replace rows. This adds the UPDATE
-/// privilege to those RTEPermissionInfo nodes of such a statement that require INSERT, and rejects
-/// row security. Requires PostgreSQL mode.
+/// With a version column, COPY and INSERT without ON CONFLICT replace rows. This adds the
+/// privileges for that to those RTEPermissionInfo nodes of such a statement that require INSERT,
+/// and rejects row security. Requires PostgreSQL mode.
 void check_replacing_insert(Relation relation, List* permissions);
 
 }  // namespace nyala

@@ -130,6 +130,7 @@ def test_unsupported_statements_change_nothing(session, schema_name, events):
         "DROP DOMAIN weight CASCADE",
         f"DROP SCHEMA {schema_name}_old CASCADE",
         "DELETE FROM ONLY events",
+        "TRUNCATE ONLY events",
         "SELECT tableoid::regclass, count(*) FROM events GROUP BY 1",
         "SELECT id FROM events WHERE tableoid = 'late'::regclass",
     ):
@@ -194,3 +195,36 @@ def test_replay_does_not_evaluate_the_bounds(gateway_pair):
     )
     session = gateway_pair.open_session(1)
     assert fetch_rows(session, "SELECT day FROM first") == [(1,)]
+
+
+@pytest.mark.parametrize("pushdown", ["on", "off"])
+@pytest.mark.parametrize("day_type", ["int", "numeric(4, 1)", "day_number"])
+def test_conditions_are_evaluated_only_for_rows_of_the_partition(session, pushdown, day_type):
+    session.execute(f"""
+        CREATE DOMAIN day_number AS int;
+        {TABLE_SQL.replace("day int", f"day {day_type}")}; {PARTITIONS_SQL};
+        UPDATE late SET note = '5';
+        CREATE FUNCTION is_five(note text) RETURNS bool IMMUTABLE COST 0.001 LANGUAGE plpgsql
+            AS 'BEGIN RETURN note::int = 5; END';
+        CREATE FUNCTION read_late() RETURNS SETOF late STABLE LANGUAGE sql AS 'TABLE late';
+        SET nyala.enable_pushdown = {pushdown}
+    """)
+    keys = "(VALUES (1, 9), (1, 10)) keys (key_id, key_day)"
+    join_condition = "id = key_id AND day = key_day"
+    expected_outcomes = {
+        "SELECT id FROM late WHERE {}": [(1,)],
+        "SELECT count(*) FROM read_late() WHERE {}": [(1,)],
+        "UPDATE late SET note = '5' WHERE {}": "UPDATE 1",
+        "UPDATE late SET note = '5' WHERE {} AND id = 1 AND day IN (9, 10) RETURNING id": [(1,)],
+        f"UPDATE late SET note = '5' FROM {keys} WHERE {{}} AND {join_condition}": "UPDATE 1",
+        "DELETE FROM late WHERE {} AND id = 1 AND day = 9": "DELETE 0",
+        f"MERGE INTO late USING {keys} ON {{}} AND {join_condition}"
+        " WHEN MATCHED THEN UPDATE SET note = '5'": "MERGE 1",
+    }
+    for prefix in ("SELECT", "BEGIN; INSERT INTO early VALUES (2, 9)"):
+        session.execute(prefix)
+        # Each condition raises an error for the rows of the other partition.
+        for condition in ("note::int = 5", "is_five(note)", "3 / (4 - length(note)) = 1"):
+            for template, expected in expected_outcomes.items():
+                statement = template.format(condition)
+                assert try_statement(session, statement) == expected, statement

@@ -205,3 +205,58 @@ def test_an_insert_that_can_replace_rows_needs_the_update_privilege(gateway_pair
     owner.execute("ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t WITH CHECK (true)")
     for statement in ["INSERT INTO t VALUES (1, 3)", "COPY t FROM STDIN"]:
         assert try_statement(session, statement) == "0A000"
+
+
+def test_an_insert_through_a_view_needs_privileges_for_the_columns_that_it_resets(gateway_pair):
+    owner, role = gateway_pair.owner, gateway_pair.name
+    owner.execute(f"""
+        CREATE TABLE t ({COLUMNS}) PARTITION BY RANGE (id) WITH (version_column = version);
+        CREATE TABLE part PARTITION OF t FOR VALUES FROM (0) TO (9);
+        CREATE VIEW versions AS SELECT id, version FROM t;
+        INSERT INTO t VALUES (1, 1, 'kept');
+        GRANT INSERT, UPDATE (id, version) ON part, versions TO {role}
+    """)
+    session = gateway_pair.open_role_session(1)
+    inserts = ["INSERT INTO part VALUES (1, 2)", "INSERT INTO versions VALUES (1, 2)"]
+    for statement in [*inserts, "COPY part (id, version) FROM STDIN"]:
+        assert try_statement(session, statement) == "42501", statement
+    owner.execute(f"GRANT UPDATE (note) ON part TO {role}; GRANT DELETE ON versions TO {role}")
+    for statement in inserts:
+        assert try_statement(session, statement) == "INSERT 0 1", statement
+
+
+@pytest.mark.parametrize("begin", ["SELECT", "BEGIN"])
+@pytest.mark.parametrize("action", ["NOTHING", f"UPDATE {SET_ALL}"])
+def test_an_outdated_row_does_not_hide_a_later_row_of_its_statement(session, begin, action):
+    create_table(session)
+    execute_statements(session, "INSERT INTO t VALUES (1, 5)", "DELETE FROM t", begin)
+    statement = f"INSERT INTO t VALUES (1, 4, 'late'), (1, 6, 'new') ON CONFLICT (id) DO {action}"
+    assert try_statement(session, statement) == "INSERT 0 1"
+    session.commit()
+    assert try_statement(session, READ_ROWS) == [(1, 6, "new")]
+
+
+@pytest.mark.parametrize("uses_copy", [False, True])
+@pytest.mark.parametrize(("concurrent_key", "expected"), [(1, "40001"), (2, "COMMIT")])
+def test_repeatable_read_replaces_no_row_that_was_written_since_its_snapshot(
+    session, open_session, uses_copy, concurrent_key, expected
+):
+    create_table(session)
+    session.execute("INSERT INTO t VALUES (1, 1, 'old')")
+    execute_statements(session, "BEGIN ISOLATION LEVEL REPEATABLE READ", READ_ROWS)
+    open_session().execute(PLAIN_INSERT.format(concurrent_key, 2, "concurrent"))
+    for _ in range(2):
+        if uses_copy:
+            with session.cursor().copy("COPY t FROM STDIN") as copy:
+                copy.write("1\t2\town\n" * 2)
+        else:
+            session.execute("INSERT INTO t VALUES (1, 2, 'own'), (1, 2, 'own')")
+    assert try_statement(session, "COMMIT") == expected
+
+
+def test_a_concurrent_tombstone_hides_a_row_that_the_transaction_wrote_often(session, open_session):
+    create_table(session)
+    execute_statements(session, "BEGIN", "INSERT INTO t SELECT 1, generate_series(1, 100)")
+    assert try_statement(session, READ_ROWS) == [(1, 100, None)]
+    execute_statements(open_session(), "INSERT INTO t VALUES (1, 200)", "DELETE FROM t")
+    assert try_statement(session, READ_ROWS) == []

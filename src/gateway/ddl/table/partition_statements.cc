@@ -8,6 +8,7 @@
 #include "gateway/ddl/statement/statement_policy.h"
 #include "gateway/ddl/table/partition_definition.h"
 #include "gateway/ddl/table/range_partitions.h"
+#include "gateway/ddl/table/table_query.h"
 #include "gateway/postgres/column_types.h"
 #include "gateway/postgres/sql_execution.h"
 
@@ -155,11 +156,15 @@ void drop_partition(const DropStmt* statement, Oid view_id, Oid table_id) {
   for (const KeyRange& range : ranges) record_dropped_range(table_id, range);
 }
 
-void truncate_partition(Oid view_id, Oid table_id) {
+void check_truncate_privilege(Oid relation_id) {
   pg_call([&] {
-    const AclResult result = pg_class_aclcheck(view_id, GetUserId(), ACL_TRUNCATE);
-    aclcheck_error(result, OBJECT_TABLE, get_rel_name(view_id));
+    const AclResult result = pg_class_aclcheck(relation_id, GetUserId(), ACL_TRUNCATE);
+    aclcheck_error(result, OBJECT_TABLE, get_rel_name(relation_id));
   });
+}
+
+void truncate_partition(Oid view_id, Oid table_id) {
+  check_truncate_privilege(view_id);
   for (const KeyRange& range : list_partition_ranges(view_id, table_id)) {
     record_dropped_range(table_id, range);
     record_added_range(table_id, range);
@@ -208,10 +213,29 @@ void remove_partitions(Node* statement) {
   }
 }
 
-bool has_partition_name(Node* statement) {
+/// True if an element of find_table_names is ONLY and a table with partitions. Requires PostgreSQL
+/// mode.
+bool is_parent_only(Node* name) {
+  return IsA(name, RangeVar) && !castNode(RangeVar, name)->inh &&
+         list_partitions(RangeVarGetRelid(castNode(RangeVar, name), NoLock, false)) != NIL;
+}
+
+/// ONLY excludes the rows of partitions, so TRUNCATE must not delete those. A parallel pg_restore
+/// runs it on each empty table, where it has no effect.
+void check_truncate_only(Oid table_id) {
+  check_truncate_privilege(table_id);
+  const std::string name = get_relation_sql(table_id);
+  if (run_table_query(table_id, fmt::format("SELECT FROM {} LIMIT 1", name), None_Receiver) != 0) {
+    throw_unsupported(
+        fmt::format("TRUNCATE ONLY is not supported on table {}, which has partitions", name),
+        "The table holds all their rows.");
+  }
+}
+
+bool has_matching_name(Node* statement, bool (*is_match)(Node*)) {
   List** names = find_table_names(statement);
   foreach_ptr(Node, name, names != nullptr ? *names : NIL) {
-    if (OidIsValid(find_partition(name))) return true;
+    if (is_match(name)) return true;
   }
   return false;
 }
@@ -225,10 +249,19 @@ void run_partition_statement(const UtilityCall& call, NextStep<UtilityCall> run_
       cpp_call([&] { return classify_statement(statement); }) == StatementScope::kCluster) {
     return cpp_call([&] { create_partition(call); });
   }
-  if (!has_partition_name(statement)) return run_next(call);
+  const bool has_partition =
+      has_matching_name(statement, [](Node* name) { return OidIsValid(find_partition(name)); });
+  if (!has_partition && !has_matching_name(statement, is_parent_only)) return run_next(call);
   auto* remainder = static_cast<PlannedStmt*>(copyObjectImpl(call.planned));
-  cpp_call([&] { remove_partitions(remainder->utilityStmt); });
-  if (*find_table_names(remainder->utilityStmt) != NIL) run_next(call.replace_statement(remainder));
+  List*& names = *find_table_names(remainder->utilityStmt);
+  foreach_ptr(Node, name, names) {
+    if (!is_parent_only(name)) continue;
+    const Oid table_id = RangeVarGetRelid(castNode(RangeVar, name), AccessShareLock, false);
+    cpp_call([&] { check_truncate_only(table_id); });
+    names = foreach_delete_current(names, name);
+  }
+  if (has_partition) cpp_call([&] { remove_partitions(remainder->utilityStmt); });
+  if (names != NIL) run_next(call.replace_statement(remainder));
 }
 
 }  // namespace nyala

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "gateway/catalog/partition_views.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/executor/read_ahead.h"
@@ -236,6 +237,8 @@ Plan* create_row_plan(PlannerInfo* root, RelOptInfo* table, CustomPath* path, Li
   List* const pushable = description.filters;
   if (!description.has_security_order) description.filters = NIL;
   CustomScan* plan = makeNode(CustomScan);
+  conditions = move_bounds_to_front(conditions, root->simple_rte_array[table->relid]->relid,
+                                    static_cast<int>(table->relid));
   List* all_conditions = NIL;
   foreach_node(RestrictInfo, condition, conditions) {
     if (condition->pseudoconstant) continue;

@@ -332,7 +332,8 @@ void apply_buffered_operation(const Schema& schema, OperationIndex operation, Pe
   if (is_required_delete) delete_row(schema, pending);
   if (is_insert) {
     pending.row.reset();
-    pending.tombstone_version.reset();
+    // An insert without a prediction has not been compared with the tombstone yet.
+    if (chunk.options.is_predicted) pending.tombstone_version.reset();
   }
   const RowOutcome outcome = is_required_delete
                                  ? RowOutcome::kDeleted
@@ -355,14 +356,17 @@ Timestamp apply_histories(const std::shared_ptr<const Schema>& shared_schema,
     PendingRow& pending = rows[history.key];
     extend_history(history, [&](const RowImage& image) {
       return has_columns(image, schema) &&
-             (accepts_stale_rows || is_same_row(image.stored_row, pending.row));
+             (accepts_stale_rows || (is_same_row(image.stored_row, pending.row) &&
+                                     image.stored_tombstone_version == pending.tombstone_version));
     });
     const bool is_stale = accepts_stale_rows && history.image != nullptr;
     const Timestamp row_timestamp = is_stale ? history.image->read_timestamp : read_timestamp;
     least_timestamp = std::min(least_timestamp, row_timestamp);
     if (history.operations.size() >= kOperationsPerImage) {
-      history.new_image.emplace(is_stale ? history.image->stored_row : pending.row, row_timestamp,
-                                shared_schema);
+      history.new_image.emplace(
+          is_stale ? history.image->stored_row : pending.row,
+          is_stale ? history.image->stored_tombstone_version : pending.tombstone_version,
+          row_timestamp, shared_schema);
     }
     if (history.image != nullptr) pending = history.image->result;
     for (const OperationIndex index : history.operations)

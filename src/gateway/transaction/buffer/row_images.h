@@ -31,8 +31,9 @@ struct PendingRow {
 };
 
 struct RowImage {
-  /// The row that the operations were applied to.
+  /// The row or the tombstone that the operations were applied to.
   std::optional<Row> stored_row;
+  std::optional<int64_t> stored_tombstone_version;
   Timestamp read_timestamp;
   /// The columns of both rows.
   std::shared_ptr<const Schema> schema;

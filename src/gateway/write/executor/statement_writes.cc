@@ -13,6 +13,7 @@
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/range_coverage.h"
+#include "gateway/transaction/snapshot.h"
 #include "gateway/transaction/write_errors.h"
 #include "gateway/write/executor/scanned_rows.h"
 #include "gateway/write/pipeline/pipelined_writes.h"
@@ -243,6 +244,20 @@ void StatementWrites::check_distinct_keys(std::span<const std::string> keys) {
   }
 }
 
+void StatementWrites::check_replaced_rows(const ColumnBatch& rows) {
+  const std::optional<Snapshot> snapshot =
+      table_ != nullptr ? get_transaction_snapshot() : std::nullopt;
+  if (!snapshot) return;
+  WriteBuffer& buffer = get_transaction().get_writes();
+  RowChecks checks = create_checks({});
+  for (const std::string& key : encode_keys(rows, get_schema().key_columns.size())) {
+    // The transaction's first write of a key has checked it.
+    if (!buffer.find_last_operation(RelationGetRelid(relation_), key, buffer.get_operation_count()))
+      checks.check_version(key, snapshot->timestamp);
+  }
+  checks.flush_checks();
+}
+
 bool StatementWrites::is_duplicate_of_conflict(const std::string& key, Timestamp read_timestamp) {
   GatewayTransaction& transaction = get_transaction();
   if (scan_timestamp_ &&
@@ -414,6 +429,7 @@ void StatementWrites::buffer_blind_rows(BatchBuilder& builder, bool can_defer) {
     full.options.allowed_outcomes.add_outcome(RowOutcome::kDuplicateKey);
   }
   validate_rows(full.batch);
+  if (full.options.is_replacing_insert) check_replaced_rows(full.batch.rows);
   bool needs_prediction = false;
   if (kind == OperationKind::kInsert && has_hidden_key(get_schema())) {
     // Generated keys are new. With both outcomes allowed, the tablets need not check or lock them.

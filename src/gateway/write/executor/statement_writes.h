@@ -118,6 +118,9 @@ class StatementWrites {
   void check_range_partitions(WriteBatch& batch);
   bool is_prediction_needed(const WriteBatch& batch) const;
   void check_distinct_keys(std::span<const std::string> keys);
+  /// Under REPEATABLE READ, requires that no stored row with a key of `rows` is newer than the
+  /// snapshot.
+  void check_replaced_rows(const ColumnBatch& rows);
   /// True if the stored row with `key` may stem from a transaction that PostgreSQL would have made
   /// wait for this one, or from one that has moved a row since the scan.
   bool is_duplicate_of_conflict(const std::string& key, Timestamp read_timestamp);

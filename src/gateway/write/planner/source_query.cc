@@ -1,5 +1,6 @@
 #include "gateway/write/planner/source_query.h"
 
+#include "gateway/catalog/partition_views.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/user_types.h"
 #include "gateway/read/hidden_key_slot.h"
@@ -486,7 +487,8 @@ class StatementSplitter {
     plan_.command =
         query_->commandType == CMD_UPDATE ? WriteCommand::kUpdate : WriteCommand::kDelete;
     plan_.source_attributes = key_attributes_;
-    List* conjuncts = flatten_boolean(query_->jointree->quals, AND_EXPR);
+    List* conjuncts = move_bounds_to_front(flatten_boolean(query_->jointree->quals, AND_EXPR),
+                                           RelationGetRelid(relation_), target_index_);
     foreach_ptr(Node, conjunct, conjuncts) {
       if (!IsA(conjunct, CurrentOfExpr)) continue;
       ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
