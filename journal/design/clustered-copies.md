@@ -49,6 +49,7 @@ The two copies of `full` take 810 MB, and about 10 s of CPU time to build, sprea
 - The backlog of 8 s in [speed-of-0.5.0.md](../results/speed-of-0.5.0.md) was not an index build, because the indexes precede the load. Nor does a p50 near the p99 show a stall.
   A cluster that completes 2,750 of 5,000 queries a second during the writes, and 5,500 after their end, has a p50 of 8.2 s and a p99 of 9.0 s.
   That is a calculation. The p99 of 2.7 s of its writes was not reproduced.
+- A scan skipped its corrections if the store's last write preceded the copy. That time is zero after a restart, so a copy of an older snapshot served the latest one. A review found that.
 
 ## What remains
 

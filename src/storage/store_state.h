@@ -52,6 +52,10 @@ struct StoreState final : CacheMember {
     return column.slot < flush_layout->get_slot_count() &&
            flush_layout->find_column_in_slot(column.slot) == nullptr;
   }
+  /// Returns a store timestamp that no write exceeds, even one from before the store was opened.
+  Timestamp get_write_time_bound() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    return last_write_time ? last_write_time : flush_time;
+  }
   /// Returns the live rowsets and then the retired ones.
   RowsetList get_all_rowsets() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
 
@@ -82,6 +86,7 @@ struct StoreState final : CacheMember {
   std::shared_ptr<const ColumnLayout> layout ABSL_GUARDED_BY(mutex);
   /// The store timestamp of the last complete write, or later.
   Timestamp log_time ABSL_GUARDED_BY(mutex);
+  /// Zero until the first write after the store was opened.
   Timestamp last_write_time ABSL_GUARDED_BY(mutex);
   TimestampMap timestamps ABSL_GUARDED_BY(mutex);
   /// The error after which a write was left incomplete.

@@ -117,6 +117,21 @@ TEST_F(ClusteredCopiesTest, writes_are_applied_and_older_snapshots_read_the_chan
   EXPECT_EQ(latest.block_count + kTabletCount, older.block_count);
 }
 
+TEST_F(ClusteredCopiesTest, copy_of_an_older_snapshot_gets_the_writes_from_before_a_restart) {
+  load_rows();
+  const Timestamp earlier = now_;
+  write_rows(std::array{0, 1, 2}, [](int64_t) { return 50; });
+  for (auto [index, store] : std::views::enumerate(stores_)) {
+    check_ok(store->begin_flush({})->run_flush());
+    store.reset();
+    store = check_ok(TabletStore::open_store(*machine_.context, fmt::format("/data/{}", index)));
+  }
+  for (int64_t index = 0; index < 60; ++index) scan_owner(index % 4, earlier);
+  const ScanOutcome latest = scan_owner(50);
+  EXPECT_TRUE(latest.uses_copy);
+  EXPECT_EQ(kRowCount / kOwnerCount + 3, latest.row_count);
+}
+
 TEST_F(ClusteredCopiesTest, unique_values_are_not_copied) {
   load_rows(kRowCount);
   run_scans(200);

@@ -336,11 +336,7 @@ Result<void> check_history(const StoreState& state, Timestamp timestamp)
 Result<void> read_row_changes(StoreState& state, StoreLock& lock, Timestamp origin,
                               Timestamp target, RowChanges& changes) {
   const Timestamp first_timestamp = std::min(origin, target);
-  // last_write_time omits the writes before the store was opened.
-  if (origin == target ||
-      first_timestamp >= (state.last_write_time ? state.last_write_time : state.log_time)) {
-    return {};
-  }
+  if (origin == target || first_timestamp >= state.get_write_time_bound()) return {};
   RETURN_IF_ERROR(check_history(state, first_timestamp));
   const ColumnLayout* const layout = state.layout.get();
   // A merge that ends meanwhile retires its inputs after every write up to `later`.

@@ -21,7 +21,7 @@ SnapshotDirectory::SnapshotDirectory(std::shared_ptr<const Snapshot> snapshot,
   for (uint32_t index = 0; index < snapshot_->version->get_rowsets().size(); ++index) {
     const StoreLock lock(snapshot_->state->mutex);
     add_selected_blocks(index);
-    last_write_time_ = snapshot_->state->last_write_time;
+    last_write_time_ = snapshot_->state->get_write_time_bound();
   }
 }
 

@@ -32,7 +32,7 @@ class SnapshotDirectory final : public BlockDirectory {
 
   const std::shared_ptr<const ColumnLayout>& get_layout() const { return snapshot_->layout; }
   size_t get_rowset_count() const { return snapshot_->version->get_rowsets().size(); }
-  /// No write after this, up to the snapshot, has changed a rowset since the store was opened.
+  /// No write after this, up to the snapshot, has changed a rowset.
   Timestamp get_last_write_time() const { return last_write_time_; }
   /// See read_block_changes.
   Result<void> read_changes(uint32_t rowset_index, uint32_t block_index, Timestamp origin,
