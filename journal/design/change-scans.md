@@ -45,6 +45,9 @@ The gateway could have marked a plan's scan node as a change scan, and got privi
 must reach it as a deletion, which takes both versions of the row. The function therefore requests the replaced rows, which are in the same batch as
 their successors, and evaluates the rewriter's policy expressions over each batch.
 
+The first version checked only the history of the policies themselves. After a function of a policy was replaced, a role could read rows from before
+it had access, and its copy silently kept the rows that it had lost. Policies now run under the checks of a historical read.
+
 ## Not done
 
 A dropped range fails every scan across it, although a reader of a table with time ranges may want to ignore that. The catalog has one

@@ -12,6 +12,7 @@
 #include "gateway/changes/change_arguments.h"
 #include "gateway/changes/row_security_filter.h"
 #include "gateway/context/settings.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/executor/row_buffer.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -21,6 +22,8 @@ extern "C" {
 #include <funcapi.h>
 #include <utils/acl.h>
 #include <utils/array.h>
+#include <utils/plancache.h>
+#include <utils/rls.h>
 }
 
 namespace nyala {
@@ -119,6 +122,9 @@ class ChangeWriter {
         omitted_indexes_.push_back(slot_indexes_.back());
     }
     std::fill_n(slot_->tts_isnull, slot_->tts_tupleDescriptor->natts, true);
+    // This checks the policies' functions and views even if no row has changed.
+    if (policy_plan_ != nullptr)
+      pg_call([&] { filter_visible_rows(policy_plan_, relation_, {}, nullptr); });
   }
 
   ScanPlan make_plan() const {
@@ -237,7 +243,15 @@ void read_changes(FunctionCallInfo fcinfo) {
     throw_unsupported("cannot read the changes of a table that this transaction has altered");
   const std::vector<ColumnId> columns =
       get_columns_argument(fcinfo, 3, get_relation_table(relation)->schema);
-  check_select_privilege(relation, columns, since ? since : until);
+  const Timestamp earliest_snapshot = since ? since : until;
+  check_select_privilege(relation, columns, earliest_snapshot);
+  const NestedContext context;
+  if (pg_call([&] { return check_enable_rls(RelationGetRelid(relation), InvalidOid, true); }) ==
+      RLS_ENABLED) {
+    context->policy_snapshot = earliest_snapshot;
+    // No hook would see a function that the cached plan of another function has inlined.
+    pg_call([] { ResetPlanCache(); });
+  }
 
   pg_call([&] { InitMaterializedSRF(fcinfo, 0); });
   ChangeWriter writer(relation, columns, *castNode(ReturnSetInfo, fcinfo->resultinfo));

@@ -1,6 +1,7 @@
 #include "gateway/changes/row_security_filter.h"
 
 extern "C" {
+#include <access/sysattr.h>
 #include <executor/executor.h>
 #include <rewrite/rewriteManip.h>
 #include <tcop/tcopprot.h>
@@ -32,7 +33,9 @@ List* make_column_targets(Relation relation) {
                           attribute.attcollation, 0);
     targets = lappend(targets, makeTargetEntry(&column->xpr, attribute.attnum, nullptr, false));
   }
-  return targets;
+  Const* table_id = makeConst(OIDOID, -1, InvalidOid, sizeof(Oid),
+                              ObjectIdGetDatum(RelationGetRelid(relation)), false, true);
+  return lappend(targets, makeTargetEntry(&table_id->xpr, TableOidAttributeNumber, nullptr, false));
 }
 
 struct VisibilityReceiver {

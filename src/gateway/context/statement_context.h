@@ -12,6 +12,7 @@
 #include <list>
 #include <memory>
 
+#include "common/ids.h"
 #include "gateway/context/module_state.h"
 #include "gateway/postgres.h"
 
@@ -85,6 +86,9 @@ struct StatementContext {
   /// The innermost query that is in ExecutorRun, if any. Its own state is in its QueryContext.
   const EState* running_query = nullptr;
   SnapshotScope snapshot_scope;
+  /// Set while a change scan evaluates policies for the rows of this snapshot. They read current
+  /// rows, but must not use a definition that is newer.
+  Timestamp policy_snapshot;
   /// ANALYZE of the sample's table uses it instead of reading one.
   const TableSample* prepared_sample = nullptr;
   DdlContext ddl;

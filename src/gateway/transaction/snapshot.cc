@@ -298,6 +298,10 @@ bool is_written_by_key(Oid relation_id, const QueryDesc* query) {
 }
 
 void check_historical_query(const QueryDesc* query) {
+  if (const Timestamp policy_snapshot = get_statement_context().policy_snapshot) {
+    foreach_node(RTEPermissionInfo, permission, query->plannedstmt->permInfos)
+        check_historical_relation(policy_snapshot, *permission, query->sourceText);
+  }
   const Timestamp scan_timestamp = find_historical_timestamp(query->estate);
   if (!scan_timestamp) return;
   foreach_node(RTEPermissionInfo, permission, query->plannedstmt->permInfos) {
@@ -383,6 +387,12 @@ void set_function_scope() {
 
 void check_snapshot_function(Oid function_id) {
   if (!IsNormalProcessingMode() || !IsTransactionState()) return;
+  if (const Timestamp policy_snapshot = get_statement_context().policy_snapshot) {
+    cpp_call([&] {
+      check_historical_function(policy_snapshot, function_id);
+      check_historical_dependency(policy_snapshot, get_function_dependency(function_id));
+    });
+  }
   const Timestamp timestamp = find_running_timestamp();
   if (!timestamp) return;
   cpp_call([&] {

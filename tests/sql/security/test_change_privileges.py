@@ -32,6 +32,7 @@ def test_each_returned_column_needs_the_select_privilege(gateway_pair):
     "condition",
     [
         "cost < 22",
+        "cost < 22 AND tableoid <> 0",
         "(to_jsonb(t) ->> 'cost')::int < 22",
         "cost < (SELECT max(cost) FROM u)",
         "EXISTS (SELECT FROM u WHERE u.cost > t.cost)",
@@ -81,3 +82,37 @@ def test_consumers_need_the_maintain_privilege(gateway_pair):
         run_ddl("GRANT MAINTAIN ON t TO {name}")
         for call in calls:
             assert try_statement(session, f"SELECT FROM nyala.{call}") != "42501"
+
+
+@pytest.mark.parametrize(
+    ("condition", "replacement"),
+    [
+        ("is_open()", "FUNCTION is_open() RETURNS bool STABLE RETURN true"),
+        ("call_is_open()", "FUNCTION is_open() RETURNS bool STABLE RETURN true"),
+        ("(TABLE gate)", "VIEW gate AS SELECT true AS is_open"),
+    ],
+)
+def test_a_replaced_dependency_of_a_policy_reveals_no_earlier_row(
+    gateway_pair, condition, replacement
+):
+    with create_objects(gateway_pair) as run_ddl:
+        run_ddl(f"""
+            CREATE FUNCTION is_open() RETURNS bool STABLE RETURN false;
+            CREATE FUNCTION call_is_open() RETURNS bool STABLE LANGUAGE plpgsql
+                AS 'BEGIN RETURN is_open(); END';
+            CREATE VIEW gate AS SELECT false AS is_open; GRANT SELECT ON gate TO PUBLIC;
+            {ENABLE_POLICIES} CREATE POLICY p ON t USING ({condition})
+        """)
+        session = gateway_pair.open_role_session(1)
+        since = take_timestamp(gateway_pair.owner)
+        run_ddl("DELETE FROM t")
+        run_ddl("CREATE VIEW unrelated AS SELECT")
+        after_deletion = take_timestamp(gateway_pair.owner)
+        assert read_changes(session, since, after_deletion) == []
+        run_ddl(f"CREATE OR REPLACE {replacement}")
+        until = take_timestamp(session)
+        assert read_changes(session, since, until) == "72000"
+        assert read_changes(session, 0, until) == []
+        # An interval without changes evaluates no policy, so it finds only direct dependencies.
+        if condition != "call_is_open()":
+            assert read_changes(session, after_deletion, until) == "72000"
