@@ -126,6 +126,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [What the fixes after 0.3.0 cost](results/cost-of-the-fixes.md)
 - [What the timestamp tablet costs](results/cost-of-the-timestamps.md)
 - [Histories with splits, indexes and several disks](results/histories-with-splits-and-indexes.md)
+- [Histories with views, consumers and version columns](results/histories-with-views-and-changes.md)
 - [Interfaces and components, up to 0.3.0](results/interfaces-and-components.md)
 - [Runs that last minutes](results/long-run.md)
 - [The main job and its target](results/main-job.md)
@@ -139,6 +140,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 
 ## Open bugs
 
+- [A start with wrong clocks expires tombstones](bugs/open/clock-step-expires-tombstones.md)
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
 - [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)
