@@ -153,6 +153,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Concurrent writes of the largest rows exceed the least memory limit](bugs/open/largest-rows-exceed-memory-limit.md)
 - [Limits of disk checks that remain](bugs/open/limits-of-disk-checks.md)
 - [Full disks can still block reads](bugs/open/limits-of-full-disks.md)
+- [Limits of the privileges of partitions and change scans](bugs/open/limits-of-partition-and-change-privileges.md)
 - [Limits of splits](bugs/open/limits-of-splits.md)
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
 - [A moved tablet is unreachable while the masters are down (open)](bugs/open/moved-tablet-is-unreachable-without-masters.md)
