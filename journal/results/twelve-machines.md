@@ -7,3 +7,37 @@ Two questions remain after the runs on one machine.
    A server of `full` has 150 replicas and 11 GB, which one machine's disk holds for only three servers, all with the same tablets.
 
 Twelve tablet servers are the fewest that answer the first. With a fifth of the rows, tablets and writes of `full`, they also answer the second.
+
+**Setup.** Twelve virtual machines of 4 cores with `--memory-limit 12GiB`, and three of 8 cores for the masters, two gateways and the benchmark. TLS, a tunnelled network
+with round trips of 3 to 10 ms under load, and 2% to 14% of a server's CPU time lost to other tenants. Each figure is from one run.
+
+## The join
+
+At bcb8da61, 90 million rows were joined to 30 million on a column that is not their hash key, without the scan cache. The nine further servers joined the running cluster, and it was balanced 30 s later.
+
+| Servers | First run, ms | Five more runs, ms | Median |
+|---|---|---|---|
+| 3 | 1,829 | 1,793, 1,697, 1,903, 1,555, 1,763 | 1,763 |
+| 12 | 1,613 | 989, 800, 858, 881, 727 | 858 |
+
+That is 2.05 times as fast, and **the target is 3**. Every answer was right. Three servers broadcast 211 MB, and twelve repartition 663 MB. Their join stage took 683 ms
+for 94 ms of CPU time per core. It probably waits for the network, whose bandwidth was not measured. A task also fetches all of its input before it starts.
+
+## The main job
+
+    nyala bench --profile full --rows 600000000 --tablets 600 --active-rows 3600000 --write-rate 50000 --phase run
+        --checked-answers 1 --no-table-check --quiet-duration 0 --long-scans 0 --masters HOSTS --dsn DSN [FLAGS]
+
+The table had the two indexes of the portal, and loaded at 1.26 million rows/s. Between the runs, the inserted rows were deleted, the deleted ones were restored from a change scan,
+and the active ones were loaded again. The first and third run had a history window of 15 minutes for that. No checked answer was wrong.
+
+| Commit | Offered queries/s; seconds | Completed per second | `status_board` p50/p99, ms | Write p50/p99, ms |
+|---|---|---|---|---|
+| bcb8da61 | 1,000; 40 | 87 at first, 264 after 30 s, then up to 1,880; 570 in all | 28,136/35,473 | 31/99 |
+| bcb8da61 | 250; 40 | 190 for 10 s, then all | 29/5,035 | 20/53 |
+| 98dbc3a3, just restarted | 1,000; 80 | Under 200 for 50 s, then between 139 and 2,637; 530 in all | 52,557/77,447 | 32/112 |
+| 98dbc3a3 | `portal` 4,000; 45 | About 140. It rejected 95%, so the run failed | All: 2,007/19,985 | 21/66 |
+| 98dbc3a3 | `portal` 2,000; 30 | About 160, by the servers' counters. Stopped after 150 s, unchecked | | |
+
+**Neither 1,000 dashboard queries nor the portal's rate is sustained.** A server whose tablets stay the same needs 0.7 to 0.9 ms of scan CPU time per dashboard query, which would allow
+over 3,000 a second. But [reads and leaderships keep moving](../bugs/open/moving-reads-discard-views.md), and every query waits for the server that is building its views again.
