@@ -44,6 +44,7 @@ const auto kMessages = std::tuple(
                  {kTabletError},
                  SharedBytes("partial"),
                  Timestamp{5},
+                 0b101,
                  1ms,
                  2ms,
                  3ms,
