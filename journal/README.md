@@ -140,7 +140,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 
 ## Open bugs
 
-- [A start with wrong clocks expires tombstones](bugs/open/clock-step-expires-tombstones.md)
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
 - [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)

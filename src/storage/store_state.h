@@ -110,6 +110,10 @@ struct StoreState final : CacheMember {
   /// See the setters of these two in TabletStore. Only writer methods use the first.
   Timestamp decision_time = kMaxTimestamp;
   Timestamp tombstone_horizon ABSL_GUARDED_BY(mutex);
+  TombstoneClock tombstone_clock ABSL_GUARDED_BY(mutex);
+  Timestamp get_tombstone_time(Timestamp timestamp) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    return tombstone_clock.map_timestamp(timestamp, layout->get_schema().tombstone_retention);
+  }
 
   HistoryPolicy policy ABSL_GUARDED_BY(mutex);
   TimestampSet servable ABSL_GUARDED_BY(mutex);

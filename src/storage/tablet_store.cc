@@ -152,7 +152,13 @@ class Store final : public TabletStore {
   void set_tombstone_horizon(Timestamp timestamp) override {
     const StoreLock lock(state_->mutex);
     // Snapshots from the log time on read the outputs of a merge.
-    state_->tombstone_horizon = std::min(timestamp, state_->timestamps.get_log_time());
+    state_->tombstone_horizon =
+        state_->get_tombstone_time(std::min(timestamp, state_->timestamps.get_log_time()));
+  }
+
+  void set_tombstone_clock(const TombstoneClock& clock) override {
+    const StoreLock lock(state_->mutex);
+    state_->tombstone_clock = clock;
   }
 
   void set_caller_buffer_bytes(size_t size_bytes) override { caller_charge_.set_bytes(size_bytes); }

@@ -19,6 +19,7 @@
 #include "exec/block_directory.h"
 #include "exec/versioned_rows.h"
 #include "io/environment.h"
+#include "storage/write/tombstone_clock.h"
 
 namespace nyala {
 
@@ -311,6 +312,8 @@ class TabletStore : public VersionedRows {
   /// Makes the following writes judge the expiry of tombstones at `timestamp`, if that is below
   /// their own, so that they agree with a dry run at that time.
   virtual void set_decision_time(Timestamp timestamp) = 0;
+  /// Replaces the clock that maps the timestamps at which tombstones are judged. It is not saved.
+  virtual void set_tombstone_clock(const TombstoneClock& clock) = 0;
   /// Lets merges purge the tombstones that expire by `timestamp`. Requires that no later write or
   /// dry run judges them at an earlier time. It is not saved.
   virtual void set_tombstone_horizon(Timestamp timestamp) = 0;

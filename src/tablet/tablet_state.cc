@@ -13,8 +13,8 @@ namespace {
 /// version 4 the position within partly applied operations, version 5 the producers' files,
 /// version 6 the aborted bodies, version 7 the split, version 8 the origin, version 9 the term,
 /// version 10 Work::min_commit_time, and version 11 the inherited commits.
-/// Version 12 added the intents, and version 13 the backlog.
-constexpr uint8_t kFormatVersion = 13;
+/// Version 12 added the intents, version 13 the backlog, and version 14 the tombstone clock.
+constexpr uint8_t kFormatVersion = 14;
 /// Smaller records of producers stay in memory, and are part of each flush.
 constexpr size_t kMinSpilledBytes = 16 << 10;
 /// The cost of executing held work, apart from its operations.
@@ -36,6 +36,7 @@ struct StatePrefix {
   bool is_split = false;
   TabletId origin_id;
   Term applied_term;
+  TombstoneClock tombstone_clock;
 };
 
 Result<StatePrefix> read_prefix(ByteReader& reader) {
@@ -64,6 +65,7 @@ Result<StatePrefix> read_prefix(ByteReader& reader) {
   }
   if (version >= 8) prefix.origin_id = reader.read_fixed<TabletId>();
   if (version >= 9) prefix.applied_term = {reader.read_varint()};
+  if (version >= 14) prefix.tombstone_clock = TombstoneClock::read_clock(reader);
   return prefix;
 }
 
@@ -81,6 +83,7 @@ void write_prefix(ByteWriter& writer, const StatePrefix& prefix,
   if (prefix.split) writer.write_fixed<uint8_t>(prefix.is_split);
   writer.write_fixed(prefix.origin_id);
   writer.write_varint(prefix.applied_term.value);
+  prefix.tombstone_clock.write_clock(writer);
 }
 
 bool has_row_dependent_result(const TabletCommand& command) {
@@ -176,7 +179,8 @@ Result<void> TabletState::create_successor_state(StorageContext& context, FileSy
                   .catalog_commit_time = parent.catalog_commit_time,
                   .last_write_time = parent.last_write_time,
                   .producer_files = parent.producer_files,
-                  .origin_id = parent.origin_id ? parent.origin_id : parent_id},
+                  .origin_id = parent.origin_id ? parent.origin_id : parent_id,
+                  .tombstone_clock = parent.tombstone_clock},
                  parent.transactions.make_successor_table());
     // The parent's log time has advanced since the split, by another amount on each replica.
     reader.read_fixed<Timestamp>();
@@ -216,6 +220,8 @@ Result<TabletState> TabletState::open_state(StorageContext& context, FileSystem&
   state.origin_id_ = prefix->origin_id;
   state.applied_index_ = mark.applied_index;
   state.applied_term_ = prefix->applied_term;
+  state.tombstone_clock_ = prefix->tombstone_clock;
+  state.store_->set_tombstone_clock(state.tombstone_clock_);
   state.log_time_ = reader.read_fixed<Timestamp>();
   state.last_write_time_ = prefix->last_write_time.value_or(state.log_time_);
   state.restored_write_time_ = state.last_write_time_;
@@ -311,7 +317,8 @@ StateFlush TabletState::begin_flush(bool must_spill) {
        .split = split_,
        .is_split = is_split_,
        .origin_id = origin_id_,
-       .applied_term = applied_term_},
+       .applied_term = applied_term_,
+       .tombstone_clock = tombstone_clock_},
       transactions_);
   writer.write_fixed(log_time_);
   writer.write_fixed(empty_until_);
@@ -341,6 +348,13 @@ Result<bool> TabletState::apply_entry(const LogEntry& entry, ApplyMode mode,
       // The clock may have stepped, so the time before such an entry adds to no age.
       leases_.skip_time(log_time_, entry.timestamp);
       retry_records_.skip_time(log_time_, entry.timestamp);
+      if (const Schema& schema = *descriptor_->schema;
+          schema.version_column && tombstone_clock_.skip_interval(log_time_, entry.timestamp)) {
+        tombstone_clock_.remove_expired_intervals(
+            std::min(log_time_, transactions_.get_queue().get_first_decision_time()),
+            schema.tombstone_retention);
+        store_->set_tombstone_clock(tombstone_clock_);
+      }
     }
     if (leases_.remove_expired_leases(entry.timestamp)) update_history_policy();
     // A held write is checked against the records as of its own, earlier timestamp.

@@ -245,6 +245,7 @@ class TabletState {
   LogIndex applied_index_;
   Term applied_term_;
   Timestamp log_time_;
+  TombstoneClock tombstone_clock_;
   Timestamp empty_until_;
   Timestamp first_discarded_time_ = kMaxTimestamp;
   Timestamp catalog_commit_time_;

@@ -114,8 +114,8 @@ class ChangeCursor final : public BlockCursor {
     const Timestamp since = sources_->selection.since;
     const Timestamp last_earlier_expiry =
         since ? convert_to_timestamp(make_deletion_flag(later_.get_schema(), since)) : Timestamp();
-    ASSIGN_OR_RETURN(changed_rows_,
-                     cursor_->read_tombstones(std::max(sources_->until, last_earlier_expiry)));
+    ASSIGN_OR_RETURN(changed_rows_, cursor_->read_tombstones(
+                                        std::max(sources_->tombstone_time, last_earlier_expiry)));
     visit_changed_rows([this](size_t row) { labels_[row] = kDeleteChange; });
     return {};
   }

@@ -26,8 +26,8 @@ struct ChangeSource {
 
 struct ChangeSources {
   ChangeSelection selection;
-  /// The caller's timestamp of the later snapshot.
-  Timestamp until;
+  /// The later snapshot has the tombstones that expire after this.
+  Timestamp tombstone_time;
   /// All rows of the later snapshot.
   std::shared_ptr<const Snapshot> later;
   std::vector<ChangeSource> list;

@@ -87,7 +87,7 @@ std::shared_ptr<const TabletSnapshot> create_change_snapshot(const ChangeSelecti
                                                              Timestamp until,
                                                              const Snapshot* earlier,
                                                              const Snapshot& later) {
-  const auto sources = std::make_shared<ChangeSources>(selection, until);
+  const auto sources = std::make_shared<ChangeSources>(selection);
   const StoreState& state = *later.state;
   // One hold of the mutex gives all snapshots of `sources` the same layout.
   const StoreLock lock(state.mutex);
@@ -95,7 +95,9 @@ std::shared_ptr<const TabletSnapshot> create_change_snapshot(const ChangeSelecti
   std::optional<ChangeFilter> filter;
   if (selection.selects_tombstones) {
     // After a later reinsertion, the bounds of the deletion flags may omit a tombstone.
-    filter = ChangeFilter{.deleted_after = later.timestamp, .expires_after = until};
+    sources->tombstone_time = state.get_tombstone_time(until);
+    filter =
+        ChangeFilter{.deleted_after = later.timestamp, .expires_after = sources->tombstone_time};
     add_source(*sources, ChangeSource::Kind::kTombstones, later, later.version->get_rowsets(),
                filter);
     return std::make_shared<ChangeSnapshot>(sources);

@@ -36,6 +36,8 @@ class Evaluator final : public OperationEvaluator {
         has_injected_limit_(
             state_->context.environment.should_inject_fault("storage.small_dry_run_limit")) {
     ++state_->context.evaluator_count;
+    const StoreLock lock(state_->mutex);
+    tombstone_time_ = state_->get_tombstone_time(timestamp);
   }
   ~Evaluator() override { --state_->context.evaluator_count; }
 
@@ -82,6 +84,7 @@ class Evaluator final : public OperationEvaluator {
 
   const std::shared_ptr<StoreState> state_;
   ValueView last_write_;
+  Timestamp tombstone_time_;
   std::shared_ptr<const Evaluator> predecessor_;
   const bool has_injected_limit_;
   bool is_declaring_ = false;
@@ -281,9 +284,8 @@ Result<RowOutcome> Evaluator::evaluate_row(StoreLock& lock, const RowOperation& 
   };
   if (is_live) return decision.decide_live_row(layout, operation, read_cell);
   if (operation.plan->version_column != nullptr) {
-    const std::optional<RowOutcome> outcome =
-        decide_by_tombstone(layout, operation, convert_to_timestamp(last_write_),
-                            changed != nullptr || operation.location, read_cell);
+    const std::optional<RowOutcome> outcome = decide_by_tombstone(
+        layout, operation, tombstone_time_, changed != nullptr || operation.location, read_cell);
     if (outcome) return *outcome;
   }
   return decision.decide_absent_row(layout, operation, last_write_, state_->deleted_rows);

@@ -95,8 +95,10 @@ Result<RowOutcome> RowMutator::apply_operation(RowOperation& operation) {
   const RowLocation location = operation.location;
   if (location && is_row_live(layout_, operation)) return apply_to_live_row(operation);
   if (operation.plan->version_column != nullptr) {
+    lock_.assert_held(state_.mutex);
     const std::optional<RowOutcome> outcome = decide_by_tombstone(
-        layout_, operation, std::min(state_.decision_time, caller_timestamp_),
+        layout_, operation,
+        state_.get_tombstone_time(std::min(state_.decision_time, caller_timestamp_)),
         static_cast<bool>(location),
         [&](const ColumnInfo& column) { return read_latest_cell(operation, column); });
     if (outcome == RowOutcome::kDeleted) write_tombstone(operation);

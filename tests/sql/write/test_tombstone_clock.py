@@ -1,14 +1,10 @@
-"""A cluster that starts with its wall clocks ahead expires the tombstones of version columns.
-
-journal/bugs/open/clock-step-expires-tombstones.md has the cause.
-"""
+"""A cluster that starts with its wall clocks ahead keeps the tombstones of version columns."""
 
 import pytest
 from faults.preload import CLOCK_OFFSET_SOURCE, preload_library
-from known_bugs.marks import assert_equal, deterministic_bug
 
 
-@pytest.mark.parametrize("offset_hours", [23, pytest.param(25, marks=deterministic_bug)])
+@pytest.mark.parametrize("offset_hours", [23, 25])
 def test_tombstone_outlasts_a_start_with_wrong_clocks(create_cluster, offset_hours):
     cluster = create_cluster(masters=1, tservers=1)
     with cluster.open_connection() as session:
@@ -25,4 +21,4 @@ def test_tombstone_outlasts_a_start_with_wrong_clocks(create_cluster, offset_hou
         cluster.start_nodes(*node_names)
     with cluster.open_connection() as session:
         session.execute("INSERT INTO trucks VALUES (1, 7)")
-        assert_equal([], session.execute("TABLE trucks").fetchall())
+        assert session.execute("TABLE trucks").fetchall() == []
