@@ -33,4 +33,8 @@ One server without CPU time stalls writes for 2 to 6 s, with or without admissio
 at least 2.3 s of its own ticks. That could explain the stall at a load average of 107, but was not shown for it.
 [The new detector](../../design/server-conditions.md) has cut that stall to between 0.6 and 1.2 s.
 
+A server that is stopped for 600 of every 630 ms takes longer to be avoided. In five trials on five servers, writes took 0.6 to 1.2 s each for the first 1.9 to 5.1 s.
+Under the [history checker's load](../../results/histories-with-views-and-changes.md), the slowest small write of four trials took 0.4, 2.0, 4.4 and 7.3 s, the last being the whole fault.
+Each pause is below the failure timeout. The cause was not traced further.
+
 **Test.** `tests/known_bugs/test_unexplained_stalls.py` has that write stall. Nothing reproduces the ceiling reliably.
