@@ -228,3 +228,8 @@ def test_conditions_are_evaluated_only_for_rows_of_the_partition(session, pushdo
             for template, expected in expected_outcomes.items():
                 statement = template.format(condition)
                 assert try_statement(session, statement) == expected, statement
+
+
+def test_truncate_only_of_an_empty_table_rejects_restart_identity(session, events):
+    execute_statements(session, "DELETE FROM events", "TRUNCATE ONLY events")
+    assert try_statement(session, "TRUNCATE ONLY events RESTART IDENTITY") == "0A000"

@@ -222,10 +222,11 @@ bool is_parent_only(Node* name) {
 
 /// ONLY excludes the rows of partitions, so TRUNCATE must not delete those. A parallel pg_restore
 /// runs it on each empty table, where it has no effect.
-void check_truncate_only(Oid table_id) {
+void check_truncate_only(const TruncateStmt* statement, Oid table_id) {
   check_truncate_privilege(table_id);
   const std::string name = get_relation_sql(table_id);
-  if (run_table_query(table_id, fmt::format("SELECT FROM {} LIMIT 1", name), None_Receiver) != 0) {
+  if (statement->restart_seqs ||
+      run_table_query(table_id, fmt::format("SELECT FROM {} LIMIT 1", name), None_Receiver) != 0) {
     throw_unsupported(
         fmt::format("TRUNCATE ONLY is not supported on table {}, which has partitions", name),
         "The table holds all their rows.");
@@ -257,7 +258,7 @@ void run_partition_statement(const UtilityCall& call, NextStep<UtilityCall> run_
   foreach_ptr(Node, name, names) {
     if (!is_parent_only(name)) continue;
     const Oid table_id = RangeVarGetRelid(castNode(RangeVar, name), AccessShareLock, false);
-    cpp_call([&] { check_truncate_only(table_id); });
+    cpp_call([&] { check_truncate_only(castNode(TruncateStmt, statement), table_id); });
     names = foreach_delete_current(names, name);
   }
   if (has_partition) cpp_call([&] { remove_partitions(remainder->utilityStmt); });
