@@ -114,6 +114,7 @@ void FanOut::send_calls(std::span<const uint32_t> positions, const RemoteServer*
                                : ServerPool::kMaxCallDuration;
   for (auto entry = calls_.lower_bound(first_call_id); entry != calls_.end(); ++entry) {
     Call& call = entry->second;
+    call.call_number = context_.servers.get_call_count() + 1;
     call.rpc_id = context_.servers.send_call(
         *call.server, options_.method, encode_request(call.positions, timeout),
         lifetime_.guard_callback([this, call_id = entry->first](const Result<SharedBytes>& bytes) {
@@ -175,7 +176,7 @@ bool FanOut::finish_call(uint32_t call_id, const Result<SharedBytes>& response) 
   }
   // The leader has fetched a timestamp for this read.
   if (unserved_count_ != previous_unserved_count && options_.routing == Routing::kLeaderOnce) {
-    context_.servers.record_confirmed_call(call.rpc_id);
+    context_.servers.record_confirmed_call(call.call_number);
   }
   Result<void> result = account_for_tablets(call_id, call, failures);
   if (!result || unserved_count_ == 0) {

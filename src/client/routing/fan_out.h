@@ -123,6 +123,8 @@ class FanOut {
     MonotonicTime start_time;
     std::vector<uint32_t> positions;
     RpcCallId rpc_id;
+    /// See ServerPool::record_confirmed_call.
+    uint64_t call_number = 0;
     /// If not zero, this call races that one, which is slow, together with its other hedges.
     uint32_t original_call_id = 0;
     /// A partial result counts whole or not at all, so one hedge's response would void the original

@@ -82,10 +82,11 @@ class ServerPool {
   void set_cluster_pin(std::shared_ptr<ClusterPin> pin) {
     rpc_client_.set_cluster_pin(std::move(pin));
   }
-  void record_confirmed_call(RpcCallId id) {
-    last_confirmed_call_ = std::max(last_confirmed_call_, id);
+  /// `call_number` counts like get_call_count. An RpcCallId also counts pings.
+  void record_confirmed_call(uint64_t call_number) {
+    last_confirmed_call_ = std::max(last_confirmed_call_, call_number);
   }
-  RpcCallId get_last_confirmed_call() const { return last_confirmed_call_; }
+  uint64_t get_last_confirmed_call() const { return last_confirmed_call_; }
 
   RpcCallId send_call(RemoteServer& server, RpcMethod method, std::string_view request,
                       RpcCallback on_response);
@@ -161,7 +162,7 @@ class ServerPool {
   Timestamp catalog_commit_time_;
   std::function<uint64_t()> get_generation_;
   std::function<std::vector<Address>()> list_master_addresses_;
-  RpcCallId last_confirmed_call_;
+  uint64_t last_confirmed_call_ = 0;
   int hedge_debt_ = 0;
   /// In the loop's time. Unset until the first read.
   std::optional<MonotonicTime> last_poll_time_;

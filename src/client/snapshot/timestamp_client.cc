@@ -43,7 +43,7 @@ class TimestampClient::Impl {
   void fetch_snapshot(const std::weak_ptr<void>& token, Timestamp min_timestamp,
                       MonotonicTime deadline, Callback<IssuedTimestamp> on_result) {
     auto check_generation = [=, this, generation = servers_.get_gateway_generation(),
-                             first_call_id = RpcCallId{servers_.get_call_count() + 1},
+                             first_call_number = servers_.get_call_count() + 1,
                              on_result = std::move(on_result)](
                                 const Result<pb::FetchedTimestamp>& result) mutable {
       if (!result) {
@@ -53,7 +53,7 @@ class TimestampClient::Impl {
       }
       const Result<void> current = check_gateway_generation(generation, result->gateway_fence());
       if (current) {
-        servers_.record_confirmed_call(first_call_id);
+        servers_.record_confirmed_call(first_call_number);
       } else if (servers_.get_gateway_generation() != generation) {
         return fetch_snapshot(token, min_timestamp, deadline, std::move(on_result));
       }

@@ -1,5 +1,6 @@
 """Acknowledged DDL is in force on every gateway, and one that cannot apply it refuses."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from threading import Event
@@ -88,6 +89,20 @@ def test_cut_off_gateway_serves_until_it_misses_ddl(proxied_cluster):
         assert observe_statement(clerk, "TABLE t") == "42501"
     with gateway.open_connection() as connection:
         assert fetch_rows(connection, "TABLE t") == [(1, 5)]
+
+
+def test_pings_between_point_reads_confirm_no_later_statement(proxied_cluster):
+    admin, gateway = proxied_cluster
+    admin.execute(SETUP)
+    with gateway.open_connection(**CLERK) as clerk:
+        # A session pings the servers from which it has read, several times per second.
+        for _ in range(15):
+            clerk.execute("TABLE t")
+            time.sleep(0.2)
+            clerk.execute("SELECT * FROM t WHERE id = 1")
+        gateway.proxy.is_blocked = True
+        admin.execute("REVOKE manager FROM clerk")
+        assert observe_statement(clerk, "SET ROLE manager") == "40001"
 
 
 def test_cut_off_gateway_without_tables_repeats_no_sequence_value(proxied_cluster):
