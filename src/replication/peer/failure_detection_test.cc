@@ -284,13 +284,20 @@ TEST(FailureDetection, an_overloaded_host_may_be_unresponsive_for_longer_until_i
   };
   for (const Duration pause : {500ms, 650ms, 800ms, 950ms, 1200ms}) {
     machine.set_paused(true);
+    const auto leadership_count = cluster.count_leaderships(0);
     EXPECT_FALSE(cluster.wait_until(is_down, pause)) << "pause=" << pause;
+    EXPECT_EQ(cluster.count_leaderships(1) + cluster.count_leaderships(2),
+              kGroupCount - leadership_count)
+        << "pause=" << pause;
     machine.set_paused(false);
     cluster.get_simulation().run_for(100ms);
   }
   cluster.get_simulation().run_for(11s);
+  // The repeated pauses have made the host slow, so it has transferred its leaderships.
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_balanced(); }));
   machine.set_paused(true);
-  EXPECT_TRUE(cluster.wait_until(is_down, 900ms));
+  EXPECT_LT(cluster.measure_failover(), 1s);
+  EXPECT_TRUE(is_down());
 }
 
 TEST(FailureDetection, a_restarted_host_neither_leads_nor_slows_its_peers_until_it_has_caught_up) {

@@ -181,6 +181,16 @@ TEST_F(UnorderedTransactionTest, does_not_outrun_the_merges) {
   EXPECT_GT(find_leader(0).get_metric("nyala_compactions_total"), 10);
 }
 
+TEST_F(UnorderedTransactionTest, commits_if_only_its_leader_is_slow) {
+  cluster_options_.tserver.storage.max_rowset_row_count = 2048;
+  cluster_options_.tserver.maintenance.flush_threshold_bytes = 100 << 10;
+  client_options_.max_tablet_write_bytes = 128 << 10;
+  start_cluster(make_count_table(1));
+  find_leader(0).get_machine().set_executor_delay(100ms);
+  EXPECT_FALSE(commit_batch(make_inserts(make_unordered_keys(300'000)), {kInserted}).rejected_row);
+  EXPECT_EQ(check_ok(read_counts()).size(), 300'000);
+}
+
 TEST_F(UnorderedTransactionTest, does_not_outrun_the_flushes) {
   cluster_options_.tserver.memory_limit_bytes = 128 << 20;
   cluster_options_.tserver.maintenance.max_bytes_per_second = 1'000'000;
