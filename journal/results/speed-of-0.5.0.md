@@ -1,6 +1,6 @@
 # The speed of 0.5.0 against 0.4.0
 
-09d3b3f (0.4.0) alternated three times with each of three commits of 0.5.0, on an otherwise idle virtual machine with 32 AMD EPYC cores.
+09d3b3f (0.4.0) alternated three times with each of four commits of 0.5.0, on an otherwise idle virtual machine with 32 AMD EPYC cores. The latest is [658e202c](#658e202c).
 a2c64deb is 31 commits after 86c60e91. Both precede the [fix of an estimate](../design/time-bucket-estimates.md), which [0f0d1146](#0f0d1146) has. Before that fix:
 
 - **`wide` is slower than in 0.4.0.** In the two pairs without host contention, the p50 of `status_board` is 1.5 to 1.6 times as high, that of a write
@@ -117,3 +117,43 @@ In the first pair, the CPUs waited for their host for 129 and 57 s, against 3 to
 | | 0f0d1146 | 1 | 30.0/79.6 | 29.8/78.2 | 3.5/18.9 | 28.1/79.0 | 18.1 | 5.3 |
 | | | 2 | 23.4/107.2 | 23.3/103.9 | 3.1/12.3 | 22.1/103.9 | 19.3 | 5.6 |
 | | | 3 | 26.9/188.2 | 27.1/190.8 | 3.3/17.5 | 24.5/187.9 | 19.2 | 5.5 |
+
+## 658e202c
+
+**Every pair ran on a contended host, and unequally so.** These runs therefore give no ratio of the versions, and do not replace the earlier figures.
+The table has the time that the CPUs waited for their host during all loads of a commit, and its share of 32 times the wall time. It is not known per load.
+
+| Commit | Pair 1 | Pair 2 | Pair 3 |
+|---|---|---|---|
+| 09d3b3f | 474 s, 7% | 1,860 s, 23% | 559 s, 8% |
+| 658e202c | 1,999 s, 17% | 1,994 s, 17% | 350 s, 5% |
+
+The commands are those at the top, with a timeout of 130 s. All loads but the first had `--no-table-check`. Every completed run passed its checks, without a wrong answer or a failed or rejected query.
+One run of 09d3b3f reached the timeout after its 20 s of traffic, and has no report. A planned run at 1,000 queries/s with `--no-scan-cache` was skipped for lack of time.
+
+| Load | Commit | Pair | Rows/s | Write batch | `status_board` | `track` | All queries | All queries, last 10 s | Cores | Scan cores | Elections | Scan cache hit rate |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `dense --query-rate 4000` | 09d3b3f | 1 | 249,944 | 5.4/35.8 | 19,568/22,867 | 19,513/22,826 | 19,561/22,853 | 21,133/22,944 | 14.9 | 11.2 | 0 | 0.52 |
+| | | 2 | Timeout | | | | | | | | | |
+| | | 3 | 249,830 | 14.6/100.1 | 31,399/47,451 | 31,170/47,429 | 31,368/47,463 | 40,377/47,603 | 12.8 | 9.0 | 0 | 0.55 |
+| | 658e202c | 1 | 249,657 | 34.0/211.7 | 10,463/14,336 | 10,430/14,314 | 10,457/14,334 | 13,591/14,411 | 12.3 | 7.0 | 16 | 0.92 |
+| | | 2 | 249,251 | 30.5/98.5 | 12,949/20,558 | 12,829/20,513 | 12,931/20,544 | 16,282/20,649 | 11.8 | 7.3 | 42 | 0.90 |
+| | | 3 | 249,753 | 19.7/44.2 | 7,316/9,016 | 7,194/8,997 | 7,300/9,009 | 8,381/9,100 | 12.8 | 8.1 | 8 | 0.91 |
+| `wide` | 09d3b3f | 1 | 130,772 | 17,906/21,708 | 4,502/7,912 | 3,327/6,853 | 4,264/7,821 | 3,965/7,269 | 22.4 | 7.5 | 175 | 0.23 |
+| | | 2 | 123,401 | 22,640/27,036 | 2,071/5,842 | 644/4,345 | 1,755/5,447 | 2,570/5,842 | 19.6 | 7.6 | 0 | 0.23 |
+| | | 3 | 217,949 | 347/6,862 | 374/2,478 | 17.7/1,617 | 119/2,371 | 962/2,516 | 22.4 | 8.0 | 0 | 0.21 |
+| | 658e202c | 1 | 241,673 | 683/7,004 | 988/2,520 | 181/1,697 | 811/2,487 | 1,002/2,535 | 17.8 | 5.4 | 807 | 0.70 |
+| | | 2 | 249,493 | 264/2,037 | 222/1,025 | 54.8/248 | 155/1,003 | 65.2/401 | 19.8 | 4.5 | 445 | 0.78 |
+| | | 3 | 249,652 | 41.4/98.9 | 36.5/66.7 | 7.9/25.0 | 35.9/82.8 | 37.5/79.2 | 18.5 | 2.9 | 0 | 0.83 |
+| `dense --query-mix portal --query-rate 5000` | 658e202c | 1 | 249,480 | 44.3/127.7 | | | 30,877/32,373 | 31,002/31,993 | 9.0 | 4.7 | 24 | 0.00 |
+| | | 2 | 249,949 | 9.4/34.8 | | | 15,154/17,744 | 14,670/16,635 | 10.4 | 5.9 | 24 | 0.00 |
+| | | 3 | 249,894 | 6.9/22.6 | | | 12,897/15,799 | 12,038/14,066 | 10.8 | 6.6 | 8 | 0.00 |
+| `dense` | 658e202c | 1 | 249,954 | 11.7/49.4 | 14.5/40.9 | 5.4/18.3 | 14.8/51.7 | 13.7/54.9 | 5.0 | 1.1 | 0 | 0.88 |
+| `dense --query-rate 2000 --scatter-active` | 658e202c | 2 | 249,661 | 31.3/82.6 | 11,064/13,436 | 11,005/13,420 | 11,040/13,433 | 11,525/13,091 | 11.8 | 6.4 | 16 | 0.87 |
+
+- **None of the three high query rates is sustained.** At 4,000 queries/s, 658e202c has the smaller backlog, but the higher p50 of writes.
+- **`portal` is slower than in the single run of a2c64deb**, which had a p50 of 8.1 s on an uncontended host. The scans use about half as many cores as then.
+  The CPU time of the gateways and of the benchmark was not recorded, so the bottleneck is unknown.
+- **658e202c has elections without an injected fault**, in all seven runs at high query rates and in two of `wide`. 09d3b3f has them in one of its five completed runs.
+  They may be transfers by [servers that declare themselves slow](../bugs/open/moving-reads-discard-views.md). The logs were not kept.
+- In `wide`, 658e202c wrote at least 96% of the offered rows per second, and 09d3b3f 49% to 87%.
