@@ -9,3 +9,5 @@ Not verified: the server also had an unverified replica whose membership had cha
 `awaits_only_down_servers` is false for the whole server, and the simulator skips it.
 
 **Test.** None.
+
+Seed 720002442 at 08c2f16c failed in the same way, and passes if the simulator is forced to run that step.

@@ -10,3 +10,6 @@ One tablet server had been paused repeatedly until about half a second before.
 the earlier value follows from the state of the reader's model.
 
 **Fix.** **Open.** No test reproduces it. In a directed run of 45 s with such pauses, 39,678 reads agreed with the timestamps of 6,897 pipelined commits.
+
+**Untested hypothesis.** A latest read whose tablets have one leader uses a timestamp just below that leader's first uncommitted entry. It may precede
+the fetched timestamp of the session's previous query, and the pauses had been moving leaderships.
