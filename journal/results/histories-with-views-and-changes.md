@@ -17,7 +17,7 @@ The view builds and clustered scans are from the servers' metrics. No metric con
 | Seed | Commit | Tablet servers | Variant | Faults | Operations | View builds | Clustered scans | Violations |
 |---|---|---|---|---|---|---|---|---|
 | 70701 | 06553c07 | 4 | | 6 | 6,441 | 102 | 62 | 0 |
-| 70702 | 06553c07 | 4 | Loop disks | 30 | 42,569 | 699 | 10,295 | [Eight deleted keys returned](../bugs/open/clock-step-expires-tombstones.md) |
+| 70702 | 06553c07 | 4 | Loop disks | 30 | 42,569 | 699 | 10,295 | [Eight deleted keys returned](../bugs/fixed/sql-writes/clock-step-expires-tombstones.md) |
 | 70703 | 06553c07 | 5 | Mostly slow servers and splits | 29 | 40,818 | 784 | 34,116 | 0 |
 | 70704 | 08c2f16c | 4 | Small cache; loop disks | 21 | 60,610 | 743 | 29,509 | 0 |
 | 70705 | 08c2f16c | 6 | Splits at 8 MiB | 18 | 18,451 | 236 | 1,283 | Coverage: no removal of events succeeded within its 2 s |
