@@ -300,6 +300,7 @@ std::optional<ValueBlock> reserve_block(Relation sequence, const SequenceLabel& 
     if (is_unconfirmed(label, reservation))
       pg_call([&] { report_unconfirmed_sequence(ERROR, sequence->rd_id); });
     pb::UpdateSequenceRequest request;
+    request.set_request_id(generate_request_id());
     const pb::SequenceValue& reserved = *request.mutable_expected() = reservation.sequences(0);
     const SequenceState state = make_state(label, reserved);
     std::optional<ValueBlock> block = choose_next_block(parameters, state);

@@ -511,6 +511,9 @@ Result<void> Catalog::update_sequence(const pb::UpdateSequenceRequest& request) 
     return {};
   }
   const pb::SequenceValue actual = find_sequence(expected.sequence_id());
+  if (request.request_id() != 0 && request.request_id() == actual.request_id() &&
+      lock_position == 0)
+    return {};
   const bool is_expected =
       request.required_lock_position() != 0
           ? lock_position != 0 && lock_position <= request.required_lock_position()
@@ -522,6 +525,7 @@ Result<void> Catalog::update_sequence(const pb::UpdateSequenceRequest& request) 
   pb::SequenceValue& stored = sequence_values_[expected.sequence_id()] = actual;
   stored.set_value(request.new_value());
   stored.set_is_unused(request.is_new_value_unused());
+  stored.set_request_id(request.request_id());
   return {};
 }
 

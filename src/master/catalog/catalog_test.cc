@@ -307,6 +307,25 @@ TEST_F(CatalogTest, updates_a_sequence_only_from_its_current_value) {
   EXPECT_EQ(catalog_.find_sequence(7).value(), -5);
 }
 
+TEST_F(CatalogTest, confirms_a_retry_of_only_the_last_update_of_a_sequence) {
+  const auto reserve_block = [&](uint64_t request_id, std::optional<int64_t> expected) {
+    pb::CatalogEntry entry;
+    pb::UpdateSequenceRequest& request = *entry.mutable_update_sequence();
+    request.set_request_id(request_id);
+    request.mutable_expected()->set_sequence_id(7);
+    if (expected) request.mutable_expected()->set_value(*expected);
+    request.set_new_value(expected.value_or(0) + 1000);
+    return apply_entry(entry);
+  };
+  ASSERT_FALSE(reserve_block(1, std::nullopt));
+  catalog_ = Catalog(catalog_.make_state());
+  EXPECT_FALSE(reserve_block(1, std::nullopt));
+  EXPECT_EQ(reserve_block(2, std::nullopt), ErrorCode::kConflict);
+  ASSERT_FALSE(reserve_block(3, 1000));
+  EXPECT_EQ(reserve_block(1, std::nullopt), ErrorCode::kConflict);
+  EXPECT_EQ(catalog_.find_sequence(7).value(), 2000);
+}
+
 TEST_F(CatalogTest, updates_a_locked_sequence_only_while_the_lock_lasts) {
   pb::CatalogState state = catalog_.make_state();
   pb::SequenceLock& lock = *state.add_sequence_locks();
