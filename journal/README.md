@@ -154,12 +154,12 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A later snapshot missed a commit that an earlier one showed (suspected)](bugs/open/later-snapshot-missed-a-commit.md)
 - [Limits of disk checks that remain](bugs/open/limits-of-disk-checks.md)
 - [Full disks can still block reads](bugs/open/limits-of-full-disks.md)
-- [Limits of the privileges of partitions and change scans](bugs/open/limits-of-partition-and-change-privileges.md)
 - [Limits of splits](bugs/open/limits-of-splits.md)
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
 - [A moved tablet is unreachable while the masters are down (open)](bugs/open/moved-tablet-is-unreachable-without-masters.md)
 - [Moving reads discard views and clustered copies](bugs/open/moving-reads-discard-views.md)
 - [Heavy packet loss restarts a large commit without end (open)](bugs/open/packet-loss-restarts-large-commit.md)
+- [A partition whose owner has no privileges on its table](bugs/open/partition-owner-needs-table-privileges.md)
 - [PostgreSQL 18.6 crashes on some queries without tables (open)](bugs/open/postgresql-crashes-on-constant-grouping-sets.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)

@@ -388,10 +388,7 @@ void set_function_scope() {
 void check_snapshot_function(Oid function_id) {
   if (!IsNormalProcessingMode() || !IsTransactionState()) return;
   if (const Timestamp policy_snapshot = get_statement_context().policy_snapshot) {
-    cpp_call([&] {
-      check_historical_function(policy_snapshot, function_id);
-      check_historical_dependency(policy_snapshot, get_function_dependency(function_id));
-    });
+    cpp_call([&] { check_policy_function(policy_snapshot, function_id); });
   }
   const Timestamp timestamp = find_running_timestamp();
   if (!timestamp) return;

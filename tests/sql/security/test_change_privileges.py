@@ -89,6 +89,8 @@ def test_consumers_need_the_maintain_privilege(gateway_pair):
     [
         ("is_open()", "FUNCTION is_open() RETURNS bool STABLE RETURN true"),
         ("call_is_open()", "FUNCTION is_open() RETURNS bool STABLE RETURN true"),
+        ("read_gate()", "VIEW gate AS SELECT true AS is_open"),
+        ("(SELECT call_is_open())", "FUNCTION is_open() RETURNS bool STABLE RETURN true"),
         ("(TABLE gate)", "VIEW gate AS SELECT true AS is_open"),
     ],
 )
@@ -101,6 +103,8 @@ def test_a_replaced_dependency_of_a_policy_reveals_no_earlier_row(
             CREATE FUNCTION call_is_open() RETURNS bool STABLE LANGUAGE plpgsql
                 AS 'BEGIN RETURN is_open(); END';
             CREATE VIEW gate AS SELECT false AS is_open; GRANT SELECT ON gate TO PUBLIC;
+            CREATE FUNCTION read_gate() RETURNS bool STABLE SECURITY DEFINER LANGUAGE sql
+                AS 'TABLE gate';
             {ENABLE_POLICIES} CREATE POLICY p ON t USING ({condition})
         """)
         session = gateway_pair.open_role_session(1)
@@ -113,6 +117,5 @@ def test_a_replaced_dependency_of_a_policy_reveals_no_earlier_row(
         until = take_timestamp(session)
         assert read_changes(session, since, until) == "72000"
         assert read_changes(session, 0, until) == []
-        # An interval without changes evaluates no policy, so it finds only direct dependencies.
-        if condition != "call_is_open()":
-            assert read_changes(session, after_deletion, until) == "72000"
+        # An interval without changes evaluates no policy.
+        assert read_changes(session, after_deletion, until) == "72000"

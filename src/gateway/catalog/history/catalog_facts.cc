@@ -107,9 +107,18 @@ void add_relation_facts(const ChangedRow& row) {
   row.add_fact({FactKind::kDefinition, relation}, {});
   row.add_fact({FactKind::kRelationName, relation},
                {Anum_pg_class_relname, Anum_pg_class_relnamespace});
-  if (fields.relkind == RELKIND_VIEW)
+  if (fields.relkind == RELKIND_VIEW) {
     row.add_fact({FactKind::kDefinition, relation},
                  {Anum_pg_class_relowner, Anum_pg_class_reloptions});
+    row.add_fact(kAllBodyDependencies,
+                 {Anum_pg_class_oid, Anum_pg_class_relname, Anum_pg_class_relnamespace,
+                  Anum_pg_class_relowner, Anum_pg_class_reloptions},
+                 Trigger::kRemovedValue);
+  }
+  if (fields.relrowsecurity) {
+    row.add_fact(kAllBodyDependencies,
+                 {Anum_pg_class_oid, Anum_pg_class_relowner, Anum_pg_class_relforcerowsecurity});
+  }
   row.add_name(fields.relnamespace, fields.relname, Anum_pg_class_oid);
   row.add_grants(relation, Anum_pg_class_relacl, OBJECT_TABLE, fields.relowner);
   row.add_fact({FactKind::kRowSecurity, relation}, {Anum_pg_class_relrowsecurity});
@@ -136,10 +145,15 @@ void add_column_facts(const ChangedRow& row) {
 void add_view_facts(const ChangedRow& row) {
   const ObjectAddress view{RelationRelationId, row.get_fields<FormData_pg_rewrite>().ev_class, 0};
   row.add_fact({FactKind::kDefinition, view}, {Anum_pg_rewrite_ev_action});
+  row.add_fact(kAllBodyDependencies, {Anum_pg_rewrite_ev_class, Anum_pg_rewrite_ev_action},
+               Trigger::kRemovedValue);
 }
 
 void add_policy_facts(const ChangedRow& row) {
   const ObjectAddress table{RelationRelationId, row.get_fields<FormData_pg_policy>().polrelid, 0};
+  row.add_fact(kAllBodyDependencies,
+               {Anum_pg_policy_polrelid, Anum_pg_policy_polroles, Anum_pg_policy_polcmd,
+                Anum_pg_policy_polpermissive, Anum_pg_policy_polqual});
   ArrayType* roles = pg_call([&] {
     bool is_null = false;
     return DatumGetArrayTypeP(
@@ -169,16 +183,18 @@ List* list_function_settings(const ChangedRow& row) {
 void add_function_facts(const ChangedRow& row) {
   const auto& fields = row.get_fields<FormData_pg_proc>();
   const ObjectAddress function{ProcedureRelationId, fields.oid, 0};
-  row.add_fact({FactKind::kDefinition, function},
-               {Anum_pg_proc_proname, Anum_pg_proc_pronamespace, Anum_pg_proc_prolang,
-                Anum_pg_proc_provariadic, Anum_pg_proc_proisstrict, Anum_pg_proc_proargnames,
-                Anum_pg_proc_proargdefaults, Anum_pg_proc_prosrc, Anum_pg_proc_prosqlbody});
-  foreach_ptr(char, setting, pg_call([&] { return list_function_settings(row); })) {
-    // The function's queries are checked at the timestamp that it chooses.
-    if (!std::string_view(setting).starts_with(kSnapshotTimestampSetting))
-      row.add_value({FactKind::kDefinition, function}, hash_bytes(setting));
+  for (const Fact& fact : {Fact{FactKind::kDefinition, function}, kAllBodyDependencies}) {
+    row.add_fact(fact, {Anum_pg_proc_oid, Anum_pg_proc_proname, Anum_pg_proc_pronamespace,
+                        Anum_pg_proc_prolang, Anum_pg_proc_provariadic, Anum_pg_proc_proisstrict,
+                        Anum_pg_proc_proargnames, Anum_pg_proc_proargdefaults, Anum_pg_proc_prosrc,
+                        Anum_pg_proc_prosqlbody});
+    foreach_ptr(char, setting, pg_call([&] { return list_function_settings(row); })) {
+      // The function's queries are checked at the timestamp that it chooses.
+      if (!std::string_view(setting).starts_with(kSnapshotTimestampSetting))
+        row.add_value(fact, hash_bytes(setting, fields.oid));
+    }
+    if (fields.prosecdef) row.add_fact(fact, {Anum_pg_proc_oid, Anum_pg_proc_proowner});
   }
-  if (fields.prosecdef) row.add_fact({FactKind::kDefinition, function}, {Anum_pg_proc_proowner});
   row.add_name(fields.pronamespace, fields.proname, Anum_pg_proc_oid);
   row.add_grants(function, Anum_pg_proc_proacl, OBJECT_FUNCTION, fields.proowner);
 }

@@ -13,6 +13,7 @@ extern "C" {
 #include <catalog/objectaddress.h>
 #include <catalog/pg_authid_d.h>
 #include <catalog/pg_enum_d.h>
+#include <catalog/pg_proc_d.h>
 #include <utils/acl.h>
 }
 
@@ -65,6 +66,10 @@ inline constexpr Fact kAllRoleNames{FactKind::kDefinition, {AuthIdRelationId, In
 inline constexpr Fact kAllCatalogs{FactKind::kCatalogRows, {}};
 /// Changes when any enum type gets a value.
 inline constexpr Fact kAllEnumValues{FactKind::kDefinition, {EnumRelationId, InvalidOid, 0}};
+/// Changes with what the body of a function can depend on: any function, any row security, and any
+/// view that existed before. The catalog does not list the dependencies of a body.
+inline constexpr Fact kAllBodyDependencies{FactKind::kDefinition,
+                                           {ProcedureRelationId, InvalidOid, 0}};
 
 /// Returns a fact that changes whenever DDL changes a row of the system catalog.
 Fact get_catalog_fact(Oid catalog_id);

@@ -147,6 +147,11 @@ class DependencyCheck {
       throw ChangedDependency{"privileges", address};
   }
 
+  void check_function_body(Oid function_id) const {
+    if (function_id >= FirstNormalObjectId && changes_.has_changed(kAllBodyDependencies))
+      throw ChangedDependency{"result", {ProcedureRelationId, function_id, 0}};
+  }
+
   void check_catalog_rows(Oid catalog_id) const {
     // The text of an ACL has the names of roles.
     if (changes_.has_changed(get_catalog_fact(catalog_id)) || changes_.has_changed(kAllRoleNames))
@@ -418,6 +423,13 @@ void check_historical_types(Timestamp timestamp, Query* query) {
 
 void check_historical_function(Timestamp timestamp, Oid function_id) {
   run_check(timestamp, [&](const DependencyCheck& check) { check.check_function(function_id); });
+}
+
+void check_policy_function(Timestamp timestamp, Oid function_id) {
+  check_historical_function(timestamp, function_id);
+  check_historical_dependency(timestamp, get_function_dependency(function_id));
+  run_check(timestamp,
+            [&](const DependencyCheck& check) { check.check_function_body(function_id); });
 }
 
 }  // namespace nyala

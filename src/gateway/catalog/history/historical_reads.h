@@ -19,6 +19,9 @@ void check_historical_access(Timestamp timestamp, const RTEPermissionInfo& permi
 void check_historical_types(Timestamp timestamp, Query* query);
 /// Call it before the function is executed or inlined.
 void check_historical_function(Timestamp timestamp, Oid function_id);
+/// The same for a function of a change scan's policy. That also decides about the unchanged rows,
+/// for which it does not run.
+void check_policy_function(Timestamp timestamp, Oid function_id);
 /// Call it for a system catalog that the statement scans under PostgreSQL's `snapshot`.
 void check_historical_catalog(Timestamp timestamp, Oid catalog_id, SnapshotData* snapshot);
 /// Functions read the latest catalog, so call it also before and after each fetch.
