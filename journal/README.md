@@ -45,6 +45,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The catalog of a historical read](design/historical-reads.md)
 - [The history checker for real processes](design/history-checker.md)
 - [History: leases, and merges that retire their inputs](design/history-retention.md)
+- [A data disk that hangs](design/hung-disks.md)
 - [What an idle transaction or cursor may cost](design/idle-snapshots.md)
 - [Import and restore](design/import-and-restore.md)
 - [Duplicate keys in an import](design/import-duplicate-keys.md)

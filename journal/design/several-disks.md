@@ -29,7 +29,7 @@ another cluster's replicas. So a directory with an identity is rejected, and onl
 ## Failures and space
 
 Replicas on a dead disk ran from the cache until 8 flushes each had failed, and each of those paused all flushes for a second. A test write per disk and second
-now stops them together. They keep their logs and votes, so the usual copy rebuilds them.
+now stops them together. They keep their logs and votes, so the usual copy rebuilds them. A disk that [hangs](hung-disks.md) ends in the same way.
 
 Such copies could fill the surviving disks, and make one failure cost the whole server. A copy therefore needs twice its size, and the masters otherwise repair elsewhere.
 
@@ -38,8 +38,6 @@ copy was simpler, but gives up the log, and a tablet's only replica has no sourc
 
 ## Not built
 
-- A disk that hangs blocks each worker thread that touches it, until the kernel gives up. So after 5 s of a test write, the server counts as hung, as with a hung WAL.
-  Containing that needs threads per disk, also for cache misses of scans.
 - A flush that finds one disk full makes the whole server count as full, until a move has freed space.
 - Two directories on one file system count its free space twice.
 - Queries spill to the WAL's disk.

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/check.h"
+#include "io/file/disk_threads.h"
 
 namespace nyala {
 namespace {
@@ -51,20 +52,25 @@ uint64_t round_up_to_block(uint64_t value) {
 
 class DirectReadBatch::Queue {
  public:
-  explicit Queue(ReadBufferPool& buffer_pool)
-      : buffer_pool_(buffer_pool), context_(ContextPool::get_pool().acquire_context()) {}
+  Queue(ReadBufferPool& buffer_pool, DiskThreads* disk_threads)
+      : buffer_pool_(buffer_pool),
+        disk_threads_(disk_threads),
+        context_(ContextPool::get_pool().acquire_context()) {}
   Queue(const Queue&) = delete;
   ~Queue() {
     collect_events();
     if (context_ != 0) ContextPool::get_pool().release_context(context_);
   }
 
+  DiskThreads* get_disk_threads() const { return disk_threads_; }
   bool is_full() const { return context_ == 0 || reads_.size() == kMaxReadCount; }
 
   void add_read(const std::shared_ptr<File>& file, int descriptor, uint64_t offset, size_t size,
                 ReadBuffer& output) {
-    if (file != unsubmitted_file_) submit_reads();
-    unsubmitted_file_ = file;
+    if (unsubmitted_files_.empty() || file != unsubmitted_files_.back()) {
+      if (disk_threads_ == nullptr) submit_reads();
+      unsubmitted_files_.push_back(file);
+    }
     const size_t skipped_bytes = offset % kDiskBlockBytes;
     Read read{.output = &output, .required_bytes = skipped_bytes + size};
     iocb& request = read.request;
@@ -79,9 +85,13 @@ class DirectReadBatch::Queue {
     reads_.push_back(std::move(read));
   }
 
-  void wait_for_reads() {
+  /// Uses only this object's own memory.
+  void complete_reads() {
     submit_reads();
     collect_events();
+  }
+
+  void set_outputs() {
     for (Read& read : reads_) {
       if (read.has_succeeded) *read.output = std::move(read.buffer);
     }
@@ -105,7 +115,7 @@ class DirectReadBatch::Queue {
       requests[count++] = &reads_[submitted_count_].request;
     if (count != 0)
       running_count_ += std::max(0L, syscall(SYS_io_submit, context_, count, requests.data()));
-    unsubmitted_file_.reset();
+    unsubmitted_files_.clear();
   }
 
   void collect_events() {
@@ -124,12 +134,13 @@ class DirectReadBatch::Queue {
   }
 
   ReadBufferPool& buffer_pool_;
+  DiskThreads* const disk_threads_;
   const aio_context_t context_;
   std::vector<Read> reads_;
   size_t submitted_count_ = 0;
   int64_t running_count_ = 0;
   /// Of the reads from submitted_count_ on.
-  std::shared_ptr<File> unsubmitted_file_;
+  std::vector<std::shared_ptr<File>> unsubmitted_files_;
 };
 
 DirectReadBatch::DirectReadBatch(ReadBufferPool& buffer_pool) : buffer_pool_(buffer_pool) {}
@@ -139,16 +150,27 @@ bool DirectReadBatch::add_read(const std::shared_ptr<File>& file, uint64_t offse
                                ReadBuffer& output) {
   const auto* source = dynamic_cast<const DirectReadSource*>(file.get());
   if (source == nullptr || size == 0 || (queue_ != nullptr && queue_->is_full())) return false;
-  const int descriptor = source->prepare_direct_read(offset, size);
+  if (source->get_cache_state(offset, size) != DirectReadSource::CacheState::kNotCached)
+    return false;
+  const int descriptor = source->get_direct_descriptor();
   if (descriptor < 0) return false;
-  if (queue_ == nullptr) queue_ = std::make_unique<Queue>(buffer_pool_);
-  if (queue_->is_full()) return false;
+  if (queue_ == nullptr) queue_ = std::make_shared<Queue>(buffer_pool_, source->get_disk_threads());
+  if (queue_->is_full() || queue_->get_disk_threads() != source->get_disk_threads()) return false;
   queue_->add_read(file, descriptor, offset, size, output);
   return true;
 }
 
 void DirectReadBatch::wait_for_reads() {
-  if (queue_ != nullptr) queue_->wait_for_reads();
+  if (queue_ == nullptr) return;
+  const auto complete_reads = [queue = queue_]() -> Result<void> {
+    queue->complete_reads();
+    return {};
+  };
+  DiskThreads* const threads = queue_->get_disk_threads();
+  const Result<void> completed =
+      threads != nullptr ? threads->run_operation(DeviceAccess::kCertain, complete_reads)
+                         : complete_reads();
+  if (completed) queue_->set_outputs();
 }
 
 }  // namespace nyala

@@ -9,12 +9,21 @@
 
 namespace nyala {
 
-/// A File that can take part in a DirectReadBatch.
+class DiskThreads;
+
+/// A File that can take part in a DirectReadBatch. Thread-safe.
 class DirectReadSource {
  public:
-  /// Returns a descriptor with O_DIRECT, which is valid while the file exists. Returns -1 if the
-  /// page cache has the whole range, or the system does not support this. Thread-safe.
-  virtual int prepare_direct_read(uint64_t offset, uint64_t size) const = 0;
+  /// kUnknown before Linux 6.5.
+  enum class CacheState : uint8_t { kUnknown, kCached, kNotCached };
+
+  /// Returns whether the page cache has the whole range, which is not empty. Starts no read.
+  virtual CacheState get_cache_state(uint64_t offset, uint64_t size) const = 0;
+  /// Returns a descriptor with O_DIRECT, which is valid while the file exists, or -1 if there is
+  /// none. The first call may block.
+  virtual int get_direct_descriptor() const = 0;
+  /// Returns the threads that must make the system calls with that descriptor, if any.
+  virtual DiskThreads* get_disk_threads() const { return nullptr; }
 
  protected:
   ~DirectReadSource() = default;
@@ -32,7 +41,8 @@ class DirectReadBatch {
   ~DirectReadBatch();
 
   /// Returns false if it declines. `output` must stay valid until wait_for_reads. The reads of one
-  /// file start together, when one of another file is added. Until then `file` stays open.
+  /// file start together, when one of another file is added, and those of an isolated disk in
+  /// wait_for_reads. Until then `file` stays open.
   bool add_read(const std::shared_ptr<File>& file, uint64_t offset, size_t size,
                 ReadBuffer& output);
   /// Sets the outputs of the reads that succeed. Blocks. Call it once.
@@ -43,7 +53,7 @@ class DirectReadBatch {
 
   ReadBufferPool& buffer_pool_;
   /// Null until a read is added.
-  std::unique_ptr<Queue> queue_;
+  std::shared_ptr<Queue> queue_;
 };
 
 }  // namespace nyala

@@ -6,17 +6,20 @@
 
 #include "common/check.h"
 #include "common/random.h"
+#include "io/disk_isolation.h"
 #include "io/environment.h"
 
 namespace nyala {
 namespace {
 
 /// A removed file that the page cache lacks, and whose size is no multiple of kDiskBlockBytes.
-class DirectReadBatchTest : public ::testing::Test {
+/// The parameter says whether its disk is isolated.
+class DirectReadBatchTest : public ::testing::TestWithParam<bool> {
  protected:
   void SetUp() override {
     for (char& byte : contents_) byte = static_cast<char>(random_());
     const std::string path = fmt::format("{}/direct-reads-{}", ::testing::TempDir(), getpid());
+    if (GetParam()) isolate_disk(environment_->get_file_system(), ::testing::TempDir());
     file_ = check_ok(environment_->get_file_system().open_file(path, OpenMode::kCreate));
     check_ok(file_->write_bytes(0, contents_));
     check_ok(file_->sync_data());
@@ -36,7 +39,15 @@ class DirectReadBatchTest : public ::testing::Test {
   std::shared_ptr<File> file_;
 };
 
-TEST_F(DirectReadBatchTest, reads_unaligned_ranges_up_to_its_capacity) {
+INSTANTIATE_TEST_SUITE_P(Isolation, DirectReadBatchTest, ::testing::Bool());
+
+TEST_P(DirectReadBatchTest, the_buffered_fallback_reads_uncached_ranges) {
+  std::string actual(contents_.size() - 3, '\0');
+  if (!file_->start_read(3, actual)) check_ok(file_->read_bytes(3, actual));
+  EXPECT_EQ(actual, contents_.substr(3));
+}
+
+TEST_P(DirectReadBatchTest, reads_unaligned_ranges_up_to_its_capacity) {
   std::vector<std::pair<size_t, size_t>> ranges{{0, kDiskBlockBytes}, {contents_.size() - 5, 5}};
   while (ranges.size() < DirectReadBatch::kMaxReadCount) {
     ranges.emplace_back(random_.draw_below(900'000), 1 + random_.draw_below(100'000));
@@ -55,7 +66,7 @@ TEST_F(DirectReadBatchTest, reads_unaligned_ranges_up_to_its_capacity) {
   }
 }
 
-TEST_F(DirectReadBatchTest, read_past_the_end_fails_alone) {
+TEST_P(DirectReadBatchTest, read_past_the_end_fails_alone) {
   std::array<ReadBuffer, 2> buffers;
   DirectReadBatch batch(pool_);
   ASSERT_TRUE(batch.add_read(file_, contents_.size() - 5, 6, buffers[0]));
@@ -65,7 +76,7 @@ TEST_F(DirectReadBatchTest, read_past_the_end_fails_alone) {
   EXPECT_EQ(contents_.substr(10, 6), std::string_view(buffers[1].bytes));
 }
 
-TEST_F(DirectReadBatchTest, declines_a_range_that_the_page_cache_has) {
+TEST_P(DirectReadBatchTest, declines_a_range_that_the_page_cache_has) {
   check_ok(file_->write_bytes(5000, "unsynced"));
   ReadBuffer buffer;
   EXPECT_FALSE(DirectReadBatch(pool_).add_read(file_, 5000, 8, buffer));

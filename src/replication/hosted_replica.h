@@ -49,6 +49,10 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
 
   ReplicaState get_state() const { return phase_.get_reported_state(is_copying_); }
   bool is_running() const { return phase_.is_in<phase::Running>(); }
+  /// True while a state machine exists or is being opened.
+  bool uses_files() const {
+    return phase_.find_runtime() != nullptr || phase_.is_in<phase::Opening>();
+  }
   bool has_had_data() const {
     return !phase_.is_in<phase::Vacant>() && !phase_.is_in<phase::Creating>();
   }

@@ -60,7 +60,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     ASSIGN_OR_RETURN(
         unused_directories_,
         context_->disks.scan_disks(
-            {.on_failure = std::bind_front(&ReplicaHostImpl::handle_disk_failure, this),
+            {.stop_replicas = std::bind_front(&ReplicaHostImpl::stop_disk_replicas, this),
              .is_directory_used = std::bind_front(&ReplicaHostImpl::is_directory_used, this)}));
     if (!unused_directories_.empty() && !get_wal_position()) {
       return make_error(ErrorCode::kCorruption, "{} has {} replicas, but the WAL is empty",
@@ -346,12 +346,15 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     context_->disks.remove_directory(name);
   }
 
-  void handle_disk_failure(size_t disk_index, const Error& error) {
+  bool stop_disk_replicas(size_t disk_index, const Error& error) {
+    bool are_all_stopped = true;
     for (HostedReplica* replica : live_replicas_) {
       if (context_->disks.find_disk(replica->get_directory_name()) == disk_index) {
         replica->report_failure(error);
+        are_all_stopped &= !replica->uses_files();
       }
     }
+    return are_all_stopped;
   }
 
   void join_groups() {
@@ -435,8 +438,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     const Duration stall_time = context_->get_tick_period() *
                                 std::min(wal.get_stalled_tick_count(), unresponsive_tick_count_);
     const bool is_exempt = is_recovering_ && context_->tick_count < kMaxPressureExemptionTicks;
-    return {.is_disk_hung =
-                stall_time > context_->options.disk_hang_timeout || context_->disks.has_hung_disk(),
+    return {.is_disk_hung = stall_time > context_->options.disk_hang_timeout,
             .is_disk_full = context_->is_disk_full(),
             .is_congested = wal.get_queued_bytes() >
                             kCongestedWalFactor * context_->options.max_peer_queue_bytes,

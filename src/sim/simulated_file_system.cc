@@ -29,7 +29,13 @@ class SimulatedFileSystem::SimulatedFile final
   }
 
   Result<void> write_bytes(uint64_t offset, std::string_view bytes) override {
-    RETURN_IF_ERROR(begin_write(offset + bytes.size()));
+    Task late_effect;
+    if (!file_system_.isolated_mounts_.is_empty()) {
+      late_effect = [inode = inode_, offset, copy = std::string(bytes)] {
+        inode->write_bytes(offset, copy);
+      };
+    }
+    RETURN_IF_ERROR(begin_write(offset + bytes.size(), std::move(late_effect)));
     inode_->write_bytes(offset, bytes);
     return file_system_.draw_error(path_);
   }
@@ -48,7 +54,8 @@ class SimulatedFileSystem::SimulatedFile final
   Result<uint64_t> get_size() const override { return inode_->get_contents().size(); }
 
   Result<void> resize_file(uint64_t size_bytes) override {
-    RETURN_IF_ERROR(begin_write(size_bytes));
+    RETURN_IF_ERROR(begin_write(
+        size_bytes, [inode = inode_, size_bytes] { inode->resize_contents(size_bytes); }));
     inode_->resize_contents(size_bytes);
     return {};
   }
@@ -63,10 +70,11 @@ class SimulatedFileSystem::SimulatedFile final
   }
 
  private:
-  Result<void> begin_write(uint64_t end_offset) {
+  Result<void> begin_write(uint64_t end_offset, Task late_effect) {
     NYALA_CHECK(mode_ != OpenMode::kRead);
     return file_system_.begin_mutation(
-        path_, file_system_.faults_.is_copy_on_write || end_offset > inode_->get_contents().size());
+        path_, file_system_.faults_.is_copy_on_write || end_offset > inode_->get_contents().size(),
+        std::move(late_effect));
   }
 
   SimulatedFileSystem& file_system_;
@@ -85,10 +93,16 @@ bool SimulatedFileSystem::is_full(std::string_view path) const {
 }
 
 Result<uint64_t> SimulatedFileSystem::get_free_bytes(const std::string& path) {
+  RETURN_IF_ERROR(isolated_mounts_.begin_operation(get_mount(path)));
   return is_full(path) ? 0 : uint64_t{1} << 40;
 }
 
+IsolatedDisk& SimulatedFileSystem::isolate_disk(const std::string& root_directory) {
+  return isolated_mounts_.isolate_mount(get_mount(root_directory));
+}
+
 Result<void> SimulatedFileSystem::draw_error(std::string_view path) {
+  RETURN_IF_ERROR(isolated_mounts_.begin_operation(get_mount(path)));
   if (get_mount_state(path) == MountState::kFailed) {
     return make_error(ErrorCode::kIoError, "injected disk failure: path={}", path);
   }
@@ -99,11 +113,19 @@ Result<void> SimulatedFileSystem::draw_error(std::string_view path) {
   return make_error(faults_.error_code, "injected file error");
 }
 
-Result<void> SimulatedFileSystem::begin_mutation(std::string_view path, bool needs_space) {
+Result<void> SimulatedFileSystem::begin_mutation(std::string_view path, bool needs_space,
+                                                 Task late_effect) {
   if (process_->is_alive) faults_.on_mutation();
   if (!process_->is_alive) return make_error(ErrorCode::kIoError, "the process has crashed");
+  RETURN_IF_ERROR(isolated_mounts_.begin_operation(get_mount(path), std::move(late_effect)));
   if (needs_space && is_full(path)) return make_error(ErrorCode::kDiskFull, "the disk is full");
   return draw_error(path);
+}
+
+Result<void> SimulatedFileSystem::run_mutation(std::string_view path,
+                                               const std::function<Result<void>()>& mutate) {
+  return begin_mutation(path, /*needs_space=*/false, [mutate] { std::ignore = mutate(); })
+      .and_then(mutate);
 }
 
 void SimulatedFileSystem::start_durable_write() {
@@ -130,7 +152,8 @@ Result<std::shared_ptr<File>> SimulatedFileSystem::open_file(const std::string& 
                                                              OpenMode mode) {
   std::shared_ptr<Inode> inode = disk_.find_file(path);
   if (mode == OpenMode::kCreate) {
-    RETURN_IF_ERROR(begin_mutation(path));
+    RETURN_IF_ERROR(begin_mutation(path, /*needs_space=*/false,
+                                   [this, path] { std::ignore = disk_.create_file(path); }));
     ASSIGN_OR_RETURN(inode, disk_.create_file(path));
   } else {
     RETURN_IF_ERROR(draw_error(path));
@@ -141,7 +164,7 @@ Result<std::shared_ptr<File>> SimulatedFileSystem::open_file(const std::string& 
 
 Result<void> SimulatedFileSystem::rename_file(const std::string& source,
                                               const std::string& target) {
-  return begin_mutation(source).and_then([&] { return disk_.rename_path(source, target); });
+  return run_mutation(source, [=, this] { return disk_.rename_path(source, target); });
 }
 
 Result<void> SimulatedFileSystem::link_file(const std::string& source, const std::string& target) {
@@ -149,19 +172,25 @@ Result<void> SimulatedFileSystem::link_file(const std::string& source, const std
     return make_error(ErrorCode::kUnsupported, "link across mounts: source={} target={}", source,
                       target);
   }
-  return begin_mutation(source).and_then([&] { return disk_.link_file(source, target); });
+  return run_mutation(source, [=, this] { return disk_.link_file(source, target); });
 }
 
 Result<void> SimulatedFileSystem::remove_path(const std::string& path) {
-  return begin_mutation(path).transform([&] { disk_.remove_path(path); });
+  return run_mutation(path, [=, this] {
+    disk_.remove_path(path);
+    return Result<void>();
+  });
 }
 
 Result<void> SimulatedFileSystem::create_directories(const std::string& path) {
-  return begin_mutation(path).transform([&] { disk_.create_directories(path); });
+  return run_mutation(path, [=, this] {
+    disk_.create_directories(path);
+    return Result<void>();
+  });
 }
 
 Result<void> SimulatedFileSystem::sync_directory(const std::string& path) {
-  return begin_mutation(path).and_then([&] { return disk_.sync_directory(path); });
+  return run_mutation(path, [=, this] { return disk_.sync_directory(path); });
 }
 
 }  // namespace nyala::sim

@@ -83,6 +83,7 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
 
   void stop_tasks() override {
     events_->is_alive = false;
+    file_system_.get_isolated_mounts().discard_tasks();
     // A task's destructor may queue another task.
     while (!events_->tasks.empty()) std::exchange(events_->tasks, {});
     file_system_.discard_durable_writes();
@@ -98,7 +99,7 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
                hardware_.wall_clock.read_time(world_.scheduler.get_time()).time_since_epoch() +
                hardware_.wall_clock_offset);
   }
-  void post_task(Task task) override { start_timer(kPostDelay, std::move(task)); }
+  void post_task(Task task) override { start_unless_blocked(kPostDelay, std::move(task)); }
   void defer_task(Task task) override {
     const MonotonicTime now = world_.scheduler.get_time();
     if (defer_time_ <= now) defer_time_ = now + world_.scheduler.draw_delay(kDeferDelay);
@@ -118,10 +119,20 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
     // A task is atomic, so the slowness of background work is modelled as a late start.
     const bool is_slow =
         priority >= TaskPriority::kLongScan && scheduler.get_random().draw_bool(0.2);
-    start_timer(
+    if (IsolatedMounts& mounts = file_system_.get_isolated_mounts(); !mounts.is_empty()) {
+      task = [&mounts, priority, task = std::move(task)]() mutable {
+        mounts.run_executor_task(priority, std::move(task));
+      };
+    }
+    start_unless_blocked(
         scheduler.draw_delay(scheduler.get_options().max_executor_delay * (is_slow ? 100 : 1)) +
             hardware_.executor_delay + reserve_thread(priority),
         std::move(task));
+  }
+  void start_unless_blocked(Duration delay, Task task) {
+    IsolatedMounts& mounts = file_system_.get_isolated_mounts();
+    if (mounts.is_current_task_blocked()) return mounts.defer_until_release(std::move(task));
+    start_timer(delay, std::move(task));
   }
   /// Returns the time until a new task would end.
   Duration reserve_thread(TaskPriority priority) {
@@ -168,9 +179,14 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
 class Machine final : public SimulatedMachine {
  public:
   Machine(World& world, const std::string& host_name) : world_(world), hardware_{host_name} {
+    hardware_.disk_faults.should_repeat_poll = [this] {
+      return world_.should_inject_fault("disk.repeat_watchdog_poll");
+    };
     hardware_.disk_faults.on_mutation = [this] {
       if (operations_until_power_loss_ != 0 && --operations_until_power_loss_ == 0)
         crash_within_task(true);
+      if (operations_until_hang_ != 0 && --operations_until_hang_ == 0)
+        set_mount_state(hanging_mount_, MountState::kHung);
     };
   }
 
@@ -261,6 +277,11 @@ class Machine final : public SimulatedMachine {
   }
   void set_mount_state(const std::string& mount, MountState state) override {
     hardware_.disk_faults.mount_states[mount] = state;
+    if (mount == hanging_mount_) operations_until_hang_ = 0;
+  }
+  void hang_mount_after(const std::string& mount, size_t operation_count) override {
+    hanging_mount_ = mount;
+    operations_until_hang_ = operation_count;
   }
   void restore_mount(const std::string& mount, std::shared_ptr<const DiskImage> image) override {
     hardware_.disk.restore_directory(mount, image ? *image : DiskImage());
@@ -301,6 +322,8 @@ class Machine final : public SimulatedMachine {
   std::unique_ptr<SimulatedProcess> process_;
   Task destroy_components_;
   size_t operations_until_power_loss_ = 0;
+  std::string hanging_mount_;
+  size_t operations_until_hang_ = 0;
   bool is_losing_power_ = false;
   bool is_paused_ = false;
   Suspension suspension_ = Suspension::kNone;

@@ -55,7 +55,7 @@ struct ClockDrift {
 /// What the clocks of a suspended machine do. A stopped clock later continues from its reading.
 enum class Suspension : uint8_t { kNone, kClocksAdvance, kMonotonicClockStops, kBothClocksStop };
 
-enum class MountState : uint8_t { kHealthy, kFull, kFailed };
+enum class MountState : uint8_t { kHealthy, kFull, kFailed, kHung };
 
 /// A host with at most one process. Its addresses are "<host name>:<any port>". Each top-level
 /// directory is a mount, and "the disk" stands for all of them.
@@ -114,8 +114,11 @@ class SimulatedMachine {
   virtual std::shared_ptr<const DiskImage> save_disk() = 0;
   /// Requires that no process runs. A null image is an empty disk.
   virtual void restore_disk(std::shared_ptr<const DiskImage> image) = 0;
-  /// On a failed mount, every operation gives kIoError.
+  /// On a failed mount, every operation gives kIoError. A hung one blocks its callers, if the
+  /// process has isolated it: see isolated_mounts.h.
   virtual void set_mount_state(const std::string& mount, MountState state) = 0;
+  /// Makes `mount` hang from the `operation_count`-th next mutating operation on any mount.
+  virtual void hang_mount_after(const std::string& mount, size_t operation_count) = 0;
   /// Replaces the contents of `mount` by those in `image`, or by nothing if that is null.
   virtual void restore_mount(const std::string& mount, std::shared_ptr<const DiskImage> image) = 0;
 };

@@ -343,6 +343,21 @@ void FaultInjector::impair_mount(MountState state) {
   });
 }
 
+void FaultInjector::hang_mount() {
+  const auto& servers = cluster_.get_tservers();
+  const SimulatedNode& node = servers[random_.draw_below(servers.size())];
+  const std::string mount = draw_element(random_, workload_.scenario.replica_directories);
+  // It takes 10 s until a disk is suspended, and 45 s until it counts as failed.
+  const Duration duration = draw_duration(random_, draw_element<Duration>(random_, {4s, 20s, 60s}));
+  spdlog::info("target: {} hung_mount={} duration_ms={}", node.get_host_name(), mount,
+               duration / 1ms);
+  ++workload_.statistics["fault.hung_mount"];
+  node.get_machine().hang_mount_after(mount, 1 + random_.draw_below(30));
+  schedule_undo(duration, [&node, mount] {
+    node.get_machine().set_mount_state(mount, MountState::kHealthy);
+  });
+}
+
 void FaultInjector::restore_files(const Target& fault_target,
                                   std::shared_ptr<const DiskImage> image) {
   SimulatedMachine& machine = fault_target.node->get_machine();
@@ -360,6 +375,7 @@ void FaultInjector::restore_files(const Target& fault_target,
 
 void FaultInjector::inject_disk_fault(FaultKind kind) {
   if (kind == FaultKind::kFullDisk && draw_mount_fault()) return impair_mount(MountState::kFull);
+  if (kind == FaultKind::kHungDisk && draw_mount_fault()) return hang_mount();
   SimulatedMachine& machine = draw_node().get_machine();
   if (kind == FaultKind::kPowerLossWithinFileOperation) {
     machine.cut_power_after(1 + random_.draw_below(draw_element<uint64_t>(random_, {8, 60})));

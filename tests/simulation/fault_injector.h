@@ -67,6 +67,7 @@ class FaultInjector {
   /// True if the next disk fault should affect only one mount of a tablet server.
   bool draw_mount_fault();
   void impair_mount(MountState state);
+  void hang_mount();
   void restore_files(const Target& fault_target, std::shared_ptr<const DiskImage> image);
   void destroy_data(FaultKind kind);
   void shut_down_node(SimulatedNode& node);

@@ -72,18 +72,6 @@ Result<FileDescriptor> reopen_descriptor(const FileDescriptor& descriptor, int f
   return open_descriptor(fmt::format("/proc/self/fd/{}", descriptor.get_number()), flags);
 }
 
-/// Returns false if the page cache has the whole range, or if the kernel is older than Linux 6.5.
-bool has_uncached_page(const FileDescriptor& descriptor, uint64_t offset, uint64_t size) {
-  // The C library's headers may lack cachestat.
-  constexpr int kCachestatNumber = 451;
-  static const auto kPageBytes = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
-  const std::array range{offset, size};
-  // The first is the number of cached pages.
-  std::array<uint64_t, 5> counts{};
-  return syscall(kCachestatNumber, descriptor.get_number(), range.data(), counts.data(), 0) == 0 &&
-         counts[0] <= (offset + size - 1) / kPageBytes - offset / kPageBytes;
-}
-
 class PosixFile final : public File,
                         public DirectReadSource,
                         public std::enable_shared_from_this<PosixFile> {
@@ -122,8 +110,20 @@ class PosixFile final : public File,
     return false;
   }
 
-  int prepare_direct_read(uint64_t offset, uint64_t size) const override {
-    if (!has_uncached_page(descriptor_, offset, size)) return -1;
+  CacheState get_cache_state(uint64_t offset, uint64_t size) const override {
+    // The C library's headers may lack cachestat.
+    constexpr int kCachestatNumber = 451;
+    static const auto kPageBytes = static_cast<uint64_t>(sysconf(_SC_PAGESIZE));
+    const std::array range{offset, size};
+    // The first is the number of cached pages.
+    std::array<uint64_t, 5> counts{};
+    if (syscall(kCachestatNumber, descriptor_.get_number(), range.data(), counts.data(), 0) != 0)
+      return CacheState::kUnknown;
+    const uint64_t page_count = (offset + size - 1) / kPageBytes - offset / kPageBytes + 1;
+    return counts[0] < page_count ? CacheState::kNotCached : CacheState::kCached;
+  }
+
+  int get_direct_descriptor() const override {
     std::call_once(direct_read_flag_, [this] {
       direct_read_descriptor_ =
           reopen_descriptor(descriptor_, O_RDONLY | O_DIRECT).value_or(FileDescriptor());
@@ -250,6 +250,8 @@ class PosixFileSystem final : public FileSystem {
                       : mode == OpenMode::kReadWrite ? O_RDWR
                                                      : O_RDWR | O_CREAT | O_TRUNC;
     ASSIGN_OR_RETURN(FileDescriptor descriptor, open_descriptor(path, flags));
+    // Otherwise a cached read may wait for the file system's journal. Only the owner may set this.
+    fcntl(descriptor.get_number(), F_SETFL, O_NOATIME);
     return std::make_shared<PosixFile>(path, std::move(descriptor), loop_, durable_writer_);
   }
 

@@ -8,6 +8,7 @@
 #include "common/local_path.h"
 #include "common/version_gate.h"
 #include "io/environment.h"
+#include "io/file/isolating_file_system.h"
 #include "io/file/posix_file_system.h"
 #include "io/network/socket_network.h"
 #include "io/runtime/asio_event_loop.h"
@@ -74,7 +75,7 @@ class RealEnvironment final : public Environment {
 
   EventLoop& get_loop() override { return loop_; }
   Executor& get_executor() override { return executor_; }
-  FileSystem& get_file_system() override { return *file_system_; }
+  FileSystem& get_file_system() override { return file_system_; }
   Network& get_network() override { return *network_; }
   Random& get_random() override { return random_; }
   uint64_t draw_secret() override { return read_kernel_entropy(); }
@@ -89,6 +90,7 @@ class RealEnvironment final : public Environment {
   void stop_tasks() override {
     executor_.stop_threads();
     durable_writer_.stop_threads();
+    file_system_.stop_threads();
     loop_.discard_tasks();
   }
   bool should_inject_fault(std::string_view site) override { return false; }
@@ -100,7 +102,8 @@ class RealEnvironment final : public Environment {
   AsioEventLoop loop_;
   PriorityExecutor executor_;
   ThreadPool durable_writer_{"wal", 1, 0};
-  std::unique_ptr<FileSystem> file_system_ = create_posix_file_system(loop_, durable_writer_);
+  std::unique_ptr<FileSystem> posix_file_system_ = create_posix_file_system(loop_, durable_writer_);
+  IsolatingFileSystem file_system_{*posix_file_system_};
   std::unique_ptr<Network> network_;
 };
 

@@ -11,10 +11,6 @@ namespace nyala {
 namespace {
 
 constexpr size_t kMaxFailedProbeCount = 5;
-constexpr size_t kMaxRunningPollCount = 5;
-constexpr size_t kUrgentPollCount = 5;
-/// A hung disk may have blocked all worker threads before the probe got one.
-constexpr size_t kMaxPendingPollCount = 60;
 /// A copy leaves this much free, and its own size again for merges.
 constexpr uint64_t kMinFreeBytesAfterCopy = 256 << 20;
 /// Above the time between two attempts of a copy.
@@ -47,7 +43,11 @@ ReplicaDisks::ReplicaDisks(Environment& environment, const ReplicaHostOptions& o
     if (directory == options.directory) {
       disks_[kWalDiskIndex].accepts_replicas = true;
     } else {
-      disks_.push_back({directory});
+      Disk& disk = disks_.emplace_back(directory);
+      if (const std::string root = get_root_directory(disk);
+          !is_path_within(options.directory, root)) {
+        disk.isolation = &isolate_disk(environment.get_file_system(), root);
+      }
     }
   }
 }
@@ -100,27 +100,38 @@ Result<void> ReplicaDisks::add_scanned_directory(DirectoryName name, size_t disk
 void ReplicaDisks::probe_disks() {
   if (!has_several_disks()) return;
   for (size_t index = 0; index < disks_.size(); ++index) {
-    Disk& disk = disks_[index];
-    if (!disk.is_probe_running) {
-      disk.is_probe_running = std::make_shared<std::atomic<bool>>();
-      submit_probe(index, kReplicaFilePriority);
-      continue;
-    }
-    // Long scans must not make a disk count as hung. Otherwise the sync stays off the write pool.
-    if (++disk.pending_poll_count == kUrgentPollCount) submit_probe(index, TaskPriority::kWrite);
-    if (*disk.is_probe_running && ++disk.running_poll_count == kMaxRunningPollCount) {
-      spdlog::error("a disk hangs: path={}", get_root_directory(disk));
-    }
+    if (disks_[index].isolation != nullptr) poll_isolation(index);
+    if (!disks_[index].is_suspended && !disks_[index].is_probe_pending) submit_probe(index);
   }
 }
 
-void ReplicaDisks::submit_probe(size_t disk_index, TaskPriority priority) {
-  environment_.get_executor().submit_task(priority, [this, disk_index, disk = disks_[disk_index]] {
-    if (disk.is_probe_running->exchange(true)) return;
-    environment_.get_loop().post_task(std::bind_front(
-        &ReplicaDisks::finish_probe, this, disk_index,
-        run_probe(environment_.get_file_system(), disk, disk_index == kWalDiskIndex)));
-  });
+void ReplicaDisks::poll_isolation(size_t disk_index) {
+  Disk& disk = disks_[disk_index];
+  const IsolationState state = disk.isolation->poll_state();
+  if (state == IsolationState::kActive) return;
+  const Error error = make_suspension_error(get_root_directory(disk)).error();
+  if (!std::exchange(disk.is_suspended, true)) spdlog::warn("a disk is suspended: {}", error);
+  if (state == IsolationState::kHung && !disk.failure) {
+    spdlog::error("a disk has failed: {}", error);
+    disk.failure = error;
+  }
+  // An abandoned operation may have taken effect after its error. So no replica continues: each
+  // opens its files again, as after a crash of the process.
+  if (callbacks_.stop_replicas(disk_index, error) && state == IsolationState::kResumable) {
+    spdlog::info("a disk responds again: path={}", get_root_directory(disk));
+    disk.isolation->resume_disk();
+    disk.is_suspended = false;
+  }
+}
+
+void ReplicaDisks::submit_probe(size_t disk_index) {
+  disks_[disk_index].is_probe_pending = true;
+  environment_.get_executor().submit_task(
+      kReplicaFilePriority, [this, disk_index, disk = disks_[disk_index]] {
+        environment_.get_loop().post_task(std::bind_front(
+            &ReplicaDisks::finish_probe, this, disk_index,
+            run_probe(environment_.get_file_system(), disk, disk_index == kWalDiskIndex)));
+      });
 }
 
 Result<ReplicaDisks::ProbeResult> ReplicaDisks::run_probe(FileSystem& file_system, const Disk& disk,
@@ -142,8 +153,7 @@ Result<ReplicaDisks::ProbeResult> ReplicaDisks::run_probe(FileSystem& file_syste
 
 void ReplicaDisks::finish_probe(size_t disk_index, const Result<ProbeResult>& result) {
   Disk& disk = disks_[disk_index];
-  disk.is_probe_running.reset();
-  disk.pending_poll_count = disk.running_poll_count = 0;
+  disk.is_probe_pending = false;
   if (result) {
     disk.free_bytes = result->free_bytes;
     disk.failed_probe_count = 0;
@@ -152,7 +162,7 @@ void ReplicaDisks::finish_probe(size_t disk_index, const Result<ProbeResult>& re
              ++disk.failed_probe_count >= kMaxFailedProbeCount) {
     spdlog::error("a disk has failed: {}", result.error());
     disk.failure = result.error();
-    callbacks_.on_failure(disk_index, result.error());
+    callbacks_.stop_replicas(disk_index, result.error());
   }
 }
 
@@ -167,11 +177,9 @@ void ReplicaDisks::restore_disk(size_t disk_index, const std::vector<std::string
   }
 }
 
-bool ReplicaDisks::has_hung_disk() const {
-  return std::ranges::any_of(disks_, [](const Disk& disk) {
-    return !disk.failure && (disk.running_poll_count >= kMaxRunningPollCount ||
-                             disk.pending_poll_count >= kMaxPendingPollCount);
-  });
+bool ReplicaDisks::is_suspended(DirectoryName name) const {
+  IsolatedDisk* const isolation = disks_[find_disk(name)].isolation;
+  return isolation != nullptr && isolation->poll_state() != IsolationState::kActive;
 }
 
 DiskReport ReplicaDisks::get_report() const {

@@ -1,7 +1,6 @@
 // The disks of a host: which one has each replica directory, and which have failed.
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -9,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "io/disk_isolation.h"
 #include "replication/log/wal_records.h"
 
 namespace nyala {
@@ -28,7 +28,7 @@ class ReplicaDisks {
   static constexpr size_t kWalDiskIndex = 0;
 
   struct Disk {
-    bool is_usable() const { return accepts_replicas && !failure; }
+    bool is_usable() const { return accepts_replicas && !failure && !is_suspended; }
 
     std::string host_directory;
     bool accepts_replicas = true;
@@ -38,15 +38,16 @@ class ReplicaDisks {
     std::optional<Error> failure;
     /// Since the last probe that succeeded.
     size_t failed_probe_count = 0;
-    /// Null unless a probe is pending. True once a worker thread has started it.
-    std::shared_ptr<std::atomic<bool>> is_probe_running;
-    /// The calls of probe_disks since that probe was submitted, and since it started.
-    size_t pending_poll_count = 0;
-    size_t running_poll_count = 0;
+    bool is_probe_pending = false;
+    /// Null if the disk has the WAL.
+    IsolatedDisk* isolation = nullptr;
+    /// As of the last probe_disks.
+    bool is_suspended = false;
   };
 
   struct Callbacks {
-    std::function<void(size_t disk_index, const Error&)> on_failure;
+    /// Makes the replicas on a disk fail. Returns true if none uses its files any longer.
+    std::function<bool(size_t disk_index, const Error&)> stop_replicas;
     /// True if a replica's record names the directory.
     std::function<bool(DirectoryName)> is_directory_used;
   };
@@ -55,13 +56,14 @@ class ReplicaDisks {
 
   /// Returns the directories of replicas and of abandoned copies. Blocks, and writes nothing.
   Result<std::vector<DirectoryName>> scan_disks(Callbacks callbacks);
-  /// Starts a test write on each disk. Call it about once a second.
+  /// Starts a test write on each disk, and stops the replicas of suspended ones. Call it about once
+  /// a second.
   void probe_disks();
 
   const std::vector<Disk>& get_disks() const { return disks_; }
   bool has_several_disks() const { return disks_.size() > 1; }
-  /// True while a probe does not end. Such a disk blocks the threads that all replicas share.
-  bool has_hung_disk() const;
+  /// True if the errors of a directory may be due to the suspension of its disk.
+  bool is_suspended(DirectoryName name) const;
   DiskReport get_report() const;
   /// Returns the free space of the fullest disk with replicas, or UINT64_MAX if that is unknown.
   uint64_t read_min_free_bytes() const;
@@ -91,8 +93,8 @@ class ReplicaDisks {
   std::optional<size_t> choose_disk(uint64_t min_free_bytes) const;
   Result<void> scan_disk(size_t disk_index);
   Result<void> add_scanned_directory(DirectoryName name, size_t disk_index);
-  /// Only the first task of a pending probe that starts runs it.
-  void submit_probe(size_t disk_index, TaskPriority priority);
+  void poll_isolation(size_t disk_index);
+  void submit_probe(size_t disk_index);
   /// Blocks.
   static Result<ProbeResult> run_probe(FileSystem& file_system, const Disk& disk, bool has_wal);
   void finish_probe(size_t disk_index, const Result<ProbeResult>& result);

@@ -159,7 +159,8 @@ void HostedReplica::enter_failure(Error failure) {
   const bool is_damaged =
       !is_resource_error(failure) ||
       disks.get_disks()[disks.find_disk(get_directory_name())].failure ||
-      (failure.code == ErrorCode::kIoError && failure_count_ >= kMaxIoFailureCount);
+      (failure.code == ErrorCode::kIoError && failure_count_ >= kMaxIoFailureCount &&
+       !disks.is_suspended(get_directory_name()));
   spdlog::error("tablet_id={} has failed and will be {}: failure_count={}: {}", tablet_id_,
                 is_damaged ? "copied" : "reopened", failure_count_, failure);
   context_.replica_failures.Increment();
@@ -192,6 +193,10 @@ void HostedReplica::reopen_if_due(phase::Failed& failed) {
         std::max(failed.reopen_tick, context_.tick_count + kCopySourceTimeoutTicks);
   }
   if (context_.tick_count < failed.reopen_tick || !operations_.is_empty()) return;
+  // Attempts on a disk that may be merely busy would count toward kMaxIoFailureCount.
+  const ReplicaDisks::Disk& disk =
+      context_.disks.get_disks()[context_.disks.find_disk(get_directory_name())];
+  if (disk.is_suspended && !disk.failure && group_.has_data()) return;
   group_.end_log_transfer();
   phase_.enter_phase(phase::Opening{std::move(failed.failure)});
   open_replica();

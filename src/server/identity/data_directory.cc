@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "common/version_gate.h"
+#include "io/disk_isolation.h"
 #include "io/file/reserved_metadata_file.h"
 #include "io/rpc.h"
 #include "replication/log/wal_records.h"
@@ -107,6 +108,7 @@ Result<void> DataDirectory::add_disks(const std::vector<std::string>& paths) {
     const bool is_data_directory = normalize_path(path) == normalize_path(path_);
     disk_paths_.push_back(is_data_directory ? path_ : path);
     if (is_data_directory) continue;
+    if (!is_path_within(path_, path)) isolate_disk(file_system, path);
     if (const Result<void> locked = file_system.lock_directory(path); !locked) {
       const ErrorCode code = locked.error().code;
       if (code == ErrorCode::kResourceExhausted) return std::unexpected(locked.error());

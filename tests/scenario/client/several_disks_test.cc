@@ -109,6 +109,66 @@ TEST_F(SeveralDisksTest, failed_disk_costs_only_its_replicas_and_can_be_replaced
   expect_all_rows();
 }
 
+TEST_F(SeveralDisksTest, hung_disk_costs_only_its_replicas) {
+  start_cluster();
+  write_for(2s);
+  get_machine().set_mount_state("/disk1", MountState::kHung);
+  write_for(70s);
+  EXPECT_EQ(get_node().get_metric("nyala_failed_disks"), 1);
+  EXPECT_EQ(get_node().get_metric("nyala_failed_replicas"), 0);
+  EXPECT_EQ(list_tablets("/disk2").size(), kTabletCount);
+  cluster_->get_tservers()[1].get_machine().kill_process();
+  write_for(2s);
+  expect_all_rows();
+
+  check_ok(cluster_->get_tservers()[1].start_server());
+  restart_node();
+  write_for(5s);
+  EXPECT_TRUE(get_node().get_server()->is_ready());
+  get_machine().set_mount_state("/disk1", MountState::kHealthy);
+  write_for(5s);
+  EXPECT_EQ(list_tablets("/disk1").size(), 0);
+  EXPECT_EQ(fetch_status().problems_size(), 0);
+  expect_all_rows();
+}
+
+TEST_F(SeveralDisksTest, disk_that_stalls_for_a_while_has_not_failed) {
+  start_cluster();
+  cluster_->get_master_options().balance_delay = 1h;
+  cluster_->get_masters()[0].get_machine().kill_process();
+  check_ok(cluster_->get_masters()[0].start_server());
+  cluster_->add_tserver();
+  for (int stall_count = 0; stall_count < 8; ++stall_count) {
+    write_for(1s);
+    get_machine().set_mount_state("/disk1", MountState::kHung);
+    write_for(1s);
+    get_simulation().run_for(35s);
+    EXPECT_EQ(get_node().get_metric("nyala_failed_replicas"), kTabletCount / 2);
+    EXPECT_EQ(get_node().get_metric("nyala_failed_disks"), 0);
+    get_machine().set_mount_state("/disk1", MountState::kHealthy);
+    get_simulation().run_for(5s);
+    EXPECT_EQ(get_node().get_metric("nyala_failed_replicas"), 0);
+  }
+  EXPECT_EQ(count_copied_bytes(), 0);
+  expect_all_rows();
+}
+
+TEST_F(SeveralDisksTest, only_replica_survives_a_late_effect_of_any_operation) {
+  start_single_server();
+  for (size_t operation_count = 1; operation_count < 60; operation_count += 2) {
+    write_for(250ms);
+    get_machine().hang_mount_after("/disk1", operation_count);
+    get_simulation().run_for(13s);
+    EXPECT_LE(get_node().get_metric("nyala_failed_replicas"), kTabletCount / 2);
+    get_machine().set_mount_state("/disk1", MountState::kHealthy);
+    get_simulation().run_for(3s);
+    expect_all_rows();
+    get_machine().cut_power();
+    restart_node();
+  }
+  expect_all_rows();
+}
+
 TEST_F(SeveralDisksTest, other_servers_take_the_replicas_that_no_disk_has_space_for) {
   start_cluster();
   cluster_->get_master_options().balance_delay = 1h;
