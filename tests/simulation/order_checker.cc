@@ -60,9 +60,11 @@ Result<void> check_real_time_order(const History& history, const LedgerHistory& 
   Operations reads = snapshots;
   for (const ReadRecord& read : history.reads) {
     reads.push_back({"read", read.start_time, read.end_time, read.timestamp});
+    if (read.is_latest) snapshots.push_back(reads.back());
   }
   for (const LedgerRead& read : ledger.reads) {
     reads.push_back({"ledger read", read.start_time, read.end_time, read.timestamp});
+    snapshots.push_back(reads.back());
   }
   RETURN_IF_ERROR(
       check_pairs(writes, writes, std::less(),

@@ -9,7 +9,8 @@ namespace nyala::simulation {
 
 /// Returns the first violation of these rules:
 /// 1. A write commits above every write, snapshot and read that ended before it began.
-/// 2. A latest snapshot is at or above each of those that ended before it was requested.
+/// 2. A latest snapshot is at or above each of those that ended before it was requested. That
+///    includes the snapshot that a read chooses itself, whichever tablets it reads.
 Result<void> check_real_time_order(const History& history, const LedgerHistory& ledger);
 
 }  // namespace nyala::simulation

@@ -73,6 +73,22 @@ TEST_F(OrderCheckerTest, rejects_a_snapshot_below_an_earlier_read) {
   EXPECT_THAT(find_violation(), StartsWith("P2: a snapshot precedes"));
 }
 
+TEST_F(OrderCheckerTest, rejects_a_read_below_an_earlier_snapshot_unless_it_is_historical) {
+  add_snapshot(20);
+  history_.reads.push_back(
+      {.timestamp = {19}, .start_time = advance_time(), .end_time = advance_time()});
+  EXPECT_EQ(find_violation(), "");
+  history_.reads.back().is_latest = true;
+  EXPECT_THAT(find_violation(), StartsWith("P2: a snapshot precedes"));
+}
+
+TEST_F(OrderCheckerTest, rejects_a_read_below_a_write_to_another_table) {
+  add_write(20);
+  ledger_.reads.push_back(
+      {.timestamp = {19}, .start_time = advance_time(), .end_time = advance_time()});
+  EXPECT_THAT(find_violation(), StartsWith("P2: a snapshot misses"));
+}
+
 TEST_F(OrderCheckerTest, rejects_a_write_at_an_earlier_snapshot) {
   add_snapshot(20);
   add_write(20);

@@ -156,6 +156,43 @@ TEST_F(RealTimeOrderTest, a_commit_follows_a_read_of_the_same_client) {
   EXPECT_GT(check_ok(commit).commit_timestamp, snapshot);
 }
 
+TEST_F(RealTimeOrderTest, a_point_read_covers_the_commits_of_a_server_with_a_higher_clock) {
+  for (int64_t count = 1; count <= 10; ++count) {
+    write_as_new_client(fast_key_);
+    restart_client();
+    ScanPlan plan = make_plan();
+    append_key_column(plan.keys.emplace().emplace_back(), slow_key_);
+    const Timestamp snapshot = check_ok(collect_rows(plan)).timestamp;
+    ASSERT_EQ(read_counts({Snapshot{snapshot}}), (Counts{{fast_key_, count}}));
+    get_simulation().run_for(300ms);
+  }
+}
+
+using UncommittedEntryTest = ClientTest;
+
+TEST_F(UncommittedEntryTest, does_not_lower_a_point_read_below_an_earlier_snapshot) {
+  start_cluster();
+  const int64_t key = find_key(0);
+  increment_rows(key, key + 1);
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_disk_delay(20ms);
+  const WriteBatch batch = make_increments(key, key + 1);
+  std::optional<WriteResult> write_result;
+  check_ok(session_->submit_write(table_, {&batch, 1}, {},
+                                  [&](const WriteResult& result) { write_result = result; }));
+  ScanPlan plan = make_plan();
+  append_key_column(plan.keys.emplace().emplace_back(), key);
+  std::map<Timestamp, Counts> counts_by_snapshot;
+  while (!write_result) {
+    const Timestamp earlier_snapshot = get_latest_snapshot().timestamp;
+    const ScanResult result = check_ok(collect_rows(plan));
+    EXPECT_GE(result.timestamp, earlier_snapshot);
+    add_rows(counts_by_snapshot[result.timestamp] = {}, result.batches.at(0));
+  }
+  for (const auto& [snapshot, counts] : counts_by_snapshot) {
+    EXPECT_EQ(read_counts({Snapshot{snapshot}}), counts);
+  }
+}
+
 using RestartOrderTest = ClientTest;
 
 TEST_F(RestartOrderTest, servers_that_start_without_masters_order_their_writes) {
