@@ -22,7 +22,7 @@ The view builds and clustered scans are from the servers' metrics. No metric con
 | 70704 | 08c2f16c | 4 | Small cache; loop disks | 21 | 60,610 | 743 | 29,509 | 0 |
 | 70705 | 08c2f16c | 6 | Splits at 8 MiB | 18 | 18,451 | 236 | 1,283 | Coverage: no removal of events succeeded within its 2 s |
 | 70706 | 979d9fbd | 4 | Loop disks | 29 | 50,505 | 710 | 13,835 | 0 |
-| 70707 | 979d9fbd | 5 | Mostly splits and crashes | 25 | 62,893 | 1,200 | 62,646 | [One read went back](../bugs/open/later-snapshot-missed-a-commit.md) |
+| 70707 | 979d9fbd | 5 | Mostly splits and crashes | 25 | 62,893 | 1,200 | 62,646 | [One read went back](../bugs/fixed/timestamps/later-snapshot-missed-a-commit.md) |
 
 From seed 70704 on, tombstones last a year, so that the clock step of 12 days does not repeat the first find.
 

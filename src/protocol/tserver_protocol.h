@@ -226,8 +226,8 @@ struct SnapshotLeaseResponse {
 enum class SnapshotMode : uint8_t {
   /// Any replica serves `timestamp`, after waiting until it is safe.
   kAtTimestamp = 1,
-  /// The leader confirms its leadership and chooses one timestamp for all covered tablets. An
-  /// overloaded server gives kSnapshotNotConfirmed for several tablets.
+  /// The leader fetches one timestamp for all covered tablets. An overloaded server gives
+  /// kSnapshotNotConfirmed for several tablets.
   kLatest,
 };
 

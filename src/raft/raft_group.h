@@ -255,8 +255,6 @@ class RaftGroup {
   /// Returns an index after which every entry is above `timestamp`, at least the commit index.
   /// Requires that the driver's clock has reached `timestamp`.
   LogIndex find_closing_index(Timestamp timestamp) const;
-  /// Returns a timestamp at or above that of every entry that this or an earlier leader committed.
-  Timestamp get_commit_timestamp_bound() const { return get_leader().commit_timestamp_bound; }
 
  private:
   struct Follower {};
@@ -270,7 +268,6 @@ class RaftGroup {
     std::vector<Progress> progress;
     LogIndex first_index;
     Timestamp last_timestamp;
-    Timestamp commit_timestamp_bound;
     uint64_t round = 0;
     bool is_round_requested = false;
     Timestamp requested_closed_timestamp_limit;

@@ -41,7 +41,7 @@ void RaftGroup::become_leader() {
   update_members();
   // The members probably match already, and a rejection costs no more than a probe.
   for (Progress& progress : get_leader().progress) progress.mode = Progress::Mode::kReplicating;
-  get_leader().commit_timestamp_bound = append_own_entry(EntryKind::kNoOp, {}).timestamp;
+  append_own_entry(EntryKind::kNoOp, {});
 }
 
 Progress* RaftGroup::find_progress(ServerId server_id) {
@@ -281,9 +281,6 @@ void RaftGroup::advance_commit_index() {
   if (index < get_configuration().index) return;
   commit_index_ = index;
   if (record_committed_configuration()) driver_.persist_state();
-  const std::span<const LogEntry> entries = log_.get_cached_entries(index);
-  leader.commit_timestamp_bound =
-      entries.empty() ? leader.last_timestamp : entries.front().timestamp;
 }
 
 void RaftGroup::send_commit_index() {

@@ -213,9 +213,9 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     read_coordinator_.wait_until_safe(tablet_ids, timestamp, timeout, std::move(on_done));
   }
 
-  void wait_until_latest(std::span<const TabletId> tablet_ids, Duration timeout,
-                         ReadCallback on_done) override {
-    read_coordinator_.wait_until_latest(tablet_ids, timeout, std::move(on_done));
+  std::vector<TabletRejection> renew_closed_timestamp_limits(
+      std::span<const TabletId> tablet_ids) override {
+    return read_coordinator_.renew_closed_timestamp_limits(tablet_ids);
   }
 
   const Configuration* find_voter_configuration(TabletId tablet_id) const override {

@@ -375,10 +375,10 @@ class ReplicaHost {
   /// or below `timestamp`. Grants `timestamp`.
   virtual void wait_until_safe(std::span<const TabletId> tablet_ids, Timestamp timestamp,
                                Duration timeout, ReadCallback on_done) = 0;
-  /// Both of the above in one majority round, for a timestamp that covers what these tablets have
-  /// committed.
-  virtual void wait_until_latest(std::span<const TabletId> tablet_ids, Duration timeout,
-                                 ReadCallback on_done) = 0;
+  /// Starts the round, if any, that wait_until_safe would need for a timestamp that is fetched now.
+  /// Returns a rejection for each tablet that this server does not lead.
+  virtual std::vector<TabletRejection> renew_closed_timestamp_limits(
+      std::span<const TabletId> tablet_ids) = 0;
   /// Returns the last configuration in the replica's log, committed or not. Null unless this server
   /// is one of its voters and can have forgotten no entry. Valid during the current task.
   virtual const Configuration* find_voter_configuration(TabletId tablet_id) const = 0;

@@ -27,9 +27,14 @@ class ResourceErrors : public testing::Test {
     for (SimulatedHost& host : cluster_.get_hosts()) host.machine->set_disk_full(is_full);
   }
 
-  bool can_read() {
+  /// A zero `timestamp` stands for the leader's clock.
+  bool can_read(Timestamp timestamp = {}) {
     SimulatedHost* leader = cluster_.find_leader(kTabletId);
-    return leader != nullptr && cluster_.run_read(*leader, kLatest, kTabletId)->rejections.empty();
+    if (leader == nullptr) return false;
+    const ReadGrant grant = check_ok(cluster_.run_read(*leader, kConfirm, kTabletId));
+    if (!timestamp) timestamp = grant.timestamp;
+    return grant.rejections.empty() &&
+           cluster_.run_read(*leader, kSafe, kTabletId, timestamp)->rejections.empty();
   }
 
   /// No host may have exited or needed a copy.
@@ -101,7 +106,8 @@ TEST_F(ResourceErrors, reads_continue_while_an_entry_waits_for_a_larger_segment)
   set_disks_full(true);
   for (size_t read_count = 0; read_count < 60; ++read_count) {
     cluster_.get_simulation().run_for(1s);
-    ASSERT_TRUE(can_read()) << "read_count=" << read_count;
+    ASSERT_TRUE(can_read(cluster_.get_history(kTabletId).get_acknowledged_timestamp()))
+        << "read_count=" << read_count;
   }
   set_disks_full(false);
   expect_recovery_in_place();

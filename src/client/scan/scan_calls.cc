@@ -49,7 +49,7 @@ ScanRequest ReadFanOut::make_request(std::span<const uint32_t> positions, Durati
 
 Result<void> ReadFanOut::accept_timestamp(Timestamp timestamp) {
   if (settings_.snapshot_mode == SnapshotMode::kLatest) {
-    // A leader reads just below its first uncommitted entry, which may precede a range drop.
+    // Unlike the client's, the leader's fetch does not have earliest_snapshot as its minimum.
     const Timestamp earliest_snapshot = settings_.plan->get_routes()->table->earliest_snapshot;
     if (timestamp < earliest_snapshot) {
       return make_error(

@@ -49,19 +49,6 @@ Timestamp ReadCoordinator::choose_timestamp(std::span<HostedReplica* const> repl
   return context_.clock->issue_timestamp();
 }
 
-Timestamp ReadCoordinator::choose_committed_timestamp(std::span<HostedReplica* const> replicas) {
-  Timestamp timestamp = choose_timestamp(replicas);
-  Timestamp commit_bound;
-  for (const HostedReplica* replica : replicas) {
-    if (!replica->is_leader()) continue;
-    const RaftGroup& group = replica->get_group();
-    commit_bound = std::max(commit_bound, group.get_commit_timestamp_bound());
-    const auto uncommitted = group.get_log().get_cached_entries(group.get_commit_index() + 1);
-    if (!uncommitted.empty()) timestamp = std::min(timestamp, uncommitted.front().timestamp - 1);
-  }
-  return std::max(timestamp, commit_bound);
-}
-
 void ReadCoordinator::confirm_leadership(std::span<const TabletId> tablet_ids, Duration timeout,
                                          ReadCallback on_done) {
   PendingRead read = prepare_read(tablet_ids);
@@ -82,12 +69,20 @@ void ReadCoordinator::wait_until_safe(std::span<const TabletId> tablet_ids, Time
   start_read(std::move(read), timeout, std::move(on_done));
 }
 
-void ReadCoordinator::wait_until_latest(std::span<const TabletId> tablet_ids, Duration timeout,
-                                        ReadCallback on_done) {
-  PendingRead read = prepare_read(tablet_ids);
-  read.request.needs_confirmation = read.request.needs_safe_time = true;
-  read.request.grant.timestamp = choose_committed_timestamp(read.replicas);
-  start_read(std::move(read), timeout, std::move(on_done));
+std::vector<TabletRejection> ReadCoordinator::renew_closed_timestamp_limits(
+    std::span<const TabletId> tablet_ids) {
+  std::vector<TabletRejection> rejections;
+  for (const TabletId tablet_id : tablet_ids) {
+    HostedReplica* replica = find_replica_(tablet_id);
+    if (replica == nullptr) {
+      rejections.push_back({tablet_id, ErrorCode::kNotFound});
+    } else if (!replica->is_leader()) {
+      rejections.push_back({tablet_id, ErrorCode::kNotLeader, replica->get_leader_hint()});
+    } else {
+      replica->get_read_waiters()->renew_closed_timestamp_limit();
+    }
+  }
+  return rejections;
 }
 
 void ReadCoordinator::start_read(PendingRead prepared, Duration timeout, ReadCallback on_done) {

@@ -17,8 +17,7 @@ class ReadCoordinator {
                           ReadCallback on_done);
   void wait_until_safe(std::span<const TabletId> tablet_ids, Timestamp timestamp, Duration timeout,
                        ReadCallback on_done);
-  void wait_until_latest(std::span<const TabletId> tablet_ids, Duration timeout,
-                         ReadCallback on_done);
+  std::vector<TabletRejection> renew_closed_timestamp_limits(std::span<const TabletId> tablet_ids);
   Result<void> check_client_timestamp(Timestamp timestamp) const;
 
   /// True while a read that started at or before `tick` may refer to its replicas.
@@ -40,9 +39,6 @@ class ReadCoordinator {
   PendingRead prepare_read(std::span<const TabletId> tablet_ids) const;
   /// Returns the clock, which it advances only if this server leads one of `replicas`.
   Timestamp choose_timestamp(std::span<HostedReplica* const> replicas);
-  /// Returns a timestamp that covers every committed entry and as few others as possible, so that
-  /// the read need not wait for the WAL.
-  Timestamp choose_committed_timestamp(std::span<HostedReplica* const> replicas);
   void start_read(PendingRead read, Duration timeout, ReadCallback on_done);
   /// Returns the grant, with the replicas that have stopped meanwhile rejected.
   static ReadGrant finish_grant(PendingRead& read);

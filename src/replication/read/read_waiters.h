@@ -7,7 +7,7 @@
 
 namespace nyala {
 
-/// One call of ReplicaHost::confirm_leadership, wait_until_safe or wait_until_latest.
+/// One call of ReplicaHost::confirm_leadership or wait_until_safe.
 struct ReadRequest {
   /// A majority must confirm, after the call, that the replica leads.
   bool needs_confirmation = false;
@@ -42,6 +42,9 @@ class ReadWaiters {
   void expire_request(const ReadRequest& request);
   /// Rejects everything, because the replica stops.
   void reject_requests();
+  /// Has the voters promise a timestamp ahead of the physical time, unless the last promise will
+  /// last long enough. Requires a leader.
+  void renew_closed_timestamp_limit();
 
   /// Handles the kClose kinds of message.
   void handle_message(ServerId sender, const RaftMessage& message);
@@ -71,9 +74,6 @@ class ReadWaiters {
   Timestamp get_safe_time() const;
   /// Requires a leader.
   bool is_promised(const Waiter& waiter) const;
-  /// Has the voters promise a timestamp ahead of the physical time, unless the last promise will
-  /// last long enough. Requires a leader.
-  void renew_closed_timestamp_limit();
   /// Each returns true if the waiter has been completed or rejected.
   bool request_closure(Waiter& waiter);
   bool advance_waiter(Waiter& waiter, uint64_t confirmed_round);

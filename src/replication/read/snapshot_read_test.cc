@@ -58,7 +58,6 @@ class SnapshotRead : public testing::Test {
 
 TEST_F(SnapshotRead, only_the_leader_confirms_and_a_follower_names_it) {
   EXPECT_EQ(get_outcome(leader_, kConfirm), "granted");
-  EXPECT_EQ(get_outcome(leader_, kLatest), "granted");
   const TabletRejection rejection =
       cluster_.run_read(follower_, kConfirm, kTabletId)->rejections.at(0);
   EXPECT_EQ(rejection.code, ErrorCode::kNotLeader);
@@ -74,7 +73,7 @@ TEST_F(SnapshotRead, a_deposed_leader_grants_nothing) {
   ASSERT_TRUE(cluster_.write_value(kTabletId));
   leader_.machine->set_paused(false);
   ASSERT_TRUE(leader_.find_replica(kTabletId)->is_leader());
-  EXPECT_EQ(get_outcome(leader_, kLatest), "NOT_LEADER");
+  EXPECT_EQ(get_outcome(leader_, kConfirm), "NOT_LEADER");
   EXPECT_EQ(get_outcome(leader_, kSafe, get_acknowledged_timestamp()), "REPLICA_LAGGING");
 }
 
@@ -134,14 +133,15 @@ TEST_F(SnapshotRead, a_voter_abstains_below_its_min_candidate_entry_id) {
   EXPECT_TRUE(cluster_.wait_until([&] { return get_voter_count(follower_) == 3; }));
 }
 
-TEST_F(SnapshotRead, a_read_of_the_latest_snapshot_does_not_wait_for_uncommitted_entries) {
-  ASSERT_TRUE(cluster_.write_value(kTabletId));
+TEST_F(SnapshotRead, only_the_leader_renews_its_limit_and_then_needs_no_round) {
+  const TabletRejection rejection =
+      follower_.host->renew_closed_timestamp_limits({&kTabletId, 1}).at(0);
+  EXPECT_EQ(rejection.code, ErrorCode::kNotLeader);
+  EXPECT_EQ(rejection.leader_hint.address, "host0:1");
+  EXPECT_TRUE(leader_.host->renew_closed_timestamp_limits({&kTabletId, 1}).empty());
   cluster_.get_simulation().run_for(10ms);
-  for (SimulatedHost& host : cluster_.get_hosts()) host.machine->set_disk_hung(true);
-  check_ok(cluster_.start_write(leader_, kTabletId));
-  const ReadGrant grant = *cluster_.run_read(leader_, kLatest, kTabletId);
-  EXPECT_TRUE(grant.rejections.empty());
-  EXPECT_GE(grant.timestamp, get_acknowledged_timestamp());
+  cluster_.isolate_host(leader_);
+  EXPECT_EQ(get_outcome(leader_, kSafe, leader_.host->read_clock()), "granted");
 }
 
 TEST_F(SnapshotRead, a_timestamp_far_in_the_future_is_rejected_and_not_adopted) {
@@ -245,7 +245,8 @@ TEST_F(SnapshotRead, a_timestamp_that_was_closed_on_full_disks_survives_power_lo
   cluster_.get_simulation().run_for(10s);
   SimulatedHost& leader = cluster_.wait_for_leader(kTabletId);
   const WalPosition position = leader.host->get_wal_position();
-  const ReadGrant grant = check_ok(cluster_.run_read(leader, kLatest, kTabletId));
+  const ReadGrant grant =
+      check_ok(cluster_.run_read(leader, kSafe, kTabletId, leader.host->read_clock()));
   ASSERT_TRUE(grant.rejections.empty());
   EXPECT_EQ(leader.host->get_wal_position(), position);
   for (SimulatedHost& host : cluster_.get_hosts()) {

@@ -195,7 +195,7 @@ void SimulatedHosts::start_read(SimulatedHost& host, ReadKind kind,
           std::ranges::contains(grant->rejections, tablet_id, &TabletRejection::tablet_id)) {
         continue;
       }
-      if (kind != ReadKind::kSafe) {
+      if (kind == ReadKind::kConfirm) {
         EXPECT_GE(grant->timestamp.value, acknowledged_timestamp.value) << "stale latest snapshot";
       }
       if (kind != ReadKind::kConfirm) {
@@ -209,10 +209,11 @@ void SimulatedHosts::start_read(SimulatedHost& host, ReadKind kind,
   switch (kind) {
     case ReadKind::kConfirm:
       return host.host->confirm_leadership(tablet_ids, kTimeout, std::move(check_grant));
+    case ReadKind::kSafeAfterRenewal:
+      host.host->renew_closed_timestamp_limits(tablet_ids);
+      [[fallthrough]];
     case ReadKind::kSafe:
       return host.host->wait_until_safe(tablet_ids, timestamp, kTimeout, std::move(check_grant));
-    case ReadKind::kLatest:
-      return host.host->wait_until_latest(tablet_ids, kTimeout, std::move(check_grant));
   }
 }
 

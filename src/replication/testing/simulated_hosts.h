@@ -67,8 +67,8 @@ class SimulatedHosts {
   bool change_configuration(TabletId tablet_id, ConfigurationChange::Kind kind,
                             const SimulatedHost& host);
 
-  enum class ReadKind : uint8_t { kConfirm, kSafe, kLatest };
-  /// Calls confirm_leadership, wait_until_safe or wait_until_latest. `on_done` may be null.
+  enum class ReadKind : uint8_t { kConfirm, kSafe, kSafeAfterRenewal };
+  /// Calls confirm_leadership or wait_until_safe. `on_done` may be null.
   void start_read(SimulatedHost& host, ReadKind kind, const std::vector<TabletId>& tablet_ids,
                   Timestamp timestamp, ReadCallback on_done = nullptr);
   Result<ReadGrant> run_read(SimulatedHost& host, ReadKind kind, TabletId tablet_id,

@@ -228,21 +228,31 @@ void ReadService::start_read(Read read) {
   // A read of one tablet at the server's own timestamp is usually a cheap point read.
   const bool is_delayed =
       (is_latest ? tablet_ids.size() != 1 : read.request.is_new_query) && admission_.must_wait();
-  // The leader's confirmation cannot show that its whole group has been fenced.
-  if (is_latest && !is_delayed) read.fetch_number = timestamps_.start_fetch();
   auto owned_read = std::make_unique<Read>(std::move(read));
   const ScanRequest& request = owned_read->request;
-  ReadCallback on_grant = [this, is_latest,
-                           read = std::move(owned_read)](Result<ReadGrant> grant) mutable {
-    wait_for_execution(std::move(read), std::move(grant), is_latest);
-  };
-  if (is_delayed) return on_grant(reject_snapshot(request));
-  if (is_latest) {
-    return host_.wait_until_latest(request.tablets, std::min(request.timeout, kMaxSnapshotWait),
-                                   std::move(on_grant));
-  }
+  if (is_delayed) return handle_grant(std::move(owned_read), reject_snapshot(request));
+  if (is_latest) return fetch_snapshot(std::move(owned_read));
   wait_until_safe(request.tablets, request.timestamp, request.issued, request.timeout,
-                  std::move(on_grant));
+                  [this, read = std::move(owned_read)](Result<ReadGrant> grant) mutable {
+                    wait_for_execution(std::move(read), std::move(grant), WaitTarget::kExecuted);
+                  });
+}
+
+// A lower timestamp could cover the commits of these tablets, but not those of all others, nor the
+// snapshots of earlier reads.
+void ReadService::fetch_snapshot(std::unique_ptr<Read> read) {
+  ReadGrant grant{.timestamp = host_.read_clock(),
+                  .rejections = host_.renew_closed_timestamp_limits(read->request.tablets)};
+  if (grant.rejections.size() == read->request.tablets.size()) {
+    return handle_grant(std::move(read), std::move(grant));
+  }
+  timestamps_.fetch_snapshot([this, read = std::move(read), grant = std::move(grant)](
+                                 const Result<IssuedTimestamp>& issued) mutable {
+    if (!issued) return handle_grant(std::move(read), std::unexpected(issued.error()));
+    read->request.issued = *issued;
+    raise_snapshot(std::move(read), std::move(grant), issued->timestamp,
+                   WaitTarget::kDecidedAndExecuted);
+  });
 }
 
 ReadGrant ReadService::reject_snapshot(const ScanRequest& request) const {
@@ -254,46 +264,50 @@ ReadGrant ReadService::reject_snapshot(const ScanRequest& request) const {
 }
 
 void ReadService::wait_for_execution(std::unique_ptr<Read> read, Result<ReadGrant> grant,
-                                     bool must_be_latest) {
+                                     WaitTarget target) {
   if (!grant) return handle_grant(std::move(read), std::move(grant));
   const std::vector<TabletId>& tablet_ids = read->request.tablets;
   const SharedBytes encoded_plan = read->request.plan;
-  auto on_executed = [this, read = std::move(read), must_be_latest](
-                         ReadGrant executed, Timestamp max_commit_time) mutable {
-    if (must_be_latest && max_commit_time > executed.timestamp) {
-      return raise_snapshot(std::move(read), std::move(executed), max_commit_time);
+  auto on_executed = [this, read = std::move(read), target](ReadGrant executed,
+                                                            Timestamp max_commit_time) mutable {
+    if (target == WaitTarget::kDecidedAndExecuted && max_commit_time > executed.timestamp) {
+      return raise_snapshot(std::move(read), std::move(executed), max_commit_time,
+                            WaitTarget::kExecuted);
     }
     handle_grant(std::move(read), std::move(executed));
   };
   wait_for_decisions(resources_.environment.get_loop(), registry_, tablet_ids, *std::move(grant),
-                     must_be_latest ? WaitTarget::kDecidedAndExecuted : WaitTarget::kExecuted,
-                     std::move(on_executed), encoded_plan);
+                     target, std::move(on_executed), encoded_plan);
 }
 
-void ReadService::raise_snapshot(std::unique_ptr<Read> read, ReadGrant grant, Timestamp timestamp) {
+void ReadService::raise_snapshot(std::unique_ptr<Read> read, ReadGrant grant, Timestamp timestamp,
+                                 WaitTarget target) {
   const absl::flat_hash_set<TabletId> rejected_tablets = get_rejected_tablets(grant);
   std::vector<TabletId> tablet_ids = read->request.tablets;
   std::erase_if(tablet_ids, [&](TabletId id) { return rejected_tablets.contains(id); });
   const Duration timeout = std::min(read->request.timeout, kMaxSnapshotWait);
-  host_.wait_until_safe(tablet_ids, timestamp, timeout,
-                        [this, read = std::move(read), rejections = std::move(grant.rejections)](
-                            Result<ReadGrant> raised) mutable {
-                          if (raised) raised->rejections.append_range(rejections);
-                          wait_for_execution(std::move(read), std::move(raised), false);
-                        });
+  host_.wait_until_safe(
+      tablet_ids, timestamp, timeout,
+      [this, target, read = std::move(read),
+       rejections = std::move(grant.rejections)](Result<ReadGrant> raised) mutable {
+        if (raised) raised->rejections.append_range(rejections);
+        wait_for_execution(std::move(read), std::move(raised), target);
+      });
 }
 
 void ReadService::handle_grant(std::unique_ptr<Read> read, Result<ReadGrant> grant) {
   read->snapshot_wait = resources_.environment.get_loop().get_monotonic_time() - read->arrival_time;
   resources_.metrics.safe_time_wait.Observe(convert_to_seconds(read->snapshot_wait));
-  if (grant && read->request.snapshot_mode != SnapshotMode::kLatest) {
+  if (grant) {
     const Result<void> checked = timestamps_.check_snapshot_fetch(read->request.issued);
     if (!checked) grant = std::unexpected(checked.error());
   }
   Result<ReadInput> input =
       grant.and_then([&](const ReadGrant& granted) { return make_input(*read, granted); });
   if (!input) return finish_read(*read, std::unexpected(std::move(input).error()));
-  if (read->fetch_number && !input->targets.empty()) read->latest_snapshot = input->snapshot;
+  if (read->request.snapshot_mode == SnapshotMode::kLatest && !input->targets.empty()) {
+    read->latest_snapshot = input->snapshot;
+  }
   start_job(std::move(read), *std::move(input));
 }
 
@@ -364,11 +378,10 @@ void ReadService::start_job(std::unique_ptr<Read> read, ReadInput input) {
 void ReadService::finish_job(std::unique_ptr<Read> read, Result<std::string> response) {
   const Timestamp snapshot = read->latest_snapshot;
   if (!snapshot) return finish_read(*read, response);
-  const FetchNumber fetch_number = read->fetch_number;
   const size_t size_bytes = response ? response->size() : 0;
   resources_.memory.add_bytes(size_bytes);
   timestamps_.wait_until_issued(
-      snapshot, fetch_number,
+      snapshot, /*fetch_number=*/{},
       [this, size_bytes, read = std::move(read),
        response = std::move(response)](const Result<void>& issued) mutable {
         finish_read(*read, issued.and_then([&] { return std::move(response); }));

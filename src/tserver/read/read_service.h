@@ -73,8 +73,6 @@ class ReadService {
     MonotonicTime arrival_time;
     Duration snapshot_wait{};
     std::list<RunningRead>::iterator registration;
-    /// With SnapshotMode::kLatest, the fetch that runs beside the read.
-    FetchNumber fetch_number;
     /// With SnapshotMode::kLatest, the snapshot, if any tablet serves it.
     Timestamp latest_snapshot;
     /// See ReadChunkRequest.
@@ -91,15 +89,18 @@ class ReadService {
   CheckVersionResponse check_versions(const CheckVersionRequest& request, const ReadGrant& grant);
   void record_row_stream(const ReadChunkRequest& request);
   void start_read(Read read);
+  /// Chooses the timestamp of a read with SnapshotMode::kLatest.
+  void fetch_snapshot(std::unique_ptr<Read> read);
   /// Like ReplicaHost::wait_until_safe, after TimestampSource::admit_read.
   void wait_until_safe(std::vector<TabletId> tablet_ids, Timestamp timestamp,
                        const IssuedTimestamp& issued, Duration timeout, ReadCallback on_grant);
   /// Makes the client wait in QueryAdmission before it chooses a snapshot.
   ReadGrant reject_snapshot(const ScanRequest& request) const;
-  /// Continues with handle_grant once no held work precedes the snapshot. With `must_be_latest`,
+  /// Continues with handle_grant once no held work precedes the snapshot. With kDecidedAndExecuted,
   /// the snapshot must also cover the transactions that were prepared before it.
-  void wait_for_execution(std::unique_ptr<Read> read, Result<ReadGrant> grant, bool must_be_latest);
-  void raise_snapshot(std::unique_ptr<Read> read, ReadGrant grant, Timestamp timestamp);
+  void wait_for_execution(std::unique_ptr<Read> read, Result<ReadGrant> grant, WaitTarget target);
+  void raise_snapshot(std::unique_ptr<Read> read, ReadGrant grant, Timestamp timestamp,
+                      WaitTarget target);
   void handle_grant(std::unique_ptr<Read> read, Result<ReadGrant> grant);
   Result<ReadInput> make_input(const Read& read, const ReadGrant& grant);
   void start_job(std::unique_ptr<Read> read, ReadInput input);

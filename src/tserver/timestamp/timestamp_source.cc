@@ -175,6 +175,18 @@ void TimestampSource::admit_write(const IssuedTimestamp& issued, std::function<b
   wait_for_fetch(std::move(waiter), std::move(on_done));
 }
 
+void TimestampSource::fetch_snapshot(
+    std::move_only_function<void(const Result<IssuedTimestamp>&)> on_result) {
+  wait_for_fetch({fetcher_.get_next_fetch_number(), membership_.get_adoption_timestamp() + 1},
+                 [this, on_result = std::move(on_result)](const Result<void>& fetched) mutable {
+                   on_result(fetched.transform([this] {
+                     return IssuedTimestamp{issued_tick_,
+                                            {membership_.get_timestamp_route().tablet_id()},
+                                            membership_.get_adopted_fence().epoch()};
+                   }));
+                 });
+}
+
 // Such a snapshot would lack commits that a replaced timestamp tablet has issued.
 Result<void> TimestampSource::check_snapshot_fetch(const IssuedTimestamp& issued) const {
   const Timestamp adoption_timestamp = membership_.get_adoption_timestamp();

@@ -12,6 +12,7 @@ namespace nyala {
 /// invariants, by which every request is ordered after all responses that preceded it:
 ///
 /// 1. A write is stamped above the result of a fetch that began after the write did (admit_write).
+///    A latest snapshot is at or above such a result (fetch_snapshot).
 /// 2. No response shows a commit or a snapshot whose timestamp is not issued (admit_read and
 ///    wait_until_issued).
 ///
@@ -28,6 +29,9 @@ class TimestampSource {
   /// `issued` is WriteRequest::issued. The wait also ends once `is_abandoned` returns true.
   void admit_write(const IssuedTimestamp& issued, std::function<bool()> is_abandoned,
                    CompletionCallback on_done);
+  /// Fetches a timestamp above every commit and snapshot that any response showed before this call.
+  /// `on_result` never runs inside this call.
+  void fetch_snapshot(std::move_only_function<void(const Result<IssuedTimestamp>&)> on_result);
   /// After success, `timestamp` is issued, or the client has said so in `issued`. That claim
   /// affects only its own read. Further errors: kInvalidArgument for a timestamp far in the future,
   /// and kSnapshotNotConfirmed for one of a replaced timestamp tablet.

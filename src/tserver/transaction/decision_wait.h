@@ -14,8 +14,8 @@ enum class WaitTarget : uint8_t {
   kDdlDecided,
   /// All work at or below the grant's timestamp has executed. For a grant of safe time.
   kExecuted,
-  /// Also, every transaction that the tablet had voted for by then is decided, because another
-  /// tablet may have shown its commit. For a grant of ReplicaHost::wait_until_latest.
+  /// Also, every transaction that the tablet had voted for by then is decided. A latest read then
+  /// includes their commits, with which a write that depends on it would otherwise conflict.
   kDecidedAndExecuted,
 };
 

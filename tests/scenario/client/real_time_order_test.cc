@@ -156,16 +156,21 @@ TEST_F(RealTimeOrderTest, a_commit_follows_a_read_of_the_same_client) {
   EXPECT_GT(check_ok(commit).commit_timestamp, snapshot);
 }
 
-TEST_F(RealTimeOrderTest, a_point_read_covers_the_commits_of_a_server_with_a_higher_clock) {
-  for (int64_t count = 1; count <= 10; ++count) {
-    write_as_new_client(fast_key_);
-    restart_client();
-    ScanPlan plan = make_plan();
-    append_key_column(plan.keys.emplace().emplace_back(), slow_key_);
-    const Timestamp snapshot = check_ok(collect_rows(plan)).timestamp;
-    ASSERT_EQ(read_counts({Snapshot{snapshot}}), (Counts{{fast_key_, count}}));
-    get_simulation().run_for(300ms);
-  }
+TEST_F(RealTimeOrderTest, a_point_read_covers_the_acknowledged_commits_of_other_tablets) {
+  find_leader(1).get_machine().set_disk_delay(100ms);
+  const auto slow_session = client_->create_session();
+  const WriteBatch batch = make_upsert(slow_key_, 1);
+  bool is_slow_write_done = false;
+  check_ok(slow_session->submit_write(table_, {&batch, 1}, {},
+                                      [&](const WriteResult&) { is_slow_write_done = true; }));
+  get_simulation().run_for(10ms);
+  increment_rows(fast_key_, fast_key_ + 1);
+  ASSERT_FALSE(is_slow_write_done);
+  ScanPlan plan = make_plan();
+  append_key_column(plan.keys.emplace().emplace_back(), slow_key_);
+  const Timestamp snapshot = check_ok(collect_rows(plan)).timestamp;
+  EXPECT_TRUE(check_ok(read_counts({Snapshot{snapshot}})).contains(fast_key_));
+  wait_until([&] { return is_slow_write_done; });
 }
 
 using UncommittedEntryTest = ClientTest;
