@@ -38,6 +38,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [What a server does without disk space](design/full-disks.md)
 - [One catalog on every gateway](design/gateway-fence.md)
 - [The gateway's dispatchers and contexts](design/gateway-hooks-and-contexts.md)
+- [Watching and draining gateways](design/gateway-monitoring.md)
 - [The gateway's process and catalog](design/gateway-process.md)
 - [The gateway's CPU time per query](design/gateway-query-costs.md)
 - [The gateway's cost per read](design/gateway-read-costs.md)

@@ -47,6 +47,7 @@ constexpr auto kStopTimeout = 10s;
 /// messages can quote row values, so the log has only levels LOG and above.
 constexpr char kFixedSettings[] = R"(
 autovacuum_max_workers = 1
+client_connection_check_interval = 2s
 dynamic_shared_memory_type = mmap
 fsync = off
 full_page_writes = off
@@ -255,6 +256,9 @@ std::string make_option_settings(const GatewayOptions& options) {
               fs::path(kDataDirectoryAlias) / gateway_files::kExtension);
   add_setting("nyala.master_addresses", fmt::to_string(fmt::join(options.master_addresses, ",")));
   add_setting("nyala.is_primary_gateway", options.is_primary ? "on" : "off");
+  add_setting("nyala.http_address", options.http_address);
+  add_setting("nyala.is_http_insecure",
+              options.is_insecure && !options.http_address.empty() ? "on" : "off");
   return settings;
 }
 
@@ -291,6 +295,8 @@ Result<void> create_data_directory(const GatewayOptions& options, const Postgres
 
   ASSIGN_OR_RETURN(const std::string password, read_password_file(options.password_file));
   write_private_file(data_directory / gateway_files::kPassword, password);
+  if (!options.http_password_file.empty())
+    copy_private_file(options.http_password_file, data_directory / gateway_files::kHttpPassword);
   write_private_file(data_directory / "postgresql.conf", make_settings(options));
   write_private_file(data_directory / "pg_hba.conf", make_host_rules(options));
   fs::copy_file(runtime.extension, data_directory / gateway_files::kExtension);
@@ -352,6 +358,8 @@ bool has_same_secrets(const GatewayOptions& options, const fs::path& data_direct
   };
   return read_password_file(options.password_file) ==
              read_whole_file(data_directory / gateway_files::kPassword) &&
+         read_whole_file(options.http_password_file) ==
+             read_whole_file(data_directory / gateway_files::kHttpPassword) &&
          std::ranges::all_of(kCredentialFileNames, is_copied) && is_copied(kRevocationFileName);
 }
 
@@ -366,7 +374,7 @@ Result<void> check_running_options(const GatewayOptions& options) {
   return make_error(
       ErrorCode::kAlreadyExists,
       "the gateway in {} is running with another --host, --port, --masters, --primary, "
-      "--insecure, password or credentials; stop it first",
+      "--insecure, --http, password or credentials; stop it first",
       options.directory.string());
 }
 
@@ -376,7 +384,8 @@ Result<pid_t> wait_until_ready(const fs::path& directory) {
   std::optional<pid_t> pid;
   bool is_ready = false;
   poll_until(kStartTimeout, [&] {
-    is_ready = fs::exists(directory / kDataDirectoryName / gateway_files::kReadyMarker);
+    is_ready = fs::exists(directory / kDataDirectoryName / gateway_files::kReadyMarker) &&
+               fs::exists(directory / kDataDirectoryName / gateway_files::kHttpMarker);
     pid = find_gateway_pid(directory);
     return pid ? is_ready : std::chrono::steady_clock::now() > exec_deadline;
   });
@@ -458,6 +467,15 @@ Result<void> stop_gateway(const fs::path& directory) {
     }
     return remove_data_directory(directory);
   });
+}
+
+Result<void> drain_gateway(const fs::path& directory, std::chrono::seconds timeout) {
+  if (const std::optional<pid_t> postmaster = find_gateway_pid(directory);
+      postmaster && timeout > 0s) {
+    kill(*postmaster, SIGTERM);
+    poll_until(timeout, [&] { return !find_gateway_pid(directory); });
+  }
+  return stop_gateway(directory);
 }
 
 std::string encode_uri_component(std::string_view text) {

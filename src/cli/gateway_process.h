@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -31,6 +32,9 @@ struct GatewayOptions {
   bool is_insecure = false;
   /// Serves advisory locks and notifications. At most one gateway of a cluster may be primary.
   bool is_primary = false;
+  /// The host:port of /health and /metrics, or empty. See HttpEndpointOptions.
+  std::string http_address;
+  std::filesystem::path http_password_file;
 };
 
 /// Starts the gateway as a daemon unless it is running, and returns its process ID once it accepts
@@ -46,6 +50,8 @@ std::optional<pid_t> find_gateway_pid(const std::filesystem::path& directory);
 
 /// Stops the gateway in `directory`, and any backend that outlived it. Does nothing if none runs.
 Result<void> stop_gateway(const std::filesystem::path& directory);
+/// The same, but first lets its statements and transactions end, for up to `timeout`.
+Result<void> drain_gateway(const std::filesystem::path& directory, std::chrono::seconds timeout);
 
 /// Returns the superuser's connection URI, which lists every gateway. Requires at least one.
 Result<std::string> get_gateway_dsn(std::span<const GatewayOptions> gateways);

@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
+#include "cli/statement_command.h"
 #include "workload/commands.h"
 
 int main(int argc, char** argv) {
@@ -12,6 +13,7 @@ int main(int argc, char** argv) {
   nyala::add_admin_commands(app);
   nyala::add_balance_commands(app);
   nyala::add_split_command(app);
+  nyala::add_statement_command(app);
   nyala::add_trust_disk_command(app);
   nyala::add_upgrade_command(app);
   nyala::add_credentials_command(app);

@@ -9,4 +9,5 @@ set_target_properties(nyala_gateway PROPERTIES PREFIX "" OUTPUT_NAME nyala
 target_include_directories(nyala_gateway BEFORE PRIVATE compat ${CMAKE_PREFIX_PATH}/include/server)
 # PostgreSQL's headers require these options.
 target_compile_options(nyala_gateway PRIVATE -fno-strict-aliasing -fwrapv -Wno-volatile)
-target_link_libraries(nyala_gateway PRIVATE nyala_client nyala_storage -Wl,--exclude-libs,ALL)
+target_link_libraries(nyala_gateway PRIVATE nyala_client nyala_server nyala_storage
+                      -Wl,--exclude-libs,ALL)

@@ -8,9 +8,12 @@ namespace nyala::gateway_files {
 inline constexpr char kExtension[] = "nyala.so";
 inline constexpr char kCredentialsDirectory[] = "nyala_credentials";
 inline constexpr char kPassword[] = "nyala_password";
+inline constexpr char kHttpPassword[] = "nyala_http_password";
 
 /// Created by the extension once it has applied the DDL log and accepts connections.
 inline constexpr char kReadyMarker[] = "nyala_ready";
+/// Created by the status worker once it serves nyala.http_address, if that is set.
+inline constexpr char kHttpMarker[] = "nyala_http_ready";
 /// The masters' addresses as last reported, one per line.
 inline constexpr char kMasterAddresses[] = "nyala_masters";
 /// Followed by a number: the sockets of the shared client.

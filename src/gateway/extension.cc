@@ -4,11 +4,11 @@
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/replay/replay_watchdog.h"
 #include "gateway/hooks/hooks.h"
+#include "gateway/monitoring/status_worker.h"
 #include "gateway/read/planner/read_planner.h"
 #include "gateway/read/statistics_worker.h"
 #include "gateway/shared_client_worker.h"
 #include "gateway/shared_state.h"
-#include "gateway/status_worker.h"
 #include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {

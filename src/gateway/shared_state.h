@@ -9,6 +9,7 @@
 #include "client/routing/server_circuit_breaker.h"
 #include "common/ids.h"
 #include "gateway/catalog/applied_commits.h"
+#include "gateway/monitoring/statement_counters.h"
 #include "gateway/postgres.h"
 #include "gateway/statement_admission.h"
 
@@ -89,6 +90,9 @@ struct SharedState {
   LWLock* table_cache_lock = nullptr;
   CircuitBreakerTable avoidance_table;
   AdmissionState admission;
+  StatementCounters statement_counters;
+  /// See drain.h. 0 before that.
+  std::atomic<TimestampTz> drain_start_time;
   std::array<TableSlot, 16384> table_slots;
   std::array<std::atomic<uint64_t>, 16384> sequence_lock_counts;
   /// By ProcNumber. See pb::SessionCounts.

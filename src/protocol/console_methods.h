@@ -10,5 +10,9 @@ inline constexpr ProtobufMethod<pb::ReportGatewayRequest, pb::ReportGatewayRespo
     kReportGatewayMethod{{240}, PeerRole::kAdmin};
 inline constexpr ProtobufMethod<pb::DescribeTableRequest, pb::DescribeTableResponse>
     kDescribeTableMethod{{241}, PeerRole::kReadOnly};
+inline constexpr ProtobufMethod<pb::ListStatementsRequest, pb::ListStatementsResponse>
+    kListStatementsMethod{{242}, PeerRole::kAdmin};
+inline constexpr ProtobufMethod<pb::CancelStatementRequest, pb::CancelStatementResponse>
+    kCancelStatementMethod{{243}, PeerRole::kAdmin};
 
 }  // namespace nyala

@@ -7,6 +7,7 @@
 #include "io/environment.h"
 #include "io/file/boot_record.h"
 #include "replication/replica_host.h"
+#include "server/http_response.h"
 
 namespace nyala {
 
@@ -17,6 +18,8 @@ struct ServerOptions {
   Address advertised_address;
   /// Reported to the master for the web console. May be empty.
   Address http_address;
+  /// Heartbeats carry a summary of the metrics, for the console. Simulations omit it.
+  bool reports_metrics = false;
   /// The advertised addresses of all masters.
   std::vector<Address> master_addresses;
   /// Servers with the same label can fail together. Empty is the host of the advertised address.
@@ -33,12 +36,6 @@ struct ServerOptions {
   const Address& get_advertised_address() const {
     return advertised_address.empty() ? listen_address : advertised_address;
   }
-};
-
-struct HttpResponse {
-  int status = 200;
-  std::string content_type = "text/plain; charset=utf-8";
-  std::string body;
 };
 
 using HttpCallback = std::move_only_function<void(HttpResponse)>;

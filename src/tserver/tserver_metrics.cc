@@ -4,7 +4,7 @@ namespace nyala {
 
 TabletServerMetrics::TabletServerMetrics(MetricRegistry& registry)
     : written_rows(get_counter(registry, "nyala_written_rows_total",
-                               "Rows of the writes that this server acknowledged as leader")),
+                               "Rows that this server has changed as leader")),
       throttled_writes(get_counter(registry, "nyala_throttled_writes_total",
                                    "Write requests delayed by write pressure")),
       rejected_writes(get_counter(registry, "nyala_rejected_writes_total",

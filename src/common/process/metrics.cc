@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "common/process/latency_buckets.h"
+
 namespace nyala {
 
 prometheus::Counter& get_counter(MetricRegistry& registry, const std::string& name,
@@ -16,8 +18,7 @@ prometheus::Gauge& get_gauge(MetricRegistry& registry, const std::string& name,
 
 prometheus::Histogram& get_latency_histogram(MetricRegistry& registry, const std::string& name,
                                              const std::string& help) {
-  prometheus::Histogram::BucketBoundaries bounds;
-  for (double seconds = 50e-6; seconds < 75; seconds *= 1.5) bounds.push_back(seconds);
+  const prometheus::Histogram::BucketBoundaries bounds(std::from_range, kLatencyBounds);
   return prometheus::BuildHistogram().Name(name).Help(help).Register(registry).Add({}, bounds);
 }
 

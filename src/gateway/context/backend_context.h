@@ -86,6 +86,8 @@ struct SessionContext {
   Timestamp last_commit_timestamp;
   uint64_t conflict_count = 0;
   bool may_have_held_cursors = false;
+  /// See start_statement_timer.
+  std::optional<std::chrono::steady_clock::time_point> statement_start_time;
   /// acquire_statement_slot has run since the last ReadyForQuery.
   bool is_admitted = false;
   SignalFlags signal_flags;

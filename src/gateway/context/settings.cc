@@ -69,6 +69,13 @@ void define_cluster_settings() {
   DefineCustomStringVariable("nyala.master_addresses", "The masters, as host:port,host:port.",
                              nullptr, &settings.master_addresses, "", PGC_POSTMASTER, 0, nullptr,
                              nullptr, nullptr);
+  DefineCustomStringVariable("nyala.http_address", "The host:port of /health and /metrics.",
+                             nullptr, &settings.http_address, "", PGC_POSTMASTER, 0, nullptr,
+                             nullptr, nullptr);
+  DefineCustomBoolVariable("nyala.is_http_insecure",
+                           "Whether other machines get those pages without TLS and a password.",
+                           nullptr, &settings.is_http_insecure, false, PGC_POSTMASTER, 0, nullptr,
+                           nullptr, nullptr);
   DefineCustomBoolVariable("nyala.is_primary_gateway",
                            "Whether this gateway serves the cluster's advisory locks, "
                            "notifications and transaction IDs.",

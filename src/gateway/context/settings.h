@@ -11,6 +11,8 @@ inline constexpr char kSnapshotTimestampSetting[] = "nyala.snapshot_timestamp";
 /// PostgreSQL assigns the fields, and restores them after SET LOCAL or a rollback.
 struct GatewaySettings {
   char* master_addresses = nullptr;
+  char* http_address = nullptr;
+  bool is_http_insecure = false;
   /// Only a request. The masters decide whether the gateway is the primary.
   bool is_primary_gateway = false;
   int max_active_statements = 0;

@@ -8,6 +8,7 @@
 #include "common/data/hidden_key.h"
 #include "common/data/key_encoding.h"
 #include "common/data/schema.h"
+#include "common/data/type_categories.h"
 #include "master/console/cluster_report.h"
 #include "protocol/sql_rules_message.h"
 
@@ -32,10 +33,16 @@ std::string format_bound(const std::string& encoded, Type type) {
   if (const auto* real = std::get_if<double>(&value)) return fmt::to_string(*real);
   if (const auto* wide = std::get_if<Int128>(&value)) return format_decimal(*wide, type.scale);
   const int64_t integer = std::get<int64_t>(value);
+  if (has_infinities(type)) {
+    const auto [minimum, maximum] = get_integer_range(type);
+    if (integer == minimum) return "-infinity";
+    if (integer == maximum) return "infinity";
+  }
   if (type.kind == TypeKind::kDate) return absl::FormatCivilTime(absl::CivilDay() + integer);
   if (type.kind == TypeKind::kTimestamp || type.kind == TypeKind::kTimestampTz) {
     return absl::FormatTime("%Y-%m-%d %H:%M:%E*S", absl::FromUnixMicros(integer),
-                            absl::UTCTimeZone());
+                            absl::UTCTimeZone()) +
+           (type.kind == TypeKind::kTimestampTz ? "+00" : "");
   }
   return format_decimal(integer, type.scale);
 }

@@ -43,6 +43,12 @@ void add_timestamp_problems(Status& status) {
   }
 }
 
+bool has_rejected_writes(const ServerView& server) {
+  return std::ranges::any_of(server.metrics, [](const pb::Metric& metric) {
+    return metric.name() == "nyala_rejected_writes_total:rate" && metric.value() > 0;
+  });
+}
+
 void add_server_problems(const ClusterView& view, Status& status) {
   if (std::ranges::none_of(status.servers(), &pb::ServerStatus::is_live)) {
     add_problem(status, true, "no tablet server is live");
@@ -59,6 +65,13 @@ void add_server_problems(const ClusterView& view, Status& status) {
       add_problem(status, false, fmt::format("tablet server {} is down", server.address()));
     } else if (server.is_live() && view.get_server({server.server_id()}).is_disk_full) {
       add_problem(status, false, fmt::format("the disk of {} is full", server.address()));
+    } else if (server.is_live() && !server.is_memory_full() &&
+               has_rejected_writes(view.get_server({server.server_id()}))) {
+      add_problem(
+          status, false,
+          fmt::format(
+              "tablet server {} rejects writes, which exceed the rate of its flushes or followers",
+              server.address()));
     } else if (server.is_live() && view.get_server({server.server_id()}).is_slow) {
       add_problem(status, false, fmt::format("tablet server {} is slow", server.address()));
     }

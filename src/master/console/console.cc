@@ -104,6 +104,8 @@ void Console::serve_page(const std::string& path, HttpCallback on_response) {
     request.set_includes_metrics(true);
     return serve_json(masters_, kGetClusterStatusMethod, request, std::move(on_response));
   }
+  if (path == "/api/statements")
+    return serve_json(masters_, kListStatementsMethod, {}, std::move(on_response));
   if (path == "/api/tables")
     return serve_json(masters_, kListTablesMethod, {}, std::move(on_response));
   const StaticFile* file = std::ranges::find(kStaticFiles, path, &StaticFile::path);

@@ -6,6 +6,7 @@ const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 3000;
 const MAX_DATA_AGE_MS = 5500;
 const MAX_LISTED_PROBLEM_COUNT = 20;
+const MAX_LISTED_STATEMENT_COUNT = 20;
 const CHART_WINDOW_MS = 5 * 60 * 1000;
 const MIN_CHART_WINDOW_MS = 30 * 1000;
 
@@ -35,10 +36,12 @@ const getMetric = (server, name) => server.metrics.find((each) => each.name === 
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 const findMaximum = (values) => Math.max(0, ...values);
 
-// Each has a title, a metric, the function that combines the servers' values, and a formatter.
+// Each has a title, a metric, the function that combines the processes' values, and a formatter.
 const CHARTS = [
   ["Rows written per second", "nyala_written_rows_total:rate", sumValues, formatCount],
   ["Write p99, slowest server", "nyala_write_seconds:p99", findMaximum, formatSeconds],
+  ["SQL statements per second", "nyala_gateway_statement_seconds:rate", sumValues, formatCount],
+  ["SQL statement p99, slowest gateway", "nyala_gateway_statement_seconds:p99", findMaximum, formatSeconds],
   ["Rows scanned per second", "nyala_scanned_rows_total:rate", sumValues, formatCount],
   ["Scan request p99, slowest server", "nyala_scan_seconds:p99", findMaximum, formatSeconds],
   ["Safe-time wait p99, slowest server", "nyala_safe_time_wait_seconds:p99", findMaximum, formatSeconds],
@@ -54,7 +57,9 @@ const CHARTS = [
 }));
 
 // `updateTime` is on the wall clock, which unlike performance.now() runs while the computer sleeps.
-const pageState = { updateTime: Date.now(), error: null, consoles: [], refreshNumber: 0, tableId: undefined };
+const pageState = {
+  updateTime: Date.now(), error: null, consoles: [], downMasters: [], refreshNumber: 0, tableId: undefined,
+};
 
 function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
@@ -125,6 +130,19 @@ function describeServerState(server) {
   return ["live", "good"];
 }
 
+function describeVolumes(server) {
+  const prefix = "nyala_volume_bytes:";
+  const volumes = server.metrics.filter(({ name, value }) => name.startsWith(prefix) && value > 0)
+    .map(({ name, value: totalBytes }) => {
+      const path = name.slice(prefix.length);
+      const usedBytes = totalBytes - getMetric(server, `nyala_volume_free_bytes:${path}`);
+      return { path, usedBytes, totalBytes, percentage: Math.round((100 * usedBytes) / totalBytes) };
+    });
+  const texts = volumes.map(({ path, usedBytes, totalBytes, percentage }) =>
+    `${volumes.length > 1 ? `${path}: ` : ""}${percentage}%, ${formatBytes(usedBytes)} of ${formatBytes(totalBytes)}`);
+  return [texts.join("; "), volumes.some(({ percentage }) => percentage > 85) ? "warning" : ""];
+}
+
 function describeMasterState(master, leaderId) {
   if (master.member.server_id === leaderId) return ["leader", "good"];
   if (!master.is_live) return ["down", "bad"];
@@ -141,18 +159,22 @@ function drawTable(id, rows, columns) {
       createElement("tr", "", ...Object.values(columns).map((getCell) => createCell(getCell(row))))));
 }
 
-function drawChart(chart, servers, now) {
-  const value = chart.combineValues(servers.map((server) => getMetric(server, chart.metric)));
+function drawChart(chart, processes, now) {
+  const value = chart.combineValues(processes.map((process) => getMetric(process, chart.metric)));
   chart.samples = [...chart.samples.filter((old) => now - old.time < CHART_WINDOW_MS), { time: now, value }];
   const windowMs = Math.max(MIN_CHART_WINDOW_MS, now - chart.samples[0].time);
   const peak = findMaximum(chart.samples.map((sample) => sample.value));
-  const points = chart.samples.map((sample) => [
-    100 - (100 * (now - sample.time)) / windowMs,
-    98 - (90 * sample.value) / (peak || 1),
-  ]);
+  // A period without data is a gap between two segments.
+  const segments = [];
+  chart.samples.forEach((sample, index) => {
+    if (index === 0 || sample.time - chart.samples[index - 1].time > MAX_DATA_AGE_MS) segments.push([]);
+    segments.at(-1).push([100 - (100 * (now - sample.time)) / windowMs, 98 - (90 * sample.value) / (peak || 1)]);
+  });
   const plot = createShape("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none" },
-    createShape("polygon", { points: [[points[0][0], 100], ...points, [100, 100]].join(" ") }),
-    createShape("polyline", { points: points.join(" ") }));
+    ...segments.flatMap((points) => [
+      createShape("polygon", { points: [[points[0][0], 100], ...points, [points.at(-1)[0], 100]].join(" ") }),
+      createShape("polyline", { points: points.join(" ") }),
+    ]));
   const axis = createElement("div", "label axis",
     createElement("span", "", `last ${Math.round(windowMs / 1000)} s`),
     createElement("span", "", `peak: ${chart.formatValue(peak)}`));
@@ -171,7 +193,7 @@ function drawSummary({ servers, health, open_scans: scans }) {
       health.under_replicated_count ? "warning" : ""),
     createPanel("Running copies", health.moving_count, ""),
     createPanel("Oldest open query", scans.length ? formatAge(scans[0].max_age_ms) : "none", ""),
-    createPanel("Disk, all replicas", formatBytes(sumMetric("nyala_disk_bytes")), ""));
+    createPanel("Files of all replicas", formatBytes(sumMetric("nyala_disk_bytes")), ""));
 }
 
 // A partial sum would look like a smaller table.
@@ -213,18 +235,32 @@ function drawTables(status, tables) {
     "Most rowsets": showMetric("nyala_max_rowsets", formatCount),
     Memory: showMetric("nyala_memory_bytes", formatBytes),
     Limit: showMetric("nyala_memory_limit_bytes", formatBytes),
-    Disk: showMetric("nyala_disk_bytes", formatBytes),
+    "Tablet files": showMetric("nyala_disk_bytes", formatBytes),
+    Disks: describeVolumes,
   });
   drawTable("masters", status.masters, {
     Address: (master) => master.member.address,
     State: (master) => describeMasterState(master, status.leader_id),
     "Server ID": (master) => formatId(master.member.server_id),
-    Console: (master) => createConsoleLink(master.member.address) ?? "",
+    Console: (master) => (master.is_live && createConsoleLink(master.member.address)) || "",
   });
   drawTable("gateways", status.gateways, {
     Address: (gateway) => gateway.address,
     State: (gateway) => (gateway.is_live ? ["live", "good"] : ["down", "bad"]),
   });
+}
+
+function drawStatements(statements) {
+  drawTable("statements", statements.slice(0, MAX_LISTED_STATEMENT_COUNT), {
+    Age: (statement) => formatAge(statement.age_ms),
+    User: (statement) => statement.user_name,
+    Gateway: (statement) => statement.gateway,
+    Text: (statement) => [statement.query, "statement"],
+    "To cancel it": (statement) => createElement("code", "", `nyala statement cancel ${statement.id}`),
+  });
+  const omittedCount = statements.length - MAX_LISTED_STATEMENT_COUNT;
+  updateText(document.getElementById("omitted-statements"),
+    omittedCount > 0 ? `nyala statement list shows ${omittedCount} more.` : "");
 }
 
 // `table` is null if it does not exist.
@@ -275,9 +311,10 @@ function drawStaleness() {
   drawBadge(["stale", "bad"]);
   // The links are created once, so that a redraw does not swallow a click.
   if (!banner.hasChildNodes()) {
-    const links = pageState.consoles.filter((each) => !each.is_local)
+    const links = pageState.consoles
+      .filter((each) => !each.is_local && !pageState.downMasters.includes(each.master_address))
       .map((each) => createConsoleLink(each.master_address));
-    banner.append(createElement("span", ""), links.length ? " Other consoles:" : "", ...links);
+    banner.append(createElement("span", ""), links.length ? " Other consoles, which ask for the password of --http-password-file again:" : "", ...links);
   }
   banner.firstChild.textContent =
     `These figures are ${formatAge(ageMs)} old. ${pageState.error ?? "This master does not respond."}`;
@@ -296,16 +333,17 @@ async function fetchJson(path) {
   return response.json();
 }
 
-function drawPage(status, details, showsTable) {
-  const now = performance.now();
+function drawPage(status, activity, details, showsTable) {
+  const now = Date.now();
   updateText(document.getElementById("cluster"), `cluster ${formatId(status.cluster_id)}`);
   updateChildren(document.getElementById("charts"),
-    ...CHARTS.map((chart) => drawChart(chart, status.servers, now)));
+    ...CHARTS.map((chart) => drawChart(chart, [...status.servers, ...activity.gateways], now)));
   drawProblems(status.problems.map((each) => [each.description, each.is_critical ? "bad" : "warning"]));
   document.getElementById("overview").hidden = showsTable;
   document.getElementById("table-page").hidden = !showsTable;
   if (showsTable) return drawTablePage(details);
   drawSummary(status);
+  drawStatements(activity.statements);
   drawTables(status, details.tables);
 }
 
@@ -315,13 +353,15 @@ async function refreshPage() {
   const isSuperseded = () => refreshNumber !== pageState.refreshNumber;
   const tableId = /^#table=(\d+)$/.exec(location.hash)?.[1];
   try {
-    const [status, details] = await Promise.all([
+    const [status, activity, details] = await Promise.all([
       fetchJson("api/status"),
+      fetchJson("api/statements"),
       fetchJson(tableId ? `api/tables/${tableId}` : "api/tables"),
       fetchJson("api/consoles").then((response) => (pageState.consoles = response.consoles)),
     ]);
     if (isSuperseded()) return;
-    drawPage(status, details, tableId !== undefined);
+    pageState.downMasters = status.masters.filter((each) => !each.is_live).map((each) => each.member.address);
+    drawPage(status, activity, details, tableId !== undefined);
     if (tableId !== pageState.tableId) scrollTo(0, 0);
     Object.assign(pageState, { updateTime: Date.now(), error: null, tableId });
   } catch (error) {

@@ -111,6 +111,10 @@ ServerService::ServerService(ServerCore& core, LeaderGate& gate, CatalogReplica&
                         &ServerService::get_cluster_status);
   gate.register_handler(kReportGatewayMethod, kLeader, *this,
                         &ServerService::process_gateway_report);
+  gate.register_handler(kListStatementsMethod, kConfirmedLeader, *this,
+                        &ServerService::list_statements);
+  gate.register_handler(kCancelStatementMethod, kConfirmedLeader, *this,
+                        &ServerService::cancel_statement);
   gate.register_handler(kDescribeTableMethod, kConfirmedLeader, *this,
                         &ServerService::get_table_description);
   gate.register_handler(kListMastersMethod, kAnyMaster, *this, &ServerService::list_masters);
@@ -364,7 +368,17 @@ void ServerService::process_gateway_report(const pb::ReportGatewayRequest& reque
                                            Reply<pb::ReportGatewayResponse> reply) {
   coordinator_.get_view().apply_gateway_report(request.address(), request.open_scans());
   version_service_.record_gateway_version(request.address(), request.version());
-  reply(pb::ReportGatewayResponse());
+  reply(statements_.apply_report(coordinator_.get_view(), request));
+}
+
+void ServerService::list_statements(const pb::ListStatementsRequest&,
+                                    Reply<pb::ListStatementsResponse> reply) {
+  reply(statements_.list_statements(coordinator_.get_view()));
+}
+
+void ServerService::cancel_statement(const pb::CancelStatementRequest& request,
+                                     Reply<pb::CancelStatementResponse> reply) {
+  reply(statements_.cancel_statement(coordinator_.get_view(), request.id()));
 }
 
 void ServerService::get_table_description(const pb::DescribeTableRequest& request,

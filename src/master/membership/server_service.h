@@ -1,6 +1,7 @@
 // The RPCs about tablet servers: registration, heartbeats, status and administration.
 #pragma once
 
+#include "master/console/running_statements.h"
 #include "master/coordinator.h"
 #include "master/membership/leader_gate.h"
 #include "master/membership/placement_service.h"
@@ -29,6 +30,10 @@ class ServerService {
                           Reply<pb::GetClusterStatusResponse> reply);
   void process_gateway_report(const pb::ReportGatewayRequest& request,
                               Reply<pb::ReportGatewayResponse> reply);
+  void list_statements(const pb::ListStatementsRequest& request,
+                       Reply<pb::ListStatementsResponse> reply);
+  void cancel_statement(const pb::CancelStatementRequest& request,
+                        Reply<pb::CancelStatementResponse> reply);
   void get_table_description(const pb::DescribeTableRequest& request,
                              Reply<pb::DescribeTableResponse> reply);
   void list_masters(const pb::ListMastersRequest& request, Reply<pb::ListMastersResponse> reply);
@@ -57,6 +62,7 @@ class ServerService {
   PlacementService placement_service_{gate_, replica_, coordinator_};
   RpcClient rpc_client_;
   std::map<ServerId, HeldCopy> held_copies_;
+  RunningStatements statements_;
 };
 
 }  // namespace nyala

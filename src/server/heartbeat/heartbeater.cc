@@ -254,7 +254,7 @@ void Heartbeater::add_statistics(pb::HeartbeatRequest& request) {
     is_disk_full_ = free_bytes.value_or(0) < kMinFreeBytes;
   });
   for (const TabletId tablet_id : led_tablets_) add_tablet_statistics(request, tablet_id);
-  if (!core_.get_options().http_address.empty()) {
+  if (core_.get_options().reports_metrics) {
     const std::vector<pb::Metric> metrics = metrics_summary_.summarize_metrics(
         core_.get_environment().get_metrics(), loop_.get_monotonic_time());
     request.mutable_metrics()->Add(metrics.begin(), metrics.end());

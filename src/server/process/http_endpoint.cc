@@ -7,7 +7,6 @@
 #include <openssl/crypto.h>
 #include <prometheus/text_serializer.h>
 
-#include <future>
 #include <thread>
 
 #include "common/process/machine_resources.h"
@@ -26,9 +25,6 @@ void update_process_metrics(MetricRegistry& registry) {
       .Set(static_cast<double>(read_labelled_number("/proc/self/status", "VmHWM:") << 10));
 }
 
-using namespace std::chrono_literals;
-
-constexpr Duration kPageTimeout = 3s;
 constexpr size_t kMaxThreadCount = 8;
 constexpr size_t kMaxQueuedConnectionCount = 64;
 
@@ -63,13 +59,6 @@ bool has_password(const httplib::Request& request, std::string_view expected) {
   const std::string actual = user_and_password.substr(user_and_password.find(':') + 1);
   return actual.size() == expected.size() &&
          CRYPTO_memcmp(actual.data(), expected.data(), actual.size()) == 0;
-}
-
-HttpResponse make_health_page(const Server& server) {
-  if (!server.is_ready()) return {.status = 503, .body = "starting\n"};
-  const Result<void> health = server.check_health();
-  if (health) return {.body = "ready\n"};
-  return {.status = 503, .body = fmt::format("{}{}\n", kDegradedPrefix, health.error().message)};
 }
 
 /// Unlike httplib::ThreadPool, keeps working if a further thread cannot start.
@@ -108,13 +97,14 @@ bool is_from_trusted_user(const httplib::Request& request) {
 class HttpEndpointImpl final : public HttpEndpoint {
  public:
   HttpEndpointImpl(std::unique_ptr<httplib::Server> http_server, std::string password,
-                   bool is_loopback, bool is_insecure, Environment& environment, Server& server)
+                   bool is_loopback, bool is_insecure, MetricRegistry& metrics,
+                   PageHandler serve_page)
       : http_server_(std::move(http_server)),
         password_(std::move(password)),
         is_loopback_(is_loopback),
         is_insecure_(is_insecure),
-        environment_(environment),
-        server_(server) {
+        metrics_(metrics),
+        serve_page_(std::move(serve_page)) {
     http_server_->new_task_queue = [] { return new ConnectionQueue; };
     http_server_->set_keep_alive_max_count(1);
     http_server_->set_keep_alive_timeout(1);
@@ -138,12 +128,12 @@ class HttpEndpointImpl final : public HttpEndpoint {
 
  private:
   HttpResponse make_page(const httplib::Request& request) {
-    if (request.path == "/health") {
-      return run_on_loop(
-          [&server = server_](HttpCallback on_response) { on_response(make_health_page(server)); });
-    }
+    if (request.path == "/health") return serve_page_(request.path);
     if (!password_.empty() && !has_password(request, password_)) {
-      return {.status = 401, .body = "A password is required.\n"};
+      return {.status = 401,
+              .body =
+                  "Enter any user name and the password in --http-password-file. That of a local "
+                  "cluster is in credentials/http_password.\n"};
     }
     // A web page that rebinds its own name to loopback must not read these pages.
     if (password_.empty() && is_loopback_ &&
@@ -151,41 +141,29 @@ class HttpEndpointImpl final : public HttpEndpoint {
       return {.status = 403, .body = "The Host header must name a loopback address.\n"};
     }
     if (request.path == "/metrics") {
-      update_process_metrics(environment_.get_metrics());
+      update_process_metrics(metrics_);
       return {.content_type = "text/plain; version=0.0.4",
-              .body = prometheus::TextSerializer().Serialize(environment_.get_metrics().Collect())};
+              .body = prometheus::TextSerializer().Serialize(metrics_.Collect())};
     }
     if (password_.empty() && !is_insecure_ && !is_from_trusted_user(request)) {
       return {.status = 403, .body = "Other users need --http-password-file.\n"};
     }
-    return run_on_loop([&server = server_, path = request.path](HttpCallback on_response) {
-      server.serve_page(path, std::move(on_response));
-    });
-  }
-
-  HttpResponse run_on_loop(std::function<void(HttpCallback)> handler) {
-    auto promise = std::make_shared<std::promise<HttpResponse>>();
-    std::future<HttpResponse> future = promise->get_future();
-    environment_.get_loop().post_task([handler = std::move(handler), promise] {
-      handler([promise](HttpResponse response) { promise->set_value(std::move(response)); });
-    });
-    if (future.wait_for(kPageTimeout) == std::future_status::ready) return future.get();
-    return {.status = 503, .body = "The event loop did not respond.\n"};
+    return serve_page_(request.path);
   }
 
   const std::unique_ptr<httplib::Server> http_server_;
   const std::string password_;
   const bool is_loopback_;
   const bool is_insecure_;
-  Environment& environment_;
-  Server& server_;
+  MetricRegistry& metrics_;
+  const PageHandler serve_page_;
   std::jthread thread_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<HttpEndpoint>> HttpEndpoint::start_endpoint(
-    const HttpEndpointOptions& options, Environment& environment, Server& server) {
+    const HttpEndpointOptions& options, MetricRegistry& metrics, PageHandler serve_page) {
   ASSIGN_OR_RETURN(const int port, parse_port(options.address));
   std::string password;
   if (!options.password_file.empty()) {
@@ -219,7 +197,8 @@ Result<std::unique_ptr<HttpEndpoint>> HttpEndpoint::start_endpoint(
                       std::strerror(errno));
   }
   return std::make_unique<HttpEndpointImpl>(std::move(http_server), std::move(password),
-                                            is_loopback, options.is_insecure, environment, server);
+                                            is_loopback, options.is_insecure, metrics,
+                                            std::move(serve_page));
 }
 
 HttpResponse fetch_page(const Address& address, const std::string& path, Duration timeout,

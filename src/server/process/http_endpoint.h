@@ -1,11 +1,16 @@
-// A server's HTTP endpoint: /health, /metrics, and the pages of Server::serve_page. It uses threads
+// The HTTP endpoint of a server or gateway: /metrics, and the pages of a handler. It uses threads
 // and sockets of its own, so it is not part of the simulation.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
-#include "server/server.h"
+#include "common/ids.h"
+#include "common/process/metrics.h"
+#include "common/result.h"
+#include "io/network.h"
+#include "server/http_response.h"
 
 namespace nyala {
 
@@ -23,13 +28,16 @@ struct HttpEndpointOptions {
   bool is_insecure = false;
 };
 
+/// Returns the page of any path but /metrics. Several threads call it.
+using PageHandler = std::function<HttpResponse(const std::string& path)>;
+
 /// Destroying it stops its threads.
 class HttpEndpoint {
  public:
-  /// `environment` and `server` must outlive the result.
+  /// `metrics` must outlive the result.
   static Result<std::unique_ptr<HttpEndpoint>> start_endpoint(const HttpEndpointOptions& options,
-                                                              Environment& environment,
-                                                              Server& server);
+                                                              MetricRegistry& metrics,
+                                                              PageHandler serve_page);
   virtual ~HttpEndpoint() = default;
 };
 

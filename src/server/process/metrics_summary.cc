@@ -32,7 +32,10 @@ std::vector<pb::Metric> MetricsSummary::summarize_metrics(const MetricRegistry& 
     if (family.metric.empty()) continue;
     prometheus::ClientMetric& metric = family.metric.front();
     if (family.type == prometheus::MetricType::Gauge) {
-      add_metric(family.name, metric.gauge.value);
+      for (const prometheus::ClientMetric& gauge : family.metric) {
+        add_metric(gauge.label.empty() ? family.name : family.name + ':' + gauge.label[0].value,
+                   gauge.gauge.value);
+      }
       continue;
     }
     const auto [entry, is_new] = previous_metrics_.try_emplace(family.name);

@@ -13,9 +13,9 @@ namespace nyala {
 
 class MetricsSummary {
  public:
-  /// Returns each gauge as NAME, each counter as NAME:rate, and each histogram as NAME:rate and
-  /// NAME:p99. Rates are per second. All cover the time since the previous call, so the first call
-  /// returns only gauges.
+  /// Returns each gauge as NAME or NAME:LABEL, each counter as NAME:rate, and each histogram as
+  /// NAME:rate and NAME:p99. Rates are per second. All cover the time since the previous call, so
+  /// the first call returns only gauges.
   std::vector<pb::Metric> summarize_metrics(const MetricRegistry& registry, MonotonicTime now);
 
  private:

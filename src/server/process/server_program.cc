@@ -11,10 +11,11 @@
 #include <thread>
 
 #include "io/resource_errors.h"
-#include "server/process/http_endpoint.h"
 #include "server/process/memory_holder.h"
 #include "server/process/out_of_memory.h"
 #include "server/process/path_option.h"
+#include "server/process/server_pages.h"
+#include "server/process/volume_monitor.h"
 #include "server/upgrade/upgrade_barrier.h"
 
 namespace nyala {
@@ -32,7 +33,7 @@ constexpr int kMaxStartIoErrorCount = 20;
 constexpr timespec kStartRetryDelay{.tv_nsec = 500'000'000};
 
 struct ProcessOptions {
-  ServerOptions server;
+  ServerOptions server{.reports_metrics = true};
   RealEnvironmentOptions environment;
   std::string runtime_directory = get_default_runtime_directory();
   std::string http_password_file;
@@ -151,13 +152,17 @@ Result<void> try_run_server(const ProcessOptions& options, const ServerProgram& 
                             const sigset_t& signals) {
   RETURN_IF_ERROR(wait_at_upgrade_barrier(options, signals));
   ASSIGN_OR_RETURN(const auto environment, try_create_environment(options.environment));
+  std::vector<std::string> directories = options.server.replica_directories;
+  directories.push_back(options.server.data_directory);
+  const std::jthread volume_monitor =
+      start_volume_monitor(environment->get_metrics(), std::move(directories));
   ASSIGN_OR_RETURN(const auto server, program.start_server(*environment, options.server));
   Result<std::unique_ptr<HttpEndpoint>> endpoint;
   if (!options.server.http_address.empty()) {
     endpoint = HttpEndpoint::start_endpoint(
         {options.server.http_address, options.http_password_file,
          options.environment.credentials_directory, options.environment.is_insecure},
-        *environment, *server);
+        environment->get_metrics(), make_server_page_handler(*environment, *server));
   }
   if (!endpoint) {
     environment->stop_tasks();

@@ -93,7 +93,7 @@ void DecisionService::handle_request(RpcMethod method, const SharedBytes& encode
                         reserving_ids = std::move(reserving_ids),
                         responder = std::move(responder)](const TransactionResponse& response) {
     if (step == TransactionStep::kCommit) {
-      metrics_.written_rows.Increment(static_cast<double>(count_executed_rows(response)));
+      metrics_.written_rows.Increment(static_cast<double>(count_applied_rows(response)));
     }
     if (std::ranges::none_of(response.replies, &TransactionReply::is_contended) ||
         reserving_ids.empty())
@@ -160,10 +160,12 @@ Result<void> validate_step_method(RpcMethod method, const TransactionRequest& re
                     std::to_underlying(request.header.step), method);
 }
 
-uint64_t count_executed_rows(const TransactionResponse& response) {
+uint64_t count_applied_rows(const TransactionResponse& response) {
   uint64_t row_count = 0;
   for (const TransactionReply& reply : response.replies) {
-    row_count = std::reduce(reply.outcome_counts.begin(), reply.outcome_counts.end(), row_count);
+    for (size_t outcome = 0; outcome < reply.outcome_counts.size(); ++outcome) {
+      if (is_applied(static_cast<RowOutcome>(outcome))) row_count += reply.outcome_counts[outcome];
+    }
   }
   return row_count;
 }

@@ -32,6 +32,6 @@ std::shared_ptr<CommandBatch<CommandReply>> create_step_batch(
 /// The method determines the role that a step requires.
 Result<void> validate_step_method(RpcMethod method, const TransactionRequest& request);
 
-uint64_t count_executed_rows(const TransactionResponse& response);
+uint64_t count_applied_rows(const TransactionResponse& response);
 
 }  // namespace nyala

@@ -178,7 +178,7 @@ void WriteService::propose_request(ReceivedWrite write) {
   if (const auto* request = std::get_if<TransactionRequest>(&write.request)) {
     auto on_results = [this, needs_fetch, responder = std::move(write.responder),
                        times](const TransactionResponse& response) {
-      record_latency(times, count_executed_rows(response));
+      record_latency(times, count_applied_rows(response));
       // A commit timestamp is that of one of its prepares. A rejection shows the earlier entries.
       Timestamp timestamp;
       for (const TransactionReply& reply : response.replies) {
@@ -196,7 +196,7 @@ void WriteService::propose_request(ReceivedWrite write) {
     size_t row_count = 0;
     Timestamp timestamp;
     for (const TabletWriteResult& result : results) {
-      row_count += result.outcomes.size();
+      row_count += std::ranges::count_if(result.outcomes, is_applied);
       timestamp = std::max(timestamp, result.commit_timestamp);
     }
     record_latency(times, row_count);

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import re
 import subprocess
 
 import pytest
@@ -46,15 +45,6 @@ def test_every_master_serves_the_console_data(cluster):
         status, body = fetch_page(cluster.get_node(name)["http_address"], "/api/status", password)
         assert status == 200
         assert len(json.loads(body)["servers"]) == 3
-
-
-def test_the_servers_export_every_metric_of_the_console(cluster):
-    password = cluster.get_status()["http_password"]
-    _, script = fetch_page(cluster.get_node("master-0")["http_address"], "/console.js", password)
-    _, metrics = fetch_page(cluster.get_node("tserver-0")["http_address"], "/metrics", password)
-    names = set(re.findall(r'"(nyala_\w+)', script))
-    assert len(names) > 10
-    assert names <= set(re.findall(r"# TYPE (\w+)", metrics))
 
 
 def test_a_configured_master_enforces_credentials_and_the_http_password(free_addresses, tmp_path):

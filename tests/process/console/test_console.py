@@ -117,8 +117,11 @@ def test_the_page_recovers_with_its_master(create_cluster, open_console):
     page = open_console(cluster)
     cluster.pause_nodes("master-0")
     page.wait_for_badge("stale")
+    is_gap = "Date.now() - pageState.updateTime > MAX_DATA_AGE_MS"
+    wait_until(lambda: page.call_method("evaluate", is_gap))
     cluster.resume_nodes("master-0")
     page.wait_for_badge("healthy")
+    assert min(page.evaluate_all("#charts svg", "node.querySelectorAll('polyline').length")) > 1
     assert page.evaluate_all("#stale", "node.hidden") == [True]
 
 
@@ -252,3 +255,47 @@ def test_row_counts_are_marked_as_bounds_or_unknown(create_cluster, open_console
     page.wait_for_problem("tablets are unavailable")
     wait_until(lambda: page.get_rows("tables")[0][4] == "unknown")
     assert "unknown" in cluster.run_command("tables").stdout
+
+
+def test_statements_are_listed_as_text_with_the_command_that_cancels_them(
+    create_cluster, open_console
+):
+    cluster = create_cluster(masters=1, tservers=1)
+    page = open_console(cluster)
+    session = cluster.open_connection()
+    session.pgconn.send_query(b"SELECT pg_sleep(600), '<b>'")
+    [row] = wait_until(lambda: page.get_rows("statements"))
+    assert (row[1], row[3]) == ("postgres", "SELECT pg_sleep(600), '<b>'")
+    cluster.run_command(*row[4].split()[1:])
+    assert b"canceling statement" in session.pgconn.get_result().error_message
+    wait_until(lambda: page.get_rows("statements") == [])
+
+    session = cluster.open_connection()
+    wait_until(
+        lambda: (
+            session.execute("SELECT pg_sleep(1.2)")
+            and re.search(r"slowest gateway[\d.]+ s", page.get_text("#charts"))
+        )
+    )
+
+
+def test_a_disk_shows_its_used_and_total_space(create_cluster, open_console):
+    cluster = create_cluster(masters=1, tservers=1)
+    page = open_console(cluster)
+    text = wait_until(lambda: page.get_rows("servers")[0][-1])
+    total, unit = re.fullmatch(r"\d+%, [\d.]+ .iB of ([\d.]+) (.)iB", text).groups()
+    expected_bytes = shutil.disk_usage(cluster.directory).total
+    assert float(total) * 1024 ** " KMGT".index(unit) == pytest.approx(expected_bytes, rel=0.01)
+
+
+def test_range_bounds_show_infinities_and_the_time_zone(create_cluster, open_console):
+    cluster = create_cluster(masters=1, tservers=1)
+    session = cluster.open_connection()
+    session.execute(
+        "CREATE TABLE t (id int, at timestamptz, PRIMARY KEY (id, at)) PARTITION BY RANGE (at)"
+    )
+    session.execute("SELECT nyala.add_range_partition('t', '2026-01-01 02:00+02', 'infinity')")
+    page = open_console(cluster)
+    page.call_method("click", "#tables a")
+    tablets = wait_until(lambda: page.get_rows("tablets"))
+    assert tablets[0][3] == "[2026-01-01 00:00:00+00, infinity)"

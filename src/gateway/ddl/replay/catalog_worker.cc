@@ -25,6 +25,7 @@
 #include "gateway/ddl/replay/redundant_entries.h"
 #include "gateway/ddl/statement/sql_objects.h"
 #include "gateway/ddl/statement/sql_rules.h"
+#include "gateway/monitoring/statement_functions.h"
 #include "gateway/postgres/background_worker.h"
 #include "gateway/postgres/sql_execution.h"
 #include "gateway/primary_claim.h"
@@ -103,6 +104,7 @@ void bootstrap_database() {
   execute_sql(make_sequence_bootstrap_sql(quote_sql_literal(get_library_path())));
   execute_sql(make_relation_size_bootstrap_sql(quote_sql_literal(get_library_path())));
   execute_sql(make_snapshot_bootstrap_sql(quote_sql_literal(get_library_path())));
+  execute_sql(make_statement_bootstrap_sql(quote_sql_literal(get_library_path())));
   create_internal_extension();
   record_catalog_baseline();
 }

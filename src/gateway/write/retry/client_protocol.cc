@@ -7,6 +7,8 @@
 
 #include "gateway/context/backend_context.h"
 #include "gateway/context/statement_context.h"
+#include "gateway/drain.h"
+#include "gateway/monitoring/statement_counters.h"
 #include "gateway/statement_admission.h"
 #include "gateway/transaction/gateway_transaction.h"
 
@@ -92,7 +94,11 @@ int put_message(char type, const char* data, size_t size_bytes) {
     BufFileWrite(buffered_copy_output, data, size_bytes);
     return 0;
   }
-  if (type == PqMsg_ReadyForQuery) release_statement_slot();
+  if (type == PqMsg_ReadyForQuery) {
+    release_statement_slot();
+    stop_statement_timer();
+  }
+  if (type == PqMsg_ErrorResponse) count_statement_error();
   if (type == PqMsg_ErrorResponse && replies.is_committing_at_sync)
     replies.buffered_completion_bytes = 0;
   send_buffered_completion();
@@ -178,7 +184,9 @@ void record_commit_start() {
 }
 
 void admit_statement() {
+  reject_work_during_drain();
   intercept_replies();
+  start_statement_timer();
   acquire_statement_slot();
 }
 

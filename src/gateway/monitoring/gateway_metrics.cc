@@ -1,0 +1,56 @@
+#include "gateway/monitoring/gateway_metrics.h"
+
+#include <filesystem>
+
+#include "common/process/blocked_signals.h"
+#include "gateway/context/settings.h"
+#include "gateway/data_directory.h"
+#include "gateway/shared_state.h"
+
+namespace nyala {
+
+Result<void> GatewayMetrics::start_endpoint() {
+  if (*get_settings().http_address == '\0') return {};
+  const auto find_path = [](const char* path) { return std::filesystem::exists(path) ? path : ""; };
+  const HttpEndpointOptions options{
+      .address = get_settings().http_address,
+      .password_file = find_path(gateway_files::kHttpPassword),
+      .credentials_directory = find_path(gateway_files::kCredentialsDirectory),
+      .is_insecure = get_settings().is_http_insecure};
+  const auto serve_page = [this](const std::string& path) -> HttpResponse {
+    if (path != "/health") return {.status = 404, .body = "The pages are /health and /metrics.\n"};
+    const char* problem = health_problem_;
+    if (problem == nullptr) return {.body = "ready\n"};
+    return {.status = 503, .body = fmt::format("{}\n", problem)};
+  };
+  const BlockedSignals blocked_signals;
+  ASSIGN_OR_RETURN(endpoint_, HttpEndpoint::start_endpoint(options, registry_, serve_page));
+  return {};
+}
+
+std::vector<pb::Metric> GatewayMetrics::update_metrics(size_t session_count,
+                                                       size_t running_statement_count) {
+  StatementCounters& counters = get_shared_state().statement_counters;
+  const auto take_count = [](std::atomic<uint64_t>& count) {
+    return static_cast<double>(count.exchange(0));
+  };
+  std::vector<double> latency_counts;
+  std::ranges::transform(counters.latency_counts, std::back_inserter(latency_counts), take_count);
+  get_latency_histogram(registry_, "nyala_gateway_statement_seconds",
+                        "Time from the start of a statement or pipeline to its end")
+      .ObserveMultiple(latency_counts, take_count(counters.total_microseconds) / 1e6);
+  get_counter(registry_, "nyala_gateway_errors_total", "Errors that statements have returned")
+      .Increment(take_count(counters.error_count));
+  const auto set_gauge = [&](const char* name, const char* help, size_t value) {
+    get_gauge(registry_, name, help).Set(static_cast<double>(value));
+  };
+  set_gauge("nyala_gateway_sessions", "Open SQL sessions", session_count);
+  set_gauge("nyala_gateway_max_sessions", "The setting max_connections", MaxConnections);
+  set_gauge("nyala_gateway_running_statements", "Statements that run or wait",
+            running_statement_count);
+  set_gauge("nyala_gateway_is_ready", "1 while /health succeeds", health_problem_ == nullptr);
+  return summary_.summarize_metrics(
+      registry_, MonotonicTime(std::chrono::steady_clock::now().time_since_epoch()));
+}
+
+}  // namespace nyala

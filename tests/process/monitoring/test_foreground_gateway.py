@@ -1,0 +1,66 @@
+"""`nyala gateway run`, and draining."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from cluster_control import wait_until
+
+
+def test_sigterm_lets_open_work_end_and_rejects_new_work(small_cluster, gateway):
+    writer, waiter, late_session, idle_session = (gateway.open_connection() for _ in range(4))
+    writer.execute("CREATE TABLE events (id int PRIMARY KEY)")
+    writer.execute("BEGIN; TRUNCATE events; INSERT INTO events VALUES (1)")
+    procedure = """DO $$BEGIN
+        INSERT INTO events VALUES (3); COMMIT; INSERT INTO events VALUES (4); END$$"""
+    with ThreadPoolExecutor() as pool, writer:
+        waiting = pool.submit(waiter.execute, procedure)
+        wait_until(lambda: idle_session.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount)
+        gateway.process.terminate()
+        gateway.wait_for_health(503, "draining")
+        with pytest.raises(psycopg.OperationalError, match="shutting down"):
+            gateway.open_connection()
+        with pytest.raises(psycopg.OperationalError, match="the gateway is shutting down"):
+            late_session.execute("SELECT 1")
+        writer.execute("INSERT INTO events VALUES (2)")
+        writer.execute("COMMIT")
+        waiting.result()
+    assert gateway.process.wait(120) == 0
+    assert not (gateway.directory / "data").exists()
+    rows = small_cluster.open_connection().execute("TABLE events ORDER BY id").fetchall()
+    assert rows == [(1,), (2,), (3,), (4,)]
+
+
+def test_the_drain_timeout_rolls_back_an_open_transaction(small_cluster, launch_gateway):
+    gateway = launch_gateway("--drain-seconds=1")
+    gateway.wait_for_health(200, "ready")
+    session = gateway.open_connection()
+    session.execute("CREATE TABLE events (id int PRIMARY KEY)")
+    session.execute("BEGIN; INSERT INTO events VALUES (1)")
+    gateway.process.terminate()
+    assert gateway.process.wait(120) == 0
+    assert small_cluster.open_connection().execute("TABLE events").fetchall() == []
+
+
+def test_sigterm_ends_a_start_that_waits_for_the_masters(small_cluster, launch_gateway):
+    small_cluster.stop_nodes("master-0")
+    gateway = launch_gateway()
+    gateway.wait_for_health(503, "starting")
+    gateway.process.terminate()
+    assert gateway.process.wait(120) == 0
+
+
+def test_the_command_fails_when_the_postmaster_dies(gateway):
+    assert "listens on" in gateway.process.stdout.readline()
+    process_id = int((gateway.directory / "data/postmaster.pid").read_text().split()[0])
+    os.kill(process_id, signal.SIGKILL)
+    assert "the gateway has exited" in gateway.process.stdout.read()
+    assert gateway.process.wait() == 1
+
+
+def test_a_busy_http_port_fails_the_start(small_cluster, launch_gateway):
+    gateway = launch_gateway(http_address=small_cluster.get_node("master-0")["http_address"])
+    assert "cannot listen for HTTP" in gateway.process.stdout.read()
+    assert gateway.process.wait() == 1
