@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/data/mark_actions.h"
 #include "protocol/transaction_protocol.h"
 
 namespace nyala {
@@ -33,7 +34,7 @@ void StagedSummary::add_groups(std::string_view groups) {
     for (operations.reset_input(read_group(reader).operations); operations.advance_run();) {
       const WriteSpec& spec = operations.get_spec();
       if (!first_check && spec.mark.action == MarkAction::kCheck) first_check = spec.mark;
-      if (spec.mark.action >= MarkAction::kRelease) {
+      if (is_release(spec.mark.action)) {
         has_unequal_releases |= release && *release != spec.mark;
         release = spec.mark;
       }

@@ -277,6 +277,7 @@ void GatewayTransaction::end_transaction(bool is_committed) {
   writes_.clear_writes();
   row_locks_.clear_locks();
   rolled_back_.clear_writes();
+  marks_.record_transaction_end(is_committed);
   // After a procedure's ROLLBACK, its next commit sends the marks.
   if (is_attempt_running_ && !is_committed) {
     marks_.discard_subtransaction(TopSubTransactionId);

@@ -1,13 +1,16 @@
 #include "gateway/transaction/statement_marks.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "client/write/row_selection.h"
+#include "common/data/mark_actions.h"
 #include "gateway/backend_client.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/shared_state.h"
 #include "gateway/transaction/buffer/column_rows.h"
 #include "gateway/transaction/commit.h"
+#include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/rolled_back_writes.h"
 #include "gateway/transaction/write_errors.h"
 
@@ -28,6 +31,13 @@ constexpr size_t kMaxReleasedKeyCount = 65'536;
 constexpr size_t kRowOverheadBytes = 4;
 /// A write time that is too early lets earlier marks of other gateways cause a conflict.
 constexpr auto kMaxTimestampAge = 10ms;
+/// A longer pause outlasts the initial priority of a mark, so the block probes its writes.
+constexpr auto kMaxUnprobedIdleTime = 100ms;
+/// So many marks follow a probe after such a pause, a wait for a mark or an aborted block.
+constexpr int kProbedMarkCount = 64;
+/// A probe covers the block's oldest writes, up to these limits.
+constexpr size_t kMaxProbedChunkCount = 64;
+constexpr size_t kMaxProbedBytes = 16 << 10;
 constexpr size_t kMaxContendedRelationCount = 1024;
 constexpr uint64_t kMinBackoffMicroseconds = 2000;
 /// Above the initial priority of a mark, which each attempt renews on the tablets that accept it.
@@ -51,6 +61,31 @@ void append_marks(WriteBuffer& buffer, Oid relation_id, const TableHandle& table
       .options.is_rolled_back = true;
 }
 
+/// Appends a probe for each check that the commit of `writes` would have.
+void append_probes(WriteBuffer& probes, WriteBuffer& writes, bool checks_upserts, bool can_wait) {
+  size_t size_bytes = 0;
+  for (const WriteChunk& chunk : writes.get_chunks() | std::views::take(kMaxProbedChunkCount)) {
+    if (size_bytes >= kMaxProbedBytes) return;
+    if (chunk.discarded_by || !(chunk.options.is_predicted || checks_upserts)) continue;
+    const std::shared_ptr<const WriteBatch> batch = writes.load_batch(chunk);
+    WriteSpec spec{.kind = OperationKind::kUpdate, .mark = batch->spec.mark};
+    if (spec.mark.action != MarkAction::kCheck) continue;
+    const TableHandle table = reopen_table(chunk.relation_id);
+    if (table == nullptr) continue;
+    spec.mark.action = kProbeAction;
+    spec.mark.can_wait = can_wait;
+    if (chunk.kind == OperationKind::kUpdate) spec.mark.intent = MarkIntent::kUpdate;
+    if (chunk.kind == OperationKind::kDelete) spec.mark.intent = MarkIntent::kDelete;
+    std::vector<std::string> keys;
+    for (uint32_t row = 0; row < chunk.row_count && size_bytes < kMaxProbedBytes; ++row) {
+      append_row_key(keys.emplace_back(), batch->rows, chunk.key_column_count, row);
+      size_bytes += keys.back().size() + kRowOverheadBytes;
+    }
+    append_marks(probes, chunk.relation_id, table, {spec, decode_keys(table->schema, keys)},
+                 kSuccessfulOutcomes);
+  }
+}
+
 }  // namespace
 
 WriteSpec StatementMarks::make_spec(MarkAction action, bool can_wait) {
@@ -67,6 +102,7 @@ void StatementMarks::record_commit(Timestamp timestamp) {
 }
 
 void StatementMarks::record_snapshot(Timestamp timestamp) {
+  enable_probes_if_idle();
   issued_timestamp_ = std::max(issued_timestamp_, timestamp);
   receive_time_ = std::chrono::steady_clock::now();
 }
@@ -80,11 +116,13 @@ void StatementMarks::record_intents(Oid relation_id, bool has_intents) {
   contended_relation_ids_.insert(relation_id);
 }
 
-bool StatementMarks::send_marks(WriteBuffer& marks, std::optional<Duration> attempt_duration) {
-  has_unpublished_marks_ = true;
+bool StatementMarks::send_marks(WriteBuffer& marks, std::optional<Duration> attempt_duration,
+                                absl::FunctionRef<bool()> can_continue) {
   const auto deadline = std::chrono::steady_clock::now() + get_commit_timeout();
   for (uint64_t backoff = kMinBackoffMicroseconds;;
        backoff = std::min(backoff + backoff / 2, kMaxBackoffMicroseconds)) {
+    if (!can_continue()) return false;
+    has_unpublished_marks_ = true;
     const std::optional<CommitResult> result = commit_marks(marks, attempt_duration);
     if (!result) return false;
     if (!result->rejected_row) {
@@ -95,9 +133,34 @@ bool StatementMarks::send_marks(WriteBuffer& marks, std::optional<Duration> atte
         std::chrono::steady_clock::now() > deadline) {
       return false;
     }
+    remaining_probe_count_ = kProbedMarkCount;
     pg_usleep(static_cast<long>(pg_prng_uint64_range(&pg_global_prng_state, 0, backoff)));
     pg_call([] { CHECK_FOR_INTERRUPTS(); });
   }
+}
+
+void StatementMarks::enable_probes_if_idle() {
+  if (has_checks_ && std::chrono::steady_clock::now() - receive_time_ >= kMaxUnprobedIdleTime)
+    remaining_probe_count_ = kProbedMarkCount;
+}
+
+bool StatementMarks::probe_writes() {
+  enable_probes_if_idle();
+  GatewayTransaction& transaction = get_transaction();
+  // A probe would end the reservation of a table.
+  if (!has_checks_ || has_failed_probe_ || transaction.has_reserved_tables() ||
+      remaining_probe_count_ == 0) {
+    return true;
+  }
+  --remaining_probe_count_;
+  // The second probe transfers the priority to the mark's owner, as a rejected commit does.
+  for (const bool can_wait : {true, false}) {
+    WriteBuffer probes;
+    append_probes(probes, transaction.get_writes(), checks_upserts_, can_wait);
+    if (probes.is_empty() || send_marks(probes, std::nullopt)) return true;
+  }
+  has_failed_probe_ = true;
+  return false;
 }
 
 void StatementMarks::mark_keys(Oid relation_id, const TableHandle& table,
@@ -111,7 +174,7 @@ void StatementMarks::mark_keys(Oid relation_id, const TableHandle& table,
     append_marks(sent_, relation_id, table, batch, kSuccessfulOutcomes);
     WriteBuffer marks;
     append_marks(marks, relation_id, table, std::move(batch), kSuccessfulOutcomes);
-    if (!send_marks(marks, std::nullopt)) {
+    if (!send_marks(marks, std::nullopt, [&] { return probe_writes(); })) {
       record_conflict();
       throw make_conflict_error();
     }
@@ -232,8 +295,12 @@ void StatementMarks::discard_subtransaction(SubTransactionId subtransaction_id) 
   rolled_back_ranges_.emplace_back(index, checks.size());
 }
 
+void StatementMarks::record_transaction_end(bool is_committed) {
+  if (has_checks_) remaining_probe_count_ = is_committed ? 0 : kProbedMarkCount;
+}
+
 void StatementMarks::clear_marks() {
-  has_checks_ = has_rollback_ = has_unmarked_write_ = checks_upserts_ = false;
+  has_checks_ = has_failed_probe_ = has_rollback_ = has_unmarked_write_ = checks_upserts_ = false;
   release_count_ = 0;
   first_mark_time_ = {};
   sent_.clear_writes();

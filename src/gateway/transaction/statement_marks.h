@@ -16,10 +16,11 @@
 
 namespace nyala {
 
-/// Keys are encoded. Methods require C++ mode, except that the last four raise no error.
+/// Keys are encoded. Methods require C++ mode, except that the last five raise no error.
 class StatementMarks {
  public:
   /// Afterwards, each earlier write of `keys` is visible to a latest read or can no longer commit.
+  /// Throws a conflict if a probe finds that the transaction's own writes can no longer commit.
   void mark_keys(Oid relation_id, const TableHandle& table, std::span<const std::string> keys,
                  MarkAction action, MarkIntent intent);
   /// True if the session's last blind update of the relation needed marks, which the next one then
@@ -65,11 +66,21 @@ class StatementMarks {
   /// For a read that replaces a mark.
   void record_snapshot(Timestamp timestamp);
   void discard_subtransaction(SubTransactionId subtransaction_id);
+  /// Call it before clear_marks.
+  void record_transaction_end(bool is_committed);
   void clear_marks();
 
  private:
   WriteSpec make_spec(MarkAction action, bool can_wait);
-  bool send_marks(WriteBuffer& marks, std::optional<Duration> attempt_duration);
+  /// Commits marks or probes, and repeats that while they must wait. Returns false after any other
+  /// rejection, or once `can_continue`, which precedes each attempt, returns false.
+  bool send_marks(
+      WriteBuffer& marks, std::optional<Duration> attempt_duration,
+      absl::FunctionRef<bool()> can_continue = [] { return true; });
+  /// Returns false if another session's mark rejects a buffered write. The marks of such a block
+  /// would reject that session's retry in turn, without end. Sends nothing if that is unlikely.
+  bool probe_writes();
+  void enable_probes_if_idle();
   bool send_deferred_range(size_t begin_index, size_t end_index,
                            std::optional<Duration> attempt_duration);
   void copy_deferred_mark(const WriteChunk& mark, WriteBuffer& destination);
@@ -79,6 +90,10 @@ class StatementMarks {
   /// The greatest timestamp that is known to be issued, and when the last one was received.
   Timestamp issued_timestamp_;
   std::chrono::steady_clock::time_point receive_time_;
+  /// So many of the next marks follow a probe. The commit of a block resets it.
+  int remaining_probe_count_ = 0;
+  /// A block that continues from a savepoint is not probed again.
+  bool has_failed_probe_ = false;
   /// The transaction has called make_check.
   bool has_checks_ = false;
   /// SharedState::last_mark_timestamp may precede a mark of this session.

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "common/bytes.h"
+#include "common/data/mark_actions.h"
 
 namespace nyala {
 namespace {
@@ -40,6 +41,11 @@ void sort_by_hash(std::vector<KeyEntry>& entries) {
   entries = std::move(sorted);
 }
 
+OperationKind get_probed_kind(MarkIntent intent) {
+  if (intent == MarkIntent::kNone) return OperationKind::kUpsert;
+  return intent == MarkIntent::kDelete ? OperationKind::kDelete : OperationKind::kUpdate;
+}
+
 /// The spec of one OperationGroup, and its keys, which are decoded on demand.
 class GroupKeys {
  public:
@@ -48,11 +54,12 @@ class GroupKeys {
     reader.reset_input(group.operations);
     if (!reader.advance_run()) return;
     request_ = reader.get_spec().mark;
-    kind_ = reader.get_spec().kind;
+    kind_ = is_probe() ? get_probed_kind(request_.intent) : reader.get_spec().kind;
   }
 
   const MarkRequest& get_request() const { return request_; }
   bool is_check() const { return request_.action == MarkAction::kCheck; }
+  bool is_probe() const { return request_.action == kProbeAction; }
   bool is_mark() const {
     return request_.action >= MarkAction::kMarkExistence && request_.action < MarkAction::kRelease;
   }
@@ -151,6 +158,27 @@ std::optional<std::string_view> find_blind_key(GroupKeys& keys, const std::deque
     if (const auto key = keys.find_covered_key(mark)) return key;
   }
   return std::nullopt;
+}
+
+/// One rejection can give several owners priority for a key. The one whose priority ends last does
+/// not wait, or they would all wait for each other.
+bool has_higher_priority(const std::deque<RowMark>& marks, uint64_t owner_id, std::string_view key,
+                         const RowMark& other) {
+  return std::ranges::any_of(view_newest_marks(marks), [&](const RowMark& mark) {
+    return mark.owner_id == owner_id &&
+           std::tie(mark.priority_end_time, mark.timestamp) >
+               std::tie(other.priority_end_time, other.timestamp) &&
+           std::ranges::binary_search(mark.key_hashes, hash_bytes(key));
+  });
+}
+
+/// An owner that waits for `keys` cannot commit its blind writes of them meanwhile.
+void release_blind_marks(GroupKeys& keys, std::deque<RowMark>& marks, Timestamp timestamp) {
+  for (RowMark& mark : view_newest_marks(marks)) {
+    if (add_duration(mark.timestamp, RowMarks::kInitialPriorityDuration) <= timestamp) break;
+    mark.is_released |= mark.owner_id == keys.get_request().owner_id &&
+                        mark.action == MarkAction::kMarkExistence && keys.find_covered_key(mark);
+  }
 }
 
 /// The retry of a rejected transaction would reject the mark's owner in turn. So that owner gets
@@ -282,13 +310,35 @@ RowMarks::CheckResult RowMarks::check_writes(std::string_view groups) const {
   return {};
 }
 
+std::optional<RowRejection> RowMarks::check_probes(std::string_view groups,
+                                                   Timestamp timestamp) const {
+  std::optional<RowRejection> rejection;
+  for (ByteReader reader(groups); !is_empty() && !reader.is_at_end();) {
+    GroupKeys keys(read_group(reader));
+    // A transaction with a probe has only probes.
+    if (!keys.is_probe()) break;
+    const MarkRequest& request = keys.get_request();
+    if (has_later_eviction(request))
+      return keys.make_rejection(keys.get_first_key(), RowOutcome::kConflict);
+    for (const RowMark& mark : view_marks_after(marks_, request.write_time)) {
+      const auto key = keys.find_conflicting_key(mark);
+      if (!key) continue;
+      if (!request.can_wait || mark.priority_end_time <= timestamp)
+        return keys.make_rejection(*key, RowOutcome::kConflict);
+      rejection = keys.make_rejection(*key, RowOutcome::kNotApplied);
+    }
+  }
+  return rejection;
+}
+
 std::optional<RowRejection> RowMarks::record_vote(std::string_view groups, Timestamp timestamp) {
-  const bool has_conflict = !is_empty() && check_writes(groups).rejection;
+  std::optional<RowRejection> probe_rejection = check_probes(groups, timestamp);
+  const bool has_conflict = probe_rejection || (!is_empty() && check_writes(groups).rejection);
   std::optional<uint64_t> writer_id;
   for (ByteReader reader(groups); !reader.is_at_end();) {
     GroupKeys keys(read_group(reader));
     const MarkRequest& request = keys.get_request();
-    if (keys.is_check()) {
+    if (keys.is_check() || (keys.is_probe() && !request.can_wait)) {
       writer_id = request.owner_id;
       if (!has_conflict) continue;
       for (RowMark& mark : view_marks_after(marks_, request.write_time)) {
@@ -306,7 +356,9 @@ std::optional<RowRejection> RowMarks::record_vote(std::string_view groups, Times
         if (!key) continue;
         if (mark.owner_id == request.owner_id) {
           has_priority &= mark.action == MarkAction::kNone;
-        } else if (mark.priority_end_time > timestamp) {
+        } else if (mark.priority_end_time > timestamp &&
+                   !has_higher_priority(marks_, request.owner_id, *key, mark)) {
+          release_blind_marks(keys, marks_, timestamp);
           return keys.make_rejection(*key, RowOutcome::kNotApplied);
         }
       }
@@ -320,17 +372,17 @@ std::optional<RowRejection> RowMarks::record_vote(std::string_view groups, Times
       }
     }
   }
-  if (!writer_id) return std::nullopt;
+  if (!writer_id) return probe_rejection;
   for (RowMark& mark : view_newest_marks(marks_)) {
     if (mark.owner_id == *writer_id) mark.priority_end_time = {};
   }
-  return std::nullopt;
+  return probe_rejection;
 }
 
 void RowMarks::record_commit(std::string_view groups, Timestamp commit_time) {
   for (ByteReader reader(groups); !is_empty() && !reader.is_at_end();) {
     const MarkRequest request = GroupKeys(read_group(reader)).get_request();
-    if (request.action < MarkAction::kRelease) continue;
+    if (!is_release(request.action)) continue;
     // A transaction's releases are equal.
     return release_marks(request, commit_time);
   }
@@ -340,11 +392,14 @@ void RowMarks::release_marks(const MarkRequest& request, Timestamp commit_time) 
   intents_.release_owner(request.owner_id, commit_time);
   if (request.owner_id == eviction_.holder_id) eviction_.holder_end_time = {};
   const auto later_marks = view_marks_after(marks_, request.write_time);
-  for (RowMark& mark : later_marks) {
+  // The marks of the owner's failed attempts remain, but no retry needs their priority.
+  const size_t mark_count = std::max(later_marks.size(), kMaxPriorityMarkCount);
+  for (RowMark& mark : marks_ | std::views::reverse | std::views::take(mark_count)) {
     if (mark.owner_id != request.owner_id) continue;
     mark.priority_end_time = {};
     mark.is_released = true;
-    if (request.action == MarkAction::kRemove) size_bytes_ -= mark.get_size_bytes();
+    if (request.action == MarkAction::kRemove && mark.timestamp > request.write_time)
+      size_bytes_ -= mark.get_size_bytes();
   }
   if (request.action == MarkAction::kRemove) {
     marks_.erase(std::ranges::remove(later_marks, request.owner_id, &RowMark::owner_id).begin(),

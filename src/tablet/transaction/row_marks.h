@@ -24,7 +24,7 @@ struct RowMark {
   Timestamp priority_end_time;
   /// The one that has added it. With kNone it only gives its waiting owner priority.
   MarkAction action = MarkAction::kNone;
-  /// The owner has committed, so it needs no more priority.
+  /// The owner has committed since, or waits for these keys itself. So no other waits for it.
   bool is_released = false;
   /// Sorted.
   std::vector<uint64_t> key_hashes;
@@ -75,7 +75,7 @@ class RowMarks {
   /// Rejects the first write that precedes another owner's mark of its key.
   CheckResult check_writes(std::string_view groups) const;
   /// Adds the marks of a transaction that votes at `timestamp`, and updates the priorities. Returns
-  /// a rejection with kNotApplied if one of the marks must wait.
+  /// a rejection with kNotApplied if one of the marks must wait, or that of a probe.
   std::optional<RowRejection> record_vote(std::string_view groups, Timestamp timestamp);
   /// Applies the kRelease and kRemove of a committed transaction.
   void record_commit(std::string_view groups, Timestamp commit_time);
@@ -86,6 +86,8 @@ class RowMarks {
   friend struct SavedTransactions;
 
   bool has_later_eviction(const MarkRequest& check) const;
+  /// Prefers a rejection with kConflict to one with kNotApplied.
+  std::optional<RowRejection> check_probes(std::string_view groups, Timestamp timestamp) const;
   void add_mark(RowMark mark);
   void evict_mark(const std::deque<RowMark>::iterator& mark);
   /// Adds `mark` and evicts others. Returns false, without adding it, if `request` must wait.

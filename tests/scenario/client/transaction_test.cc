@@ -1,6 +1,7 @@
 // Atomic commits against a simulated cluster. tests/simulation adds random faults.
 #include <list>
 
+#include "common/data/mark_actions.h"
 #include "common/limits.h"
 #include "protocol/master_conversion.h"
 #include "protocol/transaction_protocol.h"
@@ -541,6 +542,50 @@ TEST_F(TransactionTest, a_mark_that_rejects_a_commit_keeps_its_priority_until_it
   EXPECT_TRUE(check_ok(commit_batches({make_marks(0, 1, 1)})).rejected_row);
   EXPECT_FALSE(check_ok(commit_batches({make_checked_upserts(0, 1, 2, second_time)})).rejected_row);
   EXPECT_FALSE(check_ok(commit_batches({make_marks(0, 1, 1)})).rejected_row);
+}
+
+TEST_F(TransactionTest, a_probe_waits_for_the_priority_of_a_mark_and_then_conflicts) {
+  start_cluster();
+  const Timestamp write_time = get_latest_snapshot().timestamp;
+  const auto probe_key = [&](int64_t key) {
+    WriteBatch probe = make_marks(key, key + 1, 2);
+    probe.spec.mark.action = kProbeAction;
+    probe.spec.mark.write_time = write_time;
+    const CommitResult result = check_ok(commit_batches({probe}));
+    return result.rejected_row ? std::optional(result.rejected_row->outcome) : std::nullopt;
+  };
+  check_ok(commit_batches({make_marks(0, 1, 1)}));
+  EXPECT_EQ(probe_key(0), kNotApplied);
+  EXPECT_EQ(probe_key(1), std::nullopt);
+  get_simulation().run_for(100ms);
+  EXPECT_EQ(probe_key(0), RowOutcome::kConflict);
+  // The probes have added neither a mark nor priority.
+  EXPECT_FALSE(check_ok(commit_batches({make_checked_upserts(1, 2, 3, write_time)})).rejected_row);
+  EXPECT_FALSE(check_ok(commit_batches({make_marks(0, 2, 3)})).rejected_row);
+}
+
+TEST_F(TransactionTest, owners_with_priority_for_one_key_do_not_wait_for_each_other) {
+  start_cluster();
+  const Timestamp write_time = get_latest_snapshot().timestamp;
+  for (const uint64_t owner_id : {1, 2}) {
+    ASSERT_FALSE(check_ok(commit_batches({make_marks(0, 1, owner_id)})).rejected_row);
+    get_simulation().run_for(1s);
+  }
+  ASSERT_TRUE(check_ok(commit_batches({make_checked_upserts(0, 1, 3, write_time)})).rejected_row);
+  EXPECT_TRUE(check_ok(commit_batches({make_marks(0, 1, 1)})).rejected_row);
+  EXPECT_FALSE(check_ok(commit_batches({make_marks(0, 1, 2)})).rejected_row);
+}
+
+TEST_F(TransactionTest, the_mark_of_a_failed_attempt_gets_no_priority_after_the_retry_commits) {
+  start_cluster();
+  const Timestamp write_time = get_latest_snapshot().timestamp;
+  const Timestamp mark_time = check_ok(commit_batches({make_marks(0, 1, 1)})).commit_timestamp;
+  WriteBatch removal = make_marks(0, 1, 1);
+  removal.spec.mark = {.action = MarkAction::kRemove, .owner_id = 1, .write_time = mark_time};
+  check_ok(commit_batches({removal}));
+  get_simulation().run_for(1s);
+  ASSERT_TRUE(check_ok(commit_batches({make_checked_upserts(0, 1, 2, write_time)})).rejected_row);
+  EXPECT_FALSE(check_ok(commit_batches({make_marks(0, 1, 2)})).rejected_row);
 }
 
 TEST_F(TransactionTest, keeps_a_rejected_key_unchanged_for_the_next_commit) {

@@ -79,7 +79,8 @@ def test_pgbench_executes_a_script(orders, schema_dsn, tmp_path, protocol):
     )
     # The block reads a row that it has written, and so can conflict. pgbench then repeats it.
     options = ["-n", "-c4", "-t25", "--max-tries=1000", f"-M{protocol}"]
-    run_program("pgbench", *options, f"-f{tmp_path}/script.sql", schema_dsn)
+    report = run_program("pgbench", *options, f"-f{tmp_path}/script.sql", schema_dsn)
+    assert "number of failed transactions: 0 " in report, report
     assert fetch_value(orders, "SELECT sum(total) FROM orders") == 312.5
 
 

@@ -223,3 +223,42 @@ def test_the_earlier_of_two_inserts_gets_a_duplicate_key_error(sessions):
         time.sleep(0.1)
         sessions[1].execute("COMMIT")
         assert outcome.result() == "23505"
+
+
+@pytest.mark.parametrize(
+    ("first_write", "marking_statement"),
+    [
+        (UPSERT.format(1), "SELECT value FROM t WHERE id = 1"),
+        (UPSERT.format(1), f"{INCREMENT}; SELECT value FROM t WHERE id = 1"),
+        (UPSERT.format("{own}"), "UPDATE t SET value = 0 WHERE id = {other} RETURNING id"),
+        (
+            f"{UPSERT.format('{own}')}; {QUERY}",
+            "INSERT INTO t VALUES ({other}) ON CONFLICT DO NOTHING",
+        ),
+        ("DELETE FROM t WHERE id = {own}", "UPDATE t SET value = 0 WHERE id = {other}"),
+    ],
+)
+@pytest.mark.parametrize("reconnects", [False, True])
+def test_alternating_retries_do_not_livelock(
+    sessions, open_session, first_write, marking_statement, reconnects
+):
+    """Each block marks a row and commits between the first two statements of the other."""
+    connections = list(sessions)
+
+    def run_step(index, statement):
+        return try_statement(connections[index], statement.format(own=1 + index, other=2 - index))
+
+    def begin_block(index):
+        if reconnects:
+            connections[index] = open_session()
+        assert run_step(index, f"BEGIN; {first_write}") == "BEGIN"
+        # Above the idle time after which a session without a conflict probes its writes.
+        time.sleep(0.15 if reconnects else 0)
+
+    begin_block(0)
+    open_session().execute("BEGIN; UPDATE t SET value = 0 RETURNING id; ROLLBACK")
+    begin_block(1)
+    assert run_step(0, f"{marking_statement}; COMMIT") == "40001"
+    run_step(0, "ROLLBACK")
+    begin_block(0)
+    assert run_step(1, f"SELECT 1; {marking_statement}; COMMIT") == [(1,)]

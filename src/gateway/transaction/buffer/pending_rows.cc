@@ -526,6 +526,7 @@ PendingRows read_rows_for_write(Relation relation, RowRequest request, Timestamp
     if (transaction.is_retriable()) {
       request.deferred_mark = action;
     } else {
+      if (reveals_values) transaction.get_marks().record_read();
       transaction.get_marks().mark_keys(RelationGetRelid(relation), table, request.keys, action,
                                         request.intent);
     }

@@ -131,6 +131,7 @@ void PendingScan::mark_rows(const std::vector<std::string>& keys,
   if (get_statement_context().ddl.cluster_statement != nullptr &&
       get_transaction().is_table_reserved(local_table_->table_id))
     return;
+  get_transaction().get_marks().record_read();
   get_transaction().get_marks().mark_keys(RelationGetRelid(relation_),
                                           open_table_for_scan(relation_), keys,
                                           MarkAction::kMarkValues, MarkIntent::kUpdate);
