@@ -27,8 +27,9 @@ install(EXPORT nyala NAMESPACE nyala:: FILE nyala-config.cmake DESTINATION lib/c
 write_basic_package_version_file(nyala-config-version.cmake COMPATIBILITY SameMinorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/nyala-config-version.cmake DESTINATION lib/cmake/nyala)
 
-set_target_properties(nyala nyala-interchange nyala-master nyala-tserver PROPERTIES INSTALL_RPATH $ORIGIN/../lib)
-install(TARGETS nyala nyala-interchange nyala-master nyala-tserver RUNTIME DESTINATION bin)
+set(programs nyala nyala-ingest nyala-interchange nyala-master nyala-tserver)
+set_target_properties(${programs} PROPERTIES INSTALL_RPATH $ORIGIN/../lib)
+install(TARGETS ${programs} RUNTIME DESTINATION bin)
 install(PROGRAMS ${PROJECT_BINARY_DIR}/lib/nyala.so DESTINATION lib)
 if(NYALA_PYTHON_PRIVATE_LIBRARIES)
   # install(TARGETS) would replace the module's library search path.

@@ -7,7 +7,7 @@ from pathlib import Path
 
 COMPONENT_ORDER = (
     "common io sim raft wal replication exec storage protocol server master client tablet tserver"
-    " gateway interchange cli workload"
+    " gateway interchange ingest cli workload"
 ).split()
 SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent / "src"
 

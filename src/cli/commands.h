@@ -36,7 +36,9 @@ inline const std::map<std::string, std::string> kInterchangeCommands = {
     {"export", "Write a snapshot of a table to a Parquet or CSV file"},
     {"backup", "Write one snapshot of all or chosen tables, and their definitions, to a directory"},
     {"restore", "Create the tables of a backup"}};
-/// Each replaces the process, and passes on `arguments`, which is the argv of main.
+/// That of the subcommand that nyala-ingest implements.
+inline constexpr char kIngestDescription[] = "Apply a stream of changes, each exactly once";
+/// Each of those replaces the process, and passes on `arguments`, which is the argv of main.
 void add_interchange_commands(CLI::App& app, char** arguments);
 
 }  // namespace nyala

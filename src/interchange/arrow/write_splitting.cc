@@ -1,7 +1,5 @@
 #include "interchange/arrow/write_splitting.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <ranges>
 
@@ -27,6 +25,13 @@ size_t get_value_bytes(const Column& column, size_t row) {
 }
 
 }  // namespace
+
+uint32_t RowGrouper::assign_group(GroupList& groups, uint64_t key_hash) {
+  uint32_t& key_group = last_group_by_key_[key_hash];
+  const auto group = std::ranges::lower_bound(groups, key_group);
+  key_group = group == groups.end() ? groups.emplace_back(group_count_++) : *group;
+  return key_group;
+}
 
 Column select_rows(const Column& column, std::span<const uint32_t> rows) {
   Column selected(column.get_type());
@@ -56,9 +61,8 @@ Column select_rows(const Column& column, std::span<const uint32_t> rows) {
 std::vector<WriteBatch> split_by_presence(const WriteBatch& batch, size_t key_column_count,
                                           std::span<const std::vector<bool>* const> presence) {
   std::vector<std::vector<uint32_t>> groups;
-  // The last group of each set of columns, and of each key.
-  absl::flat_hash_map<std::vector<bool>, size_t> groups_by_columns;
-  absl::flat_hash_map<std::string, size_t> groups_by_key;
+  absl::flat_hash_map<std::vector<bool>, RowGrouper::GroupList> groups_by_columns;
+  RowGrouper grouper;
   std::vector<bool> columns(presence.size());
   std::string key;
   for (uint32_t row = 0; row < batch.rows.row_count; ++row) {
@@ -66,12 +70,9 @@ std::vector<WriteBatch> split_by_presence(const WriteBatch& batch, size_t key_co
       columns[index] = (*presence[index])[row];
     key.clear();
     append_row_key(key, batch.rows, key_column_count, row);
-    size_t& key_group = groups_by_key[key];
-    size_t& group = groups_by_columns.try_emplace(columns, groups.size()).first->second;
-    if (group < key_group) group = groups.size();
+    const size_t group = grouper.assign_group(groups_by_columns[columns], hash_bytes(key));
     if (group == groups.size()) groups.emplace_back();
     groups[group].push_back(row);
-    key_group = group;
   }
   std::vector<WriteBatch> batches;
   for (const std::vector<uint32_t>& rows : groups) {

@@ -18,16 +18,6 @@
 namespace nyala {
 namespace {
 
-/// Returns nullptr unless exactly one column matches.
-const ColumnSchema* match_column(const Schema& schema, const std::string& field_name) {
-  if (const ColumnSchema* column = schema.find_column(field_name)) return column;
-  auto matches = std::views::filter(
-      schema.columns, [name = normalize_name(field_name)](const ColumnSchema& column) {
-        return normalize_name(column.name) == name;
-      });
-  return std::ranges::distance(matches) == 1 ? &matches.front() : nullptr;
-}
-
 std::string get_cell_text(const arrow::Array& array, int64_t row) {
   const auto scalar = array.GetScalar(row);
   return scalar.ok() && (*scalar)->is_valid ? (*scalar)->ToString() : "";
@@ -74,19 +64,31 @@ std::expected<Column, ConversionError> parse_numerics(const Column& values, Numb
 
 }  // namespace
 
+const ColumnSchema* match_column(const Schema& schema, const std::string& field_name) {
+  if (const ColumnSchema* column = schema.find_column(field_name)) return column;
+  auto matches = std::views::filter(
+      schema.columns, [name = normalize_name(field_name)](const ColumnSchema& column) {
+        return normalize_name(column.name) == name;
+      });
+  return std::ranges::distance(matches) == 1 ? &matches.front() : nullptr;
+}
+
 std::vector<KeyRange> list_ranges(const Table& table) {
   return table.partition_schema.range_key_index ? list_table_ranges(table)
                                                 : std::vector<KeyRange>();
 }
 
+bool is_in_ranges(std::span<const KeyRange> ranges, const ValueView& value) {
+  std::string encoded_value;
+  append_key_column(encoded_value, value);
+  const auto successor = std::ranges::upper_bound(ranges, encoded_value, {}, &KeyRange::lower);
+  return successor != ranges.begin() && (successor - 1)->contains_key(encoded_value);
+}
+
 std::optional<size_t> find_row_outside_ranges(std::span<const KeyRange> ranges,
                                               const Column& values) {
-  std::string encoded_value;
   for (size_t row = 0; row < values.get_row_count(); ++row) {
-    encoded_value.clear();
-    append_key_column(encoded_value, values.get_value(row));
-    const auto successor = std::ranges::upper_bound(ranges, encoded_value, {}, &KeyRange::lower);
-    if (successor == ranges.begin() || !(successor - 1)->contains_key(encoded_value)) return row;
+    if (!is_in_ranges(ranges, values.get_value(row))) return row;
   }
   return std::nullopt;
 }

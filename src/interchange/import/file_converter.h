@@ -11,8 +11,12 @@
 
 namespace nyala {
 
+/// Matches by name, or else by normalized name. Returns nullptr unless exactly one column matches.
+const ColumnSchema* match_column(const Schema& schema, const std::string& field_name);
+
 /// Returns the range partitions of `table` in ascending order.
 std::vector<KeyRange> list_ranges(const Table& table);
+bool is_in_ranges(std::span<const KeyRange> ranges, const ValueView& value);
 /// Returns the first of `values` that none of the ascending `ranges` holds.
 std::optional<size_t> find_row_outside_ranges(std::span<const KeyRange> ranges,
                                               const Column& values);

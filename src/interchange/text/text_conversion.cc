@@ -120,29 +120,29 @@ TextParser::TextParser(Type type, const TextFormat& format) : type_(type), forma
 }
 
 Result<void> TextParser::append_value(std::string_view text, Column& column) const {
-  const PhysicalType physical_type = get_physical_type(type_);
-  if (physical_type == PhysicalType::kBytes && type_.kind != TypeKind::kUuid)
-    return append_bytes(text, column);
-  text = absl::StripAsciiWhitespace(text);
-  if (text.empty()) {
-    column.append_null();
-  } else if (physical_type == PhysicalType::kBytes) {
-    return append_bytes(text, column);
-  } else if (physical_type == PhysicalType::kDouble) {
-    ASSIGN_OR_RETURN(const double value, parse_floating_point(text, type_, format_.number_style));
-    column.append_double(value);
-  } else {
-    ASSIGN_OR_RETURN(const Int128 value, parse_integer(text));
-    if (value < range_.min || value > range_.max)
-      return make_error(ErrorCode::kInvalidArgument, "out of range for {}", type_);
-    physical_type == PhysicalType::kInt128 ? column.append_int128(value)
-                                           : column.append_int64(static_cast<int64_t>(value));
-  }
+  std::string storage;
+  ASSIGN_OR_RETURN(const ValueView value, parse_value(text, storage));
+  column.append_value(value);
   return {};
 }
 
-Result<void> TextParser::append_bytes(std::string_view text, Column& column) const {
-  std::string bytes;
+Result<ValueView> TextParser::parse_value(std::string_view text, std::string& storage) const {
+  const PhysicalType physical_type = get_physical_type(type_);
+  if (physical_type == PhysicalType::kBytes && type_.kind != TypeKind::kUuid)
+    return parse_bytes(text, storage);
+  text = absl::StripAsciiWhitespace(text);
+  if (text.empty()) return ValueView();
+  if (physical_type == PhysicalType::kBytes) return parse_bytes(text, storage);
+  if (physical_type == PhysicalType::kDouble)
+    return parse_floating_point(text, type_, format_.number_style);
+  ASSIGN_OR_RETURN(const Int128 value, parse_integer(text));
+  if (value < range_.min || value > range_.max)
+    return make_error(ErrorCode::kInvalidArgument, "out of range for {}", type_);
+  return physical_type == PhysicalType::kInt128 ? ValueView(value)
+                                                : ValueView(static_cast<int64_t>(value));
+}
+
+Result<ValueView> TextParser::parse_bytes(std::string_view text, std::string& bytes) const {
   const bool is_uuid = type_.kind == TypeKind::kUuid;
   if (is_uuid || (type_.kind == TypeKind::kBinary && text.starts_with(kHexPrefix))) {
     const std::string hex = is_uuid ? absl::StrReplaceAll(text, {{"-", ""}, {"{", ""}, {"}", ""}})
@@ -158,8 +158,7 @@ Result<void> TextParser::append_bytes(std::string_view text, Column& column) con
                       "\\x and hexadecimal digits");
   }
   RETURN_IF_ERROR(validate_value(type_, text));
-  column.append_bytes(text);
-  return {};
+  return text;
 }
 
 Result<Int128> TextParser::parse_integer(std::string_view text) const {

@@ -15,9 +15,11 @@ class TextParser {
  public:
   TextParser(Type type, const TextFormat& format);
   Result<void> append_value(std::string_view text, Column& column) const;
+  /// The result refers to `text` or to `storage`.
+  Result<ValueView> parse_value(std::string_view text, std::string& storage) const;
 
  private:
-  Result<void> append_bytes(std::string_view text, Column& column) const;
+  Result<ValueView> parse_bytes(std::string_view text, std::string& bytes) const;
   Result<Int128> parse_integer(std::string_view text) const;
 
   Type type_;

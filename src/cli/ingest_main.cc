@@ -1,0 +1,112 @@
+// The program behind `nyala ingest`.
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <csignal>
+#include <future>
+
+#include "cli/commands.h"
+#include "cli/connection_options.h"
+#include "ingest/ingest_context.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+using Source = std::function<Result<void>(const IngestContext&)>;
+
+/// The time that a commit may take after a stop request.
+constexpr auto kStopTimeout = 5s;
+constexpr auto kPollInterval = 50ms;
+
+std::atomic<bool> is_stop_requested = false;
+std::atomic<bool> is_interrupted = false;
+
+struct CommonOptions {
+  ConnectionOptions connection;
+  bool ignores_sql_rules = false;
+  double report_interval_seconds = 10;
+  double timeout_seconds = 30;
+};
+
+Duration convert_seconds(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
+/// Ignores a closed or full output, which must not stop the stream.
+void print_line(std::FILE* output, const std::string& line) {
+  std::fputs((line + '\n').c_str(), output);
+  std::fflush(output);
+}
+
+Result<void> run_ingest(const CommonOptions& options, const std::string& lag_unit,
+                        const Source& run_source) {
+  ASSIGN_OR_RETURN(const ClusterEndpoint endpoint, resolve_endpoint(options.connection));
+  for (const int signal_number : {SIGINT, SIGTERM})
+    std::signal(signal_number, [](int) { is_stop_requested = true; });
+  std::signal(SIGPIPE, SIG_IGN);
+  IngestStatistics statistics(lag_unit);
+  const IngestContext context{
+      .connection = {.client = {.master_addresses = endpoint.master_addresses,
+                                .default_timeout = convert_seconds(options.timeout_seconds),
+                                .ignores_sql_rules = options.ignores_sql_rules},
+                     .credentials_directory = endpoint.credentials_directory,
+                     .is_interrupted = [] { return is_interrupted.load(); }},
+      .is_stop_requested = [] { return is_stop_requested.load(); },
+      .report_notice =
+          [](std::string_view notice) {
+            print_line(stderr, fmt::format("nyala: note: {}", notice));
+          },
+      .statistics = statistics};
+  std::future<Result<void>> source =
+      std::async(std::launch::async, [&] noexcept { return run_source(context); });
+  auto report_time = std::chrono::steady_clock::now();
+  auto running_time = report_time;
+  while (source.wait_for(kPollInterval) != std::future_status::ready) {
+    const auto now = std::chrono::steady_clock::now();
+    if (!is_stop_requested) running_time = now;
+    is_interrupted = now - running_time >= kStopTimeout;
+    if (now - report_time < convert_seconds(options.report_interval_seconds)) continue;
+    report_time = now;
+    print_line(stdout, statistics.take_report());
+  }
+  Result<void> result = source.get();
+  if (!result && !(is_stop_requested && result.error().code == ErrorCode::kCancelled))
+    return result;
+  print_line(stdout, statistics.take_report());
+  return {};
+}
+
+/// Adds a subcommand with the options that all sources have.
+CLI::App& add_source_command(CLI::App& ingest, const std::string& name,
+                             const std::string& description, const std::string& lag_unit,
+                             const Source& run_source) {
+  CLI::App& command = *ingest.add_subcommand(name, description);
+  const auto options = std::make_shared<CommonOptions>();
+  add_connection_options(command, options->connection);
+  command.add_flag("--ignore-sql-rules", options->ignores_sql_rules,
+                   "Write without evaluating CHECK constraints and SQL defaults");
+  command
+      .add_option("--report-interval", options->report_interval_seconds,
+                  "The seconds between two reports of the rate and the lag")
+      ->capture_default_str()
+      ->check(CLI::Range(0.05, 1e6));
+  command
+      .add_option("--request-timeout", options->timeout_seconds,
+                  "The seconds after which a request to the cluster is reported and retried")
+      ->capture_default_str()
+      ->check(CLI::Range(0.05, 1e6));
+  set_command_action(command, [=] { return run_ingest(*options, lag_unit, run_source); });
+  return command;
+}
+
+}  // namespace
+}  // namespace nyala
+
+int main(int argc, char** argv) {
+  CLI::App app("Streams changes into a Nyala cluster", "nyala");
+  app.require_subcommand(1);
+  CLI::App& ingest = *app.add_subcommand("ingest", nyala::kIngestDescription);
+  ingest.require_subcommand(1);
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+}

@@ -1,0 +1,1 @@
+nyala_add_component(ingest DEPENDS nyala_interchange)
