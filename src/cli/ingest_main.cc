@@ -4,9 +4,11 @@
 #include <csignal>
 #include <future>
 
+#include "cli/choice_option.h"
 #include "cli/commands.h"
 #include "cli/connection_options.h"
-#include "ingest/ingest_context.h"
+#include "ingest/kafka/kafka_source.h"
+#include "server/process/path_option.h"
 
 namespace nyala {
 namespace {
@@ -99,6 +101,50 @@ CLI::App& add_source_command(CLI::App& ingest, const std::string& name,
   return command;
 }
 
+void add_kafka_command(CLI::App& ingest) {
+  const auto options = std::make_shared<KafkaOptions>();
+  CLI::App& command = add_source_command(
+      ingest, "kafka", "Apply the JSON or Debezium messages of Kafka topics to a table", "messages",
+      [options](const IngestContext& context) { return ingest_from_kafka(context, *options); });
+  command.add_option("table", options->table_name, "The table, as NAME or SCHEMA.NAME")->required();
+  command.add_option("--topic", options->topics, "The topics, as A,B,...")
+      ->required()
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--brokers", options->brokers, "The Kafka brokers, as HOST:PORT,...");
+  command.add_option("--group", options->group,
+                     "The consumer group, which names the stored positions (default: nyala.TABLE)");
+  add_path_option(command, "--properties-file", options->properties_path,
+                  "A file of librdkafka properties, such as those of TLS and SASL");
+  command
+      .add_option("-X,--property", options->properties,
+                  "A librdkafka property, as NAME=VALUE; repeatable")
+      ->allow_extra_args(false);
+  DecoderOptions& decoder = options->decoder;
+  add_choice_option(command, "--format", decoder.format,
+                    {{"json", MessageFormat::kJson}, {"debezium", MessageFormat::kDebezium}},
+                    "The format of the messages (default: json)");
+  add_choice_option(command, "--time-unit", decoder.default_encoding.time_unit,
+                    {{"ms", TimeUnit::kMillisecond},
+                     {"us", TimeUnit::kMicrosecond},
+                     {"ns", TimeUnit::kNanosecond}},
+                    "Of Debezium's times without a schema (default: by the column's precision)");
+  add_choice_option(command, "--decimal-encoding", decoder.default_encoding.is_base64_decimal,
+                    {{"base64", true}, {"string", false}},
+                    "Of Debezium's decimals without a schema (default: detected)");
+  command.add_flag("--ignore-unknown-columns", decoder.ignores_unknown_columns,
+                   "Skip the members for which the table has no column");
+  command.add_option("--threads", options->thread_count, "The group members of this process")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 256));
+  command
+      .add_option_function<double>(
+          "--commit-interval",
+          [options](double seconds) { options->commit_interval = convert_seconds(seconds); },
+          "The seconds between two commits of a thread that is not behind (default: 0.1)")
+      ->check(CLI::Range(0.0, 3600.0));
+}
+
 }  // namespace
 }  // namespace nyala
 
@@ -107,6 +153,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   CLI::App& ingest = *app.add_subcommand("ingest", nyala::kIngestDescription);
   ingest.require_subcommand(1);
+  nyala::add_kafka_command(ingest);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <ranges>
 
+#include "cli/choice_option.h"
 #include "cli/commands.h"
 #include "cli/connection_options.h"
 #include "cli/postgres_runtime.h"
@@ -78,15 +79,6 @@ CLI::App& add_command(CLI::App& app, const std::string& name, Action action) {
     return run_action(*connection, flag != nullptr && flag->as<bool>(), action);
   });
   return command;
-}
-
-template <class Choice>
-void add_choice_option(CLI::App& command, const std::string& name, std::optional<Choice>& target,
-                       const std::map<std::string, Choice>& choices, const std::string& help) {
-  command
-      .add_option_function<std::string>(
-          name, [&target, choices](const std::string& value) { target = choices.at(value); }, help)
-      ->transform(CLI::IsMember(choices, CLI::ignore_case));
 }
 
 void add_parsing_options(CLI::App& command, ImportOptions& options) {

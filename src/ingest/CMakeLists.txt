@@ -1,1 +1,2 @@
-nyala_add_component(ingest DEPENDS nyala_interchange)
+find_package(simdjson CONFIG REQUIRED)
+nyala_add_component(ingest DEPENDS nyala_interchange rdkafka simdjson::simdjson)

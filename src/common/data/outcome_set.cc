@@ -5,28 +5,19 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/data/required_columns.h"
 #include "common/data/row_program.h"
 #include "common/data/row_size_limit.h"
 
 namespace nyala {
 namespace {
 
-/// Returns true if an insert leaves a NOT NULL column without a value, whatever the row.
-bool omits_required_column(const Schema& schema, const WriteSpec& spec) {
-  return std::ranges::any_of(schema.columns, [&](const ColumnSchema& column) {
-    const auto is_source = [&](const Assignment& assignment) {
-      return assignment.column == column.id && assignment.sets_on_insert;
-    };
-    return !column.is_nullable && is_null(column.default_value) &&
-           !schema.is_key_column(column.id) && std::ranges::none_of(spec.assignments, is_source);
-  });
-}
-
 /// Returns the outcomes that do not depend on the values of a row.
 OutcomeSet find_spec_outcomes(const Schema& schema, const WriteSpec& spec,
                               const RowProgram* program, bool may_insert) {
   OutcomeSet outcomes{may_insert ? RowOutcome::kInserted : RowOutcome::kNotFound};
-  if (may_insert && omits_required_column(schema, spec)) outcomes = {RowOutcome::kNullViolation};
+  if (may_insert && find_omitted_required_column(schema, spec) != nullptr)
+    outcomes = {RowOutcome::kNullViolation};
   if (schema.version_column) outcomes.add_outcome(RowOutcome::kSkipped);
   if (spec.kind == OperationKind::kInsert) {
     outcomes.add_outcome(RowOutcome::kDuplicateKey);

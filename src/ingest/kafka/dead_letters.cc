@@ -1,0 +1,143 @@
+#include "ingest/kafka/dead_letters.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/escaping.h>
+#include <absl/time/clock.h>
+
+#include <ranges>
+
+#include "common/data/hidden_key.h"
+#include "common/data/required_columns.h"
+
+namespace nyala {
+namespace {
+
+/// The key, the value and the reason together stay below kMaxRowBytes.
+constexpr size_t kMaxPayloadBytes = 8 << 20;
+constexpr size_t kMaxReasonBytes = 4 << 10;
+
+using KeySet = absl::flat_hash_set<std::string>;
+
+/// Returns a column without which the group's upserts cannot insert, or nullptr.
+const ColumnSchema* find_missing_column(const ChangeGroup& group) {
+  if (group.batch.spec.kind == OperationKind::kDelete) return nullptr;
+  return find_omitted_required_column(group.table->schema, group.batch.spec);
+}
+
+std::string encode_key(const ColumnBatch& rows, const Table& table, size_t row) {
+  std::string key;
+  append_row_key(key, rows, get_primary_key(table.schema).size(), row);
+  return key;
+}
+
+/// Returns the keys that have no row, among those of the upserts that cannot insert.
+Result<KeySet> fetch_absent_keys(ChangeSink& sink, const TableHandle& table, auto& groups) {
+  KeySet absent_keys;
+  ColumnBatch keys;
+  for (const Type type : table->schema.get_key_types()) keys.columns.emplace_back(type);
+  for (const ChangeGroup& group : groups) {
+    if (find_missing_column(group) == nullptr) continue;
+    const ColumnBatch& rows = group.batch.rows;
+    for (size_t row = 0; row < rows.row_count; ++row) {
+      if (!absent_keys.insert(encode_key(rows, *table, row)).second) continue;
+      for (const auto& [key_column, column] : std::views::zip(keys.columns, rows.columns))
+        key_column.append_value(column.get_value(row));
+      ++keys.row_count;
+    }
+  }
+  ASSIGN_OR_RETURN(const ScanResult result, sink.retry_operation([&] {
+    return sink.get_client().get_rows(table, keys, table->schema.key_columns);
+  }));
+  for (const ColumnBatch& rows : result.batches) {
+    for (size_t row = 0; row < rows.row_count; ++row)
+      absent_keys.erase(encode_key(rows, *table, row));
+  }
+  return absent_keys;
+}
+
+/// Follows the existence of each key through the changes of `table`.
+Result<FailureReasons> find_incomplete_inserts(ChangeSink& sink, const ChangeBuffer& changes,
+                                               const TableHandle& table) {
+  auto groups = std::views::filter(changes.get_groups(),
+                                   [&](const ChangeGroup& group) { return group.table == table; });
+  const bool is_keyless = has_hidden_key(table->schema);
+  ASSIGN_OR_RETURN(KeySet absent_keys,
+                   is_keyless ? KeySet() : fetch_absent_keys(sink, table, groups));
+  FailureReasons reasons;
+  for (const ChangeGroup& group : groups) {
+    const WriteSpec& spec = group.batch.spec;
+    const ColumnSchema* missing_column = find_missing_column(group);
+    for (size_t row = 0; row < group.batch.rows.row_count; ++row) {
+      const std::string key = encode_key(group.batch.rows, *table, row);
+      if (spec.kind == OperationKind::kDelete) {
+        // A deletion with a version may be outdated.
+        if (spec.assignments.empty()) absent_keys.insert(key);
+      } else if (missing_column == nullptr) {
+        absent_keys.erase(key);
+      } else if (is_keyless || absent_keys.contains(key)) {
+        reasons[group.source_indexes[row]] =
+            fmt::format("the row does not exist, and the message lacks its NOT NULL column {:?}",
+                        missing_column->name);
+      }
+    }
+  }
+  return reasons;
+}
+
+}  // namespace
+
+CreateTable make_dead_letter_table_request() {
+  return {.name = kDeadLetterTableName,
+          .schema = {.columns = {{{1}, "stream", {TypeKind::kText}, false},
+                                 {{2}, "topic", {TypeKind::kText}, false},
+                                 {{3}, "partition_id", {TypeKind::kInt32}, false},
+                                 {{4}, "message_offset", {TypeKind::kInt64}, false},
+                                 {{5}, "message_key", {TypeKind::kBinary}},
+                                 {{6}, "message_value", {TypeKind::kBinary}},
+                                 {{7}, "reason", {TypeKind::kText}, false},
+                                 {{8}, "failed_at", {TypeKind::kTimestampTz}, false}},
+                     .key_columns = {{1}, {2}, {3}, {4}}}};
+}
+
+Result<void> add_dead_letter(std::string_view stream_name, const KafkaMessage& message,
+                             std::string_view reason, RowBuilder& row, ChangeBuffer& changes) {
+  reason = reason.substr(0, kMaxReasonBytes);
+  std::string text =
+      validate_value({TypeKind::kText}, reason) ? std::string(reason) : absl::CHexEscape(reason);
+  const auto limit_payload = [&](std::optional<std::string_view> payload) -> ValueView {
+    if (!payload) return {};
+    if (payload->size() > kMaxPayloadBytes)
+      text += fmt::format(" (stored {} of {} bytes)", kMaxPayloadBytes, payload->size());
+    return payload->substr(0, kMaxPayloadBytes);
+  };
+  const ValueView key = limit_payload(message.get_key());
+  const ValueView value = limit_payload(message.get_value());
+  const auto cells = std::to_array<ValueView>(
+      {stream_name, message.get_topic(), int64_t{message.get_partition()}, message.get_offset(),
+       key, value, std::string_view(text), absl::ToUnixMicros(absl::Now())});
+  row.start_row(OperationKind::kUpsert);
+  for (size_t index = 0; index < cells.size(); ++index)
+    RETURN_IF_ERROR(row.set_value(index, cells[index]));
+  return changes.add_row(row);
+}
+
+Result<FailureReasons> find_rejected_messages(ChangeSink& sink, const ChangeBuffer& changes,
+                                              const SinkResult& rejection) {
+  const RejectedRow& rejected_row = *rejection.rejected_row;
+  const ChangeGroup& group = changes.get_groups()[rejected_row.batch_index];
+  if (group.table->name == kDeadLetterTableName)
+    return make_error(ErrorCode::kInvalidArgument, "{}", rejection.reason);
+  FailureReasons reasons;
+  if (rejected_row.outcome == RowOutcome::kNullViolation && find_missing_column(group) != nullptr) {
+    ASSIGN_OR_RETURN(reasons, find_incomplete_inserts(sink, changes, group.table));
+  }
+  for (size_t row = 0; row < group.batch.rows.row_count; ++row) {
+    if (encode_key(group.batch.rows, *group.table, row) != rejected_row.key) continue;
+    reasons.emplace(group.source_indexes[row], rejection.reason);
+    break;
+  }
+  if (reasons.empty()) return make_error(ErrorCode::kInternal, "{}", rejection.reason);
+  return reasons;
+}
+
+}  // namespace nyala

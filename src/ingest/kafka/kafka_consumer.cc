@@ -1,0 +1,270 @@
+#include "ingest/kafka/kafka_consumer.h"
+
+#include <algorithm>
+#include <array>
+#include <thread>
+
+#include "ingest/change_sink.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+using PartitionList =
+    KafkaPointer<rd_kafka_topic_partition_list_t, rd_kafka_topic_partition_list_destroy>;
+using Queue = KafkaPointer<rd_kafka_queue_t, rd_kafka_queue_destroy>;
+using ErrorText = std::array<char, 512>;
+
+constexpr auto kPollInterval = 100ms;
+
+/// With other values, librdkafka would skip messages or publish offsets that are not committed.
+const KafkaProperties kFixedProperties = {{"auto.offset.reset", "error"},
+                                          {"enable.auto.offset.store", "false"},
+                                          {"enable.partition.eof", "false"}};
+
+Result<void> add_default_properties(KafkaProperties& properties) {
+  for (const auto& [name, value] : kFixedProperties) {
+    if (properties.contains("topic." + name) || !properties.emplace(name, value).second)
+      return make_error(ErrorCode::kInvalidArgument, "Kafka property {} cannot be set", name);
+  }
+  properties.insert({{"client.id", "nyala"},
+                     {"check.crcs", "true"},
+                     {"log_level", "4"},
+                     {"fetch.queue.backoff.ms", "10"},
+                     {"socket.keepalive.enable", "true"}});
+  // With the newer group protocol, the broker sets the timeout.
+  if (!properties.contains("group.protocol")) properties.emplace("session.timeout.ms", "10000");
+  // The directory that is compiled into OpenSSL exists only on the build machine.
+  if (!properties.contains("ssl.ca.pem")) properties.emplace("ssl.ca.location", "probe");
+  return {};
+}
+
+Result<void> convert_code(rd_kafka_resp_err_t code) {
+  if (code == RD_KAFKA_RESP_ERR_NO_ERROR) return {};
+  return make_error(ErrorCode::kIoError, "Kafka: {}", rd_kafka_err2str(code));
+}
+
+Result<void> consume_error(rd_kafka_error_t* error) {
+  const KafkaPointer<rd_kafka_error_t, rd_kafka_error_destroy> owner(error);
+  return convert_code(rd_kafka_error_code(error));
+}
+
+PartitionList make_partition_list(const TopicPartition& partition) {
+  PartitionList list(rd_kafka_topic_partition_list_new(1));
+  rd_kafka_topic_partition_list_add(list.get(), partition.topic.c_str(), partition.partition);
+  return list;
+}
+
+/// Returns nothing after a transient failure.
+Result<std::optional<std::string>> read_topic_id(rd_kafka_event_t* event, std::string_view topic) {
+  if (rd_kafka_event_error(event) != RD_KAFKA_RESP_ERR_NO_ERROR) return std::nullopt;
+  size_t count = 0;
+  const auto** descriptions =
+      rd_kafka_DescribeTopics_result_topics(rd_kafka_event_DescribeTopics_result(event), &count);
+  if (count != 1) return std::nullopt;
+  switch (const auto code = rd_kafka_error_code(rd_kafka_TopicDescription_error(*descriptions))) {
+    case RD_KAFKA_RESP_ERR_NO_ERROR:
+      break;
+    case RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART:
+    case RD_KAFKA_RESP_ERR_TOPIC_EXCEPTION:
+    case RD_KAFKA_RESP_ERR_TOPIC_AUTHORIZATION_FAILED:
+      return make_error(ErrorCode::kNotFound, "cannot read topic {:?}: {}", topic,
+                        rd_kafka_err2str(code));
+    default:
+      return std::nullopt;
+  }
+  const rd_kafka_Uuid_t* id = rd_kafka_TopicDescription_topic_id(*descriptions);
+  const bool is_zero =
+      rd_kafka_Uuid_most_significant_bits(id) == 0 && rd_kafka_Uuid_least_significant_bits(id) == 0;
+  return is_zero ? "" : rd_kafka_Uuid_base64str(id);
+}
+
+}  // namespace
+
+std::string format_as(const TopicPartition& partition) {
+  return fmt::format("{}/{}", partition.topic, partition.partition);
+}
+
+std::optional<std::chrono::system_clock::time_point> KafkaMessage::get_time() const {
+  using Clock = std::chrono::system_clock;
+  const std::chrono::milliseconds time(rd_kafka_message_timestamp(message_.get(), nullptr));
+  if (time <= 0ms || time >= std::chrono::floor<std::chrono::milliseconds>(Clock::duration::max()))
+    return std::nullopt;
+  return Clock::time_point(time);
+}
+
+Result<std::unique_ptr<KafkaConsumer>> KafkaConsumer::create_consumer(const IngestContext& context,
+                                                                      KafkaProperties properties,
+                                                                      RebalanceListener listener) {
+  RETURN_IF_ERROR(add_default_properties(properties));
+  std::unique_ptr<KafkaConsumer> consumer(new KafkaConsumer(context, std::move(listener)));
+  KafkaPointer<rd_kafka_conf_t, rd_kafka_conf_destroy> configuration(rd_kafka_conf_new());
+  ErrorText error{};
+  for (const auto& [name, value] : properties) {
+    if (rd_kafka_conf_set(configuration.get(), name.c_str(), value.c_str(), error.data(),
+                          error.size()) != RD_KAFKA_CONF_OK) {
+      return make_error(ErrorCode::kInvalidArgument, "Kafka property {}: {}", name, error.data());
+    }
+  }
+  rd_kafka_conf_set_opaque(configuration.get(), consumer.get());
+  rd_kafka_conf_set_log_cb(configuration.get(), [](const rd_kafka_t* handle, int,
+                                                   const char* facility, const char* text) {
+    // The error callback receives a broker's failure too.
+    if (std::string_view(facility) == "FAIL") return;
+    static_cast<KafkaConsumer*>(rd_kafka_opaque(handle))
+        ->context_.report_notice(fmt::format("Kafka: {}", text));
+  });
+  rd_kafka_conf_set_error_cb(configuration.get(),
+                             [](rd_kafka_t*, int code, const char* reason, void* opaque) {
+                               static_cast<KafkaConsumer*>(opaque)->handle_client_error(
+                                   static_cast<rd_kafka_resp_err_t>(code), reason);
+                             });
+  rd_kafka_conf_set_rebalance_cb(configuration.get(),
+                                 [](rd_kafka_t*, rd_kafka_resp_err_t event,
+                                    rd_kafka_topic_partition_list_t* list, void* opaque) {
+                                   auto& self = *static_cast<KafkaConsumer*>(opaque);
+                                   Result<void> result = self.handle_rebalance(event, list);
+                                   if (self.callback_result_)
+                                     self.callback_result_ = std::move(result);
+                                 });
+  consumer->handle_.reset(
+      rd_kafka_new(RD_KAFKA_CONSUMER, configuration.get(), error.data(), error.size()));
+  if (!consumer->handle_) return make_error(ErrorCode::kInvalidArgument, "Kafka: {}", error.data());
+  std::ignore = configuration.release();
+  return consumer;
+}
+
+KafkaConsumer::~KafkaConsumer() {
+  is_closing_ = true;
+  if (handle_) rd_kafka_consumer_close(handle_.get());
+}
+
+Result<std::string> KafkaConsumer::fetch_topic_id(const std::string& topic) {
+  const Queue queue(rd_kafka_queue_new(handle_.get()));
+  const char* name = topic.c_str();
+  const KafkaPointer<rd_kafka_TopicCollection_t, rd_kafka_TopicCollection_destroy> topics(
+      rd_kafka_TopicCollection_of_topic_names(&name, 1));
+  rd_kafka_DescribeTopics(handle_.get(), topics.get(), nullptr, queue.get());
+  while (!context_.is_stop_requested()) {
+    if (!is_subscribed_) rd_kafka_poll(handle_.get(), 0);
+    RETURN_IF_ERROR(callback_result_);
+    const KafkaPointer<rd_kafka_event_t, rd_kafka_event_destroy> event(
+        rd_kafka_queue_poll(queue.get(), kPollInterval.count()));
+    if (!event) continue;
+    ASSIGN_OR_RETURN(std::optional<std::string> id, read_topic_id(event.get(), topic));
+    if (id) return *std::move(id);
+    context_.report_notice(fmt::format("waiting for the metadata of topic {:?}", topic));
+    std::this_thread::sleep_for(1s);
+    rd_kafka_DescribeTopics(handle_.get(), topics.get(), nullptr, queue.get());
+  }
+  return make_error(ErrorCode::kCancelled, "stopped while waiting for topic {:?}", topic);
+}
+
+Result<void> KafkaConsumer::subscribe_to_topics(std::span<const std::string> topics) {
+  const PartitionList list(rd_kafka_topic_partition_list_new(0));
+  for (const std::string& topic : topics)
+    rd_kafka_topic_partition_list_add(list.get(), topic.c_str(), RD_KAFKA_PARTITION_UA);
+  RETURN_IF_ERROR(convert_code(rd_kafka_poll_set_consumer(handle_.get())));
+  is_subscribed_ = true;
+  return convert_code(rd_kafka_subscribe(handle_.get(), list.get()));
+}
+
+Result<void> KafkaConsumer::handle_rebalance(rd_kafka_resp_err_t event,
+                                             rd_kafka_topic_partition_list_t* list) {
+  rd_kafka_t* handle = handle_.get();
+  const bool is_incremental =
+      std::string_view(rd_kafka_rebalance_protocol(handle)) == "COOPERATIVE";
+  std::vector<TopicPartition> partitions;
+  for (const auto& element : std::span(list->elems, list->cnt))
+    partitions.emplace_back(element.topic, element.partition);
+  if (event != RD_KAFKA_RESP_ERR__ASSIGN_PARTITIONS) {
+    listener_.revoke_partitions(partitions);
+    return is_incremental ? consume_error(rd_kafka_incremental_unassign(handle, list))
+                          : convert_code(rd_kafka_assign(handle, nullptr));
+  }
+  Result<std::vector<int64_t>> offsets;
+  if (!is_closing_) offsets = listener_.assign_partitions(partitions);
+  // librdkafka waits for an assignment after a failure too, so that one is empty.
+  const PartitionList assignment(rd_kafka_topic_partition_list_new(list->cnt));
+  for (size_t index = 0; offsets && index < offsets->size(); ++index) {
+    rd_kafka_topic_partition_list_add(assignment.get(), partitions[index].topic.c_str(),
+                                      partitions[index].partition)
+        ->offset = (*offsets)[index];
+  }
+  RETURN_IF_ERROR(is_incremental
+                      ? consume_error(rd_kafka_incremental_assign(handle, assignment.get()))
+                      : convert_code(rd_kafka_assign(handle, assignment.get())));
+  return offsets.transform([](const auto&) {});
+}
+
+void KafkaConsumer::handle_client_error(rd_kafka_resp_err_t code, std::string_view reason) {
+  // Once the credentials have worked, their rejection may be that of one restarting broker.
+  const bool is_misconfigured = !is_subscribed_ && (code == RD_KAFKA_RESP_ERR__AUTHENTICATION ||
+                                                    code == RD_KAFKA_RESP_ERR__SSL);
+  if (code != RD_KAFKA_RESP_ERR__FATAL && !is_misconfigured) {
+    if (code != RD_KAFKA_RESP_ERR__ALL_BROKERS_DOWN)
+      context_.report_notice(fmt::format("Kafka: {}", reason));
+  } else if (callback_result_) {
+    callback_result_ = make_error(
+        is_misconfigured ? ErrorCode::kPermissionDenied : ErrorCode::kIoError, "Kafka: {}", reason);
+  }
+}
+
+Result<void> KafkaConsumer::handle_consumer_error(const rd_kafka_message_t& message) {
+  std::string text = fmt::format("Kafka: {}", rd_kafka_message_errstr(&message));
+  if (message.rkt != nullptr) {
+    text += fmt::format(" (partition={}/{} offset={})", rd_kafka_topic_name(message.rkt),
+                        message.partition, message.offset);
+  }
+  switch (message.err) {
+    case RD_KAFKA_RESP_ERR__AUTO_OFFSET_RESET:
+      return make_error(ErrorCode::kNotFound,
+                        "{}. The partition lacks the next offset, so messages may be lost. To "
+                        "continue at its earliest message, delete its row in {}",
+                        text, kPositionTableName);
+    case RD_KAFKA_RESP_ERR_TOPIC_AUTHORIZATION_FAILED:
+    case RD_KAFKA_RESP_ERR_GROUP_AUTHORIZATION_FAILED:
+      return make_error(ErrorCode::kPermissionDenied, "{}", text);
+    case RD_KAFKA_RESP_ERR__FATAL:
+    // After each of these, librdkafka skips a batch of messages.
+    case RD_KAFKA_RESP_ERR__BAD_MSG:
+    case RD_KAFKA_RESP_ERR__BAD_COMPRESSION:
+    case RD_KAFKA_RESP_ERR__NOT_IMPLEMENTED:
+      return make_error(ErrorCode::kIoError, "{}", text);
+    default:
+      context_.report_notice(text);
+      return {};
+  }
+}
+
+Result<std::optional<KafkaMessage>> KafkaConsumer::poll_message(std::chrono::milliseconds timeout) {
+  rd_kafka_message_t* polled =
+      rd_kafka_consumer_poll(handle_.get(), static_cast<int>(timeout.count()));
+  KafkaMessage message(polled);
+  RETURN_IF_ERROR(callback_result_);
+  if (polled == nullptr) return std::nullopt;
+  if (polled->err == RD_KAFKA_RESP_ERR_NO_ERROR) return message;
+  RETURN_IF_ERROR(handle_consumer_error(*polled));
+  return std::nullopt;
+}
+
+uint64_t KafkaConsumer::get_unread_count(const TopicPartition& partition,
+                                         int64_t start_offset) const {
+  int64_t low_offset = 0;
+  int64_t high_offset = 0;
+  rd_kafka_get_watermark_offsets(handle_.get(), partition.topic.c_str(), partition.partition,
+                                 &low_offset, &high_offset);
+  // Unlike the last message, the position is past the markers of transactions.
+  const PartitionList list = make_partition_list(partition);
+  rd_kafka_position(handle_.get(), list.get());
+  const int64_t next_offset = std::max({int64_t{0}, low_offset, start_offset, list->elems->offset});
+  return std::max(high_offset, next_offset) - next_offset;
+}
+
+void KafkaConsumer::publish_offset(const TopicPartition& partition, int64_t offset) {
+  const PartitionList list = make_partition_list(partition);
+  list->elems->offset = offset;
+  rd_kafka_offsets_store(handle_.get(), list.get());
+}
+
+}  // namespace nyala

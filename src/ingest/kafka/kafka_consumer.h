@@ -1,0 +1,107 @@
+// One member of a Kafka consumer group, on librdkafka.
+#pragma once
+
+#include <librdkafka/rdkafka.h>
+
+#include <chrono>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "ingest/ingest_context.h"
+
+namespace nyala {
+
+template <class Object, void (*kDestroy)(Object*)>
+struct KafkaDeleter {
+  void operator()(Object* object) const { kDestroy(object); }
+};
+template <class Object, void (*kDestroy)(Object*)>
+using KafkaPointer = std::unique_ptr<Object, KafkaDeleter<Object, kDestroy>>;
+
+using KafkaProperties = std::map<std::string, std::string>;
+
+struct TopicPartition {
+  std::string topic;
+  int32_t partition = 0;
+
+  friend auto operator<=>(const TopicPartition&, const TopicPartition&) = default;
+};
+
+/// Returns TOPIC/PARTITION. The name of a topic has no slash.
+std::string format_as(const TopicPartition& partition);
+
+/// Must not outlive its consumer.
+class KafkaMessage {
+ public:
+  explicit KafkaMessage(rd_kafka_message_t* message) : message_(message) {}
+
+  std::string_view get_topic() const { return rd_kafka_topic_name(message_->rkt); }
+  int32_t get_partition() const { return message_->partition; }
+  int64_t get_offset() const { return message_->offset; }
+  std::optional<std::string_view> get_key() const {
+    return view_bytes(message_->key, message_->key_len);
+  }
+  /// Absent for a tombstone.
+  std::optional<std::string_view> get_value() const {
+    return view_bytes(message_->payload, message_->len);
+  }
+  size_t get_size_bytes() const { return message_->key_len + message_->len; }
+  std::optional<std::chrono::system_clock::time_point> get_time() const;
+
+ private:
+  static std::optional<std::string_view> view_bytes(const void* data, size_t size_bytes) {
+    if (data == nullptr) return std::nullopt;
+    return std::string_view(static_cast<const char*>(data), size_bytes);
+  }
+
+  KafkaPointer<rd_kafka_message_t, rd_kafka_message_destroy> message_;
+};
+
+/// Both run inside KafkaConsumer::poll_message, and the second also in the destructor.
+struct RebalanceListener {
+  /// Returns the next offset of each partition, or RD_KAFKA_OFFSET_BEGINNING.
+  std::function<Result<std::vector<int64_t>>(std::span<const TopicPartition>)> assign_partitions;
+  std::function<void(std::span<const TopicPartition>)> revoke_partitions;
+};
+
+/// Belongs to one thread. Destruction leaves the group.
+class KafkaConsumer {
+ public:
+  /// `properties` override the defaults, and must have group.id. Opens no subscription.
+  static Result<std::unique_ptr<KafkaConsumer>> create_consumer(const IngestContext& context,
+                                                                KafkaProperties properties,
+                                                                RebalanceListener listener);
+  ~KafkaConsumer();
+
+  /// Returns an empty ID for brokers before Kafka 2.8. Waits while no broker is reachable.
+  Result<std::string> fetch_topic_id(const std::string& topic);
+  Result<void> subscribe_to_topics(std::span<const std::string> topics);
+  /// Reports transient failures as notices. After an error, the consumer is unusable.
+  Result<std::optional<KafkaMessage>> poll_message(std::chrono::milliseconds timeout);
+  /// Returns the number of offsets after the last polled message, as of the last fetch.
+  uint64_t get_unread_count(const TopicPartition& partition, int64_t start_offset) const;
+  /// Copies a position to the group's offsets in the background, for monitoring tools only.
+  void publish_offset(const TopicPartition& partition, int64_t offset);
+
+ private:
+  KafkaConsumer(const IngestContext& context, RebalanceListener listener)
+      : context_(context), listener_(std::move(listener)) {}
+
+  Result<void> handle_rebalance(rd_kafka_resp_err_t event, rd_kafka_topic_partition_list_t* list);
+  void handle_client_error(rd_kafka_resp_err_t code, std::string_view reason);
+  Result<void> handle_consumer_error(const rd_kafka_message_t& message);
+
+  const IngestContext& context_;
+  const RebalanceListener listener_;
+  bool is_subscribed_ = false;
+  bool is_closing_ = false;
+  /// The first error of a callback.
+  Result<void> callback_result_;
+  KafkaPointer<rd_kafka_t, rd_kafka_destroy> handle_;
+};
+
+}  // namespace nyala

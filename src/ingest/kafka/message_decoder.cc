@@ -1,0 +1,187 @@
+#include "ingest/kafka/message_decoder.h"
+
+#include <nlohmann/json.hpp>
+
+#include "interchange/import/file_converter.h"
+
+namespace nyala {
+namespace {
+
+constexpr std::string_view kDeletionMember = "__deleted";
+constexpr size_t kMaxCachedNameCount = 4 * kMaxColumnCount;
+constexpr size_t kMaxCachedNameBytes = 256;
+constexpr size_t kMaxCachedSchemaCount = 64;
+
+}  // namespace
+
+MessageDecoder::MessageDecoder(TableHandle table, const DecoderOptions& options,
+                               bool ignores_sql_rules)
+    : options_(options),
+      row_(std::move(table), ignores_sql_rules),
+      write_kind_(row_.get_schema().key_columns.empty() ? OperationKind::kInsert
+                                                        : OperationKind::kUpsert),
+      converted_texts_(row_.get_schema().columns.size()) {
+  const Schema& schema = row_.get_schema();
+  const auto& rules = get_table()->sql_rules.column_types;
+  for (size_t index = 0; index < schema.columns.size(); ++index) {
+    const ColumnSchema& column = schema.columns[index];
+    column_indexes_[column.name] = index;
+    if (schema.is_key_column(column.id)) key_indexes_.push_back(index);
+    const auto rule = std::ranges::find(rules, column.id, &SqlRules::ColumnType::column);
+    sql_types_.emplace_back();
+    if (rule != rules.end()) sql_types_.back() = parse_sql_type(rule->type_name);
+  }
+}
+
+Result<void> MessageDecoder::decode_message(std::optional<std::string_view> key,
+                                            std::optional<std::string_view> value,
+                                            uint32_t source_index, ChangeBuffer& changes) {
+  const bool is_debezium = options_.format == MessageFormat::kDebezium;
+  if (value) {
+    RETURN_IF_ERROR(is_debezium ? decode_envelope(*value) : decode_json(*value));
+  } else if (is_debezium && row_.get_schema().version_column) {
+    // The tombstone repeats a deletion, but lacks the version by which that may be outdated.
+    return {};
+  } else {
+    row_.start_row(OperationKind::kDelete);
+  }
+  if (const Result<void> decoded = decode_key(key); !decoded)
+    return add_context(decoded.error(), "the value lacks a key column, and in the message's key");
+  return changes.add_row(row_, source_index);
+}
+
+Result<MessageDecoder::Payload> MessageDecoder::read_payload(std::string_view text,
+                                                             PayloadReaders& readers) const {
+  ASSIGN_OR_RETURN(const Members members, readers.outer.read_object(text));
+  const JsonValue inner = find_member(members, "payload");
+  if (options_.format != MessageFormat::kDebezium || inner.kind != JsonKind::kObject)
+    return Payload{members};
+  Payload payload;
+  ASSIGN_OR_RETURN(payload.members, readers.inner.read_object(inner.text));
+  const JsonValue schema = find_member(members, "schema");
+  if (schema.kind == JsonKind::kNull) return payload;
+  auto entry = readers.encodings.find(schema.text);
+  if (entry == readers.encodings.end()) {
+    ASSIGN_OR_RETURN(FieldEncodings encodings, parse_connect_schema(schema.text));
+    if (readers.encodings.size() == kMaxCachedSchemaCount) readers.encodings.clear();
+    entry = readers.encodings.emplace(schema.text, std::move(encodings)).first;
+  }
+  payload.encodings = &entry->second;
+  return payload;
+}
+
+Result<void> MessageDecoder::decode_json(std::string_view value) {
+  ASSIGN_OR_RETURN(const Members members, row_reader_.read_object(value));
+  const JsonValue flag = find_member(members, kDeletionMember);
+  if (flag.kind != JsonKind::kNull && flag.text != "true" && flag.text != "false") {
+    return make_error(ErrorCode::kInvalidArgument, "{} must be true or false, not {}",
+                      kDeletionMember, quote_excerpt(flag.text));
+  }
+  row_.start_row(flag.text == "true" ? OperationKind::kDelete : write_kind_);
+  for (const JsonMember& member : members) {
+    if (member.name != kDeletionMember) RETURN_IF_ERROR(set_member(member, nullptr));
+  }
+  return {};
+}
+
+Result<void> MessageDecoder::decode_envelope(std::string_view value) {
+  ASSIGN_OR_RETURN(const Payload envelope, read_payload(value, envelope_readers_));
+  const std::string_view operation = find_member(envelope.members, "op").text;
+  const bool is_deletion = operation == "d";
+  if (!is_deletion && operation != "c" && operation != "r" && operation != "u") {
+    return make_error(ErrorCode::kInvalidArgument, "expected \"op\" to be c, r, u or d, not {}{}",
+                      quote_excerpt(operation),
+                      operation == "t" ? ": a truncation is not applied" : "");
+  }
+  row_.start_row(is_deletion ? OperationKind::kDelete : write_kind_);
+  const std::string_view image_name = is_deletion ? "before" : "after";
+  const JsonValue image = find_member(envelope.members, image_name);
+  if (is_deletion && image.kind == JsonKind::kNull) return {};
+  const Result<Members> members = row_reader_.read_object(image.text);
+  if (!members) return add_context(members.error(), image_name);
+  for (const JsonMember& member : *members) {
+    if (is_deletion) {
+      // Outside the source's replica identity, a column is null or zero.
+      const std::optional<size_t> index = find_column_index(member.name);
+      const bool is_filler = member.value.kind == JsonKind::kNull || member.value.text == "0" ||
+                             member.value.text == "AA==" ||
+                             member.value.text.starts_with("1970-01-01T00:00:00");
+      if (!index || (is_filler && !std::ranges::contains(key_indexes_, *index))) continue;
+    }
+    RETURN_IF_ERROR(set_member(member, envelope.encodings));
+  }
+  return {};
+}
+
+Result<void> MessageDecoder::decode_key(std::optional<std::string_view> key) {
+  if (!key ||
+      std::ranges::all_of(key_indexes_, [&](size_t index) { return row_.has_value(index); }))
+    return {};
+  if (key_indexes_.size() == 1 && !key->starts_with('{')) {
+    if (!key->starts_with('"')) return row_.set_text(key_indexes_[0], *key);
+    ASSIGN_OR_RETURN(const Members elements,
+                     key_readers_.outer.read_array(fmt::format("[{}]", *key)));
+    for (const JsonMember& element : elements)
+      RETURN_IF_ERROR(set_cell(key_indexes_[0], element, nullptr));
+    return {};
+  }
+  ASSIGN_OR_RETURN(const Payload payload, read_payload(*key, key_readers_));
+  for (const JsonMember& member : payload.members) {
+    const std::optional<size_t> index = find_column_index(member.name);
+    if (index && std::ranges::contains(key_indexes_, *index) && !row_.has_value(*index))
+      RETURN_IF_ERROR(set_cell(*index, member, payload.encodings));
+  }
+  return {};
+}
+
+std::optional<size_t> MessageDecoder::find_column_index(std::string_view name) {
+  if (const auto entry = column_indexes_.find(name); entry != column_indexes_.end())
+    return entry->second;
+  std::optional<size_t> index;
+  if (const ColumnSchema* column = match_column(row_.get_schema(), std::string(name)))
+    index = column - row_.get_schema().columns.data();
+  if (column_indexes_.size() < kMaxCachedNameCount && name.size() <= kMaxCachedNameBytes)
+    column_indexes_.emplace(name, index);
+  return index;
+}
+
+Result<void> MessageDecoder::set_member(const JsonMember& member, const FieldEncodings* encodings) {
+  if (const std::optional<size_t> index = find_column_index(member.name))
+    return set_cell(*index, member, encodings);
+  has_ignored_member_ = options_.ignores_unknown_columns;
+  if (has_ignored_member_) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the table has no column {}; add it, or pass --ignore-unknown-columns",
+                    quote_excerpt(member.name));
+}
+
+Result<void> MessageDecoder::set_cell(size_t index, const JsonMember& member,
+                                      const FieldEncodings* encodings) {
+  const JsonValue& value = member.value;
+  if (!row_.is_used(index)) return {};
+  if (value.kind == JsonKind::kNull) return row_.set_null(index);
+  const ColumnSchema& column = row_.get_schema().columns[index];
+  const std::optional<SqlType>& sql_type = sql_types_[index];
+  Result<std::optional<std::string>> converted;
+  if (options_.format == MessageFormat::kDebezium) {
+    if (is_unavailable_value(value)) return {};
+    const bool has_schema = encodings != nullptr && encodings->contains(member.name);
+    converted =
+        decode_debezium_value(value, column.type, sql_type,
+                              has_schema ? encodings->at(member.name) : options_.default_encoding);
+  } else if (value.kind == JsonKind::kString && sql_type && !sql_type->is_array &&
+             sql_type->name.starts_with("json")) {
+    converted = nlohmann::json(value.text).dump();
+  }
+  if (converted && !*converted && value.kind >= JsonKind::kArray)
+    converted = minify_json(value.text);
+  if (!converted) {
+    return add_context(converted.error(), fmt::format("column {:?}, value {}", column.name,
+                                                      quote_excerpt(value.text)));
+  }
+  if (!*converted) return row_.set_text(index, value.text);
+  converted_texts_[index] = **std::move(converted);
+  return row_.set_text(index, converted_texts_[index]);
+}
+
+}  // namespace nyala

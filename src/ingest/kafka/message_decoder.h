@@ -1,0 +1,70 @@
+// Turns the key and the value of a Kafka message into a change of one table.
+#pragma once
+
+#include "ingest/change_buffer.h"
+#include "ingest/kafka/debezium_values.h"
+
+namespace nyala {
+
+enum class MessageFormat : uint8_t { kJson, kDebezium };
+
+struct DecoderOptions {
+  MessageFormat format = MessageFormat::kJson;
+  bool ignores_unknown_columns = false;
+  /// For Debezium's messages without a schema.
+  FieldEncoding default_encoding;
+};
+
+/// For one version of a table, on one thread. docs/guide/ingest-kafka.md defines the formats.
+class MessageDecoder {
+ public:
+  MessageDecoder(TableHandle table, const DecoderOptions& options, bool ignores_sql_rules);
+
+  /// Adds at most one row to `changes`. An error is the reason for a dead letter.
+  Result<void> decode_message(std::optional<std::string_view> key,
+                              std::optional<std::string_view> value, uint32_t source_index,
+                              ChangeBuffer& changes);
+  const TableHandle& get_table() const { return row_.get_table(); }
+  /// Returns whether a member was ignored since the previous call.
+  bool take_ignored_member_flag() { return std::exchange(has_ignored_member_, false); }
+
+ private:
+  using Members = std::span<const JsonMember>;
+  struct Payload {
+    Members members;
+    /// Null without a schema.
+    const FieldEncodings* encodings = nullptr;
+  };
+  struct PayloadReaders {
+    JsonReader outer;
+    JsonReader inner;
+    /// By the text of the schema.
+    absl::flat_hash_map<std::string, FieldEncodings> encodings;
+  };
+
+  /// For Debezium, removes the object with "schema" and "payload" if there is one.
+  Result<Payload> read_payload(std::string_view text, PayloadReaders& readers) const;
+  Result<void> decode_json(std::string_view value);
+  Result<void> decode_envelope(std::string_view value);
+  /// Sets the key columns that the value lacks.
+  Result<void> decode_key(std::optional<std::string_view> key);
+  std::optional<size_t> find_column_index(std::string_view name);
+  Result<void> set_member(const JsonMember& member, const FieldEncodings* encodings);
+  Result<void> set_cell(size_t index, const JsonMember& member, const FieldEncodings* encodings);
+
+  const DecoderOptions options_;
+  RowBuilder row_;
+  /// kInsert for a table without a primary key.
+  const OperationKind write_kind_;
+  absl::flat_hash_map<std::string, std::optional<size_t>> column_indexes_;
+  std::vector<size_t> key_indexes_;
+  /// These two have an element for each column.
+  std::vector<std::optional<SqlType>> sql_types_;
+  std::vector<std::string> converted_texts_;
+  PayloadReaders key_readers_;
+  PayloadReaders envelope_readers_;
+  JsonReader row_reader_;
+  bool has_ignored_member_ = false;
+};
+
+}  // namespace nyala
