@@ -53,6 +53,7 @@ Result<void> run_ingest(const CommonOptions& options, const std::string& lag_uni
                                 .ignores_sql_rules = options.ignores_sql_rules},
                      .credentials_directory = endpoint.credentials_directory,
                      .is_interrupted = [] { return is_interrupted.load(); }},
+      .cluster_directory = options.connection.cluster_directory,
       .is_stop_requested = [] { return is_stop_requested.load(); },
       .report_notice =
           [](std::string_view notice) {

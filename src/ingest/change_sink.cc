@@ -49,15 +49,6 @@ bool has_same_definition(const Schema& left, const Schema& right) {
              });
 }
 
-bool is_transient(ErrorCode code) {
-  using enum ErrorCode;
-  return std::ranges::contains(
-      std::array{kResourceExhausted, kDiskFull, kUnavailable, kConnectionLost, kTimedOut,
-                 kOutcomeUnknown, kNotLeader, kReplicaLagging, kSnapshotTooOld, kConflict,
-                 kTransactionFenced},
-      code);
-}
-
 bool is_table_change(ErrorCode code) {
   return code == ErrorCode::kSchemaMismatch || code == ErrorCode::kNotFound;
 }
@@ -73,6 +64,15 @@ bool has_token(const auto& stored_positions, int64_t token) {
 }
 
 }  // namespace
+
+bool is_transient_error(const Error& error) {
+  using enum ErrorCode;
+  return std::ranges::contains(
+      std::array{kResourceExhausted, kDiskFull, kUnavailable, kConnectionLost, kTimedOut,
+                 kOutcomeUnknown, kNotLeader, kReplicaLagging, kSnapshotTooOld, kConflict,
+                 kTransactionFenced},
+      error.code);
+}
 
 ChangeSink::ChangeSink(const IngestContext& context, std::string stream_name,
                        std::unique_ptr<BlockingClient> client)
@@ -95,7 +95,7 @@ Result<std::unique_ptr<ChangeSink>> ChangeSink::create_sink(const IngestContext&
 }
 
 Result<void> ChangeSink::wait_for_retry(const Error& error, size_t attempt_count) {
-  if (!is_transient(error.code)) return std::unexpected(error);
+  if (!is_transient_error(error)) return std::unexpected(error);
   if (context_.is_stop_requested()) return make_error(ErrorCode::kCancelled, "{}", error);
   context_.report_notice(fmt::format("retrying after attempt {}: {}", attempt_count, error));
   std::this_thread::sleep_for(kRetryBackoff.get_delay(attempt_count));
@@ -215,7 +215,7 @@ Result<void> ChangeSink::stage_batch(const TableHandle& table, const WriteBatch&
   has_staged_changes_ = true;
   if (staging_error_) return {};
   const Result<void> added = add_batch(table, batch);
-  if (added || !(is_transient(added.error().code) || is_table_change(added.error().code)))
+  if (added || !(is_transient_error(added.error()) || is_table_change(added.error().code)))
     return added;
   staging_error_ = added.error();
   return {};
@@ -292,7 +292,8 @@ Result<SinkResult> ChangeSink::commit_changes(const ChangeBuffer& changes,
     discard_staged_changes();
     if (result) return result;
     const ErrorCode code = result.error().code;
-    if (!is_table_change(code) && (can_repeat || !is_transient(code))) return result;
+    if (!is_table_change(code) && (can_repeat || !is_transient_error(result.error())))
+      return result;
     const Result<TableHandle> table =
         retry_operation([&] { return client_->open_table(position_table_->id); });
     if (!table) return add_context(table.error(), kPositionTableName);

@@ -16,6 +16,9 @@ namespace nyala {
 /// Has one row per partition of each stream.
 inline constexpr char kPositionTableName[] = "nyala_ingest_positions";
 
+/// True for a failure of the cluster that a repetition can overcome.
+bool is_transient_error(const Error& error);
+
 /// The source defines both fields.
 struct SourcePosition {
   int64_t offset = 0;

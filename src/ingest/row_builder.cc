@@ -8,7 +8,8 @@
 
 namespace nyala {
 
-RowBuilder::RowBuilder(TableHandle table, bool ignores_sql_rules, const TextFormat& format)
+RowBuilder::RowBuilder(TableHandle table, bool ignores_sql_rules, const TextFormat& format,
+                       bool trusts_sql_values)
     : table_(std::move(table)),
       schema_(remove_hidden_key(table_->schema)),
       ignores_sql_rules_(ignores_sql_rules),
@@ -21,7 +22,11 @@ RowBuilder::RowBuilder(TableHandle table, bool ignores_sql_rules, const TextForm
     cells_.push_back({.parser = {column.type, column_format},
                       .sql_type = find_text_stored_type(table_->sql_rules, column),
                       .is_key = is_key});
-    if (has_infinities(column.type)) cells_.back().datetime.emplace(column.type);
+    Cell& cell = cells_.back();
+    // The stored text of an enum value differs from its label after a RENAME VALUE.
+    cell.needs_canonical_text =
+        cell.sql_type && (!trusts_sql_values || cell.sql_type->name == "enum");
+    if (has_infinities(column.type) && !trusts_sql_values) cell.datetime.emplace(column.type);
   }
   for (const ColumnId id : schema_.key_columns)
     key_indexes_.push_back(schema_.find_column(id) - schema_.columns.data());
@@ -60,7 +65,7 @@ Result<void> RowBuilder::store_value(size_t index, ValueView value) {
   if (is_null(value)) {
     if (!column.is_nullable)
       return make_error(ErrorCode::kInvalidArgument, "the value must not be NULL");
-  } else if (cell.sql_type) {
+  } else if (cell.needs_canonical_text) {
     ASSIGN_OR_RETURN(cell.storage,
                      make_canonical_text(*cell.sql_type, std::get<std::string_view>(value)));
     value = std::string_view(cell.storage);

@@ -16,8 +16,10 @@ namespace nyala {
 /// Every error is a property of the row, and names its column.
 class RowBuilder {
  public:
-  /// See ClientOptions for `ignores_sql_rules`.
-  RowBuilder(TableHandle table, bool ignores_sql_rules, const TextFormat& format = {});
+  /// See ClientOptions for `ignores_sql_rules`. With `trusts_sql_values`, each text must be
+  /// PostgreSQL's output for the column's own type.
+  RowBuilder(TableHandle table, bool ignores_sql_rules, const TextFormat& format = {},
+             bool trusts_sql_values = false);
 
   const TableHandle& get_table() const { return table_; }
   /// Without the hidden key.
@@ -46,6 +48,7 @@ class RowBuilder {
     TextParser parser;
     std::optional<SqlType> sql_type;
     bool is_key = false;
+    bool needs_canonical_text = false;
     ValueView value;
     /// Holds `value` if it is not a part of the input.
     std::string storage;
