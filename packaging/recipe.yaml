@@ -35,6 +35,7 @@ requirements:
     - libparquet 23.0.*
     - libpq 18.*
     - libprotobuf 6.33.*
+    - librdkafka 2.14.*
     - lz4-c
     - mimalloc 3.2.*
     - nanobind 2.12.*
@@ -43,6 +44,7 @@ requirements:
     - postgresql 18.*
     - prometheus-cpp 1.3.*
     - python 3.12.*
+    - simdjson 4.6.*
     - spdlog 1.17.*
     - xxhash
     - zstd
@@ -57,6 +59,7 @@ tests:
       imports: [nyala]
       pip_check: false
   - script:
+      - nyala ingest kafka --help
       - nyala bench --profile smoke
 
 about:

@@ -65,8 +65,8 @@ class IngestProcess:
         """Fails as soon as the process has exited."""
         assert poll_until(lambda: condition() or self.assert_running(), timeout=180)
 
-    def wait_for_output(self, text: str) -> None:
-        self.wait_until(lambda: text in self.read_output())
+    def wait_for_output(self, text: str, count: int = 1) -> None:
+        self.wait_until(lambda: self.read_output().count(text) >= count)
 
     def wait_for_failure(self) -> str:
         """Returns the error message."""

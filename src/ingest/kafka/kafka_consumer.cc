@@ -13,9 +13,11 @@ using namespace std::chrono_literals;
 using PartitionList =
     KafkaPointer<rd_kafka_topic_partition_list_t, rd_kafka_topic_partition_list_destroy>;
 using Queue = KafkaPointer<rd_kafka_queue_t, rd_kafka_queue_destroy>;
+using Event = KafkaPointer<rd_kafka_event_t, rd_kafka_event_destroy>;
 using ErrorText = std::array<char, 512>;
 
-constexpr auto kPollInterval = 100ms;
+constexpr int kMetadataTimeoutMilliseconds = 3'000;
+constexpr auto kMetadataRetryDelay = 100ms;
 
 /// With other values, librdkafka would skip messages or publish offsets that are not committed.
 const KafkaProperties kFixedProperties = {{"auto.offset.reset", "error"},
@@ -55,9 +57,34 @@ PartitionList make_partition_list(const TopicPartition& partition) {
   return list;
 }
 
+/// Returns the result of DescribeTopics, or null if no broker has answered.
+Event describe_topic(rd_kafka_t* handle, const char* topic, size_t attempt_index) {
+  const rd_kafka_metadata_t* metadata = nullptr;
+  if (rd_kafka_metadata(handle, 0, nullptr, &metadata, kMetadataTimeoutMilliseconds) !=
+      RD_KAFKA_RESP_ERR_NO_ERROR)
+    return nullptr;
+  const KafkaPointer<const rd_kafka_metadata_t, rd_kafka_metadata_destroy> owner(metadata);
+  if (metadata->broker_cnt == 0) return nullptr;
+  const KafkaPointer<rd_kafka_AdminOptions_t, rd_kafka_AdminOptions_destroy> options(
+      rd_kafka_AdminOptions_new(handle, RD_KAFKA_ADMIN_OP_DESCRIBETOPICS));
+  ErrorText error{};
+  // Any broker can answer, but the default is the controller, which a cluster may lack.
+  rd_kafka_AdminOptions_set_broker(options.get(),
+                                   metadata->brokers[attempt_index % metadata->broker_cnt].id,
+                                   error.data(), error.size());
+  rd_kafka_AdminOptions_set_request_timeout(options.get(), kMetadataTimeoutMilliseconds,
+                                            error.data(), error.size());
+  const KafkaPointer<rd_kafka_TopicCollection_t, rd_kafka_TopicCollection_destroy> topics(
+      rd_kafka_TopicCollection_of_topic_names(&topic, 1));
+  const Queue queue(rd_kafka_queue_new(handle));
+  rd_kafka_DescribeTopics(handle, topics.get(), options.get(), queue.get());
+  return Event(rd_kafka_queue_poll(queue.get(), 2 * kMetadataTimeoutMilliseconds));
+}
+
 /// Returns nothing after a transient failure.
 Result<std::optional<std::string>> read_topic_id(rd_kafka_event_t* event, std::string_view topic) {
-  if (rd_kafka_event_error(event) != RD_KAFKA_RESP_ERR_NO_ERROR) return std::nullopt;
+  if (event == nullptr || rd_kafka_event_error(event) != RD_KAFKA_RESP_ERR_NO_ERROR)
+    return std::nullopt;
   size_t count = 0;
   const auto** descriptions =
       rd_kafka_DescribeTopics_result_topics(rd_kafka_event_DescribeTopics_result(event), &count);
@@ -140,22 +167,15 @@ KafkaConsumer::~KafkaConsumer() {
 }
 
 Result<std::string> KafkaConsumer::fetch_topic_id(const std::string& topic) {
-  const Queue queue(rd_kafka_queue_new(handle_.get()));
-  const char* name = topic.c_str();
-  const KafkaPointer<rd_kafka_TopicCollection_t, rd_kafka_TopicCollection_destroy> topics(
-      rd_kafka_TopicCollection_of_topic_names(&name, 1));
-  rd_kafka_DescribeTopics(handle_.get(), topics.get(), nullptr, queue.get());
-  while (!context_.is_stop_requested()) {
-    if (!is_subscribed_) rd_kafka_poll(handle_.get(), 0);
-    RETURN_IF_ERROR(callback_result_);
-    const KafkaPointer<rd_kafka_event_t, rd_kafka_event_destroy> event(
-        rd_kafka_queue_poll(queue.get(), kPollInterval.count()));
-    if (!event) continue;
+  for (size_t attempt_index = 0; !context_.is_stop_requested(); ++attempt_index) {
+    const Event event = describe_topic(handle_.get(), topic.c_str(), attempt_index);
     ASSIGN_OR_RETURN(std::optional<std::string> id, read_topic_id(event.get(), topic));
     if (id) return *std::move(id);
-    context_.report_notice(fmt::format("waiting for the metadata of topic {:?}", topic));
-    std::this_thread::sleep_for(1s);
-    rd_kafka_DescribeTopics(handle_.get(), topics.get(), nullptr, queue.get());
+    rd_kafka_poll(handle_.get(), 0);
+    RETURN_IF_ERROR(callback_result_);
+    if (attempt_index % 10 == 0)
+      context_.report_notice(fmt::format("waiting for the metadata of topic {:?}", topic));
+    std::this_thread::sleep_for(kMetadataRetryDelay);
   }
   return make_error(ErrorCode::kCancelled, "stopped while waiting for topic {:?}", topic);
 }

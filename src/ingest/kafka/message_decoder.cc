@@ -148,8 +148,7 @@ std::optional<size_t> MessageDecoder::find_column_index(std::string_view name) {
 Result<void> MessageDecoder::set_member(const JsonMember& member, const FieldEncodings* encodings) {
   if (const std::optional<size_t> index = find_column_index(member.name))
     return set_cell(*index, member, encodings);
-  has_ignored_member_ = options_.ignores_unknown_columns;
-  if (has_ignored_member_) return {};
+  if (options_.ignores_unknown_columns) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "the table has no column {}; add it, or pass --ignore-unknown-columns",
                     quote_excerpt(member.name));

@@ -25,8 +25,6 @@ class MessageDecoder {
                               std::optional<std::string_view> value, uint32_t source_index,
                               ChangeBuffer& changes);
   const TableHandle& get_table() const { return row_.get_table(); }
-  /// Returns whether a member was ignored since the previous call.
-  bool take_ignored_member_flag() { return std::exchange(has_ignored_member_, false); }
 
  private:
   using Members = std::span<const JsonMember>;
@@ -64,7 +62,6 @@ class MessageDecoder {
   PayloadReaders key_readers_;
   PayloadReaders envelope_readers_;
   JsonReader row_reader_;
-  bool has_ignored_member_ = false;
 };
 
 }  // namespace nyala

@@ -8,18 +8,9 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-/// For this long after ADD COLUMN, --ignore-unknown-columns may still ignore the column.
-constexpr auto kRefreshInterval = 1s;
+constexpr auto kRefreshTimeout = 5s;
 constexpr auto kNoticeInterval = 10s;
 constexpr auto kAbortDelay = 50ms;
-
-/// Returns whatever decides if a message is valid.
-auto get_definition(const Table& table) {
-  std::string rules;
-  ByteWriter writer(rules);
-  write_sql_rules(writer, table.sql_rules);
-  return std::tuple(table.id, table.schema.version, list_table_ranges(table), rules);
-}
 
 /// Rejects a table that can take no row, whatever its columns.
 Result<void> check_sql_rules(const Table& table) {
@@ -34,21 +25,35 @@ Result<void> check_sql_rules(const Table& table) {
 }  // namespace
 
 Result<void> MessageWriter::open_tables() {
-  RETURN_IF_ERROR(refresh_table());
+  RETURN_IF_ERROR(adopt_table(sink_.open_table(options_.table_name)));
   ASSIGN_OR_RETURN(TableHandle table, sink_.open_or_create_table(make_dead_letter_table_request()));
   dead_letter_row_.emplace(std::move(table), context_.connection.client.ignores_sql_rules);
   return {};
 }
 
-Result<bool> MessageWriter::refresh_table() {
-  next_refresh_time_ = Clock::now() + kRefreshInterval;
-  ASSIGN_OR_RETURN(TableHandle table, sink_.open_table(options_.table_name));
+Result<void> MessageWriter::adopt_table(Result<TableHandle> table) {
+  RETURN_IF_ERROR(table);
   const bool ignores_sql_rules = context_.connection.client.ignores_sql_rules;
-  if (!ignores_sql_rules) RETURN_IF_ERROR(check_sql_rules(*table));
-  const bool has_changed =
-      !decoder_ || get_definition(*table) != get_definition(*decoder_->get_table());
-  decoder_.emplace(std::move(table), options_.decoder, ignores_sql_rules);
-  return has_changed;
+  if (!ignores_sql_rules) RETURN_IF_ERROR(check_sql_rules(**table));
+  decoder_.emplace(*std::move(table), options_.decoder, ignores_sql_rules);
+  return {};
+}
+
+Result<bool> MessageWriter::try_refresh_table() {
+  if (!pending_refresh_.expired()) return false;
+  const auto response = std::make_shared<std::optional<Result<TableHandle>>>();
+  pending_refresh_ = response;
+  BlockingClient& client = sink_.get_client();
+  client.get_async_client().open_table(
+      decoder_->get_table()->name,
+      [response](Result<TableHandle> table) { *response = std::move(table); });
+  const auto deadline = Clock::now() + kRefreshTimeout;
+  client.wait_until([&] { return response->has_value() || Clock::now() >= deadline; });
+  if (!response->has_value()) return false;
+  const Result<TableHandle>& table = **response;
+  if (!table && is_transient_error(table.error())) return false;
+  RETURN_IF_ERROR(adopt_table(table));
+  return true;
 }
 
 ChangeBuffer MessageWriter::decode_messages(std::span<const KafkaMessage> messages,
@@ -66,18 +71,17 @@ ChangeBuffer MessageWriter::decode_messages(std::span<const KafkaMessage> messag
 
 Result<SinkResult> MessageWriter::write_messages(std::span<const KafkaMessage> messages,
                                                  const SourcePositions& positions) {
+  // Tablets accept the writes of an older definition, in which a name may denote another column.
+  ASSIGN_OR_RETURN(bool is_table_current, try_refresh_table());
   FailureReasons rejections;
   while (true) {
     FailureReasons reasons = rejections;
     ChangeBuffer changes = decode_messages(messages, reasons);
     // A message is invalid only under a definition that was read after the message.
-    if ((decoder_->take_ignored_member_flag() && Clock::now() >= next_refresh_time_) ||
-        !reasons.empty()) {
-      ASSIGN_OR_RETURN(const bool has_changed, refresh_table());
-      if (has_changed) {
-        rejections.clear();
-        continue;
-      }
+    if (!reasons.empty() && !std::exchange(is_table_current, true)) {
+      RETURN_IF_ERROR(open_tables());
+      rejections.clear();
+      continue;
     }
     for (const auto& [index, reason] : reasons) {
       RETURN_IF_ERROR(

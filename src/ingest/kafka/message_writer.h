@@ -20,8 +20,9 @@ class MessageWriter {
                                     const SourcePositions& positions);
 
  private:
-  /// Returns true if the table's definition has changed.
-  Result<bool> refresh_table();
+  Result<void> adopt_table(Result<TableHandle> table);
+  /// Returns false if the masters do not answer in time.
+  Result<bool> try_refresh_table();
   /// Skips the messages in `reasons`, and adds the invalid ones to it.
   ChangeBuffer decode_messages(std::span<const KafkaMessage> messages, FailureReasons& reasons);
   void report_commit(std::span<const KafkaMessage> messages, const FailureReasons& reasons);
@@ -31,7 +32,8 @@ class MessageWriter {
   ChangeSink& sink_;
   std::optional<MessageDecoder> decoder_;
   std::optional<RowBuilder> dead_letter_row_;
-  std::chrono::steady_clock::time_point next_refresh_time_;
+  /// Its callback owns it, so it expires when the request has finished.
+  std::weak_ptr<void> pending_refresh_;
   std::chrono::steady_clock::time_point next_notice_time_;
 };
 
