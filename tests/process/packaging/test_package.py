@@ -52,6 +52,9 @@ def test_archive_runs_the_benchmark_and_the_examples(tmp_path):
         env=environment,
     )
     assert os.environ["NYALA_TOOLCHAIN"] not in libraries
+    assert "--topic" in run_program("nyala", "ingest", "kafka", "--help", env=environment)
+    licenses = (package / "share/licenses/INDEX").read_text().split()
+    assert {"librdkafka", "simdjson", "cyrus-sasl", "postgresql"} <= set(licenses)
 
     producer, transfer = (build_example(name, package) for name in ("producer", "transfer"))
 

@@ -21,7 +21,9 @@ class Stream:
         self.message_count = 0
 
     def run_sql(self, statement, parameters=None):
-        cursor = self.connection.execute(statement.replace("$table", self.name), parameters)
+        cursor = self.connection.execute(
+            statement.replace("$table", self.name), parameters, prepare=False
+        )
         return cursor.fetchall() if cursor.description else None
 
     def start_ingest(self, *flags, thread_count=1, properties=MOCK_PROPERTIES):

@@ -128,11 +128,14 @@ def test_unknown_commit_outcome_is_resolved(create_cluster, create_stream):
     cluster = create_cluster(masters=1, tservers=1)
     stream = create_stream(cluster, "(id int, a int, b int)", PARTITION_COUNT)
     producer = Producer(stream, has_key=False)
-    process = stream.start_ingest("--commit-interval=0", "--request-timeout=1", thread_count=4)
+    process = stream.start_ingest(
+        "--commit-interval=0", "--request-timeout=1", "-Xfetch.wait.max.ms=1", thread_count=4
+    )
     with producer.send_in_background():
         while process.read_output().count("resolving the outcome") < 2:
             wait_for_progress(stream, process)
             cluster.pause_nodes("tserver-0")
-            process.wait_for_output("retrying", process.read_output().count("retrying") + 4)
+            # The coordinator waits for one second after its timeout.
+            time.sleep(2.3)
             cluster.resume_nodes("tserver-0")
     producer.check_table(process)
