@@ -13,3 +13,6 @@ target_link_libraries(client_rates PRIVATE nyala_allocator nyala_client)
 
 add_executable(python_baseline python_baseline.cc)
 target_link_libraries(python_baseline PRIVATE nyala_allocator nyala_interchange)
+
+add_executable(kafka_ingest kafka_ingest.cc)
+target_link_libraries(kafka_ingest PRIVATE nyala_allocator nyala_interchange nyala_workload rdkafka)

@@ -129,13 +129,17 @@ def test_unknown_commit_outcome_is_resolved(create_cluster, create_stream):
     stream = create_stream(cluster, "(id int, a int, b int)", PARTITION_COUNT)
     producer = Producer(stream, has_key=False)
     process = stream.start_ingest(
-        "--commit-interval=0", "--request-timeout=1", "-Xfetch.wait.max.ms=1", thread_count=4
+        "--commit-interval=0", "--request-timeout=0.5", "-Xfetch.wait.max.ms=1", thread_count=4
     )
     with producer.send_in_background():
         while process.read_output().count("resolving the outcome") < 2:
             wait_for_progress(stream, process)
+            time.sleep(random.uniform(0, 0.1))
+            retry_count = process.read_output().count("retrying")
             cluster.pause_nodes("tserver-0")
-            # The coordinator waits for one second after its timeout.
-            time.sleep(2.3)
+            time.sleep(0.6)
+            if process.read_output().count("retrying") < retry_count + 4:
+                # A coordinator that has sent its commit waits for one more second.
+                time.sleep(1.1)
             cluster.resume_nodes("tserver-0")
     producer.check_table(process)
