@@ -136,8 +136,8 @@ Result<std::unique_ptr<KafkaConsumer>> KafkaConsumer::create_consumer(const Inge
   rd_kafka_conf_set_opaque(configuration.get(), consumer.get());
   rd_kafka_conf_set_log_cb(configuration.get(), [](const rd_kafka_t* handle, int,
                                                    const char* facility, const char* text) {
-    // The error callback receives a broker's failure too.
-    if (std::string_view(facility) == "FAIL") return;
+    // The error callback receives a broker's failure too, and no position is read from Kafka.
+    if (std::string_view(facility) == "FAIL" || std::string_view(facility) == "COMMITFAIL") return;
     static_cast<KafkaConsumer*>(rd_kafka_opaque(handle))
         ->context_.report_notice(fmt::format("Kafka: {}", text));
   });
