@@ -31,6 +31,7 @@ requirements:
     - libarrow 23.0.*
     - libarrow-compute 23.0.*
     - libhwy 1.4.*
+    - libiconv
     - re2 2025.11.*
     - libparquet 23.0.*
     - libpq 18.*
@@ -53,6 +54,9 @@ requirements:
     - postgresql 18.*
     - prometheus-cpp 1.3.*
     - pyarrow 23.0.*
+  ignore_run_exports:
+    from_package:
+      - gtest
 
 tests:
   - python:

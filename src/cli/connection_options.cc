@@ -37,14 +37,15 @@ void add_connection_options(CLI::App& command, ConnectionOptions& options) {
       ->check(CLI::ExistingDirectory);
 }
 
-Result<ClusterEndpoint> resolve_endpoint(const ConnectionOptions& options) {
+Result<ClusterEndpoint> resolve_endpoint(const ConnectionOptions& options,
+                                         bool allows_stopped_cluster) {
   if (!options.is_specified()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "select a cluster with --dir DIRECTORY or --masters HOST:PORT,...");
   }
   if (options.cluster_directory.empty()) return options.endpoint;
   ASSIGN_OR_RETURN(const auto status, get_local_cluster_status(options.cluster_directory));
-  if (std::ranges::none_of(status.nodes, is_running)) {
+  if (!allows_stopped_cluster && std::ranges::none_of(status.nodes, is_running)) {
     return make_error(ErrorCode::kUnavailable,
                       "the cluster is stopped: start it with `nyala cluster start --dir {}`",
                       options.cluster_directory);

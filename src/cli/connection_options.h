@@ -33,6 +33,7 @@ struct ConnectionOptions {
 void add_connection_options(CLI::App& command, ConnectionOptions& options);
 
 /// Returns the masters and the admin credentials. kInvalidArgument if no cluster was specified.
-Result<ClusterEndpoint> resolve_endpoint(const ConnectionOptions& options);
+Result<ClusterEndpoint> resolve_endpoint(const ConnectionOptions& options,
+                                         bool allows_stopped_cluster = false);
 
 }  // namespace nyala

@@ -42,7 +42,8 @@ void print_line(std::FILE* output, const std::string& line) {
 
 Result<void> run_ingest(const CommonOptions& options, const std::string& lag_unit,
                         const Source& run_source) {
-  ASSIGN_OR_RETURN(const ClusterEndpoint endpoint, resolve_endpoint(options.connection));
+  ASSIGN_OR_RETURN(const ClusterEndpoint endpoint,
+                   resolve_endpoint(options.connection, /*allows_stopped_cluster=*/true));
   for (const int signal_number : {SIGINT, SIGTERM})
     std::signal(signal_number, [](int) { is_stop_requested = true; });
   std::signal(SIGPIPE, SIG_IGN);

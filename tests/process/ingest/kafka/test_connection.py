@@ -122,6 +122,17 @@ def test_invalid_option_stops_the_process(cluster, create_stream, flag, expected
     assert expected in stream.start_ingest(flag, thread_count=2).wait_for_failure()
 
 
+def test_process_waits_for_a_stopped_cluster(create_cluster, create_stream):
+    cluster = create_cluster(masters=1, tservers=1)
+    stream = create_stream(cluster, "(id int)")
+    stream.send_messages([{"id": 1}])
+    cluster.kill_nodes(*cluster.list_node_names())
+    process = stream.start_ingest("--request-timeout=1")
+    process.wait_for_output("retrying")
+    cluster.start_cluster()
+    process.wait_for_output("events=1 ")
+
+
 def test_process_waits_for_the_brokers_and_stops_without_them(cluster, create_stream):
     stream = create_stream(cluster, "(id int)")
     stream.send_messages([{"id": 1}])
