@@ -103,6 +103,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The SQL layer](design/sql-gateway.md)
 - [CHECK constraints and defaults in native writes](design/sql-rules.md)
 - [Writes through SQL](design/sql-writes.md)
+- [A server's own load is no slowness](design/stable-server-conditions.md)
 - [Admission of statements in a gateway](design/statement-admission.md)
 - [Storage hot paths](design/storage-hot-paths.md)
 - [Type changes, NOT NULL, validated checks and backfills](design/table-migrations.md)

@@ -9,6 +9,7 @@
 namespace nyala {
 
 using Task = std::move_only_function<void()>;
+using ProbeTask = std::move_only_function<void(Duration queue_time)>;
 using TimerId = TaggedInteger<struct TimerIdTag>;
 
 /// Runs tasks one at a time. Methods require the loop's thread unless they say otherwise.
@@ -30,6 +31,9 @@ class EventLoop {
   virtual TimerId start_timer(Duration delay, Task task) = 0;
   /// Does nothing if the timer has fired.
   virtual void cancel_timer(TimerId timer) = 0;
+  /// Returns the longest CPU time that the loop has used without becoming idle, since the previous
+  /// call. The first call starts the measurement.
+  virtual Duration take_longest_busy_period() = 0;
 
   /// Runs the loop on the calling thread until `is_done` or `timeout`, and returns is_done().
   /// In simulation it runs the whole cluster. Must not be called from a task.
@@ -46,6 +50,9 @@ class Executor {
   virtual ~Executor() = default;
 
   virtual void submit_task(TaskPriority priority, Task task) = 0;
+  /// Runs `task` before the queued tasks. Its argument is the time for which other tasks have
+  /// occupied all threads of `priority`.
+  virtual void submit_probe(TaskPriority priority, ProbeTask task) = 0;
   /// The number of foreground tasks that can run at once. Threads start on demand.
   virtual size_t get_thread_count() const = 0;
   /// The CPU time of the calling thread. Costs a system call. In simulation, every call adds 200
@@ -53,6 +60,8 @@ class Executor {
   virtual Duration get_thread_cpu_time() const = 0;
   /// The CPU time of all threads of the process. Costs a system call.
   virtual Duration get_process_cpu_time() const = 0;
+  /// The CPU time of the threads of `priority`. Costs a system call for each.
+  virtual Duration get_pool_cpu_time(TaskPriority priority) const = 0;
 };
 
 }  // namespace nyala

@@ -110,6 +110,7 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
                                             std::max(delay, kPostDelay), std::move(task))};
   }
   void cancel_timer(TimerId timer) override { events_->tasks.extract(timer.value); }
+  Duration take_longest_busy_period() override { return {}; }
   bool run_until(const std::function<bool()>& is_done, Duration timeout) override {
     return world_.scheduler.run_until(is_done, timeout);
   }
@@ -146,6 +147,18 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
     idle_time = std::max(idle_time, scheduler.get_time()) +
                 std::chrono::duration_cast<Duration>(cpu_time / hardware_.cpu_share);
     return idle_time - scheduler.get_time();
+  }
+  /// The start times of the queued tasks are fixed, so here a probe follows them.
+  void submit_probe(TaskPriority priority, ProbeTask task) override {
+    Duration queue_time{};
+    if (priority == TaskPriority::kShortScan && !thread_idle_times_.empty()) {
+      queue_time =
+          std::max(std::ranges::min(thread_idle_times_) - world_.scheduler.get_time(), Duration());
+    }
+    submit_task(priority, [task = std::move(task), queue_time] mutable { task(queue_time); });
+  }
+  Duration get_pool_cpu_time(TaskPriority priority) const override {
+    return priority == TaskPriority::kShortScan ? get_process_cpu_time() : Duration();
   }
   size_t get_thread_count() const override {
     return world_.scheduler.get_options().executor_thread_count;

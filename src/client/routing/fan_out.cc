@@ -178,6 +178,12 @@ bool FanOut::finish_call(uint32_t call_id, const Result<SharedBytes>& response) 
   if (unserved_count_ != previous_unserved_count && options_.routing == Routing::kLeaderOnce) {
     context_.servers.record_confirmed_call(call.call_number);
   }
+  // The event loop can answer a small call while the scan threads are slow.
+  if (unserved_count_ != previous_unserved_count && options_.method == kScanMethod &&
+      !options_.has_small_calls && !is_call_slow(call, context_.scheduler.get_time())) {
+    call.server->circuit_breaker->record_timely_scan(
+        context_.scheduler.get_loop().get_monotonic_time());
+  }
   Result<void> result = account_for_tablets(call_id, call, failures);
   if (!result || unserved_count_ == 0) {
     finish_fan_out(std::move(result));

@@ -13,6 +13,9 @@ constexpr Duration kMinSlownessDuration = 250ms;
 constexpr Duration kMaxSlownessDuration = 4s;
 /// Slowness within this time after an avoidance has the same cause.
 constexpr Duration kRecurrenceInterval = 2s;
+constexpr Duration kMinLateDuration = 1s;
+/// Keeps the threads that share a circuit breaker from writing its cache line for each response.
+constexpr Duration kTimelyScanResolution = 50ms;
 
 static_assert(std::atomic<MonotonicTime>::is_always_lock_free);
 
@@ -30,12 +33,16 @@ void ServerCircuitBreaker::record_failure(MonotonicTime now) {
 }
 
 void ServerCircuitBreaker::record_slowness(MonotonicTime now) {
-  if (is_avoided(now)) return;
+  if (is_avoided(now) || timely_scan_time_.load() > now - kMinLateDuration) return;
   const Duration doubled =
       end_time_.load() < now - kRecurrenceInterval ? 0s : 2 * slowness_duration_.load();
   const Duration duration = std::clamp(doubled, kMinSlownessDuration, kMaxSlownessDuration);
   slowness_duration_ = duration;
   end_time_ = now + duration;
+}
+
+void ServerCircuitBreaker::record_timely_scan(MonotonicTime now) {
+  if (timely_scan_time_.load() < now - kTimelyScanResolution) timely_scan_time_ = now;
 }
 
 bool ServerCircuitBreaker::claim_poll(MonotonicTime now, Duration interval) {

@@ -19,9 +19,11 @@ class ServerCircuitBreaker {
   void expire_circuit_breaker(MonotonicTime now);
   /// For a server that has failed a call or is unresponsive.
   void record_failure(MonotonicTime now);
-  /// For a server that other replicas have overtaken. Most delays are brief, so the avoidance is
-  /// short at first, and doubles while the server is slow again soon after its end.
+  /// For a server that other replicas have overtaken. It has no effect within a second of a
+  /// timely scan, because most delays are brief and the other replicas have cold caches. The
+  /// avoidance is short at first, and doubles while the server is slow again soon after its end.
   void record_slowness(MonotonicTime now);
+  void record_timely_scan(MonotonicTime now);
 
   /// The server's own verdict, which holds until it answers another ping.
   bool is_reported_slow() const { return is_reported_slow_; }
@@ -33,6 +35,7 @@ class ServerCircuitBreaker {
   std::atomic<bool> is_reported_slow_ = false;
   std::atomic<MonotonicTime> next_poll_time_ = MonotonicTime::min();
   std::atomic<MonotonicTime> end_time_ = MonotonicTime::min();
+  std::atomic<MonotonicTime> timely_scan_time_ = MonotonicTime::min();
   std::atomic<Duration> slowness_duration_{};
 };
 

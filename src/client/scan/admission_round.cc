@@ -65,7 +65,7 @@ void AdmissionRound::check_calls() {
   std::erase_if(calls_, [&](const auto& entry) {
     const Call& call = entry.second;
     context_.servers.check_server(*call.server);
-    if (!context_.servers.is_unresponsive(*call.server)) return false;
+    if (!context_.servers.is_avoided(*call.server)) return false;
     context_.servers.cancel_call(*call.server, call.id);
     return true;
   });

@@ -3,6 +3,8 @@
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 
+#include "io/runtime/cpu_clock.h"
+
 namespace nyala {
 namespace {
 
@@ -51,6 +53,18 @@ void AsioEventLoop::cancel_timer(TimerId timer) {
   if (const auto node = timer_deadlines_.extract(timer)) timers_.extract({node.mapped(), timer});
 }
 
+Duration AsioEventLoop::take_longest_busy_period() {
+  BusyPeriodMeter& meter = busy_period_meter_ ? *busy_period_meter_ : busy_period_meter_.emplace();
+  sample_cpu_time(get_monotonic_time());
+  return meter.take_longest_period();
+}
+
+void AsioEventLoop::sample_cpu_time(MonotonicTime now) {
+  if (busy_period_meter_ && busy_period_meter_->is_sample_due(now)) {
+    busy_period_meter_->add_sample(now, read_cpu_clock(CLOCK_THREAD_CPUTIME_ID));
+  }
+}
+
 bool AsioEventLoop::run_until(const std::function<bool()>& is_done, Duration timeout) {
   const auto work_guard = asio::make_work_guard(context_);
   context_.restart();
@@ -63,7 +77,9 @@ bool AsioEventLoop::run_until(const std::function<bool()>& is_done, Duration tim
     run_ready_handlers();
     run_due_timers();
     finish_iteration();
-    if (get_monotonic_time() >= deadline) return is_done();
+    const MonotonicTime now = get_monotonic_time();
+    sample_cpu_time(now);
+    if (now >= deadline) return is_done();
   }
   return true;
 }

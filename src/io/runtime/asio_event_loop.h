@@ -7,9 +7,11 @@
 #include <asio/io_context.hpp>
 #include <asio/steady_timer.hpp>
 #include <atomic>
+#include <optional>
 #include <vector>
 
 #include "io/event_loop.h"
+#include "io/runtime/busy_period_meter.h"
 
 namespace nyala {
 
@@ -24,6 +26,7 @@ class AsioEventLoop final : public EventLoop {
   void defer_task(Task task) override { deferred_tasks_.push_back(std::move(task)); }
   TimerId start_timer(Duration delay, Task task) override;
   void cancel_timer(TimerId timer) override;
+  Duration take_longest_busy_period() override;
   bool run_until(const std::function<bool()>& is_done, Duration timeout) override;
 
   /// Runs `task` after the deferred tasks, which may still add frames to a socket.
@@ -37,6 +40,7 @@ class AsioEventLoop final : public EventLoop {
   void run_due_timers();
   void run_posted_tasks();
   void finish_iteration();
+  void sample_cpu_time(MonotonicTime now);
   /// Runs one handler, or returns within 1 ms of `deadline`.
   void wait_for_handler(MonotonicTime deadline);
   void arm_wakeup(MonotonicTime deadline);
@@ -50,6 +54,7 @@ class AsioEventLoop final : public EventLoop {
   TimerId last_timer_;
   std::vector<Task> deferred_tasks_;
   std::vector<Task> socket_writes_;
+  std::optional<BusyPeriodMeter> busy_period_meter_;
 
   std::mutex posted_tasks_mutex_;
   std::vector<Task> posted_tasks_;  ///< Guarded. A handler is queued whenever it is not empty.

@@ -12,15 +12,10 @@
 #include "io/file/posix_file_system.h"
 #include "io/network/socket_network.h"
 #include "io/runtime/asio_event_loop.h"
+#include "io/runtime/cpu_clock.h"
 
 namespace nyala {
 namespace {
-
-Duration read_clock(clockid_t clock_id) {
-  timespec time{};
-  clock_gettime(clock_id, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 /// One pool per priority: no class can occupy the threads of another, and the kernel's weights
 /// rank the classes without starving any.
@@ -36,9 +31,17 @@ class PriorityExecutor final : public Executor {
   void submit_task(TaskPriority priority, Task task) override {
     pools_[std::to_underlying(priority)].submit_task(std::move(task));
   }
+  void submit_probe(TaskPriority priority, ProbeTask task) override {
+    pools_[std::to_underlying(priority)].submit_probe(std::move(task));
+  }
   size_t get_thread_count() const override { return thread_count_; }
-  Duration get_thread_cpu_time() const override { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
-  Duration get_process_cpu_time() const override { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
+  Duration get_thread_cpu_time() const override { return read_cpu_clock(CLOCK_THREAD_CPUTIME_ID); }
+  Duration get_process_cpu_time() const override {
+    return read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID);
+  }
+  Duration get_pool_cpu_time(TaskPriority priority) const override {
+    return pools_[std::to_underlying(priority)].read_cpu_time();
+  }
   void start_threads() {
     for (ThreadPool& pool : pools_) pool.submit_task([] {});
   }

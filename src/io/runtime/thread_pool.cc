@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "common/process/blocked_signals.h"
+#include "io/runtime/cpu_clock.h"
 
 namespace nyala {
 
@@ -14,6 +15,32 @@ void ThreadPool::submit_task(Task task) {
   std::unique_lock lock(mutex_);
   if (is_stopped_) return;
   tasks_.push_back(std::move(task));
+  dispatch_task(std::move(lock));
+}
+
+void ThreadPool::submit_probe(ProbeTask task) {
+  using Clock = std::chrono::steady_clock;
+  std::unique_lock lock(mutex_);
+  if (is_stopped_) return;
+  const bool is_saturated = idle_workers_.empty() && workers_.size() == max_thread_count_;
+  tasks_.emplace_front([task = std::move(task), is_saturated, start_time = Clock::now()] mutable {
+    task(is_saturated ? Clock::now() - start_time : Duration());
+  });
+  dispatch_task(std::move(lock));
+}
+
+Duration ThreadPool::read_cpu_time() const {
+  std::vector<clockid_t> clock_ids;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const Worker& worker : workers_) clock_ids.push_back(worker.cpu_clock_id);
+  }
+  Duration cpu_time{};
+  for (const clockid_t clock_id : clock_ids) cpu_time += read_cpu_clock(clock_id);
+  return cpu_time;
+}
+
+void ThreadPool::dispatch_task(std::unique_lock<std::mutex> lock) {
   if (idle_workers_.empty()) {
     if (workers_.size() < max_thread_count_) start_worker();
     return;
@@ -43,6 +70,7 @@ void ThreadPool::start_worker() {
   Worker& worker = workers_.emplace_back();
   try {
     worker.thread = std::thread([this, &worker] { run_worker(worker); });
+    pthread_getcpuclockid(worker.thread.native_handle(), &worker.cpu_clock_id);
   } catch (const std::system_error&) {
     workers_.pop_back();
     if (!workers_.empty()) return;  // A running worker takes the task.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <ctime>
 #include <deque>
 #include <mutex>
 #include <string>
@@ -22,16 +23,23 @@ class ThreadPool {
 
   /// Discards `task` after stop_threads.
   void submit_task(Task task);
+  /// See Executor::submit_probe.
+  void submit_probe(ProbeTask task);
+  /// Returns the sum over its threads, or zero after stop_threads.
+  Duration read_cpu_time() const;
   /// Waits for running tasks and discards queued ones.
   void stop_threads();
 
  private:
   struct Worker {
     std::thread thread;
+    clockid_t cpu_clock_id{};
     std::condition_variable wakeup;
     bool is_idle = false;
   };
 
+  /// Wakes or starts a thread for the task that was just queued.
+  void dispatch_task(std::unique_lock<std::mutex> lock);
   void start_worker();
   void run_worker(Worker& worker);
 
@@ -39,7 +47,7 @@ class ThreadPool {
   const size_t max_thread_count_;
   const int niceness_;
 
-  std::mutex mutex_;  ///< Guards the members below.
+  mutable std::mutex mutex_;  ///< Guards the members below.
   std::deque<Task> tasks_;
   std::deque<Worker> workers_;
   std::vector<Worker*> idle_workers_;  ///< A stack: the most recent worker has the warmest cache.

@@ -26,6 +26,8 @@ constexpr size_t kTicksPerReconnect = 2 * kTicksPerFailureTimeout;
 constexpr size_t kTicksBeforeForgetting = 600 * kTicksPerFailureTimeout;
 constexpr uint64_t kWalBytesPerSpaceMeasurement = 1 << 20;
 constexpr Duration kDelayUnit = std::chrono::microseconds(100);
+/// NTP slews a clock by up to 1/12.
+constexpr int kClockDriftDivisor = 12;
 
 enum FrameFlag : uint8_t {
   kReceivesFromTarget = 1,
@@ -266,6 +268,9 @@ void PeerTransport::send_frame(Peer& peer) {
   send_copied_parts(peer.frame.size());
   peer.queued_bytes += peer.get_frame_bytes();
   peer.ticks_since_send = 0;
+  peer.send_intervals[0] =
+      std::max(peer.send_intervals[0],
+               now.monotonic_time - std::exchange(peer.send_time, now.monotonic_time));
   sent_frames_.Increment();
   peer.frame.clear();
   peer.omitted_payloads.clear();
@@ -400,7 +405,10 @@ void PeerTransport::observe_clock_sample(Peer& peer, const FrameHeader& header) 
   const std::optional<Duration> max_delay =
       peer.clock.observe_sample(header.clock_sample, now, boot_id_);
   if (!max_delay) return;
-  if (peer.is_up) peer.round_trips.record_delay(*max_delay);
+  // The peer's clock has measured the time for which it held the echo.
+  const Duration max_hold_time =
+      std::max(std::ranges::max(peer.send_intervals), now.monotonic_time - peer.send_time);
+  if (peer.is_up) peer.round_trips.record_delay(*max_delay, max_hold_time / kClockDriftDivisor);
   if (!had_offset) update_clock_reference();
   if (!clock_.is_synchronized() && (header.flags & kClockSynchronized) != 0) {
     clock_.synchronize_with_peer({header.timestamp}, *max_delay);
@@ -498,14 +506,12 @@ void PeerTransport::compare_response_times(const WorkerSample& workers) {
   size_t impaired_count = 0;
   for (auto& [server_id, peer] : peers_) {
     peer.round_trip = peer.round_trips.finish_tick();
+    peer.send_intervals = {Duration(), peer.send_intervals[0]};
     if (!peer.shares_group) continue;
     impaired_count += !peer.is_up || peer.timing.condition != ServerCondition::kNormal ||
                       peer.health.is_disk_full;
-    const TickDelay reported = std::exchange(peer.reported_round_trip, {});
-    peer.timing.link =
-        peer.round_trip_history.add_tick({std::max(reported.mean, peer.round_trip.mean),
-                                          std::max(reported.peak, peer.round_trip.peak)},
-                                         workers.is_loop_busy);
+    peer.timing.link = peer.round_trip_history.add_tick(
+        peer.round_trip, std::exchange(peer.reported_round_trip, {}), workers.loop_load);
     if (peer.is_up) timings.push_back(peer.timing);
   }
   const bool was_slow = get_own_condition() != ServerCondition::kNormal;

@@ -140,7 +140,10 @@ class PeerTransport {
     /// Of the frames from the peer, and their result at the last tick.
     TickDelayRecorder round_trips;
     TickDelay round_trip;
-    DelayHistory round_trip_history;
+    LinkHistory round_trip_history;
+    MonotonicTime send_time;
+    /// The longest interval between two frames to the peer, in this tick and in the previous one.
+    std::array<Duration, 2> send_intervals{};
 
     // From the peer's latest frame.
     bool is_outbound_alive = false;

@@ -11,7 +11,7 @@
 namespace nyala {
 namespace {
 
-/// A delay is an outlier above `factor` times the servers' median, plus the margin.
+/// A delay is an outlier above `factor` times the result of compute_reference, plus the margin.
 struct OutlierLimit {
   double factor = 0;
   /// Milliseconds, with the default failure timeout.
@@ -21,6 +21,9 @@ struct OutlierLimit {
 /// By ServerResource. Flushes, merges and copies slow a healthy server's WAL for seconds.
 constexpr std::array<OutlierLimit, kResourceCount> kTypicalLimits{{{2, 2}, {3, 3}, {1.5, 2}}};
 constexpr OutlierLimit kRecurringLimit{2, 10};
+/// Of the current delay over the peak. Such a server soon makes all queries wait for admission,
+/// which a slow WAL does not.
+constexpr OutlierLimit kCurrentLimit{3, 10};
 /// A stall exceeds both: the first over the peak, and the second over the typical delay.
 constexpr OutlierLimit kStallPeakLimit{2, 250};
 constexpr OutlierLimit kStallTypicalLimit{10, 0};
@@ -30,13 +33,21 @@ constexpr double kRecoveryTolerance = 0.5;
 constexpr size_t kTypicalTickCount = 32;
 constexpr size_t kTicksPerPeriod = 4;
 constexpr size_t kRecurrenceCount = 3;
+constexpr size_t kMinRecurrencePeriodSpan = 5;
+constexpr size_t kContinuousTickCount = 12;
 constexpr size_t kCurrentSampleCount = 3;
 /// An idle link has a sample in every second tick.
 constexpr size_t kCurrentTickCount = 2 * kCurrentSampleCount;
 /// With fewer servers, it is unknown which end of a link is slow.
 constexpr size_t kMinComparedCount = 3;
-/// At most one of this many servers is slow, among a server and its peers.
-constexpr size_t kServersPerSlowServer = 3;
+
+/// Returns how many of `server_count` servers may have `condition` at once. A third can stall
+/// together, as a rack. Leaving a slow server gains far less, and loads the others as much.
+size_t get_max_server_count(ServerCondition condition, size_t server_count) {
+  const size_t third_count = std::max<size_t>(1, server_count / 3);
+  if (condition == ServerCondition::kStalled) return third_count;
+  return std::min(third_count, std::max<size_t>(2, server_count / 10));
+}
 
 /// Returns the second longest of each statistic, which one slow peer does not change.
 DelaySummary estimate_own_round_trips(std::span<const PeerTiming> peers) {
@@ -63,23 +74,41 @@ Duration select_reached_delay(std::span<Duration> delays, size_t count) {
   return *position;
 }
 
-/// Returns zero if too few servers have a value.
-Duration compute_median(const ReferenceDelays& own, std::span<const PeerTiming> peers,
-                        ServerResource resource, Duration ReferenceDelays::* field) {
+/// Computes DelaySummary::recurring. The peak of the latest tick is first.
+Duration select_recurring_peak(std::array<Duration, DelayHistory::kTickCount> tick_peaks) {
+  std::array<Duration, DelayHistory::kTickCount / kTicksPerPeriod> period_peaks{};
+  Duration spanning_peak{};
+  for (size_t period = 0; period < period_peaks.size(); ++period) {
+    period_peaks[period] =
+        std::ranges::max(std::span(tick_peaks).subspan(period * kTicksPerPeriod, kTicksPerPeriod));
+    for (size_t later = 0; later + kMinRecurrencePeriodSpan <= period; ++later) {
+      spanning_peak = std::max(spanning_peak, std::min(period_peaks[period], period_peaks[later]));
+    }
+  }
+  return std::max(std::min(spanning_peak, select_reached_delay(period_peaks, kRecurrenceCount)),
+                  select_reached_delay(std::span(tick_peaks).first(kContinuousTickCount),
+                                       kContinuousTickCount * 3 / 4));
+}
+
+/// Returns the longest delay that remains if as many servers as possible have `condition`, or zero
+/// if too few servers have a value. A delay that more servers share is therefore no outlier.
+Duration compute_reference(const ReferenceDelays& own, std::span<const PeerTiming> peers,
+                           ServerResource resource, Duration ReferenceDelays::* field,
+                           ServerCondition condition) {
   std::vector<Duration> delays{own.*field};
   for (const PeerTiming& peer : peers) delays.push_back(peer.references[resource].*field);
   std::erase(delays, Duration());
   if (delays.size() < kMinComparedCount) return {};
-  return select_reached_delay(delays, (delays.size() + 1) / 2);
+  return select_reached_delay(delays, get_max_server_count(condition, delays.size()) + 1);
 }
 
 }  // namespace
 
-void TickDelayRecorder::record_delay(Duration delay) {
+void TickDelayRecorder::record_delay(Duration delay, Duration max_error) {
   const auto value = static_cast<double>(delay.count());
   square_sum_ += value * value;
   ++sample_count_;
-  peak_ = std::max(peak_, delay);
+  peak_ = std::max(peak_, delay - max_error);
 }
 
 TickDelay TickDelayRecorder::finish_tick() {
@@ -88,63 +117,107 @@ TickDelay TickDelayRecorder::finish_tick() {
   return {Duration(std::llround(std::sqrt(mean_square))), std::exchange(peak_, {})};
 }
 
-DelaySummary DelayHistory::add_tick(TickDelay delay, bool is_busy) {
-  std::shift_right(delays_.begin(), delays_.end(), 1);
-  delays_[0] = delay;
-  (busy_ticks_ <<= 1)[0] = is_busy;
+TickDelay subtract_load(TickDelay delay, LoopLoad load) {
+  if (load.is_saturated) return {};
+  return {std::max(delay.mean - load.busy_period, Duration()),
+          std::max(delay.peak - load.busy_period, Duration())};
+}
+
+DelaySummary DelayHistory::add_tick(TickDelay delay, TickDelay unexplained_delay) {
+  std::shift_right(ticks_.begin(), ticks_.end(), 1);
+  ticks_[0] = {delay, unexplained_delay};
   absl::InlinedVector<Duration, kTypicalTickCount> means;
-  std::array<Duration, kTypicalTickCount> unexplained_means{};
-  Duration current{};
+  absl::InlinedVector<Duration, kTypicalTickCount> unexplained_means;
+  DelaySummary summary;
+  Duration current = Duration::max();
   for (size_t age = 0; age < kTypicalTickCount; ++age) {
-    if (delays_[age].mean == Duration()) continue;
-    means.push_back(delays_[age].mean);
-    if (!busy_ticks_[age]) unexplained_means[age] = means.back();
-    if (means.size() == kCurrentSampleCount && age < kCurrentTickCount) {
-      current = std::ranges::min(means);
-    }
+    if (ticks_[age].delay.mean == Duration()) continue;
+    means.push_back(ticks_[age].delay.mean);
+    unexplained_means.push_back(ticks_[age].unexplained_delay.mean);
+    // The peak is the lower one if the samples may be too long.
+    current = std::min({current, unexplained_means.back(), ticks_[age].unexplained_delay.peak});
+    if (means.size() == kCurrentSampleCount && age < kCurrentTickCount) summary.current = current;
   }
   if (means.empty()) return {};
-  std::array<Duration, kTickCount / kTicksPerPeriod> unexplained_peaks{};
+  summary.reference.typical = select_reached_delay(means, means.size() - means.size() / 4);
+  unexplained_means.resize(kTypicalTickCount);
+  summary.typical = select_reached_delay(unexplained_means, kTypicalTickCount * 3 / 4);
+
+  std::array<Duration, kTickCount> peaks{};
   for (size_t age = 0; age < kTickCount; ++age) {
-    Duration& peak = unexplained_peaks[age / kTicksPerPeriod];
-    if (!busy_ticks_[age]) peak = std::max(peak, delays_[age].peak);
+    const auto& [total, unexplained] = ticks_[age];
+    peaks[age] = unexplained.peak;
+    summary.reference.peak = std::max({summary.reference.peak, total.peak, total.mean});
   }
-  return {.reference = {select_reached_delay(means, means.size() - means.size() / 4),
-                        std::ranges::max(delays_, {}, &TickDelay::peak).peak},
-          .typical = select_reached_delay(unexplained_means, kTypicalTickCount * 3 / 4),
-          .recurring = select_reached_delay(unexplained_peaks, kRecurrenceCount),
-          .current = current};
+  summary.recurring = select_recurring_peak(peaks);
+  return summary;
+}
+
+DelaySummary LinkHistory::add_tick(TickDelay measured_delay, TickDelay reported_delay,
+                                   LoopLoad load) {
+  std::shift_right(loads_.begin(), loads_.end(), 1);
+  loads_[0] = load;
+  const LoopLoad peak_load{std::ranges::max(loads_, {}, &LoopLoad::busy_period).busy_period,
+                           std::ranges::any_of(loads_, &LoopLoad::is_saturated)};
+  const DelaySummary measured =
+      measured_history_.add_tick(measured_delay, subtract_load(measured_delay, peak_load));
+  const DelaySummary reported =
+      reported_history_.add_tick(reported_delay, subtract_load(reported_delay, peak_load));
+  return {.reference = {std::max(measured.reference.typical, reported.reference.typical),
+                        std::max(measured.reference.peak, reported.reference.peak)},
+          .typical = std::min(measured.typical, reported.typical),
+          .recurring = std::max(measured.recurring, reported.recurring),
+          .current = std::max(measured.current, reported.current)};
 }
 
 void SlowServerDetector::handle_tick(std::span<const PeerTiming> peers,
                                      const WorkerSample& workers) {
+  using enum ServerCondition;
   // A healthy disk has single long syncs, so the mean of a tick stands for its peak.
   const Duration write_time = wal_writes_.finish_tick().mean;
-  // The event loop also completes the WAL's writes and starts the probes.
+  const TickDelay write_delay{write_time, write_time};
+  // The end of a write waits for one iteration of the event loop. Saturation thus explains no
+  // write that is long enough for a stall.
+  LoopLoad wal_load = workers.loop_load;
+  wal_load.is_saturated &= write_time < failure_timeout_ * kStallPeakLimit.margin_permille / 1000;
   summaries_ = {estimate_own_round_trips(peers),
-                wal_history_.add_tick({write_time, write_time}, workers.is_loop_busy),
+                wal_history_.add_tick(write_delay, subtract_load(write_delay, wal_load)),
                 worker_history_.add_tick({workers.delay, workers.delay},
-                                         workers.is_loop_busy || workers.are_workers_busy)};
-  const auto is_outlier = [&](Duration delay, Duration median, OutlierLimit limit,
-                              double tolerance = 1) {
-    return median != Duration() &&
-           delay - median > tolerance * ((limit.factor - 1) * median +
-                                         failure_timeout_ * limit.margin_permille / 1000);
-  };
+                                         {workers.unexplained_delay, workers.unexplained_delay})};
   const double tolerance = is_slow_ ? kRecoveryTolerance : 1;
   bool has_outlier = false;
-  is_stalled_ = false;
+  bool has_stall = false;
   for (const ServerResource resource : {kNetworkResource, kWalResource, kWorkerResource}) {
     const DelaySummary& own = summaries_[resource];
-    const Duration typical =
-        compute_median(own.reference, peers, resource, &ReferenceDelays::typical);
-    const Duration peak = compute_median(own.reference, peers, resource, &ReferenceDelays::peak);
-    has_outlier |= is_outlier(own.recurring, peak, kRecurringLimit) ||
-                   is_outlier(own.typical, typical, kTypicalLimits[resource], tolerance);
-    is_stalled_ |= is_outlier(own.current, peak, kStallPeakLimit, tolerance) &&
-                   is_outlier(own.current, typical, kStallTypicalLimit);
+    const auto is_outlier = [&](Duration delay, Duration ReferenceDelays::* field,
+                                ServerCondition condition, OutlierLimit limit, double scale = 1) {
+      const Duration reference =
+          compute_reference(own.reference, peers, resource, field, condition);
+      return reference != Duration() &&
+             delay - reference > scale * ((limit.factor - 1) * reference +
+                                          failure_timeout_ * limit.margin_permille / 1000);
+    };
+    has_outlier |= is_outlier(own.recurring, &ReferenceDelays::peak, kSlow, kRecurringLimit) ||
+                   is_outlier(own.typical, &ReferenceDelays::typical, kSlow,
+                              kTypicalLimits[resource], tolerance);
+    has_outlier |= resource != kWalResource &&
+                   is_outlier(own.current, &ReferenceDelays::peak, kSlow, kCurrentLimit);
+    has_stall |=
+        is_outlier(own.current, &ReferenceDelays::peak, kStalled, kStallPeakLimit, tolerance) &&
+        is_outlier(own.current, &ReferenceDelays::typical, kStalled, kStallTypicalLimit);
   }
+  is_stalled_ = has_stall && count_preceding_peers(peers, kStalled, is_stalled_) <
+                                 get_max_server_count(kStalled, peers.size() + 1);
   update_slowness(peers, has_outlier);
+}
+
+size_t SlowServerDetector::count_preceding_peers(std::span<const PeerTiming> peers,
+                                                 ServerCondition condition,
+                                                 bool has_condition) const {
+  // Several servers can get a condition before they hear of each other. The lowest IDs keep it.
+  return std::ranges::count_if(peers, [&](const PeerTiming& peer) {
+    return peer.condition >= condition && (!has_condition || peer.server_id < server_id_);
+  });
 }
 
 ServerCondition SlowServerDetector::get_condition() const {
@@ -159,11 +232,8 @@ void SlowServerDetector::update_slowness(std::span<const PeerTiming> peers, bool
   } else if (++ticks_since_recovery_ == kMaxRecoveryTickCount) {
     recovery_tick_count_ = 0;
   }
-  // Several servers can become slow before they hear of each other. The lowest IDs remain so.
-  const size_t preceding_count = std::ranges::count_if(peers, [&](const PeerTiming& peer) {
-    return peer.condition != ServerCondition::kNormal && (!is_slow_ || peer.server_id < server_id_);
-  });
-  if (preceding_count >= std::max<size_t>(1, (peers.size() + 1) / kServersPerSlowServer)) {
+  if (count_preceding_peers(peers, ServerCondition::kSlow, is_slow_) >=
+      get_max_server_count(ServerCondition::kSlow, peers.size() + 1)) {
     is_slow_ = false;
   } else if (is_slow_) {
     is_slow_ = normal_tick_count_ < recovery_tick_count_;

@@ -1,8 +1,8 @@
-// Decides whether this server is slower than its peers. See journal/design/slow-servers.md.
+// Decides whether this server is slower than its peers. See journal/design/slow-servers.md and
+// journal/design/stable-server-conditions.md.
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <span>
 
 #include "common/ids.h"
@@ -19,7 +19,8 @@ struct TickDelay {
 
 class TickDelayRecorder {
  public:
-  void record_delay(Duration delay);
+  /// The peak omits `max_error`, by which `delay` may be too long.
+  void record_delay(Duration delay, Duration max_error = {});
   /// Discards the samples.
   TickDelay finish_tick();
 
@@ -37,12 +38,24 @@ struct ReferenceDelays {
   Duration peak{};
 };
 
+/// The work of this server's event loop, which delays its frames and the ends of its WAL writes.
+struct LoopLoad {
+  /// See EventLoop::take_longest_busy_period.
+  Duration busy_period{};
+  /// The server's own work explains any delay.
+  bool is_saturated = false;
+};
+
+/// Returns the part of `delay` that `load` does not explain.
+TickDelay subtract_load(TickDelay delay, LoopLoad load);
+
+/// All but `reference` omit the delays that the server's own work explains.
 struct DelaySummary {
   ReferenceDelays reference;
-  /// The mean that 24 of the last 32 ticks reach. This and `recurring` omit the ticks in which the
-  /// server's own work explains a delay.
+  /// The mean that 24 of the last 32 ticks reach.
   Duration typical{};
-  /// The peak that 3 of the last 10 periods of 4 ticks reach, which one short pause cannot raise.
+  /// The peak that 9 of the last 12 ticks reach, or 3 of the last 10 periods of 4 ticks, of which
+  /// two are at least 5 periods apart. A few close pauses cannot raise it.
   Duration recurring{};
   /// The mean that each of the last 3 ticks with a sample reaches.
   Duration current{};
@@ -52,12 +65,29 @@ class DelayHistory {
  public:
   static constexpr size_t kTickCount = 40;
 
-  DelaySummary add_tick(TickDelay delay, bool is_busy);
+  DelaySummary add_tick(TickDelay delay, TickDelay unexplained_delay);
 
  private:
-  /// Both have the latest tick first.
-  std::array<TickDelay, kTickCount> delays_{};
-  std::bitset<kTickCount> busy_ticks_;
+  struct Tick {
+    TickDelay delay;
+    TickDelay unexplained_delay;
+  };
+
+  /// The latest is first.
+  std::array<Tick, kTickCount> ticks_{};
+};
+
+/// The round trips of one link. If the clocks of its ends differ in rate, one end measures too much
+/// and the other too little, so a typical delay counts only if both measure it.
+class LinkHistory {
+ public:
+  DelaySummary add_tick(TickDelay measured_delay, TickDelay reported_delay, LoopLoad load);
+
+ private:
+  DelayHistory measured_history_;
+  DelayHistory reported_history_;
+  /// Of the last ticks, the latest first. The peer reports a round trip up to 3 ticks later.
+  std::array<LoopLoad, 4> loads_{};
 };
 
 enum ServerResource : uint8_t { kNetworkResource, kWalResource, kWorkerResource, kResourceCount };
@@ -76,8 +106,9 @@ struct PeerTiming {
 /// What WorkerProbe has measured in one tick.
 struct WorkerSample {
   Duration delay{};
-  bool is_loop_busy = false;
-  bool are_workers_busy = false;
+  /// Without the delays that the server's own work explains.
+  Duration unexplained_delay{};
+  LoopLoad loop_load;
 };
 
 /// Each server judges only itself, so all its peers and clients agree without a vote. Performs no
@@ -100,6 +131,9 @@ class SlowServerDetector {
   const DelaySummary& get_delays(ServerResource resource) const { return summaries_[resource]; }
 
  private:
+  /// Counts the peers with at least `condition` that take precedence over this server.
+  size_t count_preceding_peers(std::span<const PeerTiming> peers, ServerCondition condition,
+                               bool has_condition) const;
   void update_slowness(std::span<const PeerTiming> peers, bool has_outlier);
 
   const ServerId server_id_;

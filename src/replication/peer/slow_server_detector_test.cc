@@ -14,6 +14,8 @@ constexpr size_t kMaxTickCount = 10'000;
 /// The ticks after which a constant delay is the recurring one, and the typical one.
 constexpr size_t kRecurringTickCount = 9;
 constexpr size_t kTypicalTickCount = 24;
+/// The ticks for which a delay that has ended is still the recurring one.
+constexpr size_t kResidualTickCount = 3;
 constexpr ReferenceDelays kNormalDelays{2ms, 2ms};
 
 DelaySummary make_constant_summary(Duration delay) { return {{delay, delay}, delay, delay, delay}; }
@@ -47,7 +49,7 @@ class SlowServerDetectorTest : public testing::Test {
 
   SlowServerDetector detector_{ServerId{3}, 1s};
   std::vector<PeerTiming> peers_;
-  WorkerSample workers_{2ms};
+  WorkerSample workers_{2ms, 2ms};
 };
 
 TEST_F(SlowServerDetectorTest, occasional_pauses_do_not_make_a_server_slow) {
@@ -82,7 +84,7 @@ TEST_F(SlowServerDetectorTest, recovery_time_doubles_with_each_relapse_and_is_th
   add_peers(2);
   const auto measure_recovery = [&] {
     EXPECT_EQ(count_ticks_until_change(90ms), kRecurringTickCount);
-    return count_ticks_until_change(2ms) - (DelayHistory::kTickCount - kRecurringTickCount);
+    return count_ticks_until_change(2ms) - kResidualTickCount;
   };
   for (const size_t expected : {48, 96, 192, 384, 768, 1536, 3072, 3072}) {
     EXPECT_EQ(measure_recovery(), expected);
@@ -99,12 +101,64 @@ TEST_F(SlowServerDetectorTest, one_slow_link_blames_neither_end) {
   EXPECT_EQ(count_ticks_until_change(2ms), 1);
 }
 
-TEST_F(SlowServerDetectorTest, a_queue_of_busy_workers_is_no_outlier) {
+TEST_F(SlowServerDetectorTest, pauses_within_2_s_do_not_make_a_server_slow) {
   add_peers(2);
-  workers_ = {.delay = 90ms, .are_workers_busy = true};
+  for (size_t count = 0; count < 16; ++count) run_ticks(1, count % 2 == 0 ? 90ms : 2ms);
+  EXPECT_EQ(detector_.get_condition(), kNormal);
   EXPECT_EQ(count_ticks_until_change(2ms), kMaxTickCount);
-  workers_.are_workers_busy = false;
-  EXPECT_EQ(count_ticks_until_change(2ms), kRecurringTickCount);
+}
+
+TEST_F(SlowServerDetectorTest, an_explained_delay_of_the_workers_is_neither_slowness_nor_a_stall) {
+  add_peers(2);
+  workers_ = {.delay = 900ms};
+  EXPECT_EQ(count_ticks_until_change(2ms), kMaxTickCount);
+  workers_.unexplained_delay = 90ms;
+  EXPECT_EQ(count_ticks_until_change(2ms), 3);
+}
+
+TEST_F(SlowServerDetectorTest, the_load_of_the_event_loop_explains_late_writes_but_no_hung_disk) {
+  add_peers(2);
+  workers_.loop_load = {.busy_period = 400ms};
+  EXPECT_EQ(count_ticks_until_change(402ms), kMaxTickCount);
+  workers_.loop_load = {.is_saturated = true};
+  EXPECT_EQ(count_ticks_until_change(90ms), kMaxTickCount);
+  EXPECT_EQ(count_ticks_until_change(402ms), 3);
+}
+
+TEST_F(SlowServerDetectorTest, a_delay_that_more_servers_share_than_may_be_slow_is_no_outlier) {
+  add_peers(59);
+  for (PeerTiming& peer : std::span(peers_).first(6)) peer.references[kWalResource] = {60ms, 60ms};
+  EXPECT_EQ(count_ticks_until_change(90ms), kMaxTickCount);
+  peers_[0].references[kWalResource] = kNormalDelays;
+  EXPECT_EQ(count_ticks_until_change(90ms), 1);
+}
+
+TEST_F(SlowServerDetectorTest, at_most_6_of_60_servers_are_slow_and_20_are_stalled) {
+  add_peers(59);
+  for (PeerTiming& peer : std::span(peers_).first(20)) peer.condition = kStalled;
+  EXPECT_EQ(count_ticks_until_change(1s), kMaxTickCount);
+  peers_[19].condition = kNormal;
+  EXPECT_EQ(count_ticks_until_change(1s), 1);
+
+  for (PeerTiming& peer : std::span(peers_).subspan(6)) peer.condition = kNormal;
+  run_ticks(DelayHistory::kTickCount, 90ms);
+  EXPECT_EQ(detector_.get_condition(), kNormal);
+  peers_[5].condition = kNormal;
+  EXPECT_EQ(count_ticks_until_change(90ms), 1);
+}
+
+TEST(LinkHistory, a_busy_period_explains_the_round_trips_that_the_peer_reports_later) {
+  for (const Duration busy_period : {0ms, 48ms}) {
+    LinkHistory history;
+    DelaySummary summary;
+    for (size_t tick = 0; tick < DelayHistory::kTickCount; ++tick) {
+      summary =
+          history.add_tick({2ms, tick % 4 == 1 ? 50ms : 2ms}, {2ms, tick % 4 == 2 ? 50ms : 2ms},
+                           {tick % 4 == 0 ? busy_period : 0ms});
+    }
+    EXPECT_EQ(summary.recurring, 50ms - busy_period);
+    EXPECT_EQ(summary.reference.peak, 50ms);
+  }
 }
 
 TEST_F(SlowServerDetectorTest, disks_without_writes_are_not_compared) {

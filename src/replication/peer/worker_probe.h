@@ -1,4 +1,5 @@
-// Measures how long this server's foreground tasks wait for a thread and for a CPU.
+// Measures how long this server's foreground tasks wait for a CPU. Their wait for each other is
+// load, not slowness, and is left out.
 #pragma once
 
 #include <array>
@@ -15,22 +16,31 @@ class WorkerProbe {
   explicit WorkerProbe(Environment& environment) : environment_(environment) {}
 
   /// Returns the results since the previous call, `elapsed_time` ago, and starts the next probes.
-  /// A slow server has no reads, and an idle thread gets a CPU at once even on a saturated machine.
-  /// So if `is_slow`, a probe also consumes CPU time.
+  /// A probe also consumes CPU time if its start cannot show that other processes take the CPUs:
+  /// if `is_slow`, since an idle thread gets a CPU at once, and if its pool has no idle thread.
   WorkerSample handle_tick(Duration elapsed_time, Duration tick_lag, bool is_slow);
 
  private:
   struct Probe {
     TaskPriority priority{};
-    /// Set while it is pending.
-    std::optional<MonotonicTime> start_time;
+    bool is_pending = false;
+    /// The consecutive probes that have found no idle thread.
+    size_t queued_count = 0;
+    Duration pool_cpu_time{};
+    /// The last tick at which pool_cpu_time had risen or no probe was pending.
+    MonotonicTime progress_time;
   };
 
+  /// Returns the time for which no thread of the pool has run while `probe` was pending.
+  Duration measure_blocked_time(Probe& probe);
   void start_probe(Probe& probe, bool consumes_cpu_time);
+  /// Returns the share of the executor's threads that `cpu_time` occupies.
+  double compute_utilization(Duration cpu_time, Duration elapsed_time) const;
 
   Environment& environment_;
   std::array<Probe, 2> probes_{{{TaskPriority::kWrite}, {TaskPriority::kShortScan}}};
-  Duration longest_delay_{};
+  /// Has the delays of the probes that have ended since the previous tick.
+  WorkerSample sample_;
   /// As of the previous tick.
   Duration loop_cpu_time_{};
   Duration process_cpu_time_{};

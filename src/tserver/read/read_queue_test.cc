@@ -10,9 +10,11 @@ namespace {
 class ManualExecutor final : public Executor {
  public:
   void submit_task(TaskPriority, Task task) override { tasks_.push_back(std::move(task)); }
+  void submit_probe(TaskPriority, ProbeTask task) override { task({}); }
   size_t get_thread_count() const override { return 1; }
   Duration get_thread_cpu_time() const override { return {}; }
   Duration get_process_cpu_time() const override { return {}; }
+  Duration get_pool_cpu_time(TaskPriority) const override { return {}; }
 
   size_t get_task_count() const { return tasks_.size(); }
   void run_task() {

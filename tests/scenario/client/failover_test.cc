@@ -144,6 +144,22 @@ TEST_F(FailoverTest, a_slow_server_delays_one_scan_of_the_clients_that_share_a_t
   restart_client();
 }
 
+TEST_F(FailoverTest, one_lost_hedge_moves_no_later_scan) {
+  SimulatedNode& node = find_leader(0);
+  measure_scan(count_plan_);
+  node.get_machine().set_executor_delay(50ms);
+  EXPECT_LT(measure_scan(count_plan_), 30ms);
+  node.get_machine().set_executor_delay(0ms);
+  get_simulation().run_for(100ms);
+  const auto count_rows = [&] {
+    return node.get_metric("nyala_scanned_rows_total") +
+           node.get_metric("nyala_scan_cache_hit_rows_total");
+  };
+  const double row_count = count_rows();
+  measure_scan(count_plan_);
+  EXPECT_GT(count_rows(), row_count);
+}
+
 TEST_F(FailoverTest, a_scan_names_the_server_and_the_stage_that_delayed_it) {
   SimulatedNode& node = find_leader(0);
   node.get_machine().set_executor_delay(10ms);

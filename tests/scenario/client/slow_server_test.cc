@@ -156,6 +156,49 @@ TEST_F(SlowServerTest, overload_moves_no_leadership_and_bypasses_no_admission) {
   EXPECT_EQ(sum_metric("nyala_raft_elections_won_total"), election_count);
 }
 
+class ReadBurstTest : public SlowServerTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(ReadBurstTest, bursts_of_reads_on_one_server_move_no_leadership) {
+  const size_t read_count = GetParam();
+  cluster_options_.tserver_count = 3;
+  start_cluster(make_count_table(1));
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    node.get_machine().set_scan_task_time(kScanTaskTime, /*cpu_share=*/1);
+  }
+  get_simulation().run_for(5s);
+  const double election_count = sum_metric("nyala_raft_elections_won_total");
+  const ScanPlan plan{.aggregates = {{}}, .is_aggregation = true};
+  for (size_t burst = 0; burst < 40; ++burst) {
+    size_t pending_count = read_count;
+    for (size_t index = 0; index < read_count; ++index) {
+      client_->collect_rows(table_, plan, {}, [&](const Result<ScanResult>& result) {
+        EXPECT_TRUE(result);
+        --pending_count;
+      });
+    }
+    wait_until([&] { return pending_count == 0; });
+    get_simulation().run_for(200ms);
+    ASSERT_EQ(sum_metric("nyala_slow_server"), 0);
+  }
+  EXPECT_EQ(sum_metric("nyala_raft_elections_won_total"), election_count);
+}
+
+// These occupy the scan threads for 60 ms and for 1 s.
+INSTANTIATE_TEST_SUITE_P(ReadCounts, ReadBurstTest, testing::Values(30, 500));
+
+TEST_F(SlowServerTest, a_drifting_clock_moves_no_leadership) {
+  cluster_options_.tserver_count = 6;
+  start_cluster(make_count_table(24));
+  get_simulation().run_for(5s);
+  const double election_count = sum_metric("nyala_raft_elections_won_total");
+  for (const int64_t drift_ppm : {60'000, -60'000, 83'333, -83'333}) {
+    cluster_->get_tservers()[0].get_machine().set_clock_drift({drift_ppm, drift_ppm});
+    get_simulation().run_for(30s);
+    ASSERT_EQ(sum_metric("nyala_raft_elections_won_total"), election_count)
+        << "drift_ppm=" << drift_ppm;
+  }
+}
+
 class ServerFailureTest : public SlowServerTest {
  protected:
   Duration measure_longest_request(const std::function<void(SimulatedMachine&)>& inject_fault) {
