@@ -300,6 +300,29 @@ TEST(FailureDetection, an_overloaded_host_may_be_unresponsive_for_longer_until_i
   EXPECT_TRUE(is_down());
 }
 
+TEST(FailureDetection, an_overloaded_host_loses_no_leadership_until_it_has_recovered) {
+  BalancedHosts cluster;
+  // Only one of three hosts can be slow, so host 0 then transfers no leadership by itself.
+  cluster.get_simulation().set_send_delay("host2", 20ms, 1);
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.count_leaderships(2) == 0; }));
+  cluster.get_simulation().run_for(2s);
+  const size_t leadership_count = cluster.count_leaderships(0);
+  ASSERT_GE(leadership_count, kGroupCount / kHostCount);
+  SimulatedMachine& machine = *cluster.get_host(0).machine;
+  for (const Duration pause : {500ms, 650ms, 800ms, 950ms, 1200ms}) {
+    machine.set_paused(true);
+    cluster.get_simulation().run_for(pause);
+    EXPECT_EQ(cluster.count_leaderships(0), leadership_count) << "pause=" << pause;
+    machine.set_paused(false);
+    // Without a tick of normal delay between the pauses, it would step down as stalled.
+    cluster.get_simulation().run_for(300ms);
+  }
+  cluster.get_simulation().run_for(11s);
+  EXPECT_EQ(cluster.count_leaderships(0), leadership_count);
+  machine.set_paused(true);
+  EXPECT_LT(cluster.measure_failover(), 1s);
+}
+
 TEST(FailureDetection, a_restarted_host_neither_leads_nor_slows_its_peers_until_it_has_caught_up) {
   BalancedHosts cluster;
   SimulatedHost& host = cluster.get_host(0);

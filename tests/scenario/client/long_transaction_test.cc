@@ -181,6 +181,19 @@ TEST_F(UnorderedTransactionTest, does_not_outrun_the_merges) {
   EXPECT_GT(find_leader(0).get_metric("nyala_compactions_total"), 10);
 }
 
+// It cannot transfer its leadership, and no slow follower delays the staging for it.
+TEST_F(UnorderedTransactionTest, does_not_outrun_the_merges_of_a_sole_voter) {
+  cluster_options_.tserver.storage.max_rowset_row_count = 2048;
+  cluster_options_.tserver.maintenance.flush_threshold_bytes = 100 << 10;
+  client_options_.max_tablet_write_bytes = 128 << 10;
+  CreateTable definition = make_count_table(1);
+  definition.replication_factor = 1;
+  start_cluster(definition);
+  find_leader(0).get_machine().set_executor_delay(100ms);
+  EXPECT_FALSE(commit_batch(make_inserts(make_unordered_keys(300'000)), {kInserted}).rejected_row);
+  EXPECT_GT(find_leader(0).get_metric("nyala_compactions_total"), 10);
+}
+
 TEST_F(UnorderedTransactionTest, commits_if_only_its_leader_is_slow) {
   cluster_options_.tserver.storage.max_rowset_row_count = 2048;
   cluster_options_.tserver.maintenance.flush_threshold_bytes = 100 << 10;
