@@ -308,7 +308,8 @@ void TransactionCoordinator::read_clock(Task on_done) {
 }
 
 void TransactionCoordinator::stage_chunks() {
-  if (call_->is_commit ? !buffer_.has_chunks_to_stage() : buffer_.get_buffered_bytes() == 0) {
+  const bool stages_all_chunks = !call_->is_commit || call_->has_begun_staging;
+  if (stages_all_chunks ? buffer_.get_buffered_bytes() == 0 : !buffer_.has_chunks_to_stage()) {
     if (!call_->is_commit) return finish_call({});
     // A later transaction with a stale clock reading must not precede a slow one's reservation.
     if (!age_) age_ = add_duration(attempt_time_, -call_->options.reservation_duration);
@@ -318,6 +319,7 @@ void TransactionCoordinator::stage_chunks() {
         std::ranges::any_of(buffer_.get_tablets(), &BufferedTablet::locks_all_keys);
     return needs_reservation ? retry_attempt(true) : start_attempt();
   }
+  call_->has_begun_staging = true;
   std::vector<uint32_t> positions;
   size_t size_bytes = 0;
   for (uint32_t position = 0; const BufferedTablet& tablet : buffer_.get_tablets()) {

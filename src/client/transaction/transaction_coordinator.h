@@ -58,6 +58,8 @@ class TransactionCoordinator final : public Transaction {
     std::vector<uint32_t> unprepared_positions;
     /// The time since the previous progress query, until a response has extended the timeouts.
     Duration uncredited_duration{};
+    /// A tablet may then have a chunk whose round has failed, so the call must stage all chunks.
+    bool has_begun_staging = false;
     /// The masters have committed the transaction.
     bool is_decided = false;
     /// Of the current attempt.

@@ -525,6 +525,8 @@ class ReconciliationPass {
         !catalog_.is_tablet_undrained(tablet_id)) {
       return plan_.update.add_undrained_tablet_ids(tablet_id.value);
     }
+    // The drain can wait for another tablet, while a removed replica waits for a disk check.
+    if (must_drain) delete_removed_replicas(tablet, tablet_view);
     for (const ServerLoad* server : voters) {
       const ReplicaView* replica = tablet_view.find_replica(server->server_id);
       if (replica != nullptr && replica->state == pb::REPLICA_STATE_DROPPED) {

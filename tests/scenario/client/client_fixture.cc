@@ -108,13 +108,14 @@ SimulatedNode& ClientTest::find_leader(size_t tablet_index) {
 }
 
 int64_t ClientTest::find_key(size_t tablet_index) const {
+  const auto& partition = table_->tablets.at(tablet_index).partition;
   for (int64_t key = 0;; ++key) {
     std::string encoded;
     append_key_column(encoded, key);
-    if (find_hash_position(table_->partition_schema, table_->schema.get_key_types(), encoded)
-            ->bucket == tablet_index) {
+    const HashPosition position =
+        *find_hash_position(table_->partition_schema, table_->schema.get_key_types(), encoded);
+    if (position.bucket == partition.bucket && partition.subbucket.contains_offset(position.offset))
       return key;
-    }
   }
 }
 

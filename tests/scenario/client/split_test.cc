@@ -644,6 +644,58 @@ TEST_F(SplitParticipantTest, a_planned_split_does_not_make_a_truncation_wait_for
   EXPECT_EQ(read_counts(), Counts());
 }
 
+class RemovedHomeReplicaTest : public SplitParticipantTest {
+ protected:
+  RemovedHomeReplicaTest() {
+    cluster_options_.master.repair_grace_period = 4s;
+    cluster_options_.master.split_tablet_retention = 0s;
+  }
+};
+
+TEST_F(RemovedHomeReplicaTest, is_deleted_while_its_dropped_tablet_waits_for_a_participant) {
+  SimulatedNode& node = find_leader(0);
+  node.get_machine().cut_power();
+  cluster_->add_tserver();
+  get_simulation().run_for(20s);
+  const auto transaction = create_increments({table_, other_table_});
+  check_ok(run_operation<CommitResult>(
+      [&](auto on_result) { transaction->commit_writes({}, on_result); }));
+  find_node(get_other_address()).get_machine().kill_process();
+  split_table(2);
+  get_simulation().run_for(5s);
+
+  check_ok(node.start_server());
+  get_simulation().run_for(10s);
+  EXPECT_TRUE(node.get_server()->is_ready());
+  EXPECT_EQ(cluster_->trust_disk(*environment_, node), 0);
+  EXPECT_EQ(read_counts(), make_counts(0, kKeyCount, 1));
+}
+
+class SplitDuringStagingTest : public SplitParticipantTest {
+ protected:
+  SplitDuringStagingTest() { client_options_.max_tablet_write_bytes = 1; }
+};
+
+TEST_F(SplitDuringStagingTest, a_commit_succeeds_if_only_the_other_tablet_has_staged_a_chunk) {
+  split_table(2);
+  const TableHandle stale_table =
+      std::exchange(table_, check_ok(run_operation<TableHandle>([&](auto on_result) {
+                      admin_->open_table(table_->id, on_result);
+                    })));
+  // The parent has two chunks, which need staging. Each successor has one, which does not.
+  const auto transaction = client_->create_transaction();
+  const Counts expected{{find_key(0), 1}, {find_key(1), 1}};
+  for (const int64_t key : expected | std::views::keys)
+    check_ok(transaction->add_writes(stale_table, make_increments(key, key + 1)));
+  check_ok(transaction->add_writes(other_table_, make_increments(0, 1)));
+  const auto result = run_operation<CommitResult>(
+      [&](auto on_result) { transaction->commit_writes({}, on_result); });
+  ASSERT_TRUE(result) << result.error().message;
+  EXPECT_EQ(read_counts(), expected);
+  table_ = other_table_;
+  EXPECT_EQ(read_counts(), make_counts(0, 1, 1));
+}
+
 TEST_F(SplitParticipantTest, a_planned_split_does_not_block_the_recovery_from_a_lost_home) {
   increment_rows(0, kKeyCount);
   find_node(get_other_address()).get_machine().kill_process();
