@@ -15,6 +15,16 @@ constexpr Duration kMinStallTimeout = 1s;
 constexpr Duration kMaxStallTimeout = 8s;
 constexpr uint32_t kMemoryDivisorStep = 4;
 constexpr uint32_t kMaxMemoryDivisor = 16;
+constexpr uint32_t kMaxStaleAttemptCount = 8;
+
+/// True if the tablets may only have moved, split or changed, as they do in a healthy cluster.
+bool has_stale_routes(const AttemptFailure& failure) {
+  return !failure.tablet_errors.empty() &&
+         std::ranges::all_of(failure.tablet_errors, [](const TabletError& tablet) {
+           return tablet.error.code == ErrorCode::kNotFound ||
+                  tablet.error.code == ErrorCode::kSchemaMismatch;
+         });
+}
 
 }  // namespace
 
@@ -81,7 +91,11 @@ void QueryOperation::start_attempt() {
       return finish_query(*std::move(result));
     }
     const Duration attempt_time = context_.scheduler.get_time() - start_time;
-    failure_duration_ += std::min(attempt_time, settings_.stall_timeout);
+    if (has_stale_routes(result.error()) && stale_attempt_count_ < kMaxStaleAttemptCount) {
+      ++stale_attempt_count_;
+    } else {
+      failure_duration_ += std::min(attempt_time, settings_.stall_timeout);
+    }
     if (attempt_time >= settings_.stall_timeout ||
         result.error().error.code == ErrorCode::kTimedOut) {
       settings_.stall_timeout = std::min(2 * settings_.stall_timeout, kMaxStallTimeout);

@@ -35,6 +35,8 @@ class QueryOperation {
   std::optional<ReplicaChooser> replicas_;
   AttemptSettings settings_;
   uint32_t attempt_count_ = 0;
+  /// The attempts that failure_duration_ omits, because they only had stale routes.
+  uint32_t stale_attempt_count_ = 0;
   /// The time of the failed attempts, each up to its stall_timeout, and between them.
   Duration failure_duration_{};
   std::unique_ptr<QueryAttempt> attempt_;

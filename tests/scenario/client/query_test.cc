@@ -197,6 +197,26 @@ TEST_F(QueryTest, avoids_a_server_that_is_paused_at_any_time) {
   }
 }
 
+TEST_F(QueryTest, an_attempt_with_stale_routes_does_not_use_up_the_timeout) {
+  cluster_options_.master.split_tablet_retention = 0s;
+  load_table(1000);
+  client_options_.default_timeout = 500ms;
+  restart_client();
+  check_ok(run_query(make_join_plan()));
+  pb::TableChange change;
+  change.set_set_tablet_count(12);
+  change_table(change);
+  get_simulation().run_for(10s);
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    node.get_machine().set_paused(true);
+    get_simulation().schedule_task(500ms, [&] { node.get_machine().set_paused(false); });
+  }
+  const Result<QueryResult> result = run_query(make_join_plan());
+  ASSERT_TRUE(result) << result.error().message;
+  EXPECT_GT(result->attempt_count, 1);
+  EXPECT_EQ(get_count(*result), 999);
+}
+
 TEST_F(QueryTest, computes_equal_scans_once) {
   load_table(1000);
   QueryPlan plan = make_join_plan();
