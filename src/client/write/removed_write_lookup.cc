@@ -123,8 +123,13 @@ void RemovedWriteLookup::handle_response(const Result<SharedBytes>& bytes) {
   });
   if (answer) return record_answer(*answer);
   if (!is_archive_lost(answer.error())) transient_error_ = answer.error();
+  record_failure();
+}
+
+void RemovedWriteLookup::record_failure() {
   if (++failure_count_ < calls_.size()) return;
   if (transient_error_) return finish_lookup(std::unexpected(*transient_error_));
+  if (has_unknown_answer_) return finish_lookup(TabletWriteResult{WriteStatus::kPurged});
   removed_.set_is_incomplete(true);
   finish_lookup(make_outcome());
 }
@@ -137,9 +142,12 @@ void RemovedWriteLookup::record_answer(const pb::FindArchivedWriteResponse& answ
   if (result.status == WriteStatus::kPurged && !std::exchange(sends_operations_, true)) {
     return ask_next_tablet();
   }
-  // The replica has discarded the write on a full disk.
-  if (std::ranges::contains(result.outcomes, RowOutcome::kUnknown))
-    result.status = WriteStatus::kPurged;
+  // Unlike the other replicas, this one may have discarded the write on a full disk.
+  if (result.status == WriteStatus::kPurged ||
+      std::ranges::contains(result.outcomes, RowOutcome::kUnknown)) {
+    has_unknown_answer_ = true;
+    return record_failure();
+  }
   auto& tablets = *removed_.mutable_tablets();
   const std::vector<size_t> rows = select_rows(*tablets.rbegin());
   const KeyRange range = convert_from_message(tablets.rbegin()->range());
@@ -199,6 +207,7 @@ void RemovedWriteLookup::cancel_calls() {
   call_lifetime_ = std::make_unique<Lifetime>();
   failure_count_ = 0;
   transient_error_.reset();
+  has_unknown_answer_ = false;
   timer_.cancel_timer();
 }
 

@@ -32,6 +32,8 @@ class RemovedWriteLookup {
                        RowOutcomes& outcomes) const;
   void ask_next_tablet();
   void handle_response(const Result<SharedBytes>& bytes);
+  /// For a server that cannot tell what became of the write.
+  void record_failure();
   void record_answer(const pb::FindArchivedWriteResponse& answer);
   Outcome make_outcome() const;
   void cancel_calls();
@@ -58,6 +60,8 @@ class RemovedWriteLookup {
   std::vector<std::pair<RemoteServer*, RpcCallId>> calls_;
   size_t failure_count_ = 0;
   std::optional<Error> transient_error_;
+  /// A server has the tablet's records, but not the outcomes of the write.
+  bool has_unknown_answer_ = false;
   Timer timer_;
   std::unique_ptr<Lifetime> call_lifetime_ = std::make_unique<Lifetime>();
 };

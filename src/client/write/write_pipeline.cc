@@ -151,6 +151,12 @@ bool lacks_truncating_ddl(const Submission& submission, const TableRoutes& route
          routes.table->catalog_commit_time;
 }
 
+/// True if any response of the write's tablet would move the write to that tablet's only successor.
+bool can_move_to_successor(const PendingWrite& write) {
+  return write.tablet->successors.size() == 1 && !write.is_ambiguous && has_successor(write) &&
+         !lacks_truncating_ddl(*write.submission, *write.tablet->table->routes);
+}
+
 Error make_truncating_ddl_error() {
   return {ErrorCode::kStaleCatalog, "a transaction with DDL has replaced tablets of the table"};
 }
@@ -487,7 +493,10 @@ void WritePipeline::move_to_successors(PendingWrite& write) {
   if (!tablet.is_split() && lacks_truncating_ddl(*write.submission, *tablet.table->routes)) {
     return abandon_write(write, make_truncating_ddl_error());
   }
-  if (tablet.successors.size() == 1) write.tablet = tablet.successors.front().get();
+  if (tablet.successors.size() == 1) {
+    write.tablet = tablet.successors.front().get();
+    get_queue(write).is_leader_known = true;
+  }
   if (tablet.successors.size() == 1 || write.previous != nullptr) return retry_write(write, 0s);
   // The waiting writes need no answer from a split tablet, since its successors have its records.
   PendingWrite* last = &write;
@@ -844,10 +853,12 @@ void WritePipeline::advance_queue(const std::shared_ptr<SessionState>& session,
   WriteQueue& queue = session->queues.find(tablet_chain_id)->second;
   if (queue.active_count > 0) return;
   const MonotonicTime now = context_.scheduler.get_time();
-  if (std::exchange(queue.is_leader_known, false) || !queue.has_failed) {
+  if (std::exchange(queue.is_leader_known, false) || !queue.has_failed ||
+      can_move_to_successor(*queue.first)) {
     queue.is_recovering = queue.has_failed = false;
     queue.failure_count = 0;
     for (PendingWrite* write = queue.first; write; write = write->next) {
+      while (can_move_to_successor(*write)) write->tablet = write->tablet->successors.front().get();
       dispatch_write(*write, queue, now);
     }
   } else if (queue.retry_time <= now) {

@@ -258,7 +258,61 @@ TEST_P(FailedReplicaRecordsTest, are_given_up_only_by_a_recovery) {
 
 INSTANTIATE_TEST_SUITE_P(ReplicationFactors, FailedReplicaRecordsTest, testing::Values(1, 3));
 
+using DiscardedWriteTest = ClientTest;
+
+TEST_F(DiscardedWriteTest, a_resend_gets_the_outcomes_from_a_replica_whose_disk_was_not_full) {
+  cluster_options_.tserver_count = 3;
+  cluster_options_.tserver.memory_limit_bytes = 32 << 20;
+  cluster_options_.replica_directories = {"/disk1"};
+  start_cluster(make_count_table(1));
+  SimulatedNode& follower = find_node(table_->tablets[0].replicas[1]);
+  ASSERT_NE(&follower, &find_leader(0));
+  get_simulation().run_for(5s);
+  // The follower logs the write, but cannot apply it after the chunks that it cannot stage.
+  follower.get_machine().set_mount_state("/disk1", MountState::kFull);
+  auto transaction = client_->create_transaction();
+  check_ok(transaction->add_writes(table_, make_increments(2, 700'000)));
+  check_ok(run_operation<void>([&](auto on_result) { transaction->stage_writes(on_result); }));
+  get_simulation().run_for(1s);
+  const auto send_rows = [&] {
+    session_ = client_->create_session({1});
+    return write_batches({make_increments(0, 2)}, {.sequence = 1});
+  };
+  const WriteResult first_result = send_rows();
+  ASSERT_FALSE(first_result.error);
+  change_table(make_truncation());
+  get_simulation().run_for(5s);
+  follower.get_machine().set_mount_state("/disk1", MountState::kHealthy);
+  get_simulation().run_for(30s);
+
+  for (const SimulatedNode& node : cluster_->get_tservers()) {
+    if (&node != &follower) get_simulation().set_send_delay(node.get_host_name(), 20ms, 1);
+  }
+  transaction.reset();
+  restart_client();
+  const WriteResult result = send_rows();
+  ASSERT_EQ(result.error.value_or(Error{}).message, "");
+  EXPECT_EQ(result.outcomes, first_result.outcomes);
+  EXPECT_EQ(read_counts(), Counts{});
+}
+
 using TruncationDrainTest = ClientTest;
+
+TEST_F(TruncationDrainTest, queued_writes_are_not_sent_again_to_the_truncated_tablet) {
+  constexpr int64_t kSubmissionCount = 50;
+  start_cluster(make_count_table(1));
+  increment_rows(0, 1);
+  change_table(make_truncation());
+  const uint64_t retry_count = client_->get_statistics().write_retry_count;
+  const WriteBatch batch = make_increments(0, 1);
+  for (int64_t index = 0; index < kSubmissionCount; ++index) {
+    check_ok(session_->submit_write(table_, {&batch, 1}, {},
+                                    [](const WriteResult& result) { EXPECT_FALSE(result.error); }));
+  }
+  wait_until([&] { return session_->get_unfinished_count() == 0; });
+  EXPECT_LT(client_->get_statistics().write_retry_count - retry_count, kSubmissionCount * 3 / 2);
+  EXPECT_EQ(read_counts(), make_counts(0, 1, kSubmissionCount));
+}
 
 TEST_F(TruncationDrainTest, slow_deletions_do_not_mark_a_tablet_as_undrained) {
   start_cluster(make_count_table(12));
