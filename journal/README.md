@@ -146,7 +146,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
-- [Tablets stay without a leader after a power loss and a wiped voter](bugs/open/disk-check-waits-after-wiped-voter.md)
 - [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)
 - [A read is rejected after a power loss in a new cluster (open)](bugs/open/early-power-loss-rejects-snapshot.md)
 - [An error at Sync breaks psycopg's pipeline](bugs/open/error-at-sync-breaks-psycopg-pipeline.md)
@@ -167,7 +166,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
-- [A resend can be unknown after a range drop with a full disk (open)](bugs/open/resend-after-range-drop-is-unknown.md)
 - [An autocommit `setval` gives 40001 beside `ALTER TABLE` (open)](bugs/open/setval-conflicts-with-alter-table.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)

@@ -6,4 +6,7 @@
 
 **Cause.** Each of three attempts failed after 0.7 s, when a late stage reached a tablet that had just been split or moved. Any failed task ends the attempt, and the time of failed attempts counts toward the timeout.
 
-**Fix.** None was tried. A task that has not read its inputs yet could be sent to another replica.
+**Narrowed.** Seed 811006749 near 7f2fcb07 failed in the same way. The first eight attempts that only had stale routes no longer count toward the timeout, so the query
+is delayed but succeeds (`an_attempt_with_stale_routes_does_not_use_up_the_timeout` in `tests/scenario/client/query_test.cc`).
+
+**Open.** The stages are still repeated. A task that has not read its inputs yet could be sent to another replica.
