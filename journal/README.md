@@ -50,6 +50,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [What an idle transaction or cursor may cost](design/idle-snapshots.md)
 - [Import and restore](design/import-and-restore.md)
 - [Duplicate keys in an import](design/import-duplicate-keys.md)
+- [Following a PostgreSQL publication](design/ingest-postgres.md)
 - [Ingesting a stream exactly once](design/ingest.md)
 - [The I/O layer](design/io-layer.md)
 - [Isolation, memory and early ends of distributed queries](design/isolation-and-limits-of-queries.md)

@@ -7,7 +7,9 @@
 #include "cli/choice_option.h"
 #include "cli/commands.h"
 #include "cli/connection_options.h"
+#include "cli/local_cluster.h"
 #include "ingest/kafka/kafka_source.h"
+#include "ingest/postgres/postgres_source.h"
 #include "server/process/path_option.h"
 
 namespace nyala {
@@ -147,6 +149,42 @@ void add_kafka_command(CLI::App& ingest) {
       ->check(CLI::Range(0.0, 3600.0));
 }
 
+Result<void> run_postgres_source(const IngestContext& context, PostgresOptions options) {
+  if (options.gateway_dsn.empty() && !context.cluster_directory.empty()) {
+    ASSIGN_OR_RETURN(const auto status, get_local_cluster_status(context.cluster_directory));
+    options.gateway_dsn = status.dsn;
+  }
+  if (options.gateway_dsn.empty())
+    return make_error(ErrorCode::kInvalidArgument,
+                      "pass --dsn, the connection string of a gateway");
+  return ingest_from_postgres(context, options);
+}
+
+void add_postgres_command(CLI::App& ingest) {
+  const auto options = std::make_shared<PostgresOptions>();
+  CLI::App& command = add_source_command(
+      ingest, "postgres", "Copy the tables of a PostgreSQL publication, and follow their changes",
+      "bytes",
+      [options](const IngestContext& context) { return run_postgres_source(context, *options); });
+  command
+      .add_option("--source", options->source_dsn, "The connection string of the source database")
+      ->required();
+  command.add_option("--publication", options->publication_name, "The publication to follow")
+      ->required();
+  command.add_option("--name", options->stream_name,
+                     "Names the stored position (default: the publication's name)");
+  command.add_option(
+      "--dsn", options->gateway_dsn,
+      "The connection string of a gateway, which runs the DDL (default: that of --dir)");
+  command
+      .add_option("--copy-connections", options->copy_connection_count,
+                  "The source connections that copy in parallel")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 64));
+  command.add_flag("--remove", options->removes_stream,
+                   "Drop the replication slot and the position, keep the tables, and exit");
+}
+
 }  // namespace
 }  // namespace nyala
 
@@ -156,6 +194,7 @@ int main(int argc, char** argv) {
   CLI::App& ingest = *app.add_subcommand("ingest", nyala::kIngestDescription);
   ingest.require_subcommand(1);
   nyala::add_kafka_command(ingest);
+  nyala::add_postgres_command(ingest);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "interchange/key_description.h"
+#include "interchange/sql_quoting.h"
 #include "interchange/table_names.h"
 #include "io/backoff.h"
 
@@ -300,6 +301,18 @@ Result<SinkResult> ChangeSink::commit_changes(const ChangeBuffer& changes,
     position_table_ = *table;
     return SinkResult{.outcome = SinkOutcome::kAborted, .reason = format_as(result.error())};
   });
+}
+
+Result<void> ChangeSink::commit_in_sql(const std::string& partition, const SourcePosition& position,
+                                       const SqlCommitter& commit_update) {
+  const Token token = draw_token();
+  RETURN_IF_ERROR(commit_update(
+      fmt::format("UPDATE public.{} SET source_offset = {}, source_state = {}, fencing_token = {} "
+                  "WHERE stream = {} AND source_partition = {} AND fencing_token = {} RETURNING 1",
+                  kPositionTableName, position.offset, quote_literal(position.state), token,
+                  quote_literal(stream_name_), quote_literal(partition), claims_.at(partition))));
+  claims_[partition] = token;
+  return {};
 }
 
 }  // namespace nyala

@@ -50,6 +50,10 @@ struct SinkResult {
   std::string reason;
 };
 
+/// Commits a gateway's transaction that includes the statement `update`. It must fail without a
+/// commit if that returns no row.
+using SqlCommitter = std::function<Result<void>(const std::string& update)>;
+
 /// Has its own client, and belongs to one thread. Every call waits for as long as the cluster is
 /// unavailable, and reports notices meanwhile. So an error is permanent, or kCancelled after a stop
 /// request. The sink is then unusable, and the stored positions tell what has committed.
@@ -71,6 +75,10 @@ class ChangeSink {
   /// Commits the staged changes, `changes` and `positions` atomically, and resolves an unknown
   /// outcome. Requires at least one position, and that their partitions are claimed.
   Result<SinkResult> commit_changes(const ChangeBuffer& changes, const SourcePositions& positions);
+  /// Commits the position of a claimed partition together with DDL. After an error, the outcome is
+  /// unknown, and the partition must be claimed again.
+  Result<void> commit_in_sql(const std::string& partition, const SourcePosition& position,
+                             const SqlCommitter& commit_update);
 
   /// Accepts the schema `public` in `name`. kNotFound if the table does not exist.
   Result<TableHandle> open_table(const std::string& name);

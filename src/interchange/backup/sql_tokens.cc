@@ -75,10 +75,6 @@ std::string decode_identifier(std::string_view token) {
   return absl::StrReplaceAll(token.substr(1, token.size() - 2), {{"\"\"", "\""}});
 }
 
-std::string quote_identifier(std::string_view name) {
-  return '"' + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + '"';
-}
-
 std::string consume_token(Tokens& tokens) {
   if (tokens.empty()) return {};
   const std::string& token = tokens.front();

@@ -7,10 +7,9 @@
 #include <string_view>
 #include <vector>
 
-namespace nyala {
+#include "interchange/sql_quoting.h"
 
-/// PostgreSQL truncates longer names.
-inline constexpr size_t kMaxIdentifierBytes = 63;
+namespace nyala {
 
 /// Returns words and numbers in upper case, quoted identifiers with their quotes, one apostrophe
 /// for each string literal, and every other character alone. Omits comments.
@@ -21,7 +20,6 @@ bool is_word_token(std::string_view token);
 
 /// Returns the name that a word or a quoted identifier denotes.
 std::string decode_identifier(std::string_view token);
-std::string quote_identifier(std::string_view name);
 
 using Tokens = std::span<const std::string>;
 

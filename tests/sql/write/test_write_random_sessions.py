@@ -4,18 +4,12 @@ The second transaction runs as a whole between two statements of the first. Post
 one of them wait for the other's row locks, so the reference tries each position that needs no wait.
 """
 
-import os
-import pwd
 import random
-import signal
-import subprocess
-import tempfile
-from pathlib import Path
 
 import psycopg
 import pytest
-from cluster_control import wait_until
-from sql.write_comparison import fetch_value, observe_statement
+from postgres_server import run_postgres_server
+from sql.write_comparison import observe_statement
 
 DEFINITIONS = """
     CREATE TABLE t (id int PRIMARY KEY, a int, b int);
@@ -28,35 +22,14 @@ HISTORY_COUNT = 300
 @pytest.fixture(scope="module")
 def reference_sessions(cluster):
     """Two sessions of the gateway's PostgreSQL without the extension, since tables are shared."""
-    with cluster.open_connection() as connection:
-        command_line = fetch_value(connection, "SELECT pg_read_file('postmaster.opts')")
-    # PostgreSQL requires an unprivileged account.
-    user_id = os.geteuid() or pwd.getpwnam("nobody").pw_uid
-    program_path = Path(command_line.split(' "')[0].strip())
-    with tempfile.TemporaryDirectory(dir="/tmp") as directory:
-        os.chown(directory, user_id, -1)
-        options = {"user": user_id, "cwd": directory, "env": {"LC_ALL": "C", "PGDATA": directory}}
-        initdb_path = program_path.with_name("initdb")
-        subprocess.run(
-            [initdb_path, "--no-sync", "--username=postgres", "--wal-segsize=1"],
-            check=True,
-            **options,
-        )
-        command = [program_path, "-F", "-k", directory, "--listen_addresses="]
-        with subprocess.Popen(command, **options) as server:
-            try:
-                dsn = f"host={directory} user=postgres options='-c lock_timeout=1ms -c jit=off'"
-                wait_until(lambda: psycopg.pq.PGconn.ping(dsn.encode()) == psycopg.pq.Ping.OK)
-                with (
-                    psycopg.connect(dsn, autocommit=True) as first_session,
-                    psycopg.connect(dsn, autocommit=True) as second_session,
-                ):
-                    first_session.execute(
-                        f"{DEFINITIONS}; ALTER TABLE t SET (autovacuum_enabled = off)"
-                    )
-                    yield first_session, second_session
-            finally:
-                server.send_signal(signal.SIGQUIT)
+    with run_postgres_server(cluster) as server:
+        dsn = f"{server.dsn} options='-c lock_timeout=1ms -c jit=off'"
+        with (
+            psycopg.connect(dsn, autocommit=True) as first_session,
+            psycopg.connect(dsn, autocommit=True) as second_session,
+        ):
+            first_session.execute(f"{DEFINITIONS}; ALTER TABLE t SET (autovacuum_enabled = off)")
+            yield first_session, second_session
 
 
 def make_statement(generator):

@@ -1,0 +1,40 @@
+# Following a PostgreSQL publication
+
+**Problem.** pgoutput sends row changes, but no DDL, no row that DDL has changed, and no TOAST value that an update has kept. The tables must still equal the source's at
+some commit, after any crash. [The guide](../../docs/guide/ingest-postgres.md) describes the result, which uses [the shared sink](ingest.md). The servers are unchanged.
+
+## One mechanism for every copy
+
+The stored state has each table's definition. Whenever the source's catalog has more, a session creates a temporary slot, streams exactly to its consistent point, copies
+from its snapshot under staging names, and commits the new state. The next session renames what the state lists, and drops other staging objects. The first copy is the
+case of an empty state, and only its last step makes the slot permanent, so an abandoned copy retains no log.
+
+| Decision | Rejected | Reason |
+|---|---|---|
+| A new column gets `attmissingval` as its default, and the rows that differ are copied | Trusting that value, or the column's default | A volatile default has none, `VACUUM FULL` clears it, and the default can have changed since. The price is one scan of the source's table |
+| Polling the catalog | An event trigger | It needs a superuser, and objects on the source |
+| A reload if a table's file and a column's catalog row have both changed | An error | `USING` looks the same as `SET DEFAULT` with `VACUUM FULL`, and a reload is right for both |
+| A killed copy starts again | Resuming with a newer snapshot, and replaying the changes over it | A change of a key with an unchanged value, or an insert without a key, cannot be replayed over newer rows |
+| Names contain the generation of their claim | Fixed names | A paused process could drop its successor's table or slot |
+| An advisory lock elects the process, and the sink fences the others | The newest process wins | Two supervised processes would restart each other's copy forever |
+
+## The stream
+
+| Decision | Rejected | Reason |
+|---|---|---|
+| Whole transactions are spooled, and read twice. The first pass finds truncations and moved keys | Converting as messages arrive | Staged rows cannot be read, so a later change of a key would need every value of the transaction in memory |
+| An unchanged value comes from the spool or the stored row | Reading it from the source | That has a later version, or none |
+| A truncation deletes rows, unless it is alone and large | A native catalog transaction | It would repeat the gateway's staging of tables |
+| The slot is confirmed only up to a committed position, also when idle | Confirming keepalives | A slot ahead of the position then always means a gap |
+| Text values | Binary ones | Import's parsers and the stored text forms apply as they are |
+
+## Wrong guesses
+
+- *`pg_publication_tables` is a plain view.* It locks each table, so one open `TRUNCATE` stopped the whole stream. The catalog query now derives the membership itself.
+- *An imbalance in the kill test is a lost update.* The source had it too: under `READ COMMITTED`, an update misses a row that another transaction deletes and inserts
+  again. The test now locks the account, and checks the source first.
+
+## What remains
+
+- The stream pauses during a copy, and while the new slot waits for transactions that began after the DDL was seen.
+- DDL is in the log before it is visible in the catalog. A reuse of a column's name in that interval, which a synchronous standby prolongs, is found only by the next poll.

@@ -1,0 +1,71 @@
+// Converts source transactions to the staged changes of one commit.
+#pragma once
+
+#include <map>
+
+#include "ingest/postgres/moved_rows.h"
+#include "ingest/postgres/replication_stream.h"
+
+namespace nyala {
+
+/// For one ReplicationStream. It skips the tables and columns that it was not given, since a later
+/// copy supplies them, and fails at a change of a table whose known columns or key are different.
+class ChangeApplier {
+ public:
+  /// `sink` must outlive the object.
+  ChangeApplier(ChangeSink& sink, std::vector<TargetTable> targets);
+
+  /// Starts a commit, and returns the tables that it must first empty. After a failure, the next
+  /// commit may start at the same transaction.
+  Result<std::vector<const TargetTable*>> inspect_transactions(
+      std::span<const SourceTransaction> transactions);
+  /// Stages the inspected transactions' changes that follow the truncations, and returns the number
+  /// of all changes. Requires that the target tables have the preceding transactions.
+  Result<uint64_t> stage_transactions(std::span<const SourceTransaction> transactions);
+  /// Must follow each commit.
+  void finish_commit();
+
+ private:
+  /// From a relation message.
+  struct TupleLayout {
+    size_t value_count = 0;
+    /// For each known column, its index in the tuples of messages.
+    std::vector<size_t> value_indexes;
+  };
+
+  struct TableState {
+    TargetTable target;
+    TupleLayout committed_layout;
+  };
+
+  /// The state of a table within one commit.
+  struct PendingTable {
+    TableState* table = nullptr;
+    TupleLayout layout;
+    /// The number of the last message that truncates the table, from 1.
+    size_t truncation_number = 0;
+    MovedRows moved_rows;
+  };
+
+  /// Returns null for a table that is skipped.
+  PendingTable* find_table(uint32_t oid);
+  /// Calls `handle(message, number)` for each message other than those of relations.
+  Result<void> visit_messages(std::span<const SourceTransaction> transactions, const auto& handle);
+  Result<void> update_layout(std::string_view message);
+  /// Sets row_, with only the known columns, and returns its table or null.
+  Result<PendingTable*> decode_row(std::string_view message);
+  /// The first pass, which finds the truncations and the moved rows.
+  Result<void> inspect_message(std::string_view message, size_t number);
+  Result<void> apply_message(std::string_view message, size_t number);
+  Result<void> apply_row(MessageKind kind, PendingTable& pending);
+  Result<void> stage_buffer();
+
+  ChangeSink& sink_;
+  std::map<uint32_t, TableState> tables_;
+  absl::node_hash_map<uint32_t, PendingTable> pending_tables_;
+  RowMessage row_;
+  ChangeBuffer changes_;
+  uint64_t change_count_ = 0;
+};
+
+}  // namespace nyala

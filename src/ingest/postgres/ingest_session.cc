@@ -1,0 +1,355 @@
+#include "ingest/postgres/ingest_session.h"
+
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "ingest/postgres/change_applier.h"
+#include "ingest/postgres/schema_changes.h"
+#include "ingest/postgres/source_server.h"
+#include "ingest/postgres/source_snapshot.h"
+#include "ingest/postgres/table_copy.h"
+#include "ingest/postgres/target_catalog.h"
+#include "ingest/postgres/truncation.h"
+
+namespace nyala {
+namespace {
+
+constexpr auto kBatchTimeout = std::chrono::milliseconds(100);
+constexpr Duration kMinCatalogInterval = std::chrono::seconds(1);
+/// With many tables, the interval is this multiple of the query's duration.
+constexpr int kCatalogIntervalFactor = 20;
+
+class IngestSession {
+ public:
+  IngestSession(const SessionContext& context, PostgresConnection source, StateStore& store)
+      : context_(context),
+        source_(std::move(source)),
+        store_(store),
+        catalog_(context.sink, context.gateway, context.names) {}
+
+  Result<void> replicate_tables() {
+    RETURN_IF_ERROR(recover_state());
+    ASSIGN_OR_RETURN(bool has_changes, check_catalog());
+    if (!has_changes && tables_.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "publication {} has no table",
+                        quote_identifier(context_.options.publication_name));
+    }
+    if (!has_changes) RETURN_IF_ERROR(follow_stream(std::nullopt));
+    if (!deferred_error_) return copy_snapshot();
+    RETURN_IF_ERROR(follow_stream(log_end_));
+    return std::unexpected(*deferred_error_);
+  }
+
+  Result<void> remove_stream() {
+    RETURN_IF_ERROR(recover_state());
+    const std::string slot_name = store_.get_state().slot_name;
+    RETURN_IF_ERROR(reset_state());
+    RETURN_IF_ERROR(drop_unused_slots(source_, context_.names, store_.get_state()));
+    context_.ingest.report_notice(slot_name.empty() ? "the stream has no replication slot"
+                                                    : "dropped replication slot " + slot_name);
+    return {};
+  }
+
+ private:
+  Result<void> reset_state() {
+    return store_.commit_position({}, IngestState{.generation = store_.get_state().generation});
+  }
+
+  /// Finishes or undoes what the previous generation has left, and opens tables_.
+  Result<void> recover_state() {
+    ASSIGN_OR_RETURN(source_id_, identify_source(source_));
+    // A restored backup has the slot and the table IDs of another cluster.
+    if (!store_.get_state().tables.empty() &&
+        !context_.names.parse_generation(store_.get_state().slot_name)) {
+      RETURN_IF_ERROR(reset_state());
+    }
+    IngestState state = store_.get_state();
+    ASSIGN_OR_RETURN(tables_, catalog_.recover_tables(state));
+    if (!tables_.empty() && state.source_id != source_id_) {
+      return make_gap_error(fmt::format(
+          "the stream follows the source with the system identifier and database OID {}, but "
+          "--source has {}. Another source needs its own --name",
+          state.source_id, source_id_));
+    }
+    if (std::erase_if(state.tables,
+                      [&](const auto& entry) { return !tables_.contains(entry.first); }) > 0) {
+      RETURN_IF_ERROR(tables_.empty()
+                          ? reset_state()
+                          : store_.commit_position(store_.get_position(), std::move(state)));
+    }
+    return drop_unused_slots(source_, context_.names, store_.get_state());
+  }
+
+  Result<SchemaChanges> read_schema_changes(PostgresConnection& connection) const {
+    ASSIGN_OR_RETURN(const auto tables,
+                     read_published_tables(connection, context_.options.publication_name));
+    return find_schema_changes(store_.get_state().tables, tables);
+  }
+
+  /// Returns true if the source's current catalog requires a copy, or has set deferred_error_.
+  Result<bool> check_catalog() {
+    const MonotonicTime start_time = std::chrono::steady_clock::now();
+    ASSIGN_OR_RETURN(log_end_, read_log_end(source_));
+    ASSIGN_OR_RETURN(const SchemaChanges changes, read_schema_changes(source_));
+    const Duration duration = std::chrono::steady_clock::now() - start_time;
+    min_catalog_duration_ = std::min(min_catalog_duration_, duration);
+    next_catalog_time_ =
+        start_time + duration +
+        std::max(kMinCatalogInterval, kCatalogIntervalFactor * min_catalog_duration_);
+    report_lag();
+    deferred_error_ = changes.deferred_error;
+    if (deferred_error_ || !changes.stale_tables.empty()) return true;
+    // A snapshot would wait for the open transactions, so the stream continues until they end.
+    if (!changes.list_copied_tables().empty())
+      return tables_.empty() ? true : have_transactions_ended(source_, awaited_transaction_limit_);
+    if (changes.compatible_tables.empty()) return false;
+    IngestState state = store_.get_state();
+    for (const SourceTable& table : changes.compatible_tables)
+      state.tables[table.oid].source = table;
+    RETURN_IF_ERROR(store_.commit_position(store_.get_position(), std::move(state)));
+    return false;
+  }
+
+  void report_lag() const {
+    const Lsn position = store_.get_position();
+    if (position)
+      context_.ingest.statistics.set_lag("log", std::max(log_end_, position) - position);
+  }
+
+  Result<std::unique_ptr<ReplicationStream>> open_stream(std::optional<Lsn> end_lsn,
+                                                         bool merges_transactions) {
+    const std::string& slot_name = store_.get_state().slot_name;
+    auto stream = ReplicationStream::open_stream(
+        context_.source, {slot_name, context_.options.publication_name, store_.get_position(),
+                          end_lsn, merges_transactions});
+    // The source silently starts at the slot's position if that is later. Nothing else can advance
+    // the slot of an open stream.
+    RETURN_IF_ERROR(check_slot(source_, slot_name, store_.get_position()));
+    return stream;
+  }
+
+  Result<TargetTable> bind_columns(const SourceTable& source, TableHandle table) const {
+    return TargetTable::bind_columns(source, std::move(table),
+                                     context_.ingest.connection.client.ignores_sql_rules,
+                                     get_prefix());
+  }
+
+  Result<ChangeApplier> create_applier(std::span<const SourceTable> skipped_tables = {}) const {
+    std::vector<TargetTable> targets;
+    for (const auto& [oid, table] : store_.get_state().tables) {
+      if (std::ranges::contains(skipped_tables, oid, &SourceTable::oid)) continue;
+      ASSIGN_OR_RETURN(TargetTable target, bind_columns(table.source, tables_.at(oid)));
+      targets.push_back(std::move(target));
+    }
+    return ChangeApplier(context_.sink, std::move(targets));
+  }
+
+  /// Commits the transactions up to `end_lsn`, or without one until check_catalog returns true.
+  Result<void> follow_stream(std::optional<Lsn> end_lsn) {
+    if (end_lsn == store_.get_position()) return {};
+    ASSIGN_OR_RETURN(ChangeApplier applier, create_applier());
+    ASSIGN_OR_RETURN(const auto stream, open_stream(end_lsn, /*merges_transactions=*/false));
+    if (!end_lsn) {
+      context_.ingest.report_notice(
+          fmt::format("following {} tables from LSN {} of replication slot {}", tables_.size(),
+                      format_lsn(store_.get_position()), store_.get_state().slot_name));
+    }
+    while (true) {
+      ASSIGN_OR_RETURN(const TransactionBatch batch, stream->take_batch(kBatchTimeout));
+      // The catalog is newer than the batch, so it shows all DDL that precedes its transactions.
+      const bool checks_catalog =
+          !end_lsn &&
+          (batch.has_relation_message || std::chrono::steady_clock::now() >= next_catalog_time_);
+      if (checks_catalog) {
+        ASSIGN_OR_RETURN(const bool has_changes, check_catalog());
+        if (has_changes) return {};
+      }
+      if (!batch.transactions.empty())
+        RETURN_IF_ERROR(commit_transactions(applier, batch.transactions));
+      // The source keeps its log from the position on, even if no published table changes.
+      if (batch.end_lsn > store_.get_position() && (checks_catalog || batch.end_lsn == end_lsn))
+        RETURN_IF_ERROR(store_.commit_position(batch.end_lsn));
+      stream->confirm_position(store_.get_position());
+      report_lag();
+      if (batch.end_lsn == end_lsn) return {};
+    }
+  }
+
+  /// After a permanent error, the transactions that precede the failing one are committed.
+  Result<void> commit_transactions(ChangeApplier& applier,
+                                   std::span<const SourceTransaction> transactions) {
+    if (transactions.size() == 1 || std::ranges::none_of(transactions, is_truncation)) {
+      const Result<uint64_t> change_count = attempt_commit(applier, transactions);
+      if (change_count) {
+        context_.ingest.statistics.record_commit(*change_count, 0,
+                                                 transactions.front().commit.commit_time);
+        return {};
+      }
+      const Error& error = change_count.error();
+      if (needs_new_session(error) || error.code == ErrorCode::kCancelled)
+        return std::unexpected(error);
+      context_.sink.discard_staged_changes();
+      if (transactions.size() == 1) {
+        return add_context(error, "the transaction that ends at LSN " +
+                                      format_lsn(transactions[0].commit.end_lsn));
+      }
+    }
+    RETURN_IF_ERROR(commit_transactions(applier, transactions.first(transactions.size() / 2)));
+    return commit_transactions(applier, transactions.subspan(transactions.size() / 2));
+  }
+
+  /// Returns the number of changes.
+  Result<uint64_t> attempt_commit(ChangeApplier& applier,
+                                  std::span<const SourceTransaction> transactions) {
+    const Lsn end_lsn = transactions.back().commit.end_lsn;
+    ASSIGN_OR_RETURN(const auto truncated_tables, applier.inspect_transactions(transactions));
+    bool uses_gateway = false;
+    if (transactions.size() == 1 && is_truncation(transactions[0])) {
+      ASSIGN_OR_RETURN(uses_gateway, has_many_rows(context_.sink, truncated_tables));
+    }
+    for (const TargetTable* table : truncated_tables) {
+      if (!uses_gateway)
+        RETURN_IF_ERROR(stage_deletion_of_all_rows(context_.sink, table->get_table()));
+    }
+    ASSIGN_OR_RETURN(const uint64_t change_count, applier.stage_transactions(transactions));
+    RETURN_IF_ERROR(uses_gateway ? commit_truncation(context_.gateway, context_.sink, store_,
+                                                     truncated_tables, end_lsn)
+                                 : store_.commit_position(end_lsn));
+    applier.finish_commit();
+    return change_count;
+  }
+
+  /// Moves the tables to the position of a new snapshot, and copies from it what they lack.
+  Result<void> copy_snapshot() {
+    context_.ingest.report_notice(
+        "taking a snapshot, which waits for the source's open write transactions");
+    ASSIGN_OR_RETURN(SourceSnapshot snapshot,
+                     SourceSnapshot::create_snapshot(context_.source, get_prefix() + "snapshot",
+                                                     context_.options.copy_connection_count));
+    ASSIGN_OR_RETURN(const SchemaChanges changes,
+                     read_schema_changes(snapshot.get_connections().front()));
+    const std::vector<SourceTable> tables = changes.list_copied_tables();
+    if (changes.deferred_error || tables.empty()) return {};
+    RETURN_IF_ERROR(
+        snapshot.lock_tables(context_.source, context_.options.publication_name, tables));
+
+    IngestState state = store_.get_state();
+    state.copy_generation = state.generation;
+    // The other copies need tables that are at the snapshot, so they follow in the next session.
+    RETURN_IF_ERROR(changes.stale_tables.empty()
+                        ? copy_additions(snapshot, changes, state)
+                        : stage_reloads(snapshot, changes.stale_tables, state));
+    if (state.slot_name.empty()) {
+      state.source_id = source_id_;
+      state.slot_name = get_prefix() + "stream";
+      RETURN_IF_ERROR(snapshot.persist_slot(state.slot_name));
+    }
+    return store_.commit_position(snapshot.get_position(), std::move(state));
+  }
+
+  /// Copies the new tables and columns under their staging names, and adds them to `state`.
+  Result<void> copy_additions(SourceSnapshot& snapshot, const SchemaChanges& changes,
+                              IngestState& state) {
+    if (!tables_.empty()) RETURN_IF_ERROR(follow_stream(snapshot.get_position()));
+    std::vector<CopyTask> tasks;
+    for (const SourceTable& source : changes.new_tables) {
+      ASSIGN_OR_RETURN(const TableHandle table,
+                       catalog_.create_staging_table(source, state.generation));
+      tasks.push_back({source, table, snapshot.get_row_filter(source)});
+      state.tables[source.oid] = {source, table->id.value};
+    }
+    for (const SourceTable& source : changes.extended_tables) {
+      ReplicatedTable& replicated = state.tables[source.oid];
+      ASSIGN_OR_RETURN(const TableHandle table,
+                       catalog_.add_staging_columns(replicated, source, state.generation));
+      tasks.push_back(
+          select_new_values(replicated.source, {source, table, snapshot.get_row_filter(source)}));
+      replicated.source = source;
+    }
+    report_copy("copying", changes.new_tables);
+    report_copy("copying the new columns of", changes.extended_tables);
+    return copy_tables(context_.ingest, snapshot.get_connections(), tasks, get_prefix());
+  }
+
+  /// Stages the snapshot's rows of `stale_tables`, and the other tables' changes up to it.
+  Result<void> stage_reloads(SourceSnapshot& snapshot, std::span<const SourceTable> stale_tables,
+                             IngestState& state) {
+    report_copy("reloading", stale_tables);
+    std::vector<TargetTable> targets;
+    for (const SourceTable& source : stale_tables) {
+      ReplicatedTable& replicated = state.tables[source.oid];
+      ASSIGN_OR_RETURN(const TableHandle table,
+                       catalog_.add_staging_columns(replicated, source, state.generation));
+      ASSIGN_OR_RETURN(TargetTable target, bind_columns(source, table));
+      targets.push_back(std::move(target));
+      replicated.source = source;
+    }
+    ASSIGN_OR_RETURN(ChangeApplier applier, create_applier(stale_tables));
+    ASSIGN_OR_RETURN(const auto stream,
+                     open_stream(snapshot.get_position(), /*merges_transactions=*/true));
+    TransactionBatch batch;
+    while (batch.end_lsn < snapshot.get_position()) {
+      ASSIGN_OR_RETURN(batch, stream->take_batch(kBatchTimeout));
+    }
+    RETURN_IF_ERROR(applier.stage_transactions(batch.transactions));
+    for (TargetTable& target : targets) {
+      RETURN_IF_ERROR(stage_table_reload(context_.sink, snapshot.get_connections().front(), target,
+                                         snapshot.get_row_filter(target.get_source())));
+    }
+    return {};
+  }
+
+  void report_copy(std::string_view action, std::span<const SourceTable> tables) const {
+    if (tables.empty()) return;
+    context_.ingest.report_notice(
+        fmt::format("{} {}", action,
+                    fmt::join(std::views::transform(tables, &SourceTable::get_sql_name), ", ")));
+  }
+
+  std::string get_prefix() const {
+    return context_.names.make_prefix(store_.get_state().generation);
+  }
+
+  const SessionContext& context_;
+  PostgresConnection source_;
+  StateStore& store_;
+  TargetCatalog catalog_;
+  std::string source_id_;
+  /// The target of each table of the state.
+  std::map<uint32_t, TableHandle> tables_;
+  /// These two are of the last check_catalog.
+  Lsn log_end_;
+  std::optional<Error> deferred_error_;
+  std::optional<uint64_t> awaited_transaction_limit_;
+  Duration min_catalog_duration_ = Duration::max();
+  MonotonicTime next_catalog_time_;
+};
+
+Result<void> run_action(const SessionContext& context, Result<void> (IngestSession::*action)()) {
+  ASSIGN_OR_RETURN(PostgresConnection source, PostgresConnection::open_connection(context.source));
+  ASSIGN_OR_RETURN(StateStore store, StateStore::claim_state(context.sink));
+  Result<void> result = (IngestSession(context, std::move(source), store).*action)();
+  if (result || needs_new_session(result.error()) || context.ingest.is_stop_requested())
+    return result;
+  // A successor moves the slot and changes the tables. So the error counts only without one.
+  context.sink.discard_staged_changes();
+  RETURN_IF_ERROR(store.commit_position(store.get_position()));
+  return result;
+}
+
+}  // namespace
+
+Result<void> run_session(const SessionContext& context) {
+  return run_action(context, &IngestSession::replicate_tables);
+}
+
+Result<void> remove_stream(const SessionContext& context) {
+  return run_action(context, &IngestSession::remove_stream);
+}
+
+bool needs_new_session(const Error& error) {
+  return is_transient_error(error) || error.code == ErrorCode::kSchemaMismatch;
+}
+
+}  // namespace nyala

@@ -1,0 +1,117 @@
+#include "ingest/postgres/replication_stream.h"
+
+namespace nyala {
+namespace {
+
+/// Below the size from which a commit stages its rows, which delays scans.
+constexpr size_t kMaxPendingBytes = 4 << 20;
+constexpr auto kStatusInterval = std::chrono::milliseconds(200);
+
+}  // namespace
+
+Result<std::unique_ptr<ReplicationStream>> ReplicationStream::open_stream(
+    const PostgresEndpoint& source, const StreamOptions& options) {
+  ASSIGN_OR_RETURN(
+      PostgresConnection connection,
+      PostgresConnection::open_connection(source, PostgresConnection::Mode::kReplication));
+  RETURN_IF_ERROR(connection.execute_sql(
+      fmt::format("START_REPLICATION SLOT {} LOGICAL {} (proto_version '1', publication_names {})",
+                  quote_identifier(options.slot_name), format_lsn(options.start_lsn),
+                  quote_literal(quote_identifier(options.publication_name)))));
+  return std::unique_ptr<ReplicationStream>(new ReplicationStream(std::move(connection), options));
+}
+
+ReplicationStream::ReplicationStream(PostgresConnection connection, const StreamOptions& options)
+    : options_(options),
+
+      connection_(std::move(connection)),
+      received_lsn_(options.start_lsn),
+      pending_batch_{.end_lsn = options.start_lsn},
+      thread_([this](const std::stop_token& stop_token) {
+        Result<void> result = receive_messages(stop_token);
+        const std::lock_guard lock(mutex_);
+        if (!result) error_ = std::move(result).error();
+        state_changed_.notify_all();
+      }) {}
+
+Result<TransactionBatch> ReplicationStream::take_batch(Duration timeout) {
+  std::unique_lock lock(mutex_);
+  state_changed_.wait_for(lock, timeout, [&] {
+    return error_ || !pending_batch_.transactions.empty() ||
+           pending_batch_.end_lsn == options_.end_lsn;
+  });
+  if (error_ && pending_batch_.transactions.empty()) return std::unexpected(*error_);
+  pending_bytes_ = 0;
+  state_changed_.notify_all();
+  return std::exchange(pending_batch_, {.end_lsn = pending_batch_.end_lsn});
+}
+
+Result<void> ReplicationStream::receive_messages(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested() && received_lsn_ != options_.end_lsn) {
+    if (std::chrono::steady_clock::now() >= next_status_time_)
+      RETURN_IF_ERROR(send_status_update());
+    if (!is_in_transaction_) {
+      std::unique_lock lock(mutex_);
+      if (pending_bytes_ >= kMaxPendingBytes) {
+        state_changed_.wait_for(lock, kStatusInterval);
+        continue;
+      }
+    }
+    ASSIGN_OR_RETURN(const auto data, connection_.read_copy_message());
+    if (!data)
+      return make_error(ErrorCode::kUnavailable, "the source has ended the replication stream");
+    if (data->empty()) continue;
+    ASSIGN_OR_RETURN(const StreamMessage message, decode_stream_message(std::string_view(*data)));
+    RETURN_IF_ERROR(handle_message(message));
+  }
+  return {};
+}
+
+Result<void> ReplicationStream::send_status_update() {
+  next_status_time_ = std::chrono::steady_clock::now() + kStatusInterval;
+  return connection_.send_copy_message(
+      encode_status_update(received_lsn_, confirmed_lsn_, options_.end_lsn.has_value()));
+}
+
+Result<void> ReplicationStream::handle_message(const StreamMessage& message) {
+  if (message.payload.empty()) {
+    if (message.needs_reply) next_status_time_ = {};
+    return is_in_transaction_ ? Result<void>() : advance_position(message.sent_lsn);
+  }
+  const MessageKind kind = get_message_kind(message.payload);
+  if (kind == MessageKind::kBegin) {
+    ASSIGN_OR_RETURN(const Lsn commit_lsn, decode_begin_message(message.payload));
+    if (options_.end_lsn && commit_lsn >= *options_.end_lsn) return advance_position(commit_lsn);
+    is_in_transaction_ = true;
+    return {};
+  }
+  if (kind == MessageKind::kCommit) {
+    ASSIGN_OR_RETURN(spooled_commit_, decode_commit_message(message.payload));
+    is_in_transaction_ = false;
+    return advance_position(spooled_commit_->end_lsn);
+  }
+  has_spooled_relation_ |= kind == MessageKind::kRelation;
+  return spool_.append_message(message.payload);
+}
+
+Result<void> ReplicationStream::advance_position(Lsn lsn) {
+  // The source starts to decode before start_lsn.
+  received_lsn_ = std::max(received_lsn_, std::min(lsn, options_.end_lsn.value_or(lsn)));
+  if (options_.merges_transactions && received_lsn_ != options_.end_lsn) return {};
+  SharedBytes messages;
+  if (spooled_commit_) {
+    ASSIGN_OR_RETURN(messages, spool_.take_messages());
+  }
+  const std::lock_guard lock(mutex_);
+  if (spooled_commit_) {
+    pending_bytes_ += messages.get_size() + sizeof(SourceTransaction);
+    pending_batch_.transactions.push_back({std::move(messages), *spooled_commit_});
+    pending_batch_.has_relation_message |= std::exchange(has_spooled_relation_, false);
+    spooled_commit_.reset();
+    state_changed_.notify_all();
+  }
+  pending_batch_.end_lsn = received_lsn_;
+  return {};
+}
+
+}  // namespace nyala

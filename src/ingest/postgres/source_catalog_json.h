@@ -1,0 +1,15 @@
+// The JSON form of source_catalog.h, which the catalog query returns and the ingest state stores.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "ingest/postgres/source_catalog.h"
+
+namespace nyala {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceColumn, number, name, type_oid, type_modifier, target_type,
+                                   catalog_version, enum_values, initial_value)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceTable, oid, schema_name, name, columns, key_names,
+                                   publication_version, file_node, is_partitioned)
+
+}  // namespace nyala

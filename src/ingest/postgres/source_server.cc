@@ -1,0 +1,73 @@
+#include "ingest/postgres/source_server.h"
+
+namespace nyala {
+
+Result<std::string> identify_source(PostgresConnection& connection) {
+  ASSIGN_OR_RETURN(const auto row, connection.fetch_row(R"sql(
+    SELECT system_identifier || '/' || oid, current_setting('server_version_num')::int >= 150000,
+      current_setting('server_version'), current_setting('wal_level')
+    FROM pg_control_system(), pg_database WHERE datname = current_database())sql"));
+  if (row[1] == "t" && row[3] == "logical") return row[0];
+  return make_error(ErrorCode::kUnsupported,
+                    "the source must be PostgreSQL 15 or later with wal_level=logical: it has "
+                    "server_version={} wal_level={}",
+                    row[2], row[3]);
+}
+
+Result<Lsn> read_log_end(PostgresConnection& connection) {
+  ASSIGN_OR_RETURN(
+      const auto row,
+      connection.fetch_row("SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() "
+                           "ELSE pg_current_wal_flush_lsn() END"));
+  return parse_lsn(row[0]);
+}
+
+Result<bool> have_transactions_ended(PostgresConnection& connection,
+                                     std::optional<uint64_t>& id_limit) {
+  ASSIGN_OR_RETURN(
+      const auto row,
+      connection.fetch_row(
+          "SELECT pg_snapshot_xmin(s), pg_snapshot_xmax(s) FROM pg_current_snapshot() s"));
+  if (!id_limit) id_limit = std::stoull(row[1]);
+  return std::stoull(row[0]) >= *id_limit;
+}
+
+Result<void> check_slot(PostgresConnection& connection, const std::string& slot_name,
+                        Lsn position) {
+  ASSIGN_OR_RETURN(
+      const TextRows rows,
+      connection.execute_sql("SELECT confirmed_flush_lsn FROM pg_replication_slots "
+                             "WHERE wal_status IS DISTINCT FROM 'lost' AND slot_name = " +
+                             quote_literal(slot_name)));
+  if (rows.empty())
+    return make_gap_error(fmt::format("replication slot {} was dropped or invalidated", slot_name));
+  ASSIGN_OR_RETURN(const Lsn slot_position, parse_lsn(rows[0][0]));
+  ASSIGN_OR_RETURN(const Lsn log_end, read_log_end(connection));
+  if (slot_position <= position && position <= log_end) return {};
+  return make_gap_error(
+      fmt::format("replication slot {} has the log from {} to {}, but the tables are at {}",
+                  slot_name, format_lsn(slot_position), format_lsn(log_end), format_lsn(position)));
+}
+
+Result<void> drop_unused_slots(PostgresConnection& connection, const ObjectNames& names,
+                               const IngestState& state) {
+  ASSIGN_OR_RETURN(
+      const TextRows rows,
+      connection.execute_sql("SELECT slot_name FROM pg_replication_slots WHERE NOT temporary"));
+  for (const auto& row : rows) {
+    const std::optional<uint64_t> generation = names.parse_generation(row[0]);
+    if (!generation || *generation >= state.generation || row[0] == state.slot_name) continue;
+    RETURN_IF_ERROR(connection.execute_sql(
+        fmt::format("SELECT pg_drop_replication_slot({})", quote_literal(row[0]))));
+  }
+  return {};
+}
+
+std::unexpected<Error> make_gap_error(std::string_view cause) {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{}. To copy the source again, drop or rename all of the stream's tables in "
+                    "Nyala and repeat the command",
+                    cause);
+}
+
+}  // namespace nyala

@@ -1,0 +1,25 @@
+// The source's identity, log position and replication slots.
+#pragma once
+
+#include "ingest/postgres/ingest_state.h"
+#include "ingest/postgres/object_names.h"
+
+namespace nyala {
+
+/// Returns IngestState::source_id. Fails if the server cannot be a source.
+Result<std::string> identify_source(PostgresConnection& connection);
+/// Returns the end of the log that the source can decode.
+Result<Lsn> read_log_end(PostgresConnection& connection);
+/// True if the write transactions with IDs below `id_limit` have ended. An absent limit is first
+/// set above the ID of every transaction that has ended.
+Result<bool> have_transactions_ended(PostgresConnection& connection,
+                                     std::optional<uint64_t>& id_limit);
+/// Fails unless the slot has every transaction from `position` on.
+Result<void> check_slot(PostgresConnection& connection, const std::string& slot_name, Lsn position);
+/// Drops the permanent slots of earlier generations, other than that of `state`.
+Result<void> drop_unused_slots(PostgresConnection& connection, const ObjectNames& names,
+                               const IngestState& state);
+/// Returns the error for a stream that has lost changes because of `cause`, with its remedy.
+std::unexpected<Error> make_gap_error(std::string_view cause);
+
+}  // namespace nyala

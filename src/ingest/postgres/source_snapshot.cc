@@ -1,0 +1,72 @@
+#include "ingest/postgres/source_snapshot.h"
+
+#include <algorithm>
+
+namespace nyala {
+
+Result<SourceSnapshot> SourceSnapshot::create_snapshot(const PostgresEndpoint& source,
+                                                       const std::string& slot_name,
+                                                       size_t connection_count) {
+  ASSIGN_OR_RETURN(
+      PostgresConnection slot_connection,
+      PostgresConnection::open_connection(source, PostgresConnection::Mode::kReplication));
+  SourceSnapshot snapshot(std::move(slot_connection), slot_name);
+  // The slot's name, its consistent point, and the snapshot's name.
+  ASSIGN_OR_RETURN(const auto slot,
+                   snapshot.slot_connection_.fetch_row(fmt::format(
+                       "CREATE_REPLICATION_SLOT {} TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')",
+                       quote_identifier(slot_name))));
+  ASSIGN_OR_RETURN(snapshot.position_, parse_lsn(slot.at(1)));
+  while (snapshot.connections_.size() < connection_count) {
+    ASSIGN_OR_RETURN(PostgresConnection connection, PostgresConnection::open_connection(source));
+    RETURN_IF_ERROR(connection.execute_sql(
+        "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT " +
+        quote_literal(slot.at(2))));
+    snapshot.connections_.push_back(std::move(connection));
+  }
+  return snapshot;
+}
+
+Result<void> SourceSnapshot::lock_tables(const PostgresEndpoint& source,
+                                         const std::string& publication_name,
+                                         std::span<const SourceTable> tables) {
+  // The source cannot detect the deadlock if one connection waits for DDL that waits for another.
+  std::string sql = "SET LOCAL lock_timeout = '2s';";
+  // Unlike LOCK TABLE, this needs only the privilege for some column.
+  for (const SourceTable& table : tables)
+    sql += fmt::format("SELECT FROM ONLY {} LIMIT 0;", table.get_sql_name());
+  sql +=
+      "SELECT schemaname, tablename, coalesce(rowfilter, 'true') FROM pg_publication_tables "
+      "WHERE pubname = " +
+      quote_literal(publication_name);
+  Result<TextRows> lock_result;
+  for (PostgresConnection& connection : connections_) {
+    if (lock_result) lock_result = connection.execute_sql(sql);
+  }
+  if (!lock_result) connections_.clear();
+
+  ASSIGN_OR_RETURN(PostgresConnection connection, PostgresConnection::open_connection(source));
+  ASSIGN_OR_RETURN(const auto current_tables, read_published_tables(connection, publication_name));
+  for (const SourceTable& table : tables) {
+    if (std::ranges::contains(current_tables, table)) continue;
+    return make_error(ErrorCode::kUnavailable, "source table {} has changed since the snapshot",
+                      table.get_sql_name());
+  }
+  ASSIGN_OR_RETURN(const TextRows rows, std::move(lock_result));
+  for (const auto& row : rows) row_filters_[{row[0], row[1]}] = row[2];
+  for (const SourceTable& table : tables) {
+    if (row_filters_.contains({table.schema_name, table.name})) continue;
+    return make_error(ErrorCode::kUnsupported, "pg_publication_tables omits source table {}",
+                      table.get_sql_name());
+  }
+  return {};
+}
+
+Result<void> SourceSnapshot::persist_slot(const std::string& permanent_name) {
+  RETURN_IF_ERROR(slot_connection_.execute_sql(
+      fmt::format("SELECT pg_copy_logical_replication_slot({}, {}, false)",
+                  quote_literal(slot_name_), quote_literal(permanent_name))));
+  return {};
+}
+
+}  // namespace nyala

@@ -1,0 +1,141 @@
+#include "ingest/postgres/target_catalog.h"
+
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "interchange/table_names.h"
+
+namespace nyala {
+namespace {
+
+/// Returns the schema and the relation. Requires that the latter has no dot.
+std::pair<std::string, std::string> split_table_name(const std::string& name) {
+  const size_t dot_index = name.rfind('.');
+  if (dot_index == std::string::npos) return {"public", name};
+  return {name.substr(0, dot_index), name.substr(dot_index + 1)};
+}
+
+std::string make_create_statement(const SourceTable& table, std::string_view name,
+                                  std::string_view key_name) {
+  std::vector<std::string> elements;
+  for (const SourceColumn& column : table.columns)
+    elements.push_back(quote_identifier(column.name) + ' ' + column.target_type);
+  if (!table.key_names.empty()) {
+    elements.push_back(fmt::format(
+        "{} PRIMARY KEY ({})",
+        key_name.size() > kMaxIdentifierBytes ? "" : "CONSTRAINT " + quote_identifier(key_name),
+        fmt::join(std::views::transform(table.key_names, quote_identifier), ", ")));
+  }
+  return fmt::format("CREATE TABLE {} ({})", table.qualify_name(name), fmt::join(elements, ", "));
+}
+
+}  // namespace
+
+Result<TableHandle> TargetCatalog::open_table(TableId id) {
+  return sink_.retry_operation([&] { return sink_.get_client().open_table(id); });
+}
+
+Result<TextRows> TargetCatalog::execute_sql(const std::string& statements) {
+  if (!connection_) {
+    ASSIGN_OR_RETURN(connection_, PostgresConnection::open_connection(gateway_));
+  }
+  return connection_->execute_sql(statements);
+}
+
+Result<TableHandle> TargetCatalog::create_staging_table(const SourceTable& table,
+                                                        uint64_t generation) {
+  const auto existing_table = sink_.open_table(join_table_name(table.schema_name, table.name));
+  if (existing_table) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "table {} exists in Nyala, and is not a table that this stream has created: "
+                      "drop or rename it",
+                      table.get_sql_name());
+  }
+  if (existing_table.error().code != ErrorCode::kNotFound)
+    return std::unexpected(existing_table.error());
+
+  // IF NOT EXISTS would need the privilege to create the schema.
+  ASSIGN_OR_RETURN(const TextRows schemas, execute_sql("SELECT FROM pg_namespace WHERE nspname = " +
+                                                       quote_literal(table.schema_name)));
+  if (schemas.empty())
+    RETURN_IF_ERROR(
+        execute_sql("CREATE SCHEMA IF NOT EXISTS " + quote_identifier(table.schema_name)));
+  const std::string name = fmt::format("{}{}", names_.make_prefix(generation), table.oid);
+  // A renamed predecessor of the table can still have the usual name of the primary key.
+  Result<TextRows> result = execute_sql(make_create_statement(table, name, table.name + "_pkey"));
+  if (!result && !is_transient_error(result.error()))
+    result = execute_sql(make_create_statement(table, name, name + "_pkey"));
+  if (!result) return add_context(result.error(), "creating table " + table.get_sql_name());
+  return sink_.open_table(join_table_name(table.schema_name, name));
+}
+
+Result<TableHandle> TargetCatalog::add_staging_columns(const ReplicatedTable& table,
+                                                       const SourceTable& current,
+                                                       uint64_t generation) {
+  for (const SourceColumn& column : current.columns) {
+    if (table.source.find_column(column.number) != nullptr) continue;
+    const Result<TextRows> result = execute_sql(fmt::format(
+        "ALTER TABLE {} ADD COLUMN {}{} {} DEFAULT {}", current.get_sql_name(),
+        names_.make_prefix(generation), column.number, column.target_type, column.initial_value));
+    if (result) continue;
+    return add_context(result.error(), fmt::format("adding column \"{}\" to table {}", column.name,
+                                                   current.get_sql_name()));
+  }
+  return open_table({table.target_id});
+}
+
+std::string TargetCatalog::make_column_recovery(const IngestState& state, const SourceTable& source,
+                                                const Table& table) const {
+  std::string statements;
+  for (const ColumnSchema& column : table.schema.columns) {
+    const std::optional<uint64_t> generation = names_.parse_generation(column.name);
+    if (!generation || *generation >= state.generation) continue;
+    const auto copied =
+        std::ranges::find(source.columns, column.name, [&](const SourceColumn& entry) {
+          return fmt::format("{}{}", names_.make_prefix(state.copy_generation), entry.number);
+        });
+    const std::string name = quote_identifier(column.name);
+    statements += copied == source.columns.end()
+                      ? fmt::format("ALTER TABLE {} DROP COLUMN {};", source.get_sql_name(), name)
+                      : fmt::format("ALTER TABLE {} RENAME COLUMN {} TO {};", source.get_sql_name(),
+                                    name, quote_identifier(copied->name));
+  }
+  return statements;
+}
+
+Result<std::map<uint32_t, TableHandle>> TargetCatalog::recover_tables(const IngestState& state) {
+  std::map<TableId, const SourceTable*> sources;
+  for (const auto& [oid, table] : state.tables) sources[{table.target_id}] = &table.source;
+  // The DDL of a killed process can still commit. So an error counts only if nothing has changed.
+  std::string previous_statements;
+  Result<TextRows> previous_result;
+  while (true) {
+    ASSIGN_OR_RETURN(const auto summaries,
+                     sink_.retry_operation([&] { return sink_.get_client().list_tables(); }));
+    std::map<uint32_t, TableHandle> tables;
+    std::string statements;
+    for (const TableSummary& summary : summaries) {
+      const auto [schema_name, name] = split_table_name(summary.name);
+      const SourceTable* const source = sources[summary.id];
+      if (source != nullptr && summary.name == join_table_name(source->schema_name, source->name)) {
+        ASSIGN_OR_RETURN(tables[source->oid], open_table(summary.id));
+        statements += make_column_recovery(state, *source, *tables[source->oid]);
+      } else if (names_.parse_generation(name).value_or(state.generation) < state.generation) {
+        const std::string sql_name = quote_identifier(schema_name) + '.' + quote_identifier(name);
+        statements += source == nullptr ? fmt::format("DROP TABLE {};", sql_name)
+                                        : fmt::format("ALTER TABLE {} RENAME TO {};", sql_name,
+                                                      quote_identifier(source->name));
+      }
+    }
+    if (statements.empty()) return tables;
+    if (statements == previous_statements) {
+      RETURN_IF_ERROR(previous_result);
+      return make_error(ErrorCode::kInternal, "the gateway's DDL had no effect: {}", statements);
+    }
+    previous_result = execute_sql(statements);
+    previous_statements = std::move(statements);
+  }
+}
+
+}  // namespace nyala

@@ -1,0 +1,41 @@
+// The DDL on the target tables, which runs on a gateway.
+#pragma once
+
+#include "ingest/postgres/ingest_state.h"
+#include "ingest/postgres/object_names.h"
+
+namespace nyala {
+
+/// A new table or column has a staging name until its copy has committed with the state, so no
+/// query sees a part of its values under its own name. The arguments must outlive the object.
+class TargetCatalog {
+ public:
+  TargetCatalog(ChangeSink& sink, const PostgresEndpoint& gateway, const ObjectNames& names)
+      : sink_(sink), gateway_(gateway), names_(names) {}
+
+  /// Fails if a table has the final name.
+  Result<TableHandle> create_staging_table(const SourceTable& table, uint64_t generation);
+  /// Adds the columns of `current` that `table` lacks.
+  Result<TableHandle> add_staging_columns(const ReplicatedTable& table, const SourceTable& current,
+                                          uint64_t generation);
+  /// Renames the staging objects of a committed copy, and drops those of abandoned ones. Returns
+  /// the target tables by source OID, without those that a user has dropped or renamed.
+  Result<std::map<uint32_t, TableHandle>> recover_tables(const IngestState& state);
+
+ private:
+  Result<TableHandle> open_table(TableId id);
+  /// Runs `statements` in one transaction.
+  Result<TextRows> execute_sql(const std::string& statements);
+  /// Names the primary key after the table's final name, unless that name is in use.
+  Result<std::string> make_constraint_clause(const SourceTable& table);
+  std::string make_column_recovery(const IngestState& state, const SourceTable& source,
+                                   const Table& table) const;
+
+  ChangeSink& sink_;
+  const PostgresEndpoint& gateway_;
+  const ObjectNames& names_;
+  /// Opened on demand, because the stream needs no gateway.
+  std::optional<PostgresConnection> connection_;
+};
+
+}  // namespace nyala
