@@ -116,9 +116,8 @@ class Run {
     wait4(process_id, nullptr, 0, &usage);
     timeradd(&usage.ru_utime, &usage.ru_stime, &usage.ru_utime);
     fmt::println(
-        "ingest process: {} ns of CPU per event, {} MiB",
-        (usage.ru_utime.tv_sec * 1'000'000 + usage.ru_utime.tv_usec) * 1000 / get_event_count(),
-        usage.ru_maxrss >> 10);
+        "ingest process: {} ns of CPU per event",
+        (usage.ru_utime.tv_sec * 1'000'000 + usage.ru_utime.tv_usec) * 1000 / get_event_count());
     rd_kafka_topic_destroy(topic);
     rd_kafka_destroy(producer);
   }

@@ -67,12 +67,15 @@ class DatetimeScanner {
   }
 
   std::string_view skip_characters(std::string_view characters) {
-    return consume_while([&](char character) { return characters.contains(character); });
+    return consume_while(
+        [&](char character) { return std::ranges::count(characters, character) != 0; });
   }
 
+  /// Requires a `word` in upper case.
   bool consume_word(std::string_view word) {
-    skip_characters(" ");
-    if (!absl::StartsWithIgnoreCase(text_, word)) return false;
+    while (text_.starts_with(' ')) text_.remove_prefix(1);
+    if (text_.empty() || absl::ascii_toupper(text_[0]) != word[0]) return false;
+    if (word.size() > 1 && !absl::StartsWithIgnoreCase(text_, word)) return false;
     text_.remove_prefix(word.size());
     return true;
   }
