@@ -33,6 +33,7 @@ Result<RunContext::Connection> RunContext::connect_client() const {
   Connection connection;
   ASSIGN_OR_RETURN(connection.client, BlockingClient::create_client(connect_options_));
   ASSIGN_OR_RETURN(connection.table, connection.client->open_table("shipments"));
+  RETURN_IF_ERROR(check_shipment_columns(connection.table->schema));
   return connection;
 }
 

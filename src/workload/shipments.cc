@@ -212,4 +212,15 @@ std::vector<std::string> get_setup_statements(size_t tablet_count) {
           fmt::format("INSERT INTO depots VALUES {}", fmt::join(depots, ", "))};
 }
 
+Result<void> check_shipment_columns(const Schema& schema) {
+  for (size_t index = 0; index < kColumns.size(); ++index) {
+    if (index >= schema.columns.size() || schema.columns[index].name != kColumns[index].name) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the table shipments is not the benchmark's: its column {} must be {}",
+                        index + 1, kColumns[index].name);
+    }
+  }
+  return {};
+}
+
 }  // namespace nyala::workload

@@ -9,7 +9,9 @@
 #include <string_view>
 #include <vector>
 
+#include "common/data/schema.h"
 #include "common/data/types.h"
+#include "common/result.h"
 
 namespace nyala::workload {
 
@@ -86,5 +88,8 @@ std::string_view get_depot_country(uint64_t depot_id);
 
 /// Returns the statements that create `shipments`, and create and fill `depots`.
 std::vector<std::string> get_setup_statements(size_t tablet_count);
+
+/// Fails unless `schema` starts with the columns that get_setup_statements creates.
+Result<void> check_shipment_columns(const Schema& schema);
 
 }  // namespace nyala::workload

@@ -54,6 +54,13 @@ def test_cold_profile_reads_from_the_disk(tmp_path):
     assert report["tablet_servers"]["file_reads_per_operation"] > 0
 
 
+def test_load_rejects_another_table_named_shipments(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1)
+    cluster.open_connection().execute("CREATE TABLE shipments (shipment_id bigint PRIMARY KEY)")
+    result = cluster.run_command(*SMOKE, "--phase", "load", check=False)
+    assert "shipments is not the benchmark's: its column 2" in result.stderr
+
+
 def test_portal_checks_detect_a_changed_row(create_cluster):
     cluster = create_cluster()
     arguments = [*SMOKE, "--query-mix", "portal", "--no-table-check"]
