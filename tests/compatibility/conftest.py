@@ -6,8 +6,11 @@ import pytest
 
 
 @pytest.fixture(autouse=True)
-def isolate_stored_addresses(request):
-    """Stored directories name loopback ports that the cluster of a parallel test may now use."""
+def isolate_stored_servers(request):
+    """Stored directories name ports and boot records that a parallel test may use too."""
     needs_shared_cluster = "cluster" in request.fixturenames
-    if os.geteuid() == 0 and "create_cluster" in request.fixturenames and not needs_shared_cluster:
+    if "create_cluster" not in request.fixturenames or needs_shared_cluster:
+        return
+    request.getfixturevalue("runtime_directory")
+    if os.geteuid() == 0:
         request.getfixturevalue("network_namespace")
