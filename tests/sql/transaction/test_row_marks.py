@@ -262,3 +262,21 @@ def test_alternating_retries_do_not_livelock(
     run_step(0, "ROLLBACK")
     begin_block(0)
     assert run_step(1, f"SELECT 1; {marking_statement}; COMMIT") == [(1,)]
+
+
+@pytest.mark.parametrize("write", [UPSERT.format(1), INCREMENT])
+def test_a_query_by_key_shows_the_commit_that_it_waited_for(sessions, open_session, write):
+    session, other_session = sessions
+    rejected_session = open_session()
+    rejected_session.execute(f"BEGIN; {INCREMENT}")
+    session.execute(f"BEGIN; {write}")
+    other_session.execute(f"BEGIN; {INCREMENT} RETURNING value")
+    # The rejection gives the mark of other_session priority for twice this time.
+    time.sleep(3)
+    assert try_statement(rejected_session, "COMMIT") == "40001"
+    with ThreadPoolExecutor(1) as pool:
+        rows = pool.submit(try_statement, session, "SELECT value FROM t WHERE id = 1")
+        time.sleep(0.1)
+        other_session.execute("COMMIT")
+        assert rows.result() == [(2,)]
+    assert try_statement(session, "COMMIT") == "COMMIT"

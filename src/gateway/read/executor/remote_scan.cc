@@ -138,12 +138,14 @@ void RemoteScan::start_scan(ScanPlan plan) {
   const CommandId command_id = statement->es_snapshot->curcid;
   get_transaction().report_table_use(relation_, command_id);
   if (has_pending_changes(relation_, command_id)) {
-    if (table_ && !options.snapshot) {
+    const auto take_snapshot = [&] {
       const SnapshotTarget target{table_};
       options.snapshot = get_or_throw(get_backend_client().get_latest_snapshot({&target, 1}));
       adopt_scan_timestamp(statement, options.snapshot->timestamp);
-    }
-    pending_scan_ = std::make_unique<PendingScan>(relation_, command_id, plan, options.snapshot);
+      return *options.snapshot;
+    };
+    pending_scan_ =
+        std::make_unique<PendingScan>(relation_, command_id, plan, options.snapshot, take_snapshot);
     if (table_) report_read(options.snapshot->timestamp);
     return;
   }

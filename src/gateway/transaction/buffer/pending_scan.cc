@@ -21,12 +21,22 @@ extern "C" {
 namespace nyala {
 namespace {
 
+/// A longer history of a row is not searched for an insertion or a deletion.
+constexpr int kMaxSearchedOperationCount = 16;
+
 ValueCursor open_value_cursor(const Schema& schema, size_t row_count,
                               std::function<ValueView(const ColumnSchema&, size_t row)> get_value) {
   return {row_count, [&schema](ColumnId id) { return schema.find_column(id)->type; },
           [&schema, get_value = std::move(get_value)](ColumnId id, size_t row) {
             return get_value(*schema.find_column(id), row);
           }};
+}
+
+void mark_values(Relation relation, std::span<const std::string> keys) {
+  StatementMarks& marks = get_transaction().get_marks();
+  marks.record_read();
+  marks.mark_keys(RelationGetRelid(relation), open_table_for_scan(relation), keys,
+                  MarkAction::kMarkValues, MarkIntent::kUpdate);
 }
 
 }  // namespace
@@ -41,7 +51,8 @@ bool has_pending_changes(Relation relation, CommandId command_id) {
 }
 
 PendingScan::PendingScan(Relation relation, CommandId command_id, const ScanPlan& plan,
-                         std::optional<Snapshot> snapshot)
+                         std::optional<Snapshot> snapshot,
+                         absl::FunctionRef<Snapshot()> take_snapshot)
     : relation_(relation),
       local_table_(get_relation_table(relation)),
       operation_limit_(get_transaction().get_writes().count_operations_before(command_id)),
@@ -52,17 +63,25 @@ PendingScan::PendingScan(Relation relation, CommandId command_id, const ScanPlan
       key_selection_(derive_key_selection(plan, local_table_->schema)) {
   const TableHandle table = open_table_for_scan(relation);
   if (table == nullptr) return;
-  open_stored_scanner(table, plan);
-  if (!are_row_locks_checked()) return;
-  checks_.emplace(local_table_->schema, table, stored_columns_,
-                  [this](WriteBatch batch, OutcomeSet allowed_outcomes) {
-                    get_transaction().get_writes().append_check(
-                        RelationGetRelid(relation_), ChunkRole::kReadCheck, std::move(batch),
-                        allowed_outcomes, operation_limit_);
-                  });
+  ScanPlan stored_plan = make_stored_plan(table, plan);
+  if (are_row_locks_checked()) {
+    checks_.emplace(local_table_->schema, table, stored_columns_,
+                    [this](WriteBatch batch, OutcomeSet allowed_outcomes) {
+                      get_transaction().get_writes().append_check(
+                          RelationGetRelid(relation_), ChunkRole::kReadCheck, std::move(batch),
+                          allowed_outcomes, operation_limit_);
+                    });
+  }
+  if (!snapshot_) {
+    mark_before_snapshot();
+    snapshot_ = take_snapshot();
+  }
+  if (reads_only_written_rows() && !key_selection_.keys->empty()) return;
+  stored_scanner_ =
+      get_backend_client().open_scanner(table, std::move(stored_plan), {.snapshot = snapshot_});
 }
 
-void PendingScan::open_stored_scanner(const TableHandle& table, const ScanPlan& plan) {
+ScanPlan PendingScan::make_stored_plan(const TableHandle& table, const ScanPlan& plan) {
   ScanPlan stored_plan{.keys = plan.keys, .filter = plan.filter};
   // The tablets do not have the columns that this transaction added, and a filter on copies of a
   // row may pass only some of them.
@@ -78,8 +97,7 @@ void PendingScan::open_stored_scanner(const TableHandle& table, const ScanPlan& 
   for (const ColumnId id : stored_columns_) {
     stored_plan.projections.push_back(make_column_reference(*table->schema.find_column(id)));
   }
-  stored_scanner_ =
-      get_backend_client().open_scanner(table, std::move(stored_plan), {.snapshot = snapshot_});
+  return stored_plan;
 }
 
 std::optional<OperationIndex> PendingScan::find_last_operation(std::string_view key) const {
@@ -124,17 +142,46 @@ bool PendingScan::check_row(const std::string& key, const PendingRow& pending) {
   return false;
 }
 
-void PendingScan::mark_rows(const std::vector<std::string>& keys,
-                            const absl::flat_hash_map<std::string, PendingRow>& rows) {
-  if (keys.empty() || get_transaction().is_retriable() || has_requested_timestamp()) return;
+bool PendingScan::uses_marks() const {
+  if (get_transaction().is_retriable() || has_requested_timestamp()) return false;
   // Marks would end the reservation, and any write after such a scan of DDL fails the commit.
-  if (get_statement_context().ddl.cluster_statement != nullptr &&
-      get_transaction().is_table_reserved(local_table_->table_id))
-    return;
-  get_transaction().get_marks().record_read();
-  get_transaction().get_marks().mark_keys(RelationGetRelid(relation_),
-                                          open_table_for_scan(relation_), keys,
-                                          MarkAction::kMarkValues, MarkIntent::kUpdate);
+  return get_statement_context().ddl.cluster_statement == nullptr ||
+         !get_transaction().is_table_reserved(local_table_->table_id);
+}
+
+bool PendingScan::has_only_updates(std::string_view key) const {
+  const WriteBuffer& buffer = get_transaction().get_writes();
+  std::optional<OperationIndex> operation = find_last_operation(key);
+  for (int count = 0; operation && count < kMaxSearchedOperationCount; ++count) {
+    const OperationKind kind = buffer.find_chunk(*operation).kind;
+    if (kind == OperationKind::kInsert || kind == OperationKind::kDelete) return false;
+    operation = buffer.find_previous_operation(*operation);
+    if (!operation) return true;
+  }
+  return false;
+}
+
+void PendingScan::mark_before_snapshot() {
+  if (!key_selection_.keys || !checks_ || !checks_->has_columns() || !uses_marks()) return;
+  std::vector<std::string> keys;
+  for (const std::string& key : *key_selection_.keys) {
+    // A repeated query needs a mark only if it shows other values, which mark_rows handles.
+    if (has_only_updates(key) && get_transaction().get_writes().register_read_check(
+                                     RelationGetRelid(relation_),
+                                     fmt::format("mark {} {}", *find_last_operation(key), key))) {
+      keys.push_back(key);
+    }
+  }
+  if (keys.empty()) return;
+  mark_values(relation_, keys);
+  marked_keys_.insert(keys.begin(), keys.end());
+}
+
+void PendingScan::mark_rows(std::vector<std::string> keys,
+                            const absl::flat_hash_map<std::string, PendingRow>& rows) {
+  std::erase_if(keys, [&](const std::string& key) { return marked_keys_.contains(key); });
+  if (keys.empty() || !uses_marks()) return;
+  mark_values(relation_, keys);
   // An earlier writer may have committed between the snapshot and the marks.
   const auto latest_rows =
       read_pending_rows(relation_, {.keys = keys,
@@ -224,7 +271,7 @@ Result<bool> PendingScan::consume_written_rows() {
     if (checks_ && check_row(key, pending)) shown_keys.push_back(key);
   }
   if (checks_) checks_->flush_checks();
-  mark_rows(shown_keys, pending_rows);
+  mark_rows(std::move(shown_keys), pending_rows);
   const Schema& schema = local_table_->schema;
   ValueCursor cursor =
       open_value_cursor(schema, rows.size(), [&](const ColumnSchema& column, size_t row) {

@@ -1,6 +1,9 @@
 // Scans a table that the current transaction has changed, so that it reads its own writes.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <optional>
 #include <vector>
@@ -24,9 +27,10 @@ bool has_pending_changes(Relation relation, CommandId command_id);
 /// the values that it returns of written rows. Requires C++ mode.
 class PendingScan {
  public:
-  /// `snapshot` is required unless this transaction created or truncated the table.
+  /// Without a `snapshot`, it calls `take_snapshot` for the latest, unless this transaction created
+  /// or truncated the table.
   PendingScan(Relation relation, CommandId command_id, const ScanPlan& plan,
-              std::optional<Snapshot> snapshot);
+              std::optional<Snapshot> snapshot, absl::FunctionRef<Snapshot()> take_snapshot);
 
   /// As Scanner::read_batch.
   Result<std::optional<ColumnBatch>> read_batch();
@@ -39,7 +43,8 @@ class PendingScan {
   SubTransactionId get_last_subtransaction_id() const;
   /// True if the scan can continue after a rollback of operations that it sees.
   bool can_outlive_operations() const;
-  void open_stored_scanner(const TableHandle& table, const ScanPlan& plan);
+  /// Sets stored_columns_.
+  ScanPlan make_stored_plan(const TableHandle& table, const ScanPlan& plan);
   /// Each returns false at the end of its rows.
   Result<bool> consume_stored_rows();
   Result<bool> consume_written_rows();
@@ -48,14 +53,20 @@ class PendingScan {
   std::optional<OperationIndex> find_last_operation(std::string_view key) const;
   /// Returns true if the transaction has not yet shown these stored values of the row.
   bool check_row(const std::string& key, const PendingRow& pending);
+  bool uses_marks() const;
+  /// True if `key` has few operations, none of which replaces its stored row.
+  bool has_only_updates(std::string_view key) const;
+  /// Marks the written keys of the plan. The snapshot that follows includes the commits that the
+  /// marks have waited for, which mark_rows would report as conflicts.
+  void mark_before_snapshot();
   /// Marks `keys`, and throws a conflict unless their `rows` are still the latest.
-  void mark_rows(const std::vector<std::string>& keys,
+  void mark_rows(std::vector<std::string> keys,
                  const absl::flat_hash_map<std::string, PendingRow>& rows);
 
   Relation relation_;
   const std::shared_ptr<const RelationTable> local_table_;
   const OperationIndex operation_limit_;
-  const std::optional<Snapshot> snapshot_;
+  std::optional<Snapshot> snapshot_;
   const bool is_streaming_;
   ScanExecutor executor_;
   ScanMerger merger_;
@@ -64,6 +75,8 @@ class PendingScan {
   std::unique_ptr<Scanner> stored_scanner_;
   std::vector<ColumnId> stored_columns_;
   std::optional<RowChecks> checks_;
+  /// Those of mark_before_snapshot.
+  absl::flat_hash_set<std::string> marked_keys_;
   OperationIndex next_operation_ = 0;
   bool has_ended_ = false;
   /// The rest of the result, if it was computed ahead.
