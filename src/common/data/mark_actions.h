@@ -6,7 +6,7 @@
 namespace nyala {
 
 /// The check of a write that is still uncommitted, whose kind is in MarkRequest::intent. With
-/// can_wait it changes no priority, and gives kNotApplied while the conflicting mark has one.
+/// can_wait it changes no priority, and gives kNotApplied during a conflicting mark's initial one.
 /// Only operations have this value, and no saved mark or summary.
 inline constexpr MarkAction kProbeAction{7};
 static_assert(kProbeAction > get_last_value(MarkAction{}));

@@ -323,7 +323,10 @@ std::optional<RowRejection> RowMarks::check_probes(std::string_view groups,
     for (const RowMark& mark : view_marks_after(marks_, request.write_time)) {
       const auto key = keys.find_conflicting_key(mark);
       if (!key) continue;
-      if (!request.can_wait || mark.priority_end_time <= timestamp)
+      // Each waiter's rejection would otherwise double the wait of the remaining ones.
+      const Timestamp wait_end_time =
+          std::min(mark.priority_end_time, add_duration(mark.timestamp, kInitialPriorityDuration));
+      if (!request.can_wait || wait_end_time <= timestamp)
         return keys.make_rejection(*key, RowOutcome::kConflict);
       rejection = keys.make_rejection(*key, RowOutcome::kNotApplied);
     }

@@ -562,6 +562,10 @@ TEST_F(TransactionTest, a_probe_waits_for_the_priority_of_a_mark_and_then_confli
   // The probes have added neither a mark nor priority.
   EXPECT_FALSE(check_ok(commit_batches({make_checked_upserts(1, 2, 3, write_time)})).rejected_row);
   EXPECT_FALSE(check_ok(commit_batches({make_marks(0, 2, 3)})).rejected_row);
+  // No probe waits for the priority that a rejection adds.
+  get_simulation().run_for(1s);
+  ASSERT_TRUE(check_ok(commit_batches({make_checked_upserts(1, 2, 4, write_time)})).rejected_row);
+  EXPECT_EQ(probe_key(1), RowOutcome::kConflict);
 }
 
 TEST_F(TransactionTest, owners_with_priority_for_one_key_do_not_wait_for_each_other) {
