@@ -55,6 +55,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The I/O layer](design/io-layer.md)
 - [Isolation, memory and early ends of distributed queries](design/isolation-and-limits-of-queries.md)
 - [Updates overwrite pages, and history is undo](design/latest-value-pages.md)
+- [A query by key marks its rows before its snapshot](design/marks-before-snapshots.md)
 - [Enforcing the memory limit](design/memory-limit.md)
 - [MERGE, updates of a key and writes in WITH](design/merge-and-writes-in-with.md)
 - [A minimum commit time in each prepare](design/minimum-commit-time.md)
@@ -142,6 +143,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The speed of 0.5.0 against 0.4.0](results/speed-of-0.5.0.md)
 - [Sustained load, with 0.2.0](results/sustained-load.md)
 - [Twelve machines](results/twelve-machines.md)
+- [Upgrade and packages of 0.5.0](results/upgrade-and-packages-of-0.5.0.md)
 
 ## Open bugs
 

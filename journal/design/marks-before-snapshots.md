@@ -1,0 +1,33 @@
+# A query by key marks its rows before its snapshot
+
+**Problem.** A query that shows a row of its own block took a snapshot, read the row, marked it and read it again. If the mark waited for another block's commit, the snapshot was outdated.
+So every waiter got 40001, and its mark then rejected the other waiters.
+
+| Option | Result |
+|---|---|
+| Show the second read | Rejected on paper. A statement would mix two snapshots |
+| Remove the mark of a query that has shown nothing | Rejected on paper. The waiter still fails, and a removal also ends announcements that a savepoint needs |
+| **Mark first, if the statement has one scan and that lists its keys** | Built. The snapshot follows the mark, so it replaces the second read. A scan of only written keys also no longer reads them twice at the snapshot |
+
+**A wrong guess.** The [probe](../bugs/fixed/transactions/rejected-blocks-mark-rows.md) at first waited for the whole priority of a mark, in the hope that its owner commits. If the owner had left, each waiter's
+rejection extended that priority by twice its own wait, so the last sessions of a run of 4 s ended after up to 40 s. A stalled cluster clock was suspected first, and measured to be right.
+A probe now waits only for the first 0.1 s.
+
+`bench/experiments/hot_blocks.py`, ten rows on three servers. Commits/s of three alternating runs, in wall time at a load average near 80. A rate includes the time until the last session has ended.
+
+| Block | Sessions | 881e9b10 | Afterwards | Retries before | Afterwards |
+|---|---|---|---|---|---|
+| Update, query by key | 4 | 69, 114, 121 | 142, 142, 149 | 35 to 68 | 0 |
+| | 32 | 58, 9, 13 | 145, 165, 168 | 373 to 441 | 0 |
+| Upsert, query by key | 4 | 161, 148, 176 | 200, 221, 221 | 121 to 132 | 0 |
+| | 32 | 13, 88, 16 | 304, 339, 330 | 640 to 1,024 | 0 |
+| Update, sum of the table | 4 | 81, 73, 111 | 115, 92, 109 | 36 to 73 | 61 to 67 |
+| | 32 | 41, 38, and one run was stopped | 98, 86, 88 | 229 to 340 | 376 to 451 |
+
+Only the shorter wait affects the last block. The earlier marks alone gave 154, 189, 221 and 332 for the first four lines, in one run.
+
+## What remains
+
+- Joins and scans without keys still get 40001 after a wait.
+- Waiters poll with a growing backoff and have no order, so with 32 sessions the slowest block takes 1 to 3 s.
+- Blocks that use `RETURNING` on two of the rows in any order reached 9 commits/s in 32 sessions. Each deadlock among them costs a wait of 0.1 s or more.
