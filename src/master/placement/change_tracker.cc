@@ -5,22 +5,22 @@
 #include "master/catalog/table_change.h"
 
 namespace nyala {
-namespace {
 
-/// Returns the flags of `server` on which the decisions about its tablets depend.
-uint32_t get_server_state(const ClusterView& view, const ServerLoad& server) {
-  uint32_t state = server.record->mode();
+ChangeTracker::ServerState ChangeTracker::get_server_state(const ClusterView& view,
+                                                           const ServerLoad& server) {
+  ServerState state{static_cast<uint32_t>(server.record->mode()), server.unreachable_ids};
   for (const bool flag :
        {server.is_live, server.has_successor(), server.has_failed, server.awaits_rack,
         server.is_stalled, server.is_disk_full, server.rejects_replicas,
-        server.capacity.is_memory_full(), server.unreachable_ids.empty(),
+        server.capacity.is_memory_full(),
         view.list_unreachable_peers(server.server_id, ClusterView::kLinkSetupTime).empty()}) {
-    state = 2 * state + flag;
+    state.flags = 2 * state.flags + flag;
+  }
+  for (const ServerId peer_id : view.get_server(server.server_id).broken_links | std::views::keys) {
+    if (!view.are_connected(server.server_id, peer_id)) state.disconnected_ids.push_back(peer_id);
   }
   return state;
 }
-
-}  // namespace
 
 TabletSelection ChangeTracker::select_tablets(const Catalog& catalog, ClusterView& view,
                                               ClusterLoad& load, const ReplicaIndex& index) {
@@ -79,7 +79,7 @@ bool ChangeTracker::add_changed_servers(const ClusterView& view, ClusterLoad& lo
                                         const ReplicaIndex& index) {
   bool has_change = false;
   for (const ServerLoad& server : load.get_servers()) {
-    const uint32_t state = get_server_state(view, server);
+    const ServerState state = get_server_state(view, server);
     if (std::exchange(server_states_[server.server_id], state) == state) continue;
     has_change = true;
     tablet_ids_.append_range(view.get_server(server.server_id).tablet_ids);

@@ -39,6 +39,17 @@ class ChangeTracker {
                                  const ReplicaIndex& index);
 
  private:
+  /// What the decisions about a server's tablets and their health depend on.
+  struct ServerState {
+    bool operator==(const ServerState&) const = default;
+
+    uint32_t flags = 0;
+    absl::btree_set<ServerId> unreachable_ids;
+    /// Includes the peers that have died, but still count as live.
+    std::vector<ServerId> disconnected_ids;
+  };
+
+  static ServerState get_server_state(const ClusterView& view, const ServerLoad& server);
   void add_changed_tables(const Catalog& catalog);
   /// Returns true if a server has changed.
   bool add_changed_servers(const ClusterView& view, ClusterLoad& load, const ReplicaIndex& index);
@@ -52,7 +63,7 @@ class ChangeTracker {
   /// These three are as of the last selection.
   uint64_t catalog_version_ = 0;
   absl::flat_hash_map<TableId, uint32_t> table_versions_;
-  absl::flat_hash_map<ServerId, uint32_t> server_states_;
+  absl::flat_hash_map<ServerId, ServerState> server_states_;
   /// The sweep has selected the tablets that were due by this time, up to this ID.
   MonotonicTime sweep_time_;
   TabletId last_swept_id_;

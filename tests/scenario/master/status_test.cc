@@ -163,5 +163,19 @@ TEST_F(StatusTest, lists_the_masters_whose_disks_are_full) {
   }));
 }
 
+using HealthMetricTest = MasterTest;
+
+TEST_F(HealthMetricTest, counts_the_tablets_of_a_dead_server_before_its_liveness_timeout) {
+  options_.master.sweep_duration_per_tablet = 1min;
+  options_.master.liveness_timeout = 20s;
+  start_cluster(1, 3);
+  create_table("events", 30);
+  run_for(10s);
+  get_tserver(0).get_machine().kill_process();
+  run_for(5s);
+  ASSERT_EQ(get_status().health().under_replicated_count(), 30);
+  EXPECT_EQ(get_master(0).get_metric("nyala_master_under_replicated_tablets"), 30);
+}
+
 }  // namespace
 }  // namespace nyala
