@@ -166,8 +166,9 @@ void CommandExecutor::delete_replica(TabletId tablet_id, const pb::DeleteReplica
   // unable to drain.
   const bool is_dropped = status && status->state == ReplicaState::kDropped;
   if (!command.must_drain() || is_dropped) return drop_replica();
-  // A creation in progress has not been reported yet.
-  if (status && status->state == ReplicaState::kOpening) heartbeater_.report_tablet(tablet_id);
+  // A creation in progress has not been reported yet. That a replica does not exist, as for a
+  // planned split, the masters conclude only from later heartbeats.
+  if (!status || status->state == ReplicaState::kOpening) heartbeater_.report_tablet(tablet_id);
   service_.drain_tablet(tablet_id, command, std::move(drop_replica));
 }
 

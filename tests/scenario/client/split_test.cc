@@ -587,6 +587,22 @@ TEST_F(SplitTest, waits_until_every_master_has_the_plan) {
   wait_for_tablets(2);
 }
 
+TEST_F(SplitTest, a_planned_split_does_not_make_a_truncation_wait_for_periodic_heartbeats) {
+  start_split_cluster();
+  const auto transaction = client_->create_transaction();
+  check_ok(transaction->add_writes(table_, make_increments(0, kKeyCount)));
+  check_ok(run_operation<void>([&](auto on_result) { transaction->stage_writes(on_result); }));
+  request_tablets(2);
+  get_simulation().run_for(5s);
+  const MonotonicTime start_time = get_time();
+  pb::ChangeCatalogRequest request;
+  request.set_request_id(1);
+  (*request.add_changes() = make_truncation()).set_table_id(table_->id.value);
+  check_ok(admin_->get_master_client().run_call(kChangeCatalogMethod, request, 1min));
+  // In virtual time, this is the interval of the heartbeats.
+  EXPECT_LT(get_time() - start_time, 500ms);
+}
+
 TEST_F(SplitTest, a_tablet_that_outgrows_the_maximum_size_is_split) {
   cluster_options_.master.max_tablet_bytes = 20 << 10;
   cluster_options_.tserver.maintenance.flush_threshold_bytes = 4 << 10;
