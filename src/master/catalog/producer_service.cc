@@ -1,6 +1,7 @@
 #include "master/catalog/producer_service.h"
 
 #include "master/catalog/removed_producers.h"
+#include "protocol/tserver_protocol.h"
 
 namespace nyala {
 
@@ -45,14 +46,20 @@ void ProducerService::get_producer(const pb::GetRemovedProducerRequest& request,
   const ClusterView& view = coordinator_.get_view();
   const auto& servers = replica_.get_catalog().get_servers();
   for (pb::RemovedTablet& tablet : *response.mutable_tablets()) {
+    std::vector<Address> recent_addresses;
     for (const uint64_t server_id : tablet.server_ids()) {
       const auto server = servers.find({server_id});
+      if (server == servers.end() || server->second.is_replaced()) continue;
       // A producer would otherwise time out on such a server for ever.
-      if (server != servers.end() &&
-          !has_server_left(server->first, server->second, view, coordinator_.get_options())) {
+      if (!has_server_left(server->first, server->second, view, coordinator_.get_options())) {
         tablet.add_addresses(server->second.address());
+      } else if (view.get_idle_duration(server->first) < kRetryWindow) {
+        recent_addresses.push_back(server->second.address());
       }
     }
+    // Those may only be restarting, and without an address the outcome is unknown.
+    if (tablet.addresses().empty())
+      tablet.mutable_addresses()->Add(recent_addresses.begin(), recent_addresses.end());
   }
   reply(response);
 }

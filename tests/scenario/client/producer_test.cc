@@ -239,6 +239,30 @@ TEST_F(ProducerTest, a_resend_does_not_wait_for_an_archive_whose_server_has_left
   EXPECT_EQ(read_counts(), (Counts{{1, 1}}));
 }
 
+TEST_F(ProducerTest, a_resend_waits_for_the_only_archive_while_its_leaving_server_restarts) {
+  CreateTable definition = make_count_table(1);
+  definition.replication_factor = 1;
+  start_cluster(definition);
+  restart_producer();
+  ASSERT_FALSE(increment_key(0, 1).error);
+  SimulatedNode& node = find_leader(0);
+  pb::SetServerModeRequest request;
+  request.set_address(node.get_address());
+  // The new tablet is placed on another server, and nothing is copied.
+  request.set_mode(pb::SERVER_MODE_MAINTENANCE);
+  check_ok(client_->get_master_client().run_call(kSetServerModeMethod, request, 1min));
+  truncate_table();
+  node.get_machine().kill_process();
+  request.set_mode(pb::SERVER_MODE_DECOMMISSIONING);
+  check_ok(client_->get_master_client().run_call(kSetServerModeMethod, request, 1min));
+  get_simulation().schedule_task(2 * cluster_options_.master.liveness_timeout,
+                                 [&] { check_ok(node.start_server()); });
+  restart_producer();
+  const WriteResult result = increment_key(0, 1);
+  ASSERT_EQ(result.error.value_or(Error{}).message, "");
+  EXPECT_EQ(read_counts(), Counts{});
+}
+
 TEST_F(ProducerTest, a_step_of_time_expires_no_record_of_a_removed_tablet) {
   start_cluster();
   restart_producer();
