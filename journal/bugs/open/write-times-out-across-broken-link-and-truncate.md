@@ -8,6 +8,9 @@ and disk operation took up to 20 ms. No other fault ran.
 
 **Cause.** Two delays add up to more than the timeout of 2 s. The broken link costs about 1 s, and the new tablets had leaders after 0.7 s.
 
-**Fix.** None was tried.
+Seed 813097552 near 3b9978b4 needs no broken link. Its write waited 0.9 s behind earlier ones during two splits, and then 1.1 s for a truncation.
+
+**Narrowed.** [Queued writes](../fixed/producers/queued-writes-revisit-truncated-tablet.md) and [planned splits](../fixed/table-changes/planned-split-delays-truncation.md) added delays of their own.
+An earlier change of the route was not tried, because a loaded machine would then relay healthy links.
 
 **Test.** `known_bug_a_write_times_out_if_a_truncation_follows_its_rerouting` in `tests/scenario/client/rerouting_test.cc`.

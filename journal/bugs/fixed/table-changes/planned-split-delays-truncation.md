@@ -6,5 +6,6 @@
 
 **Fix.** A server answers the command to drain a replica that it lacks with a heartbeat. The command is repeated after 200 ms, which causes the second one.
 In the test, the truncation takes 264 ms of virtual time instead of 1,153 ms.
+The seed [still fails](../../open/write-times-out-across-broken-link-and-truncate.md), because other delays precede this one.
 
 **Test.** `a_planned_split_does_not_make_a_truncation_wait_for_periodic_heartbeats` in `tests/scenario/client/split_test.cc`.
