@@ -58,4 +58,4 @@ and revealing a truncation to `get_latest_snapshot` (now one confirmation per ta
 
 ## Unchanged
 
-A point read takes its snapshot just below its leader's first uncommitted entry. So two point reads can see concurrent writes in another order than that of their timestamps.
+A point read took its snapshot just below its leader's first uncommitted entry. That was [a bug](../bugs/fixed/timestamps/later-snapshot-missed-a-commit.md).
