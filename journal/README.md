@@ -150,7 +150,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
 - [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)
-- [A read is rejected after a power loss in a new cluster (open)](bugs/open/early-power-loss-rejects-snapshot.md)
 - [An error at Sync breaks psycopg's pipeline](bugs/open/error-at-sync-breaks-psycopg-pipeline.md)
 - [`EXISTS` read ahead in an endless recursion](bugs/open/exists-reads-ahead-in-recursion.md)
 - [A former identity kept the masters from starting after a power loss](bugs/open/former-identity-blocks-masters-after-power-loss.md)

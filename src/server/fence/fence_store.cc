@@ -49,7 +49,6 @@ Result<void> FenceStore::load_file(ServerCore& core) {
           .and_then(parse_message<pb::FenceFile>);
   if (!file && is_resource_error(file.error())) return add_context(file.error(), "read " + path_);
   if (!file && file.error().code != ErrorCode::kNotFound) {
-    is_file_damaged_ = true;
     spdlog::error("the fence record is lost until a master sends it: {}", file.error());
   }
   has_loaded_file_ = file && file->cluster_id() == core.get_cluster_id().value;
@@ -150,9 +149,10 @@ void FenceStore::apply_registration(const pb::RegisterServerResponse& response, 
   apply_record();
   const pb::TimestampRoute& route = response.timestamp_route();
   observe_timestamp_voters(route);
-  // That tablet has started above the commits of every server, so the lost bound is not needed.
-  if (std::exchange(is_file_damaged_, false) && route.tablet_id() == file_.route().tablet_id() &&
-      !route.has_predecessor() && !route.voter_addresses().empty()) {
+  // That tablet has started above the commits of every server, so no bound is needed. One that was
+  // taken again after a restart would reject valid snapshots.
+  if (route.tablet_id() == file_.route().tablet_id() && !route.has_predecessor() &&
+      !route.voter_addresses().empty()) {
     file_.clear_adoption_timestamp();
   }
   schedule_save();

@@ -99,8 +99,6 @@ class FenceStore final : public TimestampMembership {
   std::set<TabletId> discarded_ids_;
   std::set<ServerId> fetcher_ids_;
   bool has_loaded_file_ = false;
-  /// Until the first registration.
-  bool is_file_damaged_ = false;
   bool is_enforcing_ = false;
   bool is_fenced_ = false;
   bool is_dirty_ = false;

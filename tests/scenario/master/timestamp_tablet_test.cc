@@ -350,6 +350,21 @@ TEST_F(TimestampTabletTest, a_damaged_fence_file_rejects_no_earlier_snapshot) {
   EXPECT_EQ(count_rows(table_, {.snapshot = snapshot}), row_count_);
 }
 
+TEST_F(TimestampTabletTest, a_restart_without_a_saved_route_rejects_no_earlier_snapshot) {
+  start_cluster(1, 1);
+  table_ = create_replicated_table("events", 1);
+  add_rows();
+  const SnapshotTarget target{table_};
+  Snapshot snapshot;
+  client_->get_latest_snapshot(
+      {&target, 1}, [&](const Result<Snapshot>& fetched) { snapshot = fetched.value(); });
+  ASSERT_TRUE(wait_until([&] { return snapshot.issued != nullptr; }));
+  check_ok(get_tserver(0).get_file_system().remove_path("/data/fence"));
+  get_tserver(0).get_machine().kill_process();
+  check_ok(get_tserver(0).start_server());
+  EXPECT_EQ(count_rows(table_, {.snapshot = snapshot}), row_count_);
+}
+
 TEST_F(TimestampTabletTest, a_damaged_single_replica_is_replaced) {
   start_cluster(1, 1);
   table_ = create_replicated_table("events", 1);
