@@ -70,4 +70,4 @@ What remains is mostly 15,000 syncs and 125,000 wake-ups a second, which did not
 stalled it for 5 to 7 ms at a time.
 
 **Point reads** took the leader's clock as their snapshot, and so waited for the sync of every entry in flight. They
-now read just below the first uncommitted entry, which still covers every acknowledged write.
+were changed to read just below the first uncommitted entry, which was [a bug](../bugs/fixed/timestamps/later-snapshot-missed-a-commit.md).
