@@ -34,6 +34,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Several writes at one timestamp](design/equal-timestamps.md)
 - [Where a failover spends its time](design/failover-stalls.md)
 - [One fence record, and the life of the timestamp tablet](design/fence-record.md)
+- [Timestamp fetches beside a slow voter](design/fetch-latency.md)
 - [When tablets flush](design/flush-scheduling.md)
 - [What a server does without disk space](design/full-disks.md)
 - [One catalog on every gateway](design/gateway-fence.md)

@@ -35,10 +35,7 @@ delayed by 0.3 to 3 ms and syncs by 0.4 to 4 ms. The figures are p99 in millisec
 | 3% packet loss | 344 / 348 | 16.4 / 16.4 |
 | Stopped for 300 ms of every second | 325 / 303 | 16.4 / 16.3 |
 
-With 3 servers and a network delay on one, the ratio of aggregates averages 1.17 over 12 seeds, close to the limit of 1.2. The probable cause is a fetch's
-second round, which the third voter's answer otherwise spares. The healthy p99 was first taken from 10 s, in which it varied from 17.8 to 19.0 ms for aggregates and from 27.1 to 31.3 ms for
-distributed queries. So 3 of those seeds failed, and so did the test's own after a change to point reads. It is now taken from 20 s, like the impaired one.
-That was expected to remove the noise, but 3 of the same 12 seeds still fail, with ratios of 1.21 to 1.22. So the target is marginally missed there, and the test's own seed passes with 1.16 and 1.18.
+With 3 servers the worst impairment is a network delay, because of [the timestamp fetch](fetch-latency.md).
 
 On real processes: 3 servers, 150 tablets and 45,000 upserts/s in batches of 50 rows, without queries. Other jobs kept the machine's 32
 cores overloaded, so the figures are rough, and the windows last 3 to 7 s.

@@ -14,7 +14,9 @@ constexpr int kMaxClusterFetchesPerSecond = 25'000;
 /// A shorter interval is about that of fetches without pacing, and not worth a timer.
 constexpr Duration kMinPacingInterval = 500us;
 constexpr int kMaxBurstFetchCount = 4;
-constexpr size_t kMaxPendingCallCount = 2;
+constexpr size_t kMaxPendingCallsPerFetch = 2;
+/// A client's new waiter does not wait for the end of a fetch that has taken this long.
+constexpr Duration kMinOverlappedFetchAge = 1ms;
 /// More than one, so that a slow proxy delays no fetch.
 constexpr size_t kProxiesPerAttempt = 2;
 /// In polls. The first poll can follow the start of a fetch at once.
@@ -39,8 +41,16 @@ void TimestampFetcher::add_waiter(TimestampWaiter waiter) {
   schedule_poll();
 }
 
+bool TimestampFetcher::may_start_fetch() const {
+  if (waiters_.empty()) return false;
+  if (fetches_.empty()) return true;
+  return fetches_.size() == 1 && options_.local_address.empty() &&
+         waiters_.back().min_fetch_number > last_fetch_number_ &&
+         loop_.get_monotonic_time() - fetches_.front().start_time >= kMinOverlappedFetchAge;
+}
+
 void TimestampFetcher::schedule_fetch() {
-  if (fetch_ || waiters_.empty() || std::exchange(is_fetch_scheduled_, true)) return;
+  if (!may_start_fetch() || std::exchange(is_fetch_scheduled_, true)) return;
   Task start = lifetime_.guard_callback([this] { start_fetch(); });
   if (const Duration delay = reserve_start_delay(); delay > 0s) {
     loop_.start_timer(delay, std::move(start));
@@ -62,7 +72,7 @@ Duration TimestampFetcher::reserve_start_delay() {
 
 void TimestampFetcher::start_fetch() {
   is_fetch_scheduled_ = false;
-  if (waiters_.empty()) return;
+  if (!may_start_fetch()) return;
   const pb::TimestampRoute& route = options_.get_route();
   pb::TimestampRequest request;
   request.set_tablet_id(route.tablet_id());
@@ -74,20 +84,21 @@ void TimestampFetcher::start_fetch() {
   const bool asks_voters = route.proxy_addresses().empty() ||
                            std::ranges::contains(route.proxy_addresses(), options_.local_address) ||
                            std::ranges::none_of(waiters_, &TimestampWaiter::may_use_proxy);
-  ++last_fetch_number_;
-  fetch_.emplace(TimestampQuorum(route, min_timestamp), std::move(request), asks_voters);
-  ask_voters();
-  if (!asks_voters || was_proxy_faster_ || route.voter_addresses().empty()) ask_proxies();
+  Fetch& fetch =
+      fetches_.emplace_back(++last_fetch_number_, loop_.get_monotonic_time(),
+                            TimestampQuorum(route, min_timestamp), std::move(request), asks_voters);
+  ask_voters(fetch);
+  if (!asks_voters || was_proxy_faster_ || route.voter_addresses().empty()) ask_proxies(fetch);
 }
 
-void TimestampFetcher::ask_voters() {
-  if (!fetch_ || !fetch_->asks_voters) return;
-  for (const Address& address : fetch_->quorum.list_due_addresses()) {
-    if (send_request(address, options_.vote_method)) fetch_->quorum.record_request(address);
+void TimestampFetcher::ask_voters(Fetch& fetch) {
+  if (!fetch.asks_voters) return;
+  for (const Address& address : fetch.quorum.list_due_addresses()) {
+    if (send_request(fetch, address, options_.vote_method)) fetch.quorum.record_request(address);
   }
 }
 
-void TimestampFetcher::ask_proxies() {
+void TimestampFetcher::ask_proxies(Fetch& fetch) {
   if (std::ranges::none_of(waiters_, &TimestampWaiter::may_use_proxy)) return;
   std::vector<Address> addresses(std::from_range, options_.get_route().proxy_addresses());
   if (addresses.empty()) addresses = options_.list_proxies();
@@ -95,60 +106,84 @@ void TimestampFetcher::ask_proxies() {
   size_t sent_count = 0;
   for (size_t offset = 0; offset < addresses.size() && sent_count < kProxiesPerAttempt; ++offset) {
     const Address& address = addresses[(proxy_index_ + offset) % addresses.size()];
-    if (send_request(address, kProxyFetchMethod)) ++sent_count;
+    if (send_request(fetch, address, kProxyFetchMethod)) ++sent_count;
   }
 }
 
-bool TimestampFetcher::send_request(const Address& address, RpcMethod method) {
+bool TimestampFetcher::send_request(Fetch& fetch, const Address& address, RpcMethod method) {
   std::pair key(method, address);
   size_t& pending_count = pending_call_counts_[key];
-  if (pending_count == kMaxPendingCallCount) return false;
+  if (pending_count >= kMaxPendingCallsPerFetch * fetches_.size()) return false;
   ++pending_count;
   auto on_response = [this, key = std::move(key),
-                      fetch_number = last_fetch_number_](const Result<SharedBytes>& bytes) {
+                      fetch_number = fetch.number](const Result<SharedBytes>& bytes) {
     --pending_call_counts_[key];
     // A response to an earlier fetch may precede a timestamp that this one must exceed.
-    if (fetch_ && fetch_number == last_fetch_number_) {
-      key.first == kProxyFetchMethod ? handle_proxy_response(bytes)
-                                     : handle_vote(key.second, bytes);
+    const auto sender = std::ranges::find(fetches_, fetch_number, &Fetch::number);
+    if (sender != fetches_.end()) {
+      key.first == kProxyFetchMethod ? handle_proxy_response(*sender, bytes)
+                                     : handle_vote(*sender, key.second, bytes);
     }
-    ask_voters();
+    for (Fetch& running : fetches_) ask_voters(running);
   };
-  fetch_->request.set_min_timestamp(fetch_->quorum.get_requested_timestamp().value);
-  options_.send_call(address, method, fetch_->request.SerializeAsString(),
+  // The quorum raises the local clock once the other vote has arrived. Until then, it overtakes no
+  // concurrent fetch.
+  const bool defers_minimum =
+      address == options_.local_address &&
+      needs_one_remote_vote(options_.get_route().voter_addresses().size()) &&
+      !std::exchange(fetch.has_asked_local_voter, true);
+  fetch.request.set_min_timestamp(defers_minimum ? 0
+                                                 : fetch.quorum.get_requested_timestamp().value);
+  options_.send_call(address, method, fetch.request.SerializeAsString(),
                      lifetime_.guard_callback(std::move(on_response)));
   return true;
 }
 
-void TimestampFetcher::handle_vote(const Address& address, const Result<SharedBytes>& bytes) {
+void TimestampFetcher::handle_vote(Fetch& fetch, const Address& address,
+                                   const Result<SharedBytes>& bytes) {
   Result<pb::TimestampVote> vote = parse_response<pb::TimestampVote>(bytes);
   if (!vote) {
     last_error_ = std::move(vote).error();
-    return fetch_->quorum.record_failure(address);
+    return fetch.quorum.record_failure(address);
   }
-  if (auto result = fetch_->quorum.add_vote(address, *std::move(vote))) {
-    finish_fetch(*std::move(result), /*is_from_proxy=*/false);
+  if (auto result = fetch.quorum.add_vote(address, *std::move(vote))) {
+    return finish_fetch(fetch.number, *std::move(result), /*is_from_proxy=*/false);
   }
+  repeat_vote_early(fetch, address);
 }
 
-void TimestampFetcher::handle_proxy_response(const Result<SharedBytes>& bytes) {
+void TimestampFetcher::repeat_vote_early(Fetch& fetch, const Address& address) {
+  if (!options_.is_avoided || std::ranges::contains(fetch.repeated_addresses, address)) return;
+  const auto& voters = options_.get_route().voter_addresses();
+  const int majority_count = voters.size() / 2 + 1;
+  if (voters.size() - std::ranges::count_if(voters, options_.is_avoided) > majority_count ||
+      std::ssize(fetch.repeated_addresses) == majority_count - 1) {
+    return;
+  }
+  fetch.repeated_addresses.push_back(address);
+  // The quorum does not record it, so a request with a greater minimum need not wait for it.
+  send_request(fetch, address, options_.vote_method);
+}
+
+void TimestampFetcher::handle_proxy_response(Fetch& fetch, const Result<SharedBytes>& bytes) {
   Result<pb::FetchedTimestamp> result = parse_response<pb::FetchedTimestamp>(bytes);
   if (result && result->timestamp() <= kMaxTimestamp.value) {
-    return finish_fetch(*std::move(result), /*is_from_proxy=*/true);
+    return finish_fetch(fetch.number, *std::move(result), /*is_from_proxy=*/true);
   }
   if (!result) last_error_ = std::move(result).error();
   ++proxy_index_;
 }
 
-void TimestampFetcher::finish_fetch(pb::FetchedTimestamp result, bool is_from_proxy) {
+void TimestampFetcher::finish_fetch(FetchNumber number, pb::FetchedTimestamp result,
+                                    bool is_from_proxy) {
   was_proxy_faster_ = is_from_proxy && !options_.get_route().voter_addresses().empty();
-  fetch_.reset();
+  fetches_.remove_if([&](const Fetch& fetch) { return fetch.number <= number; });
   // The voters of a replaced tablet may still run.
   if (result.route().tablet_id() >= options_.get_route().tablet_id()) {
     last_error_.reset();
     options_.on_result(result, is_from_proxy);
     const auto is_satisfied = [&, timestamp = Timestamp{result.timestamp()}](const auto& waiter) {
-      return waiter.min_fetch_number <= last_fetch_number_ && waiter.min_timestamp <= timestamp;
+      return waiter.min_fetch_number <= number && waiter.min_timestamp <= timestamp;
     };
     complete_waiters(is_satisfied, std::move(result));
     schedule_fetch();
@@ -171,36 +206,39 @@ void TimestampFetcher::schedule_poll() {
   if (waiters_.empty() || std::exchange(is_poll_scheduled_, true)) return;
   loop_.start_timer(kPollInterval, lifetime_.guard_callback([this] {
     is_poll_scheduled_ = false;
-    poll_fetch();
+    poll_fetches();
     schedule_fetch();
     schedule_poll();
   }));
 }
 
-void TimestampFetcher::poll_fetch() {
+void TimestampFetcher::poll_fetches() {
   complete_waiters([](TimestampWaiter& waiter) { return waiter.is_expired(); },
                    make_error(ErrorCode::kUnavailable,
                               "no majority of the timestamp tablet's voters has answered: {}",
                               last_error_ ? last_error_->message : "no response"));
-  if (!fetch_) return;
-  const auto can_use_fetch = [this](const TimestampWaiter& waiter) {
-    return waiter.min_fetch_number <= last_fetch_number_;
-  };
-  if (std::ranges::none_of(waiters_, can_use_fetch) ||
-      fetch_->quorum.get_tablet_id().value != options_.get_route().tablet_id()) {
-    return fetch_.reset();
-  }
-  if (++fetch_->poll_count < kRequestBackoff.get_delay(fetch_->attempt_count)) return;
-  fetch_->poll_count = 0;
-  ++fetch_->attempt_count;
+  fetches_.remove_if([this](const Fetch& fetch) {
+    const auto can_use_fetch = [&](const TimestampWaiter& waiter) {
+      return waiter.min_fetch_number <= fetch.number;
+    };
+    return std::ranges::none_of(waiters_, can_use_fetch) ||
+           fetch.quorum.get_tablet_id().value != options_.get_route().tablet_id();
+  });
+  for (Fetch& fetch : fetches_) repeat_requests(fetch);
+}
+
+void TimestampFetcher::repeat_requests(Fetch& fetch) {
+  if (++fetch.poll_count < kRequestBackoff.get_delay(fetch.attempt_count)) return;
+  fetch.poll_count = 0;
+  ++fetch.attempt_count;
   for (const auto& [key, pending_count] : pending_call_counts_) {
     if (pending_count != 0 && options_.check_server) options_.check_server(key.second);
   }
-  fetch_->asks_voters = true;
-  fetch_->quorum.repeat_requests(options_.get_route());
-  ask_voters();
+  fetch.asks_voters = true;
+  fetch.quorum.repeat_requests(options_.get_route());
+  ask_voters(fetch);
   proxy_index_ += kProxiesPerAttempt;
-  ask_proxies();
+  ask_proxies(fetch);
 }
 
 }  // namespace nyala

@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include <functional>
+#include <list>
 #include <optional>
 #include <vector>
 
@@ -15,6 +16,9 @@ namespace nyala {
 /// Counts the fetches of one TimestampFetcher, in the order in which they begin.
 using FetchNumber = TaggedInteger<struct FetchNumberTag>;
 
+/// True if a voter's own vote and one other are a majority. Its second round is then local.
+constexpr bool needs_one_remote_vote(size_t voter_count) { return voter_count / 2 == 1; }
+
 struct TimestampFetcherOptions {
   /// kServerVoteMethod or kClientVoteMethod.
   RpcMethod vote_method;
@@ -22,6 +26,8 @@ struct TimestampFetcherOptions {
   std::function<void(const Address&, RpcMethod, std::string_view request, RpcCallback)> send_call;
   /// Runs periodically for each server whose response a delayed fetch awaits. May be null.
   std::function<void(const Address&)> check_server;
+  /// True for a server that is known to be slow or unresponsive. May be null.
+  std::function<bool(const Address&)> is_avoided;
   /// Only proxies are asked while it has no voters, and they are asked first if it names any.
   std::function<const pb::TimestampRoute&()> get_route;
   /// Returns tablet servers that can fetch for this caller, if the route names none.
@@ -46,8 +52,8 @@ struct TimestampWaiter {
   std::move_only_function<void(const Result<pb::FetchedTimestamp>&)> on_done;
 };
 
-/// Runs one fetch at a time, for as long as a waiter can use its result. An idle fetcher sends
-/// nothing. Thread ownership: the event loop.
+/// Runs one fetch at a time, for as long as a waiter can use its result. A client starts a second
+/// one beside a slow one. An idle fetcher sends nothing. Thread ownership: the event loop.
 class TimestampFetcher {
  public:
   static constexpr Duration kPollInterval = std::chrono::milliseconds(25);
@@ -62,35 +68,45 @@ class TimestampFetcher {
 
  private:
   struct Fetch {
+    FetchNumber number;
+    MonotonicTime start_time;
     TimestampQuorum quorum;
     pb::TimestampRequest request;
     bool asks_voters = false;
+    bool has_asked_local_voter = false;
+    /// The voters that repeat_vote_early has asked.
+    std::vector<Address> repeated_addresses;
     size_t attempt_count = 1;
     /// Since the last attempt.
     size_t poll_count = 0;
   };
 
+  bool may_start_fetch() const;
   void schedule_fetch();
   /// Returns the delay that keeps all tablet servers together within the voters' capacity.
   Duration reserve_start_delay();
   void start_fetch();
-  void ask_voters();
-  void ask_proxies();
+  void ask_voters(Fetch& fetch);
+  void ask_proxies(Fetch& fetch);
   /// Returns false if `address` has too many unanswered calls.
-  bool send_request(const Address& address, RpcMethod method);
-  void handle_vote(const Address& address, const Result<SharedBytes>& bytes);
-  void handle_proxy_response(const Result<SharedBytes>& bytes);
-  void finish_fetch(pb::FetchedTimestamp result, bool is_from_proxy);
+  bool send_request(Fetch& fetch, const Address& address, RpcMethod method);
+  void handle_vote(Fetch& fetch, const Address& address, const Result<SharedBytes>& bytes);
+  /// A concurrent fetch can leave the first majority without a common tick. If no further voter
+  /// will answer in time, this starts the second round before that is known.
+  void repeat_vote_early(Fetch& fetch, const Address& address);
+  void handle_proxy_response(Fetch& fetch, const Result<SharedBytes>& bytes);
+  void finish_fetch(FetchNumber number, pb::FetchedTimestamp result, bool is_from_proxy);
   void complete_waiters(const std::function<bool(TimestampWaiter&)>& is_complete,
                         const Result<pb::FetchedTimestamp>& result);
   void schedule_poll();
-  void poll_fetch();
+  void poll_fetches();
+  void repeat_requests(Fetch& fetch);
 
   EventLoop& loop_;
   const TimestampFetcherOptions options_;
   std::vector<TimestampWaiter> waiters_;
-  /// Its number is last_fetch_number_.
-  std::optional<Fetch> fetch_;
+  /// The running fetches, by ascending number.
+  std::list<Fetch> fetches_;
   FetchNumber last_fetch_number_;
   /// Includes the calls of finished fetches, which are not cancelled since that costs a message.
   absl::btree_map<std::pair<RpcMethod, Address>, size_t> pending_call_counts_;

@@ -79,6 +79,10 @@ class TimestampClient::Impl {
             },
         .check_server =
             [this](const Address& address) { servers_.check_server(servers_.get_server(address)); },
+        .is_avoided =
+            [this](const Address& address) {
+              return servers_.is_avoided(servers_.get_server(address));
+            },
         .get_route = [this]() -> const pb::TimestampRoute& { return route; },
         .list_proxies = std::bind_front(&ServerPool::list_healthy_addresses, &servers_),
         .on_result = std::bind_front(&Impl::adopt_result, this)};

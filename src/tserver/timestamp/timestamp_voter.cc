@@ -2,7 +2,15 @@
 
 #include <algorithm>
 
+#include "protocol/timestamp_fetcher.h"
+
 namespace nyala {
+namespace {
+
+/// How far a vote for another voter may be behind this server's time.
+constexpr Duration kMaxVoteLag = std::chrono::milliseconds(10);
+
+}  // namespace
 
 TimestampVoter::TimestampVoter(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
                                TimestampMembership& membership, ServerId server_id)
@@ -72,9 +80,17 @@ Result<pb::TimestampVote> TimestampVoter::cast_vote(RpcMethod method,
   }
   pb::TimestampVote vote;
   vote.set_previous_clock(clock_.value);
+  // Advancing to the current time makes the intervals of remote votes overlap, but overtakes the
+  // fetches that other voters have answered. A caller that needs only one such vote does without.
+  const auto is_caller = [&](const Member& member) {
+    return member.is_voter && member.server_id.value == request.caller_id();
+  };
+  const bool may_lag = needs_one_remote_vote(configuration->count_voters()) &&
+                       std::ranges::any_of(configuration->members, is_caller);
+  const Timestamp time = may_lag ? add_duration(now, -kMaxVoteLag) : now;
   // Invariant 1.
   clock_ = std::max(
-      {clock_ + kTimestampsPerTick, round_down_to_tick(now), round_up_to_tick(min_timestamp)});
+      {clock_ + kTimestampsPerTick, round_down_to_tick(time), round_up_to_tick(min_timestamp)});
   vote.set_clock(clock_.value);
 
   vote.set_server_id(server_id_.value);

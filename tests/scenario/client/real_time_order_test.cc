@@ -198,6 +198,49 @@ TEST_F(UncommittedEntryTest, does_not_lower_a_point_read_below_an_earlier_snapsh
   }
 }
 
+using OverlappingFetchTest = ClientTest;
+
+TEST_F(OverlappingFetchTest, a_request_neither_awaits_nor_shares_a_slow_fetch) {
+  start_cluster();
+  increment_rows(0, 1);
+  check_ok(read_counts());
+  Environment& environment = cluster_->create_client_environment("writer");
+  Client writer(environment, client_options_);
+  const auto session = writer.create_session();
+  const auto count_votes = [&] {
+    double vote_count = 0;
+    for (const SimulatedNode& node : cluster_->get_tservers()) {
+      vote_count += node.get_metric("nyala_timestamp_votes_total");
+    }
+    return vote_count;
+  };
+  for (const SimulatedNode& node : cluster_->get_tservers()) {
+    get_simulation().set_link_blocked(node.get_host_name(), "client", true);
+  }
+  std::array<Timestamp, 2> snapshots;
+  const auto start_scan = [&](Timestamp& snapshot) {
+    const double vote_count = count_votes();
+    client_->collect_rows(table_, make_plan(), {}, [&snapshot](Result<ScanResult> result) {
+      snapshot = check_ok(std::move(result)).timestamp;
+    });
+    get_simulation().run_for(2ms);
+    EXPECT_EQ(count_votes(), vote_count + kTimestampVoterCount);
+  };
+  start_scan(snapshots[0]);
+  const WriteBatch batch = make_increments(0, 1);
+  Timestamp commit_timestamp;
+  check_ok(session->submit_write(table_, {&batch, 1}, {}, [&](const WriteResult& result) {
+    commit_timestamp = result.max_commit_timestamp;
+  }));
+  wait_until([&] { return static_cast<bool>(commit_timestamp); });
+  get_simulation().run_for(2ms);
+  start_scan(snapshots[1]);
+  get_simulation().unblock_links();
+  wait_until([&] { return snapshots[0] && snapshots[1]; });
+  EXPECT_GT(snapshots[1], commit_timestamp);
+  environment.stop_tasks();
+}
+
 using RestartOrderTest = ClientTest;
 
 TEST_F(RestartOrderTest, servers_that_start_without_masters_order_their_writes) {

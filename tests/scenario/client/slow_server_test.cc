@@ -80,7 +80,7 @@ class ImpairmentTest : public SlowServerTest,
 TEST_P(ImpairmentTest, p99_rises_by_at_most_a_fifth_from_5_s_after_the_onset) {
   const auto& [impairment, server_count] = GetParam();
   start_servers(server_count);
-  const Latencies healthy = run_traffic(20s);
+  const Latencies healthy = run_traffic(10s);
   SimulatedNode& node = find_timestamp_voter();
   const double leader_count = node.get_metric("nyala_tablet_leaders");
   ASSERT_GT(leader_count, 0);
