@@ -39,12 +39,13 @@ SELECT left(md5(concat_ws(' ', {}, pid, extract(epoch FROM query_start))), 16) A
 FROM pg_stat_get_activity(NULL)
 WHERE backend_type = 'client backend' AND state = 'active' AND query_start IS NOT NULL)";
 
-/// The argument is kStatementsSql. A role's password does not leave the gateway.
+/// The argument is kStatementsSql. A role's password does not leave the gateway. In dynamic SQL,
+/// its literal can precede the keyword.
 constexpr char kReportedStatementsSql[] = R"(
 SELECT id, pid, pg_get_userbyid(usesysid), application_name,
        greatest(0, 1000 * extract(epoch FROM clock_timestamp() - query_start))::bigint,
-       CASE WHEN query ~* '\m(create|alter)\M.*\m(role|user|group)\M'
-            THEN regexp_replace(query, '\m(password)\M.*', '\1 ...', 'i') ELSE query END
+       CASE WHEN query ~* '(create|alter)\M.*(role|user|group)\M.*password'
+            THEN regexp_replace(query, '(password|[''$]).*', '\1 ...', 'i') ELSE query END
 FROM ({}) ORDER BY query_start LIMIT 1000)";
 
 std::string make_statements_sql() {

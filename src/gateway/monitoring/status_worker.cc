@@ -107,6 +107,7 @@ void start_http_endpoint(GatewayMetrics& metrics) {
     metrics.set_health_problem(is_draining ? "draining" : problem);
     pb::ReportGatewayRequest request;
     request.set_address(get_gateway_address());
+    request.set_reader_id(get_shared_state().reader_id);
     *request.mutable_version() = describe_program(get_build_version());
     SessionLoad counts;
     run_transaction([&] {

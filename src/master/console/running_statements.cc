@@ -28,7 +28,7 @@ void RunningStatements::remove_silent_gateways(const ClusterView& view) {
 pb::ReportGatewayResponse RunningStatements::apply_report(const ClusterView& view,
                                                           const pb::ReportGatewayRequest& report) {
   remove_silent_gateways(view);
-  Gateway& gateway = gateways_[report.address()];
+  Gateway& gateway = gateways_[report.reader_id()];
   gateway.report_time = view.get_time();
   gateway.report = report;
   std::erase_if(gateway.cancelled_ids,
@@ -43,10 +43,10 @@ Result<pb::ListStatementsResponse> RunningStatements::list_statements(const Clus
   remove_silent_gateways(view);
   pb::ListStatementsResponse response;
   auto& statements = *response.mutable_statements();
-  for (const auto& [address, gateway] : gateways_) {
+  for (const Gateway& gateway : gateways_ | std::views::values) {
     statements.MergeFrom(gateway.report.statements());
     pb::ListStatementsResponse::Gateway& listed = *response.add_gateways();
-    listed.set_address(address);
+    listed.set_address(gateway.report.address());
     *listed.mutable_metrics() = gateway.report.metrics();
   }
   std::ranges::stable_sort(statements, std::greater(), &pb::RunningStatement::age_ms);

@@ -25,8 +25,8 @@ class RunningStatements {
 
   void remove_silent_gateways(const ClusterView& view);
 
-  /// By address.
-  std::map<std::string, Gateway> gateways_;
+  /// By pb::ReportGatewayRequest::reader_id.
+  std::map<uint64_t, Gateway> gateways_;
 };
 
 }  // namespace nyala

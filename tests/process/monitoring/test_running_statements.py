@@ -84,6 +84,16 @@ def test_the_password_of_a_role_is_not_listed(small_cluster):
     assert start_statement(small_cluster, session, f"{query}\n'secret'")["query"] == f"{query} ..."
 
 
+def test_a_password_in_dynamic_sql_is_not_listed(small_cluster):
+    for query in [
+        r"SELECT pg_sleep(600), E'\nALTER\nROLE nobody\nPASSWORD ''secret\''",
+        """DO $$DECLARE value text := 'secret'; BEGIN PERFORM pg_sleep(600);
+            EXECUTE format('CREATE ROLE nobody PASSWORD %L', value); END$$""",
+    ]:
+        session = small_cluster.open_connection()
+        assert "secret" not in start_statement(small_cluster, session, query)["query"]
+
+
 def test_the_query_of_a_dead_client_stops(small_cluster):
     session = small_cluster.open_connection()
     statement = start_statement(small_cluster, session)

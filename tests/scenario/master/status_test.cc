@@ -71,6 +71,25 @@ TEST_F(StatusTest, a_new_leading_master_knows_the_gateways_that_are_down) {
   EXPECT_EQ(list_problems(), Problems{"no gateway is live"});
 }
 
+TEST_F(StatusTest, gateways_with_one_address_keep_their_statements_and_cancellations) {
+  start_with_rows(1);
+  const auto report_statement = [&](uint64_t reader_id, const std::string& statement_id) {
+    pb::ReportGatewayRequest request;
+    request.set_address("127.0.0.1:5432");
+    request.set_reader_id(reader_id);
+    request.add_statements()->set_id(statement_id);
+    return check_ok(run_call(kReportGatewayMethod, request));
+  };
+  report_statement(1, "first");
+  report_statement(2, "second");
+  EXPECT_EQ(check_ok(run_call(kListStatementsMethod, {})).statements_size(), 2);
+  pb::CancelStatementRequest cancellation;
+  cancellation.set_id("first");
+  EXPECT_TRUE(check_ok(run_call(kCancelStatementMethod, cancellation)).is_running());
+  EXPECT_EQ(report_statement(2, "second").cancelled_ids_size(), 0);
+  EXPECT_EQ(report_statement(1, "first").cancelled_ids_size(), 1);
+}
+
 TEST_F(StatusTest, a_server_that_has_started_once_without_its_disk_is_not_down) {
   start_with_rows(1);
   SimulatedNode& node = get_tserver(0);
