@@ -29,7 +29,7 @@ struct Workload {
   /// Per host.
   size_t entries_per_burst;
   size_t entry_bytes;
-  /// Each confirms and closes every group.
+  /// Each closes every group.
   size_t reads_per_second;
   Duration hedge_delay = ReplicaHostOptions().hedge_delay;
   Duration max_commit_delay = ReplicaHostOptions().max_commit_delay;
@@ -139,9 +139,12 @@ class BenchmarkHost {
   }
 
   void start_read(MonotonicTime due_time) {
-    host_->wait_until_latest(led_groups_, 5s, [this, due_time](Result<ReadGrant>) {
-      if (due_time >= start_time_) measurements_.read_latencies.push_back(get_time() - due_time);
-    });
+    host_->renew_closed_timestamp_limits(led_groups_);
+    host_->wait_until_safe(led_groups_, host_->read_clock(), 5s,
+                           [this, due_time](Result<ReadGrant>) {
+                             if (due_time >= start_time_)
+                               measurements_.read_latencies.push_back(get_time() - due_time);
+                           });
   }
 
   const Workload workload_;
