@@ -28,13 +28,35 @@ case of an empty state, and only its last step makes the slot permanent, so an a
 | The slot is confirmed only up to a committed position, also when idle | Confirming keepalives | A slot ahead of the position then always means a gap |
 | Text values | Binary ones | Import's parsers and the stored text forms apply as they are |
 
+## Speed
+
+`bench/postgres_ingest.py`, at a raised priority on 32 cores with a load average near 100. The source is on a Unix socket, and updates 100 rows per transaction.
+Thousands of rows per second, including the start of the process:
+
+| Table | Runs | Copy | `psql` with `COPY` | Stream | `pg_recvlogical` | Ingest CPU per row, copy and stream |
+|---|---|---|---|---|---|---|
+| 2 million rows, 10 columns | 2 | 609, 896 | 1,127, 1,098 | 156, 173 | 141, 138 | 1.2 and 2.5 µs |
+| 1 million rows, 10 columns | 3 | 596, 633, 476 | | 177, 183, 164 | 137, 139, 134 | 1.5 and 2.4 µs |
+| 500,000 rows, 40 columns | 1 | 207 | 263 | 80 | 88 | 5.1 and 7.1 µs |
+
+A lone update is visible after 6 to 8 ms at p50, and 16 to 24 ms at p99. The stream is bound by the source's one decoding process, which takes 4.6 µs for a row of
+10 columns, half of that in the kernel. So it cannot reach 500,000 rows per second.
+
+| Attempt | Result |
+|---|---|
+| The receiver sleeps 200 µs before it polls, to spare the source its wake-ups | 139, 73 and 130, against 177, 183 and 164 in alternate runs. Rejected |
+| Binary values, in `pg_logical_slot_peek_binary_changes` alone | 278, 268 and 274, against 247, 243 and 279. Too little for a second set of conversions |
+
 ## Wrong guesses
 
+- *Any committed position may be confirmed.* A new connection decodes again from the slot's restart position. Confirming more than it had decoded let a
+  checkpoint remove that log, and the stream failed with "requested WAL segment has already been removed".
 - *`pg_publication_tables` is a plain view.* It locks each table, so one open `TRUNCATE` stopped the whole stream. The catalog query now derives the membership itself.
 - *An imbalance in the kill test is a lost update.* The source had it too: under `READ COMMITTED`, an update misses a row that another transaction deletes and inserts
   again. The test now locks the account, and checks the source first.
 
 ## What remains
 
+- A new TOAST table reveals `SET UNLOGGED` and `SET LOGGED` between two polls. Without one, or with a column added in the same interval, they look like a harmless rewrite.
 - The stream pauses during a copy, and while the new slot waits for transactions that began after the DDL was seen.
 - DDL is in the log before it is visible in the catalog. A reuse of a column's name in that interval, which a synchronous standby prolongs, is found only by the next poll.

@@ -5,6 +5,8 @@ namespace {
 
 /// Below the size from which a commit stages its rows, which delays scans.
 constexpr size_t kMaxPendingBytes = 4 << 20;
+constexpr int kMaxStartAttemptCount = 30;
+constexpr auto kStartRetryDelay = std::chrono::milliseconds(100);
 constexpr auto kStatusInterval = std::chrono::milliseconds(200);
 
 }  // namespace
@@ -14,10 +16,19 @@ Result<std::unique_ptr<ReplicationStream>> ReplicationStream::open_stream(
   ASSIGN_OR_RETURN(
       PostgresConnection connection,
       PostgresConnection::open_connection(source, PostgresConnection::Mode::kReplication));
-  RETURN_IF_ERROR(connection.execute_sql(
+  const std::string command =
       fmt::format("START_REPLICATION SLOT {} LOGICAL {} (proto_version '1', publication_names {})",
                   quote_identifier(options.slot_name), format_lsn(options.start_lsn),
-                  quote_literal(quote_identifier(options.publication_name)))));
+                  quote_literal(quote_identifier(options.publication_name)));
+  // The source's process for the previous stream can still hold the slot.
+  Result<TextRows> result = connection.execute_sql(command);
+  for (int count = 1;
+       !result && result.error().code == ErrorCode::kUnavailable && count < kMaxStartAttemptCount;
+       ++count) {
+    std::this_thread::sleep_for(kStartRetryDelay);
+    result = connection.execute_sql(command);
+  }
+  RETURN_IF_ERROR(result);
   return std::unique_ptr<ReplicationStream>(new ReplicationStream(std::move(connection), options));
 }
 
@@ -69,8 +80,10 @@ Result<void> ReplicationStream::receive_messages(const std::stop_token& stop_tok
 
 Result<void> ReplicationStream::send_status_update() {
   next_status_time_ = std::chrono::steady_clock::now() + kStatusInterval;
+  // A later position would let a checkpoint remove the log that this connection has yet to read.
+  const Lsn flushed_lsn = std::min(confirmed_lsn_.load(), decoded_lsn_);
   return connection_.send_copy_message(
-      encode_status_update(received_lsn_, confirmed_lsn_, options_.end_lsn.has_value()));
+      encode_status_update(decoded_lsn_, flushed_lsn, options_.end_lsn.has_value()));
 }
 
 Result<void> ReplicationStream::handle_message(const StreamMessage& message) {
@@ -95,7 +108,7 @@ Result<void> ReplicationStream::handle_message(const StreamMessage& message) {
 }
 
 Result<void> ReplicationStream::advance_position(Lsn lsn) {
-  // The source starts to decode before start_lsn.
+  decoded_lsn_ = std::max(decoded_lsn_, lsn);
   received_lsn_ = std::max(received_lsn_, std::min(lsn, options_.end_lsn.value_or(lsn)));
   if (options_.merges_transactions && received_lsn_ != options_.end_lsn) return {};
   SharedBytes messages;

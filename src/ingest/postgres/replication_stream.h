@@ -59,7 +59,6 @@ class ReplicationStream {
   Result<void> advance_position(Lsn lsn);
 
   const StreamOptions options_;
-  /// The source ignores zero.
   std::atomic<Lsn> confirmed_lsn_;
 
   // Only thread_ uses these.
@@ -68,6 +67,9 @@ class ReplicationStream {
   std::optional<CommitMessage> spooled_commit_;
   bool has_spooled_relation_ = false;
   bool is_in_transaction_ = false;
+  /// The source starts to decode before start_lsn.
+  Lsn decoded_lsn_;
+  /// decoded_lsn_, within the bounds of options_.
   Lsn received_lsn_;
   MonotonicTime next_status_time_;
 

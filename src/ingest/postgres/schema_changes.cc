@@ -71,7 +71,11 @@ bool may_have_unpublished_changes(const SourceTable& before, const SourceTable& 
     return current != nullptr && current->catalog_version != column.catalog_version &&
            current->type_oid == column.type_oid && current->type_modifier == column.type_modifier;
   };
-  return after.publication_version != before.publication_version ||
+  // SET UNLOGGED suspends the publication, and SET LOGGED leaves no other trace of that.
+  const bool has_unexplained_rewrite = after.toast_oid != before.toast_oid &&
+                                       after.columns.size() == before.columns.size() &&
+                                       !find_deferred_change(before, after);
+  return has_unexplained_rewrite || after.publication_version != before.publication_version ||
          (after.file_node != before.file_node && std::ranges::any_of(before.columns, is_altered));
 }
 

@@ -13,7 +13,8 @@ namespace {
 /// Nyala lacks, or cannot have in a key, becomes text.
 constexpr char kColumnsQuery[] = R"sql(
   SELECT attnum AS number, attname AS name, atttypid::int8 AS type_oid, atttypmod AS type_modifier,
-    attribute.xmin::text AS catalog_version,
+    coalesce((SELECT 'default ' || oid FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum),
+      attribute.xmin::text) AS catalog_version,
     quote_nullable(array_to_string(attmissingval, '')) AS initial_value,
     ARRAY(SELECT oid || ' ' || enumlabel FROM pg_enum WHERE enumtypid = element.oid ORDER BY oid)
       AS enum_values,
@@ -71,7 +72,8 @@ constexpr char kMembershipQuery[] = R"sql(
 constexpr char kTablesQuery[] = R"sql(
   SELECT to_json(definition) FROM (
     SELECT class.oid::int8, nspname AS schema_name, relname AS name, key.names AS key_names,
-      relfilenode::int8 AS file_node, relkind = 'p' AS is_partitioned,
+      relfilenode::int8 AS file_node, reltoastrelid::int8 AS toast_oid,
+      relkind = 'p' AS is_partitioned,
       ARRAY(SELECT to_json(entry) FROM ($columns) entry) AS columns,
       concat_ws(' ', publication.xmin, membership.version,
         (SELECT oid FROM pg_constraint

@@ -17,7 +17,7 @@ struct SourceColumn {
   int32_t type_modifier = 0;
   /// The SQL type of the target column. Empty for a composite type.
   std::string target_type;
-  /// Changes with any DDL on the column.
+  /// Changes with ALTER COLUMN ... TYPE, which also creates the default again, and with other DDL.
   std::string catalog_version;
   /// The OID and the label of each value of the column's enum type.
   std::vector<std::string> enum_values;
@@ -39,6 +39,8 @@ struct SourceTable {
   std::string publication_version;
   /// Changes when the table is rewritten or truncated.
   uint32_t file_node = 0;
+  /// Unless it is zero, it changes when ALTER TABLE rewrites the table.
+  uint32_t toast_oid = 0;
   bool is_partitioned = false;
 
   const SourceColumn* find_column(int32_t number) const;

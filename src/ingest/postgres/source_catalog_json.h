@@ -10,6 +10,6 @@ namespace nyala {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceColumn, number, name, type_oid, type_modifier, target_type,
                                    catalog_version, enum_values, initial_value)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceTable, oid, schema_name, name, columns, key_names,
-                                   publication_version, file_node, is_partitioned)
+                                   publication_version, file_node, toast_oid, is_partitioned)
 
 }  // namespace nyala

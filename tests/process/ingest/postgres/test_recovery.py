@@ -72,7 +72,7 @@ def test_restart_of_source(replication, source_server, signal_number):
 
 def test_second_process_replaces_paused_and_killed_one(replication):
     replication.run_on_source(
-        DEFINITIONS, f"ALTER DATABASE {replication.name} SET wal_sender_timeout = '3s'"
+        DEFINITIONS, f"ALTER DATABASE {replication.name} SET wal_sender_timeout = '5s'"
     )
     first_process = replication.start_following()
     second_process = replication.start_ingest()
@@ -158,3 +158,26 @@ def test_only_temporary_rejection_of_login_is_retried(replication):
     process.wait_for_output("53300")
     replication.run_on_source(f"ALTER ROLE {role} CONNECTION LIMIT -1")
     replication.assert_replicated(process, "t", "history")
+
+
+def test_confirmed_position_does_not_pass_decoded_one(replication):
+    """Otherwise a checkpoint can remove the log that the source is decoding again."""
+    replication.run_on_source(DEFINITIONS)
+    replication.start_following().stop_process()
+    ((stop_position,),) = replication.run_on_source("SELECT pg_current_wal_flush_lsn()")
+    replication.run_on_source(
+        "CREATE TABLE public.unpublished AS SELECT generate_series(1, 1500000);"
+        "CREATE TABLE added (id int)"
+    )
+    process = replication.start_ingest()
+    process.wait_for_output("following 3 tables")
+    ((end_position,),) = replication.run_on_source("SELECT pg_logical_emit_message(true, '', '')")
+
+    def check_positions():
+        rows = replication.run_on_source(f"""
+            SELECT flush_lsn > greatest(sent_lsn, '{stop_position}'), flush_lsn >= '{end_position}'
+            FROM pg_stat_replication""")
+        assert not any(is_ahead for is_ahead, _ in rows)
+        return any(is_current for _, is_current in rows)
+
+    process.wait_until(check_positions)

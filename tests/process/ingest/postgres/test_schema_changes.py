@@ -8,6 +8,7 @@ DEFINITIONS = """
     CREATE TYPE mood AS ENUM ('sad', 'happy');
     CREATE TABLE t (id int PRIMARY KEY, mood mood, value int NOT NULL);
     INSERT INTO t SELECT id, 'sad', id FROM generate_series(1, 20) id;
+    ALTER TABLE t ADD rank int DEFAULT 1;
     CREATE TABLE other (id int PRIMARY KEY)"""
 
 
@@ -27,7 +28,7 @@ def test_added_columns(replication, is_running):
         [
             "UPDATE t SET value = 0 WHERE id = 1;"
             "ALTER TABLE t ADD stamp timestamptz DEFAULT now();"
-            "UPDATE t SET stamp = NULL WHERE id = 2; INSERT INTO t VALUES (21, NULL, 0, 'a')"
+            "UPDATE t SET stamp = NULL WHERE id = 2; INSERT INTO t VALUES (21, NULL, 0)"
         ],
         [
             "ALTER TABLE t ADD noise float DEFAULT random(), ADD number serial",
@@ -40,7 +41,7 @@ def test_added_columns(replication, is_running):
         ],
         [
             "ALTER TABLE keyless ADD note text DEFAULT 'old';"
-            "INSERT INTO keyless VALUES (1, NULL, 1, 'new')"
+            "INSERT INTO keyless VALUES (1, NULL, 1, 1, 'new')"
         ],
     ]:
         replication.run_on_source(*transactions)
@@ -58,10 +59,11 @@ def test_added_table_and_harmless_ddl(replication):
         "CREATE TABLE added (id int PRIMARY KEY); INSERT INTO added VALUES (1)",
         "ALTER TYPE mood ADD VALUE 'calm'; ALTER TABLE t ALTER value DROP NOT NULL",
         "CREATE INDEX ON t (value); ALTER TABLE t REPLICA IDENTITY FULL",
-        "VACUUM FULL other",
         "INSERT INTO added VALUES (2); UPDATE t SET mood = 'calm', value = NULL WHERE id = 1",
     )
     replication.assert_replicated(process, "t", "added")
+    replication.run_on_source("VACUUM FULL t")
+    replication.wait_until_current(process)
     assert "reloading" not in process.read_output()
 
 
@@ -69,6 +71,7 @@ def test_added_table_and_harmless_ddl(replication):
     "transactions",
     [
         ["ALTER TABLE t ALTER value TYPE int USING value * 2"],
+        ["ALTER TABLE t ALTER rank TYPE int USING rank * 2"],
         [
             "ALTER PUBLICATION {name} DROP TABLES IN SCHEMA {name}",
             "DELETE FROM t WHERE id = 1",
@@ -204,3 +207,12 @@ def test_publication_of_all_tables(replication, generated_columns):
     expected_rows = {"none": [(1, 1), (3, 3)], "stored": [(1, 2, 1), (3, 6, 3)]}
     assert replication.run_on_target("TABLE t ORDER BY id") == expected_rows[generated_columns]
     assert replication.run_on_target("SELECT to_regclass('t_pkey')::text") == [("t_pkey",)]
+
+
+def test_temporarily_unlogged_table_is_reloaded(replication):
+    replication.run_on_source("CREATE TABLE t (id int PRIMARY KEY, note text)")
+    process = replication.start_following()
+    replication.run_on_source(
+        "ALTER TABLE t SET UNLOGGED; INSERT INTO t VALUES (1); ALTER TABLE t SET LOGGED"
+    )
+    replication.assert_replicated(process, "t")
