@@ -49,6 +49,9 @@ A lone update is visible after 6 to 8 ms at p50, and 16 to 24 ms at p99. The str
 
 ## Wrong guesses
 
+- *The two passes can be two calls.* The reload made only the second, so the other tables silently missed truncations and moved TOAST values. An independent check found that.
+- *A new enum value is harmless.* It can be added, written and renamed between two polls, which that check showed too. Comparing streamed labels with the catalog would miss a reused
+  label, so the rows with that value are copied again.
 - *Any committed position may be confirmed.* A new connection decodes again from the slot's restart position. Confirming more than it had decoded let a
   checkpoint remove that log, and the stream failed with "requested WAL segment has already been removed".
 - *`pg_publication_tables` is a plain view.* It locks each table, so one open `TRUNCATE` stopped the whole stream. The catalog query now derives the membership itself.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ingest/postgres/schema_changes.h"
+#include "ingest/postgres/truncation.h"
 
 namespace nyala {
 namespace {
@@ -61,7 +62,7 @@ Result<void> ChangeApplier::visit_messages(std::span<const SourceTransaction> tr
   return {};
 }
 
-Result<std::vector<const TargetTable*>> ChangeApplier::inspect_transactions(
+Result<std::vector<const TargetTable*>> ChangeApplier::list_truncated_tables(
     std::span<const SourceTransaction> transactions) {
   pending_tables_.clear();
   changes_.clear_rows();
@@ -75,8 +76,13 @@ Result<std::vector<const TargetTable*>> ChangeApplier::inspect_transactions(
   return truncated_tables;
 }
 
-Result<uint64_t> ChangeApplier::stage_transactions(
-    std::span<const SourceTransaction> transactions) {
+Result<uint64_t> ChangeApplier::stage_transactions(std::span<const SourceTransaction> transactions,
+                                                   bool skips_truncations) {
+  // This pass also finds the moved rows.
+  ASSIGN_OR_RETURN(const auto truncated_tables, list_truncated_tables(transactions));
+  for (const TargetTable* table : truncated_tables) {
+    if (!skips_truncations) RETURN_IF_ERROR(stage_deletion_of_all_rows(sink_, table->get_table()));
+  }
   RETURN_IF_ERROR(
       visit_messages(transactions, std::bind_front(&ChangeApplier::apply_message, this)));
   RETURN_IF_ERROR(stage_buffer());

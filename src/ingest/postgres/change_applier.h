@@ -15,13 +15,14 @@ class ChangeApplier {
   /// `sink` must outlive the object.
   ChangeApplier(ChangeSink& sink, std::vector<TargetTable> targets);
 
-  /// Starts a commit, and returns the tables that it must first empty. After a failure, the next
-  /// commit may start at the same transaction.
-  Result<std::vector<const TargetTable*>> inspect_transactions(
+  /// Returns the number of changes. Requires that the target tables have the preceding
+  /// transactions, and that the sink has no staged changes of them. With `skips_truncations`, the
+  /// caller must empty the truncated tables. After a failure, the next call may start at the same
+  /// transaction.
+  Result<uint64_t> stage_transactions(std::span<const SourceTransaction> transactions,
+                                      bool skips_truncations = false);
+  Result<std::vector<const TargetTable*>> list_truncated_tables(
       std::span<const SourceTransaction> transactions);
-  /// Stages the inspected transactions' changes that follow the truncations, and returns the number
-  /// of all changes. Requires that the target tables have the preceding transactions.
-  Result<uint64_t> stage_transactions(std::span<const SourceTransaction> transactions);
   /// Must follow each commit.
   void finish_commit();
 

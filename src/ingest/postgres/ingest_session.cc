@@ -203,16 +203,14 @@ class IngestSession {
   Result<uint64_t> attempt_commit(ChangeApplier& applier,
                                   std::span<const SourceTransaction> transactions) {
     const Lsn end_lsn = transactions.back().commit.end_lsn;
-    ASSIGN_OR_RETURN(const auto truncated_tables, applier.inspect_transactions(transactions));
+    std::vector<const TargetTable*> truncated_tables;
     bool uses_gateway = false;
     if (transactions.size() == 1 && is_truncation(transactions[0])) {
+      ASSIGN_OR_RETURN(truncated_tables, applier.list_truncated_tables(transactions));
       ASSIGN_OR_RETURN(uses_gateway, has_many_rows(context_.sink, truncated_tables));
     }
-    for (const TargetTable* table : truncated_tables) {
-      if (!uses_gateway)
-        RETURN_IF_ERROR(stage_deletion_of_all_rows(context_.sink, table->get_table()));
-    }
-    ASSIGN_OR_RETURN(const uint64_t change_count, applier.stage_transactions(transactions));
+    ASSIGN_OR_RETURN(const uint64_t change_count,
+                     applier.stage_transactions(transactions, uses_gateway));
     RETURN_IF_ERROR(uses_gateway ? commit_truncation(context_.gateway, context_.sink, store_,
                                                      truncated_tables, end_lsn)
                                  : store_.commit_position(end_lsn));
@@ -272,20 +270,32 @@ class IngestSession {
     return copy_tables(context_.ingest, snapshot.get_connections(), tasks, get_prefix());
   }
 
-  /// Stages the snapshot's rows of `stale_tables`, and the other tables' changes up to it.
+  /// Stages the changes up to the snapshot, and then its version of the stale rows.
   Result<void> stage_reloads(SourceSnapshot& snapshot, std::span<const SourceTable> stale_tables,
                              IngestState& state) {
-    report_copy("reloading", stale_tables);
-    std::vector<TargetTable> targets;
-    for (const SourceTable& source : stale_tables) {
+    std::vector<SourceTable> replaced_tables;
+    std::vector<std::pair<TargetTable, std::string>> targets_with_conditions;
+    for (SourceTable source : stale_tables) {
       ReplicatedTable& replicated = state.tables[source.oid];
+      const std::optional<std::string> condition = find_stale_condition(replicated.source, source);
+      report_copy(condition ? "copying the rows with new enum values of" : "reloading",
+                  {&source, 1});
+      if (condition) {
+        // The next session adds the new columns, which need all rows.
+        std::erase_if(source.columns, [&](const SourceColumn& column) {
+          return replicated.source.find_column(column.number) == nullptr;
+        });
+      } else {
+        replaced_tables.push_back(source);
+      }
       ASSIGN_OR_RETURN(const TableHandle table,
                        catalog_.add_staging_columns(replicated, source, state.generation));
       ASSIGN_OR_RETURN(TargetTable target, bind_columns(source, table));
-      targets.push_back(std::move(target));
-      replicated.source = source;
+      targets_with_conditions.emplace_back(
+          std::move(target), fmt::format("({}) AND ({})", snapshot.get_row_filter(source),
+                                         condition.value_or("true")));
     }
-    ASSIGN_OR_RETURN(ChangeApplier applier, create_applier(stale_tables));
+    ASSIGN_OR_RETURN(ChangeApplier applier, create_applier(replaced_tables));
     ASSIGN_OR_RETURN(const auto stream,
                      open_stream(snapshot.get_position(), /*merges_transactions=*/true));
     TransactionBatch batch;
@@ -293,9 +303,13 @@ class IngestSession {
       ASSIGN_OR_RETURN(batch, stream->take_batch(kBatchTimeout));
     }
     RETURN_IF_ERROR(applier.stage_transactions(batch.transactions));
-    for (TargetTable& target : targets) {
-      RETURN_IF_ERROR(stage_table_reload(context_.sink, snapshot.get_connections().front(), target,
-                                         snapshot.get_row_filter(target.get_source())));
+    for (auto& [target, condition] : targets_with_conditions) {
+      const SourceTable& source = target.get_source();
+      if (std::ranges::contains(replaced_tables, source))
+        RETURN_IF_ERROR(stage_deletion_of_all_rows(context_.sink, target.get_table()));
+      RETURN_IF_ERROR(
+          stage_source_rows(context_.sink, snapshot.get_connections().front(), target, condition));
+      state.tables[source.oid].source = source;
     }
     return {};
   }

@@ -53,9 +53,9 @@ std::optional<std::string> find_hidden_change(const SourceTable& before, const S
     const SourceColumn* current = after.find_column(column.number);
     if (current == nullptr) continue;
     std::ranges::replace(expected_key_names, column.name, current->name);
-    for (const std::string& value : column.enum_values) {
-      if (current->type_oid == column.type_oid &&
-          !std::ranges::contains(current->enum_values, value))
+    for (const SourceEnumValue& value : column.enum_values) {
+      const auto match = std::ranges::find(current->enum_values, value.oid, &SourceEnumValue::oid);
+      if (match != current->enum_values.end() && match->label != value.label)
         return fmt::format("an enum value of column \"{}\" was renamed", column.name);
     }
   }
@@ -79,7 +79,38 @@ bool may_have_unpublished_changes(const SourceTable& before, const SourceTable& 
          (after.file_node != before.file_node && std::ranges::any_of(before.columns, is_altered));
 }
 
+/// Returns the columns and labels of the enum values that may have had another label since
+/// `before`.
+std::vector<std::pair<std::string, std::string>> list_new_labels(const SourceTable& before,
+                                                                 const SourceTable& after) {
+  std::vector<std::pair<std::string, std::string>> labels;
+  for (const SourceColumn& column : after.columns) {
+    const SourceColumn* previous = before.find_column(column.number);
+    if (previous == nullptr || previous->type_oid != column.type_oid) continue;
+    for (const SourceEnumValue& value : column.enum_values) {
+      if (!std::ranges::contains(previous->enum_values, value))
+        labels.emplace_back(column.name, value.label);
+    }
+  }
+  return labels;
+}
+
 }  // namespace
+
+std::optional<std::string> find_stale_condition(const SourceTable& before,
+                                                const SourceTable& after) {
+  if (may_have_unpublished_changes(before, after) || after.key_names.empty()) return std::nullopt;
+  std::vector<std::string> conditions;
+  for (const auto& [name, label] : list_new_labels(before, after)) {
+    if (std::ranges::contains(after.key_names, name)) return std::nullopt;
+    // The text of an array or a range adds quotes and backslashes to a label.
+    conditions.push_back(
+        fmt::format("concat({0}) = {1} OR left(concat({0}), 1) IN ('{{', '[', '(') AND "
+                    "strpos(translate(concat({0}), {2}, ''), translate({1}, {2}, '')) > 0",
+                    quote_identifier(name), quote_literal(label), quote_literal("\"\\")));
+  }
+  return fmt::to_string(fmt::join(conditions, " OR "));
+}
 
 std::vector<SourceTable> SchemaChanges::list_copied_tables() const {
   std::vector<SourceTable> tables;
@@ -113,7 +144,7 @@ Result<SchemaChanges> find_schema_changes(const ReplicatedTables& replicated_tab
     if (const auto change = find_deferred_change(before, table))
       changes.deferred_error = make_schema_error(before, *change);
     const bool has_new_columns = table.columns.size() > before.columns.size();
-    if (may_have_unpublished_changes(before, table) ||
+    if (may_have_unpublished_changes(before, table) || !list_new_labels(before, table).empty() ||
         (has_new_columns && table.key_names.empty())) {
       changes.stale_tables.push_back(table);
     } else {

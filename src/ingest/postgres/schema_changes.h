@@ -11,7 +11,7 @@ struct SchemaChanges {
   std::vector<SourceTable> new_tables;
   /// Tables with a key whose targets only lack columns.
   std::vector<SourceTable> extended_tables;
-  /// Tables whose targets may differ in any row.
+  /// Tables whose targets may have rows that the stream does not correct.
   std::vector<SourceTable> stale_tables;
   /// Tables whose definitions have changed without an effect on their rows.
   std::vector<SourceTable> compatible_tables;
@@ -25,6 +25,11 @@ struct SchemaChanges {
 /// Fails for an unsupported change whose position in the stream is unknown.
 Result<SchemaChanges> find_schema_changes(const ReplicatedTables& replicated_tables,
                                           std::span<const SourceTable> published_tables);
+
+/// For one of SchemaChanges::stale_tables, returns the SQL condition of the source rows whose
+/// upsert corrects the target. Returns nothing if all its rows must be replaced.
+std::optional<std::string> find_stale_condition(const SourceTable& before,
+                                                const SourceTable& after);
 
 /// Returns the error for an unsupported `change` of `table`, with its remedy.
 Error make_schema_error(const SourceTable& table, std::string_view change);

@@ -16,13 +16,16 @@ constexpr char kColumnsQuery[] = R"sql(
     coalesce((SELECT 'default ' || oid FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum),
       attribute.xmin::text) AS catalog_version,
     quote_nullable(array_to_string(attmissingval, '')) AS initial_value,
-    ARRAY(SELECT oid || ' ' || enumlabel FROM pg_enum WHERE enumtypid = element.oid ORDER BY oid)
-      AS enum_values,
+    ARRAY(
+      SELECT json_build_object('oid', oid::int8, 'label', enumlabel, 'catalog_version', xmin::text)
+      FROM pg_enum WHERE enumtypid = coalesce(
+        (SELECT rngsubtype FROM pg_range WHERE element.oid IN (rngtypid, rngmultitypid)), element.oid)
+      ORDER BY oid) AS enum_values,
     CASE
       WHEN typtype = 'c' THEN ''
       WHEN attname = ANY (key.names) AND (array_depth > 0 OR NOT is_key_type) THEN 'text'
       WHEN array_depth <= 1 AND (is_key_type OR element.oid = ANY (
-          '{numeric,interval,json,jsonb,time,timetz,inet,cidr,macaddr}'::regtype[]))
+          '{bpchar,numeric,interval,json,jsonb,time,timetz,inet,cidr,macaddr}'::regtype[]))
         THEN format_type(element.oid, modifier) || repeat('[]', array_depth)
       WHEN array_depth = 1 AND typtype = 'e' THEN 'text[]'
       ELSE 'text'
@@ -37,8 +40,8 @@ constexpr char kColumnsQuery[] = R"sql(
           array_depth + (typtype <> 'd')::int, depth + 1
         FROM chain JOIN pg_type USING (oid) WHERE typtype = 'd' OR typinput = 'array_in'::regproc)
       SELECT chain.*, typtype,
-        oid = ANY ('{bool,int2,int4,int8,float4,float8,text,varchar,bpchar,bytea,uuid,date,
-          timestamp,timestamptz}'::regtype[]) OR
+        oid = ANY ('{bool,int2,int4,int8,float4,float8,text,varchar,bytea,uuid,date,
+          timestamp,timestamptz}'::regtype[]) OR oid = 'bpchar'::regtype AND modifier >= 0 OR
         -- The modifier of numeric is 4 + (precision << 16 | scale).
         oid = 'numeric'::regtype AND (modifier - 4) >> 16 BETWEEN (modifier - 4) & 65535 AND 38
           AS is_key_type

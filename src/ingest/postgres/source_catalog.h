@@ -9,6 +9,15 @@
 
 namespace nyala {
 
+struct SourceEnumValue {
+  uint32_t oid = 0;
+  std::string label;
+  /// Changes when the value is renamed.
+  std::string catalog_version;
+
+  friend bool operator==(const SourceEnumValue&, const SourceEnumValue&) = default;
+};
+
 struct SourceColumn {
   /// As pg_attribute.attnum, which a table never reuses.
   int32_t number = 0;
@@ -19,8 +28,8 @@ struct SourceColumn {
   std::string target_type;
   /// Changes with ALTER COLUMN ... TYPE, which also creates the default again, and with other DDL.
   std::string catalog_version;
-  /// The OID and the label of each value of the column's enum type.
-  std::vector<std::string> enum_values;
+  /// Of the column's type, or of its elements or bounds.
+  std::vector<SourceEnumValue> enum_values;
   /// A SQL literal of the value that the rows which precede the column probably have.
   std::string initial_value;
 

@@ -7,6 +7,7 @@
 
 namespace nyala {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceEnumValue, oid, label, catalog_version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceColumn, number, name, type_oid, type_modifier, target_type,
                                    catalog_version, enum_values, initial_value)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceTable, oid, schema_name, name, columns, key_names,

@@ -7,8 +7,6 @@
 #include <mutex>
 #include <thread>
 
-#include "ingest/postgres/truncation.h"
-
 namespace nyala {
 namespace {
 
@@ -176,9 +174,8 @@ Result<void> copy_tables(const IngestContext& context, std::span<PostgresConnect
   return copy.run_threads(connections);
 }
 
-Result<void> stage_table_reload(ChangeSink& sink, PostgresConnection& connection,
-                                TargetTable& target, std::string_view condition) {
-  RETURN_IF_ERROR(stage_deletion_of_all_rows(sink, target.get_table()));
+Result<void> stage_source_rows(ChangeSink& sink, PostgresConnection& connection,
+                               TargetTable& target, std::string_view condition) {
   return read_rows(
       connection, target,
       target.get_key_indexes().empty() ? OperationKind::kInsert : OperationKind::kUpsert, condition,

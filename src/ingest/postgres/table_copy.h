@@ -24,9 +24,9 @@ CopyTask select_new_values(const SourceTable& before, CopyTask task);
 Result<void> copy_tables(const IngestContext& context, std::span<PostgresConnection> connections,
                          std::span<const CopyTask> tasks, std::string_view staging_prefix);
 
-/// Stages changes that replace all rows of `target` by the source's that satisfy `condition`.
-Result<void> stage_table_reload(ChangeSink& sink, PostgresConnection& connection,
-                                TargetTable& target, std::string_view condition);
+/// Stages upserts, or without a key inserts, of the source's rows that satisfy `condition`.
+Result<void> stage_source_rows(ChangeSink& sink, PostgresConnection& connection,
+                               TargetTable& target, std::string_view condition);
 
 /// Splits a row in the text format of COPY TO, with its newline, and decodes its escapes in place.
 void decode_copy_row(std::span<char> line, Tuple& tuple);

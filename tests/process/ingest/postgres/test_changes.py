@@ -19,6 +19,7 @@ TYPE_CASES = [
     ("text", None, ["", " ", "\\N", "a\tb\nc\r\\\b\f\v", "\\.", "\u017e\U0001f600"]),
     ("character varying(3)", None, ["\u017e" * 3, " a "]),
     ("character(3)", None, ["a", ""]),
+    ("bpchar", None, ["a  "]),
     ("bytea", None, ["\\x00ff5c", ""]),
     ("uuid", None, ["a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"]),
     ("date", None, ["4714-11-24 BC", "5874897-12-31", "infinity", "0001-02-03"]),
@@ -141,6 +142,7 @@ def test_kinds_of_keys(replication):
     replication.run_on_source("""
         CREATE TABLE long_key (id text STORAGE EXTERNAL PRIMARY KEY, value int);
         INSERT INTO long_key VALUES (repeat('a', 2500), 1), (repeat('b', 2500), 2);
+        CREATE TABLE padded (id bpchar PRIMARY KEY); INSERT INTO padded VALUES ('a ');
         CREATE TABLE indexed (id int PRIMARY KEY, code char(4) NOT NULL, value int);
         CREATE UNIQUE INDEX by_code ON indexed (code) INCLUDE (value);
         ALTER TABLE indexed REPLICA IDENTITY USING INDEX by_code;
@@ -150,9 +152,10 @@ def test_kinds_of_keys(replication):
     process = replication.start_following()
     replication.run_on_source("""
         UPDATE long_key SET value = value + 10; DELETE FROM long_key WHERE value = 12;
+        UPDATE padded SET id = 'a';
         UPDATE indexed SET id = -id; UPDATE indexed SET code = 'c' WHERE code = 'b';
         UPDATE "a.B""'c" SET "K ey" = 1.00 WHERE "K ey" = 1; UPDATE "a.B""'c" SET zero = '-0'""")
-    replication.assert_replicated(process, "long_key", "indexed", '"a.B""\'c"')
+    replication.assert_replicated(process, "long_key", "padded", "indexed", '"a.B""\'c"')
 
 
 def test_truncation_with_and_without_key(replication):

@@ -216,3 +216,44 @@ def test_temporarily_unlogged_table_is_reloaded(replication):
         "ALTER TABLE t SET UNLOGGED; INSERT INTO t VALUES (1); ALTER TABLE t SET LOGGED"
     )
     replication.assert_replicated(process, "t")
+
+
+def test_reload_applies_every_kind_of_change_to_other_tables(replication):
+    replication.run_on_source(
+        DEFINITIONS,
+        "CREATE TABLE documents (id int PRIMARY KEY, body text STORAGE EXTERNAL)",
+        "INSERT INTO other VALUES (1); INSERT INTO documents VALUES (1, repeat('x', 3000))",
+    )
+    replication.start_following().stop_process()
+    replication.run_on_source(
+        "TRUNCATE other",
+        "INSERT INTO other VALUES (2); UPDATE documents SET id = 5",
+        "ALTER TABLE t ALTER value TYPE int USING value + 1",
+    )
+    replication.assert_replicated(replication.start_ingest(), "t", "other", "documents")
+
+
+@pytest.mark.parametrize(
+    ("first_change", "later_changes"),
+    [
+        ("ADD VALUE 'typo'", ["RENAME VALUE 'typo' TO 'a\"\\b'"]),
+        ("ADD VALUE 'typo'", ["RENAME VALUE 'typo' TO 'calm'", "ADD VALUE 'typo'"]),
+        ("RENAME VALUE 'sad' TO 'typo'", ["RENAME VALUE 'typo' TO 'sad'"]),
+    ],
+)
+def test_rows_with_temporary_enum_label_are_reloaded(replication, first_change, later_changes):
+    replication.run_on_source(
+        DEFINITIONS,
+        "CREATE TYPE span AS RANGE (subtype = mood); ALTER TABLE t ADD moods mood[], ADD span span",
+        "CREATE TABLE keyed (mood mood PRIMARY KEY); CREATE TABLE keyless (mood mood)",
+    )
+    replication.start_following().stop_process()
+    replication.run_on_source(
+        f"ALTER TYPE mood {first_change}",
+        "UPDATE t SET mood = 'typo' WHERE id = 1; UPDATE t SET moods = '{happy,typo}' WHERE id = 2",
+        "UPDATE t SET span = '[typo,)' WHERE id = 3; DELETE FROM t WHERE id = 4",
+        "INSERT INTO keyed VALUES ('typo'); INSERT INTO keyless VALUES ('typo')",
+        *(f"ALTER TYPE mood {change}" for change in later_changes),
+        "ALTER TABLE t ADD noise float DEFAULT random()",
+    )
+    replication.assert_replicated(replication.start_ingest(), "t", "keyed", "keyless")
