@@ -24,8 +24,11 @@ constexpr uint64_t kMasterContactTicks = 3 * kTicksPerFailureTimeout / 2;
 /// After an election among the masters, the servers find the leader within this time of each other.
 constexpr uint64_t kMasterIsolationTicks = 3 * kTicksPerFailureTimeout;
 constexpr size_t kLeadershipRequestsPerTick = 2;
-/// They leave a slow server this many times faster.
+/// They leave a slow server this many times faster. They also return so in the ticks after its
+/// recovery, because its pages are cached, and each intermediate set of leaders needs its own
+/// views.
 constexpr size_t kSlowLeaderSpeedup = 32;
+constexpr uint64_t kFastReturnTicks = 5 * kTicksPerFailureTimeout;
 /// A host whose WAL waits for space counts as hung once this many messages wait for the WAL.
 constexpr size_t kMaxTasksAwaitingSpace = 10'000;
 constexpr Duration kResignationPollInterval = std::chrono::milliseconds(5);
@@ -534,11 +537,13 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   }
 
   void request_preferred_leaderships() {
+    if (is_slow()) fast_return_end_tick_ = context_->tick_count + kFastReturnTicks;
     if (stable_tick_count_ < kStableTicksBeforeLeading) return;
+    const bool has_recovered = !is_slow() && context_->tick_count < fast_return_end_tick_;
     size_t request_count = 0;
     for (HostedReplica* replica : live_replicas_) {
       request_count += replica->request_preferred_leadership() *
-                       (replica->has_slow_leader() ? 1 : kSlowLeaderSpeedup);
+                       (has_recovered || replica->has_slow_leader() ? 1 : kSlowLeaderSpeedup);
       if (request_count >= kLeadershipRequestsPerTick * kSlowLeaderSpeedup) return;
     }
   }
@@ -549,6 +554,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   CopyTarget copy_target_;
   uint64_t master_contact_end_tick_ = 0;
   uint64_t isolated_tick_count_ = 0;
+  uint64_t fast_return_end_tick_ = 0;
   ReplicaMap replicas_;
   absl::flat_hash_map<TabletId, HostedReplica*> replica_index_;
   /// Without the dropped ones, which have no periodic work, from the next tick on.

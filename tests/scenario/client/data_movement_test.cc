@@ -122,6 +122,24 @@ TEST_F(DataMovementTest, adding_half_as_many_servers_at_most_doubles_the_p99_of_
   check_counts();
 }
 
+TEST_F(DataMovementTest, leaderships_return_together_to_a_server_that_was_slow) {
+  cluster_options_.tserver_count = 3;
+  start_cluster(make_count_table(96));
+  get_simulation().run_for(10s);
+  SimulatedNode& node = cluster_->get_tservers()[0];
+  const auto count_leaders = [&] { return node.get_metric("nyala_tablet_leaders"); };
+  const auto run_while = [&](const auto& is_pending) {
+    for (int step = 0; step < 300 && is_pending(); ++step) get_simulation().run_for(100ms);
+  };
+  node.get_machine().set_executor_delay(100ms);
+  run_while([&] { return count_leaders() != 0; });
+  ASSERT_EQ(count_leaders(), 0);
+  node.get_machine().set_executor_delay(0ms);
+  run_while([&] { return count_leaders() == 0; });
+  get_simulation().run_for(500ms);
+  EXPECT_EQ(count_leaders(), 32);
+}
+
 TEST_F(DataMovementTest, the_loss_of_a_rack_delays_no_request_by_3_s) {
   cluster_options_.master_count = cluster_options_.rack_count = 3;
   start_servers(9);
