@@ -91,7 +91,8 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
 
  private:
   MonotonicTime get_monotonic_time() const override {
-    return hardware_.monotonic_clock.read_time(world_.scheduler.get_time());
+    return hardware_.monotonic_clock.read_time(world_.scheduler.get_time()) +
+           get_probe_elapsed_time();
   }
   std::chrono::microseconds get_wall_time() const override {
     return kWallTimeAtZero +
@@ -148,14 +149,26 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
                 std::chrono::duration_cast<Duration>(cpu_time / hardware_.cpu_share);
     return idle_time - scheduler.get_time();
   }
-  /// The start times of the queued tasks are fixed, so here a probe follows them.
   void submit_probe(TaskPriority priority, ProbeTask task) override {
-    Duration queue_time{};
+    Scheduler& scheduler = world_.scheduler;
+    Duration backlog{};
     if (priority == TaskPriority::kShortScan && !thread_idle_times_.empty()) {
-      queue_time =
-          std::max(std::ranges::min(thread_idle_times_) - world_.scheduler.get_time(), Duration());
+      backlog = std::max(std::ranges::min(thread_idle_times_) - scheduler.get_time(), Duration());
     }
-    submit_task(priority, [task = std::move(task), queue_time] mutable { task(queue_time); });
+    // It waits only for a running task.
+    const Duration queue_time = std::min(backlog, hardware_.scan_task_time);
+    Duration delay = scheduler.draw_delay(scheduler.get_options().max_executor_delay);
+    delay += hardware_.executor_delay + reserve_thread(priority) - backlog + queue_time;
+    start_timer(delay, [this, task = std::move(task), queue_time] mutable {
+      probe_start_cpu_time_ = cpu_time_;
+      task(queue_time);
+      probe_start_cpu_time_.reset();
+    });
+  }
+  /// A probe measures its share of a CPU, so its clock advances with its CPU time.
+  Duration get_probe_elapsed_time() const {
+    return std::chrono::duration_cast<Duration>(
+        (cpu_time_ - probe_start_cpu_time_.value_or(cpu_time_)) / hardware_.cpu_share);
   }
   Duration get_pool_cpu_time(TaskPriority priority) const override {
     return priority == TaskPriority::kShortScan ? get_process_cpu_time() : Duration();
@@ -178,6 +191,7 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
   Hardware& hardware_;
   Task on_abort_;
   mutable Duration cpu_time_{};
+  std::optional<Duration> probe_start_cpu_time_;
   Duration scan_cpu_time_{};
   std::vector<MonotonicTime> thread_idle_times_;
   const std::shared_ptr<EventOwner> events_ = std::make_shared<EventOwner>(hardware_.host_name);

@@ -225,7 +225,8 @@ void PeerTransport::send_frame(Peer& peer) {
                                           health_.has_master_contact * kMasterContact),
       .free_disk_mib = static_cast<uint32_t>(
           std::min<uint64_t>(get_free_disk_bytes(options_.server_id) >> 20, UINT32_MAX)),
-      .round_trip = {encode_delay(peer.round_trip.mean), encode_delay(peer.round_trip.peak)},
+      .round_trip = {encode_delay(peer.outgoing_round_trip.mean),
+                     encode_delay(peer.outgoing_round_trip.peak)},
       .condition = get_own_condition(),
       .session = peer.outgoing_session,
       .boot_id = boot_id_,
@@ -506,6 +507,9 @@ void PeerTransport::compare_response_times(const WorkerSample& workers) {
   size_t impaired_count = 0;
   for (auto& [server_id, peer] : peers_) {
     peer.round_trip = peer.round_trips.finish_tick();
+    if (peer.round_trip.mean != Duration() || peer.ticks_since_send <= 1) {
+      peer.outgoing_round_trip = peer.round_trip;
+    }
     peer.send_intervals = {Duration(), peer.send_intervals[0]};
     if (!peer.shares_group) continue;
     impaired_count += !peer.is_up || peer.timing.condition != ServerCondition::kNormal ||

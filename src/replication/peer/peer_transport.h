@@ -140,6 +140,8 @@ class PeerTransport {
     /// Of the frames from the peer, and their result at the last tick.
     TickDelayRecorder round_trips;
     TickDelay round_trip;
+    /// The same, or the result of an earlier tick that no frame has reported yet.
+    TickDelay outgoing_round_trip;
     LinkHistory round_trip_history;
     MonotonicTime send_time;
     /// The longest interval between two frames to the peer, in this tick and in the previous one.

@@ -140,8 +140,8 @@ DelaySummary DelayHistory::add_tick(TickDelay delay, TickDelay unexplained_delay
   }
   if (means.empty()) return {};
   summary.reference.typical = select_reached_delay(means, means.size() - means.size() / 4);
-  unexplained_means.resize(kTypicalTickCount);
-  summary.typical = select_reached_delay(unexplained_means, kTypicalTickCount * 3 / 4);
+  unexplained_means.resize(std::max(means.size(), kTypicalTickCount / sample_interval_));
+  summary.typical = select_reached_delay(unexplained_means, unexplained_means.size() * 3 / 4);
 
   std::array<Duration, kTickCount> peaks{};
   for (size_t age = 0; age < kTickCount; ++age) {

@@ -65,6 +65,9 @@ class DelayHistory {
  public:
   static constexpr size_t kTickCount = 40;
 
+  /// A typical delay needs a sample once in `sample_interval` ticks.
+  explicit DelayHistory(size_t sample_interval = 1) : sample_interval_(sample_interval) {}
+
   DelaySummary add_tick(TickDelay delay, TickDelay unexplained_delay);
 
  private:
@@ -73,6 +76,7 @@ class DelayHistory {
     TickDelay unexplained_delay;
   };
 
+  size_t sample_interval_;
   /// The latest is first.
   std::array<Tick, kTickCount> ticks_{};
 };
@@ -84,8 +88,9 @@ class LinkHistory {
   DelaySummary add_tick(TickDelay measured_delay, TickDelay reported_delay, LoopLoad load);
 
  private:
-  DelayHistory measured_history_;
-  DelayHistory reported_history_;
+  /// An idle link has a sample in every second tick.
+  DelayHistory measured_history_{2};
+  DelayHistory reported_history_{2};
   /// Of the last ticks, the latest first. The peer reports a round trip up to 3 ticks later.
   std::array<LoopLoad, 4> loads_{};
 };

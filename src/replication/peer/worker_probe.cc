@@ -37,10 +37,13 @@ WorkerSample WorkerProbe::handle_tick(Duration elapsed_time, Duration tick_lag, 
   const double utilization = compute_utilization(
       take_increase(process_cpu_time_, executor.get_process_cpu_time()), elapsed_time);
   WorkerSample sample = std::exchange(sample_, {});
+  const bool is_loop_busy = loop_time > kBusyUtilization * elapsed_time;
+  const bool is_busy = is_loop_busy || utilization > kBusyUtilization;
+  // The work that has queued during a pause can saturate one tick.
+  saturated_tick_count_ =
+      is_loop_busy || utilization > kSaturatedUtilization ? saturated_tick_count_ + 1 : 0;
   sample.loop_load = {.busy_period = environment_.get_loop().take_longest_busy_period(),
-                      .is_saturated = loop_time > kBusyUtilization * elapsed_time ||
-                                      utilization > kSaturatedUtilization};
-  const bool is_busy = sample.loop_load.is_saturated || utilization > kBusyUtilization;
+                      .is_saturated = saturated_tick_count_ > 1};
   sample.delay = std::max(sample.delay, tick_lag);
   sample.unexplained_delay =
       is_busy ? Duration()

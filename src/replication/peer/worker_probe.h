@@ -41,6 +41,7 @@ class WorkerProbe {
   std::array<Probe, 2> probes_{{{TaskPriority::kWrite}, {TaskPriority::kShortScan}}};
   /// Has the delays of the probes that have ended since the previous tick.
   WorkerSample sample_;
+  size_t saturated_tick_count_ = 0;
   /// As of the previous tick.
   Duration loop_cpu_time_{};
   Duration process_cpu_time_{};
