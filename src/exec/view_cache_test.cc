@@ -130,6 +130,13 @@ TEST_F(ViewCacheTest, follows_a_bound_in_both_directions_while_rows_cross_it) {
   }
 }
 
+TEST_F(ViewCacheTest, follows_a_bound_that_every_block_overlaps) {
+  views_.emplace(ViewCacheOptions{.limit_bytes = 32 << 20, .margin_row_count = 1});
+  for (int64_t row = 0; row < kRowCount; ++row) table_.rows[row][kTime] = row * 1001 % kRowCount;
+  EXPECT_EQ(4, count_misses(make_window(1500)));
+  for (int64_t time = 1501; time < 1520; ++time) EXPECT_TRUE(is_hit(make_window(time))) << time;
+}
+
 TEST_F(ViewCacheTest, gives_distant_windows_separate_views) {
   EXPECT_EQ(4, count_misses(make_window(100)));
   for (int64_t step = 0; step < 20; ++step) EXPECT_TRUE(is_hit(make_window(100 + step)));

@@ -16,6 +16,10 @@ constexpr uint64_t kMaxPendingVersionLimit = 128 << 10;
 constexpr uint64_t kRowsPerMarginRow = 32;
 constexpr uint64_t kMinMarginFactor = 4;
 constexpr uint64_t kMaxMarginFactor = 32;
+/// The load of a margin may scan twice the covered rows, since a miss would cost more for each
+/// scan. The upper limit bounds the wait of the view's other scans.
+constexpr uint64_t kMinScanFactor = 2048;
+constexpr uint64_t kMaxScannedRowCount = 128 << 20;
 /// Each scan examines every group of a sliced view.
 constexpr size_t kMaxSlicedGroupCount = 8192;
 /// A view is built again once its empty groups outnumber the others by this many.
@@ -130,7 +134,9 @@ Result<bool> AggregateView::move_bound(size_t index, int64_t position,
   if (!bound.margin.contains_values(passed_values)) {
     const Result<void> loaded = bound.margin.load_rows(
         snapshot, passed_values, is_rising,
-        {options_.margin_row_count, get_max_margin_row_count(), options_.memory_limit_bytes});
+        {options_.margin_row_count, get_max_margin_row_count(), options_.memory_limit_bytes,
+         std::clamp(2 * covered_row_count_, kMinScanFactor * options_.margin_row_count,
+                    kMaxScannedRowCount)});
     if (!loaded && loaded.error().code == ErrorCode::kLimitExceeded) return false;
     RETURN_IF_ERROR(loaded);
   }

@@ -14,8 +14,9 @@ namespace {
 constexpr double kMaxGrowthFactor = 8;
 /// The part of that extension that is also added behind the move, for scans that arrive late.
 constexpr int kTrailingDivisor = 8;
-/// Bounds the time of a load, for which the view's scans wait, to a few milliseconds.
-constexpr uint64_t kMaxScannedRowCount = 4 << 20;
+/// If many blocks overlap the range, a load is costly. The margin then aims at one row for this
+/// many that it scans.
+constexpr uint64_t kScannedRowsPerTargetRow = 512;
 
 int64_t add_saturating(int64_t value, Int128 addend) {
   return static_cast<int64_t>(std::clamp<Int128>(value + addend, kMinInt64, kMaxInt64));
@@ -46,7 +47,10 @@ Result<void> BoundMargin::load_rows(const TabletSetSnapshot& snapshot, Bounds re
                                     bool is_rising, const Limits& limits) {
   double extension = kMaxGrowthFactor * std::max(count_values(required), count_values(values_));
   if (values_per_row_ != 0) {
-    extension = std::min(extension, values_per_row_ * static_cast<double>(limits.target_row_count));
+    const uint64_t target_row_count =
+        std::max(limits.target_row_count,
+                 std::min(scanned_row_count_ / kScannedRowsPerTargetRow, limits.max_row_count / 4));
+    extension = std::min(extension, values_per_row_ * static_cast<double>(target_row_count));
   }
   const auto leading = static_cast<Int128>(extension);
   const Int128 trailing = leading / kTrailingDivisor;
@@ -69,7 +73,7 @@ Result<void> BoundMargin::read_range(const TabletSetSnapshot& snapshot, Bounds v
                                       make_comparison(kLessOrEqual, column_, values.max)}),
       .projections = columns_});
   ASSIGN_OR_RETURN(RangeReader reader, RangeReader::open_reader(snapshot, *plan));
-  if (reader.get_row_count() > kMaxScannedRowCount) return make_limit_error();
+  if (reader.get_row_count() > limits.max_scanned_row_count) return make_limit_error();
   ScanExecutor executor(plan, limits.max_bytes);
   while (const std::unique_ptr<BlockCursor> cursor = reader.open_next_cursor()) {
     for (ScanProgress progress = ScanProgress::kPaused; progress == ScanProgress::kPaused;) {
@@ -81,6 +85,7 @@ Result<void> BoundMargin::read_range(const TabletSetSnapshot& snapshot, Bounds v
   }
   clear_rows();
   values_ = values;
+  scanned_row_count_ = reader.get_row_count();
   rows_.added_rows = executor.take_rows();
   values_per_row_ = count_values(values) / static_cast<double>(rows_.added_rows.row_count + 1);
   return {};

@@ -15,10 +15,12 @@ namespace nyala::exec {
 class BoundMargin {
  public:
   struct Limits {
-    /// The rows that the margin aims to have beyond the required ones.
+    /// The rows that the margin aims to have beyond the required ones, at least.
     uint64_t target_row_count = 0;
     uint64_t max_row_count = 0;
     size_t max_bytes = 0;
+    /// Of the blocks that statistics do not exclude.
+    uint64_t max_scanned_row_count = 0;
   };
 
   /// The arguments are kColumn expressions. `columns` are those of the rows, and include `column`.
@@ -47,6 +49,8 @@ class BoundMargin {
   RowChanges rows_;
   /// The values per row in the last range, or 0 before the first.
   double values_per_row_ = 0;
+  /// Of the last load.
+  uint64_t scanned_row_count_ = 0;
 };
 
 }  // namespace nyala::exec
