@@ -284,6 +284,7 @@ class Run {
 
 int main(int argc, char** argv) {
   using namespace nyala::workload;
+  setlinebuf(stdout);
   Options options;
   CLI::App app("Compares nyala ingest kafka with native writers");
   app.option_defaults()->always_capture_default();

@@ -33,5 +33,9 @@ Each partition has a row with its position and a random token. Every commit repl
 
 - *A tablet rejects a write under an old definition, so the table needs reading only after a failure.* Tablets accept older versions. After a column
   was renamed and its name reused, the values went to the renamed column. Each batch now asks the masters first.
+- *Debezium's placeholder only occurs in updates of existing rows.* A key change is a deletion and a creation with the placeholder, and the new row
+  silently got NULL. Such a message is now an update that requires its row. The same independent check found three more silent cases, each a message read as an upsert that was none:
+  an update without a key, an update of the key, and Kafka Connect's wrapper with `--ignore-unknown-columns`.
+- *The next offset follows the last message.* A transaction's marker has an offset too, and its expiry would have stopped the process.
 - *DescribeTopics goes to any broker.* It waits for the controller, and the mock cluster has none.
 - *A pause longer than the commit's timeout gives an unknown outcome.* The coordinator waits one more second, so the first test never saw one.

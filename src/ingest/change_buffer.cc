@@ -16,7 +16,8 @@ Result<void> ChangeBuffer::add_row(RowBuilder& row, uint32_t source_index) {
       grouper_.assign_group(candidates, hash_bytes(key) + row.table_->id.value);
   if (group_index == groups_.size()) {
     if (candidates.size() > 1) spec = groups_[candidates.front()].batch.spec;
-    ChangeGroup& group = groups_.emplace_back(row.table_, WriteBatch{std::move(spec)});
+    ChangeGroup& group =
+        groups_.emplace_back(row.table_, WriteBatch{std::move(spec)}, row.requires_existing_row());
     group.column_indexes = row.key_indexes_;
     for (size_t index = 0; index < row.cells_.size(); ++index) {
       if (row.has_value(index) && !row.cells_[index].is_key) group.column_indexes.push_back(index);

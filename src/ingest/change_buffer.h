@@ -14,6 +14,7 @@ namespace nyala {
 struct ChangeGroup {
   TableHandle table;
   WriteBatch batch;
+  bool requires_existing_rows = false;
   /// For each row, the argument of add_row.
   std::vector<uint32_t> source_indexes;
   /// For each column of the batch, its index in RowBuilder::get_schema.

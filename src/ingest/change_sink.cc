@@ -16,6 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Backoff<std::chrono::milliseconds> kRetryBackoff{50ms, 1s};
+constexpr OutcomeSet kExistingRowOutcomes{RowOutcome::kUpdated, RowOutcome::kSkipped};
 constexpr Type kText{TypeKind::kText};
 constexpr Type kInt64{TypeKind::kInt64};
 constexpr ColumnId kStreamColumn{1};
@@ -201,9 +202,12 @@ Result<SourcePositions> ChangeSink::claim_partitions(std::span<const std::string
   return positions;
 }
 
-Result<void> ChangeSink::add_batch(const TableHandle& table, const WriteBatch& batch) {
+Result<void> ChangeSink::add_batch(const TableHandle& table, const WriteBatch& batch,
+                                   bool requires_existing_rows) {
   tables_[table->id] = table;
-  const Result<void> added = client_->add_writes(*transaction_, table, batch);
+  const Result<void> added =
+      client_->add_writes(*transaction_, table, batch,
+                          requires_existing_rows ? kExistingRowOutcomes : kSuccessfulOutcomes);
   if (added || added.error().code == ErrorCode::kCancelled ||
       client_->get_async_client().get_newest_table(table)->schema.version ==
           table->schema.version) {
@@ -212,10 +216,11 @@ Result<void> ChangeSink::add_batch(const TableHandle& table, const WriteBatch& b
   return make_error(ErrorCode::kSchemaMismatch, "{}", added.error().message);
 }
 
-Result<void> ChangeSink::stage_batch(const TableHandle& table, const WriteBatch& batch) {
+Result<void> ChangeSink::stage_batch(const TableHandle& table, const WriteBatch& batch,
+                                     bool requires_existing_rows) {
   has_staged_changes_ = true;
   if (staging_error_) return {};
-  const Result<void> added = add_batch(table, batch);
+  const Result<void> added = add_batch(table, batch, requires_existing_rows);
   if (added || !(is_transient_error(added.error()) || is_table_change(added.error().code)))
     return added;
   staging_error_ = added.error();
@@ -224,7 +229,7 @@ Result<void> ChangeSink::stage_batch(const TableHandle& table, const WriteBatch&
 
 Result<void> ChangeSink::stage_changes(const ChangeBuffer& changes) {
   for (const ChangeGroup& group : changes.get_groups())
-    RETURN_IF_ERROR(stage_batch(group.table, group.batch));
+    RETURN_IF_ERROR(stage_batch(group.table, group.batch, group.requires_existing_rows));
   return {};
 }
 
@@ -239,7 +244,7 @@ Result<SinkResult> ChangeSink::attempt_commit(const ChangeBuffer& changes,
                                               const SourcePositions& positions) {
   if (staging_error_) return std::unexpected(*staging_error_);
   for (const ChangeGroup& group : changes.get_groups())
-    RETURN_IF_ERROR(add_batch(group.table, group.batch));
+    RETURN_IF_ERROR(add_batch(group.table, group.batch, group.requires_existing_rows));
   const Token token = draw_token();
   for (const auto& [partition, position] : positions)
     RETURN_IF_ERROR(add_position_write(partition, /*is_guarded=*/true, token, &position));

@@ -70,7 +70,8 @@ class ChangeSink {
   /// For a commit that exceeds memory: makes `changes` a part of the next commit_changes, which
   /// reports any transient failure as kAborted. The caller may then clear them.
   Result<void> stage_changes(const ChangeBuffer& changes);
-  Result<void> stage_batch(const TableHandle& table, const WriteBatch& batch);
+  Result<void> stage_batch(const TableHandle& table, const WriteBatch& batch,
+                           bool requires_existing_rows = false);
   void discard_staged_changes();
   /// Commits the staged changes, `changes` and `positions` atomically, and resolves an unknown
   /// outcome. Requires at least one position, and that their partitions are claimed.
@@ -119,7 +120,8 @@ class ChangeSink {
   /// Afterwards, no earlier attempt that writes all `partitions` can commit.
   Result<void> replace_tokens(std::span<const std::string> partitions, bool is_guarded,
                               Token token);
-  Result<void> add_batch(const TableHandle& table, const WriteBatch& batch);
+  Result<void> add_batch(const TableHandle& table, const WriteBatch& batch,
+                         bool requires_existing_rows);
   /// A transient error means that the attempt had no effect.
   Result<SinkResult> attempt_commit(const ChangeBuffer& changes, const SourcePositions& positions);
   /// Finds the outcome of the attempt that would have written `token`.

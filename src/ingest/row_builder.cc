@@ -14,7 +14,7 @@ RowBuilder::RowBuilder(TableHandle table, bool ignores_sql_rules, const TextForm
       schema_(remove_hidden_key(table_->schema)),
       ignores_sql_rules_(ignores_sql_rules),
       ranges_(list_ranges(*table_)),
-      shape_(schema_.columns.size() + 1, 0) {
+      shape_(schema_.columns.size() + 2, 0) {
   for (const ColumnSchema& column : schema_.columns) {
     const bool is_key = schema_.is_key_column(column.id);
     TextFormat column_format = format;
@@ -38,6 +38,11 @@ void RowBuilder::start_row(OperationKind kind) {
   counted_bytes_ = 0;
 }
 
+void RowBuilder::require_existing_row() {
+  shape_[cells_.size()] = 1;
+  shape_.back() = static_cast<char>(OperationKind::kUpdate);
+}
+
 Result<void> RowBuilder::set_text(size_t index, std::string_view text) {
   if (!is_used(index)) return {};
   Cell& cell = cells_[index];
@@ -46,8 +51,12 @@ Result<void> RowBuilder::set_text(size_t index, std::string_view text) {
         return store_value(index, value);
       });
   if (stored) return {};
-  return add_context(stored.error(), fmt::format("column {:?}, value {}",
-                                                 schema_.columns[index].name, quote_excerpt(text)));
+  // The parsers end some messages with a clause on a flag of `nyala import`.
+  std::string_view cause = stored.error().message;
+  if (const size_t flag_offset = cause.find(" --"); flag_offset != std::string_view::npos)
+    cause = cause.substr(0, cause.rfind(';', flag_offset));
+  return make_error(stored.error().code, "column {:?}, value {}: {}", schema_.columns[index].name,
+                    quote_excerpt(text), cause);
 }
 
 Result<void> RowBuilder::set_value(size_t index, ValueView value) {

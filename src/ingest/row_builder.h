@@ -29,6 +29,8 @@ class RowBuilder {
 
   /// A deletion uses only the key and the version column.
   void start_row(OperationKind kind);
+  /// Makes the operation an update that rejects its commit if the row is absent.
+  void require_existing_row();
   /// Converts as `nyala import` does. `text` must stay valid until the row has been added.
   Result<void> set_text(size_t index, std::string_view text);
   Result<void> set_null(size_t index) { return set_value(index, {}); }
@@ -57,6 +59,7 @@ class RowBuilder {
   };
 
   OperationKind get_kind() const { return static_cast<OperationKind>(shape_.back()); }
+  bool requires_existing_row() const { return shape_[cells_.size()] != 0; }
   Result<void> store_value(size_t index, ValueView value);
   Result<WriteSpec> make_spec() const;
   /// Checks the key, the sizes and the range partitions, and returns the encoded key.
@@ -68,7 +71,7 @@ class RowBuilder {
   std::vector<KeyRange> ranges_;
   std::vector<Cell> cells_;
   std::vector<size_t> key_indexes_;
-  /// For each column whether it is set, and then the OperationKind.
+  /// For each column whether it is set, then requires_existing_row, and then the OperationKind.
   std::string shape_;
   size_t counted_bytes_ = 0;
   std::string encoded_key_;

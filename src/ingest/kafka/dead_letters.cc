@@ -18,10 +18,12 @@ constexpr size_t kMaxReasonBytes = 4 << 10;
 
 using KeySet = absl::flat_hash_set<std::string>;
 
-/// Returns a column without which the group's upserts cannot insert, or nullptr.
-const ColumnSchema* find_missing_column(const ChangeGroup& group) {
-  if (group.batch.spec.kind == OperationKind::kDelete) return nullptr;
-  return find_omitted_required_column(group.table->schema, group.batch.spec);
+/// Returns what the group's changes lack to insert a row, if anything.
+std::optional<std::string> find_missing_value(const ChangeGroup& group) {
+  if (group.requires_existing_rows) return "a value that Debezium marks as unavailable";
+  const ColumnSchema* column = find_omitted_required_column(group.table->schema, group.batch.spec);
+  if (column == nullptr || group.batch.spec.kind == OperationKind::kDelete) return std::nullopt;
+  return fmt::format("its NOT NULL column {:?}", column->name);
 }
 
 std::string encode_key(const ColumnBatch& rows, const Table& table, size_t row) {
@@ -30,13 +32,13 @@ std::string encode_key(const ColumnBatch& rows, const Table& table, size_t row) 
   return key;
 }
 
-/// Returns the keys that have no row, among those of the upserts that cannot insert.
+/// Returns the keys that have no row, among those of the changes that cannot insert.
 Result<KeySet> fetch_absent_keys(ChangeSink& sink, const TableHandle& table, auto& groups) {
   KeySet absent_keys;
   ColumnBatch keys;
   for (const Type type : table->schema.get_key_types()) keys.columns.emplace_back(type);
   for (const ChangeGroup& group : groups) {
-    if (find_missing_column(group) == nullptr) continue;
+    if (!find_missing_value(group)) continue;
     const ColumnBatch& rows = group.batch.rows;
     for (size_t row = 0; row < rows.row_count; ++row) {
       if (!absent_keys.insert(encode_key(rows, *table, row)).second) continue;
@@ -66,18 +68,17 @@ Result<FailureReasons> find_incomplete_inserts(ChangeSink& sink, const ChangeBuf
   FailureReasons reasons;
   for (const ChangeGroup& group : groups) {
     const WriteSpec& spec = group.batch.spec;
-    const ColumnSchema* missing_column = find_missing_column(group);
+    const std::optional<std::string> missing_value = find_missing_value(group);
     for (size_t row = 0; row < group.batch.rows.row_count; ++row) {
       const std::string key = encode_key(group.batch.rows, *table, row);
       if (spec.kind == OperationKind::kDelete) {
         // A deletion with a version may be outdated.
         if (spec.assignments.empty()) absent_keys.insert(key);
-      } else if (missing_column == nullptr) {
+      } else if (!missing_value) {
         absent_keys.erase(key);
       } else if (is_keyless || absent_keys.contains(key)) {
         reasons[group.source_indexes[row]] =
-            fmt::format("the row does not exist, and the message lacks its NOT NULL column {:?}",
-                        missing_column->name);
+            fmt::format("the row does not exist, and the message lacks {}", *missing_value);
       }
     }
   }
@@ -128,7 +129,7 @@ Result<FailureReasons> find_rejected_messages(ChangeSink& sink, const ChangeBuff
   if (group.table->name == kDeadLetterTableName)
     return make_error(ErrorCode::kInvalidArgument, "{}", rejection.reason);
   FailureReasons reasons;
-  if (rejected_row.outcome == RowOutcome::kNullViolation && find_missing_column(group) != nullptr) {
+  if (rejected_row.outcome != RowOutcome::kRowTooLarge && find_missing_value(group)) {
     ASSIGN_OR_RETURN(reasons, find_incomplete_inserts(sink, changes, group.table));
   }
   for (size_t row = 0; row < group.batch.rows.row_count; ++row) {

@@ -41,7 +41,7 @@ class GroupMember {
     while (!context_.is_stop_requested() && !is_fenced_) {
       RETURN_IF_ERROR(poll_batch());
       report_lag();
-      if (!messages_.empty()) RETURN_IF_ERROR(commit_batch());
+      RETURN_IF_ERROR(commit_batch());
     }
     return {};
   }
@@ -51,6 +51,8 @@ class GroupMember {
     /// RD_KAFKA_OFFSET_BEGINNING before the first message.
     int64_t next_offset = 0;
     uint64_t uncommitted_count = 0;
+    /// Until then, the consumer's position may be that of an earlier assignment.
+    bool has_received_message = false;
   };
   struct TopicState {
     std::string id;
@@ -119,6 +121,7 @@ class GroupMember {
       PartitionState* partition = find_partition(*message);
       if (partition == nullptr || message->get_offset() < partition->next_offset) continue;
       partition->next_offset = message->get_offset() + 1;
+      partition->has_received_message = true;
       ++partition->uncommitted_count;
       size_bytes += message->get_size_bytes();
       messages_.push_back(*std::move(message));
@@ -127,12 +130,16 @@ class GroupMember {
   }
 
   Result<void> commit_batch() {
-    next_commit_time_ = Clock::now() + options_.commit_interval;
     SourcePositions positions;
-    visit_partitions([&](const TopicPartition& partition, const PartitionState& state) {
-      if (state.uncommitted_count != 0)
-        positions[format_as(partition)] = {state.next_offset, topics_.at(partition.topic).id};
+    visit_partitions([&](const TopicPartition& partition, PartitionState& state) {
+      if (!state.has_received_message) return;
+      // The expiry of a transaction's marker must not count as a loss of messages.
+      const int64_t offset = std::max(state.next_offset, consumer_->get_position(partition));
+      if (std::exchange(state.next_offset, offset) != offset || state.uncommitted_count != 0)
+        positions[format_as(partition)] = {offset, topics_.at(partition.topic).id};
     });
+    if (positions.empty()) return {};
+    next_commit_time_ = Clock::now() + options_.commit_interval;
     ASSIGN_OR_RETURN(const SinkResult result, writer_.write_messages(messages_, positions));
     messages_.clear();
     is_fenced_ = result.outcome == SinkOutcome::kFenced;
@@ -141,7 +148,8 @@ class GroupMember {
       return {};
     }
     visit_partitions([&](const TopicPartition& partition, PartitionState& state) {
-      if (std::exchange(state.uncommitted_count, 0) != 0)
+      state.uncommitted_count = 0;
+      if (positions.contains(format_as(partition)))
         consumer_->publish_offset(partition, state.next_offset);
     });
     report_lag();

@@ -268,16 +268,20 @@ Result<std::optional<KafkaMessage>> KafkaConsumer::poll_message(std::chrono::mil
   return std::nullopt;
 }
 
+int64_t KafkaConsumer::get_position(const TopicPartition& partition) const {
+  const PartitionList list = make_partition_list(partition);
+  rd_kafka_position(handle_.get(), list.get());
+  return list->elems->offset;
+}
+
 uint64_t KafkaConsumer::get_unread_count(const TopicPartition& partition,
                                          int64_t start_offset) const {
   int64_t low_offset = 0;
   int64_t high_offset = 0;
   rd_kafka_get_watermark_offsets(handle_.get(), partition.topic.c_str(), partition.partition,
                                  &low_offset, &high_offset);
-  // Unlike the last message, the position is past the markers of transactions.
-  const PartitionList list = make_partition_list(partition);
-  rd_kafka_position(handle_.get(), list.get());
-  const int64_t next_offset = std::max({int64_t{0}, low_offset, start_offset, list->elems->offset});
+  const int64_t next_offset =
+      std::max({int64_t{0}, low_offset, start_offset, get_position(partition)});
   return std::max(high_offset, next_offset) - next_offset;
 }
 

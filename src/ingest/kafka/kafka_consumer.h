@@ -82,6 +82,8 @@ class KafkaConsumer {
   Result<void> subscribe_to_topics(std::span<const std::string> topics);
   /// Reports transient failures as notices. After an error, the consumer is unusable.
   Result<std::optional<KafkaMessage>> poll_message(std::chrono::milliseconds timeout);
+  /// Returns the offset after the last polled message, or after a later marker of a transaction.
+  int64_t get_position(const TopicPartition& partition) const;
   /// Returns the number of offsets after the last polled message, as of the last fetch.
   uint64_t get_unread_count(const TopicPartition& partition, int64_t start_offset) const;
   /// Copies a position to the group's offsets in the background, for monitoring tools only.

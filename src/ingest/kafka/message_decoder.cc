@@ -12,6 +12,11 @@ constexpr size_t kMaxCachedNameCount = 4 * kMaxColumnCount;
 constexpr size_t kMaxCachedNameBytes = 256;
 constexpr size_t kMaxCachedSchemaCount = 64;
 
+/// True for what Debezium writes in a NOT NULL column outside the source's replica identity.
+bool is_filler(std::string_view text) {
+  return text == "0" || text == "AA==" || text.starts_with("1970-01-01T00:00:00");
+}
+
 }  // namespace
 
 MessageDecoder::MessageDecoder(TableHandle table, const DecoderOptions& options,
@@ -54,11 +59,13 @@ Result<MessageDecoder::Payload> MessageDecoder::read_payload(std::string_view te
                                                              PayloadReaders& readers) const {
   ASSIGN_OR_RETURN(const Members members, readers.outer.read_object(text));
   const JsonValue inner = find_member(members, "payload");
-  if (options_.format != MessageFormat::kDebezium || inner.kind != JsonKind::kObject)
-    return Payload{members};
+  if (inner.kind != JsonKind::kObject) return Payload{members};
+  const JsonValue schema = find_member(members, "schema");
+  const bool is_wrapper = members.size() == 2 && schema.kind == JsonKind::kObject &&
+                          row_.get_schema().find_column("schema") == nullptr;
+  if (!is_wrapper && options_.format != MessageFormat::kDebezium) return Payload{members};
   Payload payload;
   ASSIGN_OR_RETURN(payload.members, readers.inner.read_object(inner.text));
-  const JsonValue schema = find_member(members, "schema");
   if (schema.kind == JsonKind::kNull) return payload;
   auto entry = readers.encodings.find(schema.text);
   if (entry == readers.encodings.end()) {
@@ -71,17 +78,15 @@ Result<MessageDecoder::Payload> MessageDecoder::read_payload(std::string_view te
 }
 
 Result<void> MessageDecoder::decode_json(std::string_view value) {
-  ASSIGN_OR_RETURN(const Members members, row_reader_.read_object(value));
-  const JsonValue flag = find_member(members, kDeletionMember);
+  ASSIGN_OR_RETURN(const Payload payload, read_payload(value, envelope_readers_));
+  const JsonValue flag = find_member(payload.members, kDeletionMember);
   if (flag.kind != JsonKind::kNull && flag.text != "true" && flag.text != "false") {
     return make_error(ErrorCode::kInvalidArgument, "{} must be true or false, not {}",
                       kDeletionMember, quote_excerpt(flag.text));
   }
-  row_.start_row(flag.text == "true" ? OperationKind::kDelete : write_kind_);
-  for (const JsonMember& member : members) {
-    if (member.name != kDeletionMember) RETURN_IF_ERROR(set_member(member, nullptr));
-  }
-  return {};
+  // Debezium's ExtractNewRecordState writes the flag as a string.
+  return decode_row(flag.text == "true" ? OperationKind::kDelete : write_kind_, payload,
+                    /*has_fillers=*/flag.kind == JsonKind::kString);
 }
 
 Result<void> MessageDecoder::decode_envelope(std::string_view value) {
@@ -93,24 +98,60 @@ Result<void> MessageDecoder::decode_envelope(std::string_view value) {
                       quote_excerpt(operation),
                       operation == "t" ? ": a truncation is not applied" : "");
   }
-  row_.start_row(is_deletion ? OperationKind::kDelete : write_kind_);
   const std::string_view image_name = is_deletion ? "before" : "after";
   const JsonValue image = find_member(envelope.members, image_name);
-  if (is_deletion && image.kind == JsonKind::kNull) return {};
-  const Result<Members> members = row_reader_.read_object(image.text);
+  const Result<Members> members = is_deletion && image.kind == JsonKind::kNull
+                                      ? Members()
+                                      : row_reader_.read_object(image.text);
   if (!members) return add_context(members.error(), image_name);
-  for (const JsonMember& member : *members) {
-    if (is_deletion) {
-      // Outside the source's replica identity, a column is null or zero.
-      const std::optional<size_t> index = find_column_index(member.name);
-      const bool is_filler = member.value.kind == JsonKind::kNull || member.value.text == "0" ||
-                             member.value.text == "AA==" ||
-                             member.value.text.starts_with("1970-01-01T00:00:00");
-      if (!index || (is_filler && !std::ranges::contains(key_indexes_, *index))) continue;
-    }
-    RETURN_IF_ERROR(set_member(member, envelope.encodings));
+  OperationKind kind = is_deletion ? OperationKind::kDelete : write_kind_;
+  if (operation == "u") {
+    kind = OperationKind::kUpsert;
+    RETURN_IF_ERROR(check_unchanged_key(find_member(envelope.members, "before"), *members));
+  }
+  return decode_row(kind, {*members, envelope.encodings}, /*has_fillers=*/true);
+}
+
+Result<void> MessageDecoder::check_unchanged_key(const JsonValue& before, Members after) {
+  if (before.kind == JsonKind::kNull) return {};
+  ASSIGN_OR_RETURN(const Members members, key_readers_.outer.read_object(before.text));
+  for (const auto& [name, old_value] : members) {
+    if (old_value.kind == JsonKind::kNull || !is_key(find_column_index(name))) continue;
+    const JsonValue new_value = find_member(after, name);
+    if (new_value.kind == JsonKind::kNull || new_value.text == old_value.text) continue;
+    return make_error(ErrorCode::kUnsupported, "the update changes key column {:?} from {} to {}",
+                      name, quote_excerpt(old_value.text), quote_excerpt(new_value.text));
   }
   return {};
+}
+
+Result<void> MessageDecoder::decode_row(OperationKind kind, const Payload& payload,
+                                        bool has_fillers) {
+  row_.start_row(kind);
+  const bool is_deletion = kind == OperationKind::kDelete;
+  std::optional<std::string_view> unknown_name;
+  bool has_known_member = false;
+  for (const JsonMember& member : payload.members) {
+    if (member.name == kDeletionMember) continue;
+    const std::optional<size_t> index = find_column_index(member.name);
+    if (!index) {
+      unknown_name = unknown_name.value_or(member.name);
+      continue;
+    }
+    has_known_member = true;
+    if (is_deletion &&
+        (member.value.kind == JsonKind::kNull || is_unavailable_value(member.value) ||
+         (has_fillers && !is_key(index) && is_filler(member.value.text)))) {
+      continue;
+    }
+    RETURN_IF_ERROR(set_cell(*index, member, payload.encodings));
+  }
+  if (!unknown_name || is_deletion || (has_known_member && options_.ignores_unknown_columns))
+    return {};
+  return make_error(ErrorCode::kInvalidArgument, "the table has no column {}{}",
+                    quote_excerpt(*unknown_name),
+                    has_known_member ? "; add it, or pass --ignore-unknown-columns"
+                                     : ", and none for any other member");
 }
 
 Result<void> MessageDecoder::decode_key(std::optional<std::string_view> key) {
@@ -128,7 +169,7 @@ Result<void> MessageDecoder::decode_key(std::optional<std::string_view> key) {
   ASSIGN_OR_RETURN(const Payload payload, read_payload(*key, key_readers_));
   for (const JsonMember& member : payload.members) {
     const std::optional<size_t> index = find_column_index(member.name);
-    if (index && std::ranges::contains(key_indexes_, *index) && !row_.has_value(*index))
+    if (is_key(index) && !row_.has_value(*index))
       RETURN_IF_ERROR(set_cell(*index, member, payload.encodings));
   }
   return {};
@@ -145,25 +186,20 @@ std::optional<size_t> MessageDecoder::find_column_index(std::string_view name) {
   return index;
 }
 
-Result<void> MessageDecoder::set_member(const JsonMember& member, const FieldEncodings* encodings) {
-  if (const std::optional<size_t> index = find_column_index(member.name))
-    return set_cell(*index, member, encodings);
-  if (options_.ignores_unknown_columns) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "the table has no column {}; add it, or pass --ignore-unknown-columns",
-                    quote_excerpt(member.name));
-}
-
 Result<void> MessageDecoder::set_cell(size_t index, const JsonMember& member,
                                       const FieldEncodings* encodings) {
   const JsonValue& value = member.value;
   if (!row_.is_used(index)) return {};
   if (value.kind == JsonKind::kNull) return row_.set_null(index);
+  if (is_unavailable_value(value)) {
+    // The message's key may have a key column. Only the stored row has any other.
+    if (!is_key(index)) row_.require_existing_row();
+    return {};
+  }
   const ColumnSchema& column = row_.get_schema().columns[index];
   const std::optional<SqlType>& sql_type = sql_types_[index];
   Result<std::optional<std::string>> converted;
-  if (options_.format == MessageFormat::kDebezium) {
-    if (is_unavailable_value(value)) return {};
+  if (options_.format == MessageFormat::kDebezium || encodings != nullptr) {
     const bool has_schema = encodings != nullptr && encodings->contains(member.name);
     converted =
         decode_debezium_value(value, column.type, sql_type,

@@ -40,14 +40,19 @@ class MessageDecoder {
     absl::flat_hash_map<std::string, FieldEncodings> encodings;
   };
 
-  /// For Debezium, removes the object with "schema" and "payload" if there is one.
+  /// Removes Kafka Connect's object with "schema" and "payload" if there is one.
   Result<Payload> read_payload(std::string_view text, PayloadReaders& readers) const;
   Result<void> decode_json(std::string_view value);
   Result<void> decode_envelope(std::string_view value);
+  /// A deletion `has_fillers` if it comes from Debezium.
+  Result<void> decode_row(OperationKind kind, const Payload& payload, bool has_fillers);
+  Result<void> check_unchanged_key(const JsonValue& before, Members after);
   /// Sets the key columns that the value lacks.
   Result<void> decode_key(std::optional<std::string_view> key);
   std::optional<size_t> find_column_index(std::string_view name);
-  Result<void> set_member(const JsonMember& member, const FieldEncodings* encodings);
+  bool is_key(std::optional<size_t> index) const {
+    return index && std::ranges::contains(key_indexes_, *index);
+  }
   Result<void> set_cell(size_t index, const JsonMember& member, const FieldEncodings* encodings);
 
   const DecoderOptions options_;

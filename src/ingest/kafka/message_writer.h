@@ -15,7 +15,7 @@ class MessageWriter {
 
   /// Must precede write_messages.
   Result<void> open_tables();
-  /// The outcome is kCommitted or kFenced. Requires at least one message.
+  /// The outcome is kCommitted or kFenced.
   Result<SinkResult> write_messages(std::span<const KafkaMessage> messages,
                                     const SourcePositions& positions);
 

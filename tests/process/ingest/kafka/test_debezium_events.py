@@ -1,6 +1,9 @@
 """The operations of Debezium's envelope."""
 
 from base64 import b64encode
+from datetime import date
+
+import pytest
 
 FORMAT = "--format=debezium"
 PLACEHOLDER = "__debezium_unavailable_value"
@@ -38,6 +41,61 @@ def test_unavailable_value_keeps_the_stored_one(cluster, create_stream):
     update |= {"d": [PLACEHOLDER], "e": list(encoded), "count": 2}
     stream.ingest_messages([make_event("c", row), make_event("u", update)], FORMAT)
     assert stream.list_rows() == [(1, "a", b"b", 3, ["d"], [5], 2)]
+
+
+def test_unavailable_value_of_an_absent_row_is_a_dead_letter(cluster, create_stream):
+    stream = create_stream(cluster, "(id int PRIMARY KEY, body text, count int)")
+    stream.ingest_messages(
+        [
+            *(make_event("c", {"id": key, "body": "long"}) for key in (1, 2)),
+            make_event("d", before={"id": 1}),
+            make_event("c", {"id": 3, "body": PLACEHOLDER}),
+            *(make_event("u", {"id": key, "body": PLACEHOLDER, "count": 7}) for key in (1, 2, 3)),
+        ],
+        FORMAT,
+    )
+    assert stream.list_rows() == [(2, "long", 7)]
+    letters = stream.list_dead_letters("message_offset, reason ~ 'unavailable'")
+    assert letters == [(3, True), (4, True), (6, True)]
+
+
+@pytest.mark.parametrize(
+    ("definition", "expected"),
+    [("(id int)", "no primary key"), ("(id int PRIMARY KEY)", "changes key column")],
+)
+def test_update_never_adds_a_second_row(cluster, create_stream, definition, expected):
+    stream = create_stream(cluster, definition)
+    stream.ingest_messages(
+        [make_event("c", {"id": 1}), make_event("u", {"id": 2}, {"id": 1})], FORMAT
+    )
+    assert stream.list_rows() == [(1,)]
+    assert expected in stream.list_dead_letters()[0][1]
+
+
+def test_flattened_events_in_the_json_format(cluster, create_stream):
+    stream = create_stream(
+        cluster,
+        "(id int PRIMARY KEY, version int NOT NULL, day date, body text) "
+        "WITH (version_column = version)",
+    )
+    schema = {"fields": [{"field": "day", "name": "io.debezium.time.Date"}]}
+    wrapped = {"schema": schema, "payload": {"version": 1, "day": 1, "body": "long"}}
+    stream.ingest_messages(
+        [
+            *((key, wrapped) for key in "123"),
+            {"id": 1, "version": 2, "body": PLACEHOLDER, "__deleted": "false"},
+            {"id": 2, "version": None, "__deleted": True},
+            {"id": 3, "version": 0, "__deleted": "true"},
+            ("1", {"data": {"version": 3}}),
+            {"id": 1, "day": "01/02/2024"},
+        ],
+        "--ignore-unknown-columns",
+    )
+    assert stream.list_rows() == [(1, 2, date(1970, 1, 2), "long")]
+    assert stream.list_dead_letters() == [
+        (6, 'the table has no column "data", and none for any other member'),
+        (7, 'column "day", value "01/02/2024": the day or the month may be first'),
+    ]
 
 
 def test_replayed_deletion_keeps_a_newer_version(cluster, create_stream):
