@@ -151,7 +151,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
 - [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)
-- [An error at Sync breaks psycopg's pipeline](bugs/open/error-at-sync-breaks-psycopg-pipeline.md)
+- [An error at Sync breaks psycopg's pipeline (narrowed)](bugs/open/error-at-sync-breaks-psycopg-pipeline.md)
 - [`EXISTS` read ahead in an endless recursion](bugs/open/exists-reads-ahead-in-recursion.md)
 - [A former identity kept the masters from starting after a power loss](bugs/open/former-identity-blocks-masters-after-power-loss.md)
 - [A full copy-on-write disk stops a server's reads (open)](bugs/open/full-copy-on-write-disk-stops-reads.md)

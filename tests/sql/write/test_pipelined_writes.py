@@ -1,8 +1,9 @@
 """The statements of a pipeline get PostgreSQL's row counts and errors, but share their reads."""
 
 import random
+import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 
 import psycopg
 import pytest
@@ -217,3 +218,16 @@ def test_concurrent_implicit_transactions_are_atomic_and_report_their_outcomes(o
     expected_rows += sorted((key, 0) for keys in key_lists for key in keys)
     rows = sessions[0].execute("SELECT id, version FROM actual ORDER BY id").fetchall()
     assert rows == expected_rows
+
+
+def test_a_timeout_after_the_last_execution_belongs_to_that_statement(session):
+    session.execute("CREATE TABLE counters (id int PRIMARY KEY, value int)")
+    upsert = "INSERT INTO counters VALUES (%s, 1) ON CONFLICT (id) DO UPDATE SET value = 1"
+    # It expires while the second statement waits 10 ms for another message.
+    session.execute("SET statement_timeout = 8")
+    for _ in range(20):
+        with suppress(psycopg.OperationalError), session.pipeline():
+            for key in range(2):
+                session.execute(upsert, [key], prepare=False)
+            time.sleep(0.03)
+        assert session.info.pipeline_status == psycopg.pq.PipelineStatus.OFF

@@ -84,6 +84,12 @@ void process_close_message(StringInfo message) {
   pq_putemptymessage(PqMsg_CloseComplete);
 }
 
+/// True if the error that is being sent is the timeout of a statement that has already completed.
+/// PostgreSQL raises it when it reads the next message, which may be Sync.
+bool is_late_timeout() {
+  return debug_query_string == nullptr && geterrcode() == ERRCODE_QUERY_CANCELED;
+}
+
 int put_message(char type, const char* data, size_t size_bytes) {
   ClientReplies& replies = get_replies();
   BufFile* const buffered_copy_output = get_statement_context().buffered_copy_output;
@@ -99,7 +105,7 @@ int put_message(char type, const char* data, size_t size_bytes) {
     stop_statement_timer();
   }
   if (type == PqMsg_ErrorResponse) count_statement_error();
-  if (type == PqMsg_ErrorResponse && replies.is_committing_at_sync)
+  if (type == PqMsg_ErrorResponse && (replies.is_committing_at_sync || is_late_timeout()))
     replies.buffered_completion_bytes = 0;
   send_buffered_completion();
   int status = 0;
