@@ -107,6 +107,8 @@ class Run {
     rd_kafka_topic_t* topic = rd_kafka_topic_new(producer, "events", nullptr);
     const pid_t process_id = start_ingest(rd_kafka_mock_cluster_bootstraps(brokers));
     while (read_offsets().size() < kWriterCount) std::this_thread::sleep_for(100ms);
+    // A claim precedes the first fetch.
+    std::this_thread::sleep_for(2s);
     measure_queries([&] {
       const std::jthread observer([&] { observe_offsets(); });
       run_writers([&](size_t writer) { produce_messages(topic, writer); });
@@ -123,7 +125,7 @@ class Run {
   }
 
   std::vector<Row> compute_checksum() {
-    return run_sql("SELECT count(*), sum(hashtext(entry::text)) FROM shipments entry");
+    return run_sql("SELECT count(*), sum(hash_record(entry)) FROM shipments entry");
   }
 
  private:
