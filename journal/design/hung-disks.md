@@ -40,6 +40,16 @@ and was in use again within 2 s of the thaw. Every count was right, and the othe
 
 The simulator's tasks are atomic. An operation on a hung mount fails at once there, but its task keeps a thread and withholds its results until the same watchdog suspends the disk, and a mutation takes effect when the hang ends.
 
+## Cost
+
+Only replica directories pay it. The figures are the CPU time of the process in µs, from three alternating pairs at a machine load of 97.
+
+| | Calling thread | Isolated |
+|---|---|---|
+| Writing and syncing 1 MiB | 432, 570, 425 | 769, 832, 642 |
+| A cached read of 8 KiB | 1.3, 1.4, 1.4 | 1.6, 1.8, 1.9 |
+| A batch of 8 direct reads | 76, 77, 86 | 109, 80, 100 |
+
 ## Limits
 
 - Until the suspension, uncached reads of the hung disk can occupy all threads of a priority. The server is then slow for its other replicas too.
