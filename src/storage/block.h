@@ -269,7 +269,7 @@ class Block {
   std::shared_ptr<const StoredPageList> stored_pages;
   /// In an inherited rowset: the rows that pass the key filter, once a scan has needed them.
   std::unique_ptr<const RowBitmap> contained_rows;
-  /// Unique in the store.
+  /// Unique in the process.
   const uint64_t id;
 
  private:

@@ -1,5 +1,7 @@
 #include "storage/store_state.h"
 
+#include "storage/unique_id.h"
+
 namespace nyala::storage {
 namespace {
 
@@ -43,14 +45,14 @@ bool StoreState::sweep_cache() {
 }
 
 std::unique_ptr<Block> StoreState::create_block(const ColumnLayout& block_layout) {
-  auto block = std::make_unique<Block>(accounts, ++last_block_id_);
+  auto block = std::make_unique<Block>(accounts, allocate_unique_id());
   block->add_slots(block_layout);
   return block;
 }
 
 std::unique_ptr<Block> StoreState::create_block(BlockImage image,
                                                 const ColumnLayout& block_layout) {
-  auto block = std::make_unique<Block>(accounts, ++last_block_id_);
+  auto block = std::make_unique<Block>(accounts, allocate_unique_id());
   block->restore_from(std::move(image), block_layout);
   return block;
 }

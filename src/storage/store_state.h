@@ -148,7 +148,6 @@ struct StoreState final : CacheMember {
   MemoryCharge stored_data ABSL_GUARDED_BY(mutex){context.stored_data};
 
  private:
-  std::atomic<uint64_t> last_block_id_ = 0;
   size_t sweep_rowset_index_ ABSL_GUARDED_BY(mutex) = 0;
   size_t sweep_block_index_ ABSL_GUARDED_BY(mutex) = 0;
   SharedContext::MemberHandle member_handle_;

@@ -6,7 +6,7 @@
 
 namespace nyala::storage {
 
-/// Returns a positive number that is unique in the process. Only its equality with others may
+/// Returns a positive number that is unique in the process. Only its order among others may
 /// affect behavior, because it depends on what else the process has done.
 inline uint64_t allocate_unique_id() {
   static std::atomic<uint64_t> last_id = 0;

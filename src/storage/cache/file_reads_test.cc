@@ -164,6 +164,19 @@ TEST_F(FileReadsTest, guard_above_the_bounds_of_its_page_reads_no_cell) {
   EXPECT_EQ(2 * kBlockCount, count_cell_reads(2, 0));
 }
 
+TEST_F(FileReadsTest, repeated_write_of_a_key_searches_no_key_page) {
+  // Other contents make the cache count as full, without any eviction.
+  MemoryCharge charge(static_cast<SharedContext&>(*machine_.context).accounts.cache);
+  charge.set_bytes(kCacheBytes / 5 * 4);
+  const double initial_count = machine_.get_counter_value("cell_reads");
+  for (int64_t round = 1; round <= 4; ++round) {
+    write_rows(kUpdate, make_keys(9, kBlockCount, kBlockRowCount + 1), round * kVersionLimit);
+    EXPECT_EQ(kBlockCount, machine_.get_counter_value("cell_reads") - initial_count);
+    if (round == 2) flush_store();
+  }
+  for (const OperationKind kind : {kDelete, kUpdate, kInsert, kInsert}) write_rows(kind, {9});
+}
+
 TEST_F(FileReadsTest, chunks_of_disjoint_blocks_are_found_without_a_page) {
   constexpr size_t kChunkRowCount = 4 * kBlockRowCount;
   const auto snapshot = check_ok(store_->open_snapshot(now_));

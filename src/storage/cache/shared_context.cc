@@ -65,6 +65,7 @@ SharedContext::SharedContext(Environment& environment, const StorageOptions& opt
       dirty_page_limit_bytes_(options.dirty_page_limit_bytes) {
   NYALA_CHECK(options.rows_per_block > 0 && options.rows_per_block <= kMaxBlockRows,
               "rows_per_block={}", options.rows_per_block);
+  add_cache_member(key_locations);
 }
 
 StorageMemoryUsage SharedContext::get_memory_usage() const {
@@ -91,6 +92,9 @@ SharedContext::MemberHandle SharedContext::add_cache_member(CacheMember& member)
 void SharedContext::remove_cache_member(MemberHandle handle) {
   const StoreLock lock(members_mutex_);
   members_.erase(handle);
+  // No store remains.
+  if (members_.size() == 1) sweep_members([] { return true; });
+  skippable_sweep_count_ = 0;
 }
 
 bool SharedContext::draw_admission() {

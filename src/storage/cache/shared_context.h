@@ -7,6 +7,7 @@
 #include <list>
 #include <mutex>
 
+#include "storage/cache/key_location_cache.h"
 #include "storage/cache/memory_account.h"
 #include "storage/format/column_layout.h"
 #include "storage/format/data_file.h"
@@ -32,18 +33,6 @@ struct StorageMetrics {
   prometheus::Counter& flush_undo_bytes;
   prometheus::Counter& merges;
   prometheus::Counter& merge_bytes;
-};
-
-/// An owner of cached pages. The block cache has no table of its own: a cached page stays in its
-/// block, where readers and the writer reach it without a lookup.
-class CacheMember {
- public:
-  /// Ages a few blocks and evicts what is old enough. Returns true after the last block, and then
-  /// starts over.
-  virtual bool sweep_cache() = 0;
-
- protected:
-  ~CacheMember() = default;
 };
 
 /// Thread-safe. Lock order: shortage_mutex, the member list, then the mutex of a store.
@@ -83,6 +72,9 @@ class SharedContext final : public StorageContext {
   bool draw_admission();
   /// Returns the limit of one ExtentBuffer.
   size_t get_read_ahead_bytes() const { return std::min<size_t>(cache_limit_bytes_ / 32, 2 << 20); }
+  size_t get_key_location_bytes() const {
+    return std::min<size_t>(cache_limit_bytes_ / 16, 256 << 20);
+  }
   bool has_excess_heap() const {
     return options.read_heap_bytes() + announced_memory.get_bytes() > options.heap_limit_bytes;
   }
@@ -109,6 +101,7 @@ class SharedContext final : public StorageContext {
   std::atomic<size_t> evaluator_count = 0;
   OpenFileCache open_files;
   LayoutRegistry layouts;
+  KeyLocationCache key_locations{accounts.cache};
 
  private:
   /// Returns true if the cache exceeds its limit plus `slack_bytes`, or must yield to the heap.

@@ -229,27 +229,52 @@ class IntegerParts {
                      return false;
                    });
     } else if (first_value_ != target || !visit(0)) {
-      find_element(values_, values_.count_,
-                   [=, sum = first_value_](uint64_t difference, size_t index) mutable {
-                     sum += difference;
-                     return sum == target && visit(index + 1);
-                   });
+      uint64_t sum = first_value_;
+      const uint64_t min = values_.min_;
+      const uint64_t divisor = values_.divisor_;
+      // With these bounds the values ascend, and no chunk's total wraps.
+      const bool may_skip = std::max(min, divisor) < uint64_t{1} << 30;
+      find_element(
+          values_, values_.count_,
+          [&](uint64_t difference, size_t index) {
+            sum += difference;
+            return sum == target && visit(index + 1);
+          },
+          [&](const Chunk& elements) {
+            if (!may_skip) return false;
+            const uint64_t total = min * elements.size() + divisor * sum_chunk(elements);
+            if (target - sum <= total) return false;
+            sum += total;
+            return true;
+          });
     }
   }
 
  private:
-  /// Returns the first index for which `is_match(value, index)` is true, or `count`.
-  template <class Predicate>
+  /// Its size is a multiple of 8, so that each chunk starts at a byte.
+  using Chunk = std::array<uint32_t, 256>;
+  static constexpr auto kNeverSkip = [](const Chunk&) { return false; };
+
+  static uint64_t sum_chunk(const Chunk& elements) {
+    return std::accumulate(elements.begin(), elements.end(), uint64_t{0});
+  }
+
+  /// Returns the first index for which `is_match(value, index)` is true, or `count`. It passes over
+  /// the whole chunks of elements for which `try_skip` returns true.
+  template <class Predicate, class Skip = decltype(kNeverSkip)>
   [[gnu::always_inline]] static size_t find_element(const PackedIntegers& packed, size_t count,
-                                                    Predicate is_match) {
-    // A multiple of 8, so that each chunk starts at a byte.
-    std::array<uint32_t, 256> elements;
+                                                    Predicate is_match, Skip try_skip = {}) {
+    Chunk elements;
     const uint64_t min = packed.min_;
     const uint64_t divisor = packed.divisor_;
     size_t index = 0;
     while (const size_t unpacked_count = unpack_bits(
                {packed.bytes_.substr(index / 8 * packed.bit_count_), packed.bit_count_, 0, 1},
                std::span(elements).first(std::min(elements.size(), count - index)))) {
+      if (unpacked_count == elements.size() && try_skip(elements)) {
+        index += unpacked_count;
+        continue;
+      }
 #pragma GCC unroll 4
       for (size_t offset = 0; offset < unpacked_count; ++offset) {
         if (is_match(min + divisor * elements[offset], index + offset)) [[unlikely]] {

@@ -111,7 +111,7 @@ Result<bool> is_key_excluded(StoreState& state, StoreLock& lock, const KeySegmen
 /// Returns the result of find_row, or nullopt if the block's index should be built instead.
 Result<std::optional<RowLocation>> search_block(StoreState& state, StoreLock& lock,
                                                 const ColumnLayout& layout, Block& block,
-                                                std::string_view key, LoadMode mode,
+                                                const HashedKey& key, LoadMode mode,
                                                 const ExtentBuffer* buffer)
     ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
   std::optional<size_t> row;
@@ -123,7 +123,7 @@ Result<std::optional<RowLocation>> search_block(StoreState& state, StoreLock& lo
       block.keys.excess_probe_count < kSearchesPerIndexBuild) {
     RETURN_IF_ERROR(load_pages(state, lock, block, layout.get_key_columns(), mode));
     ASSIGN_OR_RETURN(KeyReader keys, KeyReader::open_reader(state, lock, layout, block));
-    row = keys.search_key(key);
+    row = keys.search_key(key.key);
   }
   if (!row) return std::nullopt;
   ++block.keys.excess_probe_count;
@@ -144,7 +144,7 @@ Result<std::optional<RowLocation>> find_row_or_build_index(StoreState& state, St
   if (is_excluded) return RowLocation();
   if (segment.block != nullptr) {
     ASSIGN_OR_RETURN(const std::optional<RowLocation> location,
-                     search_block(state, lock, layout, *segment.block, key.key, mode, buffer));
+                     search_block(state, lock, layout, *segment.block, key, mode, buffer));
     if (location) return location;
   }
   if (mode == LoadMode::kCachedOnly) return make_not_cached_error();

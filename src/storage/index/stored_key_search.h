@@ -13,12 +13,17 @@ namespace nyala::storage {
 bool should_cache_lookup(const StoreState& state, const Block& block)
     ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
+/// Returns the row of `key` if search_stored_keys would need no key page to find it.
+std::optional<size_t> find_cached_location(const StoreState& state, const Block& block,
+                                           const HashedKey& key)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
+
 /// Returns the row with `key`, or kMaxBlockRows if there is none. Returns nullopt if the cached
 /// pages must be searched instead. `buffer` may be null. May release `lock` meanwhile.
 /// Errors: kCorruption, kIoError.
 Result<std::optional<size_t>> search_stored_keys(StoreState& state, StoreLock& lock,
                                                  const ColumnLayout& layout, Block& block,
-                                                 std::string_view key, const ExtentBuffer* buffer)
+                                                 const HashedKey& key, const ExtentBuffer* buffer)
     ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
 }  // namespace nyala::storage

@@ -11,9 +11,9 @@ constexpr size_t kMinReadAheadBytes = 256 << 10;
 
 bool is_excluded(const KeyCandidate& candidate) {
   const KeyCache& keys = candidate.segment.block->keys;
-  if (!keys.index) return !may_contain_hash(keys.bloom_filter, candidate.key_hash);
+  if (!keys.index) return !may_contain_hash(keys.bloom_filter, candidate.key.hash);
   bool has_match = false;
-  keys.index.visit_candidates(candidate.key_hash, [&](size_t) { return has_match = true; });
+  keys.index.visit_candidates(candidate.key.hash, [&](size_t) { return has_match = true; });
   return !has_match;
 }
 
@@ -85,7 +85,8 @@ Result<void> load_candidate_pages(StoreState& state, StoreLock& lock,
       extents.push_back(std::move(page.base));
       if (page.delta) extents.push_back(std::move(page.delta));
     };
-    std::ranges::for_each(state.layout->get_key_columns(), add_page);
+    if (is_admitted || !find_cached_location(state, block, candidate.key))
+      std::ranges::for_each(state.layout->get_key_columns(), add_page);
     for (const ColumnInfo* column : candidate.plan->input_columns) {
       if (is_admitted || !candidate.plan->find_equivalent_cell(
                              *column, block.slots[column->slot].bounds, candidate.values)) {

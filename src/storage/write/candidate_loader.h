@@ -12,7 +12,7 @@ namespace nyala::storage {
 /// A block whose key bounds include a key.
 struct KeyCandidate {
   KeySegment segment;
-  uint64_t key_hash = 0;
+  HashedKey key;
   /// Of the operation, whose input columns are needed too if the block has the key.
   const WritePlan* plan = nullptr;
   const ValueView* values = nullptr;

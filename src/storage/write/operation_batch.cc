@@ -124,7 +124,7 @@ Result<void> OperationBatch::load_absent_candidates(StoreState& state, StoreLock
   for (size_t index = 0; index < rows_.size(); ++index) {
     const RowOperation& row = rows_[index];
     for (const KeySegment& segment : get_segments(index)) {
-      const KeyCandidate candidate{segment, row.key.hash, row.plan, row.values};
+      const KeyCandidate candidate{segment, row.key, row.plan, row.values};
       if (segment.block != nullptr && needs_loading(*state.layout, candidate)) {
         candidates.push_back(candidate);
       }
