@@ -43,11 +43,21 @@ void* count_mimalloc_object(void* object) {
 constinit thread_local nyala::ObjectCache object_cache;
 constinit thread_local bool has_cache_closer = false;
 
+bool is_mimalloc_object(const void* object) {
+  return get_max_mimalloc_bytes() == SIZE_MAX || mi_is_in_heap_region(object);
+}
+
+void free_malloc_object(void* object) {
+  count_bytes(-static_cast<int64_t>(malloc_usable_size(object)));
+  free(object);
+}
+
 /// A destructor of object_cache itself would add a check to each of its uses.
 [[gnu::noinline]] void register_cache_closer() {
   struct CacheCloser {
     ~CacheCloser() {
       object_cache.close_cache([](void* object) {
+        if (!is_mimalloc_object(object)) return free_malloc_object(object);
         count_bytes(-static_cast<int64_t>(mi_usable_size(object)));
         mi_free(object);
       });
@@ -69,8 +79,8 @@ void free_mimalloc_object(void* object) {
 
 void* allocate_object(size_t size) {
   if (void* const object = object_cache.take_object(size)) return object;
+  size = nyala::ObjectCache::round_size(size);
   if (size <= get_max_mimalloc_bytes()) {
-    size = nyala::ObjectCache::round_size(size);
     return count_mimalloc_object(nyala::repeat_allocation([size] { return mi_malloc(size); }));
   }
   void* const object = nyala::repeat_allocation([size] { return malloc(size); });
@@ -79,11 +89,13 @@ void* allocate_object(size_t size) {
 }
 
 void free_object(void* object) {
-  if (get_max_mimalloc_bytes() == SIZE_MAX || mi_is_in_heap_region(object)) {
-    return free_mimalloc_object(object);
+  if (is_mimalloc_object(object)) return free_mimalloc_object(object);
+  // The cache spares the heap's lock. glibc adds 8 bytes to a multiple of 16.
+  if (!object_cache.try_add_object(object, malloc_usable_size(object) / 16 * 16)) {
+    free_malloc_object(object);
+  } else if (!has_cache_closer) [[unlikely]] {
+    register_cache_closer();
   }
-  count_bytes(-static_cast<int64_t>(malloc_usable_size(object)));
-  free(object);
 }
 
 }  // namespace

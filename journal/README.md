@@ -55,6 +55,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Ingesting a stream exactly once](design/ingest.md)
 - [The I/O layer](design/io-layer.md)
 - [Isolation, memory and early ends of distributed queries](design/isolation-and-limits-of-queries.md)
+- [Cheaper lookups of scattered writes](design/key-location-cache.md)
 - [Updates overwrite pages, and history is undo](design/latest-value-pages.md)
 - [A query by key marks its rows before its snapshot](design/marks-before-snapshots.md)
 - [Enforcing the memory limit](design/memory-limit.md)
@@ -79,6 +80,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [CREATE TABLE AS and materialized views](design/query-tables.md)
 - [The latest snapshot in one round, and closure in advance](design/quorum-snapshots.md)
 - [Raft without per-group heartbeats](design/raft-without-heartbeats.md)
+- [Scans that share a saturated disk](design/read-limiter.md)
 - [Queries under CPU overload](design/read-overload.md)
 - [A resource error is not corruption](design/resource-errors.md)
 - [Resuming a copy after a restart](design/resumable-copies.md)

@@ -10,6 +10,7 @@
 namespace nyala {
 
 class DiskThreads;
+class ReadLimiter;
 
 /// A File that can take part in a DirectReadBatch. Thread-safe.
 class DirectReadSource {
@@ -22,6 +23,8 @@ class DirectReadSource {
   /// Returns a descriptor with O_DIRECT, which is valid while the file exists, or -1 if there is
   /// none. The first call may block.
   virtual int get_direct_descriptor() const = 0;
+  /// Returns that of the file's device. Requires a previous get_direct_descriptor that succeeded.
+  virtual ReadLimiter& get_read_limiter() const = 0;
   /// Returns the threads that must make the system calls with that descriptor, if any.
   virtual DiskThreads* get_disk_threads() const { return nullptr; }
 

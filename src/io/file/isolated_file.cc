@@ -97,6 +97,7 @@ class IsolatedFile final : public File, public DirectReadSource {
     return source_->get_direct_descriptor();
   }
 
+  ReadLimiter& get_read_limiter() const override { return source_->get_read_limiter(); }
   DiskThreads* get_disk_threads() const override { return &threads_; }
 
  private:

@@ -17,6 +17,7 @@
 
 #include "common/check.h"
 #include "io/direct_read_batch.h"
+#include "io/read_limiter.h"
 #include "io/resource_errors.h"
 
 namespace nyala {
@@ -127,9 +128,14 @@ class PosixFile final : public File,
     std::call_once(direct_read_flag_, [this] {
       direct_read_descriptor_ =
           reopen_descriptor(descriptor_, O_RDONLY | O_DIRECT).value_or(FileDescriptor());
+      struct stat status{};
+      fstat(descriptor_.get_number(), &status);
+      read_limiter_ = &ReadLimiter::get_device_limiter(status.st_dev);
     });
     return direct_read_descriptor_.get_number();
   }
+
+  ReadLimiter& get_read_limiter() const override { return *read_limiter_; }
 
   void disable_read_ahead() override {
     posix_fadvise(descriptor_.get_number(), 0, 0, POSIX_FADV_RANDOM);
@@ -235,6 +241,7 @@ class PosixFile final : public File,
   FileDescriptor direct_descriptor_;
   mutable std::once_flag direct_read_flag_;
   mutable FileDescriptor direct_read_descriptor_;
+  mutable ReadLimiter* read_limiter_ = nullptr;
   std::atomic<int> sync_error_number_ = 0;
   EventLoop& loop_;
   ThreadPool& durable_writer_;

@@ -4,6 +4,7 @@
 
 #include "common/bytes.h"
 #include "common/random.h"
+#include "io/read_limiter.h"
 
 namespace nyala::storage {
 namespace {
@@ -13,6 +14,27 @@ constexpr uint64_t kSyncIntervalBytes = 1 << 20;
 /// One in this many batches of reads fills the kernel's page cache. So what is read repeatedly gets
 /// in if the machine has spare memory, at a small part of the cost.
 constexpr uint64_t kBufferedBatchInterval = 8;
+/// After this many cached ranges in a row, a batch does not ask the kernel what it has.
+constexpr size_t kMinCachedRangeCount = 256;
+/// A cheaper batch does not wait for a ReadLimiter.
+constexpr size_t kMinLimitedCostBytes = 256 << 10;
+
+/// Waits until the disk admits `ranges`, of which `first_file` has the first. Returns null at once
+/// if that range is cached.
+ReadLimiter::Permit acquire_read_permit(const File& first_file, std::span<const FileRange> ranges) {
+  const std::optional<MonotonicTime> due_time = ScopedReadDueTime::get_due_time();
+  size_t cost_bytes = 0;
+  for (const FileRange& range : ranges) cost_bytes += kRequestCostBytes + range.size;
+  if (!due_time || cost_bytes < kMinLimitedCostBytes) return {};
+  const auto* source = dynamic_cast<const DirectReadSource*>(&first_file);
+  if (source == nullptr ||
+      source->get_cache_state(ranges[0].offset, ranges[0].size) !=
+          DirectReadSource::CacheState::kNotCached ||
+      source->get_direct_descriptor() < 0) {
+    return {};
+  }
+  return source->get_read_limiter().acquire_permit(cost_bytes, *due_time);
+}
 
 uint32_t compute_checksum(std::string_view contents) {
   return static_cast<uint32_t>(hash_bytes(contents));
@@ -73,6 +95,7 @@ void OpenFileCache::close_file(const DataFile& file) {
 }
 
 bool OpenFileCache::draw_buffered_batch() {
+  if (cached_range_count_.load(std::memory_order_relaxed) >= kMinCachedRangeCount) return true;
   return Random(batch_count_.fetch_add(1, std::memory_order_relaxed))
              .draw_below(kBufferedBatchInterval) == 0;
 }
@@ -112,10 +135,13 @@ Result<void> DataFile::read_ranges(std::span<FileRange> ranges) {
     range.buffer = cache.buffer_pool_.allocate_buffer(range.size);
     return range.buffer.bytes;
   };
+  RETURN_IF_ERROR(switch_file(*ranges.front().file));
+  const ReadLimiter::Permit permit = acquire_read_permit(*handle, ranges);
   const bool is_buffered = cache.draw_buffered_batch();
   DirectReadBatch direct_reads(cache.buffer_pool_);
   std::vector<bool> is_pending(ranges.size());
   uint64_t size_bytes = 0;
+  size_t cached_count = 0;
   for (size_t index = 0; index < ranges.size(); ++index) {
     FileRange& range = ranges[index];
     RETURN_IF_ERROR(switch_file(*range.file));
@@ -123,7 +149,13 @@ Result<void> DataFile::read_ranges(std::span<FileRange> ranges) {
     if (!is_buffered && direct_reads.add_read(handle, range.offset, range.size, range.buffer))
       continue;
     const std::span<char> output = allocate_buffer(range);
-    is_pending[index] = ranges.size() == 1 || !handle->start_read(range.offset, output);
+    is_pending[index] = !handle->start_read(range.offset, output);
+    cached_count += is_pending[index] ? 0 : 1;
+  }
+  if (cached_count != ranges.size()) {
+    cache.cached_range_count_.store(0, std::memory_order_relaxed);
+  } else if (!is_buffered) {
+    cache.cached_range_count_.fetch_add(cached_count, std::memory_order_relaxed);
   }
   cache.file_reads_.Increment(static_cast<double>(ranges.size()));
   cache.file_read_bytes_.Increment(static_cast<double>(size_bytes));

@@ -17,6 +17,9 @@
 
 namespace nyala::storage {
 
+/// A disk transfers about this much in the time that it needs for one more request.
+inline constexpr size_t kRequestCostBytes = 32 << 10;
+
 class DataFile;
 
 /// A request of DataFile::read_ranges, which sets `buffer`.
@@ -41,7 +44,8 @@ class OpenFileCache {
   /// Closes the less recently used half, because the process has no descriptor left.
   void close_idle_files();
   void close_file(const DataFile& file);
-  /// Returns true for a pseudo-random share of the calls.
+  /// Returns true while the kernel has what is read, and otherwise for a pseudo-random share of the
+  /// calls.
   bool draw_buffered_batch();
 
   FileSystem& file_system_;
@@ -50,6 +54,8 @@ class OpenFileCache {
   prometheus::Counter& file_read_bytes_;
   ReadBufferPool buffer_pool_;
   std::atomic<uint64_t> batch_count_ = 0;
+  /// The consecutive ranges that the kernel's page cache had, up to a little above a threshold.
+  std::atomic<size_t> cached_range_count_ = 0;
   Mutex mutex_;
   /// The most recently used file is first.
   std::list<const DataFile*> open_files_ ABSL_GUARDED_BY(mutex_);

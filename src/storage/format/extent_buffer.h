@@ -10,9 +10,6 @@
 
 namespace nyala::storage {
 
-/// A disk transfers about this much in the time that it needs for one more request.
-inline constexpr size_t kRequestCostBytes = 32 << 10;
-
 /// Holds byte ranges of one store's files. Files never change, so it is never stale.
 /// Not thread-safe.
 class ExtentBuffer {

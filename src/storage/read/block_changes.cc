@@ -18,6 +18,8 @@ constexpr size_t kStringBytesPerCost = 256;
 constexpr size_t kRecordsPerCost = 16;
 /// To read a page from its file and decode it.
 constexpr uint64_t kCostPerAbsentPage = 64;
+/// The same on a server whose data exceeds its cache, where each such read waits for the disk.
+constexpr uint64_t kCostPerColdPage = 1024;
 /// The mutex is released after about this many units.
 constexpr uint64_t kCostPerLock = 256;
 
@@ -234,7 +236,9 @@ class ChangeReader {
   Result<bool> try_read_records(Block& block) {
     lock_.assert_held(state_.mutex);
     const auto is_absent = [&](const ColumnInfo* column) { return !block.has_page(column->slot); };
-    RETURN_IF_ERROR(add_cost(kCostPerAbsentPage * std::ranges::count_if(columns_, is_absent)));
+    const uint64_t page_cost =
+        state_.context.exceeds_cache() ? kCostPerColdPage : kCostPerAbsentPage;
+    RETURN_IF_ERROR(add_cost(page_cost * std::ranges::count_if(columns_, is_absent)));
     RETURN_IF_ERROR(load_pages(state_, lock_, block, columns_));
     if (!has_undo_in_memory(state_, block, timestamps_[0]) ||
         !versions_.find_rows(block, timestamps_)) {

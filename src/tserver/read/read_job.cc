@@ -20,6 +20,8 @@ constexpr size_t kBytesPerColumn = kMaxBlockRows * sizeof(int64_t);
 /// A block is in memory as read from its file, as decoded, and in intermediate values.
 constexpr size_t kBlockCopyCount = 3;
 constexpr size_t kMaxStepBytes = 4 << 20;
+/// The workers of other jobs must not leave a scan that waits for the disk with a single one.
+constexpr size_t kPreferredWorkerCount = 4;
 /// A smaller encoded plan is decoded without a reservation.
 constexpr size_t kLargePlanBytes = 16 << 10;
 
@@ -69,7 +71,9 @@ bool ReadJob::reserve_added_worker() {
   for (size_t count = unused_reservation_count_; count > 0;) {
     if (unused_reservation_count_.compare_exchange_weak(count, count - 1)) return true;
   }
-  if (!resources_.memory.try_reserve_spare_bytes(get_worker_bytes())) return false;
+  if (!resources_.memory.try_reserve_spare_bytes(get_worker_bytes(),
+                                                 worker_count_ < kPreferredWorkerCount))
+    return false;
   added_bytes_ += get_worker_bytes();
   return true;
 }
@@ -94,6 +98,13 @@ MonotonicTime ReadJob::get_due_time() const {
 ReadQueue& ReadJob::get_queue() const {
   return get_priority() == TaskPriority::kShortScan ? resources_.short_queue
                                                     : resources_.long_queue;
+}
+
+size_t ReadJob::count_available_threads() const {
+  if (get_priority() == TaskPriority::kShortScan) return count_idle_threads();
+  // The due times of this job's own tasks are from earlier estimates.
+  const MonotonicTime due_time = get_due_time();
+  return resources_.long_queue.count_available_threads(due_time + (due_time - start_time_) / 2);
 }
 
 bool ReadJob::is_executor_saturated() const {

@@ -187,6 +187,8 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   bool is_executor_saturated() const;
   /// The threads of the job's pool for which there is no task.
   size_t count_idle_threads() const { return get_queue().count_idle_threads(); }
+  /// In the long-scan pool, this adds the threads of the reads that are due much later.
+  size_t count_available_threads() const;
   Duration get_elapsed_time() const {
     return resources_.environment.get_loop().get_monotonic_time() - start_time_;
   }

@@ -30,8 +30,10 @@ bool ReadMemory::reserve_bytes(size_t size_bytes, Task on_reserved) {
   return false;
 }
 
-bool ReadMemory::try_reserve_spare_bytes(size_t size_bytes) {
-  if (has_waiting_reads() || !has_capacity(size_bytes + capacity_bytes_ / 2)) return false;
+bool ReadMemory::try_reserve_spare_bytes(size_t size_bytes, bool is_preferred) {
+  const size_t kept_bytes =
+      capacity_bytes_ / (is_preferred && size_bytes <= limit_bytes_ / 64 ? 8 : 2);
+  if (has_waiting_reads() || !has_capacity(size_bytes + kept_bytes)) return false;
   add_bytes(size_bytes);
   return true;
 }

@@ -32,8 +32,9 @@ class ReadMemory {
   /// runs once it has, on any thread. A reservation above the capacity is granted when no other
   /// large one is held.
   bool reserve_bytes(size_t size_bytes, Task on_reserved);
-  /// Reserves only within half of the capacity, for work that is optional.
-  bool try_reserve_spare_bytes(size_t size_bytes);
+  /// Reserves only within half of the capacity, for work that is optional. A preferred reservation
+  /// of up to 1/64 of the limit may use 7/8 of it.
+  bool try_reserve_spare_bytes(size_t size_bytes, bool is_preferred = false);
   /// Counts memory that is already in use.
   void add_bytes(size_t size_bytes);
   /// Ends the reservation of `reserved_bytes`, and returns `added_bytes` of the other two kinds.

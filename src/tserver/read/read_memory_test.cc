@@ -17,6 +17,14 @@ class ReadMemoryTest : public testing::Test {
   std::vector<size_t> admitted_;
 };
 
+TEST_F(ReadMemoryTest, only_small_preferred_reservations_exceed_half_of_the_capacity) {
+  EXPECT_TRUE(reserve_mebibytes(54));
+  EXPECT_FALSE(memory_.try_reserve_spare_bytes(kMebibyte));
+  EXPECT_FALSE(memory_.try_reserve_spare_bytes(2 * kMebibyte, /*is_preferred=*/true));
+  for (const bool expected : {true, true, false})
+    EXPECT_EQ(memory_.try_reserve_spare_bytes(kMebibyte, /*is_preferred=*/true), expected);
+}
+
 TEST_F(ReadMemoryTest, admits_large_reads_in_order_and_small_ones_at_once) {
   EXPECT_TRUE(reserve_mebibytes(40));
   EXPECT_FALSE(reserve_mebibytes(30));

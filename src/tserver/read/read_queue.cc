@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "io/read_limiter.h"
+
 namespace nyala {
 
 bool ReadQueue::is_later(const QueuedTask& left, const QueuedTask& right) {
@@ -12,6 +14,15 @@ bool ReadQueue::is_later(const QueuedTask& left, const QueuedTask& right) {
 size_t ReadQueue::count_idle_threads() const {
   const size_t limit = get_thread_limit_ ? get_thread_limit_() : executor_.get_thread_count();
   return limit - std::min(limit, task_count_.load());
+}
+
+size_t ReadQueue::count_available_threads(MonotonicTime due_time) {
+  const size_t limit = get_thread_limit_ ? get_thread_limit_() : executor_.get_thread_count();
+  const auto is_due = [&](MonotonicTime time) { return time <= due_time; };
+  const std::scoped_lock lock(mutex_);
+  const size_t due_count = std::ranges::count_if(running_due_times_, is_due) +
+                           std::ranges::count_if(tasks_, is_due, &QueuedTask::due_time);
+  return limit - std::min(limit, due_count);
 }
 
 void ReadQueue::submit_task(MonotonicTime due_time, Task task) {
@@ -35,17 +46,23 @@ void ReadQueue::dispatch_tasks(std::unique_lock<std::mutex> lock) {
 }
 
 void ReadQueue::run_first_task() {
-  take_first_task()();
+  QueuedTask queued = take_first_task();
+  {
+    const ScopedReadDueTime scope(queued.due_time);
+    std::exchange(queued.task, nullptr)();
+  }
   std::unique_lock lock(mutex_);
+  running_due_times_.erase(std::ranges::find(running_due_times_, queued.due_time));
   --task_count_;
   --dispatched_count_;
   dispatch_tasks(std::move(lock));
 }
 
-Task ReadQueue::take_first_task() {
+ReadQueue::QueuedTask ReadQueue::take_first_task() {
   const std::scoped_lock lock(mutex_);
   std::ranges::pop_heap(tasks_, is_later);
-  Task task = std::move(tasks_.back().task);
+  QueuedTask task = std::move(tasks_.back());
+  running_due_times_.push_back(task.due_time);
   tasks_.pop_back();
   waiting_count_ = tasks_.size();
   return task;

@@ -24,6 +24,8 @@ class ReadQueue {
   size_t get_waiting_count() const { return waiting_count_; }
   /// The threads that it may use and for which there is no task.
   size_t count_idle_threads() const;
+  /// The same, plus those of the tasks that are due after `due_time`.
+  size_t count_available_threads(MonotonicTime due_time);
 
  private:
   struct QueuedTask {
@@ -37,7 +39,7 @@ class ReadQueue {
   /// Passes as many tasks to the executor as the limit allows, and releases `lock`.
   void dispatch_tasks(std::unique_lock<std::mutex> lock);
   void run_first_task();
-  Task take_first_task();
+  QueuedTask take_first_task();
 
   Executor& executor_;
   const TaskPriority priority_;
@@ -48,6 +50,8 @@ class ReadQueue {
   std::mutex mutex_;
   /// A heap. Guarded by mutex_.
   std::vector<QueuedTask> tasks_;
+  /// Of the running tasks. Guarded by mutex_.
+  std::vector<MonotonicTime> running_due_times_;
   /// The tasks that the executor has, waiting or running. Guarded by mutex_.
   size_t dispatched_count_ = 0;
   uint64_t last_sequence_ = 0;  ///< Guarded by mutex_.

@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "io/read_limiter.h"
+
 namespace nyala {
 namespace {
 
@@ -45,6 +47,22 @@ TEST(ReadQueueTest, runs_tasks_by_due_time_and_then_by_submission) {
   executor.run_tasks();
   EXPECT_THAT(order, testing::ElementsAre(2, 4, 1, 3));
   EXPECT_EQ(queue.get_waiting_count(), 0);
+}
+
+TEST(ReadQueueTest, threads_of_later_tasks_are_available) {
+  ManualExecutor executor;
+  ReadQueue queue(executor, TaskPriority::kLongScan, [] { return 4; });
+  const auto make_time = [](int seconds) { return MonotonicTime(std::chrono::seconds(seconds)); };
+  queue.submit_task(make_time(2), [&] {
+    EXPECT_EQ(ScopedReadDueTime::get_due_time(), make_time(2));
+    EXPECT_EQ(queue.count_available_threads(make_time(1)), 4);
+    EXPECT_EQ(queue.count_available_threads(make_time(2)), 3);
+    EXPECT_EQ(queue.count_available_threads(make_time(9)), 0);
+  });
+  for (int count = 0; count < 5; ++count) queue.submit_task(make_time(9), [] {});
+  executor.run_tasks();
+  EXPECT_EQ(queue.count_available_threads(make_time(9)), 4);
+  EXPECT_EQ(ScopedReadDueTime::get_due_time(), std::nullopt);
 }
 
 TEST(ReadQueueTest, follows_a_changing_thread_limit) {

@@ -94,7 +94,7 @@ class ScanJob final : public ReadJob {
   BlockScan::Progress get_progress() const;
   /// Starts workers until each has about kMinWorkerCpuTime of the estimated remaining work.
   void adjust_worker_count(size_t state_bytes);
-  /// Uses only idle threads, since a worker that had to wait would merely add a merge.
+  /// Uses only available threads, since a worker that had to wait would merely add a merge.
   void raise_worker_count(size_t worker_count);
   /// The CPU time per unit of BlockScan::Progress so far.
   std::chrono::duration<double, std::nano> measure_unit_time() const;
@@ -380,7 +380,7 @@ void ScanJob::adjust_worker_count(size_t state_bytes) {
 void ScanJob::raise_worker_count(size_t worker_count) {
   size_t started_count = started_worker_count_;
   const size_t useful_count =
-      std::min({worker_count, started_count + count_idle_threads(),
+      std::min({worker_count, started_count + count_available_threads(),
                 get_resources().environment.get_executor().get_thread_count()});
   if (useful_count <= started_count ||
       !started_worker_count_.compare_exchange_strong(started_count, useful_count)) {
