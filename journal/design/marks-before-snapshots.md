@@ -26,8 +26,20 @@ A probe now waits only for the first 0.1 s.
 
 Only the shorter wait affects the last block. The earlier marks alone gave 154, 189, 221 and 332 for the first four lines, in one run.
 
+## The backoff of waiters
+
+Each poll of a waiter is a log entry, and a new waiter polled 64 times as often as an old one. A wait now starts at half the session's last backoff. Upsert and query, in commits/s of three alternating runs on six shared CPUs:
+
+| Sessions | Before | Afterwards |
+|---|---|---|
+| 256 | 176, 86, 169 | 303, 164, 298 |
+| 32 | 584, 224, 619 | 198, 412, 640 |
+| 4 | 418, 100, 308 | 49, 244, 430 |
+
+The last two lines are within the machine's noise. The aim was a shorter tail, which it missed: the slowest block of 256 sessions took 10 to 14 s before, and 10 to 11 s afterwards.
+
 ## What remains
 
 - Joins and scans without keys still get 40001 after a wait.
-- Waiters poll with a growing backoff and have no order, so with 32 sessions the slowest block takes 1 to 3 s.
+- Waiters poll with a growing backoff and have no order, so with 32 sessions the slowest block takes 1 to 3 s. With 256, one took 31 s in a run of 45 s before the last change. A queue on the tablet would end that.
 - Blocks that use `RETURNING` on two of the rows in any order reached 9 commits/s in 32 sessions. Each deadlock among them costs a wait of 0.1 s or more.

@@ -119,7 +119,7 @@ void StatementMarks::record_intents(Oid relation_id, bool has_intents) {
 bool StatementMarks::send_marks(WriteBuffer& marks, std::optional<Duration> attempt_duration,
                                 absl::FunctionRef<bool()> can_continue) {
   const auto deadline = std::chrono::steady_clock::now() + get_commit_timeout();
-  for (uint64_t backoff = kMinBackoffMicroseconds;;
+  for (uint64_t backoff = std::max(kMinBackoffMicroseconds, last_backoff_microseconds_ / 2);;
        backoff = std::min(backoff + backoff / 2, kMaxBackoffMicroseconds)) {
     if (!can_continue()) return false;
     has_unpublished_marks_ = true;
@@ -134,6 +134,7 @@ bool StatementMarks::send_marks(WriteBuffer& marks, std::optional<Duration> atte
       return false;
     }
     remaining_probe_count_ = kProbedMarkCount;
+    last_backoff_microseconds_ = backoff;
     pg_usleep(static_cast<long>(pg_prng_uint64_range(&pg_global_prng_state, 0, backoff)));
     pg_call([] { CHECK_FOR_INTERRUPTS(); });
   }

@@ -90,6 +90,8 @@ class StatementMarks {
   /// The greatest timestamp that is known to be issued, and when the last one was received.
   Timestamp issued_timestamp_;
   std::chrono::steady_clock::time_point receive_time_;
+  /// The next wait starts at half of it, or it would poll more often than the earlier waiters.
+  uint64_t last_backoff_microseconds_ = 0;
   /// So many of the next marks follow a probe. The commit of a block resets it.
   int remaining_probe_count_ = 0;
   /// A block that continues from a savepoint is not probed again.
