@@ -124,12 +124,32 @@ class Run {
     rd_kafka_destroy(producer);
   }
 
-  std::vector<Row> compute_checksum() {
-    return run_sql("SELECT count(*), sum(hash_record(entry)) FROM shipments entry");
+  uint64_t compute_checksum() const {
+    const auto client = create_client();
+    const TableHandle table = check_ok(client->open_table(table_name_));
+    const auto scanner =
+        client->open_scanner(table, check_ok(make_projection_plan(table->schema, {})));
+    uint64_t checksum = 0;
+    std::string encoded_row;
+    while (const auto batch = check_ok(client->read_batch(*scanner))) {
+      for (size_t row = 0; row < batch->row_count; ++row) {
+        encoded_row.clear();
+        ByteWriter writer(encoded_row);
+        for (const Column& column : batch->columns) write_value(writer, column.get_value(row));
+        checksum += hash_bytes(encoded_row);
+      }
+    }
+    NYALA_CHECK(checksum != 0);
+    return checksum;
   }
 
  private:
   using Sender = std::function<void(std::span<const Event>)>;
+
+  std::unique_ptr<BlockingClient> create_client() const {
+    return check_ok(
+        read_cluster_directory(options_.directory).and_then(BlockingClient::create_client));
+  }
 
   size_t get_round_count() const { return options_.event_count / kBatchEventCount / kWriterCount; }
   size_t get_event_count() const { return get_round_count() * kBatchEventCount * kWriterCount; }
@@ -161,8 +181,7 @@ class Run {
 
   void write_natively(const std::function<void(size_t, const Sender&)>& generate) const {
     run_writers([&](size_t writer) {
-      const auto client = check_ok(
-          read_cluster_directory(options_.directory).and_then(BlockingClient::create_client));
+      const auto client = create_client();
       const TableHandle table = check_ok(client->open_table(table_name_));
       const auto session = client->create_session();
       generate(writer, [&](std::span<const Event> events) {
