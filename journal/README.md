@@ -143,6 +143,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Review of the promises of 0.3.0](results/review-of-the-promises.md)
 - [Scaling, repair and TLS, with 0.2.0 and 0.3.0](results/scaling.md)
 - [Runs on separate machines](results/separate-machines.md)
+- [Sixty machines](results/sixty-machines.md)
 - [The speed of 0.5.0 against 0.4.0](results/speed-of-0.5.0.md)
 - [Sustained load, with 0.2.0](results/sustained-load.md)
 - [Twelve machines](results/twelve-machines.md)

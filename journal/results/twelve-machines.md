@@ -45,3 +45,15 @@ over 3,000 a second. But [reads and leaderships keep moving](../bugs/open/moving
 ## After the fix of the server conditions
 
 A third question: do the leaderships now stay, and what limits a server of production's size then? On one busy machine, pinned servers are truly slow, and their rows fit in the page cache.
+The setup was the same. Single servers lost up to 60% of their CPU time to other tenants. Three processes loaded a third of the rows each, at the same time. No checked answer was wrong.
+
+| Build | Offered queries/s; seconds | Completed per second | Scan CPU time per query and server | p50/p99, ms | Write p50/p99, ms |
+|---|---|---|---|---|---|
+| 07c27c16 | 1,000; 45 | 55 during the writes, and up to 1,400 after them | 40 ms | 64,583/79,268 | 23/100 |
+| The changes of ef9a6fcb, just restarted | 1,000; 60 | About 100 for 15 s, and all from 25 s on | 0.6 ms | 7,324/12,813 | 30/110 |
+| Also a copy that grows outside its mutex, just restarted | `portal` 2,000 on 400 connections; 60 | Under 110 for 20 s, then 260 to 3,700. It rejected 37%, so the run failed | 0.5 ms | 1,805/9,756 | 29/93 |
+
+The latencies are those of `status_board`, and of all queries for the portal. From 25 s on, the p50 of the second run was 42 to 172 ms per 5 s. Some of its 100 connections never caught up.
+
+The leaderships stayed, apart from those of servers that had lost half of their CPU time. So the moves were only part of the cause, and we had guessed the rest wrongly as disk reads.
+The parallel load had mixed the times across blocks, and a view refused to follow a bound that 4 million rows overlapped. The portal's rate still falls whenever a server takes over another's reads.
