@@ -72,9 +72,11 @@ bool may_have_unpublished_changes(const SourceTable& before, const SourceTable& 
            current->type_oid == column.type_oid && current->type_modifier == column.type_modifier;
   };
   // SET UNLOGGED suspends the publication, and SET LOGGED leaves no other trace of that.
-  const bool has_unexplained_rewrite = after.toast_oid != before.toast_oid &&
-                                       after.columns.size() == before.columns.size() &&
-                                       !find_deferred_change(before, after);
+  const bool has_unexplained_rewrite =
+      after.can_be_unlogged &&
+      (after.toast_oid != before.toast_oid ||
+       (after.toast_oid == 0 && after.file_node != before.file_node)) &&
+      !find_deferred_change(before, after);
   return has_unexplained_rewrite || after.publication_version != before.publication_version ||
          (after.file_node != before.file_node && std::ranges::any_of(before.columns, is_altered));
 }

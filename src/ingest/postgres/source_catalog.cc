@@ -76,7 +76,7 @@ constexpr char kTablesQuery[] = R"sql(
   SELECT to_json(definition) FROM (
     SELECT class.oid::int8, nspname AS schema_name, relname AS name, key.names AS key_names,
       relfilenode::int8 AS file_node, reltoastrelid::int8 AS toast_oid,
-      relkind = 'p' AS is_partitioned,
+      relkind = 'p' AS is_partitioned, pg_publication_rel.oid IS NULL AS can_be_unlogged,
       ARRAY(SELECT to_json(entry) FROM ($columns) entry) AS columns,
       concat_ws(' ', publication.xmin, membership.version,
         (SELECT oid FROM pg_constraint

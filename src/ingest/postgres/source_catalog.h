@@ -51,6 +51,8 @@ struct SourceTable {
   /// Unless it is zero, it changes when ALTER TABLE rewrites the table.
   uint32_t toast_oid = 0;
   bool is_partitioned = false;
+  /// PostgreSQL forbids that only for a table that a publication names.
+  bool can_be_unlogged = false;
 
   const SourceColumn* find_column(int32_t number) const;
   /// Returns `relation_name`, quoted and qualified with the table's schema.

@@ -216,6 +216,7 @@ def test_truncation_of_large_table_replaces_its_tablets(replication):
     replication.run_on_source(
         "CREATE TABLE t AS SELECT generate_series(0, 1000000) id", DOCUMENTS_DEFINITION
     )
+    replication.replace_publication("FOR TABLE t, documents")
     process = replication.start_following()
     ((timestamp,),) = replication.run_on_target(
         "SELECT count(*) FROM t", "SHOW nyala.last_snapshot_timestamp"

@@ -54,6 +54,7 @@ def test_added_columns(replication, is_running):
 
 def test_added_table_and_harmless_ddl(replication):
     replication.run_on_source(DEFINITIONS)
+    replication.replace_publication(f"FOR TABLE t, TABLES IN SCHEMA {replication.name}")
     process = replication.start_following()
     replication.run_on_source(
         "CREATE TABLE added (id int PRIMARY KEY); INSERT INTO added VALUES (1)",
@@ -209,11 +210,14 @@ def test_publication_of_all_tables(replication, generated_columns):
     assert replication.run_on_target("SELECT to_regclass('t_pkey')::text") == [("t_pkey",)]
 
 
-def test_temporarily_unlogged_table_is_reloaded(replication):
-    replication.run_on_source("CREATE TABLE t (id int PRIMARY KEY, note text)")
+@pytest.mark.parametrize("note_type", ["text", "int"])
+@pytest.mark.parametrize("further_change", ["", ", ADD COLUMN added int"])
+def test_temporarily_unlogged_table_is_reloaded(replication, note_type, further_change):
+    replication.run_on_source(f"CREATE TABLE t (id int PRIMARY KEY, note {note_type})")
     process = replication.start_following()
     replication.run_on_source(
         "ALTER TABLE t SET UNLOGGED; INSERT INTO t VALUES (1); ALTER TABLE t SET LOGGED"
+        + further_change
     )
     replication.assert_replicated(process, "t")
 
