@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <ranges>
+#include <thread>
 
 #include "storage/testing/test_clustering.h"
 #include "storage/testing/test_machine.h"
@@ -130,6 +131,23 @@ TEST_F(ClusteredCopiesTest, copy_of_an_older_snapshot_gets_the_writes_from_befor
   const ScanOutcome latest = scan_owner(50);
   EXPECT_TRUE(latest.uses_copy);
   EXPECT_EQ(kRowCount / kOwnerCount + 3, latest.row_count);
+}
+
+TEST_F(ClusteredCopiesTest, scans_ignore_the_rows_that_another_thread_is_adding) {
+  load_rows();
+  for (int round = 0; round < 20; ++round) {
+    copies_ = ClusteredCopies::create_copies(*machine_.context,
+                                             {.limit_bytes = 16 << 20, .min_miss_count = 1});
+    std::array<std::jthread, 4> threads;
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([this] {
+        for (ScanOutcome outcome; outcome.block_count == 0 || outcome.block_count > 3;) {
+          outcome = scan_owner(50);
+          ASSERT_EQ(kRowCount / kOwnerCount, outcome.row_count);
+        }
+      });
+    }
+  }
 }
 
 TEST_F(ClusteredCopiesTest, unique_values_are_not_copied) {

@@ -3,14 +3,21 @@
 #include <hwy/contrib/sort/vqsort.h>
 
 #include <ranges>
-
-#include "storage/clustered/source_block.h"
+#include <set>
 
 namespace nyala::storage {
 namespace {
 
-/// A scan adds at most this many blocks, which takes about 4 ms.
-constexpr size_t kMaxAddedBlockCount = 8;
+/// A scan may add one in this many of the blocks that it has to read, within the two bounds. A
+/// block takes about 1 ms.
+constexpr size_t kMissesPerAddedBlock = 8;
+constexpr size_t kMinAddedBlockLimit = 8;
+constexpr size_t kMaxAddedBlockLimit = 48;
+/// Beyond the lower bound, those blocks have at most this share of
+/// ClusteredCopyOptions::limit_bytes.
+constexpr size_t kAdditionsPerLimit = 32;
+/// The rows that are inserted in one hold of the mutex.
+constexpr size_t kInsertedRowsPerLock = 256;
 /// Each failure of a block quadruples the misses that it needs, this many times at most.
 constexpr uint32_t kMaxFailureCount = 3;
 /// A block with a longer value is not copied.
@@ -98,6 +105,7 @@ std::optional<ChunkSelection> ClusteredCopy::select_rows(Directories directories
     visit_blocks(rowset.copied_blocks,
                  [&](uint32_t index) { excluded.add_source(rowset.blocks[index].source); });
   }
+  for (const SourceId source : reserved_sources_) excluded.add_source(source);
   for (const SourceId source : removed_sources_) excluded.add_source(source);
   for (const SourceId source : collected_sources_) excluded.add_source(source);
   selection.chunks = rows_.find_chunks(hashes);
@@ -221,8 +229,14 @@ ClusteredCopy::RowsetState& ClusteredCopy::get_rowset(BlockReference block) {
 
 std::vector<ClusteredCopy::BlockReference> ClusteredCopy::count_misses(
     Directories directories, std::span<const exec::SelectedRange> ranges) {
+  size_t missed_count = 0;
+  for (const exec::SelectedRange& range : ranges) missed_count += range.blocks.get_block_count();
   std::vector<BlockReference> due_blocks;
   const StoreLock lock(mutex_);
+  const size_t max_due_count = is_adding_blocks_
+                                   ? 0
+                                   : std::clamp(missed_count / kMissesPerAddedBlock,
+                                                kMinAddedBlockLimit, kMaxAddedBlockLimit);
   for (const auto& [directory_index, range, conjuncts] : ranges) {
     if (directories[directory_index] == nullptr) continue;
     BlockReference block{directories[directory_index], range.rowset_index, range.end_block - 1};
@@ -232,63 +246,109 @@ std::vector<ClusteredCopy::BlockReference> ClusteredCopy::count_misses(
       BlockState& state = rowset.blocks[block.block_index];
       if (state.source != 0 ||
           ++state.miss_count < options_.min_miss_count << (2 * state.failure_count) ||
-          due_blocks.size() == kMaxAddedBlockCount) {
+          due_blocks.size() == max_due_count) {
         continue;
       }
       state.miss_count = 0;
       due_blocks.push_back(block);
     }
   }
+  is_adding_blocks_ |= !due_blocks.empty();
   return due_blocks;
 }
 
 void ClusteredCopy::add_missed_blocks(Directories directories,
                                       std::span<const exec::SelectedRange> ranges) {
   if (ranges.empty() || account_->get_bytes() >= options_.limit_bytes) return;
-  const std::vector<BlockReference> blocks = count_misses(directories, ranges);
-  if (blocks.empty()) return;
-  std::vector<std::optional<SourceBlock>> sources;
-  for (const auto& [directory, rowset_index, index] : blocks) {
+  const std::vector<BlockReference> due_blocks = count_misses(directories, ranges);
+  if (due_blocks.empty()) return;
+  std::vector<BlockReference> blocks;
+  std::vector<SourceBlock> sources;
+  std::vector<SourceId> source_ids;
+  std::set<std::pair<RowsetKey, uint32_t>> read_blocks;
+  size_t size_bytes = 0;
+  for (const BlockReference& block : due_blocks) {
+    if (blocks.size() >= kMinAddedBlockLimit &&
+        size_bytes > options_.limit_bytes / kAdditionsPerLimit)
+      break;
+    // A request may name a tablet twice.
+    if (!read_blocks
+             .emplace(get_rowset_key(*block.directory, block.rowset_index), block.block_index)
+             .second)
+      continue;
     Result<SourceBlock> source = SourceBlock::read_block(
-        *directory, {rowset_index, index, index + 1}, columns_, clustering_index_);
+        *block.directory, {block.rowset_index, block.block_index, block.block_index + 1}, columns_,
+        clustering_index_);
+    const int64_t max_string_size = source ? source->get_max_string_size() : 0;
     const bool is_suitable =
-        source && source->get_max_string_size() <= kMaxStringBytes &&
+        source && max_string_size <= kMaxStringBytes &&
         source->estimate_distinct_count() >=
             std::min(options_.min_distinct_count, source->get_keys().size() / 2 + 1);
-    sources.push_back(is_suitable ? std::optional(*std::move(source)) : std::nullopt);
+    const SourceId source_id = reserve_source(block, is_suitable);
+    if (source_id == 0) continue;
+    size_bytes += source->get_keys().size() * (max_string_size + columns_.size() * sizeof(int64_t));
+    blocks.push_back(block);
+    sources.push_back(*std::move(source));
+    source_ids.push_back(source_id);
   }
+  std::ranges::sort(source_ids);
+  insert_rows(sources, source_ids);
 
   const StoreLock lock(mutex_);
-  std::vector<SourceId> source_ids;
-  std::vector<uint64_t> keys;
-  for (const auto& [block, source] : std::views::zip(blocks, sources)) {
-    const SourceId id = source_ids.emplace_back(register_block(block, source.has_value()));
-    if (id == 0 || !source) continue;
-    for (const uint64_t key : source->get_keys()) keys.push_back(key + make_row_position(id, 0));
+  for (const auto& [block, source_id] : std::views::zip(blocks, source_ids)) {
+    register_block(block, source_id);
   }
-  hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
-  std::vector<ValueView> values(columns_.size());
-  for (const uint64_t key : keys) {
-    const auto position = static_cast<RowPosition>(key);
-    const size_t index =
-        std::ranges::find(source_ids, position / kMaxBlockRows) - source_ids.begin();
-    sources[index].value().read_row(position % kMaxBlockRows, values);
-    rows_.insert_row(key, values);
-  }
+  reserved_sources_.clear();
+  is_adding_blocks_ = false;
   update_charge();
 }
 
-SourceId ClusteredCopy::register_block(BlockReference block, bool is_suitable) {
-  RowsetState& rowset = get_rowset(block);
-  BlockState& state = rowset.blocks[block.block_index];
-  if (state.source != 0) return 0;
+SourceId ClusteredCopy::reserve_source(BlockReference block, bool is_suitable) {
+  const StoreLock lock(mutex_);
   if (!is_suitable || (free_sources_.empty() && last_source_ == kMaxSourceId)) {
+    BlockState& state = get_rowset(block).blocks[block.block_index];
     state.failure_count = std::min(state.failure_count + 1, kMaxFailureCount);
     return 0;
   }
   if (free_sources_.empty()) free_sources_.push_back(++last_source_);
-  state.source = free_sources_.back();
+  reserved_sources_.push_back(free_sources_.back());
   free_sources_.pop_back();
+  return reserved_sources_.back();
+}
+
+void ClusteredCopy::insert_rows(std::span<const SourceBlock> sources,
+                                std::span<const SourceId> source_ids) {
+  // These have an index of `sources` in place of the source ID.
+  std::vector<uint64_t> keys;
+  for (SourceId index = 0; index < sources.size(); ++index) {
+    for (const uint64_t key : sources[index].get_keys()) {
+      keys.push_back(key + make_row_position(index, 0));
+    }
+  }
+  hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
+  const auto get_source_index = [](uint64_t key) {
+    return static_cast<SourceId>(static_cast<RowPosition>(key) / kMaxBlockRows);
+  };
+  std::vector<ValueView> values(kInsertedRowsPerLock * columns_.size());
+  const auto rows = std::views::chunk(std::span(values), columns_.size());
+  for (const auto& slice : std::views::chunk(keys, kInsertedRowsPerLock)) {
+    for (const auto& [key, row] : std::views::zip(slice, rows)) {
+      sources[get_source_index(key)].read_row(key % kMaxBlockRows, row);
+    }
+    const StoreLock lock(mutex_);
+    for (const auto& [key, row] : std::views::zip(slice, rows)) {
+      const SourceId index = get_source_index(key);
+      rows_.insert_row(key - make_row_position(index, 0) + make_row_position(source_ids[index], 0),
+                       row);
+    }
+    update_charge();
+  }
+}
+
+void ClusteredCopy::register_block(BlockReference block, SourceId source) {
+  RowsetState& rowset = get_rowset(block);
+  BlockState& state = rowset.blocks[block.block_index];
+  state.source = source;
   state.valid_from = block.directory->get_timestamp();
   state.paid_scan_number = scan_number_;
   state.used_check_number = check_number_;
@@ -296,7 +356,6 @@ SourceId ClusteredCopy::register_block(BlockReference block, bool is_suitable) {
                                                    : std::min(rowset.valid_until, state.valid_from);
   rowset.max_valid_from = std::max(rowset.max_valid_from, state.valid_from);
   rowset.copied_blocks.set(block.block_index);
-  return state.source;
 }
 
 void ClusteredCopy::remove_block(RowsetState& rowset, size_t block_index) {

@@ -7,6 +7,7 @@
 
 #include "exec/plan/range_pruning.h"
 #include "storage/clustered/chunk_directory.h"
+#include "storage/clustered/source_block.h"
 #include "storage/clustered_copies.h"
 #include "storage/mutex.h"
 #include "storage/read/snapshot_directory.h"
@@ -82,11 +83,15 @@ class ClusteredCopy {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   /// Adds the state if it is absent.
   RowsetState& get_rowset(BlockReference block) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  /// Returns the blocks that the caller must add. If there is one, it sets is_adding_blocks_.
   std::vector<BlockReference> count_misses(Directories directories,
                                            std::span<const exec::SelectedRange> ranges);
-  /// Returns 0 if the block cannot be added.
-  SourceId register_block(BlockReference block, bool is_suitable)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  /// Returns 0, and counts a failure, if the block cannot be added.
+  SourceId reserve_source(BlockReference block, bool is_suitable) ABSL_LOCKS_EXCLUDED(mutex_);
+  /// Other scans run meanwhile. `source_ids` are reserved and ascending.
+  void insert_rows(std::span<const SourceBlock> sources, std::span<const SourceId> source_ids)
+      ABSL_LOCKS_EXCLUDED(mutex_);
+  void register_block(BlockReference block, SourceId source) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   /// Its rows stay until a pass of collect_garbage has ended.
   void remove_block(RowsetState& rowset, size_t block_index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void collect_garbage() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -111,6 +116,9 @@ class ClusteredCopy {
 
   SourceId last_source_ ABSL_GUARDED_BY(mutex_) = 0;
   std::vector<SourceId> free_sources_ ABSL_GUARDED_BY(mutex_);
+  /// One scan at a time adds blocks. The others ignore their rows until all are inserted.
+  bool is_adding_blocks_ ABSL_GUARDED_BY(mutex_) = false;
+  std::vector<SourceId> reserved_sources_ ABSL_GUARDED_BY(mutex_);
   /// The sources of removed blocks: those for the next pass, and those of the current one.
   std::vector<SourceId> removed_sources_ ABSL_GUARDED_BY(mutex_);
   std::vector<SourceId> collected_sources_ ABSL_GUARDED_BY(mutex_);
