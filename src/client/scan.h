@@ -80,6 +80,9 @@ struct ScanOptions {
   /// their labels as a further, last column. The changes of one key are in one batch. The plan
   /// cannot aggregate or sort. kSnapshotTooOld if the earlier snapshot is no longer readable.
   std::optional<ChangeSelection> changes;
+  /// How long the query has waited in the caller's own queue. It counts toward the wait beyond
+  /// which an overloaded server rejects a scan of the latest snapshot.
+  Duration queue_wait{};
 };
 
 /// Where the time of a scan went. A row stream reports only snapshot_choice.

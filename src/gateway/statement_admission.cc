@@ -71,6 +71,7 @@ void cancel_wait(int, Datum) { release_ticket(); }
 void wait_for_slot(uint64_t ticket) {
   AdmissionState& state = get_state();
   state.waiters[ticket % state.waiters.size()] = MyProcNumber;
+  const Clock::time_point start_time = Clock::now();
   for (int64_t position; (position = get_position(ticket)) > 0;) {
     const std::chrono::milliseconds timeout = kExpiryCheckInterval + position * kTimeoutPerPosition;
     const int events = WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH,
@@ -79,6 +80,7 @@ void wait_for_slot(uint64_t ticket) {
     CHECK_FOR_INTERRUPTS();
     if ((events & WL_TIMEOUT) != 0) release_expired_slots();
   }
+  get_session_context().admission_wait = Clock::now() - start_time;
 }
 
 }  // namespace
@@ -91,6 +93,7 @@ void acquire_statement_slot() {
   }
   if (state.wait_event == 0) state.wait_event = WaitEventExtensionNew("NyalaAdmission");
   const uint64_t ticket = state.next_ticket++;
+  get_session_context().admission_wait = {};
   if (get_position(ticket) > 0) {
     PG_ENSURE_ERROR_CLEANUP(cancel_wait, 0);
     wait_for_slot(ticket);

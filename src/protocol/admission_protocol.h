@@ -7,10 +7,13 @@ namespace nyala {
 
 inline constexpr RpcMethod kAdmitQueryMethod{108};  ///< Requires PeerRole::kReadOnly.
 
+/// A query is rejected if it would wait longer, at the recent rate of scans.
+inline constexpr Duration kMaxAdmissionWait = std::chrono::milliseconds(500);
+
 /// The server responds once it can run another scan. It gives kResourceExhausted at once if its
 /// queue is too long.
 struct AdmitQueryRequest {
-  /// The time until the client abandons the query.
+  /// How much longer the query may wait.
   Duration timeout{};
 };
 

@@ -8,6 +8,7 @@
 #include "exec/aggregate/top_groups.h"
 #include "exec/plan/key_selection.h"
 #include "exec/plan/plan_validation.h"
+#include "protocol/admission_protocol.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -187,8 +188,9 @@ void TableScanner::wait_for_admission() {
   stop_reading();
   is_preparing_ = true;
   ++context_.statistics.delayed_scan_count;
+  const Duration max_wait = kMaxAdmissionWait - std::min(options_.queue_wait, kMaxAdmissionWait);
   admission_ = std::make_unique<AdmissionRound>(
-      context_, tablets_, get_retry_timeout(),
+      context_, tablets_, std::min(get_retry_timeout(), max_wait),
       [this, start_time = context_.scheduler.get_time()](const Result<void>& result) {
         timing_.snapshot_choice += context_.scheduler.get_time() - start_time;
         result ? start_choice(/*is_admitted=*/true) : fail_scan(result.error());

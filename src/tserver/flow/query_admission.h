@@ -8,6 +8,7 @@
 
 #include "common/ids.h"
 #include "common/result.h"
+#include "protocol/admission_protocol.h"
 
 namespace nyala {
 
@@ -25,8 +26,7 @@ enum class ScanLoad : uint8_t { kOnTime, kLate, kOverloaded };
 class QueryAdmission {
  public:
   static constexpr Duration kTickInterval = std::chrono::milliseconds(10);
-  /// A query is rejected if it would wait longer, at the recent rate of scans.
-  static constexpr Duration kMaxWait = std::chrono::milliseconds(500);
+  static constexpr Duration kMaxWait = kMaxAdmissionWait;
   /// A shorter queue rejects nothing, so a pool of fewer connections only slows down.
   static constexpr size_t kMinRejectingLength = 128;
   /// Beyond this, the oldest query is admitted although the server is overloaded.

@@ -73,6 +73,29 @@ TEST_F(AdmissionTest, rejects_the_excess_row_streams_promptly_and_recovers) {
   check_rejection_and_recovery(make_plan());
 }
 
+TEST_F(AdmissionTest, counts_the_wait_in_the_queue_of_the_caller) {
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    node.get_machine().set_scan_task_time(1ms, /*cpu_share=*/1);
+  }
+  const auto start_scan = [&](Duration queue_wait) {
+    ++running_count_;
+    client_->collect_rows(table_, make_merged_plan(), {.queue_wait = queue_wait},
+                          [this](const Result<ScanResult>& result) {
+                            --running_count_;
+                            rejected_count_ +=
+                                get_error_code(result) == ErrorCode::kResourceExhausted;
+                          });
+  };
+  // The queue is then long enough to reject a query, and still shorter than kMaxWait.
+  for (; running_count_ < 4 * QueryAdmission::kMinRejectingLength;
+       get_simulation().run_for(400us)) {
+    start_scan(0s);
+  }
+  start_scan(QueryAdmission::kMaxWait);
+  wait_until([&] { return running_count_ == 0; });
+  EXPECT_EQ(rejected_count_, 1U);
+}
+
 TEST_F(AdmissionTest, continues_a_row_stream_that_only_one_server_rejects) {
   find_leader(0).get_machine().set_executor_delay(400ms);
   start_queries(120, make_plan());
