@@ -332,6 +332,8 @@ void ClusteredCopy::insert_rows(std::span<const SourceBlock> sources,
   std::vector<ValueView> values(kInsertedRowsPerLock * columns_.size());
   const auto rows = std::views::chunk(std::span(values), columns_.size());
   for (const auto& slice : std::views::chunk(keys, kInsertedRowsPerLock)) {
+    for (const uint64_t key : slice)
+      sources[get_source_index(key)].prefetch_row(key % kMaxBlockRows);
     for (const auto& [key, row] : std::views::zip(slice, rows)) {
       sources[get_source_index(key)].read_row(key % kMaxBlockRows, row);
     }

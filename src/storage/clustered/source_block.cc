@@ -59,6 +59,12 @@ void SourceBlock::read_value(size_t column_index, size_t row, ValueView& value) 
   }
 }
 
+void SourceBlock::prefetch_row(size_t row) const {
+  for (const Vector& vector : vectors_) {
+    __builtin_prefetch(static_cast<const char*>(vector.data) + row * vector.width);
+  }
+}
+
 void SourceBlock::read_row(size_t row, std::span<ValueView> values) const {
   for (size_t index = 0; index < values.size(); ++index) read_value(index, row, values[index]);
 }

@@ -20,6 +20,7 @@ class SourceBlock {
 
   /// ClusteredRows::make_key of each visible row, with the row's index as its position.
   std::span<const uint64_t> get_keys() const { return keys_; }
+  void prefetch_row(size_t row) const;
   /// Stores one value per column.
   void read_row(size_t row, std::span<ValueView> values) const;
   /// A lower bound that is close for up to about 100 values.
