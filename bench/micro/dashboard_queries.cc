@@ -125,7 +125,7 @@ ScanOutcome run_cached_scan(const ShipmentStores& server,
   ViewCache::Lookup lookup =
       caches.views.answer_scan(*plan, {tablets, server.schema.version, timestamp},
                                std::vector<TabletId>(tablets.size()), /*may_prune_groups=*/true);
-  while (lookup.build != nullptr && !lookup.build->run_step()) continue;
+  while (lookup.build_worker != nullptr && !lookup.build_worker->run_step()) continue;
   if (lookup.is_complete) return {std::move(lookup.partial_results[0]), lookup.counters};
   return run_block_scan(server, plan, timestamp, &caches.entries);
 }

@@ -128,6 +128,7 @@ struct ViewCache::Entry {
   std::optional<AggregateView> view;
 
   // Guarded by the cache's mutex.
+  std::weak_ptr<ViewBuild> build;
   /// Of the bounds in the last hit.
   std::vector<int64_t> positions;
   /// Half of the least distance that was too far.
@@ -137,22 +138,6 @@ struct ViewCache::Entry {
   /// Nothing once the entry is removed.
   std::optional<std::list<std::shared_ptr<Entry>>::iterator> list_position;
 };
-
-ViewCache::Build::~Build() {
-  if (entry_->state == Entry::State::kBuilding) entry_->mark_failed(ErrorCode::kCancelled);
-}
-
-bool ViewCache::Build::run_step() {
-  constexpr size_t kStepBlockCount = 16;
-  const Result<bool> is_complete = entry_->view->continue_build(kStepBlockCount);
-  if (!is_complete) {
-    entry_->mark_failed(is_complete.error().code);
-    return true;
-  }
-  entry_->view_bytes = entry_->view->get_size_bytes();
-  if (*is_complete) entry_->state = Entry::State::kReady;
-  return *is_complete;
-}
 
 ViewCache::ViewCache(const ViewCacheOptions& options)
     : options_(options), statistics_(kStatisticsCount) {}
@@ -213,8 +198,15 @@ ViewCache::Lookup ViewCache::answer_scan(const CompiledPlan& plan,
                   lookup.partial_results.size() == kMaxCombinedViewCount ? request.instance_ids
                                                                          : ids_without_view,
                   removed);
+  if (built_entry_ != nullptr && built_entry_->key == request.key &&
+      std::ranges::includes(ids_without_view, built_entry_->tablet_set->instance_ids)) {
+    lookup.build = built_entry_->build.lock();
+  }
   lock.unlock();
-  if (entry != nullptr) lookup.build = start_build(std::move(entry), request);
+  if (entry != nullptr) start_build(entry, request, lookup);
+  if (lookup.build != nullptr && lookup.build->get_row_count() < options_.min_shared_row_count) {
+    lookup.build.reset();
+  }
   return lookup;
 }
 
@@ -251,8 +243,8 @@ bool ViewCache::read_entry(Entry& entry, const Request& request, Lookup& lookup)
   return true;
 }
 
-std::unique_ptr<ViewCache::Build> ViewCache::start_build(std::shared_ptr<Entry> entry,
-                                                         const Request& request) const {
+void ViewCache::start_build(const std::shared_ptr<Entry>& entry, const Request& request,
+                            Lookup& lookup) {
   const auto tablets = request.select_tablets(entry->tablet_set->instance_ids);
   const TabletSetSnapshot snapshot{tablets, request.snapshot.schema_version,
                                    request.snapshot.timestamp};
@@ -260,13 +252,18 @@ std::unique_ptr<ViewCache::Build> ViewCache::start_build(std::shared_ptr<Entry> 
       entry->view.emplace(*request.plan, entry->tablet_set->feed,
                           AggregateView::Options{options_.limit_bytes / 3,
                                                  options_.margin_row_count, options_.pruning_mode});
-  if (const Result<void> started = view.start_build(snapshot); !started) {
-    entry->mark_failed(started.error().code);
-    return nullptr;
-  }
-  auto build = std::make_unique<Build>(std::move(entry));
-  build->row_count_ = view.get_covered_row_count();
-  return build;
+  Result<RangeReader> reader = view.start_build(snapshot);
+  if (!reader) return entry->mark_failed(reader.error().code);
+  lookup.build = std::make_shared<ViewBuild>(view, *std::move(reader), options_.limit_bytes / 3,
+                                             [entry, &view](Result<void> result) {
+                                               if (!result)
+                                                 return entry->mark_failed(result.error().code);
+                                               entry->view_bytes = view.get_size_bytes();
+                                               entry->state = Entry::State::kReady;
+                                             });
+  lookup.build_worker = lookup.build->add_worker(1);
+  const std::scoped_lock lock(mutex_);
+  entry->build = lookup.build;
 }
 
 ViewCache::PlanStatistics& ViewCache::get_statistics(uint64_t key_hash) {
@@ -350,8 +347,10 @@ void ViewCache::account_entry(Entry& entry, EntryList& removed) {
   const auto set_bytes = [this](size_t& accounted_bytes, size_t size_bytes) {
     size_bytes_ += size_bytes - std::exchange(accounted_bytes, size_bytes);
   };
+  const auto build = entry.state == Entry::State::kBuilding ? entry.build.lock() : nullptr;
   set_bytes(entry.accounted_bytes,
-            kEntryOverheadBytes + kBytesPerKeyByte * entry.key.size() + entry.view_bytes);
+            kEntryOverheadBytes + kBytesPerKeyByte * entry.key.size() +
+                (build != nullptr ? build->get_size_bytes() : entry.view_bytes.load()));
   set_bytes(entry.tablet_set->accounted_bytes, entry.tablet_set->feed->get_size_bytes());
 }
 

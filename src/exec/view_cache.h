@@ -15,7 +15,7 @@
 
 #include "exec/aggregate/group_pruning.h"
 #include "exec/scan_executor.h"
-#include "exec/view/change_feed.h"
+#include "exec/view/view_build.h"
 
 namespace nyala {
 namespace exec {
@@ -29,33 +29,13 @@ struct ViewCacheOptions {
   /// The rows that a bound can pass before its view reads blocks again.
   uint64_t margin_row_count = 2048;
   exec::PruningMode pruning_mode = exec::PruningMode::kWhenSkewed;
+  /// Reading fewer rows costs a scan less than waiting for their build.
+  uint64_t min_shared_row_count = 64 << 10;
 };
 
 /// Finds the view of a scan, and decides which views are built and stay in memory. Thread-safe.
 class ViewCache {
-  struct Entry;
-
  public:
-  /// The reading of a new view's rows, of which a cache has one at a time. Destroying it early
-  /// abandons the view. It may outlive the cache. Not thread-safe.
-  class Build {
-   public:
-    explicit Build(std::shared_ptr<Entry> entry) : entry_(std::move(entry)) {}
-    Build(const Build&) = delete;
-    ~Build();
-
-    /// Reads a few blocks. Returns true once the build has ended, with or without a view.
-    bool run_step();
-    /// Those of all steps.
-    uint64_t get_row_count() const { return row_count_; }
-
-   private:
-    friend ViewCache;
-
-    const std::shared_ptr<Entry> entry_;
-    uint64_t row_count_ = 0;
-  };
-
   struct Lookup {
     /// Each has the rows of other tablets.
     std::vector<std::string> partial_results;
@@ -64,8 +44,11 @@ class ViewCache {
     absl::InlinedVector<bool, 64> is_answered;
     bool is_complete = false;
     ScanCounters counters;
-    /// If it is not null, the caller should run it.
-    std::unique_ptr<Build> build;
+    /// The running build of a view for some of the other tablets, if it has min_shared_row_count. A
+    /// cache has one build at a time, which may outlive it.
+    std::shared_ptr<exec::ViewBuild> build;
+    /// Set if this scan has started a build. The caller should run it.
+    std::unique_ptr<exec::ViewBuild::Worker> build_worker;
   };
 
   /// A view is not evicted for another within this many lookups of its last use.
@@ -83,6 +66,7 @@ class ViewCache {
   size_t get_size_bytes() const { return size_bytes_; }
 
  private:
+  struct Entry;
   struct TabletSet;
   struct PlanStatistics;
   struct Request;
@@ -92,7 +76,7 @@ class ViewCache {
 
   /// Returns false if the entry cannot answer, and otherwise adds its result to `lookup`.
   bool read_entry(Entry& entry, const Request& request, Lookup& lookup);
-  std::unique_ptr<Build> start_build(std::shared_ptr<Entry> entry, const Request& request) const;
+  void start_build(const std::shared_ptr<Entry>& entry, const Request& request, Lookup& lookup);
 
   // These require mutex_. They move entries to `removed`, to be destroyed after its release.
   PlanStatistics& get_statistics(uint64_t key_hash);

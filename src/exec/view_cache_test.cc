@@ -55,7 +55,8 @@ class ViewCacheTest : public ::testing::Test {
   }
 
   Result<std::vector<Row>> run_plan(const ScanPlan& plan) {
-    return run_scan(plan, table_, {.block_scan = {{&layout_, nullptr, &counters_, &*views_}}});
+    return run_scan(plan, table_,
+                    {.seed = seed_, .block_scan = {{&layout_, nullptr, &counters_, &*views_}}});
   }
 
   /// Compares the result with the reference, and returns true if a view supplied it.
@@ -90,6 +91,7 @@ class ViewCacheTest : public ::testing::Test {
     EXPECT_EQ(row_version_count, counters_.corrected_row_count);
   }
 
+  uint64_t seed_ = 1;
   Table table_;
   BlockLayout layout_{.block_row_count = 200, .snapshot = make_timestamp(1000s)};
   std::optional<ViewCache> views_;
@@ -170,6 +172,67 @@ TEST_F(ViewCacheTest, is_built_again_once_every_candidate_for_an_extreme_is_retr
   }
   update_cells(0, 500, kTime, {});
   EXPECT_EQ(1, count_misses(plan));
+}
+
+TEST_F(ViewCacheTest, retracts_the_extremes_that_several_workers_have_found) {
+  ScanPlan plan = make_plan();
+  plan.projections.clear();
+  plan.aggregates.push_back({kMax, get_column(kAmount)});
+  table_.rows.resize(400);
+  const Table initial_table = table_;
+  for (seed_ = 1; seed_ <= 6; ++seed_) {
+    table_ = initial_table;
+    layout_ = {.block_row_count = 50, .rowset_block_count = 2, .snapshot = layout_.snapshot};
+    // At the lower limit, a part is too large after its first block.
+    views_.emplace(ViewCacheOptions{.limit_bytes = size_t{seed_ % 2 == 0 ? 64u : 1u} << 19});
+    EXPECT_EQ(4, count_misses(plan));
+    int hit_count = 0;
+    for (; hit_count < 100 && is_hit(plan); ++hit_count) {
+      const auto row = std::ranges::max_element(
+          table_.rows, {}, [](const Row& values) { return std::get<int64_t>(values[kAmount]); });
+      update_cell(row - table_.rows.begin(), kAmount, int64_t{-1});
+    }
+    EXPECT_EQ(64, hit_count) << "seed=" << seed_;
+  }
+}
+
+TEST_F(ViewCacheTest, shares_a_running_build_and_drops_it_if_a_worker_is_abandoned) {
+  views_.emplace(
+      ViewCacheOptions{.limit_bytes = 32 << 20, .first_build_scan = 1, .min_shared_row_count = 0});
+  TableHistory history(table_, layout_);
+  VersionedRows* const tablet = &history;
+  const auto answer_scan = [&](ScanPlan plan) {
+    return views_->answer_scan(*check_ok(compile_scan_plan(std::move(plan), table_.schema)),
+                               {{&tablet, 1}, table_.schema.version, layout_.snapshot},
+                               std::array{TabletId{1}}, /*may_prune_groups=*/true);
+  };
+  const ViewCache::Lookup lookup = answer_scan(make_plan());
+  ASSERT_NE(nullptr, lookup.build_worker);
+  EXPECT_EQ(lookup.build, answer_scan(make_plan()).build);
+  EXPECT_EQ(nullptr, answer_scan(make_window(5)).build);
+  auto other_worker = lookup.build->add_worker(2);
+  ASSERT_NE(nullptr, other_worker);
+  EXPECT_EQ(nullptr, lookup.build->add_worker(2));
+  EXPECT_FALSE(other_worker->run_step(1));
+  while (!lookup.build_worker->run_step()) continue;
+  EXPECT_FALSE(answer_scan(make_plan()).is_complete);
+  EXPECT_TRUE(lookup.build->add_waiter([] {}));
+  other_worker.reset();
+  EXPECT_FALSE(lookup.build->add_waiter([] {}));
+  EXPECT_FALSE(is_hit(make_plan()));
+  EXPECT_EQ(0, views_->get_size_bytes());
+}
+
+TEST_F(ViewCacheTest, serves_a_snapshot_that_only_another_view_has_long_passed) {
+  EXPECT_EQ(4, count_misses(make_plan()));
+  EXPECT_EQ(4, count_misses(make_window(0)));
+  update_cell(77, kAmount, int64_t{-1});
+  const auto earlier_state = std::pair(layout_.snapshot, table_.rows);
+  layout_.snapshot = add_duration(layout_.snapshot, 1s);
+  update_cell(77, kAmount, int64_t{-2});
+  EXPECT_TRUE(is_hit(make_window(0)));
+  std::tie(layout_.snapshot, table_.rows) = earlier_state;
+  expect_update(make_plan(), 2);
 }
 
 TEST_F(ViewCacheTest, retracts_a_distinct_value_only_with_its_last_row) {

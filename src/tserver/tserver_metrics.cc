@@ -27,7 +27,7 @@ TabletServerMetrics::TabletServerMetrics(MetricRegistry& registry)
       scan_cache_corrected_rows(get_counter(registry, "nyala_scan_cache_corrected_rows_total",
                                             "Row versions that were added to views or retracted")),
       view_builds(
-          get_counter(registry, "nyala_view_builds_total", "Builds of views that have ended")),
+          get_counter(registry, "nyala_view_builds_total", "Builds of views that have started")),
       scan_cpu_seconds(get_counter(registry, "nyala_scan_cpu_seconds_total",
                                    "CPU time of scans, row stream chunks and checksums")),
       warming_scans(get_counter(registry, "nyala_warming_scans_total",

@@ -47,6 +47,19 @@ Result<void> run_block_scan(std::shared_ptr<const CompiledPlan> plan, const Tabl
   return {};
 }
 
+/// Interleaves the steps of up to four workers.
+void run_view_build(std::unique_ptr<exec::ViewBuild::Worker> first_worker, Random& random) {
+  std::vector<std::unique_ptr<exec::ViewBuild::Worker>> workers;
+  if (!first_worker->run_step(1)) workers.push_back(std::move(first_worker));
+  while (!workers.empty()) {
+    if (auto worker = workers[0]->get_build().add_worker(1 + random.draw_below(4))) {
+      workers.push_back(std::move(worker));
+    }
+    const auto worker = std::next(workers.begin(), random.draw_below(workers.size()));
+    if ((*worker)->run_step(1 + random.draw_below(3))) workers.erase(worker);
+  }
+}
+
 std::optional<std::string> read_view(const CompiledPlan& plan, const Table& table,
                                      const BlockScanSetup& setup, Random& random) {
   TableHistory history(table, *setup.layout);
@@ -54,7 +67,7 @@ std::optional<std::string> read_view(const CompiledPlan& plan, const Table& tabl
   ViewCache::Lookup lookup =
       setup.views->answer_scan(plan, {{&tablet, 1}, table.schema.version, setup.layout->snapshot},
                                std::array{TabletId{1}}, random.draw_bool(0.7));
-  while (lookup.build != nullptr && !lookup.build->run_step()) continue;
+  if (lookup.build_worker != nullptr) run_view_build(std::move(lookup.build_worker), random);
   if (setup.counters != nullptr) *setup.counters = lookup.counters;
   if (!lookup.is_complete) return std::nullopt;
   return std::move(lookup.partial_results[0]);

@@ -56,7 +56,7 @@ AggregateView::AggregateView(const ViewPlan& plan, std::shared_ptr<ChangeFeed> f
   }
 }
 
-Result<void> AggregateView::start_build(const TabletSetSnapshot& snapshot) {
+Result<RangeReader> AggregateView::start_build(const TabletSetSnapshot& snapshot) {
   using enum ExpressionKind;
   Expression filter = aggregation_.get_plan().source.filter.value_or(make_predicate(kAnd, {}));
   for (size_t index = 0; index < bounds_.size(); ++index) {
@@ -65,34 +65,30 @@ Result<void> AggregateView::start_build(const TabletSetSnapshot& snapshot) {
         bound.is_lower ? make_comparison(kGreaterOrEqual, bound.column, accepted_values_[index].min)
                        : make_comparison(kLessOrEqual, bound.column, accepted_values_[index].max));
   }
-  ASSIGN_OR_RETURN(build_reader_,
+  ASSIGN_OR_RETURN(RangeReader reader,
                    RangeReader::open_reader(snapshot, CompiledPlan({.filter = std::move(filter)})));
-  covered_row_count_ = build_reader_->get_row_count();
+  covered_row_count_ = reader.get_row_count();
   subscription_ =
       feed_->add_subscription(snapshot, columns_,
                               std::clamp(covered_row_count_ / kRowsPerPendingVersion,
                                          kMinPendingVersionLimit, kMaxPendingVersionLimit));
-  if (subscription_ != nullptr) return {};
+  if (subscription_ != nullptr) return reader;
   return make_error(ErrorCode::kSnapshotTooOld, "snapshot={} is too old for a view",
                     snapshot.timestamp);
 }
 
-Result<bool> AggregateView::continue_build(size_t max_block_count) {
-  for (size_t count = 0; count < max_block_count; ++count) {
-    if (build_cursor_ == nullptr) build_cursor_ = build_reader_->open_next_cursor();
-    if (build_cursor_ == nullptr) {
-      build_reader_.reset();
-      return true;
-    }
-    ASSIGN_OR_RETURN(const size_t row_count, build_cursor_->advance_block());
-    if (row_count == 0) {
-      build_cursor_.reset();
-      continue;
-    }
-    RETURN_IF_ERROR(aggregation_.apply_block(*build_cursor_, row_count, 1, accepted_values_));
-    RETURN_IF_ERROR(finish_update());
-  }
-  return false;
+Result<bool> AggregateView::add_block(BlockCursor& cursor, RetractableAggregation* part) {
+  ASSIGN_OR_RETURN(const size_t row_count, cursor.advance_block());
+  if (row_count == 0) return false;
+  RetractableAggregation& target = part != nullptr ? *part : aggregation_;
+  RETURN_IF_ERROR(target.apply_block(cursor, row_count, 1, accepted_values_));
+  RETURN_IF_ERROR(part != nullptr ? part->finish_update() : finish_update());
+  return true;
+}
+
+Result<void> AggregateView::merge_part(const RetractableAggregation& part) {
+  RETURN_IF_ERROR(aggregation_.merge_aggregation(part));
+  return finish_update();
 }
 
 Result<AggregateView::UpdateOutcome> AggregateView::update_state(

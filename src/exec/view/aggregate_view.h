@@ -33,10 +33,14 @@ class AggregateView {
 
   AggregateView(const ViewPlan& plan, std::shared_ptr<ChangeFeed> feed, const Options& options);
 
-  /// Opens the snapshot that continue_build reads.
-  Result<void> start_build(const TabletSetSnapshot& snapshot);
-  /// Reads up to max_block_count blocks. Returns true once the view is complete.
-  Result<bool> continue_build(size_t max_block_count);
+  /// Returns the blocks of `snapshot` that the view must get.
+  Result<RangeReader> start_build(const TabletSetSnapshot& snapshot);
+  /// See RetractableAggregation::create_part.
+  std::unique_ptr<RetractableAggregation> create_part() const { return aggregation_.create_part(); }
+  /// Adds the next block of `cursor` to `part`, which is thread-safe, or if that is null to the
+  /// view. Returns false at the end of the cursor.
+  Result<bool> add_block(BlockCursor& cursor, RetractableAggregation* part);
+  Result<void> merge_part(const RetractableAggregation& part);
 
   /// Requires a complete view.
   Result<UpdateOutcome> update_state(const ViewPlan& plan, const TabletSetSnapshot& snapshot);
@@ -81,10 +85,6 @@ class AggregateView {
   RowListCursor pending_rows_;
   uint64_t covered_row_count_ = 0;
   uint64_t applied_row_count_ = 0;
-
-  /// Set during the build.
-  std::optional<RangeReader> build_reader_;
-  std::unique_ptr<BlockCursor> build_cursor_;
 };
 
 }  // namespace nyala::exec

@@ -61,6 +61,8 @@ struct ChangeFeed::Subscription {
   std::shared_ptr<const RowChanges> branch;
   // Guarded by the mutex of its feed.
   uint64_t position = 0;
+  /// The latest snapshot that it has had.
+  Timestamp max_timestamp;
   bool has_expired = false;
 };
 
@@ -77,7 +79,7 @@ std::shared_ptr<ChangeFeed::Subscription> ChangeFeed::add_subscription(
   if (subscriptions_.empty() || (snapshot.timestamp > max_timestamp_ && !advance_to(snapshot))) {
     min_timestamp_ = max_timestamp_ = snapshot.timestamp;
   }
-  subscription->min_timestamp = max_timestamp_;
+  subscription->min_timestamp = subscription->max_timestamp = max_timestamp_;
   subscription->position = end_position_;
   subscriptions_.push_back(subscription);
   reset_next_step();
@@ -91,7 +93,11 @@ Result<std::optional<ChangeFeed::StepList>> ChangeFeed::read_steps(
   if (subscription.has_expired) {
     return make_error(ErrorCode::kUnavailable, "the changes that a view needs were discarded");
   }
-  if (is_too_old(snapshot.timestamp)) return std::nullopt;
+  if (snapshot.timestamp < min_timestamp_ ||
+      add_duration(snapshot.timestamp, kMaxSnapshotLag) < subscription.max_timestamp) {
+    return std::nullopt;
+  }
+  subscription.max_timestamp = std::max(subscription.max_timestamp, snapshot.timestamp);
   const bool is_latest = snapshot.timestamp > max_timestamp_;
   if (is_latest) RETURN_IF_ERROR(advance_to(snapshot));
   Timestamp branch_origin = std::max(snapshot.timestamp, subscription.min_timestamp);

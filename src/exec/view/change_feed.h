@@ -44,8 +44,8 @@ class ChangeFeed {
   /// One view's position. The feed keeps the later steps until it is destroyed or has expired.
   struct Subscription;
 
-  /// A snapshot may precede the latest one so far by this much. A view would apply the changes of
-  /// an older one twice for each of its scans.
+  /// A snapshot may precede the latest one of its view by this much. A view would apply the changes
+  /// of an older one twice for each of its scans.
   static constexpr Duration kMaxSnapshotLag = std::chrono::milliseconds(250);
 
   explicit ChangeFeed(size_t limit_bytes) : limit_bytes_(limit_bytes) {}

@@ -18,6 +18,7 @@ class RangeReader {
 
   /// Of the selected blocks, with deleted rows.
   uint64_t get_row_count() const { return row_count_; }
+  bool is_at_end() const { return ranges_.empty(); }
   /// Returns a cursor over the next blocks, roughly from the newest, or null at the end. It must
   /// not outlive this object.
   std::unique_ptr<BlockCursor> open_next_cursor();

@@ -35,12 +35,19 @@ class RetractableSum final : public RetractableAccumulator {
                           RowSign sign, ScratchArena& arena) override {
     bool has_overflowed = false;
     visit_integers(values, rows, [&](size_t row, Int128 value) {
-      Int128& sum = sums_[groups[row]];
-      has_overflowed |= __builtin_add_overflow(sum, sign < 0 ? -value : value, &sum);
-      has_wide_sum_ |= sum != static_cast<int64_t>(sum);
+      has_overflowed |= add_value(groups[row], sign < 0 ? -value : value);
     });
-    if (!has_overflowed) return {};
-    return make_error(ErrorCode::kNumericOverflow, "the sum of a view exceeds 128 bits");
+    return check_overflow(has_overflowed);
+  }
+
+  Result<void> merge_state(const RetractableAccumulator& other,
+                           std::span<const uint32_t> groups) override {
+    const std::vector<Int128>& other_sums = static_cast<const RetractableSum&>(other).sums_;
+    bool has_overflowed = false;
+    for (size_t index = 0; index < groups.size(); ++index) {
+      has_overflowed |= add_value(groups[index], other_sums[index + 1]);
+    }
+    return check_overflow(has_overflowed);
   }
 
   void write_state(std::span<const uint32_t> groups, ByteWriter& writer) const override {
@@ -66,6 +73,18 @@ class RetractableSum final : public RetractableAccumulator {
   size_t get_size_bytes() const override { return get_capacity_bytes(sums_); }
 
  private:
+  /// Returns true on overflow.
+  bool add_value(uint32_t group, Int128 value) {
+    Int128& sum = sums_[group];
+    const bool has_overflowed = __builtin_add_overflow(sum, value, &sum);
+    has_wide_sum_ |= sum != static_cast<int64_t>(sum);
+    return has_overflowed;
+  }
+  static Result<void> check_overflow(bool has_overflowed) {
+    if (!has_overflowed) return {};
+    return make_error(ErrorCode::kNumericOverflow, "the sum of a view exceeds 128 bits");
+  }
+
   std::vector<Int128> sums_;
   /// A sum has exceeded 64 bits at some time.
   bool has_wide_sum_ = false;
@@ -107,6 +126,27 @@ class RetractableExtreme final : public RetractableAccumulator {
       }
     }
     changed_groups_.clear();
+    return {};
+  }
+
+  Result<void> merge_state(const RetractableAccumulator& other,
+                           std::span<const uint32_t> groups) override {
+    for (size_t index = 0; index < groups.size(); ++index) {
+      const Group& source = static_cast<const RetractableExtreme&>(other).groups_[index + 1];
+      Group& group = groups_[groups[index]];
+      candidate_bytes_ -= get_capacity_bytes(group.candidates);
+      group.candidates.append_range(source.candidates);
+      candidate_bytes_ += get_capacity_bytes(group.candidates);
+      // Below the higher threshold, one side has omitted values.
+      group.threshold = std::max(group.threshold, source.threshold);
+      group.omitted_count += source.omitted_count;
+      for (Candidate& candidate : group.candidates) {
+        if (candidate.value < group.threshold) {
+          group.omitted_count += std::exchange(candidate.count, 0);
+        }
+      }
+      sort_candidates(group);
+    }
     return {};
   }
 

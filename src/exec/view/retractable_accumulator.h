@@ -28,6 +28,12 @@ class RetractableAccumulator {
                                   RowSign sign, ScratchArena& arena) = 0;
   /// Requires that every retracted row has been added.
   virtual Result<void> finish_update() { return {}; }
+  /// Adds group `index + 1` of `other`, which is of the same aggregate, to groups[index]. Requires
+  /// finish_update of both, and an aggregate that is no distinct count.
+  virtual Result<void> merge_state(const RetractableAccumulator& other,
+                                   std::span<const uint32_t> groups) {
+    std::unreachable();
+  }
 
   /// Writes the state of `groups`, in the format of the matching Accumulator::write_state.
   virtual void write_state(std::span<const uint32_t> groups, ByteWriter& writer) const = 0;

@@ -1,6 +1,8 @@
 #include "exec/view/retractable_aggregation.h"
 
+#include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "exec/aggregate/aggregate_input.h"
 #include "exec/aggregate/aggregation_state.h"
@@ -96,6 +98,46 @@ Result<void> RetractableAggregation::apply_to_aggregate(size_t index, const uint
 Result<void> RetractableAggregation::finish_update() {
   for (const AggregateState& aggregate : aggregates_) {
     if (aggregate.accumulator != nullptr) RETURN_IF_ERROR(aggregate.accumulator->finish_update());
+  }
+  return {};
+}
+
+std::unique_ptr<RetractableAggregation> RetractableAggregation::create_part() const {
+  if (std::ranges::contains(plan_.source.aggregates, AggregateKind::kCountDistinct,
+                            &Aggregate::kind)) {
+    return nullptr;
+  }
+  return std::make_unique<RetractableAggregation>(
+      plan_.source, plan_.projections.size() - keys_.size(), memory_limit_bytes_);
+}
+
+Result<void> RetractableAggregation::merge_aggregation(const RetractableAggregation& other) {
+  std::vector<uint32_t> groups(other.get_group_count());
+  if (groups.empty()) return {};
+  std::ranges::iota(groups, 1);
+  std::string keys;
+  ByteWriter writer(keys);
+  other.grouping_.write_keys(groups, writer);
+  ByteReader reader(keys);
+  groups = grouping_.merge_keys(reader);
+  if (reader.has_failed()) {
+    return make_error(ErrorCode::kUnavailable, "a view cannot merge group_count={}",
+                      other.get_group_count());
+  }
+  resize_groups();
+  const auto add_counts = [&](const std::vector<int64_t>& source, std::vector<int64_t>& target) {
+    if (source.empty()) return;
+    target.resize(row_counts_.size());
+    for (size_t index = 0; index < groups.size(); ++index)
+      target[groups[index]] += source[index + 1];
+  };
+  add_counts(other.row_counts_, row_counts_);
+  empty_group_count_ = std::ranges::count(std::span(row_counts_).subspan(1), 0);
+  for (size_t index = 0; index < aggregates_.size(); ++index) {
+    const AggregateState& source = other.aggregates_[index];
+    add_counts(source.omitted_counts, aggregates_[index].omitted_counts);
+    if (source.accumulator == nullptr) continue;
+    RETURN_IF_ERROR(aggregates_[index].accumulator->merge_state(*source.accumulator, groups));
   }
   return {};
 }

@@ -28,6 +28,11 @@ class RetractableAggregation {
                            std::span<const Bounds> accepted_values);
   /// Requires that every retracted row has been added. It must precede the functions below.
   Result<void> finish_update();
+  /// Returns an empty aggregation of the same plan, or null if that has a distinct count, whose
+  /// state is as large for a part of the rows as for all. Thread-safe.
+  std::unique_ptr<RetractableAggregation> create_part() const;
+  /// Adds the rows of `other`, which is from create_part.
+  Result<void> merge_aggregation(const RetractableAggregation& other);
 
   /// Returns the groups that have a row and whose last keys pass `filters`, ascending. A plan
   /// without keys always has its group.

@@ -70,7 +70,7 @@ class AggregationChecker {
           views_->answer_scan(*plan, {{&tablet, 1}, schema.version, timestamp},
                               std::array{TabletId{store.get_instance_id()}},
                               /*may_prune_groups=*/true);
-      while (lookup.build != nullptr && !lookup.build->run_step()) between_steps();
+      while (lookup.build_worker != nullptr && !lookup.build_worker->run_step()) between_steps();
       if (!lookup.is_complete) continue;
       EXPECT_EQ(expected_groups, list_groups(*plan, lookup.partial_results[0]))
           << "shape=" << shape;

@@ -169,7 +169,10 @@ Result<bool> ReadJob::start_first_worker(WorkerState& state) {
   queue_wait_ = get_elapsed_time();
   RETURN_IF_ERROR(check_call());
   if (plan_bytes_ == 0) {
-    if (get_encoded_plan().size() < kLargePlanBytes && try_answer_early()) return true;
+    if (get_encoded_plan().size() < kLargePlanBytes) {
+      const EarlyOutcome outcome = try_answer_early();
+      if (outcome != EarlyOutcome::kUnanswered) return outcome == EarlyOutcome::kAnswered;
+    }
     open_snapshots();
     if (input_.targets.empty() && !input_.runs_without_targets) return true;
     ASSIGN_OR_RETURN(const bool is_reserved, reserve_plan_memory());

@@ -154,9 +154,16 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
  protected:
   /// The plan that prepare_job decodes. If it is large, its memory is reserved before that.
   virtual std::string_view get_encoded_plan() const { return {}; }
-  /// Runs before any snapshot is opened, unless the plan is large. If it returns true,
-  /// encode_response follows at once.
-  virtual bool try_answer_early() { return false; }
+  enum class EarlyOutcome : uint8_t {
+    kUnanswered,
+    /// encode_response follows at once.
+    kAnswered,
+    /// The job holds no thread until resume_job, which another thread may already have called.
+    kSuspended,
+  };
+  /// Runs before any snapshot is opened, unless the plan is large, and again after resume_job.
+  virtual EarlyOutcome try_answer_early() { return EarlyOutcome::kUnanswered; }
+  void resume_job() { submit_worker({}); }
   /// Runs next, and calls estimate_memory. Returns the first worker, which continues in the same
   /// task unless it has to wait for memory, or null if there is nothing to do.
   virtual Result<std::unique_ptr<ReadWorker>> prepare_job() = 0;

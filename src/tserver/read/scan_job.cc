@@ -11,6 +11,7 @@
 #include "exec/plan/key_selection.h"
 #include "exec/plan/plan_codec.h"
 #include "exec/plan/plan_validation.h"
+#include "tserver/read/view_build_task.h"
 
 namespace nyala {
 namespace {
@@ -36,6 +37,8 @@ constexpr Duration kMinWorkerCpuTime = std::chrono::microseconds(800);
 constexpr Duration kStartupCpuTime = std::chrono::microseconds(250);
 /// What each byte of a worker's state adds to that, for building and merging another copy.
 constexpr Duration kMergeTimePerByte = std::chrono::nanoseconds(1);
+/// A scan that has waited this long for the build of its view reads the blocks itself.
+constexpr Duration kMaxViewWait = std::chrono::milliseconds(250);
 
 size_t divide_rounding_up(size_t dividend, size_t divisor) {
   return (dividend + divisor - 1) / divisor;
@@ -49,23 +52,6 @@ struct Morsel {
   size_t part_count = 1;
 };
 
-/// Runs in the order of a scan that started at due_time, so that an overloaded server, which needs
-/// the view most, finishes it first.
-void run_view_build(ReadResources& resources, std::unique_ptr<ViewCache::Build> build,
-                    MonotonicTime due_time) {
-  resources.short_queue.submit_task(
-      due_time, [&resources, build = std::move(build), due_time] mutable {
-        const Executor& executor = resources.environment.get_executor();
-        const Duration start_time = executor.get_thread_cpu_time();
-        const bool has_ended = build->run_step();
-        const Duration cpu_time = executor.get_thread_cpu_time() - start_time;
-        resources.metrics.scan_cpu_seconds.Increment(convert_to_seconds(cpu_time));
-        if (!has_ended) return run_view_build(resources, std::move(build), due_time + cpu_time);
-        resources.metrics.view_builds.Increment();
-        resources.metrics.scanned_rows.Increment(static_cast<double>(build->get_row_count()));
-      });
-}
-
 class ScanJob final : public ReadJob {
  public:
   ScanJob(ReadResources& resources, ReadInput input, SharedBytes encoded_plan,
@@ -76,7 +62,7 @@ class ScanJob final : public ReadJob {
   class Worker;
 
   std::string_view get_encoded_plan() const override { return encoded_plan_.get_view(); }
-  bool try_answer_early() override;
+  EarlyOutcome try_answer_early() override;
   Result<std::unique_ptr<ReadWorker>> prepare_job() override;
   Result<std::string> encode_response() override;
 
@@ -84,6 +70,8 @@ class ScanJob final : public ReadJob {
   Result<void> compile_plan(const Schema& schema);
   /// Sets view_lookup_.
   void read_view(const Schema& schema);
+  /// Returns true if the job is suspended, after which it must not be used.
+  bool wait_for_view();
   bool is_answered_by_view(const ReadTarget& target) const;
   void add_morsels();
   void start_block_scan(bool is_whole_table);
@@ -206,14 +194,38 @@ Result<void> ScanJob::compile_plan(const Schema& schema) {
   return {};
 }
 
-bool ScanJob::try_answer_early() {
+ReadJob::EarlyOutcome ScanJob::try_answer_early() {
+  using enum EarlyOutcome;
   const ReadInput& input = get_input();
-  if (input.runs_on_event_loop) return false;
+  if (input.runs_on_event_loop) return kUnanswered;
+  // The schema may have changed while the job was suspended.
+  plan_.reset();
+  view_lookup_ = {};
   const std::shared_ptr<const Schema> schema = input.targets.front().store->get_schema();
   // prepare_job reports the errors.
-  if (schema->version != input.schema_version || !compile_plan(*schema)) return false;
+  if (schema->version != input.schema_version || !compile_plan(*schema)) return kUnanswered;
   read_view(*schema);
-  return view_lookup_.is_complete;
+  if (view_lookup_.is_complete) return kAnswered;
+  return wait_for_view() ? kSuspended : kUnanswered;
+}
+
+bool ScanJob::wait_for_view() {
+  // The build must not be owned by its own waiter.
+  const std::shared_ptr<exec::ViewBuild> build = std::exchange(view_lookup_.build, nullptr);
+  if (build == nullptr || get_priority() != TaskPriority::kShortScan) return false;
+  ReadResources& resources = get_resources();
+  // With a spare thread, reading the blocks is faster than the build and delays nothing.
+  if (get_elapsed_time() >= kMaxViewWait ||
+      (resources.short_queue.get_waiting_count() <= 1 &&
+       !resources.environment.should_inject_fault("tserver.wait_for_view"))) {
+    return false;
+  }
+  // One thread remains for the scans that have their views.
+  const size_t max_worker_count = resources.environment.get_executor().get_thread_count() - 1;
+  while (auto worker = build->add_worker(max_worker_count)) {
+    start_build_worker(resources, std::move(worker));
+  }
+  return build->add_waiter([this, self = shared_from_this()] { resume_job(); });
 }
 
 void ScanJob::read_view(const Schema& schema) {
@@ -235,9 +247,11 @@ void ScanJob::read_view(const Schema& schema) {
   view_lookup_ = resources.view_cache->answer_scan(
       *plan_, {tablets, schema.version, input.snapshot}, tablet_ids, !has_whole_groups_);
   add_counters(view_lookup_.counters);
-  if (view_lookup_.build == nullptr) return;
-  run_view_build(resources, std::move(view_lookup_.build),
-                 resources.environment.get_loop().get_monotonic_time());
+  if (view_lookup_.build_worker == nullptr) return;
+  resources.metrics.view_builds.Increment();
+  resources.metrics.scanned_rows.Increment(
+      static_cast<double>(view_lookup_.build_worker->get_build().get_row_count()));
+  start_build_worker(resources, std::move(view_lookup_.build_worker));
 }
 
 Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {

@@ -154,6 +154,30 @@ TEST_F(ReadTest, combines_the_view_of_some_tablets_with_blocks_and_then_with_ano
   EXPECT_EQ(node.get_metric("nyala_view_builds_total"), 2);
 }
 
+TEST_F(ReadTest, a_burst_of_scans_shares_one_build_of_their_view) {
+  options_.tserver.scan_cache.min_block_age = 1h;
+  options_.tserver.view_cache.first_build_scan = 1;
+  options_.tserver.view_cache.min_shared_row_count = 0;
+  options_.simulation.executor_thread_count = 4;
+  start_cluster(6);
+  const ScanRequest request = make_scan(make_totals_plan(), write_keys(0, 1000));
+  SimulatedNode& node = find_leader();
+  run_for(1s);
+  node.get_machine().set_scan_task_time(4ms, /*cpu_share=*/1);
+  size_t pending_count = 30;
+  for (size_t index = pending_count; index > 0; --index) {
+    send_call<ScanResponse>(node, kScanMethod, request, [&](Result<ScanResponse> response) {
+      EXPECT_EQ(check_ok(std::move(response)).covered_tablets.size(), tablets_.size());
+      --pending_count;
+    });
+  }
+  EXPECT_EQ(scan_totals(node, request), (Totals{1000, 1000}));
+  ASSERT_TRUE(wait_until([&] { return pending_count == 0; }));
+  EXPECT_EQ(node.get_metric("nyala_view_builds_total"), 1);
+  // The build reads the rows, and so may a scan that finds no queue.
+  EXPECT_LE(node.get_metric("nyala_scanned_rows_total"), 2000);
+}
+
 TEST_F(ReadTest, has_no_scan_cache_of_size_zero) {
   options_.tserver.scan_cache_bytes = 0;
   start_cluster();
