@@ -177,6 +177,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)
 - [A write with a short timeout fails across a broken link and a truncation (open)](bugs/open/write-times-out-across-broken-link-and-truncate.md)
 - [A write with a short timeout fails while its tablet moves across a broken link (open)](bugs/open/write-times-out-during-moves.md)
+- [A write with a short timeout fails during repeated splits (open)](bugs/open/write-times-out-during-repeated-splits.md)
 - [A native write failed after its range was replaced (narrowed)](bugs/open/write-to-replaced-range-fails.md)
 
 ## Fixed bugs

@@ -1,0 +1,23 @@
+# A write with a short timeout fails during repeated splits (open)
+
+**Found by.** The simulator, in seeds 818024600 and 818127921 at 08a6bdf3.
+
+**Symptom.** A producer's write with a timeout of 2 s times out while a small table expands. Each message and disk operation takes up to 20 ms, and no server fails.
+
+**Cause.** In the first seed, the write and those before it pass through three generations of successors. Each costs about 0.6 s: a new leader rejects writes until its replica has opened,
+the client tries the other replicas meanwhile, and a recovering queue sends only its first write. In the second, leaderships also move between the splits.
+
+**Frequency.** All [timeouts of this kind](write-times-out-across-broken-link-and-truncate.md) that were traced had that timeout and message delay, and no fault that explains a timeout.
+About one seed in 65 has such a scenario, and a patched runner selected them. Whether the last two rows differ by chance is unknown.
+
+| Commit | First seed | Selected seeds | Timeouts |
+|---|---|---|---|
+| Near 7f2fcb07 | 811,000,000 | 1,000 | 4, all since fixed |
+| Near 3b9978b4 | 813,000,000 | 2,000 | 1 |
+| 08a6bdf3 | 818,000,000 | 2,000 | 6 |
+
+Of the last six, 818010423 and 818114727 have a truncation and a broken link from the clients. 818073965 and 818107959 have a truncation and an expansion. Only the first of these four was traced.
+
+**Fix.** None was tried. A successor could hold a write until it has opened. In seed 818010423, writes that may have applied went to the truncated tablet once more before their lookup, which cost 0.3 s.
+
+**Test.** None.
