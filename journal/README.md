@@ -100,6 +100,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Server identity and old disks](design/server-identity.md)
 - [Several disks in one tablet server](design/several-disks.md)
 - [One shared client per gateway](design/shared-client.md)
+- [Views that recover: wide margins and shared builds](design/shared-view-builds.md)
 - [The cost of a short request through the gateway](design/short-requests.md)
 - [The whole-cluster simulator and its checker](design/simulation.md)
 - [Leaving a lasting slow server](design/slow-servers.md)

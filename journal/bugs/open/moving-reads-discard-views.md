@@ -8,14 +8,15 @@ In one run at 98dbc3a3, servers led between 0 and 88 tablets instead of 50, and 
 **Cause.** Views and clustered copies make a query 10 to 30 times cheaper, but only for the tablets that the server has lately read. Every move of reads therefore makes
 some server the slowest one, for which each query waits. At bcb8da61 the clients moved them. At 98dbc3a3, servers declared themselves slow 38 times in 9 minutes.
 
-In 13 of 14 sampled reports, the worker probe had recurring waits of 46 to 126 ms, and a typical one below 3 ms. The probable reason is the server's own work:
-a tick counts as busy only from 60% utilization, which a burst of misses of 50 ms does not reach. A server that gains leaderships then declares itself slow, and passes them on.
-CPU time that other tenants took may contribute. Neither was isolated.
+**Fixed.** A server's own load [no longer moves reads](../../design/stable-server-conditions.md), and scans [share the build of a view](../../design/shared-view-builds.md).
+
+**What remains.** After a restart, a failure or a true slowness, a server needs 15 to 25 s to copy the rows of its new tablets. The portal's rate falls meanwhile, and it rejects queries.
+A server that loses one leader also builds its views again.
 
 **Untried.**
 
-1. Subtract from a probe's wait the CPU time per thread that the process used during it.
-2. Keep views and copies for the follower tablets too, one per leader, as [warm followers](../../../docs/internals/tablet-server.md#warm-followers) do for pages.
-3. Let the scans of a plan wait for its view while that is being built, and build it on all threads. Now they compete with the one build task.
+1. Keep views and copies for the follower tablets too, one per leader, as [warm followers](../../../docs/internals/tablet-server.md#warm-followers) do for pages. The copies of `full` would then need 2.4 GB per server.
+2. Keep the rows of an absent tablet until their memory is needed, instead of for 256 scans.
+3. Partition a copy by hash, so that several threads can extend it.
 
-**Test.** None. On one machine, a server has a tenth of the rows, and a miss is that much cheaper.
+**Test.** None for what remains. One server with 24 million rows shows it after a restart.
