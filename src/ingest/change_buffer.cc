@@ -13,9 +13,10 @@ Result<void> ChangeBuffer::add_row(RowBuilder& row, uint32_t source_index) {
     ASSIGN_OR_RETURN(spec, row.make_spec());
   }
   const size_t group_index =
+      closed_group_count_ +
       grouper_.assign_group(candidates, hash_bytes(key) + row.table_->id.value);
   if (group_index == groups_.size()) {
-    if (candidates.size() > 1) spec = groups_[candidates.front()].batch.spec;
+    if (candidates.size() > 1) spec = groups_[closed_group_count_ + candidates.front()].batch.spec;
     ChangeGroup& group =
         groups_.emplace_back(row.table_, WriteBatch{std::move(spec)}, row.requires_existing_row());
     group.column_indexes = row.key_indexes_;
@@ -38,6 +39,15 @@ Result<void> ChangeBuffer::add_row(RowBuilder& row, uint32_t source_index) {
   ++group.batch.rows.row_count;
   ++row_count_;
   return {};
+}
+
+void ChangeBuffer::append_changes(ChangeBuffer later_changes) {
+  std::ranges::move(later_changes.groups_, std::back_inserter(groups_));
+  row_count_ += later_changes.row_count_;
+  size_bytes_ += later_changes.size_bytes_;
+  closed_group_count_ = groups_.size();
+  groups_by_shape_.clear();
+  grouper_ = {};
 }
 
 }  // namespace nyala

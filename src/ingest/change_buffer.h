@@ -28,6 +28,8 @@ class ChangeBuffer {
   /// Copies the current row of `row`. An error leaves the buffer unchanged, and means that the
   /// table cannot take the row.
   Result<void> add_row(RowBuilder& row, uint32_t source_index = 0);
+  /// The rows of `later_changes` apply after the present ones.
+  void append_changes(ChangeBuffer later_changes);
   void clear_rows() { *this = {}; }
 
   /// In the order in which they apply.
@@ -42,6 +44,8 @@ class ChangeBuffer {
   absl::flat_hash_map<const Table*, absl::flat_hash_map<std::string, RowGrouper::GroupList>>
       groups_by_shape_;
   RowGrouper grouper_;
+  /// The indexes of grouper_ start after these groups, which take no further rows.
+  size_t closed_group_count_ = 0;
   size_t row_count_ = 0;
   size_t size_bytes_ = 0;
 };

@@ -1,5 +1,6 @@
 #include "ingest/kafka/message_writer.h"
 
+#include <future>
 #include <thread>
 
 namespace nyala {
@@ -11,6 +12,9 @@ using Clock = std::chrono::steady_clock;
 constexpr auto kRefreshTimeout = 5s;
 constexpr auto kNoticeInterval = 10s;
 constexpr auto kAbortDelay = 50ms;
+/// The parts of a batch are decoded in parallel.
+constexpr size_t kMaxPartCount = 4;
+constexpr size_t kMinPartMessageCount = 2'500;
 
 /// Rejects a table that can take no row, whatever its columns.
 Result<void> check_sql_rules(const Table& table) {
@@ -35,7 +39,7 @@ Result<void> MessageWriter::adopt_table(Result<TableHandle> table) {
   RETURN_IF_ERROR(table);
   const bool ignores_sql_rules = context_.connection.client.ignores_sql_rules;
   if (!ignores_sql_rules) RETURN_IF_ERROR(check_sql_rules(**table));
-  decoder_.emplace(*std::move(table), options_.decoder, ignores_sql_rules);
+  table_ = *std::move(table);
   return {};
 }
 
@@ -45,8 +49,7 @@ Result<bool> MessageWriter::try_refresh_table() {
   pending_refresh_ = response;
   BlockingClient& client = sink_.get_client();
   client.get_async_client().open_table(
-      decoder_->get_table()->name,
-      [response](Result<TableHandle> table) { *response = std::move(table); });
+      table_->name, [response](Result<TableHandle> table) { *response = std::move(table); });
   const auto deadline = Clock::now() + kRefreshTimeout;
   client.wait_until([&] { return response->has_value() || Clock::now() >= deadline; });
   if (!response->has_value()) return false;
@@ -57,14 +60,33 @@ Result<bool> MessageWriter::try_refresh_table() {
 }
 
 ChangeBuffer MessageWriter::decode_messages(std::span<const KafkaMessage> messages,
-                                            FailureReasons& reasons) {
+                                            FailureReasons& reasons) const {
+  const FailureReasons skipped = reasons;
+  const size_t part_count =
+      std::clamp<size_t>(messages.size() / kMinPartMessageCount, 1, kMaxPartCount);
+  using DecodedPart = std::pair<ChangeBuffer, FailureReasons>;
+  const auto decode_part = [&](size_t part_index) {
+    MessageDecoder decoder(table_, options_.decoder, context_.connection.client.ignores_sql_rules);
+    DecodedPart part;
+    const size_t end_index = messages.size() * (part_index + 1) / part_count;
+    for (size_t index = messages.size() * part_index / part_count; index < end_index; ++index) {
+      if (skipped.contains(index)) continue;
+      const KafkaMessage& message = messages[index];
+      Result<void> decoded =
+          decoder.decode_message(message.get_key(), message.get_value(), index, part.first);
+      if (!decoded) part.second[index] = std::move(decoded.error().message);
+    }
+    return part;
+  };
+  std::vector<std::future<DecodedPart>> parts(part_count);
+  for (size_t index = 0; index < part_count; ++index)
+    parts[index] =
+        std::async(index == 0 ? std::launch::deferred : std::launch::async, decode_part, index);
   ChangeBuffer changes;
-  for (uint32_t index = 0; index < messages.size(); ++index) {
-    if (reasons.contains(index)) continue;
-    const KafkaMessage& message = messages[index];
-    Result<void> decoded =
-        decoder_->decode_message(message.get_key(), message.get_value(), index, changes);
-    if (!decoded) reasons[index] = std::move(decoded.error().message);
+  for (auto& part : parts) {
+    auto [part_changes, part_reasons] = part.get();
+    changes.append_changes(std::move(part_changes));
+    reasons.merge(part_reasons);
   }
   return changes;
 }

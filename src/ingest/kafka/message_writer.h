@@ -24,13 +24,14 @@ class MessageWriter {
   /// Returns false if the masters do not answer in time.
   Result<bool> try_refresh_table();
   /// Skips the messages in `reasons`, and adds the invalid ones to it.
-  ChangeBuffer decode_messages(std::span<const KafkaMessage> messages, FailureReasons& reasons);
+  ChangeBuffer decode_messages(std::span<const KafkaMessage> messages,
+                               FailureReasons& reasons) const;
   void report_commit(std::span<const KafkaMessage> messages, const FailureReasons& reasons);
 
   const IngestContext& context_;
   const KafkaOptions& options_;
   ChangeSink& sink_;
-  std::optional<MessageDecoder> decoder_;
+  TableHandle table_;
   std::optional<RowBuilder> dead_letter_row_;
   /// Its callback owns it, so it expires when the request has finished.
   std::weak_ptr<void> pending_refresh_;

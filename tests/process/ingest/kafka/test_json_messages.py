@@ -98,7 +98,8 @@ def test_partial_update_is_a_dead_letter_exactly_if_its_row_is_absent(cluster, c
             rows.setdefault(key, {"required": None, "optional": None})[column] = offset
         else:
             expected_offsets.append((offset,))
-    stream.ingest_messages(messages)
+    # The interval gives a full batch, whose parts are decoded in parallel.
+    stream.ingest_messages(messages, "--commit-interval=1")
     assert stream.list_rows() == sorted((key, *row.values()) for key, row in rows.items())
     assert stream.list_dead_letters("message_offset") == expected_offsets
 
