@@ -29,6 +29,29 @@ Each partition has a row with its position and a random token. Every commit repl
 | After a `NOT NULL` rejection, one read finds all partial updates of absent rows | One dead letter per rejected commit | A commit names one row, so that is quadratic |
 | simdjson's On Demand tokens, with the text parsers of `nyala import` | Import's JSON Lines reader | It fails a whole batch at the first bad value, and builds Arrow arrays first |
 
+## Speed
+
+`bench/kafka_ingest.cc` offers 500,000 of the benchmark's events a second, first through 16 native writers and then through 16 mock partitions.
+The two tables were equal in every run that printed the comparison. All figures are from 32 cores with a load average of 54 to 137 from other work, so **the targets are not shown**:
+500,000 events/s, visibility within 250 ms at p99, and `status_board` within 1.2 times. A run on an idle machine printed nothing within its limit of 40 s.
+The same setting took 54 s on the loaded one, 30 s of it in SQL checksums that are now native scans.
+
+| Setting | 1,000 events/s | Visible at p99, s | `status_board` p50, ms | The same with native writers |
+|---|---|---|---|---|
+| 3 million rows, serial decoding | 201, 282, 490, 453, 320, 280, 352 | 0.9 to 15 | 13 to 19 | 25 to 47 |
+| The same with `--commit-interval 0.05` | 311, 249, 392 | 2.7 to 8.3 | 16 to 18 | 25 to 35 |
+| The same with `--threads 8` | 327, 246, 447 | 1.6 to 8.9 | 22 to 28 | 18 to 40 |
+| 1.5 million rows, serial decoding | 276, 326, 487 | 6.9, 4.6, 0.53 | 10 to 12 | 26 to 36 |
+| Alternating with that, parallel decoding | 236, 490, 469 | 9.2, 0.51, 0.64 | 13 to 24 | 21 to 32 |
+| 0.3 million rows, `--threads 1`, serial decoding | 175, 150, 147 | | 6 to 8 | |
+| Alternating with that, parallel decoding | 282, 160, 160 | | 8 to 11 | |
+| 100,000 events/s offered, serial decoding, intervals of 0.1 and 0.05 s | 99, 99 | 0.29, 0.22 | 13, 15 | 7.6, 8.8 |
+
+At the full rate, the process needs 2.8 to 3.9 µs of CPU per event, so 1.4 to 2 cores. Decoding is 60% of that, and dates alone 14%.
+A thread's batch of 18,000 events spent 19 to 24 ms in polling, 4 ms at the masters, 92 to 118 ms in decoding and 50 to 54 ms in its commit.
+So up to four threads now decode a batch. With one member, that gained 7% to 61% for 4% to 14% more CPU. With four, the noise hid any gain, as it hid that of a cheaper date scanner.
+Decoding a batch during the previous commit is untried.
+
 ## Wrong guesses
 
 - *A tablet rejects a write under an old definition, so the table needs reading only after a failure.* Tablets accept older versions. After a column
