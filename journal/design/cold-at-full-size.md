@@ -78,6 +78,8 @@ No backlog grows. The files still did, toward their bound of 1.5 times the data,
 
 ## Next
 
+[Later changes](read-limiter.md) bound the bytes in flight and cache the locations of keys.
+
 At 35,000 requests and 1.5 GB a second, the disk is still nearly saturated by calculation, so each `all_time` delays the others.
 
 - Writes make about 15,000 of those requests. A cache of the locations of recently written keys would spare a third, by estimate.
