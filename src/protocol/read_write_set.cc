@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/data/mark_actions.h"
 #include "protocol/transaction_protocol.h"
 
 namespace nyala {

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "common/data/key_encoding.h"
-#include "common/data/mark_actions.h"
 #include "common/data/value_codec.h"
 
 namespace nyala {
@@ -93,7 +92,7 @@ void read_spec(ByteReader& reader, WriteSpec& spec, bool& has_negative_zeros) {
                  .intent = static_cast<MarkIntent>(mark_flags / 2),
                  .owner_id = reader.read_fixed<uint64_t>(),
                  .write_time = {reader.read_varint()}};
-    if (spec.mark.action > kProbeAction || spec.mark.intent > MarkIntent::kDelete)
+    if (spec.mark.action > MarkAction::kProbe || spec.mark.intent > MarkIntent::kDelete)
       return reader.mark_failed();
   }
   spec.unchanged_since = {reader.read_varint()};

@@ -73,9 +73,16 @@ enum class MarkAction : uint8_t {
   /// only ends their priority.
   kRelease,
   kRemove,
+  /// The check of a write that is still uncommitted, whose kind is in MarkRequest::intent. With
+  /// can_wait it changes no priority, and gives kNotApplied during a conflicting mark's first one.
+  kProbe,
 };
 
-constexpr MarkAction get_last_value(MarkAction) { return MarkAction::kRemove; }
+constexpr MarkAction get_last_value(MarkAction) { return MarkAction::kProbe; }
+
+constexpr bool is_release(MarkAction action) {
+  return action == MarkAction::kRelease || action == MarkAction::kRemove;
+}
 
 /// What the statement of a new mark may do to an existing row. See
 /// tablet/transaction/intent_filter.h.

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "client/write/row_selection.h"
-#include "common/data/mark_actions.h"
 #include "gateway/backend_client.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/shared_state.h"
@@ -72,7 +71,7 @@ void append_probes(WriteBuffer& probes, WriteBuffer& writes, bool checks_upserts
     if (spec.mark.action != MarkAction::kCheck) continue;
     const TableHandle table = reopen_table(chunk.relation_id);
     if (table == nullptr) continue;
-    spec.mark.action = kProbeAction;
+    spec.mark.action = MarkAction::kProbe;
     spec.mark.can_wait = can_wait;
     if (chunk.kind == OperationKind::kUpdate) spec.mark.intent = MarkIntent::kUpdate;
     if (chunk.kind == OperationKind::kDelete) spec.mark.intent = MarkIntent::kDelete;

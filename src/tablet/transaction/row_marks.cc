@@ -6,7 +6,6 @@
 #include <ranges>
 
 #include "common/bytes.h"
-#include "common/data/mark_actions.h"
 
 namespace nyala {
 namespace {
@@ -59,7 +58,7 @@ class GroupKeys {
 
   const MarkRequest& get_request() const { return request_; }
   bool is_check() const { return request_.action == MarkAction::kCheck; }
-  bool is_probe() const { return request_.action == kProbeAction; }
+  bool is_probe() const { return request_.action == MarkAction::kProbe; }
   bool is_mark() const {
     return request_.action >= MarkAction::kMarkExistence && request_.action < MarkAction::kRelease;
   }

@@ -1,7 +1,6 @@
 // Atomic commits against a simulated cluster. tests/simulation adds random faults.
 #include <list>
 
-#include "common/data/mark_actions.h"
 #include "common/limits.h"
 #include "protocol/master_conversion.h"
 #include "protocol/transaction_protocol.h"
@@ -549,7 +548,7 @@ TEST_F(TransactionTest, a_probe_waits_for_the_priority_of_a_mark_and_then_confli
   const Timestamp write_time = get_latest_snapshot().timestamp;
   const auto probe_key = [&](int64_t key) {
     WriteBatch probe = make_marks(key, key + 1, 2);
-    probe.spec.mark.action = kProbeAction;
+    probe.spec.mark.action = MarkAction::kProbe;
     probe.spec.mark.write_time = write_time;
     const CommitResult result = check_ok(commit_batches({probe}));
     return result.rejected_row ? std::optional(result.rejected_row->outcome) : std::nullopt;
