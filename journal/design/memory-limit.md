@@ -22,7 +22,7 @@ machine, limit 128 MiB:
 
 With a limit of 256 MiB (5 threads) the peak was 279 MiB, settling at 220 to 232.
 
-**Choice.** One thread per pool for every 48 MiB of the limit (32 since the second round); below 1 GiB, no huge pages and immediate purging;
+**Choice.** One thread per pool for every 48 MiB of the limit (later 32); below 1 GiB, no huge pages and immediate purging;
 and a controller that shrinks the buffers' and the cache's shares while the resident size is above 90% of the
 limit. Counting every buffer exactly was rejected, because the allocator's part cannot be counted.
 
@@ -86,7 +86,7 @@ Keeping its page entries in their file encoding makes that about 5.5 KB, by calc
 
 **What remains.** The idle process is 22 MiB, and the last blocks of 12 tablets are 8 MiB of dirty pages. With a limit
 of 68 MiB and 10 million rows, the resident size was 55 to 105 MiB and peaked at 121. Small limits also make bulk loads
-slow: 95,000 to 150,000 rows/s at 128 MiB, against 190,000 to 260,000 before this round and 550,000 at 1 GiB. Rejected requests arrive out of order, which
+slow: 95,000 to 150,000 rows/s at 128 MiB, against 190,000 to 260,000 before these changes and 550,000 at 1 GiB. Rejected requests arrive out of order, which
 makes the smaller rowsets need merges, and small flushes are copied again when their files are combined.
 
 ## Third round: reads, sockets and large objects

@@ -24,7 +24,7 @@ use every server, carried the time between them. Two clients with one server eac
 
 ## Removing each rule
 
-Each rule was removed alone, from the protocol as it first landed. The 250 seeds of `make test` then ran until the first failure. A *new* scenario was written because
+Each rule was removed alone, from the protocol as it was first committed. The 250 seeds of `make test` then ran until the first failure. A *new* scenario was written because
 no scenario that was run failed; those are in `timestamp_voter_test.cc` and `fenced_request_test.cc` in `tests/scenario/master`.
 
 | Removed rule | First failed seed | Test that fails |

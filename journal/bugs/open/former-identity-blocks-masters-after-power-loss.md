@@ -1,6 +1,6 @@
 # A former identity kept the masters from starting after a power loss
 
-**Found by.** A tester of the fix for [restored masters](../fixed/replication/unreachable-witnesses.md), which caused it.
+**Found by.** The independent check of the fix for [restored masters](../fixed/replication/unreachable-witnesses.md), which caused it.
 
 **Symptom.** A tablet server had once started on an empty mount point. After a later power loss the masters waited for it, although it ran.
 

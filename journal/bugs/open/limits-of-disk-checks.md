@@ -1,6 +1,6 @@
 # Limits of disk checks that remain
 
-The manual had admitted these three. A second reader examined each argument, looking for a fix at any cost in speed or availability
+The manual had admitted these three. A review examined each argument, looking for a fix at any cost in speed or availability
 that keeps the other promises. Each is a pair of histories in which all running processes have the same state and messages, and the
 promises demand different actions. Clients are no witnesses, since the one that wrote may have exited. The other promises are:
 

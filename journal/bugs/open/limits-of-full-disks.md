@@ -1,6 +1,6 @@
 # Full disks can still block reads
 
-**Found by.** The author of the fixes for [restarts](../fixed/disk-space/restarts-on-full-disk-exhaust-wal.md) and
+**Found by.** The work on the fixes for [restarts](../fixed/disk-space/restarts-on-full-disk-exhaust-wal.md) and
 [large commits](../fixed/disk-space/large-commit-fills-disks-and-blocks-drop.md), as their limits. Each was then reproduced on real processes. The second
 [is fixed](../fixed/disk-space/executing-commit-blocks-drop.md). The first is open. The operator has to free space outside the data directory.
 

@@ -1,6 +1,6 @@
 # A restore of large migrations stopped the gateways
 
-**Found by:** a tester of the operator's tools.
+**Found by:** the independent check of the operator's tools.
 
 **Symptom:** A backup whose history had 60 transactions of 4,000 functions each was restored, and every gateway then
 failed with "out of shared memory" without end.

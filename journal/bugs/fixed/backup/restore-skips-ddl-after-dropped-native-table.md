@@ -1,6 +1,6 @@
 # A restore skipped DDL after a native table was dropped
 
-**Found by:** a tester of the operator's tools.
+**Found by:** the independent check of the operator's tools.
 
 **Symptom:** After `sales.orders` had been restored by name and dropped natively, a whole restore exited with 0, and its
 tables in `sales` were missing from SQL.

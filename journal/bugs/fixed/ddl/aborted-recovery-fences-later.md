@@ -1,6 +1,6 @@
 # An aborted recovery fenced the sequences much later
 
-**Found by.** A tester of the fix for [a crash during the recovery](../sequences/recovered-master-crash-repeats-sequence.md), which caused it.
+**Found by.** The independent check of the fix for [a crash during the recovery](../sequences/recovered-master-crash-repeats-sequence.md), which caused it.
 
 **How it showed.** A master with `--recover-incarnation` was killed before it had forced the membership, and the other masters returned.
 When it next led, every `nextval` failed with 55000.

@@ -1,6 +1,6 @@
 # A dropped table's foreign key blocked a native drop
 
-**Found by:** a tester who reviewed the fixes of DDL.
+**Found by:** the independent review of the fixes of DDL.
 
 **Symptom:** While no gateway ran, `drop_table` was refused because of a foreign key of a table that was already
 dropped.

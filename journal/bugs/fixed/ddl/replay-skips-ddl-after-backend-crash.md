@@ -1,6 +1,6 @@
 # A restarted catalog worker skipped DDL
 
-**Found by:** a tester who reviewed the fixes of DDL.
+**Found by:** the independent review of the fixes of DDL.
 
 **Symptom:** After a backend had crashed, its gateway skipped a function with `SET plpgsql.check_asserts` from a role
 that was no superuser, and kept the old body.

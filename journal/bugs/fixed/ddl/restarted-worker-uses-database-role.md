@@ -1,6 +1,6 @@
 # A restarted worker ran as the database's default role
 
-**Found by:** a tester who reviewed the fixes of DDL.
+**Found by:** the independent review of the fixes of DDL.
 
 **Symptom:** After `ALTER DATABASE ... SET role` and a backend's crash, that role owned new native tables on one
 gateway.

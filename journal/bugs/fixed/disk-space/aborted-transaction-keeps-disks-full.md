@@ -1,6 +1,6 @@
 # An aborted transaction kept the disks full
 
-**Found by.** A tester of the core.
+**Found by.** The independent check of the core.
 
 **Symptom.** A `COPY` larger than the free space failed, and all tables then refused writes until `DROP TABLE`.
 

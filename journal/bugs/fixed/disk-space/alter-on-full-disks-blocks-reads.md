@@ -1,6 +1,6 @@
 # `ALTER TABLE` on full disks made the table unreadable
 
-**Found by.** A tester of the core.
+**Found by.** The independent check of the core.
 
 **Symptom.** After an acknowledged change of `history_window`, reads failed with 58000.
 

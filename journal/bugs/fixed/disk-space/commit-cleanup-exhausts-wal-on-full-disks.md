@@ -1,6 +1,6 @@
 # Forgetting commits used up the WAL on full disks
 
-**Found by.** A tester of the core.
+**Found by.** The independent check of the core.
 
 **Symptom.** Within a minute of the disks filling, an idle cluster could no longer drop a table.
 

@@ -1,6 +1,6 @@
 # A commit that is executing blocks `DROP TABLE` on a full disk
 
-**Found by.** The author of the fix for [large commits](large-commit-fills-disks-and-blocks-drop.md), as its limit.
+**Found by.** The work on the fix for [large commits](large-commit-fills-disks-and-blocks-drop.md), as its limit.
 
 **How it showed.** Another program filled the disk while a commit of 300 MB was executing. The write buffers filled, the server applied nothing more
 for any table, and `DROP TABLE` timed out and freed nothing.

@@ -1,6 +1,6 @@
 # The event loop asks for the free disk space (refuted)
 
-**Found by.** A reader of the fix for [new tablets on full disks](new-tablets-on-full-disks-block-reads.md).
+**Found by.** A reading of the fix for [new tablets on full disks](new-tablets-on-full-disks-block-reads.md).
 
 Heartbeats, the WAL and the peers' frames call `statvfs` on the event loop. Local file systems answer from memory, but a lost network
 mount can block the call, and with it the whole server.

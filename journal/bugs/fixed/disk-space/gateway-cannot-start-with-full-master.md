@@ -1,6 +1,6 @@
 # A gateway could not restart while the master's disk was full
 
-**Found by.** A tester of the core.
+**Found by.** The independent check of the core.
 
 **Symptom.** It refused logins for good, so SQL reads stopped while native ones worked.
 

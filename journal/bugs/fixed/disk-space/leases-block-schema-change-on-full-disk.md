@@ -1,6 +1,6 @@
 # Leases left no WAL space for a schema change on a full disk
 
-**Found by.** A tester of the [fix for schema changes on full disks](alter-on-full-disks-blocks-reads.md).
+**Found by.** The independent check of the [fix for schema changes on full disks](alter-on-full-disks-blocks-reads.md).
 
 **Symptom.** After 49 leases, `ADD COLUMN` made the table unreadable.
 

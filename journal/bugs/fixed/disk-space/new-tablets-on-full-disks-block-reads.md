@@ -1,6 +1,6 @@
 # New tablets on full disks blocked reads
 
-**Found by.** A tester of the core.
+**Found by.** The independent check of the core.
 
 **Symptom.** On full disks, `add_range_partition` made its table unreadable. After it or `CREATE TABLE`, `REPEATABLE READ` and backups of all tables timed out.
 
@@ -9,7 +9,7 @@
 **Fix.** The masters refuse a new table or range if too few servers have space for a majority of a tablet. Skipping
 such a tablet in reads would be wrong, because it may start and take writes at any moment. `DISK_FULL` is returned only after the next heartbeats.
 An immediate error also hit changes just after space had returned (simulator seed 93000087). A retryable one, tried next, held the
-gateway's DDL lock for 30 s, and so delayed `DROP TABLE`, as a tester found.
+gateway's DDL lock for 30 s, and so delayed `DROP TABLE`, as the independent check found.
 
 **Second fix.** A disk that fills within the 0.5 s before the change is not yet reported, and `TRUNCATE` is never refused, since it frees space. A server that cannot
 write a new replica's files now stores its descriptor in the preallocated file `unsaved-tablets`, and runs it from memory and the WAL's reserve until a flush succeeds.

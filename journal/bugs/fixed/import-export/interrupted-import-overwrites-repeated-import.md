@@ -1,6 +1,6 @@
 # An interrupted import overwrote the rows of its repetition
 
-**Found by.** A tester of the operator's tools.
+**Found by.** The independent check of the operator's tools.
 
 **Symptom.** An import of two files stalled on packet loss and was interrupted. Seconds after the repeated command had succeeded, the first
 file's rows were back.

@@ -1,6 +1,6 @@
 # A large transaction holds the log memory of other tables
 
-**Found by.** The author of the fix for a server that catches up, by reading it.
+**Found by.** The work on the fix for a server that catches up, by reading it.
 
 **How it showed.** By reading: after a restart, five tablets that execute a large transaction hold all replay tickets of a server with 256 MiB,
 so no other tablet replays until they finish. Without a restart, the entries that queue behind the work use up `max_unapplied_bytes` in the same way.

@@ -1,6 +1,6 @@
 # `nyala check` failed while replicas moved
 
-**Found by.** A tester of the operator's tools.
+**Found by.** The independent check of the operator's tools.
 
 **Symptom.** During a decommissioning the command exited with 1, although every tablet was fully replicated.
 

@@ -1,6 +1,6 @@
 # `nyala credentials create` overwrote keys
 
-**Found by.** A tester of the operator's tools, by reading.
+**Found by.** The independent check of the operator's tools, by reading.
 
 **Symptom.** With `authority/` moved elsewhere, as the manual advises, a second run replaced every role's key and the HTTP password.
 Without only `ca.pem`, it replaced the authority's key too.

@@ -1,6 +1,6 @@
 # Decommissioning the lost server of a sole replica never returned
 
-**Found by.** A tester of the operator's tools.
+**Found by.** The independent check of the operator's tools.
 
 **Symptom.** The command waited for the `DROP TABLE` that the manual puts after it.
 

@@ -1,6 +1,6 @@
 # `nyala server maintenance` approved stops that cost a majority
 
-**Found by.** A tester of the operator's tools.
+**Found by.** The independent check of the operator's tools.
 
 **Symptom.** It printed "can be stopped" for a second server before the first had stopped, and for a server of a table with two replicas.
 

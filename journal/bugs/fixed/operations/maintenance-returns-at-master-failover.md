@@ -1,6 +1,6 @@
 # A new leading master listed running servers as down
 
-**Found by.** The independent check of the console, and a tester of the operator's tools.
+**Found by.** The independent check of the console, and the independent check of the operator's tools.
 
 **Symptom.** For 2 s after a change of the leader, the status showed up to 89 unavailable tablets. A waiting `nyala server
 maintenance` took its own server for stopped, and returned.

@@ -1,6 +1,6 @@
 # Recovery recommended dropping a table that had an intact replica
 
-**Found by.** A tester of the operator's tools.
+**Found by.** The independent check of the operator's tools.
 
 **Symptom.** One server was down for maintenance and two were lost. `nyala recover` printed "no replica survives".
 

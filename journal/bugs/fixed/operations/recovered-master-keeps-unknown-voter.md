@@ -1,6 +1,6 @@
 # Recovered masters kept a voter that they did not know
 
-**Found by.** A tester of the core.
+**Found by.** The independent check of the core.
 
 **How it showed.** A server whose registration the survivor had missed was lost. It stayed a fourth voter, and one more failure stopped its tablets.
 

@@ -1,6 +1,6 @@
 # Recovered masters placed tablets a second time
 
-**Found by.** A tester of the operator's tools.
+**Found by.** The independent check of the operator's tools.
 
 **How it showed.** The survivor had a `TRUNCATE`, but not the later placement of its tablets. After the recovery, over half of the rows were gone.
 

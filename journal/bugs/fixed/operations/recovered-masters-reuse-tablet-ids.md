@@ -1,6 +1,6 @@
 # Recovered masters reused the IDs of missed tables
 
-**Found by.** The testers of the operator's tools and of the core, independently.
+**Found by.** The independent checks of the operator's tools and of the core.
 
 **How it showed.** A table that was created after `--recover-incarnation`, and before the servers of a missed table had returned, showed
 that table's rows and lost its own.

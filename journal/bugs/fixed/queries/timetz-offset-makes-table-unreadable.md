@@ -1,6 +1,6 @@
 # A timetz with a large offset made its column unreadable
 
-**Found by:** A tester of the clients and connectors.
+**Found by:** The independent check of the clients and connectors.
 
 **Symptom:** A value from `AT TIME ZONE interval '16 hours'` was stored, and every read of it failed with 22009.
 

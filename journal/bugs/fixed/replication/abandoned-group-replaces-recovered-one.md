@@ -1,6 +1,6 @@
 # An abandoned group replaced the recovered one
 
-**Found by.** Readers of the fix for [unknown abandoned servers](abandoned-unknown-servers-return.md), as leads. Each was then
+**Found by.** Reviews of the fix for [unknown abandoned servers](abandoned-unknown-servers-return.md), as leads. Each was then
 reproduced in the simulated cluster.
 
 **How it showed.** Recovered masters had missed that two servers became a tablet's majority, so `nyala recover` did not abandon them.

@@ -1,6 +1,6 @@
 # Servers that a recovery had abandoned served their old tablets
 
-**Found by.** A tester of the operator's tools.
+**Found by.** The independent check of the operator's tools.
 
 **Symptom.** Two lost servers started again while the masters were down. They elected leaders, returned old rows, and acknowledged
 writes that were lost when the masters returned.

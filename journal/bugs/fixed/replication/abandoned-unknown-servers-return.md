@@ -1,6 +1,6 @@
 # Abandoned servers returned if recovered masters had never known them
 
-**Found by.** A tester of the fixes for recovered masters.
+**Found by.** The independent check of the fixes for recovered masters.
 
 **How it showed.** The survivor had missed the registration of two servers, which were lost too. After `nyala recover`, they started
 while the surviving tablet server was down. The masters adopted their old group, and the rows from after the recovery were lost.
@@ -8,7 +8,7 @@ while the surviving tablet server was down. The masters adopted their old group,
 **Cause.** The abandonment marks a server's record, and skipped those without one. They then registered as new.
 
 **Fix.** The entry creates their records, with the addresses from the memberships. The command now probes those addresses too.
-That alone did not fix the tester's case: a restarted replica reports an earlier membership, so the masters abandoned former members.
+That alone did not fix the reported case: a restarted replica reports an earlier membership, so the masters abandoned former members.
 They now also refuse a server that has not heard them since their recovery, and has a replica of a recovered tablet without being its voter.
 
 By reading, that misses a server which the masters know and which never restarted, since it does not register.

@@ -1,6 +1,6 @@
 # The balancer moved tablets to empty mount points
 
-**Found by.** A tester of the core.
+**Found by.** The independent check of the core.
 
 **Symptom.** Servers ran for 20 s without their disks. Once those were mounted, tablets of other servers had lost their majority.
 

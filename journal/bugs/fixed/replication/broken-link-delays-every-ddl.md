@@ -1,6 +1,6 @@
 # A broken link to the only tablet server stalled DDL and sequences
 
-**Found by.** The independent check of the replication fixes, and the second reader of this fix
+**Found by.** The independent check of the replication fixes, and the review of this fix
 
 **How it showed.** With three masters and one tablet server whose link to the leader was broken, `CREATE VIEW` took 9 s,
 and `CREATE TABLE` and an insert with `nextval` timed out. So did `CREATE TABLE` if the leader reached none of three

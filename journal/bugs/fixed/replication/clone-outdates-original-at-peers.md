@@ -1,6 +1,6 @@
 # A refused copy made its original lose its identity at the next restart
 
-**Found by.** A tester of the [fix for cloned directories](cloned-directory-evicts-running-server.md).
+**Found by.** The independent check of the [fix for cloned directories](cloned-directory-evicts-running-server.md).
 
 **Symptom.** Two servers were added from copies of idle ones, and took new identities. After a restart of the cluster the originals
 were refused too, and their tablets had no majority. The original of a copied master was refused in the same way.

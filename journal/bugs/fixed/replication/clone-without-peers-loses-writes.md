@@ -1,6 +1,6 @@
 # The copy of a running server without Raft peers took its identity
 
-**Found by.** A tester of the [fix for cloned directories](cloned-directory-evicts-running-server.md).
+**Found by.** The independent check of the [fix for cloned directories](cloned-directory-evicts-running-server.md).
 
 **Symptom.** A cluster of one server got a second from a copy of the first. The original acknowledged writes until its next
 heartbeat, and then took a new identity, so they were lost.

@@ -1,6 +1,6 @@
 # The copy of a silent server took its identity
 
-**Found by.** The author of the fix for [copies of running servers](clone-without-peers-loses-writes.md), as its limit.
+**Found by.** The work on the fix for [copies of running servers](clone-without-peers-loses-writes.md), as its limit.
 
 **Symptom.** A server was paused for 3 s while a copy of its directory started. It resumed and acknowledged a write to its sole
 replica, which was lost when the masters refused it as outdated.

@@ -1,6 +1,6 @@
 # Voters that joined after a directory had moved accepted its old copy
 
-**Found by.** The author of [lineages](old-copy-on-first-machine-loses-writes.md), as a limit of that fix.
+**Found by.** The work on [lineages](old-copy-on-first-machine-loses-writes.md), as a limit of that fix.
 
 **Symptom.** Two of five voters were replaced while the moved server was down. It later acknowledged 100 rows while those two were
 down. They then elected a leader with its old copy, and the rows were lost. This was shown on the simulator.

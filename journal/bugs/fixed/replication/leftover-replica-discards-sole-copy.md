@@ -1,6 +1,6 @@
 # One leftover replica cost a server all its other replicas
 
-**Found by.** A tester of the fix in [abandoned-unknown-servers-return.md](abandoned-unknown-servers-return.md), which caused it.
+**Found by.** The independent check of the fix in [abandoned-unknown-servers-return.md](abandoned-unknown-servers-return.md), which caused it.
 
 **How it showed.** A server was down with an intact disk, and its replicas of one table were repaired elsewhere. The operator then
 recovered the masters and that table. The server returned and took a new identity, so its unreplicated table stayed unavailable.

@@ -1,6 +1,6 @@
 # Recovered masters reused a column ID
 
-**Found by.** A tester of the operator's tools.
+**Found by.** The independent check of the operator's tools.
 
 **Symptom.** The survivor had missed `ADD COLUMN note text`. A later `ADD COLUMN weight bigint` showed the bytes of `note`, and an
 update of it crashed the tablet servers at every start.

@@ -1,6 +1,6 @@
 # A data directory with a new path waited as after a reboot
 
-**Found by.** A tester of the [fix for cloned directories](cloned-directory-evicts-running-server.md), which had caused it for
+**Found by.** The independent check of the [fix for cloned directories](cloned-directory-evicts-running-server.md), which had caused it for
 copied directories. Renamed ones also waited in 0.3.0.
 
 **Symptom.** A stopped cluster was copied to another path. Two of its three tablet servers then served nothing.

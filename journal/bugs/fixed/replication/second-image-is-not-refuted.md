@@ -1,6 +1,6 @@
 # Only the first old image was refuted
 
-**Found by.** A reader of the fix for [images under another path](two-images-in-new-directory-lose-rows.md).
+**Found by.** A reading of the fix for [images under another path](two-images-in-new-directory-lose-rows.md).
 
 **Symptom.** After one old image had started on a machine and was refuted, a second one under a third path was not, so a sole voter served it.
 

@@ -1,6 +1,6 @@
 # A stale report of an empty log let a truncation skip the drain
 
-**Found by.** A reader of `is_creation_incomplete`, as a lead. It was then reproduced in the simulated cluster.
+**Found by.** A reading of `is_creation_incomplete`, as a lead. It was then reproduced in the simulated cluster.
 
 **How it showed.** One server was down when a tablet was created. The leader's first append was lost, so the follower reported that
 leader with an empty log. Later the masters stopped hearing the leader, the table was truncated, and the third server returned.

@@ -1,6 +1,6 @@
 # `TRUNCATE` skipped a server that had once started without its disk
 
-**Found by.** A tester of the core.
+**Found by.** The independent check of the core.
 
 **Symptom.** The server of a sole replica started with an empty mount point, and `TRUNCATE` succeeded. Back with its disk while the
 master was down, it served the removed row, and acknowledged an insert that was lost.

@@ -1,6 +1,6 @@
 # Old images under another path verified each other
 
-**Found by.** A tester of the fixes for disks.
+**Found by.** The independent check of the fixes for disks.
 
 **Symptom.** Two voters were restored to a new path without a reboot. They served, and an acknowledged row was missing.
 

@@ -1,6 +1,6 @@
 # Old disks served if every witness against them was down
 
-**Found by.** The author of the fixes for [abandoned servers](abandoned-servers-serve-after-recovery.md) and
+**Found by.** The work on the fixes for [abandoned servers](abandoned-servers-serve-after-recovery.md) and
 [restored masters](restored-masters-are-not-detected.md), as their limits. Each was then reproduced on real processes.
 
 ## Restored masters (fixed)

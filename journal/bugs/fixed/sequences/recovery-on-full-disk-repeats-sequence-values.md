@@ -1,6 +1,6 @@
 # A recovery on a full disk repeated sequence values
 
-**Found by.** A tester of the core.
+**Found by.** The independent check of the core.
 
 **How it showed.** The survivor's disk was full during `--recover-incarnation`. A new master joined and led, and `nextval` repeated values.
 

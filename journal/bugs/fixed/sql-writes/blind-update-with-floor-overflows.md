@@ -1,6 +1,6 @@
 # A blind write overflowed in floor and ceil
 
-**Found by:** A tester of the clients and connectors.
+**Found by:** The independent check of the clients and connectors.
 
 **Symptom:** `SET amount = ceil(amount / 100) * 100` failed with 22003 for 1,500,000.25 in `numeric(20, 10)`.
 

@@ -1,6 +1,6 @@
 # A pushed join lost stored rows after a write
 
-**Found by:** A tester of the clients and connectors.
+**Found by:** The independent check of the clients and connectors.
 
 **Symptom:** After any write to a table, an aggregate over its join counted 10,001 of 30,000 rows.
 

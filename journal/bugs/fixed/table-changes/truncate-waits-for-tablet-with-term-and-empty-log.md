@@ -1,6 +1,6 @@
 # A TRUNCATE waited for a tablet whose only replica had campaigned
 
-**Found by.** A tester of the fix for [tablets that never started](truncate-waits-for-uncreated-tablet.md).
+**Found by.** The independent check of the fix for [tablets that never started](truncate-waits-for-uncreated-tablet.md).
 
 **How it showed.** As there, but the lost disk hung first, and its server granted a pre-vote.
 

@@ -10,5 +10,5 @@
 
 **Cost.** See there.
 
-**Test.** That of the release. Random loss was checked only with the reviewer's script. The open case is in
+**Test.** That of the release. Random loss was checked only with the review's script. The open case is in
 `tests/known_bugs/test_server_behind_two_relays_stops_writes.py`.

@@ -1,6 +1,6 @@
 # A restarted sole voter stepped the time of a running cluster
 
-**Found by.** A tester of the core.
+**Found by.** The independent check of the core.
 
 **Symptom.** One server restarted with its clock an hour ahead. Recent snapshots of all tables were then refused.
 

@@ -1,6 +1,6 @@
 # An upsert returned its rows out of order
 
-**Found by:** A tester of the clients and connectors.
+**Found by:** The independent check of the clients and connectors.
 
 **Symptom:** `RETURNING id` gave 2, 3, 1, so a client that pairs rows by position got the wrong keys.
 

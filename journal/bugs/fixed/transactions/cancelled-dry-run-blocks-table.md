@@ -1,6 +1,6 @@
 # A cancelled dry run blocked its table
 
-**Found by.** The author of the fix for [slow dry runs](slow-dry-run-never-commits.md), as its limit.
+**Found by.** The work on the fix for [slow dry runs](slow-dry-run-never-commits.md), as its limit.
 
 **How it showed.** A `COMMIT` of two appends to each of 150,000 texts of 4 KiB ended at its `statement_timeout`. Queries of its table then timed out
 until the dry run had finished. Other tables were not affected.

@@ -24,7 +24,7 @@ memory for unapplied entries.
 
 The script's UPDATE takes 1.2 s, and the slowest write to the other table 0.2 s (one run).
 
-A second reader found that the record of a prepare over 2 minutes late could expire between two slices, which left its dry run behind. A record now
+A review found that the record of a prepare over 2 minutes late could expire between two slices, which left its dry run behind. A record now
 lasts at least until the timestamp of that entry (`tablet_state_test.cc`).
 
 An abort [did not stop a dry run](cancelled-dry-run-blocks-table.md) at first.

@@ -1,6 +1,6 @@
 # 0.3.0 opened the data directories of 0.4.0
 
-**Found by.** A tester of the fixes for disks.
+**Found by.** The independent check of the fixes for disks.
 
 **Symptom.** After a rollback of the programs, the tablet servers started and took their replicas for damaged.
 
