@@ -90,6 +90,8 @@ One client sends batches of 1,000 rows. Nothing was changed here.
 A batch reaches most servers, so its cost falls only as far as concurrent batches share frames and syncs. Several clients would share fewer requests.
 After one of three racks lost power, at 10 batches a second, the slowest batch took 860 ms on 60 servers and 967 ms on 600. Peak load was not tested.
 
+For comparison, the leading master of 3,000 idle tablets uses 0.02 cores.
+
 ## Budget for 100 billion rows
 
 | Figure | Value | Basis |

@@ -37,7 +37,7 @@ which does not say whom it hears, so now only its grant counts. Letting each tab
 
 - A firewall refuses the calls of the masters' side. That looks like the crash of those servers. Not counting refusals would close it, and is one
   argument of `get_half_expiry`. But the crash of most tablet servers would then stop the writes of every healthy tablet. That breaks the promise of
-  [operations.md](../../../../docs/guide/operations.md) that after every process is killed, a majority of the masters and of each tablet's replicas is enough to resume: two servers of five can
+  [the manual](../../../../docs/guide/recovery.md#failures) that after every process is killed, a majority of the masters and of each tablet's replicas is enough to resume: two servers of five can
   hold all of those majorities. The four reproduction scripts that were tried with that change passed, so this promise is the only known obstacle.
 - The masters' side changes the witnesses during the partition, and the masters then elect a leader. It takes the current witnesses as agreed. Closing that needs the agreed
   list in the catalog, which was not built. A tablet server that restarts without the masters forgets it too. And each server gets the lists only every

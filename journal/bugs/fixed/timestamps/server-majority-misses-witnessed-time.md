@@ -15,7 +15,7 @@ and then the third writes with them.
 so only the wall clocks can order them. The error is at most the difference of those clocks.
 
 **Attempt.** A build did not count the refusals. It refused the single server's write in both sequences. But the crash of most tablet servers then stops
-the writes of every healthy tablet, against the promise of [operations.md](../../../../docs/guide/operations.md) that a majority of the masters and of each tablet's replicas is enough to resume.
+the writes of every healthy tablet, against the promise of [the manual](../../../../docs/guide/recovery.md#failures) that a majority of the masters and of each tablet's replicas is enough to resume.
 Scenario tests of the client and the master failed, among them `the_last_running_server_keeps_its_lease_from_the_masters`. The change was dropped.
 A complete fix of that kind would also make tablet servers save the timestamps that they witness. The other choice, no writes after a start without the masters, was not built.
 
