@@ -50,6 +50,8 @@ A lone update is visible after 6 to 8 ms at p50, and 16 to 24 ms at p99. The str
 ## Wrong guesses
 
 - *The two passes can be two calls.* The reload made only the second, so the other tables silently missed truncations and moved TOAST values. An independent check found that.
+- *Every key has a constraint.* `REPLICA IDENTITY USING INDEX` can name a plain index. While that was dropped, the deletion of a duplicate removed the only row in Nyala.
+  The index's OID now stands in for the constraint's, so `REINDEX CONCURRENTLY` of such an index reloads its table too.
 - *A new enum value is harmless.* It can be added, written and renamed between two polls, which that check showed too. Comparing streamed labels with the catalog would miss a reused
   label, so the rows with that value are copied again.
 - *Any committed position may be confirmed.* A new connection decodes again from the slot's restart position. Confirming more than it had decoded let a

@@ -59,6 +59,10 @@ Decoding a batch during the previous commit is untried.
 - *Debezium's placeholder only occurs in updates of existing rows.* A key change is a deletion and a creation with the placeholder, and the new row
   silently got NULL. Such a message is now an update that requires its row. The same independent check found three more silent cases, each a message read as an upsert that was none:
   an update without a key, an update of the key, and Kafka Connect's wrapper with `--ignore-unknown-columns`.
+- *Debezium fills an unknown `NOT NULL` value with zero.* Its converter prefers the column's default. With `version int NOT NULL DEFAULT 1`, each deletion of an updated row
+  was skipped as outdated. That value now counts as no version, even if it is the real one: a lost deletion would be the rule, and a replay over a recreated row is rare.
+- *A tombstone only repeats a deletion.* A compacted topic keeps only the tombstone, so skipping it kept the row. It now applies if it follows a gap in the offsets.
+- *Only arrays of text, bytes, integers and UUIDs have placeholders.* Debezium's source code also has them for `hstore` and for arrays of floats and decimals. They replaced the stored values.
 - *The next offset follows the last message.* A transaction's marker has an offset too, and its expiry would have stopped the process.
 - *DescribeTopics goes to any broker.* It waits for the controller, and the mock cluster has none.
 - *A pause longer than the commit's timeout gives an unknown outcome.* The coordinator waits one more second, so the first test never saw one.

@@ -37,6 +37,10 @@ class RowBuilder {
   /// Requires NULL or the column's physical type. The same lifetime applies.
   Result<void> set_value(size_t index, ValueView value);
   bool has_value(size_t index) const { return shape_[index] != 0; }
+  /// Unsets the column if its value equals its default.
+  void omit_default_value(size_t index) {
+    if (cells_[index].value == view_value(schema_.columns[index].default_value)) shape_[index] = 0;
+  }
   /// True for the columns that the row's operation uses.
   bool is_used(size_t index) const {
     return get_kind() != OperationKind::kDelete || cells_[index].is_key ||

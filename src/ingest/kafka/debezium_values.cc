@@ -20,6 +20,9 @@ namespace {
 using Json = nlohmann::json;
 using DecodedText = Result<std::optional<std::string>>;
 
+constexpr std::string_view kPlaceholder = "__debezium_unavailable_value";
+/// Of the JSON text of any form of the placeholder.
+constexpr size_t kMaxPlaceholderBytes = 2 << 10;
 /// Enough for the 147,455 digits of PostgreSQL's largest numeric.
 constexpr size_t kMaxDecimalBytes = 64 << 10;
 /// The JDBC driver's values of infinity and -infinity, which Debezium passes on in any unit.
@@ -78,6 +81,8 @@ FieldEncoding parse_field_schema(const Json& field) {
       absl::SimpleAtoi(schema.at("parameters").at("scale").get<std::string>(), &scale)) {
     encoding.scale = scale;
   }
+  if (const auto value = field.find("default"); value != field.end() && value->is_primitive())
+    encoding.default_text = value->is_string() ? value->get<std::string>() : value->dump();
   return encoding;
 }
 
@@ -201,6 +206,29 @@ DecodedText decode_array(std::string_view text, const TargetType& target,
   return fmt::format("{{{}}}", fmt::join(elements, ","));
 }
 
+/// True if the elements of the array `text` are the bytes of kPlaceholder, as integers, floats or
+/// decimals of one scale.
+bool has_placeholder_numbers(std::string_view text) {
+  // A VariableScaleDecimal has two members.
+  const size_t value_count = std::ranges::count(text, ',') + 1;
+  if (value_count != kPlaceholder.size() && value_count != 2 * kPlaceholder.size()) return false;
+  JsonReader reader;
+  const auto elements = reader.read_array(text);
+  if (!elements || elements->size() != kPlaceholder.size()) return false;
+  std::optional<std::string> scale_suffix;
+  for (size_t index = 0; index < kPlaceholder.size(); ++index) {
+    const JsonValue& value = (*elements)[index].value;
+    const DecodedText decoded = decode_decimal(value, /*scale=*/0, /*is_base64=*/true);
+    if (!decoded) return false;
+    const std::string number = decoded->value_or(std::string(value.text));
+    const std::string expected_digits = fmt::format("{:d}", kPlaceholder[index]);
+    if (!number.starts_with(expected_digits)) return false;
+    if (!scale_suffix) scale_suffix = number.substr(expected_digits.size());
+    if (number != expected_digits + *scale_suffix) return false;
+  }
+  return scale_suffix->find_first_not_of("0.") == std::string::npos;
+}
+
 }  // namespace
 
 Result<FieldEncodings> parse_connect_schema(std::string_view text) try {
@@ -218,17 +246,19 @@ Result<FieldEncodings> parse_connect_schema(std::string_view text) try {
 }
 
 bool is_unavailable_value(const JsonValue& value) {
-  static constexpr std::string_view kPlaceholder = "__debezium_unavailable_value";
   static const std::string kEncodedPlaceholder = absl::Base64Escape(kPlaceholder);
-  // An array has the text, its bytes as integers, or the name-based UUID of those.
-  static const std::array kArrayPlaceholders = {
+  // An array has the text or its name-based UUID. An hstore is an object, or a string with one.
+  static const std::array kJsonPlaceholders = {
       fmt::format("[{:?}]", kPlaceholder), fmt::format("[{:?}]", kEncodedPlaceholder),
-      fmt::format("[{:d}]", fmt::join(kPlaceholder, ",")),
+      fmt::format("{{{0:?}:{0:?}}}", kPlaceholder),
       std::string(R"(["b68a35a7-17ad-35b3-af2a-ae46edb4545a"])")};
-  constexpr size_t kMaxArrayPlaceholderBytes = 256;
-  if (value.kind == JsonKind::kArray && value.text.size() <= kMaxArrayPlaceholderBytes)
-    return std::ranges::contains(kArrayPlaceholders, minify_json(value.text).value_or(""));
-  return value.text == kPlaceholder || value.text == kEncodedPlaceholder;
+  const std::string_view text = value.text;
+  if (text.size() < kPlaceholder.size() || text.size() > kMaxPlaceholderBytes) return false;
+  const bool is_array = value.kind == JsonKind::kArray;
+  if (!is_array && !text.starts_with('{'))
+    return text == kPlaceholder || text == kEncodedPlaceholder;
+  if (text.contains(',')) return is_array && has_placeholder_numbers(text);
+  return std::ranges::contains(kJsonPlaceholders, minify_json(text).value_or(""));
 }
 
 DecodedText decode_debezium_value(const JsonValue& value, Type type,

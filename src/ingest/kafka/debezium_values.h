@@ -28,6 +28,8 @@ struct FieldEncoding {
   std::optional<int> scale;
   /// If not, time_unit applies neither to a date nor to an interval.
   bool is_from_schema = false;
+  /// Set only by a schema: the default of the source's column, as JsonValue::text.
+  std::optional<std::string> default_text;
 };
 
 /// By the name of the field. That of an array describes its elements.

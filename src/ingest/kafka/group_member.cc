@@ -120,6 +120,7 @@ class GroupMember {
       }
       PartitionState* partition = find_partition(*message);
       if (partition == nullptr || message->get_offset() < partition->next_offset) continue;
+      if (message->get_offset() > partition->next_offset) message->mark_after_gap();
       partition->next_offset = message->get_offset() + 1;
       partition->has_received_message = true;
       ++partition->uncommitted_count;

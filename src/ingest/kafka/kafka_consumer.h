@@ -51,6 +51,9 @@ class KafkaMessage {
   }
   size_t get_size_bytes() const { return message_->key_len + message_->len; }
   std::optional<std::chrono::system_clock::time_point> get_time() const;
+  /// True if the previous offset may have had a message that Kafka removed before it was read.
+  bool is_after_gap() const { return is_after_gap_; }
+  void mark_after_gap() { is_after_gap_ = true; }
 
  private:
   static std::optional<std::string_view> view_bytes(const void* data, size_t size_bytes) {
@@ -59,6 +62,7 @@ class KafkaMessage {
   }
 
   KafkaPointer<rd_kafka_message_t, rd_kafka_message_destroy> message_;
+  bool is_after_gap_ = false;
 };
 
 /// Both run inside KafkaConsumer::poll_message, and the second also in the destructor.

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "ingest/kafka/kafka_consumer.h"
 #include "interchange/import/file_converter.h"
 
 namespace nyala {
@@ -12,9 +13,10 @@ constexpr size_t kMaxCachedNameCount = 4 * kMaxColumnCount;
 constexpr size_t kMaxCachedNameBytes = 256;
 constexpr size_t kMaxCachedSchemaCount = 64;
 
-/// True for what Debezium writes in a NOT NULL column outside the source's replica identity.
-bool is_filler(std::string_view text) {
-  return text == "0" || text == "AA==" || text.starts_with("1970-01-01T00:00:00");
+/// For a number, a date or a timestamp in any of Debezium's encodings.
+bool is_zero_value(std::string_view text) {
+  return text.find_first_not_of("0.") == std::string_view::npos || text == "AA==" ||
+         text == "1970-01-01Z" || text.starts_with("1970-01-01T00:00:00");
 }
 
 }  // namespace
@@ -38,19 +40,19 @@ MessageDecoder::MessageDecoder(TableHandle table, const DecoderOptions& options,
   }
 }
 
-Result<void> MessageDecoder::decode_message(std::optional<std::string_view> key,
-                                            std::optional<std::string_view> value,
-                                            uint32_t source_index, ChangeBuffer& changes) {
+Result<void> MessageDecoder::decode_message(const KafkaMessage& message, uint32_t source_index,
+                                            ChangeBuffer& changes) {
   const bool is_debezium = options_.format == MessageFormat::kDebezium;
-  if (value) {
+  if (const auto value = message.get_value()) {
     RETURN_IF_ERROR(is_debezium ? decode_envelope(*value) : decode_json(*value));
-  } else if (is_debezium && row_.get_schema().version_column) {
-    // The tombstone repeats a deletion, but lacks the version by which that may be outdated.
+  } else if (is_debezium && row_.get_schema().version_column && !message.is_after_gap()) {
+    // The tombstone repeats the deletion at the previous offset, but lacks the version by which
+    // that may be outdated. A compaction of the topic leaves only the tombstone.
     return {};
   } else {
     row_.start_row(OperationKind::kDelete);
   }
-  if (const Result<void> decoded = decode_key(key); !decoded)
+  if (const Result<void> decoded = decode_key(message.get_key()); !decoded)
     return add_context(decoded.error(), "the value lacks a key column, and in the message's key");
   return changes.add_row(row_, source_index);
 }
@@ -140,11 +142,12 @@ Result<void> MessageDecoder::decode_row(OperationKind kind, const Payload& paylo
     }
     has_known_member = true;
     if (is_deletion &&
-        (member.value.kind == JsonKind::kNull || is_unavailable_value(member.value) ||
-         (has_fillers && !is_key(index) && is_filler(member.value.text)))) {
+        (member.value.kind == JsonKind::kNull || is_unavailable_value(member.value))) {
       continue;
     }
-    RETURN_IF_ERROR(set_cell(*index, member, payload.encodings));
+    RETURN_IF_ERROR(is_deletion && has_fillers && !is_key(index)
+                        ? set_deletion_version(*index, member, payload.encodings)
+                        : set_cell(*index, member, payload.encodings));
   }
   if (!unknown_name || is_deletion || (has_known_member && options_.ignores_unknown_columns))
     return {};
@@ -152,6 +155,18 @@ Result<void> MessageDecoder::decode_row(OperationKind kind, const Payload& paylo
                     quote_excerpt(*unknown_name),
                     has_known_member ? "; add it, or pass --ignore-unknown-columns"
                                      : ", and none for any other member");
+}
+
+Result<void> MessageDecoder::set_deletion_version(size_t index, const JsonMember& member,
+                                                  const FieldEncodings* encodings) {
+  const bool has_schema = encodings != nullptr && encodings->contains(member.name);
+  if (is_zero_value(member.value.text) ||
+      (has_schema && encodings->at(member.name).default_text == member.value.text)) {
+    return {};
+  }
+  RETURN_IF_ERROR(set_cell(index, member, encodings));
+  if (!has_schema && row_.has_value(index)) row_.omit_default_value(index);
+  return {};
 }
 
 Result<void> MessageDecoder::decode_key(std::optional<std::string_view> key) {

@@ -6,6 +6,8 @@
 
 namespace nyala {
 
+class KafkaMessage;
+
 enum class MessageFormat : uint8_t { kJson, kDebezium };
 
 struct DecoderOptions {
@@ -21,8 +23,7 @@ class MessageDecoder {
   MessageDecoder(TableHandle table, const DecoderOptions& options, bool ignores_sql_rules);
 
   /// Adds at most one row to `changes`. An error is the reason for a dead letter.
-  Result<void> decode_message(std::optional<std::string_view> key,
-                              std::optional<std::string_view> value, uint32_t source_index,
+  Result<void> decode_message(const KafkaMessage& message, uint32_t source_index,
                               ChangeBuffer& changes);
   const TableHandle& get_table() const { return row_.get_table(); }
 
@@ -46,6 +47,10 @@ class MessageDecoder {
   Result<void> decode_envelope(std::string_view value);
   /// A deletion `has_fillers` if it comes from Debezium.
   Result<void> decode_row(OperationKind kind, const Payload& payload, bool has_fillers);
+  /// Sets the version of a deletion unless it is a filler: in a NOT NULL column outside the
+  /// source's replica identity, Debezium writes the column's default, or else zero.
+  Result<void> set_deletion_version(size_t index, const JsonMember& member,
+                                    const FieldEncodings* encodings);
   Result<void> check_unchanged_key(const JsonValue& before, Members after);
   /// Sets the key columns that the value lacks.
   Result<void> decode_key(std::optional<std::string_view> key);

@@ -72,8 +72,7 @@ ChangeBuffer MessageWriter::decode_messages(std::span<const KafkaMessage> messag
     for (size_t index = messages.size() * part_index / part_count; index < end_index; ++index) {
       if (skipped.contains(index)) continue;
       const KafkaMessage& message = messages[index];
-      Result<void> decoded =
-          decoder.decode_message(message.get_key(), message.get_value(), index, part.first);
+      Result<void> decoded = decoder.decode_message(message, index, part.first);
       if (!decoded) part.second[index] = std::move(decoded.error().message);
     }
     return part;

@@ -79,8 +79,9 @@ constexpr char kTablesQuery[] = R"sql(
       relkind = 'p' AS is_partitioned, pg_publication_rel.oid IS NULL AS can_be_unlogged,
       ARRAY(SELECT to_json(entry) FROM ($columns) entry) AS columns,
       concat_ws(' ', publication.xmin, membership.version,
-        (SELECT oid FROM pg_constraint
-          WHERE conrelid = class.oid AND conindid = key.index_oid AND contype <> 'f'))
+        coalesce((SELECT oid FROM pg_constraint
+          WHERE conrelid = class.oid AND conindid = key.index_oid AND contype <> 'f'),
+          key.index_oid))
         AS publication_version
     FROM pg_publication publication
       CROSS JOIN pg_class class

@@ -43,6 +43,27 @@ def test_unavailable_value_keeps_the_stored_one(cluster, create_stream):
     assert stream.list_rows() == [(1, "a", b"b", 3, ["d"], [5], 2)]
 
 
+def test_unavailable_hstore_and_numeric_arrays_keep_the_stored_ones(cluster, create_stream):
+    stream = create_stream(
+        cluster,
+        "(id int PRIMARY KEY, a jsonb, b jsonb, c float8[], d numeric(9,2)[], e numeric[], "
+        "changed float8[])",
+    )
+    codes = PLACEHOLDER.encode()
+    row = {"id": 1, "a": "1", "b": "2", "c": [3], "d": [4], "e": [5]}
+    update = {
+        "id": 1,
+        "a": f'{{"{PLACEHOLDER}":"{PLACEHOLDER}"}}',
+        "b": {PLACEHOLDER: PLACEHOLDER},
+        "c": [float(code) for code in codes],
+        "d": [b64encode((100 * code).to_bytes(2)).decode() for code in codes],
+        "e": [{"scale": 0, "value": b64encode(code.to_bytes()).decode()} for code in codes],
+        "changed": [*codes[:-1], 101.5],
+    }
+    stream.ingest_messages([make_event("c", row), make_event("u", update)], FORMAT)
+    assert stream.list_rows() == [(1, 1, 2, [3], [4], [5], update["changed"])]
+
+
 def test_unavailable_value_of_an_absent_row_is_a_dead_letter(cluster, create_stream):
     stream = create_stream(cluster, "(id int PRIMARY KEY, body text, count int)")
     stream.ingest_messages(
@@ -114,6 +135,27 @@ def test_replayed_deletion_keeps_a_newer_version(cluster, create_stream):
         FORMAT,
     )
     assert stream.list_rows() == [(1, 2)]
+
+
+def test_deletion_whose_version_is_the_default_has_no_version(cluster, create_stream):
+    stream = create_stream(
+        cluster,
+        "(id int PRIMARY KEY, version numeric(9,1) NOT NULL DEFAULT 1) "
+        "WITH (version_column = version)",
+    )
+    schema = {"fields": [{"field": "after", "fields": [{"field": "version", "default": 2}]}]}
+    stream.ingest_messages(
+        [
+            *(make_event("c", {"id": key, "version": 5}) for key in range(1, 6)),
+            make_event("d", before={"id": 1, "version": 1}),
+            make_event("d", before={"id": 2, "version": 2}),
+            make_event("d", before={"id": 3, "version": "0.0"}),
+            {"schema": schema, "payload": make_event("d", before={"id": 4, "version": 1})},
+            {"schema": schema, "payload": make_event("d", before={"id": 5, "version": 2})},
+        ],
+        FORMAT,
+    )
+    assert stream.list_rows() == [(2, 5), (4, 5)]
 
 
 def test_unsupported_and_ambiguous_events_become_dead_letters(cluster, create_stream):

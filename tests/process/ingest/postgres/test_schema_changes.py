@@ -148,6 +148,18 @@ def test_temporary_duplicate_key_causes_reload(replication):
     replication.assert_replicated(process, "t")
 
 
+def test_rebuilt_identity_index_without_constraint_causes_reload(replication):
+    identity = "CREATE UNIQUE INDEX t_id ON t (id); ALTER TABLE t REPLICA IDENTITY USING INDEX t_id"
+    replication.run_on_source(
+        "CREATE TABLE t (id int NOT NULL, value int); INSERT INTO t VALUES (1, 1)", identity
+    )
+    process = replication.start_following()
+    replication.run_on_source(f"""
+        ALTER TABLE t REPLICA IDENTITY FULL; DROP INDEX t_id;
+        INSERT INTO t VALUES (1, -1); DELETE FROM t WHERE value = -1; {identity}""")
+    replication.assert_replicated(process, "t")
+
+
 @pytest.mark.parametrize(
     ("definition", "publication", "message"),
     [
