@@ -26,6 +26,7 @@ constexpr size_t kMaxPlaceholderBytes = 2 << 10;
 /// Enough for the 147,455 digits of PostgreSQL's largest numeric.
 constexpr size_t kMaxDecimalBytes = 64 << 10;
 /// The JDBC driver's values of infinity and -infinity, which Debezium passes on in any unit.
+/// Its newer versions use the limits of int64_t.
 constexpr int64_t kInfiniteTimestamp = 9'223'372'036'825'200'000;
 constexpr int64_t kNegativeInfiniteTimestamp = -9'223'372'036'832'400'000;
 
@@ -143,7 +144,8 @@ DecodedText decode_time(std::string_view text, const TargetType& target,
   ASSIGN_OR_RETURN(const Int128 count,
                    parse_exact_number(text, {TypeKind::kDecimal}, NumberStyle::kSql));
   if (target.category == TargetType::kTimestamp &&
-      (count == kInfiniteTimestamp || count == kNegativeInfiniteTimestamp)) {
+      (count == kInfiniteTimestamp || count == kNegativeInfiniteTimestamp || count == INT64_MAX ||
+       count == INT64_MIN)) {
     return count < 0 ? "-infinity" : "infinity";
   }
   const auto unit_nanoseconds =
@@ -179,6 +181,11 @@ DecodedText decode_scalar(const JsonValue& value, const TargetType& target,
     case TargetType::kDecimal:
       return decode_decimal(value, target.scale, encoding.is_base64_decimal);
     default:
+      // With time.precision.mode=isostring, a date and a time without a zone end in Z too.
+      if (target.category != TargetType::kTimestamp && !target.has_time_zone &&
+          value.text.size() > 1 && value.text.ends_with('Z')) {
+        return std::string(value.text.substr(0, value.text.size() - 1));
+      }
       if (value.kind != JsonKind::kNumber) return std::nullopt;
       const bool has_fixed_unit =
           !encoding.is_from_schema &&
