@@ -2,7 +2,7 @@
 
 ## The base
 
-Commit 0a4fe22 holds work after 0.3.0 that CI refused. It mixed bug fixes with features, speed work and a new layout, and
+Commit 0a4fe22 holds work after 0.3.0 that failed its tests. It mixed bug fixes with features, speed work and a new layout, and
 had none of the independent checks. The next commit restores the tree of 0.3.0 (7fde4f1). These fixes were ported from it:
 the two faults with learners, a restored sole voter, the placement on two identities of one server, the bound on clients'
 timestamps, a retry that was reported as skipped, faster rerouting, the relay's memory, the retry of `setval` and failed

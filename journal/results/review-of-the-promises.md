@@ -26,7 +26,7 @@ An independent reading of the manual listed twelve contradictions, and ten limit
 | Exactly once for few sequences, and not across `TRUNCATE` | See [the sequences](../bugs/fixed/producers/many-producers-keep-few-sequences.md) and [the truncation](../bugs/fixed/producers/resend-after-truncate-applies-again.md). A SQL client has no sequence ID, as with PostgreSQL |
 | A rebooted replica waits while a voter is down | [Open](../bugs/open/limits-of-disk-checks.md) |
 | A write to a minority's leader is unknown, not refused | A leader cannot know of a partition before it appends. The write is never acknowledged there |
-| Snapshots and resumed scans end | The brief allows a refusal. None returns a partial result |
+| Snapshots and resumed scans end | The promise allows an error. None returns a partial result |
 | Atomicity ends with a lost majority | See [the dropped home tablet](../bugs/fixed/transactions/forgotten-commit-splits-transaction.md). `nyala.atomic_commit = off` is the user's choice |
 | PostgreSQL's result | Errors of skipped rows and floating-point sums differ between PostgreSQL's own plans, and sequence order with its `CACHE`. [Five differences are open](../bugs/open/differences-from-postgresql.md) |
 | A full `pg_dump` does not restore | Its tables have no key at first, which gives 0A000 as promised |
