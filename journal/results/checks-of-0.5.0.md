@@ -90,3 +90,47 @@ Two of 1,500 later seeds failed the same way: 73000355 at 0f26d31e, where one vo
 
 With 12 runs at a time, `test_large_aggregation_states_and_responses[1024]` exceeded the limit in 6 of 48 runs, by up to 6%. The workers of a distributed query
 reserved nothing for the blocks that they read, so their number was not limited by memory. With the reservation of a scan, 24 runs peaked at 0.86 to 0.97 of the limit.
+
+## Review of ingest and of the changes after 7f2fcb07
+
+A model that had not written them read `nyala ingest`, the statement list, draining, and most changes to timestamps, marks, views, storage and routing.
+It showed each of these on unchanged programs. All are fixed, and an event that cannot be applied is now a dead letter.
+
+| Part | Finding |
+|---|---|
+| PostgreSQL source | The reload of one table ignored the other tables' pending truncations, and lost the TOAST values of their changed keys |
+| PostgreSQL source | An enum value that was added, used and renamed between two readings of the catalog kept its old label |
+| PostgreSQL source | A key of type `bpchar` without a length failed the copy |
+| Debezium | A change of the key stored NULL for an unavailable value |
+| Debezium | An update added a second row if the table had no key, or if `before` had another key |
+| Kafka | With `--ignore-unknown-columns`, Kafka Connect's wrapper stored rows of only the key |
+| Statement list | Gateways with one address, such as the loopback address of two machines, replaced each other's statements |
+| Statement list | A password in dynamic SQL was listed if an escape sequence preceded the keyword |
+
+It missed the lost deletions and the placeholders that ccc4fc38 fixes.
+
+| Further check | Result |
+|---|---|
+| 30 random histories of source DDL, key changes and kills of `nyala ingest postgres`, after its fixes | Equal to the source |
+| 10,800 Kafka messages across splits, rewrites, rolled-back DDL, a backup and a restore, with and without a key | Each applied once |
+| 958 results of 20 sessions that start the same views and clustered copies, under writes | Equal to the uncached ones |
+
+## The last histories
+
+They ran at d07a2691 on 12 cores, at a load average of about 100. The first three use the [black-box checker](histories-with-views-and-changes.md) and loop disks, and the others `tests/history`.
+
+| Seed | Tablet servers | Faults | Operations | Violations |
+|---|---|---|---|---|
+| 80811 | 4 | 23, mostly power loss, packet loss, slewed clocks, and old and empty disks | 26,518 | Coverage: all three table swaps met other DDL and got 40001 |
+| 80812 | 5 | 16 of all kinds, with a small cache | 39,444 | 0 |
+| 80813 | 4, with two disks each | 18, mostly of single disks | 60,674 | Availability: [one commit was unknown](../bugs/open/idle-commit-after-truncation-is-unknown.md) |
+| 80814 | 3 | 5 | | 0 |
+| 80815 | 5 | 5 | | 0 |
+
+None lost a write or gave a wrong answer. Neither did seed 80801 at a7610889, with 21 faults and 38,112 operations, or 1,000 simulator seeds from 808,000,000 at 33ca53fe.
+
+| Scripts, at d07a2691 | Result |
+|---|---|
+| 204 of earlier bugs | 202 pass, including the two that need 0.2.0. The two with outdated setups pass when adapted |
+| 19 of tools | All pass |
+| 13 of operations | 12 pass, including the refused upgrade with 0.3.0. As before, a range drop fails a backup |
