@@ -1,6 +1,6 @@
 # The speed of 0.5.0 against 0.4.0
 
-09d3b3f (0.4.0) alternated three times with each of four commits of 0.5.0, on an otherwise idle virtual machine with 32 AMD EPYC cores. The latest is [658e202c](#658e202c).
+09d3b3f (0.4.0) alternated three times with each of five commits of 0.5.0, on an otherwise idle virtual machine with 32 AMD EPYC cores. The latest is [71bc6fa4](#71bc6fa4).
 a2c64deb is 31 commits after 86c60e91. Both precede the [fix of an estimate](../design/time-bucket-estimates.md), which [0f0d1146](#0f0d1146) has. Before that fix:
 
 - **`wide` is slower than in 0.4.0.** In the two pairs without host contention, the p50 of `status_board` is 1.5 to 1.6 times as high, that of a write
@@ -157,3 +157,58 @@ One run of 09d3b3f reached the timeout after its 20 s of traffic, and has no rep
 - **658e202c has elections without an injected fault**, in all seven runs at high query rates and in two of `wide`. 09d3b3f has them in one of its five completed runs.
   They may be transfers by [servers that declare themselves slow](../bugs/open/moving-reads-discard-views.md). The logs were not kept.
 - In `wide`, 658e202c wrote at least 96% of the offered rows per second, and 09d3b3f 49% to 87%.
+
+## 71bc6fa4
+
+These are the figures of the release.
+
+    nyala bench --json --duration 10 --quiet-duration 2 --checked-answers 1 --no-table-check --profile dense --memory-limit 8GiB [FLAGS]
+    nyala bench --json --duration 10 --quiet-duration 2 --checked-answers 1 --no-table-check --profile wide
+
+All 25 runs passed their checks, with 12 to 22 recomputed answers each. None had a failed query or an election, and 71bc6fa4 rejected no query.
+The CPUs waited for their host much less than in the previous section:
+
+| Commit | Pair 1 | Pair 2 | Pair 3 |
+|---|---|---|---|
+| 09d3b3f | 101 s, 1.3% | 11 s, 0.2% | 73 s, 1.0% |
+| 71bc6fa4 | 28 s, 0.3% | 129 s, 1.8% | 42 s, 0.6% |
+
+Steal is that time by `/proc/stat` during one whole command, which took 44 to 57 s for `dense` and 75 to 86 s for `wide`.
+
+| Load | Commit | Pair | Steal, s | Initial load, 1,000 rows/s | Rows/s | Write batch | `status_board` | `track` | All queries | Cores | Scan cores | Scan cache hit rate |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `dense` | 09d3b3f | 1 | 1 | 1,802 | 249,910 | 4.7/15.3 | 6.7/17.8 | 1.9/7.4 | 6.9/20.0 | 4.7 | 1.7 | 0.50 |
+| | | 2 | 0 | 2,001 | 250,000 | 5.0/13.3 | 7.0/16.5 | 2.1/6.3 | 7.2/18.8 | 4.8 | 2.0 | 0.47 |
+| | | 3 | 6 | 1,864 | 250,000 | 4.7/11.1 | 6.9/11.5 | 2.0/5.3 | 7.0/16.6 | 4.7 | 1.8 | 0.47 |
+| | 71bc6fa4 | 1 | 8 | 1,610 | 249,969 | 5.0/12.8 | 6.6/16.0 | 3.5/8.2 | 6.8/19.5 | 3.9 | 0.8 | 0.89 |
+| | | 2 | 1 | 1,919 | 250,000 | 3.8/97.3 | 5.2/92.4 | 2.8/91.6 | 5.5/97.1 | 2.9 | 0.6 | 0.89 |
+| | | 3 | 8 | 1,400 | 249,972 | 5.4/13.6 | 7.3/16.4 | 4.0/11.2 | 7.5/20.0 | 4.2 | 0.9 | 0.89 |
+| `dense --via sql` | 09d3b3f | 1 | 2 | 1,892 | 249,079 | 44.5/96.4 | 15.8/36.7 | 7.0/14.8 | 15.8/31.0 | 6.9 | 1.8 | 0.51 |
+| | | 2 | 0 | 1,764 | 249,199 | 36.5/70.3 | 12.7/27.8 | 5.5/15.4 | 13.0/26.7 | 6.1 | 1.5 | 0.50 |
+| | | 3 | 12 | 1,620 | 249,111 | 37.8/60.0 | 13.5/25.4 | 5.8/12.4 | 13.7/25.7 | 6.4 | 1.6 | 0.53 |
+| | 71bc6fa4 | 1 | 2 | 1,896 | 249,796 | 10.5/20.0 | 6.9/15.2 | 5.3/11.7 | 7.1/17.4 | 3.8 | 0.6 | 0.89 |
+| | | 2 | 19 | 1,608 | 249,694 | 12.9/21.6 | 8.4/19.7 | 7.2/15.9 | 8.9/20.9 | 4.2 | 0.7 | 0.89 |
+| | | 3 | 9 | 1,603 | 249,491 | 15.2/31.4 | 10.1/25.0 | 8.3/21.2 | 10.8/27.3 | 4.6 | 0.8 | 0.88 |
+| `dense --query-rate 2000` | 09d3b3f | 1 | 19 | 1,630 | 249,931 | 9.5/48.1 | 8,634.6/11,253.0 | 8,565.2/11,232.1 | 8,622.7/11,260.2 | 15.4 | 11.5 | 0.56 |
+| | | 2 | 5 | 1,973 | 249,971 | 5.5/41.8 | 5,919.9/7,440.8 | 5,883.7/7,404.6 | 5,910.1/7,458.7 | 14.7 | 11.3 | 0.52 |
+| | | 3 | 25 | 1,611 | 249,732 | 8.8/45.6 | 8,438.9/11,545.7 | 8,353.7/11,580.1 | 8,424.0/11,563.8 | 15.6 | 11.7 | 0.54 |
+| | 71bc6fa4 | 1 | 4 | 2,061 | 249,892 | 8.1/27.7 | 9.7/39.2 | 5.7/22.8 | 10.3/39.4 | 12.3 | 7.0 | 0.91 |
+| | | 2 | 53 | 1,684 | 249,638 | 9.2/30.2 | 10.5/33.7 | 6.3/26.0 | 11.0/38.5 | 11.1 | 6.2 | 0.91 |
+| | | 3 | 7 | 1,633 | 249,913 | 5.1/11.7 | 5.4/13.9 | 3.0/10.0 | 6.0/16.2 | 9.2 | 5.0 | 0.91 |
+| `dense --query-rate 4000` | 71bc6fa4 | 1 | 2 | 1,777 | 249,598 | 20.4/38.8 | 1,074.4/1,820.2 | 1,063.5/1,821.7 | 1,068.6/1,828.0 | 14.8 | 9.7 | 0.91 |
+| `wide` | 09d3b3f | 1 | 77 | 794 | 249,085 | 153.0/1,325.4 | 128.8/754.4 | 18.6/115.8 | 110.5/666.3 | 22.3 | 7.8 | 0.20 |
+| | | 2 | 3 | 966 | 248,931 | 26.2/90.2 | 28.0/97.5 | 2.7/19.8 | 27.2/86.3 | 19.7 | 5.5 | 0.21 |
+| | | 3 | 27 | 821 | 249,460 | 57.2/207.2 | 58.1/187.6 | 8.8/50.8 | 51.8/186.0 | 22.5 | 7.1 | 0.20 |
+| | 71bc6fa4 | 1 | 10 | 913 | 248,861 | 34.8/261.8 | 31.1/263.0 | 9.0/78.3 | 30.7/238.0 | 18.9 | 3.1 | 0.83 |
+| | | 2 | 54 | 780 | 249,512 | 31.9/107.1 | 29.3/80.1 | 7.5/43.1 | 27.7/82.1 | 17.7 | 2.9 | 0.83 |
+| | | 3 | 16 | 781 | 249,371 | 38.6/109.2 | 33.9/107.7 | 10.0/60.9 | 33.4/100.7 | 18.5 | 3.1 | 0.83 |
+
+- `dense` now sustains 2,000 queries/s, and 0.4.0 does not. The p99 of all queries is within 25 ms in only one run. **4,000 queries/s are not sustained.**
+- With SQL writers, the p50 of a write is a third of 0.4.0's, that of `status_board` is 38% lower, and the servers use 35% less CPU.
+- At 100 queries/s, `status_board` in `dense` is no faster, although the scans use half the CPU. **The p50 of `track` is higher in all three pairs**, by medians 3.5 against 2.0 ms. The cause was not examined.
+- The second run of `dense` has a p99 above 90 ms for writes and queries alike, with almost no steal. That suggests one stall. Its timeline was not kept.
+- In `wide`, the ranges of the latencies overlap, and those of 09d3b3f rise with its steal. The servers use 17% less CPU.
+- The initial load of `dense` is slower in six of nine pairs. Over those nine, the medians are 1.63 against 1.80 million rows/s.
+
+For lack of time, these planned runs are missing: two more at 4,000 queries/s, `portal`, `wide` at 1,000 queries/s, `--no-scan-cache`, `--scatter-active`,
+the comparison with the [baseline](baseline.md), Kafka ingest, and the scripts for the interfaces and DuckDB.
