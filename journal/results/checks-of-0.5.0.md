@@ -134,3 +134,11 @@ None lost a write or gave a wrong answer. Neither did seed 80801 at a7610889, wi
 | 204 of earlier bugs | 202 pass, including the two that need 0.2.0. The two with outdated setups pass when adapted |
 | 19 of tools | All pass |
 | 13 of operations | 12 pass, including the refused upgrade with 0.3.0. As before, a range drop fails a backup |
+
+## Sanitizers and packages
+
+The steps of `make sanitizer-test` ran on 7f2fcb07, at a load average of about 100. Every C++ test passed under ASan and TSan, and no sanitizer reported anything.
+Of the SQL tests under ASan, 2,718 passed and two timed out: `test_a_new_leader_ends_the_dry_run_of_a_dead_client` and `test_insert_of_unordered_keys`.
+So that target has not passed whole. Later code had only the sanitizer tests of `.ci/run`.
+
+An unprivileged user ran the tutorial, the demo and the `smoke` profile from the archive and from the conda package. That package preceded `nyala ingest`.
