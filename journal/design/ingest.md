@@ -35,6 +35,7 @@ Each partition has a row with its position and a random token. Every commit repl
 The two tables were equal in every run that printed the comparison. All figures are from 32 cores with a load average of 54 to 137 from other work, so **the targets are not shown**:
 500,000 events/s, visibility within 250 ms at p99, and `status_board` within 1.2 times. A run on an idle machine printed nothing within its limit of 40 s.
 The same setting took 54 s on the loaded one, 30 s of it in SQL checksums that are now native scans.
+[A later run on an idle machine](../results/speed-of-0.5.0.md#af33854d-against-the-baseline) completed.
 
 | Setting | 1,000 events/s | Visible at p99, s | `status_board` p50, ms | The same with native writers |
 |---|---|---|---|---|

@@ -211,4 +211,32 @@ Steal is that time by `/proc/stat` during one whole command, which took 44 to 57
 - The initial load of `dense` is slower in six of nine pairs. Over those nine, the medians are 1.63 against 1.80 million rows/s.
 
 For lack of time, these planned runs are missing: two more at 4,000 queries/s, `portal`, `wide` at 1,000 queries/s, `--no-scan-cache`, `--scatter-active`,
-the comparison with the [baseline](baseline.md), Kafka ingest, and the scripts for the interfaces and DuckDB.
+and the scripts for the interfaces and DuckDB.
+
+## af33854d against the baseline
+
+af33854d alternated with the [baseline](baseline.md), 4c5fa27, on another machine of the same type.
+
+    nyala bench --json --duration 10 --quiet-duration 2 --no-table-check --profile dense --connections 20   # af33854d: also --checked-answers 1
+
+All six runs passed their checks, with 245 recomputed answers for the baseline and 22 for af33854d. The CPUs waited for their host for under 1% of the time.
+
+| Commit | Pair | Steal, s | Initial load, 1,000 rows/s | Rows/s | Write batch | `status_board` | `track` | All queries | Cores | Resident GB |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 4c5fa27 | 1 | 2 | 823 | 249,872 | 6.6/27.0 | 14.8/45.3 | 3.7/15.8 | 14.5/58.8 | 14.7 | 40.0 |
+| | 2 | 2 | 1,005 | 249,995 | 4.8/29.1 | 10.3/35.0 | 2.5/23.5 | 10.5/41.9 | 12.3 | 40.1 |
+| | 3 | 16 | 1,009 | 250,000 | 6.0/19.8 | 12.6/31.3 | 3.5/13.2 | 12.8/44.3 | 13.8 | 40.0 |
+| af33854d | 1 | 7 | 2,028 | 249,919 | 4.9/12.0 | 6.2/14.9 | 2.7/9.4 | 6.4/18.5 | 3.9 | 24.5 |
+| | 2 | 15 | 1,959 | 249,879 | 5.1/10.9 | 6.4/13.4 | 2.9/8.2 | 6.7/17.2 | 4.0 | 24.3 |
+| | 3 | 13 | 1,940 | 250,000 | 4.7/11.8 | 5.5/15.6 | 2.3/10.0 | 5.7/15.8 | 3.7 | 24.2 |
+
+There was time for one run of Kafka ingest, after the second pair, on 6 tablet servers with `--memory-limit 8GiB`, and for none of `portal`.
+
+    kafka_ingest --dir D --rows 1500000 --tablets 24 --events 4000000
+
+| Writers | Events/s, of 500,000 offered | `status_board` | Visible after |
+|---|---|---|---|
+| Native | 495,562 | 8.7/12.7 | |
+| `nyala ingest kafka`, from mock brokers | 489,922 | 8.8/28.6 | 105.7/166.6 |
+
+The two tables were equal. The ingest process used 4.5 µs of CPU per event.
