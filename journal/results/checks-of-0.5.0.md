@@ -128,6 +128,7 @@ They ran at d07a2691 on 12 cores, at a load average of about 100. The first thre
 | 80815 | 5 | 5 | | 0 |
 
 None lost a write or gave a wrong answer. Neither did seed 80801 at a7610889, with 21 faults and 38,112 operations, or 1,000 simulator seeds from 808,000,000 at 33ca53fe.
+The 22,000 seeds from 850,000,000 passed at 21eb8344. The planned 100,000 would have taken 27 core-hours.
 
 | Scripts, at d07a2691 | Result |
 |---|---|
