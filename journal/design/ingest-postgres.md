@@ -64,4 +64,4 @@ A lone update is visible after 6 to 8 ms at p50, and 16 to 24 ms at p99. The str
 
 - A new TOAST table reveals `SET UNLOGGED` and `SET LOGGED` between two polls. Without one, or with a column added in the same interval, they look like a harmless rewrite. That first lost their writes, so such rewrites now reload the table, unless the publication names it.
 - The stream pauses during a copy, and while the new slot waits for transactions that began after the DDL was seen.
-- DDL is in the log before it is visible in the catalog. A reuse of a column's name in that interval, which a synchronous standby prolongs, is found only by the next poll.
+- DDL is in the log before it is visible in the catalog, so [a commit waits for that](../bugs/fixed/ingest/transaction-with-rewrite-applies-in-part.md). If the stream can be the source's synchronous standby, it cannot wait, and such DDL is found only by the next poll.

@@ -23,9 +23,11 @@ RowBuilder::RowBuilder(TableHandle table, bool ignores_sql_rules, const TextForm
                       .sql_type = find_text_stored_type(table_->sql_rules, column),
                       .is_key = is_key});
     Cell& cell = cells_.back();
-    // The stored text of an enum value differs from its label after a RENAME VALUE.
+    // The stored text of an enum value differs from its label after a RENAME VALUE. A source with
+    // the encoding SQL_ASCII pads char(n) to n bytes.
     cell.needs_canonical_text =
-        cell.sql_type && (!trusts_sql_values || cell.sql_type->name == "enum");
+        cell.sql_type &&
+        (!trusts_sql_values || cell.sql_type->name == "enum" || cell.sql_type->name == "character");
     if (has_infinities(column.type) && !trusts_sql_values) cell.datetime.emplace(column.type);
   }
   for (const ColumnId id : schema_.key_columns)

@@ -1,6 +1,7 @@
 #include "ingest/postgres/change_applier.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "ingest/postgres/schema_changes.h"
 #include "ingest/postgres/truncation.h"
@@ -104,16 +105,17 @@ Result<void> ChangeApplier::update_layout(std::string_view message) {
   const TargetTable& target = pending->table->target;
   pending->layout = {.value_count = relation.columns.size()};
   auto match = relation.columns.begin();
-  for (const SourceColumn& column : target.get_source().columns) {
+  for (const auto& [index, column] : std::views::enumerate(target.get_source().columns)) {
     match = std::ranges::find(match, relation.columns.end(), column.name,
                               &RelationMessage::Column::name);
     if (match == relation.columns.end())
       return reject_change(target,
                            fmt::format("column \"{}\" was dropped or renamed", column.name));
-    if (match->type_oid != column.type_oid || match->type_modifier != column.type_modifier)
+    // A later column has the name during a migration that replaces the column and is reverted.
+    const RelationMessage::Column& sent = relation.columns[index];
+    if (sent.type_oid != column.type_oid || sent.type_modifier != column.type_modifier)
       return reject_change(target,
                            fmt::format("the type of column \"{}\" has changed", column.name));
-    pending->layout.value_indexes.push_back(match - relation.columns.begin());
   }
   if (has_other_key(target.get_source(), relation))
     return reject_change(target, "its key has changed");
@@ -133,10 +135,7 @@ Result<ChangeApplier::PendingTable*> ChangeApplier::decode_row(std::string_view 
           ErrorCode::kCorruption, "a row of source table {} has {} values; expected {}",
           pending->table->target.get_source().get_sql_name(), tuple->size(), layout.value_count);
     }
-    if (layout.value_indexes.size() == layout.value_count) continue;
-    for (size_t index = 0; index < layout.value_indexes.size(); ++index)
-      (*tuple)[index] = (*tuple)[layout.value_indexes[index]];
-    tuple->resize(layout.value_indexes.size());
+    tuple->resize(pending->table->target.get_source().columns.size());
   }
   for (size_t index = 0; !is_deletion && index < row_.old_tuple.size(); ++index) {
     if (row_.new_tuple[index].kind == TupleValue::Kind::kUnchanged &&

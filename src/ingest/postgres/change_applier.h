@@ -29,9 +29,8 @@ class ChangeApplier {
  private:
   /// From a relation message.
   struct TupleLayout {
+    /// The known columns are the first of these, whatever names they had at that time.
     size_t value_count = 0;
-    /// For each known column, its index in the tuples of messages.
-    std::vector<size_t> value_indexes;
   };
 
   struct TableState {

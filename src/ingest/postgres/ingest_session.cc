@@ -19,6 +19,8 @@ constexpr auto kBatchTimeout = std::chrono::milliseconds(100);
 constexpr Duration kMinCatalogInterval = std::chrono::seconds(1);
 /// With many tables, the interval is this multiple of the query's duration.
 constexpr int kCatalogIntervalFactor = 20;
+/// The same for the query that a commit waits for.
+constexpr int kCommitCatalogIntervalFactor = 3;
 
 class IngestSession {
  public:
@@ -91,9 +93,11 @@ class IngestSession {
   Result<bool> check_catalog() {
     const MonotonicTime start_time = std::chrono::steady_clock::now();
     ASSIGN_OR_RETURN(log_end_, read_log_end(source_));
+    ASSIGN_OR_RETURN(visibility_, read_visibility(source_));
     ASSIGN_OR_RETURN(const SchemaChanges changes, read_schema_changes(source_));
     const Duration duration = std::chrono::steady_clock::now() - start_time;
     min_catalog_duration_ = std::min(min_catalog_duration_, duration);
+    earliest_catalog_time_ = start_time + kCommitCatalogIntervalFactor * min_catalog_duration_;
     next_catalog_time_ =
         start_time + duration +
         std::max(kMinCatalogInterval, kCatalogIntervalFactor * min_catalog_duration_);
@@ -111,6 +115,54 @@ class IngestSession {
     return false;
   }
 
+  /// True if the last check_catalog saw the DDL of each transaction of `batch`, and all DDL that
+  /// they saw. No message announces a rewrite or a renamed enum value.
+  bool is_checked(const TransactionBatch& batch) const {
+    return std::ranges::all_of(batch.transactions, [&](const SourceTransaction& transaction) {
+      return visibility_.is_visible(transaction.id);
+    });
+  }
+
+  /// Repeats check_catalog until it returns true or covers `batch`.
+  Result<bool> check_catalog_after(const TransactionBatch& batch) {
+    while (true) {
+      std::this_thread::sleep_until(earliest_catalog_time_);
+      if (context_.ingest.is_stop_requested())
+        return make_error(ErrorCode::kCancelled, "interrupted by a signal");
+      ASSIGN_OR_RETURN(const bool has_changes, check_catalog());
+      if (has_changes || is_checked(batch) || visibility_.may_await_stream) return has_changes;
+    }
+  }
+
+  /// Fails if the source's log has other transactions before the position than the tables, as after
+  /// a restore. A restored slot precedes the first difference, so the last transaction shows it.
+  Result<void> check_history() {
+    const std::string& slot_name = store_.get_state().slot_name;
+    const Lsn position = store_.get_position();
+    const std::optional<CommitMessage> applied_commit = store_.get_last_commit();
+    ASSIGN_OR_RETURN(Lsn slot_position, check_slot(source_, slot_name, position));
+    if (!applied_commit || slot_position == position) return {};
+    ASSIGN_OR_RETURN(const auto stream,
+                     ReplicationStream::open_stream(
+                         context_.source,
+                         {slot_name, context_.options.publication_name, slot_position, position}));
+    // The previous stream can advance the slot until this one is open.
+    ASSIGN_OR_RETURN(slot_position, check_slot(source_, slot_name, position));
+    CommitMessage source_commit;
+    for (TransactionBatch batch; batch.end_lsn < position;) {
+      ASSIGN_OR_RETURN(batch, stream->take_batch(kBatchTimeout));
+      if (!batch.transactions.empty()) source_commit = batch.transactions.back().commit;
+    }
+    if (source_commit ==
+        (applied_commit->end_lsn > slot_position ? *applied_commit : CommitMessage{}))
+      return {};
+    return make_gap_error(fmt::format(
+        "the source has other transactions before LSN {} than the tables, as after a restore or a "
+        "failover: source_commit_lsn={} applied_commit_lsn={}",
+        format_lsn(position), format_lsn(source_commit.end_lsn),
+        format_lsn(applied_commit->end_lsn)));
+  }
+
   void report_lag() const {
     const Lsn position = store_.get_position();
     if (position)
@@ -119,6 +171,7 @@ class IngestSession {
 
   Result<std::unique_ptr<ReplicationStream>> open_stream(std::optional<Lsn> end_lsn,
                                                          bool merges_transactions) {
+    RETURN_IF_ERROR(check_history());
     const std::string& slot_name = store_.get_state().slot_name;
     auto stream = ReplicationStream::open_stream(
         context_.source, {slot_name, context_.options.publication_name, store_.get_position(),
@@ -157,12 +210,11 @@ class IngestSession {
     }
     while (true) {
       ASSIGN_OR_RETURN(const TransactionBatch batch, stream->take_batch(kBatchTimeout));
-      // The catalog is newer than the batch, so it shows all DDL that precedes its transactions.
       const bool checks_catalog =
           !end_lsn &&
-          (batch.has_relation_message || std::chrono::steady_clock::now() >= next_catalog_time_);
+          (!is_checked(batch) || std::chrono::steady_clock::now() >= next_catalog_time_);
       if (checks_catalog) {
-        ASSIGN_OR_RETURN(const bool has_changes, check_catalog());
+        ASSIGN_OR_RETURN(const bool has_changes, check_catalog_after(batch));
         if (has_changes) return {};
       }
       if (!batch.transactions.empty())
@@ -211,6 +263,7 @@ class IngestSession {
     }
     ASSIGN_OR_RETURN(const uint64_t change_count,
                      applier.stage_transactions(transactions, uses_gateway));
+    store_.stage_last_commit(transactions.back().commit);
     RETURN_IF_ERROR(uses_gateway ? commit_truncation(context_.gateway, context_.sink, store_,
                                                      truncated_tables, end_lsn)
                                  : store_.commit_position(end_lsn));
@@ -222,13 +275,22 @@ class IngestSession {
   Result<void> copy_snapshot() {
     context_.ingest.report_notice(
         "taking a snapshot, which waits for the source's open write transactions");
+    ASSIGN_OR_RETURN(const auto earlier_tables,
+                     read_published_tables(source_, context_.options.publication_name));
     ASSIGN_OR_RETURN(SourceSnapshot snapshot,
                      SourceSnapshot::create_snapshot(context_.source, get_prefix() + "snapshot",
                                                      context_.options.copy_connection_count));
-    ASSIGN_OR_RETURN(const SchemaChanges changes,
+    ASSIGN_OR_RETURN(SchemaChanges changes,
                      read_schema_changes(snapshot.get_connections().front()));
+    // A transaction that commits after the snapshot may have written at any time since
+    // earlier_tables. A later session copies the new tables that are left out here.
+    const auto has_concurrent_ddl = [&](const SourceTable& table) {
+      return !is_published_identically(earlier_tables, table);
+    };
+    std::erase_if(changes.new_tables, has_concurrent_ddl);
     const std::vector<SourceTable> tables = changes.list_copied_tables();
-    if (changes.deferred_error || tables.empty()) return {};
+    if (changes.deferred_error || tables.empty() || std::ranges::any_of(tables, has_concurrent_ddl))
+      return {};
     RETURN_IF_ERROR(
         snapshot.lock_tables(context_.source, context_.options.publication_name, tables));
 
@@ -242,6 +304,7 @@ class IngestSession {
       state.source_id = source_id_;
       state.slot_name = get_prefix() + "stream";
       RETURN_IF_ERROR(snapshot.persist_slot(state.slot_name));
+      store_.stage_last_commit({});
     }
     return store_.commit_position(snapshot.get_position(), std::move(state));
   }
@@ -303,6 +366,7 @@ class IngestSession {
       ASSIGN_OR_RETURN(batch, stream->take_batch(kBatchTimeout));
     }
     RETURN_IF_ERROR(applier.stage_transactions(batch.transactions));
+    if (!batch.transactions.empty()) store_.stage_last_commit(batch.transactions.back().commit);
     for (auto& [target, condition] : targets_with_conditions) {
       const SourceTable& source = target.get_source();
       if (std::ranges::contains(replaced_tables, source))
@@ -332,11 +396,13 @@ class IngestSession {
   std::string source_id_;
   /// The target of each table of the state.
   std::map<uint32_t, TableHandle> tables_;
-  /// These two are of the last check_catalog.
+  /// These three are of the last check_catalog.
+  TransactionVisibility visibility_;
   Lsn log_end_;
   std::optional<Error> deferred_error_;
   std::optional<uint64_t> awaited_transaction_limit_;
   Duration min_catalog_duration_ = Duration::max();
+  MonotonicTime earliest_catalog_time_;
   MonotonicTime next_catalog_time_;
 };
 

@@ -40,6 +40,11 @@ class StateStore {
 
   Lsn get_position() const { return position_; }
   const IngestState& get_state() const { return state_; }
+  /// Returns the last transaction that the stream delivered before the position. Its end_lsn is
+  /// zero if there is none. Absent for a position that release 0.5.0 stored.
+  const std::optional<CommitMessage>& get_last_commit() const { return last_commit_; }
+  /// The next commit of a position from `commit.end_lsn` on makes `commit` the last commit.
+  void stage_last_commit(const CommitMessage& commit) { staged_commit_ = commit; }
 
   /// Commits the sink's staged changes, `position` and, if given, `state`. After kUnavailable, they
   /// may have committed, and the state must be claimed again.
@@ -50,8 +55,12 @@ class StateStore {
  private:
   explicit StateStore(ChangeSink& sink) : sink_(sink) {}
 
+  std::optional<CommitMessage> find_last_commit(Lsn position) const;
+
   ChangeSink& sink_;
   Lsn position_;
+  std::optional<CommitMessage> last_commit_;
+  std::optional<CommitMessage> staged_commit_;
   IngestState state_;
 };
 

@@ -83,12 +83,13 @@ std::string encode_status_update(Lsn received_lsn, Lsn flushed_lsn, bool request
   return message;
 }
 
-Result<Lsn> decode_begin_message(std::string_view message) {
+Result<BeginMessage> decode_begin_message(std::string_view message) {
   ByteReader reader(message.substr(1));
-  const Lsn commit_lsn{read_big_endian<uint64_t>(reader)};
-  reader.read_raw(sizeof(int64_t) + sizeof(uint32_t));  // The commit time and the transaction ID.
+  BeginMessage begin{.commit_lsn = {read_big_endian<uint64_t>(reader)}};
+  reader.read_raw(sizeof(int64_t));  // The commit time.
+  begin.transaction_id = read_big_endian<uint32_t>(reader);
   RETURN_IF_ERROR(check_end(reader, message));
-  return commit_lsn;
+  return begin;
 }
 
 Result<CommitMessage> decode_commit_message(std::string_view message) {

@@ -49,9 +49,17 @@ inline bool is_row_change(MessageKind kind) {
          kind == MessageKind::kDelete;
 }
 
+struct BeginMessage {
+  /// The start of the transaction's commit record.
+  Lsn commit_lsn;
+  uint32_t transaction_id = 0;
+};
+
 struct CommitMessage {
   Lsn end_lsn;
   std::chrono::system_clock::time_point commit_time;
+
+  friend bool operator==(const CommitMessage&, const CommitMessage&) = default;
 };
 
 /// Precedes a table's first change in a stream, and its first one after any DDL.
@@ -89,8 +97,7 @@ struct RowMessage {
   Tuple new_tuple;
 };
 
-/// Returns the start of the transaction's commit record.
-Result<Lsn> decode_begin_message(std::string_view message);
+Result<BeginMessage> decode_begin_message(std::string_view message);
 Result<CommitMessage> decode_commit_message(std::string_view message);
 Result<RelationMessage> decode_relation_message(std::string_view message);
 /// Reuses the memory of `row`.

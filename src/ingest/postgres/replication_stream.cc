@@ -93,8 +93,10 @@ Result<void> ReplicationStream::handle_message(const StreamMessage& message) {
   }
   const MessageKind kind = get_message_kind(message.payload);
   if (kind == MessageKind::kBegin) {
-    ASSIGN_OR_RETURN(const Lsn commit_lsn, decode_begin_message(message.payload));
-    if (options_.end_lsn && commit_lsn >= *options_.end_lsn) return advance_position(commit_lsn);
+    ASSIGN_OR_RETURN(const BeginMessage begin, decode_begin_message(message.payload));
+    if (options_.end_lsn && begin.commit_lsn >= *options_.end_lsn)
+      return advance_position(begin.commit_lsn);
+    transaction_id_ = begin.transaction_id;
     is_in_transaction_ = true;
     return {};
   }
@@ -103,7 +105,6 @@ Result<void> ReplicationStream::handle_message(const StreamMessage& message) {
     is_in_transaction_ = false;
     return advance_position(spooled_commit_->end_lsn);
   }
-  has_spooled_relation_ |= kind == MessageKind::kRelation;
   return spool_.append_message(message.payload);
 }
 
@@ -118,8 +119,7 @@ Result<void> ReplicationStream::advance_position(Lsn lsn) {
   const std::lock_guard lock(mutex_);
   if (spooled_commit_) {
     pending_bytes_ += messages.get_size() + sizeof(SourceTransaction);
-    pending_batch_.transactions.push_back({std::move(messages), *spooled_commit_});
-    pending_batch_.has_relation_message |= std::exchange(has_spooled_relation_, false);
+    pending_batch_.transactions.push_back({std::move(messages), *spooled_commit_, transaction_id_});
     spooled_commit_.reset();
     state_changed_.notify_all();
   }

@@ -16,13 +16,13 @@ struct SourceTransaction {
   /// Of a MessageSpool, without the begin and the commit.
   SharedBytes messages;
   CommitMessage commit;
+  uint32_t id = 0;
 };
 
 struct TransactionBatch {
   std::vector<SourceTransaction> transactions;
   /// The stream has delivered every transaction that committed before this position.
   Lsn end_lsn;
-  bool has_relation_message = false;
 };
 
 struct StreamOptions {
@@ -65,7 +65,7 @@ class ReplicationStream {
   PostgresConnection connection_;
   MessageSpool spool_;
   std::optional<CommitMessage> spooled_commit_;
-  bool has_spooled_relation_ = false;
+  uint32_t transaction_id_ = 0;
   bool is_in_transaction_ = false;
   /// The source starts to decode before start_lsn.
   Lsn decoded_lsn_;

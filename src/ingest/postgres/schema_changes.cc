@@ -77,8 +77,15 @@ bool may_have_unpublished_changes(const SourceTable& before, const SourceTable& 
       (after.toast_oid != before.toast_oid ||
        (after.toast_oid == 0 && after.file_node != before.file_node)) &&
       !find_deferred_change(before, after);
+  // As after DROP EXPRESSION. ChangeApplier requires that the known columns are the first ones.
+  const auto precedes_known_column = [&](const SourceColumn& column) {
+    return column.number < before.columns.back().number &&
+           before.find_column(column.number) == nullptr;
+  };
   return has_unexplained_rewrite || after.publication_version != before.publication_version ||
-         (after.file_node != before.file_node && std::ranges::any_of(before.columns, is_altered));
+         std::ranges::any_of(after.columns, precedes_known_column) ||
+         (after.file_node != before.file_node && (after.filter_version != before.filter_version ||
+                                                  std::ranges::any_of(before.columns, is_altered)));
 }
 
 /// Returns the columns and labels of the enum values that may have had another label since
@@ -112,6 +119,18 @@ std::optional<std::string> find_stale_condition(const SourceTable& before,
                     quote_identifier(name), quote_literal(label), quote_literal("\"\\")));
   }
   return fmt::to_string(fmt::join(conditions, " OR "));
+}
+
+bool is_published_identically(std::span<const SourceTable> earlier_tables,
+                              const SourceTable& table) {
+  const auto earlier = std::ranges::find(earlier_tables, table.oid, &SourceTable::oid);
+  const auto list_enum_values = [](const SourceTable& definition) {
+    return definition.columns | std::views::transform(&SourceColumn::enum_values) |
+           std::views::join;
+  };
+  return earlier != earlier_tables.end() &&
+         earlier->publication_version == table.publication_version &&
+         std::ranges::equal(list_enum_values(*earlier), list_enum_values(table));
 }
 
 std::vector<SourceTable> SchemaChanges::list_copied_tables() const {

@@ -31,6 +31,11 @@ Result<SchemaChanges> find_schema_changes(const ReplicatedTables& replicated_tab
 std::optional<std::string> find_stale_condition(const SourceTable& before,
                                                 const SourceTable& after);
 
+/// False if `earlier_tables` lacks `table`, or precedes DDL that changes its messages without
+/// waiting for its writers. The source decodes each change with the catalog of its own time.
+bool is_published_identically(std::span<const SourceTable> earlier_tables,
+                              const SourceTable& table);
+
 /// Returns the error for an unsupported `change` of `table`, with its remedy.
 Error make_schema_error(const SourceTable& table, std::string_view change);
 

@@ -18,8 +18,14 @@ constexpr char kColumnsQuery[] = R"sql(
     quote_nullable(array_to_string(attmissingval, '')) AS initial_value,
     ARRAY(
       SELECT json_build_object('oid', oid::int8, 'label', enumlabel, 'catalog_version', xmin::text)
-      FROM pg_enum WHERE enumtypid = coalesce(
-        (SELECT rngsubtype FROM pg_range WHERE element.oid IN (rngtypid, rngmultitypid)), element.oid)
+      FROM pg_enum WHERE element.typtype IN ('e', 'r', 'm') AND enumtypid = ANY (ARRAY(
+        WITH RECURSIVE nested (oid) AS (
+          SELECT element.oid
+          UNION ALL
+          SELECT coalesce((SELECT rngsubtype FROM pg_range WHERE oid IN (rngtypid, rngmultitypid)),
+            (SELECT greatest(typbasetype, typelem) FROM pg_type WHERE oid = nested.oid))
+          FROM nested WHERE oid <> 0)
+        TABLE nested))
       ORDER BY oid) AS enum_values,
     CASE
       WHEN typtype = 'c' THEN ''
@@ -81,8 +87,17 @@ constexpr char kTablesQuery[] = R"sql(
       concat_ws(' ', publication.xmin, membership.version,
         coalesce((SELECT oid FROM pg_constraint
           WHERE conrelid = class.oid AND conindid = key.index_oid AND contype <> 'f'),
-          key.index_oid))
-        AS publication_version
+          key.index_oid),
+        -- Release 0.5.0 stored such keys with the source's padding, so its tables need a reload.
+        CASE WHEN key.has_padding AND getdatabaseencoding() = 'SQL_ASCII' THEN 'padded' END)
+        AS publication_version,
+      (SELECT coalesce(string_agg(coalesce('default ' || pg_attrdef.oid, attribute.xmin::text), ','
+          ORDER BY attnum), '')
+        FROM pg_depend
+          JOIN pg_attribute attribute ON attrelid = refobjid AND attnum = refobjsubid
+          LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+        WHERE prqual IS NOT NULL AND classid = 'pg_publication_rel'::regclass
+          AND objid = pg_publication_rel.oid AND refobjid = class.oid) AS filter_version
     FROM pg_publication publication
       CROSS JOIN pg_class class
       JOIN pg_namespace namespace ON namespace.oid = relnamespace
@@ -90,7 +105,9 @@ constexpr char kTablesQuery[] = R"sql(
       LATERAL ($membership) membership,
       LATERAL (
         SELECT coalesce(array_agg(attname ORDER BY ordinal), '{}') AS names,
-          min(indexrelid) AS index_oid
+          min(indexrelid) AS index_oid,
+          bool_or((SELECT typoutput = 'bpcharout'::regproc FROM pg_type WHERE oid = atttypid))
+            AS has_padding
         FROM pg_index, unnest(indkey) WITH ORDINALITY AS part (number, ordinal), pg_attribute
         WHERE indrelid = class.oid AND indimmediate AND ordinal <= indnkeyatts
           AND CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END

@@ -46,6 +46,8 @@ struct SourceTable {
   std::vector<std::string> key_names;
   /// Changes with DDL that can interrupt the publication of the table, or its key constraint.
   std::string publication_version;
+  /// Has SourceColumn::catalog_version of the row filter's columns, which need not be published.
+  std::string filter_version;
   /// Changes when the table is rewritten or truncated.
   uint32_t file_node = 0;
   /// Unless it is zero, it changes when ALTER TABLE rewrites the table.

@@ -1,6 +1,28 @@
 #include "ingest/postgres/source_server.h"
 
+#include <algorithm>
+
 namespace nyala {
+
+bool TransactionVisibility::is_visible(uint32_t transaction_id) const {
+  return static_cast<int32_t>(transaction_id - id_limit) < 0 &&
+         !std::ranges::contains(running_ids, transaction_id);
+}
+
+Result<TransactionVisibility> read_visibility(PostgresConnection& connection) {
+  ASSIGN_OR_RETURN(const TextRows rows, connection.execute_sql(R"sql(
+    SELECT pg_snapshot_xmax(snapshot), running_id,
+      regexp_split_to_array(lower(current_setting('synchronous_standby_names')), '[\s,()"]+') &&
+        ('*'::text || string_to_array(lower(current_setting('application_name')), ' '))
+    FROM pg_current_snapshot() snapshot LEFT JOIN pg_snapshot_xip(snapshot) running_id ON true)sql"));
+  TransactionVisibility visibility{.id_limit = static_cast<uint32_t>(std::stoull(rows.at(0)[0])),
+                                   .may_await_stream = rows[0][2] == "t"};
+  for (const auto& row : rows) {
+    if (!row[1].empty())
+      visibility.running_ids.push_back(static_cast<uint32_t>(std::stoull(row[1])));
+  }
+  return visibility;
+}
 
 Result<std::string> identify_source(PostgresConnection& connection) {
   ASSIGN_OR_RETURN(const auto row, connection.fetch_row(R"sql(
@@ -32,8 +54,7 @@ Result<bool> have_transactions_ended(PostgresConnection& connection,
   return std::stoull(row[0]) >= *id_limit;
 }
 
-Result<void> check_slot(PostgresConnection& connection, const std::string& slot_name,
-                        Lsn position) {
+Result<Lsn> check_slot(PostgresConnection& connection, const std::string& slot_name, Lsn position) {
   ASSIGN_OR_RETURN(
       const TextRows rows,
       connection.execute_sql("SELECT confirmed_flush_lsn FROM pg_replication_slots "
@@ -43,7 +64,7 @@ Result<void> check_slot(PostgresConnection& connection, const std::string& slot_
     return make_gap_error(fmt::format("replication slot {} was dropped or invalidated", slot_name));
   ASSIGN_OR_RETURN(const Lsn slot_position, parse_lsn(rows[0][0]));
   ASSIGN_OR_RETURN(const Lsn log_end, read_log_end(connection));
-  if (slot_position <= position && position <= log_end) return {};
+  if (slot_position <= position && position <= log_end) return slot_position;
   return make_gap_error(
       fmt::format("replication slot {} has the log from {} to {}, but the tables are at {}",
                   slot_name, format_lsn(slot_position), format_lsn(log_end), format_lsn(position)));

@@ -6,6 +6,19 @@
 
 namespace nyala {
 
+/// A snapshot of the source. A commit is in the log, and so in the stream, before it is visible.
+struct TransactionVisibility {
+  /// No transaction from this ID on is visible. IDs wrap around.
+  uint32_t id_limit = 0;
+  std::vector<uint32_t> running_ids;
+  /// synchronous_standby_names matches the stream, so a commit may become visible only after the
+  /// stream has confirmed it.
+  bool may_await_stream = false;
+
+  bool is_visible(uint32_t transaction_id) const;
+};
+
+Result<TransactionVisibility> read_visibility(PostgresConnection& connection);
 /// Returns IngestState::source_id. Fails if the server cannot be a source.
 Result<std::string> identify_source(PostgresConnection& connection);
 /// Returns the end of the log that the source can decode.
@@ -14,8 +27,8 @@ Result<Lsn> read_log_end(PostgresConnection& connection);
 /// set above the ID of every transaction that has ended.
 Result<bool> have_transactions_ended(PostgresConnection& connection,
                                      std::optional<uint64_t>& id_limit);
-/// Fails unless the slot has every transaction from `position` on.
-Result<void> check_slot(PostgresConnection& connection, const std::string& slot_name, Lsn position);
+/// Returns the slot's position. Fails unless the slot has every transaction from `position` on.
+Result<Lsn> check_slot(PostgresConnection& connection, const std::string& slot_name, Lsn position);
 /// Drops the permanent slots of earlier generations, other than that of `state`.
 Result<void> drop_unused_slots(PostgresConnection& connection, const ObjectNames& names,
                                const IngestState& state);
