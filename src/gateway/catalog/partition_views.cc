@@ -7,6 +7,7 @@
 extern "C" {
 #include <catalog/dependency.h>
 #include <catalog/pg_depend.h>
+#include <catalog/pg_inherits.h>
 #include <nodes/pathnodes.h>
 #include <rewrite/rewriteHandler.h>
 #include <utils/inval.h>
@@ -48,6 +49,8 @@ void set_partition_parent(Oid view_id, Oid table_id) {
   const ObjectAddress view = {RelationRelationId, view_id, 0};
   const ObjectAddress table = {RelationRelationId, table_id, 0};
   recordDependencyOn(&view, &table, DEPENDENCY_AUTO);
+  // Only for clients. PostgreSQL looks for no children while relhassubclass is false.
+  StoreSingleInheritance(view_id, table_id, 1);
   CacheInvalidateRelcacheByRelid(table_id);
   CommandCounterIncrement();
 }

@@ -1,5 +1,7 @@
 // The hooks of the parser and the planner.
 #include "gateway/catalog/function_privileges.h"
+#include "gateway/catalog/partition_access.h"
+#include "gateway/catalog/partition_dump.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/context/statement_context.h"
@@ -22,6 +24,7 @@ extern "C" {
 #include <optimizer/plancat.h>
 #include <optimizer/planner.h>
 #include <parser/analyze.h>
+#include <utils/selfuncs.h>
 }
 
 namespace nyala {
@@ -62,6 +65,8 @@ PlannedStmt* dispatch_planner(Query* query, const char* query_string, int cursor
       record_planning_version,
       // Needs the final plan.
       adjust_generic_cost,
+      // Later steps use the privileges and policies that these select.
+      check_dump_query, plan_partition_access,
       // Turns a write into a query for its source rows.
       plan_writes,
       // After plan_writes, which would take the added call for one that runs queries.
@@ -73,6 +78,14 @@ PlannedStmt* dispatch_planner(Query* query, const char* query_string, int cursor
 void dispatch_relation_info(PlannerInfo* root, Oid relation_id, bool is_parent, RelOptInfo* table) {
   previous_hook<get_relation_info_hook>(root, relation_id, is_parent, table);
   if (is_nyala_relation(relation_id)) set_table_estimates(relation_id, table);
+  hide_index_statistics(root, table);
+}
+
+/// A result of true without a tuple in `statistics` means that the column has none.
+bool dispatch_column_statistics(PlannerInfo* root, RangeTblEntry* entry, AttrNumber attribute,
+                                VariableStatData* statistics) {
+  return has_hidden_statistics(entry) ||
+         previous_hook<get_relation_stats_hook>(root, entry, attribute, statistics);
 }
 
 void dispatch_table_paths(PlannerInfo* root, RelOptInfo* table, Index index, RangeTblEntry* entry) {
@@ -103,6 +116,7 @@ void install_planner_hooks() {
   install_hook<post_parse_analyze_hook>(dispatch_analyzed_query);
   install_hook<planner_hook>(dispatch_planner, standard_planner);
   install_hook<get_relation_info_hook>(dispatch_relation_info);
+  install_hook<get_relation_stats_hook>(dispatch_column_statistics);
   install_hook<set_rel_pathlist_hook>(dispatch_table_paths);
   install_hook<set_join_pathlist_hook>(dispatch_join_paths);
   install_hook<create_upper_paths_hook>(dispatch_upper_paths);

@@ -113,7 +113,6 @@ void run_cluster_statement(Node* statement, const RunStatement& run_statement) {
     case T_TruncateStmt:
       return truncate_tables(castNode(TruncateStmt, statement), run_statement);
     case T_AlterObjectSchemaStmt:
-      return rename_objects(statement, run_statement);
     case T_RenameStmt:
       return alter_with_partitions(statement, [&] { rename_objects(statement, run_statement); });
     default:

@@ -5,12 +5,14 @@
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/statement/sql_rules.h"
 #include "gateway/ddl/table/range_partitions.h"
+#include "gateway/ddl/table/stored_joins.h"
 #include "gateway/postgres/sql_execution.h"
 
 extern "C" {
 #include <catalog/dependency.h>
 #include <catalog/indexing.h>
 #include <catalog/namespace.h>
+#include <catalog/pg_attrdef.h>
 #include <catalog/pg_authid_d.h>
 #include <catalog/pg_rewrite_d.h>
 #include <commands/defrem.h>
@@ -60,6 +62,23 @@ RangeVar* make_qualified_name(Oid schema_id, const char* name) {
   return makeRangeVar(get_namespace_name(schema_id), pstrdup(name), -1);
 }
 
+/// Gives each column the default DEFAULT, which the rewriter passes on to the table. It would
+/// otherwise substitute NULL, or the default of a domain. Requires PostgreSQL mode.
+void forward_defaults(Oid view_id) {
+  const Relation view = table_open(view_id, NoLock);
+  for (int index = 0; index < RelationGetNumberOfAttributes(view); ++index) {
+    const FormData_pg_attribute& column = *TupleDescAttr(RelationGetDescr(view), index);
+    if (column.atthasdef) continue;
+    SetToDefault* value = makeNode(SetToDefault);
+    value->typeId = column.atttypid;
+    value->typeMod = column.atttypmod;
+    value->collation = column.attcollation;
+    StoreAttrDefault(view, column.attnum, reinterpret_cast<Node*>(value), true);
+  }
+  table_close(view, NoLock);
+  CommandCounterIncrement();
+}
+
 /// Creates or replaces the view of the rows of `table_id` within `bounds_option`.
 Oid define_view(RangeVar* name, Oid table_id, DefElem* bounds_option, bool should_replace) {
   const ColumnSchema column =
@@ -77,6 +96,7 @@ Oid define_view(RangeVar* name, Oid table_id, DefElem* bounds_option, bool shoul
       statement->withCheckOption = LOCAL_CHECK_OPTION;
       const Oid id = DefineView(statement, sql.c_str(), 0, 0).objectId;
       CommandCounterIncrement();
+      forward_defaults(id);
       return id;
     });
   });
@@ -122,6 +142,7 @@ void remove_view_columns(Oid view_id, int column_count, int kept_count) {
   }
   table_close(attributes, RowExclusiveLock);
   table_close(classes, RowExclusiveLock);
+  if (kept_count < column_count) remove_stored_join_columns(view_id, kept_count);
 }
 
 void update_partition_columns(Oid view_id, Oid table_id, List* commands) {
@@ -135,15 +156,8 @@ void update_partition_columns(Oid view_id, Oid table_id, List* commands) {
   define_view(name, table_id, find_bounds_option(list_stored_options(view_id)), true);
 }
 
-[[noreturn]] void reject_partition_change(const RangeVar* name) {
-  throw_unsupported(
-      fmt::format("the definition of partition \"{}\" cannot be changed", name->relname),
-      "Alter its parent table. Only a partition's name, schema, owner and privileges are its own.");
-}
-
 bool is_partition_name(const RangeVar* name) {
-  return pg_call(
-      [&] { return OidIsValid(find_partition_parent(RangeVarGetRelid(name, NoLock, true))); });
+  return OidIsValid(find_named_partition_parent(name));
 }
 
 /// Locks them before their parent, as a query of a partition does. Returns NIL if the role does not
@@ -204,6 +218,14 @@ void rename_column(const RenameStmt* statement, const RunStatement& run_statemen
   }
 }
 
+/// The lock of a partition must exclude the writers of its rows, which lock only its table.
+void run_with_parent_lock(const RangeVar* name, const RunStatement& run_statement) {
+  const Oid table_id = find_named_partition_parent(name);
+  // This checks the privileges.
+  run_statement();
+  if (OidIsValid(table_id)) pg_call([&] { LockRelationOid(table_id, AccessExclusiveLock); });
+}
+
 /// True if `statement` is known to drop `table_id`. Requires PostgreSQL mode.
 bool drops_parent(Node* statement, Oid table_id) {
   if (IsA(statement, DropOwnedStmt)) {
@@ -223,11 +245,24 @@ bool drops_parent(Node* statement, Oid table_id) {
 
 }  // namespace
 
+Oid find_named_partition_parent(const RangeVar* name) {
+  if (name == nullptr) return InvalidOid;
+  return pg_call([&] { return find_partition_parent(RangeVarGetRelid(name, NoLock, true)); });
+}
+
+std::string get_name_sql(const RangeVar* name) {
+  return pg_call([&] { return quote_qualified_identifier(name->schemaname, name->relname); });
+}
+
+void reject_partition_change(const RangeVar* name) {
+  throw_unsupported(
+      fmt::format("the definition of partition \"{}\" cannot be changed", name->relname),
+      "Alter its parent table. Only a partition's name, schema, owner and privileges are its own.");
+}
+
 std::string make_partition_sql(const RangeVar* name, Oid table_id, const std::string& bounds) {
-  return fmt::format("CREATE VIEW {} WITH ({} = {}) AS TABLE {}", pg_call([&] {
-                       return quote_qualified_identifier(name->schemaname, name->relname);
-                     }),
-                     kBoundsOption, quote_sql_literal(bounds), get_relation_sql(table_id));
+  return fmt::format("CREATE VIEW {} WITH ({} = {}) AS TABLE {}", get_name_sql(name), kBoundsOption,
+                     quote_sql_literal(bounds), get_relation_sql(table_id));
 }
 
 KeyRange read_partition_range(Oid partition_id, const ColumnSchema& range_column) {
@@ -264,12 +299,18 @@ Oid lock_owned_table(const RangeVar* name) {
 }
 
 void alter_with_partitions(Node* statement, const RunStatement& run_statement) {
-  if (IsA(statement, AlterTableStmt))
-    return alter_columns(castNode(AlterTableStmt, statement), run_statement);
+  if (IsA(statement, AlterTableStmt)) {
+    const AlterTableStmt* change = castNode(AlterTableStmt, statement);
+    return run_with_parent_lock(change->relation, [&] { alter_columns(change, run_statement); });
+  }
+  if (IsA(statement, AlterObjectSchemaStmt)) {
+    return run_with_parent_lock(castNode(AlterObjectSchemaStmt, statement)->relation,
+                                run_statement);
+  }
   const RenameStmt* rename = castNode(RenameStmt, statement);
   if (rename->renameType == OBJECT_COLUMN || rename->renameType == OBJECT_ATTRIBUTE)
     return rename_column(rename, run_statement);
-  run_statement();
+  run_with_parent_lock(rename->relation, run_statement);
 }
 
 void check_partition_drop(Node* statement, Oid view_id) {

@@ -14,14 +14,21 @@ namespace nyala {
 std::string make_partition_sql(const RangeVar* name, Oid table_id, const std::string& bounds);
 KeyRange read_partition_range(Oid partition_id, const ColumnSchema& range_column);
 
+/// Returns InvalidOid unless `name` is that of a partition. It may be null.
+Oid find_named_partition_parent(const RangeVar* name);
+/// Returns `name` with quotes where it needs them.
+std::string get_name_sql(const RangeVar* name);
+[[noreturn]] void reject_partition_change(const RangeVar* name);
+
 /// Throws unless the role owns the relation. Returns its OID.
 Oid lock_owned_table(const RangeVar* name);
 
 /// For CREATE VIEW of any view.
 void create_view(ViewStmt* statement, const RunStatement& run_statement);
 
-/// Runs an AlterTableStmt or a RenameStmt, and applies its changes of columns to the partitions of
-/// its table. Rejects those changes of a partition that would make it differ from its parent.
+/// Runs an AlterTableStmt, AlterObjectSchemaStmt or RenameStmt, and applies its changes of columns
+/// to the partitions of its table. Rejects those changes of a partition that would make it differ
+/// from its parent.
 void alter_with_partitions(Node* statement, const RunStatement& run_statement);
 
 /// Throws if `statement` would drop the partition `view_id` by a cascade, and keep its rows.

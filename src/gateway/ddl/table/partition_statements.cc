@@ -1,12 +1,16 @@
 #include "gateway/ddl/table/partition_statements.h"
 
+#include <fmt/ranges.h>
+
 #include <optional>
 
 #include "gateway/catalog/partition_views.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/statement/statement_policy.h"
 #include "gateway/ddl/table/partition_definition.h"
+#include "gateway/ddl/table/partition_references.h"
 #include "gateway/ddl/table/range_partitions.h"
 #include "gateway/ddl/table/table_query.h"
 #include "gateway/postgres/column_types.h"
@@ -125,6 +129,13 @@ void create_partition(const UtilityCall& call) {
     throw_invalid_bounds(fmt::format("partition \"{}\" would overlap a range of table \"{}\"",
                                      name->relname, RelationGetRelationName(table.get_relation())));
   }
+  // A partition outlives nyala.drop_range_partition, and its privileges must not cover another.
+  foreach_oid(view_id, pg_call([&] { return list_partitions(table_id); })) {
+    const KeyRange other = read_partition_range(view_id, column);
+    if (!other.contains_key(range.lower) && !range.contains_key(other.lower)) continue;
+    throw_invalid_bounds(fmt::format("partition \"{}\" would overlap partition {}", name->relname,
+                                     get_relation_sql(view_id)));
+  }
   execute_sql(make_partition_sql(name, table_id, format_ranges({&range, 1}, column.type)));
   record_added_range(table_id, range);
 }
@@ -241,10 +252,43 @@ bool has_matching_name(Node* statement, bool (*is_match)(Node*)) {
   return false;
 }
 
+/// The DDL log needs a text without the names that remove_partitions has removed.
+void drop_remaining_tables(const DropStmt* statement) {
+  std::vector<std::string> names;
+  foreach_node(List, name, statement->objects)
+      names.push_back(get_name_sql(pg_call([&] { return makeRangeVarFromNameList(name); })));
+  execute_sql(fmt::format("DROP TABLE {}{}{}", statement->missing_ok ? "IF EXISTS " : "",
+                          fmt::join(names, ", "),
+                          statement->behavior == DROP_CASCADE ? " CASCADE" : ""));
+}
+
+/// Gives the statements that release 0.5.0 has logged their original effect. Requires PostgreSQL
+/// mode.
+UtilityCall adapt_logged_statement(const UtilityCall& call) {
+  if (!IsA(call.get_statement(), DropStmt) && !IsA(call.get_statement(), CreateStmt)) return call;
+  PlannedStmt* copy = castNode(PlannedStmt, copyObjectImpl(call.planned));
+  if (IsA(copy->utilityStmt, DropStmt)) {
+    // The text still names the partitions that earlier statements of its entry have dropped.
+    DropStmt* drop = castNode(DropStmt, copy->utilityStmt);
+    drop->missing_ok |= drop->removeType == OBJECT_TABLE && list_length(drop->objects) > 1;
+    return call.replace_statement(copy);
+  }
+  // LIKE of a partition copied no defaults.
+  foreach_ptr(Node, element, castNode(CreateStmt, copy->utilityStmt)->tableElts) {
+    if (!IsA(element, TableLikeClause)) continue;
+    TableLikeClause* clause = castNode(TableLikeClause, element);
+    if (OidIsValid(find_partition(reinterpret_cast<Node*>(clause->relation))))
+      clause->options &= ~CREATE_TABLE_LIKE_DEFAULTS;
+  }
+  return call.replace_statement(copy);
+}
+
 }  // namespace
 
 void run_partition_statement(const UtilityCall& call, NextStep<UtilityCall> run_next) {
   Node* statement = call.get_statement();
+  if (is_catalog_worker()) return run_next(adapt_logged_statement(call));
+  if (cpp_call([&] { return resolve_partition_references(call); })) return;
   if (call.context == PROCESS_UTILITY_SUBCOMMAND) return run_next(call);
   if (IsA(statement, CreateStmt) && castNode(CreateStmt, statement)->partbound != nullptr &&
       cpp_call([&] { return classify_statement(statement); }) == StatementScope::kCluster) {
@@ -262,7 +306,9 @@ void run_partition_statement(const UtilityCall& call, NextStep<UtilityCall> run_
     names = foreach_delete_current(names, name);
   }
   if (has_partition) cpp_call([&] { remove_partitions(remainder->utilityStmt); });
-  if (names != NIL) run_next(call.replace_statement(remainder));
+  if (names == NIL) return;
+  if (IsA(statement, TruncateStmt)) return run_next(call.replace_statement(remainder));
+  cpp_call([&] { drop_remaining_tables(castNode(DropStmt, remainder->utilityStmt)); });
 }
 
 }  // namespace nyala

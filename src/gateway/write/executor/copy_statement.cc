@@ -1,5 +1,6 @@
 #include "gateway/write/executor/copy_statement.h"
 
+#include "gateway/catalog/partition_access.h"
 #include "gateway/catalog/partition_views.h"
 #include "gateway/catalog/version_column.h"
 #include "gateway/context/statement_context.h"
@@ -44,11 +45,26 @@ void convert_to_query(CopyStmt* statement, Relation relation) {
   statement->attlist = NIL;
 }
 
-/// Applies the checks of PostgreSQL's DoCopy, and adds the relation to `parse_state`. A valid
-/// `role_id` replaces the current role in the checks of `relation`, which is `table` or its
-/// partition.
+ParseNamespaceItem* add_copy_target(const CopyStmt* statement, Relation relation,
+                                    ParseState* parse_state) {
+  ParseNamespaceItem* item =
+      addRangeTableEntryForRelation(parse_state, relation, RowExclusiveLock,
+                                    makeAlias(statement->relation->relname, NIL), false, false);
+  // With an alias, a column could not be qualified with the schema.
+  item->p_rte->alias = nullptr;
+  RTEPermissionInfo* permissions = item->p_perminfo;
+  permissions->requiredPerms = ACL_INSERT;
+  foreach_int(attribute, CopyGetAttnums(RelationGetDescr(relation), relation, statement->attlist)) {
+    permissions->insertedCols =
+        bms_add_member(permissions->insertedCols, attribute - FirstLowInvalidHeapAttributeNumber);
+  }
+  return item;
+}
+
+/// Applies the checks of PostgreSQL's DoCopy to `relation`, which is `table` or its partition. Adds
+/// `table` to `parse_state`, with the name of `relation`.
 void check_copy_privileges(const CopyStmt* statement, Relation table, Relation relation,
-                           ParseState* parse_state, Oid role_id) {
+                           ParseState* parse_state) {
   PreventCommandIfReadOnly("COPY FROM");
   const Oid required_role =
       statement->is_program ? ROLE_PG_EXECUTE_SERVER_PROGRAM : ROLE_PG_READ_SERVER_FILES;
@@ -57,19 +73,17 @@ void check_copy_privileges(const CopyStmt* statement, Relation table, Relation r
             errmsg("permission denied to COPY from a file or program"),
             errhint("Anyone can COPY from stdin, as psql's \\copy command does."));
   }
-  ParseNamespaceItem* item =
-      addRangeTableEntryForRelation(parse_state, relation, RowExclusiveLock, nullptr, false, false);
+  ParseNamespaceItem* item = add_copy_target(statement, table, parse_state);
   addNSItemToQuery(parse_state, item, false, true, true);
-  RTEPermissionInfo* permissions = item->p_perminfo;
-  permissions->requiredPerms = ACL_INSERT;
-  permissions->checkAsUser = role_id;
-  foreach_int(attribute, CopyGetAttnums(RelationGetDescr(relation), relation, statement->attlist)) {
-    permissions->insertedCols =
-        bms_add_member(permissions->insertedCols, attribute - FirstLowInvalidHeapAttributeNumber);
+  const Oid table_id = RelationGetRelid(table);
+  if (relation != table) {
+    item->p_perminfo->checkAsUser = get_partition_writer(table_id, GetUserId());
+    add_copy_target(statement, relation, parse_state);
   }
   check_replacing_insert(table, parse_state->p_rteperminfos);
-  ExecCheckPermissions(parse_state->p_rtable, lappend(NIL, permissions), true);
-  if (check_enable_rls(RelationGetRelid(relation), role_id, false) == RLS_ENABLED) {
+  ExecCheckPermissions(parse_state->p_rtable, parse_state->p_rteperminfos, true);
+  if (relation != table ? has_partition_row_security(table_id, InvalidOid)
+                        : check_enable_rls(table_id, InvalidOid, false) == RLS_ENABLED) {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
             errmsg("COPY FROM is not supported with row-level security"));
   }
@@ -164,10 +178,8 @@ uint64_t copy_into_table(const CopyStmt* statement, Relation relation, Relation 
                          const char* query_string) {
   ParseState* parse_state = make_parsestate(nullptr);
   parse_state->p_sourcetext = query_string;
-  if (partition != nullptr)
-    check_copy_privileges(statement, relation, partition, make_parsestate(nullptr), InvalidOid);
-  check_copy_privileges(statement, relation, relation, parse_state,
-                        partition != nullptr ? partition->rd_rel->relowner : InvalidOid);
+  check_copy_privileges(statement, relation, partition != nullptr ? partition : relation,
+                        parse_state);
 
   EState* executor = CreateExecutorState();
   const MemoryContext caller_memory = MemoryContextSwitchTo(executor->es_query_cxt);
