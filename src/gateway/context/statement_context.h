@@ -57,6 +57,8 @@ struct DdlContext {
   LoggedStatement* captured_statement = nullptr;
   /// The pb::DdlEntry::precedes_recovery of the replayed entry. Its sequences return no value.
   bool precedes_recovery = false;
+  /// The catalog worker runs a statement that may drop more than its author has allowed.
+  bool has_implicit_cascade = false;
   /// The catalog worker creates the extension's own objects, which are not in the DDL log.
   bool is_bootstrap = false;
   /// PostgreSQL's own scans of Nyala tables return no rows instead of an error.

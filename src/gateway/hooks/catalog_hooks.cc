@@ -7,6 +7,7 @@
 #include "gateway/catalog/internal_objects.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/context/statement_context.h"
+#include "gateway/ddl/replay/user_code.h"
 #include "gateway/ddl/statement/ddl_statement.h"
 #include "gateway/ddl/statement/dependent_rules.h"
 #include "gateway/hooks/hooks.h"
@@ -30,6 +31,7 @@ void dispatch_function_execution(Oid function_id) {
   record_function_use(function_id);
   // No check may reject the function because of a stale catalog.
   confirm_function_call_message(function_id);
+  check_replayed_function(function_id);
   check_local_function(function_id);
   check_replaced_function(function_id);
   check_snapshot_function(function_id);
@@ -53,7 +55,8 @@ bool dispatch_function_filter(Oid function_id) {
   // The only hook that sees inlining. It misses functions with SECURITY DEFINER or SET.
   record_function_use(function_id);
   check_snapshot_function(function_id);
-  return previous_hook<needs_fmgr_hook>(function_id) || needs_function_scope(function_id);
+  return previous_hook<needs_fmgr_hook>(function_id) || needs_function_scope(function_id) ||
+         is_suppressed_function(function_id);
 }
 
 void dispatch_function_event(FmgrHookEventType event, FmgrInfo* function, Datum* state) {
@@ -61,6 +64,7 @@ void dispatch_function_event(FmgrHookEventType event, FmgrInfo* function, Datum*
   if (event != FHET_START) return leave_nested_context();
   enter_nested_context();
   set_function_scope();
+  suppress_function_call(function);
 }
 
 /// The steps of these two concern different caches.

@@ -1,6 +1,5 @@
 #include "gateway/ddl/replay/replay_failure.h"
 
-#include <csignal>
 #include <optional>
 
 #include "gateway/context/backend_context.h"
@@ -53,13 +52,6 @@ bool fails_without_temporary_objects(const std::function<void()>& step, const Sq
   });
   restore_worker_role();
   return has_same_error;
-}
-
-void terminate_session(int pid) {
-  pg_call([&] {
-    ereport(LOG, errmsg("ending process %d, whose temporary objects block the DDL log", pid));
-  });
-  kill(pid, SIGTERM);
 }
 
 }  // namespace

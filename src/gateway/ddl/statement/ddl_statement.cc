@@ -68,8 +68,21 @@ void run_without_temporary_objects(Node* statement, const std::string& text,
   }
 }
 
+/// True if every drop in `statement` has CASCADE.
+bool has_explicit_cascade(Node* statement) {
+  if (IsA(statement, DropStmt)) return castNode(DropStmt, statement)->behavior == DROP_CASCADE;
+  if (IsA(statement, DropOwnedStmt))
+    return castNode(DropOwnedStmt, statement)->behavior == DROP_CASCADE;
+  if (!IsA(statement, AlterTableStmt)) return false;
+  foreach_node(AlterTableCmd, command, castNode(AlterTableStmt, statement)->cmds) {
+    const bool is_drop = command->subtype == AT_DropColumn || command->subtype == AT_DropConstraint;
+    if (is_drop && command->behavior != DROP_CASCADE) return false;
+  }
+  return true;
+}
+
 /// The statement succeeded on its own gateway, so whatever depends on its objects here is
-/// temporary.
+/// temporary. check_object_change ends the sessions that lose such an object.
 void drop_dependent_objects(Node* statement) {
   if (IsA(statement, DropStmt)) castNode(DropStmt, statement)->behavior = DROP_CASCADE;
   if (IsA(statement, DropOwnedStmt)) castNode(DropOwnedStmt, statement)->behavior = DROP_CASCADE;
@@ -208,6 +221,8 @@ void run_worker_statement(PlannedStmt* planned, const RunPlannedStatement& run_p
   if (logged != nullptr && logged->is_nonblocking_restart && IsA(statement, AlterSeqStmt)) {
     return replay_nonblocking_restart(castNode(AlterSeqStmt, statement));
   }
+  const NestedContext context;
+  context->ddl.has_implicit_cascade = logged == nullptr || !has_explicit_cascade(statement);
   drop_dependent_objects(statement);
   if (IsA(statement, DropStmt))
     pg_call([&] { omit_internal_functions(castNode(DropStmt, statement)); });
@@ -308,6 +323,10 @@ void run_ddl_statement(const UtilityCall& call, NextStep<UtilityCall> run_next) 
 
 void check_object_change(ObjectAccessType access, Oid class_id, Oid object_id, int column_number,
                          void* argument) {
+  if (access == OAT_DROP && get_statement_context().ddl.has_implicit_cascade) {
+    if (const int pid = find_owning_session(class_id, object_id))
+      cpp_call([&] { terminate_session(pid); });
+  }
   const char* rejection = nullptr;
   if (access == OAT_POST_CREATE && class_id == LargeObjectRelationId) {
     rejection = "large objects are not supported by Nyala";

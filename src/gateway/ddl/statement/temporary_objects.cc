@@ -4,10 +4,12 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <csignal>
 
 #include "gateway/postgres/catalog_scan.h"
 
 extern "C" {
+#include <access/genam.h>
 #include <catalog/dependency.h>
 #include <catalog/namespace.h>
 #include <catalog/pg_authid_d.h>
@@ -17,6 +19,7 @@ extern "C" {
 #include <commands/tablecmds.h>
 #include <storage/proc.h>
 #include <storage/procarray.h>
+#include <utils/fmgroids.h>
 #include <utils/snapmgr.h>
 }
 
@@ -78,6 +81,33 @@ void drop_temporary_objects(const std::vector<TemporaryObject>& objects) {
                              PERFORM_DELETION_INTERNAL | PERFORM_DELETION_QUIETLY);
     PopActiveSnapshot();
   });
+}
+
+int find_owning_session(Oid class_id, Oid object_id) {
+  if (class_id == RelationRelationId) return find_session_pid(get_rel_namespace(object_id));
+  // A default, constraint, policy, rule or trigger depends automatically on its relation.
+  ScanKeyData keys[2];
+  ScanKeyInit(&keys[0], Anum_pg_depend_classid, BTEqualStrategyNumber, F_OIDEQ, class_id);
+  ScanKeyInit(&keys[1], Anum_pg_depend_objid, BTEqualStrategyNumber, F_OIDEQ, object_id);
+  const Relation catalog = table_open(DependRelationId, AccessShareLock);
+  const SysScanDesc scan =
+      systable_beginscan(catalog, DependDependerIndexId, true, nullptr, 2, keys);
+  int pid = 0;
+  while (const HeapTuple tuple = systable_getnext(scan)) {
+    const auto* row = static_cast<const FormData_pg_depend*>(GETSTRUCT(tuple));
+    if (pid == 0 && row->deptype == DEPENDENCY_AUTO && row->refclassid == RelationRelationId)
+      pid = find_session_pid(get_rel_namespace(row->refobjid));
+  }
+  systable_endscan(scan);
+  table_close(catalog, AccessShareLock);
+  return pid;
+}
+
+void terminate_session(int pid) {
+  pg_call([&] {
+    ereport(LOG, errmsg("ending process %d, whose temporary objects block the DDL log", pid));
+  });
+  kill(pid, SIGTERM);
 }
 
 bool drop_orphaned_objects() {

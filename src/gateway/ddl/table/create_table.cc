@@ -11,6 +11,7 @@
 #include "gateway/catalog/user_types.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
+#include "gateway/ddl/replay/user_code.h"
 #include "gateway/ddl/statement/index_statements.h"
 #include "gateway/ddl/statement/sql_rules.h"
 #include "gateway/ddl/table/range_partitions.h"
@@ -119,7 +120,7 @@ bool has_unenforceable_index(Relation relation) {
 
 bool has_user_function(Node* node, void*) {
   if (node == nullptr) return false;
-  const auto is_user_function = [](Oid id, void*) { return id >= FirstNormalObjectId; };
+  const auto is_user_function = [](Oid id, void*) { return can_run_user_code(id); };
   return walk_domain_checks(node, has_user_function) ||
          check_functions_in_node(node, is_user_function, nullptr) ||
          expression_tree_walker(node, has_user_function, nullptr);

@@ -1,0 +1,13 @@
+# A replay ran a user's function as the superuser
+
+**Found by:** the independent check of privileges.
+
+**Symptom:** A role that owned one schema granted itself any table, on another gateway or after a restart.
+
+**Cause:** The catalog worker is authenticated as the superuser, and only a list of forbidden forms kept user code out of it. A domain constraint called a function through `query_to_xml`, for an array literal that the same statement overwrote. `SET NOT NULL` was a second way in: PostgreSQL folds the immutable calls in all constraints of the table.
+
+**Fix:** The worker itself runs no user code (`ddl/replay/user_code.h`). A call of a user-defined function returns NULL there without running, and built-in functions that run a query or change a setting raise an error. Domains reject the latter, so no new entry needs them. An error for user-defined functions too was rejected on paper: the worker would then skip that `SET NOT NULL`, also in existing logs. What remains: a built-in domain constraint that depends on the session or the time can still fail for an overwritten literal, and a skipped statement shows only in `gateway.log`.
+
+**Cost:** A domain constraint with `set_config`, `ts_stat`, `ts_rewrite` of a query or a `*_to_xml` function gives 0A000.
+
+**Test:** `tests/sql/security/test_replayed_user_code.py`.

@@ -1,0 +1,77 @@
+"""A replay of DDL runs no user's code, and changes no other session's objects silently."""
+
+import pytest
+from cluster_control import wait_until
+from sql.statements import execute_statements, try_statement
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "query_to_xml('SELECT 1', false, false, '')",
+        "table_to_xml('pg_am', false, false, '')",
+        "schema_to_xml('public', false, false, '')",
+        "ts_rewrite('a'::tsquery, 'SELECT NULL::tsquery, NULL::tsquery')",
+        "set_config('work_mem', '8MB', false)",
+    ],
+)
+def test_a_domain_cannot_run_a_query_or_change_a_setting(session, call):
+    assert try_statement(session, f"CREATE DOMAIN d AS int CHECK ({call} IS NOT NULL)") == "0A000"
+    session.execute("CREATE DOMAIN d AS int")
+    assert try_statement(session, f"ALTER DOMAIN d ADD CHECK ({call} IS NOT NULL)") == "0A000"
+
+
+@pytest.mark.parametrize(
+    "definition",
+    [
+        "LANGUAGE plpgsql AS $$ BEGIN RETURN current_setting('test.threshold'); END $$",
+        "LANGUAGE sql AS $$ SELECT current_setting('test.threshold')::int $$",
+        "SECURITY DEFINER RETURN current_setting('test.threshold')::int",
+    ],
+)
+def test_folding_a_constraint_calls_no_function_in_the_replay(gateway_pair, definition):
+    # The function fails in every process that lacks the setting.
+    execute_statements(
+        gateway_pair.owner,
+        "SET test.threshold = 0",
+        f"CREATE FUNCTION get_limit() RETURNS int IMMUTABLE {definition}",
+        "CREATE TABLE orders (id int PRIMARY KEY, amount int CHECK (amount > get_limit()))",
+        "ALTER TABLE orders ALTER amount SET NOT NULL",
+    )
+    session = gateway_pair.open_session(1)
+    query = "SELECT attnotnull FROM pg_attribute WHERE attrelid = 'orders'::regclass AND attnum = 2"
+    assert try_statement(session, query) == [(True,)]
+    session.execute("SET test.threshold = 5")
+    assert try_statement(session, "INSERT INTO orders VALUES (1, 5)") == "23514"
+    assert try_statement(session, "INSERT INTO orders VALUES (1, 6)") == "INSERT 0 1"
+
+
+@pytest.mark.parametrize("behavior", ["RESTRICT", "CASCADE"])
+@pytest.mark.parametrize(
+    ("temporary_object", "statement"),
+    [
+        ("TABLE staging (id int, value state)", "DROP TYPE state"),
+        ("TABLE staging (id int DEFAULT get_one())", "DROP FUNCTION get_one"),
+        ("TABLE staging (id int CHECK (id > get_one()))", "DROP FUNCTION get_one"),
+        ("VIEW staging AS TABLE notes", "ALTER TABLE notes DROP unused"),
+        ("VIEW staging AS TABLE notes", "DROP TABLE notes"),
+    ],
+)
+def test_only_cascade_changes_an_object_of_an_open_session(
+    gateway_pair, temporary_object, statement, behavior
+):
+    gateway_pair.owner.execute("""
+        CREATE TYPE state AS ENUM ('open'); CREATE FUNCTION get_one() RETURNS int RETURN 1;
+        CREATE TABLE notes (id int PRIMARY KEY, unused text) WITH (tablets = 1)
+    """)
+    loader, unrelated = gateway_pair.open_session(1), gateway_pair.open_session(1)
+    loader.execute(f"CREATE TEMPORARY {temporary_object}")
+    unrelated.execute("CREATE TEMPORARY TABLE results AS SELECT 1")
+    activity = f"SELECT FROM pg_stat_activity WHERE pid = {loader.info.backend_pid}"
+    gateway_pair.owner.execute(f"{statement} {behavior}")
+    assert try_statement(unrelated, "TABLE results") == [(1,)]
+    if behavior == "CASCADE":
+        assert try_statement(loader, "SELECT 1") == [(1,)]
+    else:
+        assert try_statement(loader, "SELECT 1") in ("57P01", "connection lost")
+        wait_until(lambda: try_statement(unrelated, f"SELECT EXISTS ({activity})") == [(False,)])
