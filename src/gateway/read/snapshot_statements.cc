@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <fstream>
 #include <optional>
 #include <vector>
 
@@ -43,6 +44,32 @@ std::optional<ExportedSnapshot> parse_identifier(std::string_view identifier) {
   return is_valid ? std::optional(snapshot) : std::nullopt;
 }
 
+/// PostgreSQL keeps this file until the exporting transaction ends, and ignores appended lines.
+std::string get_export_path(const char* local_identifier) {
+  return fmt::format("pg_snapshots/{}", local_identifier);
+}
+
+std::string format_timestamp_line(Timestamp timestamp) {
+  return fmt::format("nyala_timestamp:{}", timestamp.value);
+}
+
+/// Records that no client has chosen `timestamp`. A client can edit the identifier.
+void record_exported_timestamp(const char* local_identifier, Timestamp timestamp) {
+  const std::string path = get_export_path(local_identifier);
+  std::ofstream file(path, std::ios::app);
+  if (file << format_timestamp_line(timestamp) << '\n' << std::flush) return;
+  throw SqlError{.sqlstate = ERRCODE_IO_ERROR,
+                 .message = fmt::format("could not write to file \"{}\"", path)};
+}
+
+bool is_exported_timestamp(const char* local_identifier, Timestamp timestamp) {
+  std::ifstream file(get_export_path(local_identifier));
+  for (std::string line; std::getline(file, line);) {
+    if (line == format_timestamp_line(timestamp)) return true;
+  }
+  return false;
+}
+
 /// Makes the checks of ImportSnapshot that do not need the exporting session.
 void begin_remote_import() {
   if (FirstSnapshotSet || GetTopTransactionIdIfAny() != InvalidTransactionId ||
@@ -65,12 +92,16 @@ void set_transaction_snapshot(const char* identifier, bool is_top_level) {
     ereport(ERROR, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
             errmsg("invalid snapshot identifier: \"%s\"", identifier));
   }
+  Oid chooser_id = GetUserId();
   if (snapshot->gateway_id == get_shared_state().reader_id) {
-    ImportSnapshot(pnstrdup(identifier, strlen(identifier) - kSuffixLength));
+    const char* local_identifier = pnstrdup(identifier, strlen(identifier) - kSuffixLength);
+    ImportSnapshot(local_identifier);
+    if (cpp_call([&] { return is_exported_timestamp(local_identifier, snapshot->timestamp); }))
+      chooser_id = InvalidOid;
   } else {
     begin_remote_import();
   }
-  cpp_call([&] { import_snapshot(snapshot->timestamp); });
+  cpp_call([&] { import_snapshot(snapshot->timestamp, chooser_id); });
 }
 
 /// Returns nullptr unless `statement` is SET TRANSACTION SNAPSHOT.
@@ -105,6 +136,9 @@ PG_FUNCTION_INFO_V1(nyala_export_snapshot);
 Datum nyala_export_snapshot(PG_FUNCTION_ARGS) {
   const char* local_identifier = TextDatumGetCString(pg_export_snapshot(fcinfo));
   const Timestamp timestamp = cpp_call(export_snapshot);
+  cpp_call([&] {
+    if (!has_chosen_snapshot()) record_exported_timestamp(local_identifier, timestamp);
+  });
   return CStringGetTextDatum(psprintf("%s-%016" PRIX64 "-%016" PRIX64, local_identifier,
                                       get_shared_state().reader_id, timestamp.value));
 }

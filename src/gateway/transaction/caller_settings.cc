@@ -8,21 +8,19 @@ extern "C" {
 namespace nyala {
 namespace {
 
-/// True if the value of a setting comes from a role without the privileges of `role_id`.
-bool is_set_by_less_privileged_role(const char* name, Oid role_id) {
-  const config_generic* setting = find_option(name, false, false, ERROR);
-  // The configuration file and ALTER DATABASE are the operator's.
-  if (setting->source < PGC_S_USER) return false;
-  // PostgreSQL attributes the values of ALTER ROLE to the superuser.
-  return !has_privs_of_role(
-      setting->source < PGC_S_INTERACTIVE ? GetSessionUserId() : setting->srole, role_id);
+bool is_less_privileged(Oid chooser_id, Oid role_id) {
+  return OidIsValid(chooser_id) && !has_privs_of_role(chooser_id, role_id);
 }
 
-bool writes_through_foreign_view(const char* name, const PlannedStmt* statement) {
+bool is_in_foreign_definer(Oid chooser_id) {
+  return GetUserId() != GetOuterUserId() && is_less_privileged(chooser_id, GetUserId());
+}
+
+bool writes_through_foreign_view(Oid chooser_id, const PlannedStmt* statement) {
   foreach_node(RTEPermissionInfo, permission, statement->permInfos) {
     if ((permission->requiredPerms & (ACL_INSERT | ACL_UPDATE | ACL_DELETE)) == 0) continue;
     if (OidIsValid(permission->checkAsUser) &&
-        is_set_by_less_privileged_role(name, permission->checkAsUser)) {
+        is_less_privileged(chooser_id, permission->checkAsUser)) {
       return true;
     }
   }
@@ -31,8 +29,16 @@ bool writes_through_foreign_view(const char* name, const PlannedStmt* statement)
 
 }  // namespace
 
+Oid find_setting_role(const char* name) {
+  const config_generic* setting = find_option(name, false, false, ERROR);
+  // The configuration file and ALTER DATABASE are the operator's.
+  if (setting->source < PGC_S_USER) return InvalidOid;
+  // PostgreSQL attributes the values of ALTER ROLE to the superuser.
+  return setting->source < PGC_S_INTERACTIVE ? GetSessionUserId() : setting->srole;
+}
+
 bool is_imposed_on_definer(const char* name) {
-  return GetUserId() != GetOuterUserId() && is_set_by_less_privileged_role(name, GetUserId());
+  return is_in_foreign_definer(find_setting_role(name));
 }
 
 bool is_set_by_function(const char* name) {
@@ -40,12 +46,14 @@ bool is_set_by_function(const char* name) {
   return stack != nullptr && stack->state == GUC_SAVE;
 }
 
-void check_snapshot_setting(const char* name, const PlannedStmt* statement) {
-  if (!is_imposed_on_definer(name) && !writes_through_foreign_view(name, statement)) return;
+void check_chosen_snapshot(Oid chooser_id, const PlannedStmt* statement) {
+  if (!is_in_foreign_definer(chooser_id) && !writes_through_foreign_view(chooser_id, statement))
+    return;
   ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-          errmsg("%s cannot apply to the checks of another role", name),
+          errmsg("a chosen snapshot cannot apply to the checks of another role"),
           errdetail("The statement is in a SECURITY DEFINER function, or writes through a view."),
-          errhint("Use RESET %s.", name));
+          errhint("Use RESET nyala.snapshot_timestamp, and import a snapshot on the gateway that "
+                  "exported it."));
 }
 
 }  // namespace nyala

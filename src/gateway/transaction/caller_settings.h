@@ -13,8 +13,11 @@ bool is_imposed_on_definer(const char* name);
 /// True if the value of a setting comes from the SET clause of a running function.
 bool is_set_by_function(const char* name);
 
-/// Raises SQLSTATE 42501 if the setting `name`, which selects an earlier snapshot, would defeat a
-/// check of another role in `statement`: in a SECURITY DEFINER function, or in a written view.
-void check_snapshot_setting(const char* name, const PlannedStmt* statement);
+/// Returns the role that the value of a setting comes from, or InvalidOid for the operator.
+Oid find_setting_role(const char* name);
+
+/// Raises SQLSTATE 42501 if a snapshot that `chooser_id` has chosen would defeat a check of another
+/// role in `statement`: in a SECURITY DEFINER function, or in a written view. InvalidOid passes.
+void check_chosen_snapshot(Oid chooser_id, const PlannedStmt* statement);
 
 }  // namespace nyala

@@ -37,6 +37,9 @@ struct SharedSnapshot {
   std::optional<Snapshot> snapshot;
   /// The client has chosen or imported the timestamp.
   bool is_historical = false;
+  /// The role that has chosen the timestamp, unless that is the operator or an open transaction of
+  /// this gateway has taken it as the latest.
+  Oid chooser_id = InvalidOid;
   /// The snapshot was chosen by a scan, which confirmed only the tablets that it read.
   bool is_adopted = false;
   absl::flat_hash_set<TableId> leased_tables;
@@ -148,10 +151,9 @@ QuerySnapshot& get_statement(EState* executor_state) {
   statement.needs_all_tables = can_run_nested_statements(executor_state);
   const SnapshotScope* scope = find_scope(executor_state->es_snapshot);
   if (has_requested_timestamp()) {
-    pg_call(
-        [&] { check_snapshot_setting(kSnapshotTimestampSetting, executor_state->es_plannedstmt); });
+    const Oid chooser_id = pg_call([] { return find_setting_role(kSnapshotTimestampSetting); });
     statement.shared = std::make_shared<SharedSnapshot>(Snapshot{get_settings().snapshot_timestamp},
-                                                        /*is_historical=*/true);
+                                                        /*is_historical=*/true, chooser_id);
   } else if (IsolationUsesXactSnapshot()) {
     statement.shared = get_shared_transaction_snapshot();
     statement.needs_all_tables = true;
@@ -165,6 +167,8 @@ QuerySnapshot& get_statement(EState* executor_state) {
   } else {
     statement.shared = std::make_shared<SharedSnapshot>();
   }
+  if (const Oid chooser_id = statement.shared->chooser_id)
+    pg_call([&] { check_chosen_snapshot(chooser_id, executor_state->es_plannedstmt); });
   return statement;
 }
 
@@ -524,9 +528,14 @@ Timestamp export_snapshot() {
   return shared->snapshot->timestamp;
 }
 
-void import_snapshot(Timestamp timestamp) {
+bool has_chosen_snapshot() {
+  return has_requested_timestamp() ||
+         (get_snapshots().current && OidIsValid(get_snapshots().current->chooser_id));
+}
+
+void import_snapshot(Timestamp timestamp, Oid chooser_id) {
   get_snapshots().current =
-      std::make_shared<SharedSnapshot>(Snapshot{timestamp}, /*is_historical=*/true);
+      std::make_shared<SharedSnapshot>(Snapshot{timestamp}, /*is_historical=*/true, chooser_id);
   pg_call([] { ResetPlanCache(); });
   lease_locked_tables();
 }

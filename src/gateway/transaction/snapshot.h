@@ -80,8 +80,11 @@ void lease_locked_tables();
 /// Returns the timestamp of the transaction's snapshot, or under READ COMMITTED of the latest, and
 /// leases it for all tables until the transaction ends.
 Timestamp export_snapshot();
-/// Sets the snapshot of a transaction above READ COMMITTED that has run no query.
-void import_snapshot(Timestamp timestamp);
+/// Sets the snapshot of a transaction above READ COMMITTED that has run no query. `chooser_id` is
+/// the role that may have chosen `timestamp`, or InvalidOid.
+void import_snapshot(Timestamp timestamp, Oid chooser_id);
+/// True if a client may have chosen the timestamp that export_snapshot returns.
+bool has_chosen_snapshot();
 
 /// Returns the transaction's snapshot, taking it if necessary, or nothing under READ COMMITTED.
 std::optional<Snapshot> get_transaction_snapshot();

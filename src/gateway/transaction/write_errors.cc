@@ -79,7 +79,12 @@ void throw_submission_error(Oid relation_id, const Table& table, const Error& er
 
 SqlError make_row_error(Relation relation, RowOutcome outcome, std::string_view key,
                         const std::optional<Error>& cause, Oid user_id) {
+  // PostgreSQL describes a row only if it violates a constraint. The caller of a SECURITY DEFINER
+  // function learns no more here.
+  const bool is_violation =
+      outcome == RowOutcome::kDuplicateKey || outcome == RowOutcome::kCheckViolation;
   const auto make_detail = [&](const char* suffix) {
+    if (!is_violation && !can_read_key(relation, GetOuterUserId())) return std::string();
     return can_read_key(relation, user_id) ? describe_key(relation, key) + suffix : std::string();
   };
   const char* relation_name = RelationGetRelationName(relation);

@@ -159,7 +159,10 @@ def test_access_begins_with_its_grant(gateway_pair, grant):
         for session in sessions:
             for read_rows in READERS:
                 assert read_rows(session, old_timestamp, query) == "72000"
-            assert read_with_import(session, new_timestamp, query) == [(0,)]
+            # An edited identifier does not apply to another role's function.
+            expected = "42501" if grant in ("EXECUTE", "SECURITY DEFINER") else [(0,)]
+            assert read_with_import(session, new_timestamp, query) == expected
+            assert try_statement(session, query) == [(0,)]
 
 
 def test_a_new_role_had_no_privilege_of_public(gateway_pair):

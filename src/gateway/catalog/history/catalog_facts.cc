@@ -107,6 +107,10 @@ void add_relation_facts(const ChangedRow& row) {
   row.add_fact({FactKind::kDefinition, relation}, {});
   row.add_fact({FactKind::kRelationName, relation},
                {Anum_pg_class_relname, Anum_pg_class_relnamespace});
+  for (const Oid schema_id : {fields.relnamespace, InvalidOid}) {
+    row.add_fact({FactKind::kSchemaMembership, relation, schema_id}, {Anum_pg_class_relnamespace},
+                 Trigger::kRemovedValue);
+  }
   if (fields.relkind == RELKIND_VIEW) {
     row.add_fact({FactKind::kDefinition, relation},
                  {Anum_pg_class_relowner, Anum_pg_class_reloptions});
@@ -218,6 +222,7 @@ void add_schema_facts(const ChangedRow& row) {
   const auto& fields = row.get_fields<FormData_pg_namespace>();
   const ObjectAddress schema{NamespaceRelationId, fields.oid, 0};
   row.add_fact({FactKind::kDefinition, schema}, {Anum_pg_namespace_nspname});
+  row.add_fact(kAllSchemas, {Anum_pg_namespace_oid}, Trigger::kRemovedValue);
   row.add_name(InvalidOid, fields.nspname, Anum_pg_namespace_oid);
   row.add_grants(schema, Anum_pg_namespace_nspacl, OBJECT_SCHEMA, fields.nspowner);
 }

@@ -13,6 +13,7 @@ extern "C" {
 #include <catalog/objectaddress.h>
 #include <catalog/pg_authid_d.h>
 #include <catalog/pg_enum_d.h>
+#include <catalog/pg_namespace_d.h>
 #include <catalog/pg_proc_d.h>
 #include <utils/acl.h>
 }
@@ -43,6 +44,8 @@ enum class FactKind : uint8_t {
   kMembership,
   /// All rows of the system catalog `object`. Without one, it changes with all DDL.
   kCatalogRows,
+  /// Changes when a relation leaves the schema `role_id`. Without one, when it leaves any.
+  kSchemaMembership,
 };
 
 using FactId = uint64_t;
@@ -63,6 +66,8 @@ struct Fact {
 inline constexpr Fact kAllTypeNames{FactKind::kDefinition, {TypeRelationId, InvalidOid, 0}};
 /// Changes when any role gets or loses a name.
 inline constexpr Fact kAllRoleNames{FactKind::kDefinition, {AuthIdRelationId, InvalidOid, 0}};
+/// Changes when any schema is dropped.
+inline constexpr Fact kAllSchemas{FactKind::kDefinition, {NamespaceRelationId, InvalidOid, 0}};
 inline constexpr Fact kAllCatalogs{FactKind::kCatalogRows, {}};
 /// Changes when any enum type gets a value.
 inline constexpr Fact kAllEnumValues{FactKind::kDefinition, {EnumRelationId, InvalidOid, 0}};

@@ -11,13 +11,14 @@
 
 #include "gateway/catalog/history/role_history.h"
 #include "gateway/catalog/relation_table.h"
+#include "gateway/postgres/catalog_scan.h"
 #include "gateway/postgres/error_bridge.h"
 
 extern "C" {
 #include <catalog/namespace.h>
 #include <catalog/pg_authid_d.h>
 #include <catalog/pg_language_d.h>
-#include <catalog/pg_namespace_d.h>
+#include <catalog/pg_namespace.h>
 #include <catalog/pg_proc_d.h>
 #include <utils/fmgroids.h>
 #include <utils/varlena.h>
@@ -299,7 +300,10 @@ class DependencyCheck {
     const bool is_in_view = OidIsValid(permission.checkAsUser);
     const RoleHistory role =
         is_in_view ? RoleHistory(changes_, permission.checkAsUser) : current_role_;
-    if (!is_in_view) check_schema_usage(RelationGetNamespace(relation));
+    if (!is_in_view) {
+      check_schema_usage(RelationGetNamespace(relation));
+      check_former_schemas({RelationRelationId, RelationGetRelid(relation), 0});
+    }
     check_relation_privileges(relation, permission, role);
     check_row_security(relation, role);
   }
@@ -308,6 +312,21 @@ class DependencyCheck {
     const ObjectAddress schema{NamespaceRelationId, schema_id, 0};
     if (!current_role_.has_held_privilege(schema, ACL_USAGE) && has_privilege(schema, ACL_USAGE))
       throw ChangedDependency{"privileges", schema};
+  }
+
+  void check_former_schemas(ObjectAddress relation) const {
+    if (!changes_.has_changed({FactKind::kSchemaMembership, relation}) ||
+        current_role_.has_inherited_role(ROLE_PG_READ_ALL_DATA)) {
+      return;
+    }
+    // The privileges on a dropped schema are unknown.
+    if (changes_.has_changed(kAllSchemas)) throw ChangedDependency{"schema", relation};
+    for (const auto& schema : read_catalog_rows<FormData_pg_namespace>(NamespaceRelationId)) {
+      if (changes_.has_changed({FactKind::kSchemaMembership, relation, schema.oid}) &&
+          !current_role_.has_held_privilege({NamespaceRelationId, schema.oid, 0}, ACL_USAGE)) {
+        throw ChangedDependency{"schema", relation};
+      }
+    }
   }
 
   /// Follows ExecCheckOneRelPerms.
