@@ -167,6 +167,17 @@ List* format_sort_keys(const ScanDescription& description, const ExpressionPrint
   return texts;
 }
 
+List* pack_fields(const ScanDescription& description) {
+  List* integers = NIL;
+  for (const auto field : kIntegerFields) integers = lappend_int(integers, description.*field);
+  List* packed = lappend(NIL, integers);
+  for (const auto field : kExpressionFields) packed = lappend(packed, description.*field);
+  for (const auto field : kOtherListFields) {
+    packed = lappend(packed, copyObjectImpl(description.*field));
+  }
+  return packed;
+}
+
 }  // namespace
 
 bool is_expression_fragment(const Node* node) {
@@ -210,17 +221,16 @@ int get_placeholder_index(const Node* node) {
 
 List* pack_description(ScanDescription description, const Bitmapset* scanned,
                        List** runtime_values) {
-  List* integers = NIL;
-  for (const auto field : kIntegerFields) integers = lappend_int(integers, description.*field);
-  List* packed = lappend(NIL, integers);
   for (const auto field : kExpressionFields) {
     auto* expressions = reinterpret_cast<Node*>(description.*field);
-    packed = lappend(packed, extract_runtime_values(expressions, scanned, runtime_values));
+    description.*field =
+        castNode(List, extract_runtime_values(expressions, scanned, runtime_values));
   }
-  for (const auto field : kOtherListFields) {
-    packed = lappend(packed, copyObjectImpl(description.*field));
-  }
-  return packed;
+  return pack_fields(description);
+}
+
+void store_description(const ScanDescription& description, CustomScan& plan) {
+  plan.custom_private = pack_fields(description);
 }
 
 ScanDescription unpack_description(const CustomScan& plan) {

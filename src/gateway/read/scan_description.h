@@ -89,6 +89,8 @@ int get_placeholder_index(const Node* node);
 List* pack_description(ScanDescription description, const Bitmapset* scanned,
                        List** runtime_values);
 ScanDescription unpack_description(const CustomScan& plan);
+/// The inverse of unpack_description. `description` must have no new runtime value.
+void store_description(const ScanDescription& description, CustomScan& plan);
 
 /// Returns what the planner added to the description's range table indexes.
 int get_range_table_offset(const CustomScan& plan, const ScanDescription& description);

@@ -199,7 +199,7 @@ def test_copies_of_a_subquery_choose_the_same_row_among_ties(tables):
             FROM depots d) s
         WHERE chosen <> chosen"""
     for _ in range(10):
-        assert_distributed(tables, query)
+        tables.assert_same_outcome(query)
 
 
 @pytest.fixture(scope="session")

@@ -13,6 +13,7 @@
 #include "gateway/read/executor/read_ahead.h"
 #include "gateway/read/executor/rewind_node.h"
 #include "gateway/read/executor/row_scan_node.h"
+#include "gateway/read/planner/repeated_subqueries.h"
 
 extern "C" {
 #include <optimizer/clauses.h>
@@ -208,7 +209,11 @@ QueryRows PlanTranslator::dispatch_node(Plan* plan) {
     case T_IncrementalSort:
     case T_Sort: {
       QueryRows rows = translate_node(plan->lefttree);
-      rows.order = list_order_keys(*reinterpret_cast<Sort*>(plan), rows.columns);
+      const Sort& sort = *reinterpret_cast<Sort*>(plan);
+      // The servers compute a subquery once, so they need no keys that only break its ties.
+      rows.order.emplace(list_order_keys(sort, rows.columns)).resize(pg_call([&] {
+        return count_original_keys(sort);
+      }));
       rows.is_sorted = false;
       return rows;
     }
@@ -309,7 +314,10 @@ QueryRows PlanTranslator::translate_result(const ::Result& result) {
       inputs.calls.emplace(node, make_null_of(node));
     }
   }
+  // The one-time condition precedes all conditions of the input.
+  std::vector<Node*> input_conditions = std::exchange(rows.local_conditions, {});
   apply_conditions(castNode(List, result.resconstantqual), inputs, /*allows_local=*/false);
+  rows.local_conditions = std::move(input_conditions);
   apply_outputs(plan, inputs);
   return rows;
 }

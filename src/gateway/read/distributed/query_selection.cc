@@ -11,6 +11,7 @@
 #include "gateway/read/distributed/query_node.h"
 #include "gateway/read/executor/aggregate_node.h"
 #include "gateway/read/planner/plan_tree.h"
+#include "gateway/read/planner/repeated_subqueries.h"
 
 extern "C" {
 #include <optimizer/clauses.h>
@@ -142,6 +143,7 @@ class SubtreeSelection {
 
   /// Returns true if the gateway receives few rows of the remaining scans.
   bool add_query_nodes() {
+    record_repeated_nodes();
     select_subtrees(planned_.planTree, planned_.planTree->total_cost, /*needs_order=*/true);
     const absl::flat_hash_set<int> exists_plan_ids = list_exists_plans(planned_);
     // A subplan follows those that it uses.
@@ -158,6 +160,26 @@ class SubtreeSelection {
   }
 
  private:
+  /// The servers break ties and round sums differently in each copy of a subquery.
+  void record_repeated_nodes() {
+    pg_call([&] {
+      const RepeatedSubtrees subtrees = find_repeated_subtrees(planned_);
+      constant_parameters_ = subtrees.constant_parameters;
+      foreach_ptr(Plan, root, subtrees.copied_roots) translation_.unsupported_nodes.insert(root);
+      foreach_ptr(Plan, root, subtrees.roots) {
+        visit_nodes(root, [&](const Plan* node) { repeated_nodes_.insert(node); });
+      }
+    });
+  }
+
+  /// A distributed query computes a subquery once for each value of its parameters. Returns true if
+  /// the last translation, that of `plan`, has one that depends on row order, and can itself rerun.
+  bool repeats_subquery(const Plan* plan) const {
+    return !pg_call([&] { return bms_is_subset(plan->extParam, constant_parameters_); }) &&
+           std::ranges::any_of(translation_.translated_nodes,
+                               [&](const Plan* node) { return repeated_nodes_.contains(node); });
+  }
+
   /// A WITH query must run once. Returns false, and leaves it to the gateway, if a node outside the
   /// last translation reads one that is inside.
   bool has_all_with_readers() {
@@ -180,7 +202,7 @@ class SubtreeSelection {
   bool try_translation(Plan* plan, bool needs_order) try {
     translation_.translated_nodes.clear();
     const TranslatedQuery query = translate_plan(translation_, plan, needs_order);
-    return !query.relation_indexes.empty() && has_all_with_readers();
+    return !query.relation_indexes.empty() && has_all_with_readers() && !repeats_subquery(plan);
   } catch (const UnsupportedExpression& cause) {
     pg_call([&] {
       elog(DEBUG1, "cannot distribute plan node %d: %s:%u", plan->plan_node_id,
@@ -191,8 +213,8 @@ class SubtreeSelection {
 
   /// See is_stopped_early for `max_cost`.
   void select_subtrees(Plan*& plan, Cost max_cost, bool needs_order, bool can_replace = true) {
-    if (can_replace && !is_stopped_early(*plan, max_cost) && can_benefit(plan, max_row_count_) &&
-        try_translation(plan, needs_order)) {
+    if (can_replace && !repeated_nodes_.contains(plan) && !is_stopped_early(*plan, max_cost) &&
+        can_benefit(plan, max_row_count_) && try_translation(plan, needs_order)) {
       for (const Plan* node : translation_.translated_nodes) {
         if (distributed_nodes_.insert(node).second && is_row_scan(const_cast<Plan*>(node))) {
           distributed_row_count_ += node->plan_rows;
@@ -220,6 +242,9 @@ class SubtreeSelection {
   const double max_row_count_;
   StatementTranslation translation_;
   absl::flat_hash_set<const Plan*> distributed_nodes_;
+  /// The nodes of the RepeatedSubtrees, and their constant_parameters.
+  absl::flat_hash_set<const Plan*> repeated_nodes_;
+  const Bitmapset* constant_parameters_ = nullptr;
   /// The estimated rows of the scans inside and outside the distributed queries.
   double distributed_row_count_ = 0;
   double remaining_row_count_ = 0;

@@ -113,37 +113,6 @@ bool depends_on_row_order(const Plan* plan) {
   return IsA(plan, Limit) || IsA(plan, Unique) || IsA(plan, WindowAgg) || IsA(plan, Agg);
 }
 
-/// Returns the expressions of one node that can be volatile.
-List* list_expressions(Plan* plan) {
-  List* expressions = lappend(lappend(NIL, plan->targetlist), plan->qual);
-  const auto add_expressions = [&](void* first, void* second = nullptr) {
-    return lappend(lappend(expressions, first), second);
-  };
-  switch (nodeTag(plan)) {
-    case T_CustomScan:
-      return add_expressions(castNode(CustomScan, plan)->custom_exprs);
-    case T_FunctionScan:
-      return add_expressions(castNode(FunctionScan, plan)->functions);
-    case T_HashJoin:
-    case T_MergeJoin:
-    case T_NestLoop:
-      return add_expressions(reinterpret_cast<Join*>(plan)->joinqual);
-    case T_Limit:
-      return add_expressions(castNode(Limit, plan)->limitOffset, castNode(Limit, plan)->limitCount);
-    case T_Result:
-      return add_expressions(reinterpret_cast<::Result*>(plan)->resconstantqual);
-    case T_TableFuncScan:
-      return add_expressions(castNode(TableFuncScan, plan)->tablefunc);
-    case T_ValuesScan:
-      return add_expressions(castNode(ValuesScan, plan)->values_lists);
-    case T_WindowAgg:
-      return add_expressions(castNode(WindowAgg, plan)->startOffset,
-                             castNode(WindowAgg, plan)->endOffset);
-    default:
-      return expressions;
-  }
-}
-
 bool calls_volatile_function(Plan* plan, List* subplans);
 
 bool has_volatile_subplan(Node* node, List* subplans) {

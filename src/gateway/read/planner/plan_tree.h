@@ -15,6 +15,8 @@ void visit_nodes(Plan* plan, absl::FunctionRef<void(Plan*)> visit);
 void visit_statement_nodes(const PlannedStmt& statement, absl::FunctionRef<void(Plan*)> visit);
 bool contains_node(Plan* plan, absl::FunctionRef<bool(Plan*)> is_match);
 bool is_custom_node(const Plan* plan, const CustomScanMethods& methods);
+/// Returns the expressions of one node that can be volatile or have a subquery.
+List* list_expressions(Plan* plan);
 
 /// Returns a node that has `input` as its outer child, and the same columns and parameters.
 CustomScan* make_parent_node(Plan* input, const CustomScanMethods& methods);

@@ -14,6 +14,7 @@
 #include "gateway/read/planner/join_analysis.h"
 #include "gateway/read/planner/limit_pushdown.h"
 #include "gateway/read/planner/query_rewrites.h"
+#include "gateway/read/planner/repeated_subqueries.h"
 #include "gateway/read/planner/table_paths.h"
 #include "gateway/transaction/snapshot.h"
 
@@ -59,6 +60,7 @@ PlannedStmt* plan_reads(const PlannerCall& call, NextPlanner plan_next) {
   };
   PlannedStmt* planned = is_pushdown_planned() ? plan_best_placement(call, plan_query)
                                                : plan_query(call.query, /*is_distributed=*/false);
+  sort_repeated_inputs(*planned);
   planned->dependsOnRole |= privileges != AggregatePrivileges::kDefault;
   return planned;
 }

@@ -1,0 +1,5 @@
+# A deduplicating DELETE removed all rows of a group
+
+**Found by.** The independent check of queries.
+
+The cause, fix, cost and test are those of [the repeated subquery](latest-row-subquery-loses-rows.md).

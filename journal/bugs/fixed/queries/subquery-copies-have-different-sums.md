@@ -1,0 +1,5 @@
+# Copies of a subquery had different floating-point sums
+
+**Found by.** The independent check of queries.
+
+The cause, fix, cost and test are those of [the repeated subquery](latest-row-subquery-loses-rows.md).

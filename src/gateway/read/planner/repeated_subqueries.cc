@@ -1,0 +1,359 @@
+#include "gateway/read/planner/repeated_subqueries.h"
+
+#include <algorithm>
+
+#include "gateway/postgres/column_types.h"
+#include "gateway/read/executor/aggregate_node.h"
+#include "gateway/read/executor/row_scan_node.h"
+#include "gateway/read/planner/plan_tree.h"
+#include "gateway/read/translation/aggregate_translation.h"
+
+extern "C" {
+#include <access/sysattr.h>
+#include <catalog/pg_collation.h>
+#include <catalog/pg_constraint.h>
+#include <optimizer/optimizer.h>
+#include <optimizer/tlist.h>
+#include <parser/parsetree.h>
+#include <utils/typcache.h>
+}
+
+namespace nyala {
+namespace {
+
+/// The name of the columns that add_sort adds.
+constexpr const char* kTieKeyName = "?tie key?";
+/// `record *< record`, which compares binary images, and so accepts fields of any type.
+constexpr Oid kRecordImageLessOperator = 3190;
+
+bool has_ordered_aggregate(Node* node, void* /*context*/) {
+  using enum AggregateFunction;
+  if (node == nullptr) return false;
+  if (!IsA(node, Aggref)) return expression_tree_walker(node, has_ordered_aggregate, nullptr);
+  const Aggref& call = *castNode(Aggref, node);
+  const AggregateFunction function = classify_aggregate(call);
+  return function == kOther ||
+         ((function == kSum || function == kAverage || function == kVariance) &&
+          (call.aggtype == FLOAT4OID || call.aggtype == FLOAT8OID));
+}
+
+bool is_aggregation(const Plan* plan) {
+  return IsA(plan, Agg) || is_custom_node(plan, kAggregateScanMethods);
+}
+
+/// True if another order of the input rows can give other rows.
+bool depends_on_input_order(Plan* plan) {
+  if (IsA(plan, Unique)) return castNode(Unique, plan)->numCols < list_length(plan->targetlist);
+  if (!is_aggregation(plan)) return IsA(plan, Limit) || IsA(plan, WindowAgg);
+  List* expressions =
+      IsA(plan, Agg) ? list_expressions(plan) : castNode(CustomScan, plan)->custom_scan_tlist;
+  return has_ordered_aggregate(reinterpret_cast<Node*>(expressions), nullptr);
+}
+
+bool collect_array_plan_ids(Node* node, Bitmapset** plan_ids) {
+  if (node == nullptr) return false;
+  if (IsA(node, SubPlan) && castNode(SubPlan, node)->subLinkType == ARRAY_SUBLINK) {
+    *plan_ids = bms_add_member(*plan_ids, castNode(SubPlan, node)->plan_id);
+  }
+  return expression_tree_walker(node, collect_array_plan_ids, static_cast<void*>(plan_ids));
+}
+
+/// Returns the plan IDs of the ARRAY subqueries, whose values have the order of their rows.
+Bitmapset* find_array_plan_ids(const PlannedStmt& statement) {
+  Bitmapset* plan_ids = nullptr;
+  if (statement.subplans == NIL) return plan_ids;
+  visit_statement_nodes(statement, [&](Plan* node) {
+    collect_array_plan_ids(reinterpret_cast<Node*>(lappend(list_expressions(node), node->initPlan)),
+                           &plan_ids);
+  });
+  return plan_ids;
+}
+
+Bitmapset* find_constant_parameters(const PlannedStmt& statement) {
+  Bitmapset* parameters = nullptr;
+  List* init_plans = NIL;
+  visit_statement_nodes(statement, [&](Plan* node) {
+    init_plans = list_concat(init_plans, node->initPlan);
+    if (IsA(node, ModifyTable)) {
+      parameters = bms_add_member(parameters, castNode(ModifyTable, node)->epqParam);
+    }
+  });
+  // A subplan follows those that it uses.
+  list_sort(init_plans, [](const ListCell* left, const ListCell* right) {
+    return lfirst_node(SubPlan, left)->plan_id - lfirst_node(SubPlan, right)->plan_id;
+  });
+  foreach_node(SubPlan, subquery, init_plans) {
+    const auto* plan = static_cast<Plan*>(list_nth(statement.subplans, subquery->plan_id - 1));
+    if (plan == nullptr || !bms_is_subset(plan->extParam, parameters)) continue;
+    foreach_int(id, subquery->setParam) parameters = bms_add_member(parameters, id);
+  }
+  return parameters;
+}
+
+void collect_dependent_roots(Plan* plan, List*& roots) {
+  if (depends_on_input_order(plan)) {
+    roots = lappend(roots, plan);
+  } else {
+    visit_children(plan, [&](Plan* child) { collect_dependent_roots(child, roots); });
+  }
+}
+
+/// Returns the OIDs of the Nyala tables that `root` scans, and the plan IDs of its WITH queries.
+List* list_sources(const PlannedStmt& statement, Plan* root) {
+  List* sources = NIL;
+  visit_nodes(root, [&](Plan* node) {
+    if (IsA(node, CteScan)) sources = lappend_oid(sources, castNode(CteScan, node)->ctePlanId);
+    if (!is_custom_node(node, kRowScanMethods)) return;
+    const Index index = castNode(CustomScan, node)->scan.scanrelid;
+    sources = lappend_oid(sources, rt_fetch(index, statement.rtable)->relid);
+  });
+  return sources;
+}
+
+/// Subqueries that select rows of one table must break ties in one way, even if they return
+/// different columns. Aggregations need to agree only with their copies, which have the same cost.
+bool needs_agreement(const Plan* left, const List* left_sources, const Plan* right,
+                     const List* right_sources) {
+  if ((is_aggregation(left) || is_aggregation(right)) && left->total_cost != right->total_cost) {
+    return false;
+  }
+  foreach_oid(source, left_sources) {
+    if (list_member_oid(right_sources, source)) return true;
+  }
+  return false;
+}
+
+Plan* make_projection(Plan* input) {
+  auto* plan = reinterpret_cast<Plan*>(newNode(sizeof(::Result), T_Result));
+  initialize_parent_node(*plan, input);
+  return plan;
+}
+
+/// Returns the rows of `input`, which must be able to project, in the order of `keys`.
+Plan* add_sort(Plan* input, const List* keys) {
+  const int column_count = list_length(input->targetlist);
+  input->targetlist = list_copy(input->targetlist);
+  Sort* sort = makeNode(Sort);
+  sort->numCols = list_length(keys);
+  sort->sortColIdx = palloc_array(AttrNumber, sort->numCols);
+  sort->sortOperators = palloc_array(Oid, sort->numCols);
+  sort->collations = palloc_array(Oid, sort->numCols);
+  sort->nullsFirst = palloc0_array(bool, sort->numCols);
+  foreach_ptr(Node, key, keys) {
+    const int index = foreach_current_index(key);
+    const auto number = static_cast<AttrNumber>(column_count + index + 1);
+    input->targetlist =
+        lappend(input->targetlist,
+                makeTargetEntry(reinterpret_cast<Expr*>(key), number, pstrdup(kTieKeyName), false));
+    sort->sortColIdx[index] = number;
+    sort->sortOperators[index] = IsA(key, RowExpr)
+                                     ? kRecordImageLessOperator
+                                     : lookup_type_cache(exprType(key), TYPECACHE_LT_OPR)->lt_opr;
+    sort->collations[index] = OidIsValid(exprCollation(key)) ? C_COLLATION_OID : InvalidOid;
+  }
+  initialize_parent_node(sort->plan, input);
+  Plan* result = make_projection(&sort->plan);
+  result->targetlist = list_truncate(result->targetlist, column_count);
+  return result;
+}
+
+/// Makes the keys of `leading` precede those of `sort`.
+void prepend_sort_keys(const Sort& leading, Sort& sort) {
+  const auto prepend_elements = [&]<class Element>(Element* Sort::* field) {
+    auto* elements = palloc_array(Element, leading.numCols + sort.numCols);
+    std::copy_n(sort.*field, sort.numCols, std::copy_n(leading.*field, leading.numCols, elements));
+    sort.*field = elements;
+  };
+  prepend_elements(&Sort::sortColIdx);
+  prepend_elements(&Sort::sortOperators);
+  prepend_elements(&Sort::collations);
+  prepend_elements(&Sort::nullsFirst);
+  sort.numCols += leading.numCols;
+}
+
+/// An execution may ignore a pushed limit, and the order of ties in a later Sort depends on all of
+/// its input rows.
+void remove_pushed_limit(CustomScan& scan) {
+  ScanDescription description = unpack_description(scan);
+  description.limits = description.sort_keys = NIL;
+  description.sort_options = description.sort_outputs = NIL;
+  if (description.group_limit != 0) description.group_keys = NIL;
+  description.group_limit = 0;
+  store_description(description, scan);
+}
+
+Plan* sort_by_values(Plan* input) {
+  if (input->targetlist == NIL) return input;
+  if (IsA(input, CustomScan)) remove_pushed_limit(*castNode(CustomScan, input));
+  Plan* projection = make_projection(input);
+  RowExpr* row = makeNode(RowExpr);
+  row->row_typeid = RECORDOID;
+  row->location = -1;
+  foreach_node(TargetEntry, column, projection->targetlist) {
+    row->args = lappend(row->args, column->expr);
+  }
+  return add_sort(projection, lappend(NIL, row));
+}
+
+/// Returns the Vars of the primary key, if the servers order them as add_sort does.
+List* list_key_columns(const PlannedStmt& statement, const CustomScan& scan) {
+  const Oid relation_id = rt_fetch(scan.scan.scanrelid, statement.rtable)->relid;
+  Oid constraint_id = InvalidOid;
+  const Bitmapset* attributes = get_primary_key_attnos(relation_id, true, &constraint_id);
+  List* columns = NIL;
+  for (int member = -1; (member = bms_next_member(attributes, member)) >= 0;) {
+    Var* column = makeVar(static_cast<int>(scan.scan.scanrelid),
+                          static_cast<AttrNumber>(member + FirstLowInvalidHeapAttributeNumber),
+                          InvalidOid, -1, InvalidOid, 0);
+    get_atttypetypmodcoll(relation_id, column->varattno, &column->vartype, &column->vartypmod,
+                          &column->varcollid);
+    if (resolve_expression_type(column).is_stored_as_text()) return NIL;
+    columns = lappend(columns, column);
+  }
+  return columns;
+}
+
+/// Makes the scan read `keys`, and break the ties of its pushed limit by them.
+Plan* sort_by_key(CustomScan& scan, const List* keys) {
+  ScanDescription description = unpack_description(scan);
+  description.columns = list_copy(description.columns);
+  foreach_node(Var, key, keys) {
+    description.columns = list_append_unique_int(description.columns, key->varattno);
+    if (description.limits == NIL) continue;
+    Var* pushed_key = castNode(Var, copyObjectImpl(key));
+    pushed_key->varnosyn = pushed_key->varno = description.relation_index;
+    if (list_member(description.sort_keys, pushed_key)) continue;
+    description.sort_keys = lappend(list_copy(description.sort_keys), pushed_key);
+    description.sort_options = lappend_int(list_copy(description.sort_options), 0);
+  }
+  store_description(description, scan);
+  return add_sort(&scan.scan.plan, keys);
+}
+
+/// A Sort would call a volatile function for the rows that a limit skips.
+bool is_sortable_scan(Plan* plan) {
+  return is_custom_node(plan, kRowScanMethods) &&
+         !contain_volatile_functions(reinterpret_cast<Node*>(list_expressions(plan)));
+}
+
+/// How the order of a node's rows affects the result of its subtree.
+enum class OrderUse : uint8_t {
+  kNone,
+  /// The dependent node receives the rows in that order, so a pushed limit keeps its result.
+  kDirect,
+  kIndirect,
+};
+
+Plan* sort_scan(const PlannedStmt& statement, CustomScan& scan, OrderUse use) {
+  if (scan.scan.plan.targetlist == NIL) return &scan.scan.plan;
+  const List* keys = list_key_columns(statement, scan);
+  if (keys == NIL) return sort_by_values(&scan.scan.plan);
+  if (use == OrderUse::kIndirect) remove_pushed_limit(scan);
+  return sort_by_key(scan, keys);
+}
+
+Plan* sort_inputs(const PlannedStmt& statement, Plan* plan, OrderUse use) {
+  const bool is_dependent = depends_on_input_order(plan);
+  if (is_custom_node(plan, kAggregateScanMethods)) {
+    const CustomScan& scan = *castNode(CustomScan, plan);
+    auto* fallback = static_cast<Plan*>(linitial(scan.custom_plans));
+    if (contains_node(plan, depends_on_input_order)) {
+      fallback->initPlan = list_concat(fallback->initPlan, plan->initPlan);
+      fallback->extParam = plan->extParam;
+      fallback->allParam = plan->allParam;
+      apply_tlist_labeling(fallback->targetlist, plan->targetlist);
+      return sort_inputs(statement, fallback, use);
+    }
+    const bool has_one_row =
+        IsA(fallback, Agg) && castNode(Agg, fallback)->aggstrategy == AGG_PLAIN;
+    return use == OrderUse::kNone || has_one_row ? plan : sort_by_values(plan);
+  }
+  if (use != OrderUse::kNone && is_sortable_scan(plan)) {
+    return sort_scan(statement, *castNode(CustomScan, plan), use);
+  }
+  if (use != OrderUse::kNone && IsA(plan, Sort) && plan->initPlan == NIL &&
+      is_sortable_scan(plan->lefttree)) {
+    Plan* sorted = sort_scan(statement, *castNode(CustomScan, plan->lefttree), use);
+    prepend_sort_keys(*castNode(Sort, plan), *castNode(Sort, sorted->lefttree));
+    sorted->targetlist = plan->targetlist;
+    return sorted;
+  }
+  OrderUse input_use = use == OrderUse::kNone || IsA(plan, Result) ? use : OrderUse::kIndirect;
+  if (IsA(plan, Agg)) input_use = OrderUse::kNone;
+  if (is_dependent) input_use = OrderUse::kDirect;
+  visit_children(plan, [&](Plan*& child) { child = sort_inputs(statement, child, input_use); });
+  const bool has_hashed_groups = IsA(plan, Agg) && castNode(Agg, plan)->aggstrategy >= AGG_HASHED;
+  return use != OrderUse::kNone && has_hashed_groups ? sort_by_values(plan) : plan;
+}
+
+Plan* sort_subtrees(const PlannedStmt& statement, Plan* plan, const List* roots, OrderUse use) {
+  if (list_member_ptr(roots, plan)) return sort_inputs(statement, plan, use);
+  visit_children(
+      plan, [&](Plan*& child) { child = sort_subtrees(statement, child, roots, OrderUse::kNone); });
+  return plan;
+}
+
+}  // namespace
+
+RepeatedSubtrees find_repeated_subtrees(const PlannedStmt& statement) {
+  List* roots = NIL;
+  // The nodes above the first join or union run once, and have no copy.
+  Plan* top = statement.planTree;
+  while (IsA(top, SubqueryScan) || (top->lefttree != nullptr && top->righttree == nullptr)) {
+    top = IsA(top, SubqueryScan) ? castNode(SubqueryScan, top)->subplan : top->lefttree;
+  }
+  if (!IsA(top, CustomScan)) collect_dependent_roots(top, roots);
+  const Bitmapset* array_plan_ids = find_array_plan_ids(statement);
+  foreach_ptr(Plan, plan, statement.subplans) {
+    if (plan == nullptr) continue;
+    if (bms_is_member(foreach_current_index(plan) + 1, array_plan_ids)) {
+      roots = lappend(roots, plan);
+    } else {
+      collect_dependent_roots(plan, roots);
+    }
+  }
+  if (roots == NIL) return {};
+  RepeatedSubtrees subtrees{.constant_parameters = find_constant_parameters(statement)};
+  List* sources = NIL;
+  foreach_ptr(Plan, root, roots) sources = lappend(sources, list_sources(statement, root));
+  foreach_ptr(Plan, root, roots) {
+    CHECK_FOR_INTERRUPTS();
+    bool is_copied = false;
+    foreach_ptr(Plan, other, roots) {
+      is_copied |=
+          other != root &&
+          needs_agreement(root, list_nth_node(List, sources, foreach_current_index(root)), other,
+                          list_nth_node(List, sources, foreach_current_index(other)));
+    }
+    if (is_copied) subtrees.copied_roots = lappend(subtrees.copied_roots, root);
+    if (is_copied || !bms_is_subset(root->extParam, subtrees.constant_parameters)) {
+      subtrees.roots = lappend(subtrees.roots, root);
+    }
+  }
+  return subtrees;
+}
+
+int count_original_keys(const Sort& sort) {
+  const auto is_tie_key = [&](AttrNumber number) {
+    const char* name = get_tle_by_resno(sort.plan.targetlist, number)->resname;
+    return name != nullptr && strcmp(name, kTieKeyName) == 0;
+  };
+  return static_cast<int>(
+      std::find_if(sort.sortColIdx, sort.sortColIdx + sort.numCols, is_tie_key) - sort.sortColIdx);
+}
+
+void sort_repeated_inputs(PlannedStmt& statement) {
+  const List* roots = find_repeated_subtrees(statement).roots;
+  if (roots == NIL) return;
+  const Bitmapset* array_plan_ids = find_array_plan_ids(statement);
+  statement.planTree = sort_subtrees(statement, statement.planTree, roots, OrderUse::kNone);
+  foreach_ptr(Plan, plan, statement.subplans) {
+    if (plan == nullptr) continue;
+    const int index = foreach_current_index(plan);
+    lfirst(list_nth_cell(statement.subplans, index)) = sort_subtrees(
+        statement, plan, roots,
+        bms_is_member(index + 1, array_plan_ids) ? OrderUse::kDirect : OrderUse::kNone);
+  }
+}
+
+}  // namespace nyala

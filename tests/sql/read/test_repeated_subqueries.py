@@ -1,0 +1,75 @@
+"""A subquery has one result for the same parameters, however often it is copied or rescanned."""
+
+import random
+
+import pytest
+from sql.reference_tables import ReferenceTables
+
+KEYS = {"events": "PRIMARY KEY", "keyless_events": ""}
+# Each returns an `id` of the group, which depends on the order of tied rows.
+CHOICES = [
+    "SELECT id FROM {rows} ORDER BY day DESC LIMIT 1",
+    "SELECT id FROM {rows} LIMIT 1 OFFSET 1",
+    "SELECT DISTINCT ON (customer) id FROM {rows} ORDER BY customer, day",
+    "SELECT min(id) FROM (SELECT id, row_number() OVER (ORDER BY day) FROM {rows}) s"
+    " WHERE row_number = 1",
+    "SELECT (array_agg(id ORDER BY day))[1] FROM {rows}",
+    "SELECT (ARRAY(SELECT id FROM {rows}))[1]",
+    "SELECT min(id) FROM {rows} GROUP BY id % 7 ORDER BY min(day) LIMIT 1",
+    "SELECT id FROM (VALUES (0), (1)) days (day) NATURAL JOIN {rows} ORDER BY day LIMIT 1",
+]
+SUMS = [
+    "SELECT sum(amount) FROM {rows}",
+    "SELECT stddev(amount) FROM {rows}",
+    "SELECT max(avg) FROM (SELECT avg(amount) FROM {rows} GROUP BY day) s",
+]
+
+
+@pytest.fixture(params=["-1", "0"])
+def tables(session, request):
+    reference_tables = ReferenceTables(session)
+    generator = random.Random(1)
+    rows = [
+        (index, index % 30, generator.randint(0, 1), generator.random()) for index in range(600)
+    ]
+    for name, key in KEYS.items():
+        columns = f"id int {key}, customer int, day int, amount float8"
+        reference_tables.create_table(name, columns, rows, tablet_count=6)
+    with reference_tables.use_setting("nyala.distributed_query_rows", request.param):
+        yield reference_tables
+    reference_tables.drop_tables()
+
+
+def list_subqueries(templates, customer="e.customer"):
+    return [
+        template.format(rows=f"{name} WHERE customer = {customer}")
+        for template in templates
+        for name in KEYS
+    ]
+
+
+def test_rescans_choose_one_row_per_group(tables, subtests):
+    for subquery in list_subqueries(CHOICES):
+        with subtests.test(subquery):
+            for _ in range(3):
+                tables.assert_same_outcome(f"SELECT customer FROM events e WHERE id = ({subquery})")
+
+
+@pytest.mark.parametrize("customer", ["e.customer", "1"])
+def test_copies_have_equal_values(tables, customer, subtests):
+    for subquery in list_subqueries(CHOICES + SUMS, customer):
+        with subtests.test(subquery):
+            for _ in range(3):
+                tables.assert_same_outcome(
+                    f"SELECT count(*) FROM (SELECT ({subquery}) AS value FROM events e"
+                    " WHERE id < 30) s WHERE value <> value"
+                )
+
+
+def test_deduplication_keeps_one_row_per_group(tables, subtests):
+    connection = tables.connection
+    for subquery in list_subqueries(CHOICES):
+        with subtests.test(subquery), connection.transaction(force_rollback=True):
+            connection.execute(f"DELETE FROM events e WHERE id <> ({subquery})")
+            counts = connection.execute("SELECT count(*), count(DISTINCT customer) FROM events")
+            assert counts.fetchone() == (30, 30)
