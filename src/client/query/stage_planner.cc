@@ -139,6 +139,7 @@ StagePlanner::StagePlanner(const QueryPlan& plan, PlannerSettings settings)
 
 Result<std::vector<std::shared_ptr<Stage>>> StagePlanner::plan_stages(uint64_t max_input_bytes) {
   max_input_bytes_ = max_input_bytes;
+  visited_shared_stages_.clear();
   advance_stage(result_stage_);
   if (error_) return std::unexpected(*error_);
   return std::exchange(started_stages_, {});
@@ -151,7 +152,8 @@ bool StagePlanner::is_small(uint64_t size_bytes) const {
 }
 
 bool StagePlanner::advance_stage(const std::shared_ptr<Stage>& stage) {
-  if (stage->state == Stage::State::kWaiting && place_node(stage->root)) {
+  const bool is_visited = stage->is_shared && !visited_shared_stages_.insert(stage).second;
+  if (stage->state == Stage::State::kWaiting && !is_visited && place_node(stage->root)) {
     stage->state = Stage::State::kRunning;
     stage->distribution = *stage->root->distribution;
     started_stages_.push_back(stage);

@@ -61,6 +61,8 @@ class StagePlanner {
   /// The servers of the tables that have been placed.
   std::set<ServerIndex> servers_;
   std::vector<std::shared_ptr<Stage>> started_stages_;
+  /// Of the current call of plan_stages. The number of paths to a shared stage can be exponential.
+  std::set<std::shared_ptr<Stage>> visited_shared_stages_;
   /// By table, encoded plan and partition keys.
   std::map<std::tuple<TableId, std::string, ColumnIndexes>, std::weak_ptr<Stage>> table_stages_;
   std::optional<Error> error_;

@@ -247,6 +247,12 @@ QueryRows PlanTranslator::translate_window(const WindowAgg& window) {
       return are_nodes_equal(candidate.expression, expression);
     });
     require_support(key != rows.order->end());
+    // PostgreSQL may have sorted by an equivalent column, whose direction is then the window's.
+    require_support(std::all_of(rows.order->begin(), key, [&](const OrderKey& earlier) {
+      const auto is_same = std::bind_front(are_nodes_equal, earlier.expression);
+      return std::ranges::any_of(definition.partition_keys, is_same) ||
+             std::ranges::any_of(definition.order, is_same, &OrderKey::expression);
+    }));
     definition.order.push_back(*key);
   }
   definition.frame = translate_frame(window, definition.order);

@@ -137,8 +137,15 @@ class CallRewrite {
     is_counted->arg = reinterpret_cast<Expr*>(argument_);
     is_counted->nulltesttype = IS_NOT_NULL;
     is_counted->location = -1;
-    Node* filter =
-        make_and_qual(reinterpret_cast<Node*>(local_filter_), reinterpret_cast<Node*>(is_counted));
+    auto* filter = reinterpret_cast<Node*>(is_counted);
+    if (local_filter_ != nullptr) {
+      // AND would evaluate the argument after a filter that is NULL.
+      BooleanTest* is_selected = makeNode(BooleanTest);
+      is_selected->arg = local_filter_;
+      is_selected->booltesttype = IS_TRUE;
+      is_selected->location = -1;
+      filter = make_and_qual(reinterpret_cast<Node*>(is_selected), filter);
+    }
     return make_second_level_call(F_SUM_INT8, push_call(F_COUNT_, nullptr),
                                   reinterpret_cast<Expr*>(filter));
   }

@@ -215,6 +215,8 @@ OutputColumn add_group_key(ScanPlan& plan, ExpressionTranslator& translator, con
   if (translator.has_stored_text(key) && type.text_form != TextForm::kOther) {
     Operand text =
         is_regrouped ? translator.translate_typed_text(key) : translator.translate_group_key(key);
+    // add_groups cannot recover the value from a sort key that has been folded to a constant.
+    if (is_constant(text.value)) text = translator.translate_typed_text(key);
     return {.type = type.base.oid,
             .is_stored_text = true,
             .value_index = add_distinct_element(plan.projections, std::move(text.value))};

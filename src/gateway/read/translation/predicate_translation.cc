@@ -207,6 +207,12 @@ Expression ExpressionTranslator::translate_row_comparison(const RowCompareExpr& 
   // (a, b) >= (x, y) is a > x OR (a = x AND b >= y), with the same results for NULL.
   Expression result = compare_fields(name, last_index);
   for (int index = last_index - 1; index >= 0; --index) {
+    if (get_error_risk(result) != ErrorRisk::kNone) {
+      // PostgreSQL stops at a NULL field, while AND and OR continue.
+      result = make_node(kCase, kBooleanType, compare_fields("=", index), std::move(result),
+                         compare_fields(name.substr(0, 1), index));
+      continue;
+    }
     Expression tie =
         combine_predicates(kAnd, make_arguments(compare_fields("=", index), std::move(result)));
     result = combine_predicates(

@@ -129,8 +129,11 @@ void ExpressionTranslator::compare_padded_key(Expression& predicate) const {
   if (key == padded_keys_.end()) return;
   operand = Expression(operand.arguments[0]);
   for (Value& value : predicate.kind == kIn ? predicate.values : predicate.arguments[1].values) {
-    if (auto* text = std::get_if<std::string>(&value))
-      *text = pg_call([&] { return pad_text(*text, key->second); });
+    auto* text = std::get_if<std::string>(&value);
+    if (text == nullptr) continue;
+    // No trimmed text ends in a space, so such a constant must be longer than every key.
+    const int length = key->second + (text->ends_with(' ') ? 1 : 0);
+    *text = pg_call([&] { return pad_text(*text, length); });
   }
 }
 
