@@ -182,19 +182,19 @@ def test_group_key_that_a_condition_makes_redundant_keeps_its_value(tables, quer
 
 
 @pytest.fixture(scope="session")
-def visits(sample_tables):
+def site_visits(sample_tables):
     """Several workers scan this many rows."""
     sample_tables.create_table(
-        "visits", "id integer PRIMARY KEY, site integer", ((n, n % 20) for n in range(150_000))
+        "site_visits", "id integer PRIMARY KEY, site integer", ((n, n % 20) for n in range(150_000))
     )
 
 
-@pytest.mark.usefixtures("visits")
+@pytest.mark.usefixtures("site_visits")
 def test_copies_of_a_subquery_choose_the_same_row_among_ties(tables):
     # The planner copies the subquery for each reference to `chosen`.
     query = """
         SELECT count(*) FROM (
-            SELECT (SELECT a.id FROM visits a JOIN visits b ON b.id = a.id + 1
+            SELECT (SELECT a.id FROM site_visits a JOIN site_visits b ON b.id = a.id + 1
                     WHERE a.site = d.depot_id LIMIT 1) chosen
             FROM depots d) s
         WHERE chosen <> chosen"""
@@ -220,10 +220,10 @@ def test_volatile_call_that_planning_adds_runs_once_per_row(tables, source):
         """)
 
 
-@pytest.mark.usefixtures("indirectly_volatile_functions", "visits")
+@pytest.mark.usefixtures("indirectly_volatile_functions", "site_visits")
 def test_volatile_default_argument_prevents_aggregation_before_a_join(sample_tables):
     query = """SELECT depot_id, count(id) BETWEEN 1 AND 7499
-        FROM depots LEFT JOIN visits ON site = depot_id AND {} GROUP BY 1"""
+        FROM depots LEFT JOIN site_visits ON site = depot_id AND {} GROUP BY 1"""
     with sample_tables.use_setting("nyala.distributed_query_rows", "-1"):
         wait_until(lambda: sample_tables.classify_execution(query.format("true")) == "pushed")
         sample_tables.assert_same_outcome(query.format("get_token()::text < '8'"))
