@@ -27,6 +27,13 @@ Only the last option was built.
   pushdown of aggregates and all writes. Scans and writes by key now evaluate the bounds first.
 - `TRUNCATE ONLY` of the table deleted the rows of all partitions. Rejecting it always broke `pg_restore --jobs`, so an empty table ignores it.
 
+## Why it is still a view
+
+"A statement that is not handled fails" was a wrong guess: dumps, row security, locks, defaults and `LIKE` were silently wrong
+(`journal/bugs/fixed/partitions`). A child table was considered again, and not built. The logs and dumps of 0.5.0 create, alter and drop partitions as views,
+and its gateways must replay every new statement. `pg_dump --table` of the parent would also lose the rows that it has today.
+So each rule of the view was replaced instead. [Some differences remain](../bugs/open/partition-is-a-view.md).
+
 ## Not built
 
 `ATTACH PARTITION`, with which PostgreSQL's own dumps restore partitions: they load as separate tables, and the `ATTACH` fails.
