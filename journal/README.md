@@ -162,6 +162,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A full copy-on-write disk stops a server's reads (open)](bugs/open/full-copy-on-write-disk-stops-reads.md)
 - [Updates of hot rows timed out with hundreds of sessions (narrowed)](bugs/open/hot-rows-time-out-with-many-sessions.md)
 - [An idle client's commit is unknown after a truncation and a restart](bugs/open/idle-commit-after-truncation-is-unknown.md)
+- [A Python transaction applies although its `with` block raises an exception other than OUTCOME_UNKNOWN](bugs/open/interrupted-python-commit-applies.md)
 - [Concurrent writes of the largest rows exceed the least memory limit](bugs/open/largest-rows-exceed-memory-limit.md)
 - [Limits of disk checks that remain](bugs/open/limits-of-disk-checks.md)
 - [Full disks can still block reads](bugs/open/limits-of-full-disks.md)
@@ -170,12 +171,16 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A moved tablet is unreachable while the masters are down (open)](bugs/open/moved-tablet-is-unreachable-without-masters.md)
 - [Moving reads discard views and clustered copies](bugs/open/moving-reads-discard-views.md)
 - [Heavy packet loss restarts a large commit without end (open)](bugs/open/packet-loss-restarts-large-commit.md)
-- [A partition whose owner has no privileges on its table](bugs/open/partition-owner-needs-table-privileges.md)
+- [A partition is still a view for pg_restore and the parser](bugs/open/partition-is-a-view.md)
 - [PostgreSQL 18.6 crashes on some queries without tables (open)](bugs/open/postgresql-crashes-on-constant-grouping-sets.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
+- [After a range is replaced, one Python call applies its later rows and rejects its earlier rows of the same keys](bugs/open/python-write-is-reordered-after-range-replacement.md)
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
+- [With PostgreSQL 15 to 17, a publication that is dropped and created again stops `nyala ingest postgres` permanently](bugs/open/recreated-publication-stops-stream.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
+- [A running `nyala ingest postgres` empties a table that was renamed in Nyala, and later abandons it](bugs/open/running-ingest-empties-renamed-table.md)
 - [An autocommit `setval` gives 40001 beside `ALTER TABLE` (open)](bugs/open/setval-conflicts-with-alter-table.md)
+- [`nyala ingest postgres` deadlocks with a source that counts it as a synchronous standby](bugs/open/synchronous-source-deadlocks-with-snapshot.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)
 - [A write with a short timeout fails across a broken link and a truncation (open)](bugs/open/write-times-out-across-broken-link-and-truncate.md)
@@ -185,4 +190,4 @@ of its time; [the manual](../docs/README.md) describes the present product.
 
 ## Fixed bugs
 
-[backup](bugs/fixed/backup), [ddl](bugs/fixed/ddl), [disk-space](bugs/fixed/disk-space), [import-export](bugs/fixed/import-export), [memory](bugs/fixed/memory), [operations](bugs/fixed/operations), [producers](bugs/fixed/producers), [python](bugs/fixed/python), [queries](bugs/fixed/queries), [replication](bugs/fixed/replication), [sequences](bugs/fixed/sequences), [sql-writes](bugs/fixed/sql-writes), [table-changes](bugs/fixed/table-changes), [timestamps](bugs/fixed/timestamps), [transactions](bugs/fixed/transactions), [upgrade](bugs/fixed/upgrade).
+[backup](bugs/fixed/backup), [ddl](bugs/fixed/ddl), [disk-space](bugs/fixed/disk-space), [import-export](bugs/fixed/import-export), [ingest](bugs/fixed/ingest), [memory](bugs/fixed/memory), [operations](bugs/fixed/operations), [partitions](bugs/fixed/partitions), [privileges](bugs/fixed/privileges), [producers](bugs/fixed/producers), [python](bugs/fixed/python), [queries](bugs/fixed/queries), [replication](bugs/fixed/replication), [sequences](bugs/fixed/sequences), [sql-writes](bugs/fixed/sql-writes), [table-changes](bugs/fixed/table-changes), [timestamps](bugs/fixed/timestamps), [transactions](bugs/fixed/transactions), [upgrade](bugs/fixed/upgrade).
