@@ -46,6 +46,45 @@ def test_folding_a_constraint_calls_no_function_in_the_replay(gateway_pair, defi
     assert try_statement(session, "INSERT INTO orders VALUES (1, 6)") == "INSERT 0 1"
 
 
+@pytest.mark.parametrize(
+    "condition",
+    ["id < 100 / coalesce(get_three(), 0)", "ARRAY[id] <> array_fill(0, ARRAY[get_three()])"],
+)
+@pytest.mark.parametrize(
+    "change",
+    [
+        "ALTER amount SET NOT NULL",
+        "ADD CONSTRAINT known NOT NULL amount",
+        "ALTER amount SET NOT NULL, ALTER note TYPE varchar(3)",
+        "ALTER amount SET NOT NULL, DROP CONSTRAINT bounded",
+    ],
+)
+def test_a_replay_needs_no_result_of_a_function(gateway_pair, condition, change):
+    execute_statements(
+        gateway_pair.owner,
+        "CREATE FUNCTION get_three() RETURNS int IMMUTABLE RETURN 3",
+        "CREATE TABLE orders (id int PRIMARY KEY, amount int, note text)",
+        f"ALTER TABLE orders ADD CONSTRAINT bounded CHECK ({condition})",
+        f"ALTER TABLE orders {change}",
+        "INSERT INTO orders VALUES (1, 2)",
+    )
+    session = gateway_pair.open_session(1)
+    assert try_statement(session, "TABLE orders") == [(1, 2, None)]
+    query = (
+        "SELECT conname, convalidated FROM pg_constraint WHERE conrelid = 'orders'::regclass "
+        "ORDER BY 1"
+    )
+    assert try_statement(session, query) == try_statement(gateway_pair.owner, query)
+
+
+def test_a_session_outlives_a_view_that_hides_nothing(gateway_pair):
+    gateway_pair.owner.execute("CREATE TABLE notes (id int PRIMARY KEY) WITH (tablets = 1)")
+    session = gateway_pair.open_session(1)
+    session.execute("CREATE TEMPORARY VIEW recent_notes AS TABLE notes")
+    gateway_pair.owner.execute("DROP TABLE notes")
+    assert try_statement(session, "TABLE recent_notes") == "42P01"
+
+
 @pytest.mark.parametrize("behavior", ["RESTRICT", "CASCADE"])
 @pytest.mark.parametrize(
     ("temporary_object", "statement"),
@@ -62,7 +101,8 @@ def test_only_cascade_changes_an_object_of_an_open_session(
 ):
     gateway_pair.owner.execute("""
         CREATE TYPE state AS ENUM ('open'); CREATE FUNCTION get_one() RETURNS int RETURN 1;
-        CREATE TABLE notes (id int PRIMARY KEY, unused text) WITH (tablets = 1)
+        CREATE TABLE notes (id int PRIMARY KEY, unused text) WITH (tablets = 1);
+        CREATE VIEW staging AS SELECT 1
     """)
     loader, unrelated = gateway_pair.open_session(1), gateway_pair.open_session(1)
     loader.execute(f"CREATE TEMPORARY {temporary_object}")

@@ -6,7 +6,7 @@
 
 **Cause:** The replay turns every drop into `CASCADE`, because the original gateway cannot see those objects.
 
-**Fix:** The hook that sees every dropped object ends its session, unless the author wrote `CASCADE`. Replaying with `RESTRICT` was rejected on paper: it delays the DDL by 3 s, and can end every session with a temporary object.
+**Fix:** The hook that sees every dropped object ends its session, unless the author wrote `CASCADE`. Replaying with `RESTRICT` was rejected on paper: it delays the DDL by 3 s, and can end every session with a temporary object. At first it also ended a session for any view, which existing tests showed to be needless: a use of a missing view fails, unless its name finds another relation. What remains is a relation of that name which is created after the drop.
 
 **Cost:** That session loses its connection, where PostgreSQL rejects the DDL.
 

@@ -14,8 +14,8 @@ void check_replayed_function(Oid function_id);
 
 /// True if this process must not inline or call the function.
 bool is_suppressed_function(Oid function_id);
-/// The hook step that makes a call of such a function return NULL. PostgreSQL folds the constants
-/// of a table's constraints to decide which rows to scan, and the worker has no rows.
+/// The hook step that makes a call of such a function return NULL. Only a statement that an earlier
+/// version has accepted reaches such a call, by folding constants for rows that the worker lacks.
 void suppress_function_call(FmgrInfo* function);
 
 }  // namespace nyala

@@ -33,6 +33,21 @@ int find_session_pid(Oid namespace_id) {
   return process == nullptr || process == MyProc ? 0 : process->pid;
 }
 
+/// True if a relation in a permanent schema has the same name. Requires PostgreSQL mode.
+bool hides_relation(Oid relation_id) {
+  ScanKeyData key;
+  ScanKeyInit(&key, Anum_pg_class_relname, BTEqualStrategyNumber, F_NAMEEQ,
+              CStringGetDatum(get_rel_name(relation_id)));
+  bool has_homonym = false;
+  const auto visit_relation = [&](HeapTuple tuple) {
+    has_homonym |= !isAnyTempNamespace(static_cast<Form_pg_class>(GETSTRUCT(tuple))->relnamespace);
+  };
+  cpp_call([&] {
+    scan_catalog(RelationRelationId, visit_relation, nullptr, ClassNameNspIndexId, &key);
+  });
+  return has_homonym;
+}
+
 /// Returns the roles among `locks`, and the row and array types of the relations.
 std::set<Oid> list_roles_and_types(const std::vector<LockInstanceData>& locks) {
   std::set<Oid> ids;
@@ -84,7 +99,13 @@ void drop_temporary_objects(const std::vector<TemporaryObject>& objects) {
 }
 
 int find_owning_session(Oid class_id, Oid object_id) {
-  if (class_id == RelationRelationId) return find_session_pid(get_rel_namespace(object_id));
+  if (class_id == RelationRelationId) {
+    const int pid = find_session_pid(get_rel_namespace(object_id));
+    // A view has no rows, and each later use fails unless its name then finds another relation.
+    const bool is_loss_visible =
+        pid != 0 && get_rel_relkind(object_id) == RELKIND_VIEW && !hides_relation(object_id);
+    return is_loss_visible ? 0 : pid;
+  }
   // A default, constraint, policy, rule or trigger depends automatically on its relation.
   ScanKeyData keys[2];
   ScanKeyInit(&keys[0], Anum_pg_depend_classid, BTEqualStrategyNumber, F_OIDEQ, class_id);

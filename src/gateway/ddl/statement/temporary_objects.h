@@ -45,7 +45,7 @@ std::vector<Oid> find_named_temporary_relations(std::string_view text);
 void hide_relations(const std::vector<Oid>& relation_ids);
 
 /// Returns the process ID of the other session whose temporary relation is or contains the object,
-/// or 0. Requires PostgreSQL mode.
+/// or 0. A view counts only if it hides another relation. Requires PostgreSQL mode.
 int find_owning_session(Oid class_id, Oid object_id);
 /// Ends a session whose temporary objects conflict with the DDL log.
 void terminate_session(int pid);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <vector>
 
 #include "gateway/catalog/relation_table.h"
 #include "gateway/ddl/ddl_transaction.h"
@@ -12,9 +13,11 @@
 #include "gateway/transaction/table_reads.h"
 
 extern "C" {
+#include <catalog/indexing.h>
 #include <catalog/pg_constraint.h>
 #include <storage/lmgr.h>
 #include <utils/fmgroids.h>
+#include <utils/inval.h>
 }
 
 namespace nyala {
@@ -46,6 +49,12 @@ Expr* read_check_condition(Oid check_id) {
       TextDatumGetCString(SysCacheGetAttrNotNull(CONSTROID, tuple, Anum_pg_constraint_conbin))));
 }
 
+bool is_builtin_check(Oid check_id) {
+  return pg_call([&] {
+    return is_builtin_expression(reinterpret_cast<Node*>(read_check_condition(check_id)));
+  });
+}
+
 /// For these commands, a replay evaluates the constant parts of a condition, which must not fail.
 void check_replayable_conditions(List* commands, List* check_ids) {
   bool plans_conditions = false;
@@ -55,16 +64,25 @@ void check_replayable_conditions(List* commands, List* check_ids) {
   }
   if (!plans_conditions) return;
   foreach_oid(check_id, check_ids) {
-    if (pg_call([&] {
-          return is_builtin_expression(reinterpret_cast<Node*>(read_check_condition(check_id)));
-        })) {
-      continue;
-    }
+    if (is_builtin_check(check_id)) continue;
     throw_unsupported(
         fmt::format("cannot revalidate constraint \"{}\", which calls a user-defined function",
                     pg_call([&] { return get_constraint_name(check_id); })),
         "Drop the constraint, and add it again in a separate ALTER TABLE.");
   }
+}
+
+/// Does nothing for a dropped constraint. Requires PostgreSQL mode.
+void set_check_validity(Oid check_id, bool is_valid) {
+  const HeapTuple tuple = SearchSysCacheCopy1(CONSTROID, ObjectIdGetDatum(check_id));
+  if (tuple == nullptr) return;
+  auto* row = static_cast<Form_pg_constraint>(GETSTRUCT(tuple));
+  row->convalidated = is_valid;
+  const Relation catalog = table_open(ConstraintRelationId, RowExclusiveLock);
+  CatalogTupleUpdate(catalog, &tuple->t_self, tuple);
+  table_close(catalog, RowExclusiveLock);
+  CacheInvalidateRelcacheByRelid(row->conrelid);
+  CommandCounterIncrement();
 }
 
 /// Makes sure that every write either precedes the next scan, obeys the constraints, or fails the
@@ -108,6 +126,18 @@ void validate_new_checks(Oid relation_id, List* commands,
   };
   if (!is_locked_against_writes(relation_id)) return scan_rows();
   run_ddl_scan(relation_id, &TableReadTimes::locked_time, scan_rows);
+}
+
+void run_without_user_checks(Oid relation_id, const std::function<void()>& alter_table) {
+  std::vector<Oid> check_ids;
+  const List* valid_ids = list_valid_checks(relation_id);
+  foreach_oid(check_id, valid_ids) {
+    if (!is_builtin_check(check_id)) check_ids.push_back(check_id);
+  }
+  for (const Oid check_id : check_ids) pg_call([&] { set_check_validity(check_id, false); });
+  alter_table();
+  pg_call([] { CommandCounterIncrement(); });
+  for (const Oid check_id : check_ids) pg_call([&] { set_check_validity(check_id, true); });
 }
 
 }  // namespace nyala

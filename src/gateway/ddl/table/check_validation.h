@@ -13,4 +13,8 @@ namespace nyala {
 /// write the table under the old constraints, their write after the scan fails the commit.
 void validate_new_checks(Oid relation_id, List* commands, const std::function<void()>& alter_table);
 
+/// Calls `alter_table` while the constraints that call a user-defined function count as NOT VALID.
+/// SET NOT NULL evaluates the constant parts of the valid ones, which a replay cannot do.
+void run_without_user_checks(Oid relation_id, const std::function<void()>& alter_table);
+
 }  // namespace nyala
