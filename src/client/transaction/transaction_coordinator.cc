@@ -333,9 +333,12 @@ void TransactionCoordinator::stage_chunks() {
   call_->replies.assign(buffer_.get_tablets().size(), {});
   send_step(buffer_.make_tablet_set(positions),
             {.header = make_header(TransactionStep::kStage),
-             .fill_step = [this, positions](
-                              uint32_t index,
-                              TabletStep& step) { fill_operations(positions[index], step); },
+             .fill_step =
+                 [this, positions](uint32_t index, TabletStep& step) {
+                   fill_operations(positions[index], step);
+                   // Servers accept it only in the prepare, which has the last chunk.
+                   step.is_removed_by_commit = false;
+                 },
              .accept_reply =
                  [this, positions](uint32_t index, TransactionReply& reply) {
                    return accept_reply(positions[index], reply, kOpen);
