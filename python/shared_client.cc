@@ -1,15 +1,14 @@
 #include "shared_client.h"
 
-#include <absl/strings/ascii.h>
 #include <arrow/api.h>
 
 #include <atomic>
 #include <future>
 #include <map>
 
+#include "client/scan/sql_comparisons.h"
 #include "client/write/write_rerouter.h"
 #include "common/data/hidden_key.h"
-#include "exec/expression/typed_text_function.h"
 #include "exec/expression_builder.h"
 #include "interchange/import/file_converter.h"
 #include "interchange/ordered_tasks.h"
@@ -27,67 +26,6 @@ void append_result(WriteResult& total, WriteResult part) {
   if (!total.error) total.error = std::move(part.error);
 }
 
-bool has_json_number(std::string_view document) {
-  bool is_in_string = false;
-  for (size_t offset = 0; offset < document.size(); offset += document[offset] == '\\' ? 2 : 1) {
-    is_in_string ^= document[offset] == '"';
-    if (!is_in_string && absl::ascii_isdigit(document[offset])) return true;
-  }
-  return false;
-}
-
-bool needs_order(std::string_view operator_name) {
-  return operator_name.starts_with('<') || operator_name.starts_with('>');
-}
-
-bool is_padded_type(const SqlType& type) {
-  return !type.is_array && (type.name == "character" || type.name == "bpchar");
-}
-
-/// Returns an expression whose bytes compare as the values of `text` do, if the type has one.
-Expression make_comparable_operand(const SqlType& type, Expression text,
-                                   std::string_view operator_name) {
-  const Type text_type = text.type;
-  if (is_padded_type(type))
-    return make_operation(ExpressionKind::kTrimSpaces, text_type, {std::move(text)});
-  const std::optional<ExpressionKind> kind = type.find_sort_key_kind();
-  if (!kind || (kind == ExpressionKind::kEnumSortKey && !needs_order(operator_name))) return text;
-  Expression key = make_operation(*kind, text_type, {std::move(text)}, {int64_t{0}});
-  for (const SqlRules::EnumValue& value : type.enum_values)
-    key.values.emplace_back(value.stored_text);
-  return key;
-}
-
-/// Returns the text whose bytes compare with a result of make_comparable_operand as `text` does in
-/// SQL.
-Result<std::string> make_comparable_text(const SqlType& type, std::string_view text,
-                                         std::string_view operator_name) {
-  if (is_padded_type(type)) return std::string(text.substr(0, text.find_last_not_of(' ') + 1));
-  if (type.find_sort_key_kind()) {
-    const SqlType exact_type{.name = type.is_interval() ? "interval" : type.name,
-                             .enum_values = type.enum_values};
-    ASSIGN_OR_RETURN(std::string stored_text, make_canonical_text(exact_type, text));
-    const Expression key =
-        make_comparable_operand(type, {.type = {TypeKind::kText}}, operator_name);
-    if (key.arguments.empty()) return stored_text;
-    exec::ScratchArena arena;
-    return std::string(exec::TypedTextFunction(key).compute_text(stored_text, {}, arena).value());
-  }
-  const bool has_text_order = type.name == "time without time zone" || type.name == "macaddr";
-  if (type.name == "json" || type.is_array || (needs_order(operator_name) && !has_text_order)) {
-    return make_error(ErrorCode::kUnsupported, "a scan cannot apply \"{}\" to type {}{}; use SQL",
-                      operator_name, type.name, type.is_array ? "[]" : "");
-  }
-  // Without the modifier, the operand is not rounded to the column's precision.
-  ASSIGN_OR_RETURN(std::string canonical_text, make_canonical_text({type.name}, text));
-  if (type.name == "jsonb" && has_json_number(canonical_text)) {
-    return make_error(ErrorCode::kUnsupported,
-                      "a scan cannot compare jsonb numbers, since 1 and 1.0 are stored as "
-                      "different text; use SQL");
-  }
-  return canonical_text;
-}
-
 Result<std::vector<Value>> convert_operands(const ScanFilter& filter, Type type,
                                             const std::optional<SqlType>& sql_type) {
   const auto operands =
@@ -96,15 +34,8 @@ Result<std::vector<Value>> convert_operands(const ScanFilter& filter, Type type,
       });
   if (!operands) return std::unexpected(operands.error().error);
   std::vector<Value> values;
-  for (size_t row = 0; row < operands->get_row_count(); ++row) {
-    if (sql_type && !operands->is_null(row)) {
-      ASSIGN_OR_RETURN(
-          values.emplace_back(),
-          make_comparable_text(*sql_type, operands->get_bytes(row), filter.operator_name));
-    } else {
-      values.push_back(copy_value(operands->get_value(row)));
-    }
-  }
+  for (size_t row = 0; row < operands->get_row_count(); ++row)
+    values.push_back(copy_value(operands->get_value(row)));
   return values;
 }
 
@@ -117,8 +48,6 @@ Result<Expression> make_condition(const Table& table, const ScanFilter& filter) 
   const ColumnSchema& column_schema = *table.schema.find_column(columns[0]);
   const std::optional<SqlType> sql_type = find_text_stored_type(table.sql_rules, column_schema);
   Expression column = make_column_reference(column_schema);
-  if (sql_type)
-    column = make_comparable_operand(*sql_type, std::move(column), filter.operator_name);
   auto operands = convert_operands(filter, column_schema.type, sql_type);
   if (!operands)
     return add_context(operands.error(), fmt::format("filter on \"{}\"", filter.column));
@@ -250,7 +179,7 @@ Result<ScanPlan> make_scan_plan(const Table& table, std::span<const std::string>
   }
   if (!conditions.empty())
     plan.filter = make_predicate(ExpressionKind::kAnd, std::move(conditions));
-  return plan;
+  return rewrite_sql_comparisons(table.sql_rules, table.schema, std::move(plan));
 }
 
 }  // namespace nyala

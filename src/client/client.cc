@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/context.h"
+#include "client/scan/sql_comparisons.h"
 #include "client/scan/table_scanner.h"
 #include "client/snapshot/latest_snapshot.h"
 #include "client/write/sql_values.h"
@@ -69,11 +70,25 @@ pb::TableChange make_creation(const CreateTable& request) {
   return change;
 }
 
-Result<ScanPlan> make_lookup_plan(const Schema& schema, const ColumnBatch& keys,
+Result<ScanPlan> prepare_plan(const Context& context, const Table& table, ScanPlan plan) {
+  if (context.options.trusts_sql_values) return plan;
+  return rewrite_sql_comparisons(table.sql_rules, table.schema, std::move(plan));
+}
+
+Result<ScanPlan> make_lookup_plan(const Context& context, const Table& table,
+                                  const ColumnBatch& given_keys,
                                   std::span<const ColumnId> columns) {
+  const Schema& schema = table.schema;
   // A deletion consists of exactly the key columns, so its validation is that of a key list.
   RETURN_IF_ERROR(check_keyless_operation(schema, OperationKind::kDelete));
-  RETURN_IF_ERROR(validate_write_batch(schema, {{.kind = OperationKind::kDelete}, keys}));
+  const WriteBatch deletion{{.kind = OperationKind::kDelete}, given_keys};
+  std::vector<WriteBatch> normalized;
+  if (!context.options.trusts_sql_values) {
+    ASSIGN_OR_RETURN(normalized, normalize_sql_values(table.sql_rules, schema, {&deletion, 1}));
+  }
+  const WriteBatch& stored_deletion = normalized.empty() ? deletion : normalized[0];
+  RETURN_IF_ERROR(validate_write_batch(schema, stored_deletion));
+  const ColumnBatch& keys = stored_deletion.rows;
   ASSIGN_OR_RETURN(ScanPlan plan, make_projection_plan(schema, columns));
   std::vector<std::string>& encoded_keys = plan.keys.emplace(keys.row_count);
   for (size_t row = 0; row < keys.row_count; ++row) {
@@ -253,20 +268,22 @@ OperationId Client::check_generation(const Address& address, Callback<void> on_r
 
 std::unique_ptr<Scanner> Client::open_scanner(TableHandle table, ScanPlan plan,
                                               ScanOptions options) {
+  Result<ScanPlan> prepared = prepare_plan(*context_, *table, std::move(plan));
   return std::make_unique<client_internal::TableScanner>(*context_, std::move(table),
-                                                         std::move(plan), std::move(options));
+                                                         std::move(prepared), std::move(options));
 }
 
 OperationId Client::collect_rows(TableHandle table, ScanPlan plan, ScanOptions options,
                                  Callback<ScanResult> on_result) {
-  return start_collection(*context_, std::move(table), std::move(plan), std::move(options),
+  Result<ScanPlan> prepared = prepare_plan(*context_, *table, std::move(plan));
+  return start_collection(*context_, std::move(table), std::move(prepared), std::move(options),
                           std::move(on_result));
 }
 
 OperationId Client::get_rows(TableHandle table, const ColumnBatch& keys,
                              std::span<const ColumnId> columns, ScanOptions options,
                              Callback<ScanResult> on_result) {
-  Result<ScanPlan> plan = make_lookup_plan(table->schema, keys, columns);
+  Result<ScanPlan> plan = make_lookup_plan(*context_, *table, keys, columns);
   return start_collection(*context_, std::move(table), std::move(plan), std::move(options),
                           std::move(on_result));
 }

@@ -25,6 +25,11 @@ struct SqlType {
 
   /// Its name may list fields, as in "interval day to second".
   bool is_interval() const { return name.starts_with("interval"); }
+  /// True if the stored texts are ordered as their values.
+  bool has_text_order() const {
+    return !is_array &&
+           (name == "time without time zone" || name == "macaddr" || name == "character");
+  }
   /// Returns the operation that gives the texts of numerics, intervals or enum values their order.
   std::optional<ExpressionKind> find_sort_key_kind() const;
 };

@@ -117,10 +117,11 @@ NormalizedColumn normalize_sql_column(const SqlRules& rules, const Schema& schem
 
 Result<void> check_guard_types(const SqlRules& rules, const Schema& schema, const WriteSpec& spec) {
   for (const Assignment& assignment : spec.assignments) {
-    const ColumnSchema* column =
-        assignment.guard == VersionGuard::kNone ? nullptr : schema.find_column(assignment.column);
+    const bool needs_order = assignment.guard == VersionGuard::kGreater ||
+                             assignment.guard == VersionGuard::kGreaterOrEqual;
+    const ColumnSchema* column = needs_order ? schema.find_column(assignment.column) : nullptr;
     const auto type = column == nullptr ? std::nullopt : find_text_stored_type(rules, *column);
-    if (!type || !(type->is_array || type->find_sort_key_kind())) continue;
+    if (!type || type->has_text_order()) continue;
     return make_error(
         ErrorCode::kUnsupported,
         "column \"{}\" cannot be a guard, because its stored text does not have its order; use SQL",

@@ -24,7 +24,7 @@ std::expected<std::optional<Column>, SqlValueError> normalize_sql_column(const S
                                                                          const ColumnSchema& column,
                                                                          const Column& values);
 
-/// Rejects a guard on a numeric, an interval, an enum value or an array that is stored as text.
+/// Rejects a guard that orders a type whose stored text has another order.
 Result<void> check_guard_types(const SqlRules& rules, const Schema& schema, const WriteSpec& spec);
 
 /// Applies normalize_sql_column to every value that `batches` can store. Returns no batch if none

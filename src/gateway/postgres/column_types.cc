@@ -141,7 +141,9 @@ std::string_view format_stored_text(Oid type_id, Datum datum) {
   check_readable_text(type.base.oid, datum);
   const char* text = nullptr;
   run_with_text_settings(type, [&] { text = format_datum(type.base.oid, datum); });
-  return text;
+  // PostgreSQL does not pad a varchar(n) that it assigns to a domain over char(n).
+  const std::optional<int> padded_length = type.find_padded_length();
+  return padded_length ? pad_text(text, *padded_length) : text;
 }
 
 std::string_view pad_text(std::string_view text, int length) {

@@ -62,6 +62,8 @@ bool changes_stored_column(const TargetEntry* conversion) {
   if (!IsA(source, Var) || castNode(Var, source)->varattno != conversion->resno) return true;
   const ColumnType old_type = resolve_expression_type(source);
   const ColumnType new_type = resolve_expression_type(conversion->expr);
+  // A cidr is a valid inet, but has another text.
+  if (new_type.is_stored_as_text() && new_type.base.oid != old_type.base.oid) return true;
   return new_type.stored_type != old_type.stored_type || new_type.text_form != old_type.text_form ||
          new_type.find_padded_length() != old_type.find_padded_length();
 }
