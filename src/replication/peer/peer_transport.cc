@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/limits.h"
 #include "replication/rpc_methods.h"
@@ -24,6 +25,10 @@ constexpr size_t kMaxFailureTicks = 2 * kTicksPerFailureTimeout;
 constexpr size_t kTicksPerReconnect = 2 * kTicksPerFailureTimeout;
 /// A server that shares no group with this one is forgotten after this much silence.
 constexpr size_t kTicksBeforeForgetting = 600 * kTicksPerFailureTimeout;
+/// A verdict needs recurring delays on two links, and an idle link has too few samples to show
+/// packet loss. After a long round trip, this many links with one and as many without one are
+/// probed.
+constexpr size_t kSuspectLinkCount = 4;
 constexpr uint64_t kWalBytesPerSpaceMeasurement = 1 << 20;
 constexpr Duration kDelayUnit = std::chrono::microseconds(100);
 /// NTP slews a clock by up to 1/12.
@@ -410,6 +415,8 @@ void PeerTransport::observe_clock_sample(Peer& peer, const FrameHeader& header) 
   const Duration max_hold_time =
       std::max(std::ranges::max(peer.send_intervals), now.monotonic_time - peer.send_time);
   if (peer.is_up) peer.round_trips.record_delay(*max_delay, max_hold_time / kClockDriftDivisor);
+  if (slow_detector_.is_long_round_trip(*max_delay))
+    peer.suspect_tick_count = DelayHistory::kTickCount;
   if (!had_offset) update_clock_reference();
   if (!clock_.is_synchronized() && (header.flags & kClockSynchronized) != 0) {
     clock_.synchronize_with_peer({header.timestamp}, *max_delay);
@@ -468,6 +475,7 @@ void PeerTransport::handle_tick(bool is_copying) {
   for (auto& [server_id, peer] : peers_) {
     if (peer.overload_tick_count > 0 && --peer.overload_tick_count == 0)
       peer.longest_idle_duration = 0;
+    if (peer.suspect_tick_count > 0) --peer.suspect_tick_count;
     if (++peer.unresponsive_tick_count >=
         std::clamp(2 * peer.longest_idle_duration, kMinFailureTicks, kMaxFailureTicks)) {
       peer.is_inbound_alive = false;
@@ -538,11 +546,20 @@ void PeerTransport::compare_response_times(const WorkerSample& workers) {
 }
 
 void PeerTransport::probe_links(size_t remaining_count, bool probes_all_links) {
+  const auto is_suspect = [](const Peer& peer) {
+    return peer.is_up && peer.shares_group && peer.suspect_tick_count > 0 &&
+           peer.timing.condition == ServerCondition::kNormal;
+  };
+  const size_t suspect_link_count =
+      std::ranges::any_of(peers_ | std::views::values, is_suspect) ? kSuspectLinkCount : 0;
+  std::array<size_t, 2> counts_by_suspicion{};
   bool has_probed_link = false;
   for (auto& [server_id, peer] : peers_) {
+    if (!peer.is_up || !peer.shares_group) continue;
     const bool is_slow =
         std::max(peer.timing.condition, get_own_condition()) != ServerCondition::kNormal;
-    if (!peer.is_up || !peer.shares_group || !(is_slow || probes_all_links)) continue;
+    const bool needs_samples = counts_by_suspicion[is_suspect(peer)]++ < suspect_link_count;
+    if (!is_slow && !probes_all_links && !needs_samples) continue;
     has_probed_link = true;
     open_frame(peer);
   }

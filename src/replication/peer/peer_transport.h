@@ -137,6 +137,8 @@ class PeerTransport {
     /// when it is forgotten.
     size_t longest_idle_duration = 0;
     size_t overload_tick_count = 0;
+    /// The ticks for which a long round trip still makes this server probe its links.
+    size_t suspect_tick_count = 0;
     /// Of the frames from the peer, and their result at the last tick.
     TickDelayRecorder round_trips;
     TickDelay round_trip;

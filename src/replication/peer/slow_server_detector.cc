@@ -20,7 +20,7 @@ struct OutlierLimit {
 
 /// By ServerResource. Flushes, merges and copies slow a healthy server's WAL for seconds.
 constexpr std::array<OutlierLimit, kResourceCount> kTypicalLimits{{{2, 2}, {3, 3}, {1.5, 2}}};
-constexpr OutlierLimit kRecurringLimit{2, 10};
+constexpr OutlierLimit kRecurringLimit{2, 8};
 /// Of the current delay over the peak. Such a server soon makes all queries wait for admission,
 /// which a slow WAL does not.
 constexpr OutlierLimit kCurrentLimit{3, 10};
@@ -88,6 +88,11 @@ Duration select_recurring_peak(std::array<Duration, DelayHistory::kTickCount> ti
   return std::max(std::min(spanning_peak, select_reached_delay(period_peaks, kRecurrenceCount)),
                   select_reached_delay(std::span(tick_peaks).first(kContinuousTickCount),
                                        kContinuousTickCount * 3 / 4));
+}
+
+/// Returns by how much a delay may exceed `reference` without being an outlier.
+auto compute_tolerated_excess(Duration reference, OutlierLimit limit, Duration failure_timeout) {
+  return (limit.factor - 1) * reference + failure_timeout * limit.margin_permille / 1000;
 }
 
 /// Returns the longest delay that remains if as many servers as possible have `condition`, or zero
@@ -194,8 +199,8 @@ void SlowServerDetector::handle_tick(std::span<const PeerTiming> peers,
       const Duration reference =
           compute_reference(own.reference, peers, resource, field, condition);
       return reference != Duration() &&
-             delay - reference > scale * ((limit.factor - 1) * reference +
-                                          failure_timeout_ * limit.margin_permille / 1000);
+             delay - reference >
+                 scale * compute_tolerated_excess(reference, limit, failure_timeout_);
     };
     has_outlier |= is_outlier(own.recurring, &ReferenceDelays::peak, kSlow, kRecurringLimit) ||
                    is_outlier(own.typical, &ReferenceDelays::typical, kSlow,
@@ -206,9 +211,18 @@ void SlowServerDetector::handle_tick(std::span<const PeerTiming> peers,
         is_outlier(own.current, &ReferenceDelays::peak, kStalled, kStallPeakLimit, tolerance) &&
         is_outlier(own.current, &ReferenceDelays::typical, kStalled, kStallTypicalLimit);
   }
+  reference_round_trip_peak_ = compute_reference(summaries_[kNetworkResource].reference, peers,
+                                                 kNetworkResource, &ReferenceDelays::peak, kSlow);
   is_stalled_ = has_stall && count_preceding_peers(peers, kStalled, is_stalled_) <
                                  get_max_server_count(kStalled, peers.size() + 1);
   update_slowness(peers, has_outlier);
+}
+
+bool SlowServerDetector::is_long_round_trip(Duration round_trip) const {
+  const Duration reference = reference_round_trip_peak_;
+  return reference != Duration() &&
+         round_trip - reference >
+             compute_tolerated_excess(reference, kRecurringLimit, failure_timeout_);
 }
 
 size_t SlowServerDetector::count_preceding_peers(std::span<const PeerTiming> peers,

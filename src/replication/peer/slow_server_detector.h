@@ -134,6 +134,8 @@ class SlowServerDetector {
 
   ServerCondition get_condition() const;
   const DelaySummary& get_delays(ServerResource resource) const { return summaries_[resource]; }
+  /// True if the recurrence of `round_trip` would be an outlier.
+  bool is_long_round_trip(Duration round_trip) const;
 
  private:
   /// Counts the peers with at least `condition` that take precedence over this server.
@@ -147,6 +149,7 @@ class SlowServerDetector {
   DelayHistory wal_history_;
   DelayHistory worker_history_;
   std::array<DelaySummary, kResourceCount> summaries_;
+  Duration reference_round_trip_peak_{};
   bool is_stalled_ = false;
   bool is_slow_ = false;
   size_t normal_tick_count_ = 0;

@@ -110,6 +110,22 @@ INSTANTIATE_TEST_SUITE_P(Impairments, ImpairmentTest,
                                               std::get<1>(info.param));
                          });
 
+class PacketLossTest : public SlowServerTest, public testing::WithParamInterface<uint64_t> {};
+
+// Of 6 servers, one can have a single link with traffic.
+TEST_P(PacketLossTest, a_server_with_idle_links_notices_its_packet_loss) {
+  cluster_options_.simulation.seed = GetParam();
+  start_servers(6);
+  run_traffic(5s);
+  SimulatedNode& node = find_timestamp_voter();
+  set_impairment(node, {.send_delay = 20ms, .send_delay_probability = 0.03});
+  run_traffic(10s);
+  EXPECT_EQ(node.get_metric("nyala_slow_server"), 1);
+  EXPECT_EQ(sum_metric("nyala_slow_server"), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PacketLossTest, testing::Range<uint64_t>(1, 9));
+
 TEST_F(SlowServerTest, no_leadership_moves_if_most_servers_are_slow) {
   start_servers(3);
   const double election_count = sum_metric("nyala_raft_elections_won_total");
