@@ -13,6 +13,7 @@
 #include "gateway/shared_state.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/relation_locks.h"
 #include "gateway/transaction/table_reads.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
@@ -123,7 +124,7 @@ std::vector<Oid> list_locked_relations(const pb::ChangeCatalogRequest& request,
              !change.has_drop_range();
     };
     // The lock of a range drop does not concern the writers of other ranges.
-    return table_id && is_locked_against_writes(relation_id) && !pending.is_truncated &&
+    return table_id && has_locked_write_path(relation_id) && !pending.is_truncated &&
            (!pending.has_dropped_range ||
             std::ranges::any_of(request.changes(), changes_definition));
   };
@@ -211,7 +212,7 @@ DdlCommit CatalogCommit::prepare_commit() {
     commit.row_size_check_times[table->id] = times.row_size_check_time;
     const auto rejects_stale_writes = [&](const pb::TableChange& change) {
       return change.table_id() == table->id.value &&
-             (change.has_set_sql_rules() ||
+             (change.has_set_sql_rules() || change.has_drop_column() ||
               (change.has_add_column() && times.row_size_check_time != kMaxTimestamp));
     };
     if (std::ranges::any_of(state_->request.changes(), rejects_stale_writes)) {

@@ -13,12 +13,16 @@
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/ddl/catalog_commit.h"
+#include "gateway/ddl/table/table_options.h"
+#include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/after_commit.h"
 #include "gateway/sequence/sequence_changes.h"
 #include "gateway/shared_state.h"
+#include "gateway/transaction/relation_locks.h"
 #include "gateway/transaction/table_reads.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
+#include "protocol/table_defaults.h"
 
 extern "C" {
 #include <catalog/pg_am_d.h>
@@ -144,6 +148,17 @@ class RecordedDdl final : public PendingDdl {
     }
     return ranges;
   }
+  void protect_locked_reads() override {
+    for (const Oid relation_id : list_locked_reads()) {
+      // Only a refresh writes a materialized view, and two of them conflict by their deletions.
+      if (has_pending_ddl() || !is_locked_against_writes(relation_id) ||
+          pg_call([&] { return get_rel_relkind(relation_id); }) == RELKIND_MATVIEW) {
+        continue;
+      }
+      begin_ddl();
+      record_change_without_effect(relation_id);
+    }
+  }
   DdlCommit prepare_commit() override {
     std::vector<LoggedStatement>& statements = get_ddl().statements.elements;
     // After TRUNCATE and setval, the sequence's lock fails an open INSERT that has an old value.
@@ -251,7 +266,15 @@ void record_table_change(Oid relation_id, const std::string& table_name, pb::Tab
     record_table_lock(relation_id, removes_tablets(change) || change.has_drop_table() ||
                                        change.has_rename_table());
   }
+  if (removes_tablets(change) || change.has_drop_table()) record_row_removal(relation_id);
   get_ddl().changes.append_element({relation_id, std::move(change)});
+}
+
+void record_change_without_effect(Oid relation_id) {
+  const uint64_t window_ms = read_table_options(relation_id).history_window_ms;
+  pb::TableChange change;
+  change.set_set_history_window_ms(window_ms == 0 ? kDefaultHistoryWindowMs : window_ms);
+  record_table_change(relation_id, get_table_name(relation_id), std::move(change));
 }
 
 PendingDefinition get_pending_definition(Oid relation_id) {

@@ -36,6 +36,8 @@ void record_statement(LoggedStatement statement);
 void mark_setval_statement();
 /// `table_name` is the table's name in the cluster before the change.
 void record_table_change(Oid relation_id, const std::string& table_name, pb::TableChange change);
+/// Makes the transaction commit as one with DDL. Requires begin_ddl.
+void record_change_without_effect(Oid relation_id);
 
 /// Returns what this transaction has done to a table. Raises no error.
 PendingDefinition get_pending_definition(Oid relation_id);

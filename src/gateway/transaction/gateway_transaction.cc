@@ -208,6 +208,7 @@ std::optional<uint64_t> GatewayTransaction::try_send_changes() {
 }
 
 std::optional<uint64_t> GatewayTransaction::commit_statement() {
+  if (!writes_.is_empty()) ddl_.protect_locked_reads();
   const bool has_ddl = ddl_.has_changes();
   // Only the rollback of a subtransaction can undo DDL after a conflict.
   if (has_ddl && single_write_ != nullptr) throw make_nested_write_error();
@@ -239,6 +240,7 @@ void GatewayTransaction::commit_transaction() {
   }
   // PostgreSQL runs these after this callback, when their errors could no longer undo the writes.
   pg_call([] { PreCommit_on_commit_actions(); });
+  if (!writes_.is_empty()) ddl_.protect_locked_reads();
   const bool has_ddl = ddl_.has_changes();
   const CommitScope commit_scope;
   if (!try_send_changes()) throw make_conflict_error();

@@ -57,6 +57,9 @@ class PendingDdl {
   /// `table` is null if the transaction has created it.
   virtual std::vector<KeyRange> list_ranges(Oid relation_id, const Table* table) const = 0;
 
+  /// Only a commit with DDL checks the tables that the transaction has read under a lock. This adds
+  /// a change without effect if there is such a table, and no other change.
+  virtual void protect_locked_reads() = 0;
   /// Called once before the writes are sent, if there are changes. An error must mean no effect.
   virtual DdlCommit prepare_commit() = 0;
   /// Called once the cluster has committed, before the local transaction does. The client sees any

@@ -12,11 +12,8 @@
 #include "gateway/context/backend_context.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/relation_locks.h"
 #include "gateway/transaction/snapshot.h"
-
-extern "C" {
-#include <storage/lmgr.h>
-}
 
 namespace nyala {
 namespace {
@@ -29,9 +26,11 @@ struct TableRead {
     return result;
   }
 
+  /// May be null without an any_time.
   TableHandle table;
   TableReadTimes times;
   Timestamp lock_time = kMaxTimestamp;
+  bool has_row_removal = false;
 };
 
 }  // namespace
@@ -61,13 +60,21 @@ bool is_table_replaced(const TableHandle& table, Timestamp snapshot) {
 
 void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snapshot) {
   if (!snapshot) return;
-  TableReadTimes& times = get_table_reads().try_emplace(relation_id, table).first->second.times;
+  TableRead& read = get_table_reads()[relation_id];
+  if (read.table == nullptr) read.table = table;
+  TableReadTimes& times = read.times;
   times.any_time = std::min(times.any_time, snapshot);
   if (is_write_running()) times.copy_time = std::min(times.copy_time, snapshot);
-  if (get_transaction().get_ddl().has_changes() && is_locked_against_writes(relation_id)) {
-    times.locked_time = std::min(times.locked_time, snapshot);
+  if (snapshot < times.locked_time && has_locked_write_path(relation_id))
+    times.locked_time = snapshot;
+  for (auto& [id, other] : get_table_reads()) {
+    // The rollback of a removal releases its lock.
+    if (other.has_row_removal && is_locked_against_writes(id))
+      other.times.locked_time = std::min(other.times.locked_time, snapshot);
   }
 }
+
+void record_row_removal(Oid relation_id) { get_table_reads()[relation_id].has_row_removal = true; }
 
 void run_ddl_scan(Oid relation_id, Timestamp TableReadTimes::* read_time,
                   const std::function<void()>& function) {
@@ -118,10 +125,6 @@ std::vector<Oid> list_locked_reads() {
     }
   }
   return relation_ids;
-}
-
-bool is_locked_against_writes(Oid relation_id) {
-  return pg_call([&] { return CheckRelationOidLockedByMe(relation_id, ShareLock, true); });
 }
 
 Error explain_replaced_table(const TableHandle& table, Timestamp snapshot, Error error) {

@@ -14,7 +14,7 @@ namespace nyala {
 /// The earliest snapshots of a table's scans. Each is kMaxTimestamp if there was no such scan.
 struct TableReadTimes {
   Timestamp any_time = kMaxTimestamp;
-  /// While DDL of the transaction held a lock that excludes writers. If the transaction has writes,
+  /// While the transaction held a lock that excludes writers. If the transaction has writes,
   /// which may stem from an earlier scan, the time of record_table_lock counts too.
   Timestamp locked_time = kMaxTimestamp;
   /// By a statement that writes, and so may have copied the rows.
@@ -33,6 +33,9 @@ void mark_reads_as_copies();
 void require_unchanged_table(Oid relation_id, const TableHandle& table);
 /// Declares that DDL has locked the relation. `removes_rows` means that its name loses the rows.
 void record_table_lock(Oid relation_id, bool removes_rows);
+/// Declares that DDL removes rows of the relation. Every later scan, of any table, counts for its
+/// locked_time: a writer that the scan misses must not lose its rows.
+void record_row_removal(Oid relation_id);
 /// Call it before the transaction's only statement is repeated. Raises no error.
 void clear_table_reads();
 /// Raises no error.
@@ -41,8 +44,6 @@ bool has_table_reads();
 /// Returns the relations that have a locked_time or a row_size_check_time.
 std::vector<Oid> list_locked_reads();
 
-/// True if the transaction holds a lock that would make PostgreSQL's writers wait.
-bool is_locked_against_writes(Oid relation_id);
 /// Returns the `error` of a read at `snapshot`, or kConflict if concurrent DDL has caused it.
 Error explain_replaced_table(const TableHandle& table, Timestamp snapshot, Error error);
 /// True if the writes to `written_tables` could bring back rows that the transaction has read, and

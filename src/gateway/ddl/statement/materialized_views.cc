@@ -1,5 +1,3 @@
-#include "protocol/master.pb.h"
-
 #include "gateway/ddl/statement/materialized_views.h"
 
 #include <utility>
@@ -16,7 +14,6 @@
 #include "gateway/postgres/sql_execution.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/table_reads.h"
-#include "protocol/table_defaults.h"
 
 extern "C" {
 #include <catalog/namespace.h>
@@ -108,11 +105,8 @@ void delete_all_rows(Oid view_id) {
   });
   // Of two overlapping refreshes, only one can commit the deletion of a row.
   if (row_count > 0) return;
-  // Only a commit with DDL checks require_unchanged_table, so add a change that has no effect.
-  const uint64_t window_ms = read_table_options(view_id).history_window_ms;
-  pb::TableChange change;
-  change.set_set_history_window_ms(window_ms == 0 ? kDefaultHistoryWindowMs : window_ms);
-  record_table_change(view_id, get_table_name(view_id), std::move(change));
+  // Only a commit with DDL checks require_unchanged_table.
+  record_change_without_effect(view_id);
 }
 
 /// Inserts the result of the view's query, and returns its row count.

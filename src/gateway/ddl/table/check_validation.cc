@@ -10,6 +10,7 @@
 #include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/catalog_scan.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/relation_locks.h"
 #include "gateway/transaction/table_reads.h"
 
 extern "C" {

@@ -1,0 +1,14 @@
+// Which tables the current transaction's locks would keep PostgreSQL's writers from changing.
+// Requires C++ mode.
+#pragma once
+
+#include "gateway/postgres.h"
+
+namespace nyala {
+
+/// True if the transaction holds a lock on the relation that would make PostgreSQL's writers wait.
+bool is_locked_against_writes(Oid relation_id);
+/// Also true if it holds such a lock on a view that led to the table before its own DDL.
+bool has_locked_write_path(Oid table_id);
+
+}  // namespace nyala
