@@ -103,11 +103,11 @@ void GatewayTransaction::reserve_table(const TableHandle& table) {
 }
 
 void GatewayTransaction::release_tables(SubTransactionId subtransaction_id) {
-  std::erase_if(reserved_tables_,
-                [&](const auto& entry) { return entry.second >= subtransaction_id; });
+  // One reservation covers all tables, so they stay reserved as long as the first one does.
+  if (!reserved_tables_.empty() && reserved_tables_.front().second < subtransaction_id) return;
+  reserved_tables_.clear();
   // The next attempt needs the reservation of this one.
-  if (reserved_tables_.empty() && !is_attempt_running_ && std::exchange(has_reserved_keys_, false))
-    release_reserved_keys();
+  if (!is_attempt_running_ && std::exchange(has_reserved_keys_, false)) release_reserved_keys();
 }
 
 void GatewayTransaction::reserve_conflicting_keys() {

@@ -132,7 +132,7 @@ class GatewayTransaction {
 
  private:
   void reserve_conflicting_keys();
-  /// Forgets the tables that a subtransaction and all later ones reserved.
+  /// Releases the reserved tables, unless one was reserved before the subtransaction.
   void release_tables(SubTransactionId subtransaction_id);
   /// Returns nothing unless the transaction is retriable.
   std::optional<Duration> get_attempt_duration() const;

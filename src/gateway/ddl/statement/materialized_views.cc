@@ -109,8 +109,9 @@ void delete_all_rows(Oid view_id) {
   record_change_without_effect(view_id);
 }
 
-/// Inserts the result of the view's query, and returns its row count.
-uint64_t insert_view_rows(Oid view_id, const char* query_string) {
+/// Inserts the result of the view's query, and returns its row count. The query's functions see the
+/// view as it was after `operation_count` operations, and before the truncation of a refresh.
+uint64_t insert_view_rows(Oid view_id, const UtilityCall& call, OperationIndex operation_count) {
   const OpenRelation open_view(view_id, NoLock);
   const Relation view = open_view.get_relation();
   Oid caller_id = InvalidOid;
@@ -119,15 +120,19 @@ uint64_t insert_view_rows(Oid view_id, const char* query_string) {
   // After an error, the abort restores the user.
   SetUserIdAndSecContext(view->rd_rel->relowner, caller_context | SECURITY_RESTRICTED_OPERATION);
   const SavedRows rows = save_rows([&](DestReceiver* destination) {
-    run_with_local_settings([&] {
-      pg_call([&] {
-        RestrictSearchPath();
-        run_analyzed_query(linitial_node(Query, view->rd_rules->rules[0]->actions),
-                           {.query_string = query_string}, destination);
+    get_transaction().get_writes().run_with_operation_limit(view_id, operation_count, [&] {
+      run_with_local_settings([&] {
+        pg_call([&] {
+          RestrictSearchPath();
+          run_analyzed_query(linitial_node(Query, view->rd_rules->rules[0]->actions),
+                             {.query_string = call.query_string}, destination);
+        });
       });
     });
   });
   check_saved_keys(view, rows);
+  if (IsA(call.get_statement(), RefreshMatViewStmt) && !is_concurrent_refresh(call.get_statement()))
+    record_truncated_table(view_id);
   const uint64_t row_count = load_rows(view, rows);
   SetUserIdAndSecContext(caller_id, caller_context);
   return row_count;
@@ -158,6 +163,7 @@ void fill_materialized_view(const UtilityCall& call, NextStep<UtilityCall> run_n
       cpp_call([&] { return classify_statement(statement); }) == StatementScope::kSession) {
     return run_next(call);
   }
+  const OperationIndex operation_count = get_transaction().get_writes().get_operation_count();
   Oid view_id = InvalidOid;
   if (is_creation) {
     view_id = cpp_call([&] { return run_view_creation(call, run_next); });
@@ -167,7 +173,8 @@ void fill_materialized_view(const UtilityCall& call, NextStep<UtilityCall> run_n
     if (!refresh->skipData) view_id = RangeVarGetRelid(refresh->relation, NoLock, false);
   }
   if (!OidIsValid(view_id)) return;
-  const uint64_t row_count = cpp_call([&] { return insert_view_rows(view_id, call.query_string); });
+  const uint64_t row_count =
+      cpp_call([&] { return insert_view_rows(view_id, call, operation_count); });
   if (is_creation && call.completion != nullptr)
     SetQueryCompletion(call.completion, CMDTAG_SELECT, row_count);
   CommandCounterIncrement();
@@ -244,7 +251,9 @@ void clear_materialized_view(const RefreshMatViewStmt* statement) {
     return delete_all_rows(view_id);
   }
   set_populated_state(view, !statement->skipData);
-  record_truncated_table(view_id);
+  if (statement->skipData || is_catalog_worker()) return record_truncated_table(view_id);
+  // This acquisition outlasts the statement's own, for the truncation in insert_view_rows.
+  acquire_ddl_lock();
 }
 
 void check_unique_indexes(Oid view_id) {

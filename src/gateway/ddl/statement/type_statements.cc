@@ -39,15 +39,15 @@ struct TypedColumn {
   Oid relation_id = InvalidOid;
   AttrNumber attribute = 0;
   const char* name = nullptr;
-  bool is_key = false;
+  /// Of the table's primary key, which is dropped with any column of its index.
+  Oid key_constraint_id = InvalidOid;
 };
 
 /// Requires PostgreSQL mode. Takes no lock on the relation.
 TypedColumn describe_column(Oid relation_id, AttrNumber attribute) {
   Oid constraint_id = InvalidOid;
-  const Bitmapset* key = get_primary_key_attnos(relation_id, false, &constraint_id);
-  return {relation_id, attribute, get_attname(relation_id, attribute, false),
-          bms_is_member(attribute - FirstLowInvalidHeapAttributeNumber, key)};
+  get_primary_key_attnos(relation_id, false, &constraint_id);
+  return {relation_id, attribute, get_attname(relation_id, attribute, false), constraint_id};
 }
 
 std::vector<TypedColumn> list_typed_columns() {
@@ -138,7 +138,9 @@ void record_cascaded_column_drops(Node* statement, const RunStatement& run_state
       continue;
     const std::string table_name = get_table_name(column.relation_id);
     const bool is_key =
-        column.is_key || column.attribute == get_range_attribute(column.relation_id);
+        (OidIsValid(column.key_constraint_id) &&
+         pg_call([&] { return get_constraint_name(column.key_constraint_id); }) == nullptr) ||
+        column.attribute == get_range_attribute(column.relation_id);
     if (is_key || get_transaction().get_writes().has_writes(column.relation_id)) {
       throw_unsupported(fmt::format(
           "cannot drop column \"{}\" of table \"{}\" with its type, because {}", column.name,

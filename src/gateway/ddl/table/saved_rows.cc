@@ -12,6 +12,7 @@
 
 extern "C" {
 #include <executor/tstoreReceiver.h>
+#include <optimizer/optimizer.h>
 #include <rewrite/rewriteHandler.h>
 }
 
@@ -46,6 +47,38 @@ bool receive_row(TupleTableSlot* row, DestReceiver* destination) {
             errhint("Create a new table, and insert the rows in several transactions."));
   }
   return receiver.store_receiver->receiveSlot(row, receiver.store_receiver);
+}
+
+/// Requires PostgreSQL mode.
+void send_converted_rows(Oid relation_id, const SavedRows& rows, List* conversions,
+                         DestReceiver* destination) {
+  List* targets = NIL;
+  for (int index = 0; index < rows.descriptor->natts; ++index) {
+    const FormData_pg_attribute& attribute = *TupleDescAttr(rows.descriptor, index);
+    Var* column = makeVar(1, attribute.attnum, attribute.atttypid, attribute.atttypmod,
+                          attribute.attcollation, 0);
+    targets = lappend(targets, makeTargetEntry(&column->xpr, attribute.attnum, nullptr, false));
+  }
+  foreach_node(TargetEntry, conversion, conversions) {
+    lfirst(list_nth_cell(targets, conversion->resno - 1)) = expression_planner(&conversion->xpr);
+  }
+  EState* executor = CreateExecutorState();
+  ExprContext* context = GetPerTupleExprContext(executor);
+  context->ecxt_scantuple = ExecInitExtraTupleSlot(executor, rows.descriptor, &TTSOpsMinimalTuple);
+  const TupleDesc descriptor = ExecTypeFromTL(targets);
+  ProjectionInfo* projection = ExecBuildProjectionInfo(
+      targets, context, ExecInitExtraTupleSlot(executor, descriptor, &TTSOpsVirtual), nullptr,
+      nullptr);
+  destination->rStartup(destination, CMD_SELECT, descriptor);
+  while (tuplestore_gettupleslot(rows.store, true, false, context->ecxt_scantuple)) {
+    CHECK_FOR_INTERRUPTS();
+    context->ecxt_scantuple->tts_tableOid = relation_id;
+    destination->receiveSlot(ExecProject(projection), destination);
+    ResetExprContext(context);
+  }
+  ExecResetTupleTable(executor->es_tupleTable, false);
+  FreeExecutorState(executor);
+  tuplestore_end(rows.store);
 }
 
 class RowLoader {
@@ -183,6 +216,12 @@ SavedRows save_rows(const std::function<void(DestReceiver*)>& run_query) {
       pg_call([] { return tuplestore_begin_heap(false, false, maintenance_work_mem); });
   run_query(&receiver);
   return receiver.rows;
+}
+
+SavedRows convert_rows(Oid relation_id, const SavedRows& rows, List* conversions) {
+  return save_rows([&](DestReceiver* destination) {
+    pg_call([&] { send_converted_rows(relation_id, rows, conversions, destination); });
+  });
 }
 
 uint64_t load_rows(Relation relation, const SavedRows& rows, List* conversions) {

@@ -18,6 +18,10 @@ struct SavedRows {
 /// rows than a transaction can write.
 SavedRows save_rows(const std::function<void(DestReceiver*)>& run_query);
 
+/// Frees `rows` of the relation, and returns them with the attributes that the TargetEntry nodes in
+/// `conversions` compute.
+SavedRows convert_rows(Oid relation_id, const SavedRows& rows, List* conversions);
+
 /// Inserts and frees `rows`, and returns their count. Column N of a row belongs to attribute N of
 /// `relation`, and must have its type, unless a TargetEntry in `conversions` computes the attribute
 /// from the row. Further attributes get their defaults. Unlike INSERT, this evaluates no CHECK

@@ -15,15 +15,19 @@ namespace {
 
 /// Returns the row count. Requires PostgreSQL mode.
 uint64_t run_rewritten_query(Query* query, const UtilityCall& call, DestReceiver* destination) {
-  QueryDesc* execution = CreateQueryDesc(
-      pg_plan_query(query, call.query_string, 0, call.parameters), call.query_string,
-      GetActiveSnapshot(), nullptr, destination, call.parameters, call.environment, 0);
+  PlannedStmt* plan = pg_plan_query(query, call.query_string, 0, call.parameters);
+  // Planning can rewrite a table, in a command that the query must follow.
+  PushCopiedSnapshot(GetActiveSnapshot());
+  UpdateActiveSnapshotCommandId();
+  QueryDesc* execution = CreateQueryDesc(plan, call.query_string, GetActiveSnapshot(), nullptr,
+                                         destination, call.parameters, call.environment, 0);
   ExecutorStart(execution, 0);
   ExecutorRun(execution, ForwardScanDirection, 0);
   const uint64_t row_count = execution->estate->es_processed;
   ExecutorFinish(execution);
   ExecutorEnd(execution);
   FreeQueryDesc(execution);
+  PopActiveSnapshot();
   return row_count;
 }
 
@@ -91,10 +95,7 @@ bool has_matching_row(Oid relation_id, Expr* condition) {
 void run_analyzed_query(const Query* query, const UtilityCall& call, DestReceiver* destination) {
   Query* copy = castNode(Query, copyObjectImpl(query));
   AcquireRewriteLocks(copy, true, false);
-  PushCopiedSnapshot(GetActiveSnapshot());
-  UpdateActiveSnapshotCommandId();
   run_rewritten_query(linitial_node(Query, QueryRewrite(copy)), call, destination);
-  PopActiveSnapshot();
 }
 
 }  // namespace nyala

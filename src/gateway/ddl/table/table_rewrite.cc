@@ -49,7 +49,16 @@ bool is_serial_type(const TypeName* type) {
          std::ranges::contains(kNames, std::string_view(strVal(linitial(type->names))));
 }
 
-// The next three require PostgreSQL mode.
+// The next four require PostgreSQL mode.
+
+/// Also true for a column of INCLUDE, with which PostgreSQL drops the key too.
+bool is_in_primary_index(Relation relation, AttrNumber attribute) {
+  const Oid index_id = RelationGetPrimaryKeyIndex(relation, false);
+  if (!OidIsValid(index_id)) return false;
+  const auto* index = static_cast<Form_pg_index>(
+      GETSTRUCT(SearchSysCacheCopy1(INDEXRELID, ObjectIdGetDatum(index_id))));
+  return std::ranges::contains(std::span(&index->indkey.values[0], index->indnatts), attribute);
+}
 
 /// Returns nullptr if the relation lacks the column, or if one of `commands` drops it.
 const FormData_pg_attribute* find_kept_attribute(Relation relation, List* commands,
@@ -101,7 +110,8 @@ bool is_rewriting_command(Relation relation, const Schema& schema, List* command
       // The buffered writes may use the column.
       return attribute > 0 &&
              (get_transaction().get_writes().has_writes(relation_id) ||
-              std::ranges::contains(get_primary_key(schema), attribute, get_attribute_number));
+              std::ranges::contains(get_primary_key(schema), attribute, get_attribute_number) ||
+              is_in_primary_index(relation, attribute));
     }
     case AT_AddColumn: {
       const ColumnDef* column = castNode(ColumnDef, command->def);
@@ -210,6 +220,7 @@ void rewrite_table(Oid relation_id, List* commands,
   if (LoggedStatement* statement = get_statement_context().ddl.captured_statement)
     statement->is_table_rewrite = true;
   List* conversions = NIL;
+  List* remaining_conversions = NIL;
   TableOptions options;
   std::vector<KeyRange> ranges;
   std::optional<SavedRows> rows;
@@ -222,14 +233,22 @@ void rewrite_table(Oid relation_id, List* commands,
     conversions = pg_call([&] { return list_column_conversions(table.get_relation(), commands); });
     old_table = open_table_for_scan(table.get_relation());
     check_tombstones_are_stored(table.get_relation());
+    // A user-defined function may read the table, so it runs while that has its rows.
+    if (pg_call([&] { return is_builtin_expression(reinterpret_cast<Node*>(conversions)); })) {
+      remaining_conversions = conversions;
+    } else {
+      rows = convert_rows(relation_id, *rows, conversions);
+    }
   }
   change_definition();
   pg_call([] { CommandCounterIncrement(); });
   const OpenRelation table(relation_id, NoLock);
   check_table_definition(table.get_relation());
-  replace_cluster_table(table.get_relation(), std::move(options), ranges);
-  if (old_table) copy_tombstones(old_table, table.get_relation(), conversions);
-  if (rows) load_rows(table.get_relation(), *rows, conversions);
+  get_transaction().get_writes().run_rewrite(relation_id, [&] {
+    replace_cluster_table(table.get_relation(), std::move(options), ranges);
+    if (old_table) copy_tombstones(old_table, table.get_relation(), conversions);
+    if (rows) load_rows(table.get_relation(), *rows, remaining_conversions);
+  });
 }
 
 }  // namespace nyala

@@ -55,7 +55,8 @@ PendingScan::PendingScan(Relation relation, CommandId command_id, const ScanPlan
                          absl::FunctionRef<Snapshot()> take_snapshot)
     : relation_(relation),
       local_table_(get_relation_table(relation)),
-      operation_limit_(get_transaction().get_writes().count_operations_before(command_id)),
+      operation_limit_(get_transaction().get_writes().count_visible_operations(
+          RelationGetRelid(relation), command_id)),
       snapshot_(std::move(snapshot)),
       is_streaming_(is_streaming_plan(plan)),
       executor_(get_or_throw(compile_scan_plan(plan, local_table_->schema))),

@@ -1,5 +1,6 @@
 #include "gateway/transaction/buffer/write_buffer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <malloc.h>
 
 #include <algorithm>
@@ -187,6 +188,42 @@ OperationIndex WriteBuffer::count_operations_before(CommandId command_id) const 
   return chunk == chunks_.end() ? get_operation_count() : chunk->first_operation;
 }
 
+OperationIndex WriteBuffer::count_visible_operations(Oid relation_id, CommandId command_id) {
+  OperationIndex operation_count = count_operations_before(command_id);
+  for (const Rewrite& rewrite : rewrites_) {
+    if (rewrite.relation_id != relation_id) continue;
+    if (!rewrite.copy_end || operation_count < rewrite.source_end) {
+      throw_unsupported(
+          fmt::format("a query that began before the rewrite of table \"{}\" cannot read it",
+                      pg_call([&] { return get_rel_name(relation_id); })),
+          "Run ALTER TABLE in a separate transaction.");
+    }
+    operation_count = std::max(operation_count, *rewrite.copy_end);
+  }
+  for (const auto& [limited_id, operation_limit] : operation_limits_) {
+    if (limited_id == relation_id) operation_count = std::min(operation_count, operation_limit);
+  }
+  return operation_count;
+}
+
+void WriteBuffer::run_rewrite(Oid relation_id, absl::FunctionRef<void()> copy_rows) {
+  const size_t index = rewrites_.size();
+  rewrites_.push_back({relation_id, GetCurrentSubTransactionId()});
+  if (has_operations(relation_id, get_operation_count())) {
+    const WriteChunk& last_chunk = chunks_[relation_chunks_.at(relation_id).back()];
+    rewrites_[index].source_end = last_chunk.first_operation + last_chunk.row_count;
+  }
+  copy_rows();
+  rewrites_[index].copy_end = get_operation_count();
+}
+
+void WriteBuffer::run_with_operation_limit(Oid relation_id, OperationIndex operation_limit,
+                                           absl::FunctionRef<void()> function) {
+  operation_limits_.emplace_back(relation_id, operation_limit);
+  const absl::Cleanup remove_limit = [&] { operation_limits_.pop_back(); };
+  function();
+}
+
 bool WriteBuffer::has_writes(Oid relation_id) const {
   return has_operations(relation_id, get_operation_count()) ||
          std::ranges::any_of(checks_, [&](const WriteChunk& check) {
@@ -298,6 +335,9 @@ void WriteBuffer::discard_subtransaction(SubTransactionId subtransaction_id) {
   };
   while (!chunks_.empty() && is_undone(chunks_.back())) remove_last_chunk();
   row_images_.discard_images(get_operation_count());
+  std::erase_if(rewrites_, [&](const Rewrite& rewrite) {
+    return rewrite.subtransaction_id >= subtransaction_id;
+  });
 
   const auto first_undone = std::find_if_not(checks_.rbegin(), checks_.rend(), is_undone).base();
   const auto release_check = [&](const WriteChunk& check) {
@@ -331,6 +371,7 @@ void WriteBuffer::clear_writes() {
   checks_.clear();
   relation_chunks_.clear();
   stored_tables_.clear();
+  rewrites_.clear();
   written_tablets_.clear();
   targeted_chunk_count_ = 0;
   last_discarded_by_ = InvalidSubTransactionId;

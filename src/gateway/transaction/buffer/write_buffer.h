@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <map>
 #include <memory>
@@ -124,6 +125,14 @@ class WriteBuffer {
   OperationIndex get_operation_count() const;
   /// Returns the number of operations that precede a command.
   OperationIndex count_operations_before(CommandId command_id) const;
+  /// Returns the operation limit for a command's scan of the relation. Every command sees the rows
+  /// that a rewrite has copied. Throws 0A000 if those include a write that it must not see.
+  OperationIndex count_visible_operations(Oid relation_id, CommandId command_id);
+  /// Calls `copy_rows`, which discards the relation's operations and inserts all of its rows again.
+  void run_rewrite(Oid relation_id, absl::FunctionRef<void()> copy_rows);
+  /// Calls `function`, whose scans of the relation see at most `operation_limit` operations.
+  void run_with_operation_limit(Oid relation_id, OperationIndex operation_limit,
+                                absl::FunctionRef<void()> function);
   /// True if the commit sends an operation or a check to the relation.
   bool has_writes(Oid relation_id) const;
   /// True if one of the first `operation_limit` operations is on the relation.
@@ -150,6 +159,15 @@ class WriteBuffer {
     absl::flat_hash_set<std::tuple<uint32_t, uint32_t, std::string>> partitions;
   };
 
+  struct Rewrite {
+    Oid relation_id = InvalidOid;
+    SubTransactionId subtransaction_id = InvalidSubTransactionId;
+    /// The end of the relation's operations before the copy.
+    OperationIndex source_end = 0;
+    /// Unset while the rows are being copied.
+    std::optional<OperationIndex> copy_end;
+  };
+
   void add_written_tablets(const WriteChunk& chunk);
   WriteChunk store_batch(Oid relation_id, WriteBatch batch);
   void release_chunk(const WriteChunk& chunk);
@@ -165,6 +183,10 @@ class WriteBuffer {
   /// The ascending indexes in chunks_ of each relation's chunks. The discarded ones come first.
   absl::flat_hash_map<Oid, SpillVector<size_t>> relation_chunks_;
   absl::flat_hash_map<Oid, TableHandle> stored_tables_;
+  /// In execution order.
+  std::vector<Rewrite> rewrites_;
+  /// The arguments of the running calls of run_with_operation_limit.
+  std::vector<std::pair<Oid, OperationIndex>> operation_limits_;
   /// Of the first targeted_chunk_count_ chunks, by relation.
   std::map<Oid, WrittenTablets> written_tablets_;
   size_t targeted_chunk_count_ = 0;
