@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "master/console/literal_masking.h"
 #include "protocol/console_methods.h"
 #include "protocol/message_json.h"
 
@@ -38,6 +39,13 @@ HttpResponse make_json_response(Result<std::string> json) {
   if (json) return {.content_type = "application/json", .body = *std::move(json)};
   return {.status = json.error().code == ErrorCode::kNotFound ? 404 : 503,
           .body = json.error().message};
+}
+
+/// The HTTP password is also that of metrics scrapers, and grants no privilege on rows.
+pb::ListStatementsResponse mask_statements(pb::ListStatementsResponse response) {
+  for (pb::RunningStatement& statement : *response.mutable_statements())
+    statement.set_query(mask_literals(statement.query()));
+  return response;
 }
 
 template <class Request, class Response>
@@ -104,8 +112,14 @@ void Console::serve_page(const std::string& path, HttpCallback on_response) {
     request.set_includes_metrics(true);
     return serve_json(masters_, kGetClusterStatusMethod, request, std::move(on_response));
   }
-  if (path == "/api/statements")
-    return serve_json(masters_, kListStatementsMethod, {}, std::move(on_response));
+  if (path == "/api/statements") {
+    return masters_.send_call(kListStatementsMethod, {}, kQueryTimeout,
+                              [on_response = std::move(on_response)](
+                                  const Result<pb::ListStatementsResponse>& response) mutable {
+                                on_response(make_json_response(
+                                    response.transform(mask_statements).and_then(encode_json)));
+                              });
+  }
   if (path == "/api/tables")
     return serve_json(masters_, kListTablesMethod, {}, std::move(on_response));
   const StaticFile* file = std::ranges::find(kStaticFiles, path, &StaticFile::path);

@@ -263,9 +263,9 @@ def test_statements_are_listed_as_text_with_the_command_that_cancels_them(
     cluster = create_cluster(masters=1, tservers=1)
     page = open_console(cluster)
     session = cluster.open_connection()
-    session.pgconn.send_query(b"SELECT pg_sleep(600), '<b>'")
+    session.pgconn.send_query(b"SELECT pg_sleep(600), 'secret' AS \"<b>\"")
     [row] = wait_until(lambda: page.get_rows("statements"))
-    assert (row[1], row[3]) == ("postgres", "SELECT pg_sleep(600), '<b>'")
+    assert (row[1], row[3]) == ("postgres", 'SELECT pg_sleep(?), ? AS "<b>"')
     cluster.run_command(*row[4].split()[1:])
     assert b"canceling statement" in session.pgconn.get_result().error_message
     wait_until(lambda: page.get_rows("statements") == [])

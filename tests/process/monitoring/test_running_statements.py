@@ -4,7 +4,7 @@ import json
 
 import psycopg
 import pytest
-from cluster_control import wait_until
+from cluster_control import fetch_page, wait_until
 
 QUERY = "SELECT pg_sleep(600), '\x1b[2J é'"
 
@@ -92,6 +92,15 @@ def test_a_password_in_dynamic_sql_is_not_listed(small_cluster):
     ]:
         session = small_cluster.open_connection()
         assert "secret" not in start_statement(small_cluster, session, query)["query"]
+
+
+def test_the_http_password_reveals_no_literal(small_cluster):
+    session = small_cluster.open_connection()
+    statement = start_statement(small_cluster, session)
+    address = small_cluster.get_node("master-0")["http_address"]
+    _, page = fetch_page(address, "/api/statements", small_cluster.get_status()["http_password"])
+    queries = {each["id"]: each["query"] for each in json.loads(page)["statements"]}
+    assert queries[statement["id"]] == "SELECT pg_sleep(?), ?"
 
 
 def test_the_query_of_a_dead_client_stops(small_cluster):
