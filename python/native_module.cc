@@ -439,7 +439,8 @@ void define_consumer_methods(nb::class_<NativeTable>& table_class) {
            })
       .def("drop_consumer",
            [](const NativeTable& self, const std::string& name) {
-             call_with_table(self, &BlockingClient::drop_consumer, name);
+             call_with_table(self, &BlockingClient::drop_consumer, name,
+                             std::vector<TableHandle>());
            })
       .def("list_consumers",
            [](const NativeTable& self) {
@@ -452,14 +453,15 @@ void define_consumer_methods(nb::class_<NativeTable>& table_class) {
            })
       .def("open_change_batch",
            [](const NativeTable& self, const std::string& name) {
-             const ChangeBatch batch =
-                 call_with_table(self, &BlockingClient::open_change_batch, name);
+             const ChangeBatch batch = call_with_table(self, &BlockingClient::open_change_batch,
+                                                       name, std::vector<TableHandle>());
              return std::pair(batch.since.value, batch.until.value);
            })
-      .def("acknowledge_change_batch", [](const NativeTable& self, const std::string& name,
-                                          uint64_t until) {
-        call_with_table(self, &BlockingClient::acknowledge_change_batch, name, Timestamp{until});
-      });
+      .def("acknowledge_change_batch",
+           [](const NativeTable& self, const std::string& name, uint64_t until) {
+             call_with_table(self, &BlockingClient::acknowledge_change_batch, name,
+                             Timestamp{until}, std::vector<TableHandle>());
+           });
 }
 
 }  // namespace

@@ -152,9 +152,11 @@ Result<void> BlockingClient::create_consumer(TableHandle table, std::string name
   });
 }
 
-Result<void> BlockingClient::drop_consumer(TableHandle table, std::string name) {
+Result<void> BlockingClient::drop_consumer(TableHandle table, std::string name,
+                                           std::vector<TableHandle> related_tables) {
   return impl_->run_operation<void>([&](auto on_result) {
-    return get_async_client().drop_consumer(std::move(table), std::move(name), on_result);
+    return get_async_client().drop_consumer(std::move(table), std::move(name), on_result,
+                                            std::move(related_tables));
   });
 }
 
@@ -164,17 +166,20 @@ Result<std::vector<ChangeConsumer>> BlockingClient::list_consumers(TableHandle t
   });
 }
 
-Result<ChangeBatch> BlockingClient::open_change_batch(TableHandle table, std::string name) {
+Result<ChangeBatch> BlockingClient::open_change_batch(TableHandle table, std::string name,
+                                                      std::vector<TableHandle> related_tables) {
   return impl_->run_operation<ChangeBatch>([&](auto on_result) {
-    return get_async_client().open_change_batch(std::move(table), std::move(name), on_result);
+    return get_async_client().open_change_batch(std::move(table), std::move(name), on_result,
+                                                std::move(related_tables));
   });
 }
 
 Result<void> BlockingClient::acknowledge_change_batch(TableHandle table, std::string name,
-                                                      Timestamp until) {
+                                                      Timestamp until,
+                                                      std::vector<TableHandle> related_tables) {
   return impl_->run_operation<void>([&](auto on_result) {
     return get_async_client().acknowledge_change_batch(std::move(table), std::move(name), until,
-                                                       on_result);
+                                                       on_result, std::move(related_tables));
   });
 }
 

@@ -79,10 +79,13 @@ class BlockingClient {
 
   Result<void> create_consumer(TableHandle table, std::string name,
                                std::chrono::milliseconds retention = kDefaultConsumerRetention);
-  Result<void> drop_consumer(TableHandle table, std::string name);
+  Result<void> drop_consumer(TableHandle table, std::string name,
+                             std::vector<TableHandle> related_tables = {});
   Result<std::vector<ChangeConsumer>> list_consumers(TableHandle table);
-  Result<ChangeBatch> open_change_batch(TableHandle table, std::string name);
-  Result<void> acknowledge_change_batch(TableHandle table, std::string name, Timestamp until);
+  Result<ChangeBatch> open_change_batch(TableHandle table, std::string name,
+                                        std::vector<TableHandle> related_tables = {});
+  Result<void> acknowledge_change_batch(TableHandle table, std::string name, Timestamp until,
+                                        std::vector<TableHandle> related_tables = {});
 
   const ConnectOptions& get_options() const;
   /// For asynchronous calls, which make progress during any blocking call.

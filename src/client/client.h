@@ -185,20 +185,24 @@ class Client {
                                                 Timestamp timestamp);
 
   // Change consumers. These need a majority of the masters. kNotFound if `name` does not exist.
+  // A batch also leases its end on `related_tables`. Pass them to release that lease, too.
 
   /// The consumer's first batch has all rows. kAlreadyExists if the table has one of that name.
   OperationId create_consumer(TableHandle table, std::string name,
                               std::chrono::milliseconds retention, Callback<void> on_result);
-  OperationId drop_consumer(TableHandle table, std::string name, Callback<void> on_result);
+  OperationId drop_consumer(TableHandle table, std::string name, Callback<void> on_result,
+                            std::vector<TableHandle> related_tables = {});
   OperationId list_consumers(TableHandle table, Callback<std::vector<ChangeConsumer>> on_result);
   /// Returns the consumer's unacknowledged batch, or else opens one that ends at the latest
   /// snapshot. Its scan gives kSnapshotTooOld if the consumer has fallen behind.
   OperationId open_change_batch(TableHandle table, std::string name,
-                                Callback<ChangeBatch> on_result);
+                                Callback<ChangeBatch> on_result,
+                                std::vector<TableHandle> related_tables = {});
   /// Moves the consumer to `until`, the end of its open batch, and releases the earlier history. A
   /// repeated call does nothing.
   OperationId acknowledge_change_batch(TableHandle table, std::string name, Timestamp until,
-                                       Callback<void> on_result);
+                                       Callback<void> on_result,
+                                       std::vector<TableHandle> related_tables = {});
 
  private:
   friend class BlockingClient;

@@ -32,6 +32,17 @@ def take_timestamp(session):
     return int(fetch_value(session, "SHOW nyala.last_snapshot_timestamp"))
 
 
+def export_snapshot(session):
+    session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    return fetch_value(session, "SELECT pg_export_snapshot()")
+
+
+def import_snapshot(session, identifier):
+    session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    session.execute(f"SET TRANSACTION SNAPSHOT '{identifier}'")
+    return session
+
+
 def read_with_setting(session, timestamp, query):
     session.execute(f"SET nyala.snapshot_timestamp = {timestamp}")
     outcome = try_statement(session, query)

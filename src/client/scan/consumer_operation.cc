@@ -20,11 +20,17 @@ std::vector<uint64_t> list_lease_ids(const pb::ChangeConsumer& record) {
 
 }  // namespace
 
-ConsumerOperation::ConsumerOperation(Context& context, TableHandle table, std::string name)
+ConsumerOperation::ConsumerOperation(Context& context, TableHandle table, std::string name,
+                                     std::vector<TableHandle> related_tables)
     : context_(context),
       table_(std::move(table)),
       name_(std::move(name)),
-      retry_timer_(context.scheduler) {}
+      leased_tables_(std::move(related_tables)),
+      retry_timer_(context.scheduler) {
+  std::erase_if(leased_tables_,
+                [&](const TableHandle& related) { return related->id == table_->id; });
+  leased_tables_.push_back(table_);
+}
 
 void ConsumerOperation::list_consumers(Callback<std::vector<ChangeConsumer>> on_result) {
   const auto convert_list = [this] {
@@ -91,15 +97,19 @@ void ConsumerOperation::choose_batch_end() {
   const auto on_snapshot = [this](const Result<Snapshot>& snapshot) {
     if (!snapshot) return finish_operation(std::unexpected(snapshot.error()));
     const Timestamp timestamp = snapshot->timestamp;
-    if (!table_->partition_schema.range_key_index) return lease_batch_end(timestamp);
+    const auto has_ranges = [](const TableHandle& table) {
+      return table->partition_schema.range_key_index.has_value();
+    };
+    if (std::ranges::none_of(leased_tables_, has_ranges)) return lease_batch_end(timestamp);
     // Nothing renews the lease, so its one request must know every range of the snapshot.
-    context_.router.fetch_tables(std::vector{table_}, context_.options.default_timeout,
+    context_.router.fetch_tables(leased_tables_, context_.options.default_timeout,
                                  lifetime_.guard_callback([this, timestamp](Result<void> fetched) {
                                    fetched ? lease_batch_end(timestamp) : finish_operation(fetched);
                                  }));
   };
-  snapshot_choice_ = std::make_unique<LatestSnapshotOperation>(
-      context_, std::array{SnapshotTarget{table_}}, on_snapshot);
+  std::vector<SnapshotTarget> targets;
+  for (const TableHandle& table : leased_tables_) targets.push_back({table});
+  snapshot_choice_ = std::make_unique<LatestSnapshotOperation>(context_, targets, on_snapshot);
 }
 
 void ConsumerOperation::lease_batch_end(Timestamp timestamp) {
@@ -107,7 +117,7 @@ void ConsumerOperation::lease_batch_end(Timestamp timestamp) {
   lease_request_ = std::make_unique<LeaseRequest>(
       context_,
       LeaseDescription{
-          .tables = {table_}, .timestamp = timestamp, .lease_id = unrecorded_lease_id_},
+          .tables = leased_tables_, .timestamp = timestamp, .lease_id = unrecorded_lease_id_},
       std::chrono::milliseconds(record_.retention_ms()), context_.options.default_timeout,
       /*is_background=*/false);
   lease_request_->start_calls([this, timestamp](const Result<void>& result) {
@@ -214,7 +224,7 @@ void ConsumerOperation::release_leases(std::vector<uint64_t> lease_ids, Task on_
   lease_request_ = std::make_unique<LeaseRequest>(
       context_,
       LeaseDescription{
-          .tables = {table_}, .timestamp = kMaxTimestamp, .lease_id = lease_ids.back()},
+          .tables = leased_tables_, .timestamp = kMaxTimestamp, .lease_id = lease_ids.back()},
       Duration::zero(), kReleaseTimeout, /*is_background=*/false);
   lease_ids.pop_back();
   lease_request_->start_calls([this, lease_ids = std::move(lease_ids),

@@ -17,7 +17,8 @@ namespace nyala::client_internal {
 /// later record can name it. The callbacks may destroy the object.
 class ConsumerOperation {
  public:
-  ConsumerOperation(Context& context, TableHandle table, std::string name);
+  ConsumerOperation(Context& context, TableHandle table, std::string name,
+                    std::vector<TableHandle> related_tables);
 
   void list_consumers(Callback<std::vector<ChangeConsumer>> on_result);
   void create_consumer(std::chrono::milliseconds retention, Callback<void> on_result);
@@ -44,6 +45,8 @@ class ConsumerOperation {
   Context& context_;
   const TableHandle table_;
   const std::string name_;
+  /// table_ and the related tables.
+  std::vector<TableHandle> leased_tables_;
   pb::ConsumerList list_;
   /// The consumer's entry in list_. Its revision is 0 if there is none.
   pb::ChangeConsumer record_;

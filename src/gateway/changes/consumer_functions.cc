@@ -6,6 +6,7 @@
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/changes/change_arguments.h"
+#include "gateway/changes/policy_tables.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/gateway_transaction.h"
 
@@ -13,6 +14,7 @@ extern "C" {
 #include <funcapi.h>
 #include <tcop/utility.h>
 #include <utils/acl.h>
+#include <utils/rls.h>
 #include <utils/timestamp.h>
 }
 
@@ -40,6 +42,12 @@ TableHandle open_table_argument(FunctionCallInfo fcinfo, AclMode privilege) {
   return open_changed_table(relation.get_relation());
 }
 
+/// Returns the tables that the policies of the table of argument 0 read.
+std::vector<TableHandle> list_policy_tables(FunctionCallInfo fcinfo) {
+  const OpenRelation relation(PG_GETARG_OID(0), AccessShareLock);
+  return find_policy_tables(relation.get_relation()).tables;
+}
+
 struct ConsumerArguments {
   TableHandle table;
   std::string name;
@@ -64,7 +72,7 @@ void create_consumer(FunctionCallInfo fcinfo) {
 
 void drop_consumer(FunctionCallInfo fcinfo) {
   const auto [table, name] = read_consumer_arguments(fcinfo);
-  get_consumer_result(get_backend_client().drop_consumer(table, name));
+  get_consumer_result(get_backend_client().drop_consumer(table, name, list_policy_tables(fcinfo)));
 }
 
 void list_consumers(FunctionCallInfo fcinfo) {
@@ -86,8 +94,12 @@ void list_consumers(FunctionCallInfo fcinfo) {
 
 Datum open_change_batch(FunctionCallInfo fcinfo) {
   const auto [table, name] = read_consumer_arguments(fcinfo);
+  // The role's change scans evaluate the policies at the ends of the batch.
+  std::vector<TableHandle> policy_tables;
+  if (pg_call([&] { return check_enable_rls(PG_GETARG_OID(0), InvalidOid, true); }) == RLS_ENABLED)
+    policy_tables = list_policy_tables(fcinfo);
   const ChangeBatch batch =
-      get_consumer_result(get_backend_client().open_change_batch(table, name));
+      get_consumer_result(get_backend_client().open_change_batch(table, name, policy_tables));
   return pg_call([&] {
     TupleDesc descriptor = nullptr;
     get_call_result_type(fcinfo, nullptr, &descriptor);
@@ -108,7 +120,7 @@ void acknowledge_change_batch(FunctionCallInfo fcinfo) {
   }
   const auto [table, name] = read_consumer_arguments(fcinfo);
   get_consumer_result(get_backend_client().acknowledge_change_batch(
-      table, name, get_timestamp_argument(fcinfo, 2, "until")));
+      table, name, get_timestamp_argument(fcinfo, 2, "until"), list_policy_tables(fcinfo)));
 }
 
 }  // namespace

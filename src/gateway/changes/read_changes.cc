@@ -10,6 +10,7 @@
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/changes/change_arguments.h"
+#include "gateway/changes/policy_snapshots.h"
 #include "gateway/changes/row_security_filter.h"
 #include "gateway/context/settings.h"
 #include "gateway/context/statement_context.h"
@@ -97,11 +98,13 @@ MemoryContext create_memory_context() {
 /// Appends the batches of a change scan to the function's result.
 class ChangeWriter {
  public:
-  ChangeWriter(Relation relation, std::vector<ColumnId> output_columns, const ReturnSetInfo& result)
+  /// `snapshots` is null without row security.
+  ChangeWriter(Relation relation, std::vector<ColumnId> output_columns,
+               const PolicySnapshots* snapshots, const ReturnSetInfo& result)
       : relation_(relation),
         local_table_(get_relation_table(relation)),
         output_columns_(std::move(output_columns)),
-        key_columns_(get_primary_key(local_table_->schema)),
+        snapshots_(snapshots),
         result_(result),
         policy_plan_(pg_call([&] { return plan_row_security(relation); })),
         slot_(pg_call([&] {
@@ -109,7 +112,7 @@ class ChangeWriter {
                                           &TTSOpsVirtual);
         })) {
     // A policy may use any column.
-    if (policy_plan_ != nullptr) scanned_columns_.assign_range(key_columns_);
+    if (policy_plan_ != nullptr) scanned_columns_ = local_table_->schema.key_columns;
     for (const ColumnSchema& column : local_table_->schema.columns) {
       if (is_hidden_column(column.id) || std::ranges::contains(scanned_columns_, column.id))
         continue;
@@ -117,6 +120,7 @@ class ChangeWriter {
         scanned_columns_.push_back(column.id);
     }
     for (const ColumnId column : scanned_columns_) {
+      if (is_hidden_column(column)) continue;
       slot_indexes_.push_back(get_attribute_number(column) - 1);
       if (!std::ranges::contains(output_columns_, column))
         omitted_indexes_.push_back(slot_indexes_.back());
@@ -133,15 +137,44 @@ class ChangeWriter {
   }
   /// An update can hide a row from the role, which must then see a deletion.
   bool needs_replaced_rows() const { return policy_plan_ != nullptr; }
+  /// True if the policies can show or hide a row that has not changed.
+  bool needs_all_rows() const {
+    return policy_plan_ != nullptr && snapshots_->since != snapshots_->until;
+  }
 
-  void write_batch(ColumnBatch batch) {
-    const Column labels = std::move(batch.columns.back());
+  void write_changes(ColumnBatch batch) {
+    const Column scanned_labels = std::move(batch.columns.back());
     batch.columns.pop_back();
-    std::vector<std::string_view> output_labels(batch.row_count);
-    for (size_t row = 0; row < batch.row_count; ++row) output_labels[row] = labels.get_bytes(row);
-    if (policy_plan_ != nullptr) apply_policies(batch, output_labels);
+    std::vector<std::string_view> labels(batch.row_count);
+    for (size_t row = 0; row < batch.row_count; ++row) labels[row] = scanned_labels.get_bytes(row);
+    if (policy_plan_ != nullptr) apply_policies(evaluate_policies(batch), labels);
+    write_rows(std::move(batch), labels);
+  }
+
+  /// Takes rows of the later snapshot, after write_changes has got all changes.
+  void write_visibility_changes(ColumnBatch batch) {
+    const std::vector<RowVisibility> rows = evaluate_policies(batch);
+    std::vector<std::string_view> labels(batch.row_count);
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const RowVisibility& row = rows[index];
+      if (row.was_visible != row.is_visible && !changed_keys_.contains(row.key))
+        labels[index] = row.is_visible ? kUpsertChange : kDeleteChange;
+    }
+    write_rows(std::move(batch), labels);
+  }
+
+ private:
+  struct RowVisibility {
+    std::string key;
+    /// At the earlier and the later snapshot.
+    bool was_visible = false;
+    bool is_visible = false;
+  };
+
+  /// Omits the rows whose label is empty.
+  void write_rows(ColumnBatch batch, std::span<const std::string_view> labels) {
     rows_.set_batch(std::move(batch));
-    for (const std::string_view label : output_labels) {
+    for (const std::string_view label : labels) {
       pg_call([&] {
         rows_.store_row(slot_indexes_, ExecClearTuple(slot_));
         if (!label.empty()) write_row(label);
@@ -149,25 +182,34 @@ class ChangeWriter {
     }
   }
 
- private:
-  /// Clears the labels of the rows that the role must not see.
-  void apply_policies(const ColumnBatch& batch, std::span<std::string_view> labels) {
+  /// Removes a hidden key from `batch`.
+  std::vector<RowVisibility> evaluate_policies(ColumnBatch& batch) {
+    const Schema& schema = local_table_->schema;
+    std::vector<RowVisibility> rows(batch.row_count);
+    for (size_t row = 0; row < batch.row_count; ++row)
+      append_row_key(rows[row].key, batch, schema.key_columns.size(), row);
+    if (has_hidden_key(schema))
+      batch.columns.erase(batch.columns.begin(), batch.columns.begin() + kHiddenKeyColumns.size());
     rows_.set_rows({&batch, 0, batch.row_count});
     for (size_t row = 0; row < batch.row_count;)
-      row += pg_call([&] { return hide_rows_of_group(labels.subspan(row)); });
-    if (key_columns_.empty()) return;
-    const auto make_key = [&](size_t row) {
-      std::string key;
-      append_row_key(key, batch, key_columns_.size(), row);
-      return key;
-    };
-    absl::flat_hash_set<std::string> upserted_keys;
-    for (size_t row = 0; row < batch.row_count; ++row) {
-      if (labels[row] == kUpsertChange) upserted_keys.insert(make_key(row));
+      row += pg_call([&] { return evaluate_group(std::span(rows).subspan(row)); });
+    return rows;
+  }
+
+  /// Clears the labels of the rows that the role must not see.
+  void apply_policies(std::span<const RowVisibility> rows, std::span<std::string_view> labels) {
+    absl::flat_hash_set<std::string_view> upserted_keys;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const RowVisibility& row = rows[index];
+      const bool is_upsert = labels[index] == kUpsertChange;
+      if (is_upsert && row.was_visible != row.is_visible) changed_keys_.insert(row.key);
+      if (is_upsert && row.is_visible) upserted_keys.insert(row.key);
+      if (!(is_upsert ? row.is_visible : row.was_visible)) labels[index] = {};
     }
-    for (size_t row = 0; row < batch.row_count; ++row) {
-      if (labels[row] == kReplacedChange)
-        labels[row] = upserted_keys.contains(make_key(row)) ? "" : kDeleteChange;
+    if (has_hidden_key(local_table_->schema)) return;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      if (labels[index] == kReplacedChange)
+        labels[index] = upserted_keys.contains(rows[index].key) ? "" : kDeleteChange;
     }
   }
 
@@ -183,23 +225,30 @@ class ChangeWriter {
   }
 
   /// Handles some of the next rows, and returns their number.
-  size_t hide_rows_of_group(std::span<std::string_view> labels) {
+  size_t evaluate_group(std::span<RowVisibility> results) {
     MemoryContextReset(group_memory_);
     auto* rows =
-        static_cast<Datum*>(MemoryContextAlloc(group_memory_, labels.size() * sizeof(Datum)));
+        static_cast<Datum*>(MemoryContextAlloc(group_memory_, results.size() * sizeof(Datum)));
     size_t row_count = 0;
-    for (size_t size_bytes = 0; row_count < labels.size() && size_bytes < kMaxGroupBytes;) {
+    for (size_t size_bytes = 0; row_count < results.size() && size_bytes < kMaxGroupBytes;) {
       rows_.store_row(slot_indexes_, ExecClearTuple(slot_));
       const HeapTuple row = form_row();
       rows[row_count++] = HeapTupleGetDatum(row);
       size_bytes += row->t_len;
     }
+    const auto filter_rows = [&](Timestamp timestamp) {
+      get_mutable_statement_context().policy_read_timestamp = timestamp;
+      bool* flags = palloc0_array(bool, row_count);
+      filter_visible_rows(policy_plan_, relation_, {rows, row_count}, flags);
+      return flags;
+    };
     const MemoryContext caller_memory = MemoryContextSwitchTo(group_memory_);
-    bool* is_visible = palloc0_array(bool, row_count);
-    filter_visible_rows(policy_plan_, relation_, {rows, row_count}, is_visible);
+    const bool* was_visible = filter_rows(snapshots_->since);
+    const bool* is_visible = needs_all_rows() ? filter_rows(snapshots_->until) : was_visible;
     MemoryContextSwitchTo(caller_memory);
     for (size_t row = 0; row < row_count; ++row) {
-      if (!is_visible[row]) labels[row] = {};
+      results[row].was_visible = was_visible[row];
+      results[row].is_visible = is_visible[row];
     }
     return row_count;
   }
@@ -220,9 +269,9 @@ class ChangeWriter {
   const Relation relation_;
   const std::shared_ptr<const RelationTable> local_table_;
   const std::vector<ColumnId> output_columns_;
-  const std::span<const ColumnId> key_columns_;
+  const PolicySnapshots* const snapshots_;
   const ReturnSetInfo& result_;
-  /// Null without row security. With it, the scanned columns begin with key_columns_.
+  /// Null without row security. With it, the scanned columns begin with the key.
   PlannedStmt* const policy_plan_;
   TupleTableSlot* const slot_;
   const MemoryContext group_memory_ = create_memory_context();
@@ -230,8 +279,26 @@ class ChangeWriter {
   /// The positions in slot_ of the scanned columns, and of those among them that are not returned.
   std::vector<int> slot_indexes_;
   std::vector<int> omitted_indexes_;
+  /// Of the upserts that write_visibility_changes would otherwise report again.
+  absl::flat_hash_set<std::string> changed_keys_;
   RowBuffer rows_{create_memory_context()};
 };
+
+void scan_rows(const TableHandle& table, ScanPlan plan, ScanOptions options,
+               absl::FunctionRef<void(ColumnBatch)> consume_batch) {
+  const Timestamp timestamp = options.snapshot->timestamp;
+  if (get_settings().prefers_followers) options.replica_preference = ReplicaPreference::kFollower;
+  BlockingClient& client = get_backend_client();
+  const std::unique_ptr<Scanner> scanner =
+      client.open_scanner(table, std::move(plan), std::move(options));
+  while (true) {
+    Result<std::optional<ColumnBatch>> batch = client.read_batch(*scanner);
+    check_read_catalog(timestamp);
+    std::optional<ColumnBatch> rows = get_or_throw(std::move(batch));
+    if (!rows) return;
+    consume_batch(*std::move(rows));
+  }
+}
 
 void read_changes(FunctionCallInfo fcinfo) {
   const OpenRelation open_relation(get_relation_argument(fcinfo), AccessShareLock);
@@ -246,27 +313,29 @@ void read_changes(FunctionCallInfo fcinfo) {
   const Timestamp earliest_snapshot = since ? since : until;
   check_select_privilege(relation, columns, earliest_snapshot);
   const NestedContext context;
+  std::optional<PolicySnapshots> snapshots;
   if (pg_call([&] { return check_enable_rls(RelationGetRelid(relation), InvalidOid, true); }) ==
       RLS_ENABLED) {
+    snapshots = choose_policy_snapshots(relation, since, until);
     context->policy_snapshot = earliest_snapshot;
+    context->policy_read_timestamp = snapshots->since;
+    context->policy_chooser_id = snapshots->chooser_id;
     // No hook would see a function that the cached plan of another function has inlined.
     pg_call([] { ResetPlanCache(); });
   }
 
   pg_call([&] { InitMaterializedSRF(fcinfo, 0); });
-  ChangeWriter writer(relation, columns, *castNode(ReturnSetInfo, fcinfo->resultinfo));
-  ScanOptions options{.snapshot = Snapshot{until},
-                      .changes = ChangeSelection{since, writer.needs_replaced_rows()}};
-  if (get_settings().prefers_followers) options.replica_preference = ReplicaPreference::kFollower;
-  BlockingClient& client = get_backend_client();
-  const std::unique_ptr<Scanner> scanner = client.open_scanner(table, writer.make_plan(), options);
-  while (true) {
-    Result<std::optional<ColumnBatch>> batch = client.read_batch(*scanner);
-    check_read_catalog(until);
-    std::optional<ColumnBatch> rows = get_or_throw(std::move(batch));
-    if (!rows) return;
-    writer.write_batch(*std::move(rows));
-  }
+  ChangeWriter writer(relation, columns, snapshots ? &*snapshots : nullptr,
+                      *castNode(ReturnSetInfo, fcinfo->resultinfo));
+  const std::unique_ptr<SnapshotLease> lease =
+      writer.needs_all_rows() ? get_backend_client().schedule_lease({table}, until) : nullptr;
+  scan_rows(table, writer.make_plan(),
+            {.snapshot = Snapshot{until},
+             .changes = ChangeSelection{since, writer.needs_replaced_rows()}},
+            [&](ColumnBatch batch) { writer.write_changes(std::move(batch)); });
+  if (!writer.needs_all_rows()) return;
+  scan_rows(table, writer.make_plan(), {.snapshot = Snapshot{until}},
+            [&](ColumnBatch batch) { writer.write_visibility_changes(std::move(batch)); });
 }
 
 }  // namespace

@@ -88,9 +88,13 @@ struct StatementContext {
   /// The innermost query that is in ExecutorRun, if any. Its own state is in its QueryContext.
   const EState* running_query = nullptr;
   SnapshotScope snapshot_scope;
-  /// Set while a change scan evaluates policies for the rows of this snapshot. They read current
-  /// rows, but must not use a definition that is newer.
+  /// Set while a change scan evaluates policies: its earliest snapshot. They must not use a
+  /// definition that is newer.
   Timestamp policy_snapshot;
+  /// The snapshot that they read. It overrides nyala.snapshot_timestamp.
+  Timestamp policy_read_timestamp;
+  /// The role that counts as having chosen it, or InvalidOid if it is the latest.
+  Oid policy_chooser_id = InvalidOid;
   /// ANALYZE of the sample's table uses it instead of reading one.
   const TableSample* prepared_sample = nullptr;
   DdlContext ddl;

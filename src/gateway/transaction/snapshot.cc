@@ -86,8 +86,20 @@ SnapshotHistory& get_history() { return get_session_context().snapshots.get_stat
 
 TransactionSnapshots& get_snapshots() { return get_transaction().get_snapshots(); }
 
+Timestamp get_requested_timestamp() {
+  const Timestamp timestamp = get_statement_context().policy_read_timestamp;
+  return timestamp ? timestamp : get_settings().snapshot_timestamp;
+}
+
+Oid find_requesting_role() {
+  const StatementContext& context = get_statement_context();
+  if (context.policy_read_timestamp) return context.policy_chooser_id;
+  return pg_call([] { return find_setting_role(kSnapshotTimestampSetting); });
+}
+
 /// A snapshot of no table can be 0, but nyala.snapshot_timestamp takes 0 as the latest.
 void set_last_timestamp(Timestamp timestamp) {
+  if (get_statement_context().policy_read_timestamp) return;
   get_session_context().last_snapshot_timestamp = std::max(timestamp, Timestamp{1});
 }
 
@@ -151,9 +163,9 @@ QuerySnapshot& get_statement(EState* executor_state) {
   statement.needs_all_tables = can_run_nested_statements(executor_state);
   const SnapshotScope* scope = find_scope(executor_state->es_snapshot);
   if (has_requested_timestamp()) {
-    const Oid chooser_id = pg_call([] { return find_setting_role(kSnapshotTimestampSetting); });
-    statement.shared = std::make_shared<SharedSnapshot>(Snapshot{get_settings().snapshot_timestamp},
-                                                        /*is_historical=*/true, chooser_id);
+    statement.shared =
+        std::make_shared<SharedSnapshot>(Snapshot{get_requested_timestamp()},
+                                         /*is_historical=*/true, find_requesting_role());
   } else if (IsolationUsesXactSnapshot()) {
     statement.shared = get_shared_transaction_snapshot();
     statement.needs_all_tables = true;
@@ -263,7 +275,7 @@ Timestamp find_historical_timestamp(const EState* query) {
   if (!AmRegularBackendProcess()) return {};
   if (const QuerySnapshot* statement = find_statement(query))
     return get_historical_timestamp(statement->shared);
-  return has_requested_timestamp() ? get_settings().snapshot_timestamp
+  return has_requested_timestamp() ? get_requested_timestamp()
                                    : get_historical_timestamp(get_snapshots().current);
 }
 
@@ -414,13 +426,14 @@ void check_snapshot_types(Query* query) {
 void check_snapshot_catalogs(const List* permissions) {
   foreach_node(RTEPermissionInfo, permission, permissions) {
     if (!IsCatalogRelationOid(permission->relid)) continue;
-    const Timestamp timestamp = find_running_timestamp();
+    const Timestamp policy_snapshot = get_statement_context().policy_snapshot;
+    const Timestamp timestamp = policy_snapshot ? policy_snapshot : find_running_timestamp();
     if (!timestamp) return;
     cpp_call([&] { check_historical_catalog(timestamp, permission->relid, GetActiveSnapshot()); });
   }
 }
 
-bool has_requested_timestamp() { return static_cast<bool>(get_settings().snapshot_timestamp); }
+bool has_requested_timestamp() { return static_cast<bool>(get_requested_timestamp()); }
 
 // A PlannedStmt has no field for extensions. No invalidation matches this dependency.
 void mark_nested_statements(PlannedStmt* planned) {
@@ -512,7 +525,7 @@ void lease_locked_tables() {
 Timestamp export_snapshot() {
   std::shared_ptr<SharedSnapshot> shared = std::make_shared<SharedSnapshot>();
   if (has_requested_timestamp()) {
-    shared->snapshot = Snapshot{get_settings().snapshot_timestamp};
+    shared->snapshot = Snapshot{get_requested_timestamp()};
   } else if (get_transaction_snapshot()) {
     shared = get_snapshots().current;
   } else {

@@ -37,7 +37,7 @@ void check_snapshot_types(Query* query);
 /// The same for check_historical_catalog. `permissions` are those of a query or of COPY.
 void check_snapshot_catalogs(const List* permissions);
 
-/// True if nyala.snapshot_timestamp is set.
+/// True if nyala.snapshot_timestamp is set, or a change scan is evaluating a policy.
 bool has_requested_timestamp();
 
 /// Declares that `planned` can call a function that runs queries. Requires PostgreSQL mode.

@@ -1,7 +1,11 @@
 """A role sees only those changes whose rows it could select at both timestamps."""
 
+import itertools
+import random
+
 import pytest
-from sql.historical_reads import create_objects, take_timestamp
+from cluster_control import wait_until
+from sql.historical_reads import create_objects, read_with_setting, take_timestamp
 from sql.statements import try_statement
 
 ENABLE_POLICIES = "GRANT SELECT ON t, u TO {name}; ALTER TABLE t ENABLE ROW LEVEL SECURITY;"
@@ -119,3 +123,126 @@ def test_a_replaced_dependency_of_a_policy_reveals_no_earlier_row(
         assert read_changes(session, 0, until) == []
         # An interval without changes evaluates no policy.
         assert read_changes(session, after_deletion, until) == "72000"
+
+
+MEMBER_FUNCTION = "CREATE FUNCTION is_member(int) RETURNS bool STABLE"
+MEMBERSHIP_POLICIES = {
+    "subquery": ("", "price IN (SELECT price FROM u)"),
+    "view": (
+        "CREATE VIEW v AS TABLE u; GRANT SELECT ON v TO PUBLIC",
+        "price IN (SELECT price FROM v)",
+    ),
+    "parsed body": (f"{MEMBER_FUNCTION} RETURN $1 IN (SELECT price FROM u)", "is_member(price)"),
+    "definer": (
+        f"{MEMBER_FUNCTION} SECURITY DEFINER LANGUAGE plpgsql"
+        " AS 'BEGIN RETURN $1 IN (SELECT price FROM U); END'",
+        "is_member(price)",
+    ),
+    "dynamic SQL": (
+        f"""{MEMBER_FUNCTION} LANGUAGE plpgsql AS $$ DECLARE prices int[]; BEGIN
+            EXECUTE 'SELECT array_agg(price) FROM ' || chr(117) INTO prices;
+            RETURN $1 = ANY (prices); END $$""",
+        "is_member(price)",
+    ),
+}
+
+
+def create_membership_policy(run_ddl, policy="subquery"):
+    """A row of t is visible while a row of u has its price."""
+    setup, condition = MEMBERSHIP_POLICIES[policy]
+    run_ddl(f"{setup}; {ENABLE_POLICIES} CREATE POLICY p ON t USING ({condition})")
+
+
+@pytest.mark.parametrize("policy", MEMBERSHIP_POLICIES)
+@pytest.mark.parametrize("key", ["PRIMARY KEY", ""])
+def test_changes_turn_the_visible_rows_of_since_into_those_of_until(gateway_pair, policy, key):
+    generator = random.Random(1)
+    with create_objects(gateway_pair) as run_ddl:
+        run_ddl(f"DROP TABLE t; CREATE TABLE t (id int {key}, price int, cost int)")
+        create_membership_policy(run_ddl, policy)
+        session = gateway_pair.open_role_session(1)
+        states = [(0, set())]
+        for step in range(1, 8):
+            if step % 3:
+                prices = generator.sample(range(4), 2)
+                run_ddl(f"DELETE FROM u; INSERT INTO u SELECT p, p FROM unnest(ARRAY{prices}) p")
+            run_ddl(f"""
+                INSERT INTO t SELECT 10 * {step} + n, n % 4, 0 FROM generate_series(0, 7) n;
+                UPDATE t SET price = (price + id) % 4, cost = {step} WHERE id % 5 = {step % 5};
+                DELETE FROM t WHERE id % 9 = {step}
+            """)
+            rows = set(session.execute("SELECT id, cost FROM t"))
+            states.append((take_timestamp(session), rows))
+        for (since, old_rows), (until, new_rows) in itertools.combinations(states, 2):
+            changes = read_changes(session, since, until)
+            added = [row[1:] for row in changes if row[0] == "upsert"]
+            removed = [row[1:] for row in changes if row[0] != "upsert"]
+            expected_removed = old_rows - new_rows
+            if key:
+                expected_removed = {row for row in old_rows if row[0] not in dict(new_rows)}
+            assert (added, removed) == (sorted(new_rows - old_rows), sorted(expected_removed))
+
+
+@pytest.mark.parametrize("policy", MEMBERSHIP_POLICIES)
+def test_the_snapshot_of_a_removed_member_reveals_no_later_row(gateway_pair, policy):
+    with create_objects(gateway_pair) as run_ddl:
+        create_membership_policy(run_ddl, policy)
+        run_ddl("UPDATE u SET price = 111")
+        transaction, chooser = (gateway_pair.open_role_session(1) for _ in range(2))
+        with transaction:
+            transaction.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            since = take_timestamp(transaction)
+            run_ddl("DELETE FROM u")
+            run_ddl("UPDATE t SET cost = 12")
+            until = take_timestamp(chooser)
+            chooser.execute(f"SET nyala.snapshot_timestamp = {since}")
+            for session in (transaction, chooser):
+                assert read_changes(session, 0, until) == []
+                assert read_changes(session, since, until) == [("delete", 1, 11)]
+
+
+def test_a_changed_catalog_row_of_a_policy_reveals_no_earlier_row(gateway_pair):
+    with create_objects(gateway_pair) as run_ddl:
+        run_ddl(f"""{ENABLE_POLICIES} CREATE POLICY p ON t
+            USING ((SELECT rolcreaterole FROM pg_roles WHERE rolname = current_user))""")
+        session = gateway_pair.open_role_session(1)
+        timestamp = take_timestamp(session)
+        assert read_changes(session, 0, timestamp) == []
+        run_ddl("ALTER ROLE {name} CREATEROLE")
+        assert read_changes(session, 0, timestamp) == "72000"
+
+
+def test_a_policy_backdates_no_function_of_a_more_privileged_role(gateway_pair):
+    with create_objects(gateway_pair) as run_ddl:
+        create_membership_policy(run_ddl, "definer")
+        run_ddl("ALTER TABLE t OWNER TO {other}")
+        run_ddl("UPDATE u SET price = 111")
+        session = gateway_pair.open_role_session(1)
+        timestamp = take_timestamp(session)
+        assert read_changes(session, 0, timestamp) == [("upsert", 1, 11)]
+        run_ddl("DELETE FROM u")
+        assert read_changes(session, 0, timestamp) == "42501"
+
+
+def test_a_batch_retains_the_history_of_the_policy_tables(gateway_pair):
+    with create_objects(gateway_pair) as run_ddl:
+        create_membership_policy(run_ddl)
+        run_ddl("GRANT MAINTAIN ON t TO {name}; ALTER TABLE u SET (history_window = '3s')")
+        session = gateway_pair.open_role_session(1)
+        session.execute("SELECT nyala.create_consumer('t', 'c')")
+        open_batch = "SELECT * FROM nyala.open_change_batch('t', 'c')"
+        _, position = session.execute(open_batch).fetchone()
+        session.execute(f"SELECT nyala.acknowledge_change_batch('t', 'c', {position})")
+        run_ddl("UPDATE u SET price = 111")
+
+        def has_expired(timestamp):
+            run_ddl("UPDATE u SET cost = cost + 1")
+            return read_with_setting(gateway_pair.owner, timestamp, "TABLE u") == "72000"
+
+        unleased_timestamp = take_timestamp(session)
+        wait_until(lambda: has_expired(unleased_timestamp))
+        since, until = session.execute(open_batch).fetchone()
+        assert read_changes(session, since, until) == [("upsert", 1, 11)]
+        assert read_changes(session, unleased_timestamp, until) == "72000"
+        session.execute("SELECT nyala.drop_consumer('t', 'c')")
+        wait_until(lambda: has_expired(position))

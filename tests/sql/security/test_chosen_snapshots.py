@@ -2,11 +2,17 @@
 
 import psycopg
 import pytest
-from sql.historical_reads import READERS, create_objects, read_with_import, take_timestamp
+from sql.historical_reads import (
+    READERS,
+    create_objects,
+    export_snapshot,
+    import_snapshot,
+    read_with_import,
+    take_timestamp,
+)
 from sql.statements import try_statement
 from sql.write_comparison import fetch_value
 
-BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ"
 CALL = "SELECT get_price()"
 
 
@@ -19,17 +25,6 @@ def former_timestamp(gateway_pair):
         timestamp = take_timestamp(gateway_pair.owner)
         run_ddl("UPDATE t SET price = 5")
         yield timestamp
-
-
-def export_snapshot(session):
-    session.execute(BEGIN)
-    return fetch_value(session, "SELECT pg_export_snapshot()")
-
-
-def import_snapshot(session, identifier):
-    session.execute(BEGIN)
-    session.execute(f"SET TRANSACTION SNAPSHOT '{identifier}'")
-    return session
 
 
 def test_a_cursor_keeps_the_role_that_chose_its_snapshot(gateway_pair, former_timestamp):

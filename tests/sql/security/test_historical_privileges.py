@@ -4,6 +4,8 @@ import pytest
 from sql.historical_reads import (
     READERS,
     create_objects,
+    export_snapshot,
+    import_snapshot,
     read_with_import,
     read_with_setting,
     take_timestamp,
@@ -146,6 +148,19 @@ def erase_price(gateway_pair):
     return timestamp
 
 
+def read_with_export(gateway_pair, gateway_index, query):
+    """Reads the price of 0 as the role, at an exported snapshot, after the price has changed."""
+    with (
+        gateway_pair.open_session(gateway_index) as exporter,
+        gateway_pair.open_role_session(gateway_index) as importer,
+    ):
+        identifier = export_snapshot(exporter)
+        gateway_pair.owner.execute("UPDATE t SET price = 7")
+        outcome = try_statement(import_snapshot(importer, identifier), query)
+    gateway_pair.owner.execute("UPDATE t SET price = 0")
+    return outcome
+
+
 @pytest.mark.parametrize("grant", GRANTS)
 def test_access_begins_with_its_grant(gateway_pair, grant):
     setup, query, ddl = GRANTS[grant]
@@ -156,13 +171,13 @@ def test_access_begins_with_its_grant(gateway_pair, grant):
         old_timestamp = erase_price(gateway_pair)
         run_ddl(ddl)
         new_timestamp = take_timestamp(gateway_pair.owner)
-        for session in sessions:
+        for index, session in enumerate(sessions):
             for read_rows in READERS:
                 assert read_rows(session, old_timestamp, query) == "72000"
             # An edited identifier does not apply to another role's function.
             expected = "42501" if grant in ("EXECUTE", "SECURITY DEFINER") else [(0,)]
             assert read_with_import(session, new_timestamp, query) == expected
-            assert try_statement(session, query) == [(0,)]
+            assert read_with_export(gateway_pair, index, query) == [(0,)]
 
 
 def test_a_new_role_had_no_privilege_of_public(gateway_pair):

@@ -1,0 +1,148 @@
+#include "gateway/changes/policy_tables.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <string>
+
+#include "gateway/catalog/relation_table.h"
+#include "gateway/postgres/catalog_scan.h"
+
+extern "C" {
+#include <access/relation.h>
+#include <catalog/pg_language_d.h>
+#include <catalog/pg_proc.h>
+#include <rewrite/rewriteHandler.h>
+#include <rewrite/rowsecurity.h>
+#include <utils/acl.h>
+#include <utils/catcache.h>
+}
+
+namespace nyala {
+namespace {
+
+/// The objects that were found so far, without duplicates.
+struct References {
+  List* relation_ids = NIL;
+  List* function_ids = NIL;
+};
+
+// These four require PostgreSQL mode.
+
+bool add_function(Oid function_id, void* references) {
+  List*& ids = static_cast<References*>(references)->function_ids;
+  ids = list_append_unique_oid(ids, function_id);
+  return false;
+}
+
+bool add_references(Node* node, void* references) {
+  if (node == nullptr) return false;
+  if (IsA(node, RangeTblEntry)) {
+    List*& ids = static_cast<References*>(references)->relation_ids;
+    const RangeTblEntry* entry = castNode(RangeTblEntry, node);
+    if (entry->rtekind == RTE_RELATION) ids = list_append_unique_oid(ids, entry->relid);
+    return false;
+  }
+  if (IsA(node, Query)) {
+    return query_tree_walker(castNode(Query, node), add_references, references,
+                             QTW_EXAMINE_RTES_BEFORE);
+  }
+  check_functions_in_node(node, add_function, references);
+  return expression_tree_walker(node, add_references, references);
+}
+
+void add_policy_references(Relation relation, References& references) {
+  if (relation->rd_rsdesc == nullptr) return;
+  foreach_ptr(RowSecurityPolicy, policy, relation->rd_rsdesc->policies) {
+    if (policy->polcmd == ACL_SELECT_CHR || policy->polcmd == '*')
+      add_references(reinterpret_cast<Node*>(policy->qual), &references);
+  }
+}
+
+/// Searches all schemas, since a function can set its own search path.
+void add_named_functions(const char* name, References& references) {
+  CatCList* functions = SearchSysCacheList1(PROCNAMEARGSNSP, CStringGetDatum(name));
+  for (const CatCTup* function : std::span(functions->members, functions->n_members))
+    add_function(static_cast<Form_pg_proc>(GETSTRUCT(&function->tuple))->oid, &references);
+  ReleaseSysCacheList(functions);
+}
+
+/// Returns true if `source` may run dynamic SQL.
+bool add_source_references(std::string_view source, References& references) {
+  const std::string text = fmt::format("{} {}", source, absl::AsciiStrToLower(source));
+  absl::flat_hash_set<std::string> words =
+      absl::StrSplit(text, absl::ByAnyChar(" \t\n\r\f\v\"'()[],;:.+-*/<>=~!@#%^&|`?"));
+  // A quoted name may contain those delimiters.
+  for (const std::string_view part : absl::StrSplit(source, '"')) words.emplace(part);
+  for (const std::string& word : words) {
+    if (word.size() < NAMEDATALEN) pg_call([&] { add_named_functions(word.c_str(), references); });
+  }
+  for (const auto& relation : read_catalog_rows<FormData_pg_class>(RelationRelationId)) {
+    if (relation.relpersistence == RELPERSISTENCE_TEMP || relation.relkind == RELKIND_INDEX ||
+        !words.contains(NameStr(relation.relname))) {
+      continue;
+    }
+    references.relation_ids =
+        pg_call([&] { return list_append_unique_oid(references.relation_ids, relation.oid); });
+  }
+  return words.contains("execute");
+}
+
+/// Returns true if the function may run dynamic SQL.
+bool add_function_references(Oid function_id, References& references) {
+  const HeapTuple tuple = pg_call([&] { return SearchSysCacheCopy1(PROCOID, function_id); });
+  if (tuple == nullptr) return false;
+  const auto& fields = *static_cast<Form_pg_proc>(GETSTRUCT(tuple));
+  if (function_id < FirstNormalObjectId) {
+    const std::string_view name = NameStr(fields.proname);
+    return name.contains("_to_xml") || name == "ts_stat" || name == "ts_rewrite";
+  }
+  if (fields.prolang == INTERNALlanguageId || fields.prolang == ClanguageId) return false;
+  const char* source = pg_call([&] {
+    bool is_null = false;
+    const Datum body = SysCacheGetAttr(PROCOID, tuple, Anum_pg_proc_prosqlbody, &is_null);
+    if (!is_null)
+      add_references(static_cast<Node*>(stringToNode(TextDatumGetCString(body))), &references);
+    return TextDatumGetCString(SysCacheGetAttrNotNull(PROCOID, tuple, Anum_pg_proc_prosrc));
+  });
+  return *source != '\0' && add_source_references(source, references);
+}
+
+/// Returns false if `relation_id` is not a Nyala table.
+bool add_relation_references(Oid relation_id, References& references) {
+  return pg_call([&] {
+    const Relation relation = try_relation_open(relation_id, AccessShareLock);
+    if (relation == nullptr) return false;
+    if (relation->rd_rel->relkind == RELKIND_VIEW)
+      add_references(reinterpret_cast<Node*>(get_view_query(relation)), &references);
+    add_policy_references(relation, references);
+    const bool is_table = is_nyala_relation(relation);
+    relation_close(relation, NoLock);
+    return is_table;
+  });
+}
+
+}  // namespace
+
+PolicyTables find_policy_tables(Relation relation) {
+  References references;
+  pg_call([&] { add_policy_references(relation, references); });
+  PolicyTables result;
+  int function_index = 0;
+  int relation_index = 0;
+  while (true) {
+    if (function_index < list_length(references.function_ids)) {
+      const Oid function_id = list_nth_oid(references.function_ids, function_index++);
+      result.has_dynamic_sql |= add_function_references(function_id, references);
+      continue;
+    }
+    if (relation_index == list_length(references.relation_ids)) return result;
+    const Oid relation_id = list_nth_oid(references.relation_ids, relation_index++);
+    if (!add_relation_references(relation_id, references)) continue;
+    if (TableHandle table = open_stored_table(relation_id))
+      result.tables.push_back(std::move(table));
+  }
+}
+
+}  // namespace nyala

@@ -1,0 +1,22 @@
+// Finds the tables that a table's row security policies read. Requires C++ mode.
+#pragma once
+
+#include <vector>
+
+#include "client/table.h"
+#include "gateway/postgres.h"
+
+namespace nyala {
+
+struct PolicyTables {
+  /// Through subqueries, views, functions and other policies. A function body that is a string
+  /// counts as using every relation and function whose name is one of its words.
+  std::vector<TableHandle> tables;
+  /// A function may compute its statements, and so read any other table.
+  bool has_dynamic_sql = false;
+};
+
+/// Covers the SELECT policies of all roles.
+PolicyTables find_policy_tables(Relation relation);
+
+}  // namespace nyala
