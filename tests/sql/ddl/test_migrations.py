@@ -11,7 +11,7 @@ DEFINITION_QUERIES = [
     "SELECT attname, format_type(atttypid, atttypmod), attnotnull FROM pg_attribute"
     " WHERE attrelid = 'orders'::regclass AND attnum > 0 AND NOT attisdropped",
     "SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint"
-    " WHERE conrelid = 'orders'::regclass",
+    " WHERE conrelid = 'orders'::regclass ORDER BY conname",
     "TABLE orders",
 ]
 TYPES = ["smallint", "int", "bigint", "numeric(4, 1)", "numeric(30, 2)", "numeric", "float8"]
