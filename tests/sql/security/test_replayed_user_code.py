@@ -10,15 +10,28 @@ from sql.statements import execute_statements, try_statement
     [
         "query_to_xml('SELECT 1', false, false, '')",
         "table_to_xml('pg_am', false, false, '')",
-        "schema_to_xml('public', false, false, '')",
         "ts_rewrite('a'::tsquery, 'SELECT NULL::tsquery, NULL::tsquery')",
         "set_config('work_mem', '8MB', false)",
+        "current_setting('test.threshold')",
     ],
 )
-def test_a_domain_cannot_run_a_query_or_change_a_setting(session, call):
-    assert try_statement(session, f"CREATE DOMAIN d AS int CHECK ({call} IS NOT NULL)") == "0A000"
-    session.execute("CREATE DOMAIN d AS int")
-    assert try_statement(session, f"ALTER DOMAIN d ADD CHECK ({call} IS NOT NULL)") == "0A000"
+def test_a_replay_needs_no_result_of_the_constraint_of_a_domain(gateway_pair, call):
+    execute_statements(
+        gateway_pair.owner,
+        "SET test.threshold = 0",
+        f"CREATE DOMAIN amount AS int CHECK ({call} IS NOT NULL AND VALUE > 0)",
+        "CREATE TABLE orders (id int PRIMARY KEY, amounts int[], total int)",
+        "INSERT INTO orders VALUES (1, NULL, 2)",
+        "ALTER TABLE orders ALTER amounts SET DEFAULT '{1}'::amount[], "
+        "ALTER amounts SET DEFAULT '{}'",
+        "ALTER TABLE orders ALTER total TYPE amount",
+    )
+    session = gateway_pair.open_session(1)
+    session.execute("SET test.threshold = 0")
+    assert try_statement(session, "TABLE orders") == [(1, None, 2)]
+    assert try_statement(session, "SELECT pg_typeof(total)::text FROM orders") == [("amount",)]
+    assert try_statement(session, "INSERT INTO orders VALUES (2) RETURNING amounts") == [([],)]
+    assert try_statement(session, "SELECT 0::amount") == "23514"
 
 
 @pytest.mark.parametrize(

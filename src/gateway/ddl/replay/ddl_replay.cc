@@ -13,6 +13,7 @@
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/migration/restored_locks.h"
 #include "gateway/ddl/replay/catalog_worker.h"
+#include "gateway/ddl/replay/domain_checks.h"
 #include "gateway/ddl/replay/dropped_roles.h"
 #include "gateway/ddl/replay/native_changes.h"
 #include "gateway/ddl/replay/replay_failure.h"
@@ -76,7 +77,7 @@ void replay_statements(const pb::DdlEntry& entry, uint64_t applied_position) {
   for (const LoggedStatement& statement : get_or_throw(decode_statements(entry.sql_payload()))) {
     if (!try_replay_step(
             fmt::format("skipped a statement at DDL log position {}", entry.position()),
-            [&] { replay_statement(statement); })) {
+            [&] { retry_without_domain_checks([&] { replay_statement(statement); }); })) {
       has_skipped_statement = true;
       remove_dropped_roles(statement);
     }

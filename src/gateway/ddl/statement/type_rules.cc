@@ -76,7 +76,7 @@ bool contains_domain(Oid type_id) {
 bool has_domain_with_user_function(HeapTuple tuple) {
   const Oid type_id = static_cast<Form_pg_constraint>(GETSTRUCT(tuple))->contypid;
   foreach_ptr(DomainConstraint, constraint, list_domain_constraints(type_id)) {
-    if (!is_builtin_expression(constraint->condition)) return true;
+    if (has_user_function(constraint->condition)) return true;
   }
   return false;
 }
@@ -113,10 +113,8 @@ void check_domain_evaluation(CommandId first_command_id) {
     return is_written_since(tuple, first_command_id) && has_domain_with_user_function(tuple);
   };
   if (read_catalog_rows<FormData_pg_constraint>(ConstraintRelationId, is_rejected).empty()) return;
-  throw_unsupported(
-      "the constraint of a domain can call only built-in functions that run no query and change no "
-      "setting",
-      "Use a CHECK constraint of the table.");
+  throw_unsupported("the constraint of a domain can call only built-in functions",
+                    "Use a CHECK constraint of the table.");
 }
 
 std::string get_default_sql(const ColumnSchema& column, const pb::SqlRules& rules) {

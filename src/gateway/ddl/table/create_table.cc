@@ -118,17 +118,26 @@ bool has_unenforceable_index(Relation relation) {
   return false;
 }
 
-bool has_user_function(Node* node, void*) {
+template <bool (*kIsMatch)(Oid)>
+bool has_matching_function(Node* node, void*) {
   if (node == nullptr) return false;
-  const auto is_user_function = [](Oid id, void*) { return can_run_user_code(id); };
-  return walk_domain_checks(node, has_user_function) ||
-         check_functions_in_node(node, is_user_function, nullptr) ||
-         expression_tree_walker(node, has_user_function, nullptr);
+  const auto is_match = [](Oid id, void*) { return kIsMatch(id); };
+  return walk_domain_checks(node, has_matching_function<kIsMatch>) ||
+         check_functions_in_node(node, is_match, nullptr) ||
+         expression_tree_walker(node, has_matching_function<kIsMatch>, nullptr);
 }
+
+bool is_user_function(Oid function_id) { return function_id >= FirstNormalObjectId; }
 
 }  // namespace
 
-bool is_builtin_expression(Node* expression) { return !has_user_function(expression, nullptr); }
+bool is_builtin_expression(Node* expression) {
+  return !has_matching_function<can_run_user_code>(expression, nullptr);
+}
+
+bool has_user_function(Node* expression) {
+  return has_matching_function<is_user_function>(expression, nullptr);
+}
 
 Oid find_created_relation(const RangeVar* name) {
   return pg_call([&] {

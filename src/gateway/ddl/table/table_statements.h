@@ -44,5 +44,8 @@ void check_table_definition(Relation relation);
 
 /// True if `expression` calls no user-defined function. Requires PostgreSQL mode.
 bool is_builtin_expression(Node* expression);
+/// Unlike is_builtin_expression, it ignores built-in functions that run a query or change a
+/// setting.
+bool has_user_function(Node* expression);
 
 }  // namespace nyala
