@@ -14,6 +14,7 @@
 #include <atomic>
 #include <filesystem>
 #include <mutex>
+#include <set>
 
 #include "common/check.h"
 #include "io/direct_read_batch.h"
@@ -282,6 +283,10 @@ class PosixFileSystem final : public FileSystem {
   Result<void> create_directories(const std::string& path) override {
     // The first parent_path removes only the trailing separator, which `path` may have too.
     const std::string parent = (std::filesystem::absolute(path) / "").parent_path().parent_path();
+    if (is_root_directory(path)) {
+      if (access(path.c_str(), F_OK) == 0) return {};
+      return make_error(ErrorCode::kIoError, "the directory is missing: path={}", path);
+    }
     int status = mkdir(path.c_str(), S_IRWXU);
     if (status != 0 && errno == ENOENT) {
       RETURN_IF_ERROR(create_directories(parent));
@@ -320,6 +325,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<void> lock_directory(const std::string& path) override {
+    add_root_directory(path);
     ASSIGN_OR_RETURN(FileDescriptor descriptor, open_descriptor(path, O_RDONLY | O_DIRECTORY));
     if (flock(descriptor.get_number(), LOCK_EX | LOCK_NB) != 0) {
       if (errno != EWOULDBLOCK) return make_system_error("lock", path);
@@ -331,10 +337,27 @@ class PosixFileSystem final : public FileSystem {
   }
 
  private:
+  static std::filesystem::path normalize_path(const std::string& path) {
+    return (std::filesystem::absolute(path) / "").lexically_normal();
+  }
+
+  void add_root_directory(const std::string& path) {
+    const std::lock_guard lock(mutex_);
+    root_directories_.insert(normalize_path(path));
+  }
+
+  bool is_root_directory(const std::string& path) {
+    const std::lock_guard lock(mutex_);
+    return root_directories_.contains(normalize_path(path));
+  }
+
   EventLoop& loop_;
   ThreadPool& durable_writer_;
   std::mutex mutex_;
   std::vector<FileDescriptor> locked_directories_;  ///< Guarded by mutex_.
+  /// The paths that lock_directory has got. A missing one is on an unmounted disk, so
+  /// create_directories must not create it on the parent file system. Guarded by mutex_.
+  std::set<std::filesystem::path> root_directories_;
 };
 
 }  // namespace

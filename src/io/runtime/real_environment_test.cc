@@ -289,5 +289,20 @@ TEST_F(RealEnvironmentTest, reads_back_a_durable_write_after_a_rename) {
   EXPECT_EQ(file_system.lock_directory(directory).error().code, ErrorCode::kAlreadyExists);
 }
 
+TEST_F(RealEnvironmentTest, does_not_create_the_root_of_an_unmounted_disk) {
+  const auto environment = check_ok(create_real_environment({}));
+  FileSystem& file_system = environment->get_file_system();
+  const std::string mount_point = directory_ + "/mount";
+  check_ok(file_system.create_directories(mount_point + "/locked"));
+  check_ok(file_system.lock_directory(mount_point + "/locked/"));
+  EXPECT_FALSE(file_system.lock_directory(mount_point + "/absent"));
+  check_ok(file_system.create_directories(mount_point + "/locked/a/b"));
+  check_ok(file_system.rename_file(mount_point, directory_ + "/unmounted"));
+  check_ok(file_system.create_directories(mount_point));
+  for (const char* path : {"/locked", "/locked/a/b", "/absent/a"})
+    EXPECT_EQ(file_system.create_directories(mount_point + path).error().code, ErrorCode::kIoError);
+  EXPECT_TRUE(check_ok(file_system.list_directory(mount_point)).empty());
+}
+
 }  // namespace
 }  // namespace nyala

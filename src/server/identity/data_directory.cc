@@ -42,23 +42,44 @@ Result<void> remove_obsolete_files(FileSystem& file_system, const std::string& d
 
 uint64_t draw_nonzero_id(Random& random) { return random.draw_below(Random::max()) + 1; }
 
+std::string normalize_path(const std::string& path) {
+  return (std::filesystem::absolute(path) / "").lexically_normal();
+}
+
+std::string make_replicas_name(uint64_t server_id) {
+  return fmt::format("{}{}", kReplicasPrefix, format_hex_id(server_id));
+}
+
+/// Returns 0 unless `name` is exactly a result of make_replicas_name.
+ServerId parse_replicas_name(std::string_view name) {
+  ServerId server_id;
+  const bool is_valid =
+      name.starts_with(kReplicasPrefix) &&
+      absl::SimpleHexAtoi(name.substr(kReplicasPrefix.size()), &server_id.value) &&
+      name == make_replicas_name(server_id.value);
+  return is_valid ? server_id : ServerId{};
+}
+
+/// Returns the replicas directories in `path` that contain none of `used_paths`.
 Result<std::vector<std::string>> list_suspect_paths(FileSystem& file_system,
                                                     const std::string& path,
-                                                    const std::string& current_replicas_path) {
+                                                    const std::vector<std::string>& used_paths) {
   ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(path));
   std::vector<std::string> paths;
   for (const std::string& name : names) {
     std::string entry_path = fmt::format("{}/{}", path, name);
-    if (name.starts_with(kReplicasPrefix) && entry_path != current_replicas_path) {
+    const auto is_within_entry = [&](const std::string& used_path) {
+      return is_path_within(normalize_path(used_path), normalize_path(entry_path));
+    };
+    if (parse_replicas_name(name) && std::ranges::none_of(used_paths, is_within_entry))
       paths.push_back(std::move(entry_path));
-    }
   }
   return paths;
 }
 
 Result<void> remove_suspect_paths(FileSystem& file_system, const std::string& path,
-                                  const std::string& current_replicas_path) {
-  ASSIGN_OR_RETURN(const auto paths, list_suspect_paths(file_system, path, current_replicas_path));
+                                  const std::vector<std::string>& used_paths) {
+  ASSIGN_OR_RETURN(const auto paths, list_suspect_paths(file_system, path, used_paths));
   for (const std::string& suspect_path : paths) {
     RETURN_IF_ERROR(file_system.remove_path(suspect_path));
     spdlog::info("removed suspect data: path={}", suspect_path);
@@ -94,16 +115,13 @@ Result<DataDirectory> DataDirectory::open_directory(Environment& environment, st
     RETURN_IF_ERROR(directory.save_identity());
   }
   ASSIGN_OR_RETURN(const auto suspect_paths,
-                   list_suspect_paths(file_system, directory.path_, directory.get_replicas_path()));
+                   list_suspect_paths(file_system, directory.path_, directory.list_used_paths()));
   directory.has_suspect_data_ = !suspect_paths.empty();
   return directory;
 }
 
 Result<void> DataDirectory::add_disks(const std::vector<std::string>& paths) {
   FileSystem& file_system = environment_->get_file_system();
-  const auto normalize_path = [](const std::string& path) {
-    return (std::filesystem::path(path) / "").lexically_normal();
-  };
   for (const std::string& path : paths) {
     const bool is_data_directory = normalize_path(path) == normalize_path(path_);
     disk_paths_.push_back(is_data_directory ? path_ : path);
@@ -121,7 +139,7 @@ Result<void> DataDirectory::add_disks(const std::vector<std::string>& paths) {
                         "--replica-directories: {} is the data directory of another server", path);
     }
     locked_paths_.push_back(path);
-    const auto suspect_paths = list_suspect_paths(file_system, path, make_replicas_path(path));
+    const auto suspect_paths = list_suspect_paths(file_system, path, list_used_paths());
     has_suspect_data_ |= suspect_paths && !suspect_paths->empty();
   }
   return {};
@@ -176,11 +194,8 @@ Result<void> DataDirectory::load_identity(pb::ServerIdentity::Role role) {
 Result<ServerId> DataDirectory::find_catalog_owner() const {
   FileSystem& file_system = environment_->get_file_system();
   ASSIGN_OR_RETURN(const auto paths, list_suspect_paths(file_system, path_, {}));
-  ServerId server_id;
-  if (paths.size() != 1 ||
-      !absl::SimpleHexAtoi(paths[0].substr(paths[0].rfind('-') + 1), &server_id.value)) {
-    return ServerId{};
-  }
+  if (paths.size() != 1) return ServerId{};
+  const ServerId server_id = parse_replicas_name(paths[0].substr(paths[0].rfind('/') + 1));
   const auto names = file_system.list_directory(paths[0] + "/replicas");
   if (!names && names.error().code == ErrorCode::kNotFound) return ServerId{};
   RETURN_IF_ERROR(names);
@@ -201,7 +216,13 @@ ClusterVersion DataDirectory::get_min_version() const {
 }
 
 std::string DataDirectory::make_replicas_path(const std::string& parent) const {
-  return fmt::format("{}/{}{}", parent, kReplicasPrefix, format_hex_id(identity_.server_id()));
+  return fmt::format("{}/{}", parent, make_replicas_name(identity_.server_id()));
+}
+
+std::vector<std::string> DataDirectory::list_used_paths() const {
+  std::vector<std::string> paths = list_disk_paths();
+  paths.push_back(get_replicas_path());
+  return paths;
 }
 
 std::vector<std::string> DataDirectory::list_disk_paths() const {
@@ -229,15 +250,17 @@ Result<void> DataDirectory::accept_incarnation(ClusterId cluster_id) {
 }
 
 void DataDirectory::claim_disks() const {
+  if (identity_.cluster_id() == 0) return;
   FileSystem& file_system = environment_->get_file_system();
   std::string contents;
   ByteWriter(contents).write_fixed<uint64_t>(identity_.cluster_id());
   for (const std::string& path : locked_paths_) {
-    if (path == path_ || read_disk_cluster_id(file_system, path) == identity_.cluster_id())
-      continue;
-    const auto suspect_paths = list_suspect_paths(file_system, path, make_replicas_path(path));
+    const uint64_t cluster_id = read_disk_cluster_id(file_system, path);
+    if (cluster_id == identity_.cluster_id()) continue;
+    const auto suspect_paths = list_suspect_paths(file_system, path, list_used_paths());
     if (!suspect_paths) continue;
-    if (suspect_paths->empty()) {
+    // Up to release 0.5.0, the data directory has no such file.
+    if (suspect_paths->empty() || (path == path_ && cluster_id == 0)) {
       std::ignore =
           write_metadata_file(file_system, path + kClusterFileName, kClusterFileVersion, contents);
     } else {
@@ -277,11 +300,12 @@ void DataDirectory::remove_suspect_data() {
   for (const std::string& path : locked_paths_) {
     environment_->get_executor().submit_task(
         TaskPriority::kMaintenance,
-        [&file_system = environment_->get_file_system(), path,
-         replicas_path = make_replicas_path(path), is_data_directory = path == path_,
-         cluster_id = identity_.cluster_id()] {
-          if (!is_data_directory && read_disk_cluster_id(file_system, path) != cluster_id) return;
-          if (auto removed = remove_suspect_paths(file_system, path, replicas_path); !removed) {
+        [&file_system = environment_->get_file_system(), path, used_paths = list_used_paths(),
+         is_data_directory = path == path_, cluster_id = identity_.cluster_id()] {
+          // A full disk may have had no space for the data directory's file.
+          const uint64_t disk_cluster_id = read_disk_cluster_id(file_system, path);
+          if (disk_cluster_id != cluster_id && (!is_data_directory || disk_cluster_id != 0)) return;
+          if (auto removed = remove_suspect_paths(file_system, path, used_paths); !removed) {
             spdlog::warn("cannot remove suspect data: {}", removed.error());
           }
         });

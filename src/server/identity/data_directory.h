@@ -2,6 +2,7 @@
 //
 //   identity          pb::ServerIdentity
 //   witness           pb::WitnessState
+//   nyala-cluster     the ID of the cluster that has used the directory
 //   replicas-<ID>/    the ReplicaHost of the server with that hexadecimal ID
 //
 // Each of ServerOptions::replica_directories has a replicas-<ID>/ too, without a WAL.
@@ -59,12 +60,14 @@ class DataDirectory {
       : environment_(&environment), path_(std::move(path)) {}
 
   std::string make_replicas_path(const std::string& parent) const;
+  /// Returns the replicas directories of the current identity.
+  std::vector<std::string> list_used_paths() const;
   VersionRange get_supported_versions() const;
   Result<void> load_identity(pb::ServerIdentity::Role role);
   /// Returns the ID of the replicas directory if there is only one and it has a catalog, or 0.
   Result<ServerId> find_catalog_owner() const;
-  /// Stores the cluster ID on each disk without suspect data. Only such a disk ever has that
-  /// removed.
+  /// Stores the cluster ID in each locked directory without suspect data. That of another cluster
+  /// is never removed.
   void claim_disks() const;
   Result<void> begin_incarnation();
   Result<void> save_identity() const;
