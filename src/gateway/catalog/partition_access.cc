@@ -29,6 +29,8 @@ struct AccessContext {
   int partition_count = 0;
   /// A function that returns a set was not inlined.
   bool has_function_scan = false;
+  /// The tables whose policies contain the current node.
+  List* policy_table_ids = NIL;
 };
 
 const FormData_pg_class& get_class_row(Oid relation_id) {
@@ -54,14 +56,16 @@ void restrict_statistics(RangeTblEntry* table, Oid role_id) {
   }
 }
 
-/// `view_query` is the rewritten query of a partition that `role_id` reads.
-Query* resolve_read(Query* view_query, Oid role_id) {
+/// `view_query` is the rewritten query of a partition that `role_id` reads. A policy of its table
+/// reads it without policies, as in PostgreSQL.
+Query* resolve_read(Query* view_query, Oid role_id, const AccessContext& context) {
   RangeTblEntry* table = linitial_node(RangeTblEntry, view_query->rtable);
   RTEPermissionInfo* permission = getRTEPermissionInfo(view_query->rteperminfos, table);
   permission->requiredPerms = 0;
   restrict_statistics(table, role_id);
   table->securityQuals = NIL;
-  if (!has_forced_row_security(table->relid)) {
+  if (!has_forced_row_security(table->relid) ||
+      list_member_oid(context.policy_table_ids, table->relid)) {
     permission->checkAsUser = get_class_row(table->relid).relowner;
     return view_query;
   }
@@ -103,9 +107,10 @@ void resolve_view(Query* query, RangeTblEntry* view, AccessContext& context) {
   const Oid table_id = find_partition_parent(view->relid);
   if (!OidIsValid(table_id)) return;
   ++context.partition_count;
+  if (view->enrtuples == kResolvedPartitionMark) return;
   view->enrtuples = kResolvedPartitionMark;
   if (view->rtekind == RTE_SUBQUERY)
-    view->subquery = resolve_read(view->subquery, get_entry_role(query, view));
+    view->subquery = resolve_read(view->subquery, get_entry_role(query, view), context);
   if (view->rellockmode == RowExclusiveLock && query->resultRelation > 0 &&
       rt_fetch(query->resultRelation, query->rtable)->relid == table_id) {
     resolve_write(query, get_entry_role(query, view));
@@ -153,6 +158,13 @@ void resolve_function(Query* query, RangeTblEntry* entry, AccessContext& context
   entry->functions = copy->functions;
 }
 
+void resolve_policies(RangeTblEntry* table, AccessContext& context) {
+  if (table->securityQuals == NIL) return;
+  context.policy_table_ids = lappend_oid(context.policy_table_ids, table->relid);
+  resolve_node(reinterpret_cast<Node*>(table->securityQuals), &context);
+  context.policy_table_ids = list_delete_last(context.policy_table_ids);
+}
+
 bool resolve_node(Node* node, void* context) {
   if (node == nullptr) return false;
   if (!IsA(node, Query)) return expression_tree_walker(node, resolve_node, context);
@@ -167,6 +179,7 @@ bool resolve_node(Node* node, void* context) {
     if (entry->rtekind == RTE_FUNCTION) functions = lappend(functions, entry);
   }
   if (query->hasSubLinks || query->cteList != NIL) {
+    foreach_node(RangeTblEntry, entry, query->rtable) resolve_policies(entry, access);
     query_tree_walker(query, resolve_node, context, 0);
   } else {
     // This skips the expressions, which can be long lists of values.

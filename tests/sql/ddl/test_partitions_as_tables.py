@@ -238,3 +238,16 @@ def test_dump_has_the_rows_of_a_partition_or_fails(cluster, session, schema_name
     assert 'cannot dump the rows of partition "late"' in result.stderr
     assert run_program(*command, *flags, "-t", f"{schema_name}.events").count("archived") == 2
     assert "DEFAULT" not in run_program(*command, "--schema-only")
+
+
+def test_a_policy_reads_a_partition_of_its_own_table(gateway_pair):
+    gateway_pair.owner.execute(f"""
+        {EVENTS_SQL}; GRANT SELECT ON events, early, late TO {gateway_pair.name};
+        CREATE POLICY known_id ON events USING (id IN (SELECT id FROM early));
+        ALTER TABLE events ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY
+    """)
+    session = gateway_pair.open_role_session(1)
+    assert try_statement(session, "SELECT id, day FROM events ORDER BY 2") == [(1, 9), (1, 10)]
+    assert try_statement(session, "SELECT id FROM late") == [(1,)]
+    query = "SELECT (SELECT max(id) FROM late) FROM events WHERE day = 9"
+    assert try_statement(session, query) == [(1,)]
