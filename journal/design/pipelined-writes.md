@@ -22,9 +22,10 @@ Decisions:
 
 - A failing group is bisected. The statements before the failing one are then really buffered, so a rollback to a savepoint treats them like any others.
 - An error of a later Bind is only seen as an ErrorResponse. The group is resolved there, and its own error replaces that one.
+- [A Parse ends the group](../bugs/fixed/sql-writes/skipped-parse-replaces-unnamed-statement.md).
 - A repeated key ends the group, because the prediction of one statement assumes distinct keys.
 - The backend waits at most 1 ms for the next message. A blocking peek would give larger groups, but processes no cancellation, so a stalled client could delay DDL.
 
-Differences from PostgreSQL: statements after a failing one may have drawn sequence values. A simple Query that directly follows a Parse or Bind is answered with the group's error, where PostgreSQL would skip it until Sync.
+Differences from PostgreSQL: statements after a failing one may have drawn sequence values. A simple Query that directly follows a Bind is answered with the group's error, where PostgreSQL would skip it until Sync.
 
 Not deferred: `RETURNING` other than of a plain insert, statements that evaluate stored values in the gateway, `REPEATABLE READ`, transactions with DDL, and batches that alternate between statements.

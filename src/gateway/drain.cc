@@ -1,6 +1,5 @@
 #include "gateway/drain.h"
 
-#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <string>
@@ -27,12 +26,9 @@ bool update_drain_state() {
 
 void reject_work_during_drain() {
   const TimestampTz start_time = get_shared_state().drain_start_time;
-  // A retry and a procedure begin transactions inside one statement.
   if (start_time == 0 || MyProcPort == nullptr ||
-      std::min(GetCurrentStatementStartTimestamp(), GetCurrentTransactionStartTimestamp()) <=
-          start_time) {
+      GetCurrentTransactionStartTimestamp() <= start_time)
     return;
-  }
   ereport(FATAL, errcode(ERRCODE_ADMIN_SHUTDOWN), errmsg("the gateway is shutting down"),
           errhint("The statement has not started. Repeat it on another gateway."));
 }

@@ -7,8 +7,8 @@ namespace nyala {
 
 /// Returns true if the postmaster is stopping. Only the status worker calls it.
 bool update_drain_state();
-/// Closes the session if its statement and its transaction began during the drain. Requires
-/// PostgreSQL mode.
+/// Closes the session if its transaction began during the drain. Call it only for the first
+/// statement after ReadyForQuery. Requires PostgreSQL mode.
 void reject_work_during_drain();
 /// Closes all sessions.
 void stop_postmaster();

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from cluster_control import wait_until
+from psycopg.pq import ExecStatus
 
 
 def test_sigterm_lets_open_work_end_and_rejects_new_work(small_cluster, gateway):
@@ -31,6 +32,37 @@ def test_sigterm_lets_open_work_end_and_rejects_new_work(small_cluster, gateway)
     assert not (gateway.directory / "data").exists()
     rows = small_cluster.open_connection().execute("TABLE events ORDER BY id").fetchall()
     assert rows == [(1,), (2,), (3,), (4,)]
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        ["DO $$BEGIN INSERT INTO events VALUES (1); COMMIT; INSERT INTO events VALUES (2); END$$"],
+        ["INSERT INTO events VALUES (1)", "COMMIT", "INSERT INTO events VALUES (2)"],
+    ],
+)
+def test_a_drain_does_not_reject_the_rest_of_a_request(small_cluster, gateway, statements):
+    session, open_transaction = gateway.open_connection(), gateway.open_connection()
+    session.execute("CREATE TABLE events (id int PRIMARY KEY)")
+    open_transaction.execute("BEGIN")
+    pgconn = session.pgconn
+    pgconn.enter_pipeline_mode()
+    pgconn.send_prepare(b"", statements[0].encode())
+    pgconn.send_flush_request()
+    assert pgconn.get_result().status == ExecStatus.COMMAND_OK
+    gateway.process.terminate()
+    gateway.wait_for_health(503, "draining")
+    pgconn.send_query_prepared(b"", [])
+    for statement in statements[1:]:
+        pgconn.send_query_params(statement.encode(), [])
+    pgconn.pipeline_sync()
+    for _ in statements:
+        assert pgconn.get_result() is None
+        assert pgconn.get_result().status == ExecStatus.COMMAND_OK
+    assert pgconn.get_result() is None
+    assert pgconn.get_result().status == ExecStatus.PIPELINE_SYNC
+    rows = small_cluster.open_connection().execute("TABLE events ORDER BY id").fetchall()
+    assert rows == [(1,), (2,)]
 
 
 def test_the_drain_timeout_rolls_back_an_open_transaction(small_cluster, launch_gateway):

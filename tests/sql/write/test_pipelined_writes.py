@@ -8,6 +8,14 @@ from contextlib import nullcontext, suppress
 import psycopg
 import pytest
 from psycopg.pq import DiagnosticField, ExecStatus
+from sql.wire_protocol import (
+    EXECUTE,
+    SYNC,
+    encode_bind,
+    encode_message,
+    encode_parse,
+    exchange_messages,
+)
 
 COLUMNS = "(id int PRIMARY KEY, version int NOT NULL, total smallint CHECK (total <> 13))"
 WRITES = [
@@ -152,6 +160,33 @@ def test_a_skipped_message_changes_no_prepared_statement(session, message, has_d
     names = {name for (name,) in session.execute("SELECT name FROM pg_prepared_statements")}
     names_after_success = {"earlier", "later"} if message == "Parse" else set()
     assert names == ({"earlier"} if has_duplicate else names_after_success)
+
+
+@pytest.mark.parametrize("skipped_text", [b"DELETE FROM actual WHERE id < $1", b"", b"SELEC"])
+@pytest.mark.parametrize("follows_describe", [False, True])
+def test_a_skipped_parse_keeps_the_unnamed_statement(session, skipped_text, follows_describe):
+    session.execute("CREATE TABLE actual (id int PRIMARY KEY); INSERT INTO actual VALUES (1)")
+    messages = encode_parse(b"INSERT INTO actual VALUES ($1)")
+    messages += b"".join(encode_bind(key) + EXECUTE for key in (b"2", b"1", b"3"))
+    if follows_describe:
+        messages += encode_bind(b"4") + encode_message(b"D", b"P\0")
+    messages += encode_parse(skipped_text) + SYNC + encode_bind(b"5") + EXECUTE + SYNC
+    assert exchange_messages(session, messages, 2) == [b"INSERT 0 1", b"23505", b"INSERT 0 1"]
+    assert session.execute("TABLE actual ORDER BY id").fetchall() == [(1,), (5,)]
+
+
+@pytest.mark.parametrize(
+    ("write", "expected_tag"),
+    [
+        (b"UPDATE actual SET version = 1 WHERE id = 1 AND version < 0", b"UPDATE 0"),
+        (b"INSERT INTO actual VALUES (1, 1) ON CONFLICT DO NOTHING", b"INSERT 0 0"),
+    ],
+)
+def test_a_simple_query_before_a_pipeline_has_its_final_count(session, write, expected_tag):
+    session.execute(f"CREATE TABLE actual {COLUMNS}; INSERT INTO actual VALUES (1, 0)")
+    messages = encode_message(b"Q", b"PREPARE claim AS %s; EXECUTE claim\0" % write)
+    messages += encode_message(b"B", b"\0claim\0" + bytes(6)) + EXECUTE + SYNC
+    assert exchange_messages(session, messages, 2) == [b"PREPARE", expected_tag, expected_tag]
 
 
 def test_the_counts_of_a_pipeline_hold_at_its_commit(open_session):

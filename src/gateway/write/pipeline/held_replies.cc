@@ -65,10 +65,10 @@ bool is_statement_error() {
          !std::ranges::contains(kSessionCategories, ERRCODE_TO_CATEGORY(geterrcode()));
 }
 
-/// True if the message after the one with this reply may be Close. No rollback would undo that.
-bool may_precede_close(char reply_type) {
-  constexpr std::array kFinalReplyTypes = {PqMsg_ParseComplete, PqMsg_BindComplete,
-                                           PqMsg_RowDescription, PqMsg_NoData,
+/// True if the message after the one with this reply may be Parse or Close, which no rollback
+/// would undo.
+bool may_precede_permanent_change(char reply_type) {
+  constexpr std::array kFinalReplyTypes = {PqMsg_BindComplete, PqMsg_RowDescription, PqMsg_NoData,
                                            PqMsg_EmptyQueryResponse};
   return std::ranges::contains(kFinalReplyTypes, reply_type) && !is_statement_message_next();
 }
@@ -99,7 +99,7 @@ int put_message(char type, const char* data, size_t size_bytes) {
             ? std::exchange(replies.expects_completion, false)
             : type == PqMsg_NoticeResponse ||
                   (type != PqMsg_ReadyForQuery && type != PqMsg_PortalSuspended &&
-                   replies.size_bytes < kMaxHeldBytes && !may_precede_close(type));
+                   replies.size_bytes < kMaxHeldBytes && !may_precede_permanent_change(type));
     if (can_hold) {
       cpp_call([&] { replies.messages.emplace_back(type, std::string(data, size_bytes)); });
       replies.size_bytes += sizeof(HeldReplies::Message) + size_bytes;

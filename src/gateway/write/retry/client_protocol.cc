@@ -48,6 +48,8 @@ struct ClientReplies {
   std::array<char, COMPLETION_TAG_BUFSIZE> buffered_completion;
   size_t buffered_completion_bytes = 0;
   bool is_committing_at_sync = false;
+  /// A statement has been admitted since the last ReadyForQuery.
+  bool is_request_admitted = false;
 };
 
 namespace {
@@ -101,6 +103,7 @@ int put_message(char type, const char* data, size_t size_bytes) {
     return 0;
   }
   if (type == PqMsg_ReadyForQuery) {
+    replies.is_request_admitted = false;
     release_statement_slot();
     stop_statement_timer();
   }
@@ -190,7 +193,8 @@ void record_commit_start() {
 }
 
 void admit_statement() {
-  reject_work_during_drain();
+  // A later statement of the request may follow one that has committed.
+  if (!std::exchange(get_replies().is_request_admitted, true)) reject_work_during_drain();
   intercept_replies();
   start_statement_timer();
   acquire_statement_slot();
@@ -227,19 +231,20 @@ bool is_sync_next() {
 
 NextMessage poll_next_message() {
   const int message_type = poll_message_type();
-  if (message_type == PqMsg_Bind || message_type == PqMsg_Parse) return NextMessage::kStatement;
+  if (message_type == PqMsg_Bind) return NextMessage::kStatement;
   return message_type == PqMsg_Sync ? NextMessage::kSync : NextMessage::kOtherOrNone;
 }
 
 bool is_statement_message_next() {
   const int message_type = poll_message_type();
-  return message_type == PqMsg_Bind || message_type == PqMsg_Parse ||
-         message_type == PqMsg_Describe || message_type == PqMsg_Execute;
+  return message_type == PqMsg_Bind || message_type == PqMsg_Describe ||
+         message_type == PqMsg_Execute;
 }
 
-// The portal of a simple query has the message's own text, and that of Execute a copy.
+// The portals of a simple query and of the statement EXECUTE are hidden. That of a cursor has the
+// text of its declaration.
 bool is_executed_by_message(const PlannedStmt* planned) {
-  return MyProcPort != nullptr && ActivePortal != nullptr &&
+  return MyProcPort != nullptr && ActivePortal != nullptr && ActivePortal->visible &&
          list_length(ActivePortal->stmts) == 1 && linitial(ActivePortal->stmts) == planned &&
          debug_query_string != nullptr && ActivePortal->sourceText != debug_query_string &&
          strcmp(ActivePortal->sourceText, debug_query_string) == 0;

@@ -23,11 +23,12 @@ void admit_statement();
 /// during Execute. It waits for that message, because the client gets no reply before it sends one.
 bool is_sync_next();
 
-/// kStatement is Parse or Bind, so the client awaits no reply yet.
+/// kStatement is Bind, so the client awaits no reply yet. Parse is not: it discards the unnamed
+/// statement before any hook runs, and no rollback restores that.
 enum class NextMessage : uint8_t { kStatement, kSync, kOtherOrNone };
 /// Call it during Execute. It waits at most 10 ms.
 NextMessage poll_next_message();
-/// True if Parse, Bind, Describe or Execute arrives in that time. Call it after any message.
+/// True if Bind, Describe or Execute arrives in that time. Call it after any message.
 bool is_statement_message_next();
 /// True if `planned` is the whole statement of the current Execute message. Raises no error.
 bool is_executed_by_message(const PlannedStmt* planned);
