@@ -32,6 +32,16 @@ void wait_for_results() {
   if (session.get_unfinished_count() > 0) get_backend_client().flush_session(session);
 }
 
+/// Removes the error of a PostgresError from PostgreSQL's stack. The caller must throw another.
+SqlError take_postgres_error() {
+  const ErrorData* error = pg_call([] {
+    const ErrorData* copy = CopyErrorData();
+    FlushErrorState();
+    return copy;
+  });
+  return {.sqlstate = error->sqlerrcode, .message = error->message};
+}
+
 class RowSender {
  public:
   explicit RowSender(WriteBuffer& buffer) : buffer_(buffer) {}
@@ -39,19 +49,15 @@ class RowSender {
   ~RowSender() { wait_for_results(); }
 
   uint64_t send_rows() {
-    std::optional<SqlError> failure;
     try {
-      if (has_table_reads()) reject_truncated_rows();
-      std::vector<ChunkRows> parts;
-      for (const WriteChunk& chunk : buffer_.get_chunks()) parts.push_back({&chunk});
-      while (!parts.empty()) parts = send_parts(std::move(parts));
+      send_all_parts();
     } catch (const SqlError& error) {
-      failure = error;
+      throw add_row_counts(error);
+    } catch (const PostgresError&) {
+      wait_for_results();
+      if (applied_count_ + unknown_count_ == 0) throw;
+      throw add_row_counts(take_postgres_error());
     }
-    wait_for_results();
-    if (failed_row_) failure = describe_failed_row();
-    if (!failure && error_) failure = describe_error(*error_);
-    if (failure) throw add_row_counts(*std::move(failure));
     return applied_count_;
   }
 
@@ -70,6 +76,22 @@ class RowSender {
     /// Empty for all rows.
     std::vector<uint32_t> rows;
   };
+
+  void send_all_parts() {
+    std::optional<SqlError> failure;
+    try {
+      if (has_table_reads()) reject_truncated_rows();
+      std::vector<ChunkRows> parts;
+      for (const WriteChunk& chunk : buffer_.get_chunks()) parts.push_back({&chunk});
+      while (!parts.empty()) parts = send_parts(std::move(parts));
+    } catch (const SqlError& error) {
+      failure = error;
+    }
+    wait_for_results();
+    if (failed_row_) failure = describe_failed_row();
+    if (!failure && error_) failure = describe_error(*error_);
+    if (failure) throw *std::move(failure);
+  }
 
   /// A write follows a truncation by itself, so a snapshot has to reveal one first.
   void reject_truncated_rows() const {

@@ -226,6 +226,25 @@ def test_commit_per_row_repeats_only_the_rejected_rows(gateway_pair):
     assert gateway_pair.read_column("t", 1) == [1] * 101
 
 
+def test_a_cancelled_commit_per_row_reports_its_applied_rows(gateway_pair):
+    owner, writer = gateway_pair.owner, gateway_pair.open_session(1)
+    owner.execute("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY)")
+    writer.execute("SET nyala.atomic_commit = off")
+    writer.execute("BEGIN; INSERT INTO u VALUES (1); INSERT INTO t VALUES (1)")
+    with gateway_pair.pause_replay():
+        migration = gateway_pair.start_call(
+            owner.execute, "CREATE VIEW report AS SELECT; INSERT INTO t VALUES (0)"
+        )
+        wait_until(lambda: gateway_pair.read_column("t", 0))
+        # The row of t is rejected, and then waits for the replay.
+        commit = gateway_pair.start_statement(writer, "COMMIT")
+        wait_until(lambda: commit.done() or gateway_pair.read_column("u", 0))
+        writer.cancel_safe()
+        outcome = commit.result()
+    migration.result()
+    assert (outcome == "40003") == (gateway_pair.read_column("u", 0) == [1]), outcome
+
+
 def test_grant_is_not_visible_before_its_truncation(gateway_pair):
     def read_until_granted(session, table_name):
         while (rows := try_statement(session, f"SELECT id FROM {table_name} WHERE id = 1")) in (

@@ -1,15 +1,18 @@
-# 57014 for applied rows (not reproduced)
+# 57014 for applied rows
 
-**Found by:** The independent check of commits, as a lead.
+**Found by:** The independent checks of commits and of drivers, as leads.
 
 **Symptom:** With `nyala.atomic_commit = off`, 2 of about 96,000 cancellations gave 57014 although the rows were
 applied.
 
-**Cause:** Probably the driver's own `DEALLOCATE ALL`, which a cancellation can hit after the statement. With prepared
-statements off, 24,453 inserts in four forms under a stream of cancellations gave 57014 for 6,826 and 40003 for 110, and
-no row of the former was stored. A later run of 614,543 inserts gave 57014 for 139,264 and 40003 for 652, again
-with none of the former stored. The reported rate would have given about 3.
+**Cause:** The commit reported its applied rows only with its own errors. PostgreSQL raises a cancellation itself in other waits, such as for
+the replay of DDL after a tablet has rejected some of the rows. That schedule gives 57014 for an applied row every time. It is unknown whether the two original cases had it.
 
-**Fix:** None.
+**Wrong guess:** The driver's own `DEALLOCATE ALL`. Without prepared statements and DDL, about 640,000 inserts under a stream of cancellations
+gave 57014 for 146,000, and none of their rows was stored.
 
-**Test:** None.
+**Fix:** Once a row may have been applied, PostgreSQL's errors also become 40003 with the row counts.
+
+**Cost:** None.
+
+**Test:** `test_a_cancelled_commit_per_row_reports_its_applied_rows`.
