@@ -7,6 +7,7 @@
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/changes/change_arguments.h"
 #include "gateway/changes/policy_tables.h"
+#include "gateway/context/statement_context.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/gateway_transaction.h"
 
@@ -112,7 +113,8 @@ Datum open_change_batch(FunctionCallInfo fcinfo) {
 }
 
 void acknowledge_change_batch(FunctionCallInfo fcinfo) {
-  if (get_transaction().has_changes() || is_write_running()) {
+  if (get_transaction().has_changes() || is_write_running() ||
+      get_statement_context().is_in_writing_utility) {
     throw SqlError{.sqlstate = ERRCODE_ACTIVE_SQL_TRANSACTION,
                    .message = "cannot acknowledge a batch in a transaction that writes",
                    .detail = "A rollback would undo the writes, but not the acknowledgment.",

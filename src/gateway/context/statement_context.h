@@ -102,6 +102,8 @@ struct StatementContext {
   std::shared_ptr<RetryContext> retry;
   /// Receives the output of COPY until the attempt has committed.
   BufFile* buffered_copy_output = nullptr;
+  /// This or an enclosing statement is DDL or COPY FROM, whose queries may be mere SELECTs.
+  bool is_in_writing_utility = false;
   /// An enclosing statement runs in convert_conflict_error.
   bool converts_conflict_errors = false;
 };

@@ -28,6 +28,11 @@ void run_in_postgres(const UtilityCall& call) {
                                      call.destination, call.completion);
 }
 
+void record_writing_utility(const UtilityCall& call) {
+  if (GetCommandLogLevel(call.get_statement()) != LOGSTMT_ALL)
+    get_mutable_statement_context().is_in_writing_utility = true;
+}
+
 void dispatch_utility(PlannedStmt* planned, const char* query_string, bool is_read_only_tree,
                       ProcessUtilityContext context, ParamListInfo parameters,
                       QueryEnvironment* environment, DestReceiver* destination,
@@ -48,6 +53,8 @@ void dispatch_utility(PlannedStmt* planned, const char* query_string, bool is_re
       convert_conflict_error,
       // No attempt sees what an earlier one has set.
       run_in_nested_context,
+      // For the queries of the later steps.
+      record_writing_utility,
       // No step may act on a stale catalog.
       confirm_utility_statement,
       // It runs DDL, which requires that the statement has not opened its table yet.

@@ -185,6 +185,26 @@ def test_a_transaction_that_writes_cannot_acknowledge(session):
     assert try_statement(session, OPEN_BATCH) == [(0, until)]
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "CREATE TABLE copy AS {query}",
+        "CREATE TEMPORARY TABLE copy AS {query}",
+        "CREATE MATERIALIZED VIEW copy AS {query}",
+        "CREATE MATERIALIZED VIEW copy AS {query} WITH NO DATA; COMMIT;"
+        " REFRESH MATERIALIZED VIEW copy",
+        "DO $$ BEGIN CREATE TABLE copy AS {query}; END $$",
+        "INSERT INTO t {query}",
+    ],
+)
+def test_a_statement_that_writes_cannot_acknowledge(session, statement):
+    session.execute("SELECT nyala.create_consumer('t', 'sink')")
+    [(_, until)] = try_statement(session, OPEN_BATCH)
+    query = f"SELECT 9 AS id FROM nyala.acknowledge_change_batch('t', 'sink', {until})"
+    assert try_statement(session, statement.format(query=query)) == "25001"
+    assert try_statement(session, OPEN_BATCH) == [(0, until)]
+
+
 def test_a_consumer_retains_its_position_until_it_advances(session):
     session.execute("SELECT nyala.create_consumer('t', 'sink')")
     [(_, position)] = try_statement(session, OPEN_BATCH)
