@@ -39,14 +39,22 @@ def _convert_columns(columns: Mapping[str, Any], column_types: ColumnTypes) -> p
     return pa.table(arrays)
 
 
+def _make_empty_rows(row_count: int) -> pa.Table:
+    return pa.table({"": pa.nulls(row_count)}).select([])
+
+
 def make_arrow_table(rows: RowData, column_types: ColumnTypes) -> pa.Table:
     if isinstance(rows, list):
         # A missing name would be written as NULL, and an extra one would be dropped.
         if any(row.keys() != rows[0].keys() for row in rows):
             raise ValueError("every dict in rows must have the same keys")
+        if rows and not rows[0]:
+            return _make_empty_rows(len(rows))
         rows = {name: [row[name] for row in rows] for name in (rows[0] if rows else ())}
     elif is_instance_of(rows, "pandas", "DataFrame"):
-        rows = _get_frame_columns(rows)
+        if not (columns := _get_frame_columns(rows)):
+            return _make_empty_rows(len(rows))
+        rows = columns
     elif is_instance_of(rows, "polars", "DataFrame"):
         rows = rows.to_dict()
     if isinstance(rows, Mapping):

@@ -17,6 +17,7 @@ from nyala.errors import Error
 
 type ArrowColumn = pa.Array | pa.ChunkedArray
 
+_BinaryValue = bytes | bytearray | memoryview
 _PLAIN_TYPES = {bool, int, float, str, decimal.Decimal, datetime.date}
 _NANOSECOND_YEARS = range(1678, 2262)
 
@@ -97,11 +98,31 @@ def _is_list(value: Any) -> bool:
     return type(value) in (list, tuple) or is_instance_of(value, "numpy", "ndarray")
 
 
+def _mixes_text_and_bytes(values: list[Any]) -> bool:
+    """pyarrow would make bytes of such strings."""
+    types = set(map(type, values))
+    return any(issubclass(value_type, str) for value_type in types) and any(
+        issubclass(value_type, _BinaryValue) for value_type in types
+    )
+
+
+def _convert_durations(values: list[Any]) -> pa.Array:
+    """pyarrow truncates the nanoseconds of a pandas Timedelta, unless it is given their unit."""
+    has_nanoseconds = any(
+        isinstance(value, datetime.timedelta) and getattr(value, "nanoseconds", 0)
+        for value in values
+    )
+    return pa.array(values, pa.duration("ns") if has_nanoseconds else None)
+
+
 def _convert_lists(values: list[Any]) -> pa.Array:
     """Converts the elements separately, so that each decimal keeps its scale."""
     lists = [() if value is None else value for value in values]
     offsets = pa.array(itertools.accumulate(map(len, lists), initial=0), pa.int32())
-    elements = _convert_objects(list(itertools.chain.from_iterable(lists)), pa.string())
+    items = list(itertools.chain.from_iterable(lists))
+    if _mixes_text_and_bytes(items):
+        raise TypeError("the elements of the lists mix str and bytes")
+    elements = _convert_objects(items, pa.string())
     is_null = pa.array([value is None for value in values])
     return pa.ListArray.from_arrays(offsets, elements, mask=is_null)
 
@@ -110,13 +131,18 @@ def _convert_objects(values: list[Any], column_type: pa.DataType | None) -> pa.A
     if (pandas := sys.modules.get("pandas")) is not None:
         values = [None if value is pandas.NaT or value is pandas.NA else value for value in values]
     types = set(map(type, values)) - {type(None)}
+    if column_type == pa.binary() and _mixes_text_and_bytes(values):
+        values = [
+            f"\\x{value.hex()}" if isinstance(value, _BinaryValue) else value for value in values
+        ]
+        return _convert_objects(values, column_type)
     if column_type != pa.string() or types <= {str}:
         return _infer_array(values, column_type)
     # Array and interval columns appear as text. Any other text column rejects these values.
     if all(value is None or _is_list(value) for value in values):
         return _convert_lists(values)
     if all(issubclass(value_type, datetime.timedelta | pa.MonthDayNano) for value_type in types):
-        return pa.array(values)
+        return _convert_durations(values)
     for row, value in enumerate(values):
         if isinstance(value, numbers.Real) and value != value:
             raise ValueError(f"row {row} has the float NaN; pass None for missing text")

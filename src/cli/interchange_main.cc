@@ -104,6 +104,13 @@ void add_parsing_options(CLI::App& command, ImportOptions& options) {
   add_choice_option(command, "--repeated-header", options.csv.is_repeated_header_data,
                     {{"error", false}, {"data", true}},
                     "For a CSV row that has the header's text (default: error)");
+  command
+      .add_option("--header-line", options.csv.header_line_number,
+                  "The line of the CSV header (default: detected)")
+      ->check(CLI::PositiveNumber);
+  add_choice_option(command, "--empty-rows", options.csv.is_empty_row_null,
+                    {{"skip", false}, {"null", true}},
+                    "For a CSV row of empty fields (default: skip if the table cannot hold it)");
   command.add_option("--encoding", options.encoding,
                      "The encoding of text files, such as windows-1252 or utf-16 (default: UTF-8)");
   command.add_option("--null", options.csv.null_values, "An unquoted CSV value that means NULL")
@@ -157,7 +164,9 @@ void add_import_command(CLI::App& app) {
       {{"error", DuplicateKeyAction::kError}, {"keep-last", DuplicateKeyAction::kKeepLast}},
       "For rows of the input with equal keys (default: error with --create, else keep-last and a "
       "note)");
-  command.add_flag("--atomic", options->is_atomic, "Commit all rows at once, or none");
+  command.add_flag_function(
+      "--atomic,!--no-atomic", [options](int64_t count) { options->is_atomic = count > 0; },
+      "Commit all rows at once, or none (default for a table without a primary key)");
   command.add_flag("--ignore-unknown-columns", options->conversion.ignores_unknown_columns,
                    "Skip the columns that the table lacks");
   command.add_flag(kIgnoreRulesFlag,

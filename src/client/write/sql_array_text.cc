@@ -50,6 +50,9 @@ bool is_valid_datetime(const std::string& type_name, std::string_view text) {
   }
   if (type_name == "date" || date == text) return type_name == "date" && date == text;
   const std::string_view time = text.substr(date.size() + 1);
+  // PostgreSQL reads the letters of "pmz" as one word.
+  if (absl::StrContainsIgnoreCase(time, "mz") || absl::StrContainsIgnoreCase(time, "mu"))
+    return false;
   return make_canonical_text({absl::StrReplaceAll(type_name, {{"timestamp", "time"}})}, time)
       .has_value();
 }

@@ -11,13 +11,29 @@
 #include "interchange/text/text_conversion.h"
 
 namespace nyala {
+namespace {
+
+bool has_text_elements(const std::optional<SqlType>& type) {
+  return type && type->is_array && type->name != "bytea";
+}
+
+}  // namespace
+
+std::expected<std::shared_ptr<arrow::Array>, ConversionError> format_for_sql_type(
+    const arrow::RecordBatch& rows, int field_index, const std::optional<SqlType>& type) {
+  if (has_text_elements(type) && had_binary_elements(*rows.schema()->field(field_index)))
+    return decode_binary_elements(*rows.column(field_index));
+  return format_for_sql_type(rows.column(field_index), type);
+}
 
 std::expected<std::shared_ptr<arrow::Array>, ConversionError> format_for_sql_type(
     const std::shared_ptr<arrow::Array>& array, const std::optional<SqlType>& type) {
   if (!type || !(type->is_array || type->is_interval())) return array;
   const auto texts = type->is_array ? flatten_array(array) : format_intervals(array);
-  if (texts.ok()) return *texts;
-  return std::unexpected(ConversionError{0, convert_status(texts.status())});
+  if (!texts.ok()) return std::unexpected(ConversionError{0, convert_status(texts.status())});
+  if (has_text_elements(type) && has_binary_elements(*array->type()))
+    return decode_binary_elements(**texts);
+  return *texts;
 }
 
 std::expected<Column, ConversionError> make_storable(Column values, const Schema& schema,

@@ -24,6 +24,9 @@ struct ArrowWriteOptions {
 /// any other `array` unchanged.
 std::expected<std::shared_ptr<arrow::Array>, ConversionError> format_for_sql_type(
     const std::shared_ptr<arrow::Array>& array, const std::optional<SqlType>& type);
+/// The same for a column of a file, whose lists are already text.
+std::expected<std::shared_ptr<arrow::Array>, ConversionError> format_for_sql_type(
+    const arrow::RecordBatch& rows, int field_index, const std::optional<SqlType>& type);
 
 /// Checks NOT NULL, and applies normalize_sql_column.
 std::expected<Column, ConversionError> make_storable(Column values, const Schema& schema,

@@ -1,7 +1,5 @@
 #include "interchange/export/change_export.h"
 
-#include <filesystem>
-
 namespace nyala {
 namespace {
 
@@ -20,16 +18,18 @@ Result<ExportedChanges> export_changes(BlockingClient& client, FileSystem& file_
                                        const TableHandle& table, ExportOptions options,
                                        const ChangeBounds& bounds,
                                        const ProgressObserver& observer) {
-  if (std::error_code error; bounds.consumer_name && std::filesystem::exists(options.path, error)) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "{} exists, and may hold changes that the consumer has acknowledged",
-                      options.path);
-  }
+  // The output precedes the batch, so the export of any later batch makes this one fail.
+  ASSIGN_OR_RETURN(
+      const auto output,
+      OutputFile::create_file(
+          options.path, bounds.consumer_name ? OutputMode::kExclusive : OutputMode::kReplace));
   ASSIGN_OR_RETURN(const ChangeBatch batch, choose_batch(client, table, bounds));
   options.snapshot = Snapshot{batch.until};
   options.changes = ChangeSelection{batch.since};
+  // The batch may have columns and enum values that were added after `table` was opened.
+  ASSIGN_OR_RETURN(const TableHandle current_table, client.open_table(table->id));
   ASSIGN_OR_RETURN(const uint64_t row_count,
-                   export_table(client, file_system, table, options, observer));
+                   export_table(client, file_system, current_table, options, observer, *output));
   if (bounds.consumer_name)
     RETURN_IF_ERROR(client.acknowledge_change_batch(table, *bounds.consumer_name, batch.until));
   return ExportedChanges{batch, row_count};

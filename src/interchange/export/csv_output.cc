@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "client/write/sql_type_text.h"
+#include "interchange/import/input_file.h"
 #include "interchange/text/number_text.h"
 #include "interchange/text/text_chunk_reader.h"
 #include "interchange/text/text_conversion.h"
@@ -63,12 +65,28 @@ void append_cell(const Column& column, size_t row, std::string& output) {
   }
 }
 
+bool is_text_column(const Column& column) {
+  const TypeKind kind = column.get_type().kind;
+  return kind == TypeKind::kText || kind == TypeKind::kVarchar;
+}
+
 bool has_line_break(const ColumnBatch& batch, size_t row) {
   return std::ranges::any_of(batch.columns, [row](const Column& column) {
-    const TypeKind kind = column.get_type().kind;
-    return (kind == TypeKind::kText || kind == TypeKind::kVarchar) && !column.is_null(row) &&
+    return is_text_column(column) && !column.is_null(row) &&
            column.get_bytes(row).find_first_of("\r\n") != std::string_view::npos;
   });
+}
+
+bool needs_quotes(std::string_view text) {
+  return text.find_first_of(",;|\t\r\n\"\\") != std::string_view::npos ||
+         absl::StripAsciiWhitespace(text) != text || text.starts_with(kByteOrderMark);
+}
+
+/// Returns 1234e-3 for 1.234, which keeps the scale of a numeric.
+std::string remove_decimal_point(std::string text) {
+  const size_t point_offset = text.find('.');
+  const size_t scale = text.size() - point_offset - 1;
+  return fmt::format("{}e-{}", text.erase(point_offset, 1), scale);
 }
 
 }  // namespace
@@ -79,31 +97,63 @@ std::string format_csv_cell(const Column& column, size_t row) {
   return output;
 }
 
-std::string format_csv_header(const Schema& schema, char delimiter) {
-  std::string output;
+CsvFormat::CsvFormat(const Schema& schema, const SqlRules& rules, char delimiter)
+    : delimiter_(delimiter) {
   for (const ColumnSchema& column : schema.columns) {
-    const bool is_plain = column.name.find_first_of(",;|\t\r\n\"\\") == std::string::npos &&
-                          absl::StripAsciiWhitespace(column.name) == column.name &&
-                          !column.name.starts_with(kByteOrderMark);
-    is_plain ? void(output += column.name) : append_quoted(column.name, output);
-    output += delimiter;
+    names_.push_back(column.name);
+    normalized_names_.push_back(normalize_name(column.name));
+    const std::optional<SqlType> type = find_text_stored_type(rules, column);
+    is_numeric_text_.push_back(type && type->name == "numeric" && !type->is_array);
+  }
+}
+
+std::string CsvFormat::format_header() const {
+  std::string output;
+  for (const std::string& name : names_) {
+    needs_quotes(name) ? append_quoted(name, output) : void(output += name);
+    output += delimiter_;
   }
   output.back() = '\n';
   return output;
 }
 
-std::string format_csv_rows(const ColumnBatch& batch, char delimiter) {
+std::optional<size_t> CsvFormat::find_unquoted_column(const ColumnBatch& batch, size_t row) const {
+  std::optional<size_t> last_index;
+  size_t plain_name_count = 0;
+  for (size_t index = 0; index < names_.size(); ++index) {
+    const Column& column = batch.columns[index];
+    if (!is_text_column(column) || column.is_null(row) ||
+        normalize_name(column.get_bytes(row)) != normalized_names_[index]) {
+      return std::nullopt;
+    }
+    if (needs_quotes(names_[index])) continue;
+    ++plain_name_count;
+    if (!column.get_bytes(row).empty() && !needs_quotes(column.get_bytes(row))) last_index = index;
+  }
+  return plain_name_count > 1 ? last_index : std::nullopt;
+}
+
+std::string CsvFormat::format_rows(const ColumnBatch& batch) const {
   std::string output;
   output.reserve(2 * get_size_bytes(batch));
   for (size_t row = 0; row < batch.row_count; ++row) {
     // Otherwise the lines of one row could also be several rows of a file without quoting.
-    const bool quotes_all = delimiter != ',' && has_line_break(batch, row);
-    for (const Column& column : batch.columns) {
+    const bool quotes_all = delimiter_ != ',' && has_line_break(batch, row);
+    const std::optional<size_t> unquoted_index = find_unquoted_column(batch, row);
+    for (size_t index = 0; index < batch.columns.size(); ++index) {
+      const Column& column = batch.columns[index];
       const size_t start = output.size();
-      if (!column.is_null(row)) append_cell(column, row, output);
-      // With this delimiter, 1.234 could also be a German thousand, and 1.2340 cannot.
+      // With a tab as the delimiter, 1.234 could also be a German thousand, and 1.2340 cannot.
+      if (index == unquoted_index) {
+        output += column.get_bytes(row);
+      } else if (delimiter_ != ',' && is_numeric_text_[index] && !column.is_null(row) &&
+                 is_ambiguous_number(column.get_bytes(row))) {
+        append_quoted(remove_decimal_point(std::string(column.get_bytes(row))), output);
+      } else if (!column.is_null(row)) {
+        append_cell(column, row, output);
+      }
       const TypeKind kind = column.get_type().kind;
-      if (delimiter != ',' && kind >= TypeKind::kFloat32 && kind <= TypeKind::kDecimal &&
+      if (delimiter_ != ',' && kind >= TypeKind::kFloat32 && kind <= TypeKind::kDecimal &&
           is_ambiguous_number(std::string_view(output).substr(start))) {
         const size_t exponent_offset = output.find('e', start);
         output.insert(std::min(exponent_offset, output.size()), 1, '0');
@@ -111,7 +161,7 @@ std::string format_csv_rows(const ColumnBatch& batch, char delimiter) {
       if (quotes_all && output.size() > start && output[start] != '"') {
         output.insert(start, 1, '"') += '"';
       }
-      output += delimiter;
+      output += delimiter_;
     }
     output.back() = '\n';
   }

@@ -1,17 +1,39 @@
 // The CSV text that export writes, which import and PostgreSQL's COPY read back unchanged.
 #pragma once
 
+#include <optional>
 #include <string>
+#include <vector>
 
+#include "client/sql_rules.h"
 #include "common/data/column_batch.h"
 #include "common/data/schema.h"
 
 namespace nyala {
 
-/// Quotes a name only if necessary, so that a row of quoted values differs from the header.
-std::string format_csv_header(const Schema& schema, char delimiter);
-/// Quotes all text, which distinguishes an empty string from NULL.
-std::string format_csv_rows(const ColumnBatch& batch, char delimiter);
+class CsvFormat {
+ public:
+  CsvFormat(const Schema& schema, const SqlRules& rules, char delimiter);
+
+  /// Quotes a name only if necessary, so that a row of quoted values differs from the header.
+  /// Requires a column.
+  std::string format_header() const;
+  /// Quotes all text, which distinguishes an empty string from NULL. In a row with the header's
+  /// text, the last value that needs no quotes has none if an earlier one has them, which
+  /// distinguishes it from the header of a concatenated file.
+  std::string format_rows(const ColumnBatch& batch) const;
+
+ private:
+  /// Returns the column whose text has no quotes in `row`, if any.
+  std::optional<size_t> find_unquoted_column(const ColumnBatch& batch, size_t row) const;
+
+  std::vector<std::string> names_;
+  std::vector<std::string> normalized_names_;
+  /// For each column, whether it is a numeric that is stored as text.
+  std::vector<bool> is_numeric_text_;
+  char delimiter_ = ',';
+};
+
 /// Requires a value that is not NULL.
 std::string format_csv_cell(const Column& column, size_t row);
 

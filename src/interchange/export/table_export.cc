@@ -1,13 +1,9 @@
 #include "interchange/export/table_export.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/match.h>
 #include <arrow/api.h>
 #include <arrow/io/file.h>
 #include <parquet/arrow/writer.h>
-#include <unistd.h>
-
-#include <filesystem>
 
 #include "client/enum_labels.h"
 #include "common/data/hidden_key.h"
@@ -97,18 +93,17 @@ class ParquetWriter final : public BatchWriter {
 class CsvWriter final : public BatchWriter {
  public:
   static Result<std::unique_ptr<BatchWriter>> create_writer(
-      const Schema& schema, const std::shared_ptr<arrow::io::OutputStream>& output,
-      char delimiter) {
+      const CsvFormat& format, const std::shared_ptr<arrow::io::OutputStream>& output) {
     auto writer = std::make_unique<CsvWriter>();
     writer->output_ = output;
-    writer->delimiter_ = delimiter;
-    RETURN_IF_ERROR(writer->write_text(format_csv_header(schema, delimiter)));
+    writer->format_ = &format;
+    RETURN_IF_ERROR(writer->write_text(format.format_header()));
     return writer;
   }
 
   Result<void> write_batch(ColumnBatch batch) override {
     return formatters_.start_task([this, batch = std::move(batch)] -> Result<std::string> {
-      return format_csv_rows(batch, delimiter_);
+      return format_->format_rows(batch);
     });
   }
 
@@ -121,7 +116,8 @@ class CsvWriter final : public BatchWriter {
   }
 
   std::shared_ptr<arrow::io::OutputStream> output_;
-  char delimiter_ = ',';
+  /// Outlives this object.
+  const CsvFormat* format_ = nullptr;
   OrderedTasks<std::string> formatters_{std::bind_front(&CsvWriter::write_text, this)};
 };
 
@@ -167,38 +163,31 @@ Result<uint64_t> write_rows(BlockingClient& client, const TableHandle& table,
 Result<uint64_t> export_table(BlockingClient& client, FileSystem& file_system,
                               const TableHandle& table, const ExportOptions& options,
                               const ProgressObserver& observer) {
+  ASSIGN_OR_RETURN(const auto output, OutputFile::create_file(options.path, OutputMode::kReplace));
+  return export_table(client, file_system, table, options, observer, *output);
+}
+
+Result<uint64_t> export_table(BlockingClient& client, FileSystem& file_system,
+                              const TableHandle& table, const ExportOptions& options,
+                              const ProgressObserver& observer, OutputFile& output) {
   ASSIGN_OR_RETURN(const FileFormat format, resolve_file_format(options.path, options.format));
   if (format == FileFormat::kJsonLines || absl::EndsWithIgnoreCase(options.path, ".gz")) {
     return make_error(ErrorCode::kUnsupported, "{}: export writes Parquet or uncompressed CSV",
                       options.path);
   }
-  std::error_code error;
-  const auto status = std::filesystem::symlink_status(options.path, error);
-  if (exists(status) && !is_regular_file(status)) {
-    return make_error(ErrorCode::kInvalidArgument, "{} exists and is not a regular file",
-                      options.path);
-  }
-
-  const std::string temporary_path = fmt::format("{}.{}.tmp", options.path, getpid());
-  ASSIGN_OR_RETURN(const auto output,
-                   convert_result(arrow::io::FileOutputStream::Open(temporary_path)));
-  const absl::Cleanup remove_temporary_file = [&] {
-    std::filesystem::remove(temporary_path, error);
-  };
-  if (exists(status)) std::filesystem::permissions(temporary_path, status.permissions(), error);
   const char delimiter = absl::EndsWithIgnoreCase(options.path, ".tsv") ? '\t' : ',';
   const Schema schema = make_file_schema(table->schema, options);
-  ASSIGN_OR_RETURN(const auto writer, format == FileFormat::kParquet
-                                          ? ParquetWriter::create_writer(schema, output)
-                                          : CsvWriter::create_writer(schema, output, delimiter));
+  if (schema.columns.empty() && !options.is_backup) {
+    return make_error(ErrorCode::kUnsupported,
+                      "table \"{}\" has no column, so a file cannot hold its rows", table->name);
+  }
+  const CsvFormat csv_format(schema, table->sql_rules, delimiter);
+  ASSIGN_OR_RETURN(const auto writer,
+                   format == FileFormat::kParquet
+                       ? ParquetWriter::create_writer(schema, output.get_stream())
+                       : CsvWriter::create_writer(csv_format, output.get_stream()));
   ASSIGN_OR_RETURN(const uint64_t row_count, write_rows(client, table, options, observer, *writer));
-  RETURN_IF_ERROR(convert_result(output->Close()));
-
-  ASSIGN_OR_RETURN(const auto file, file_system.open_file(temporary_path, OpenMode::kRead));
-  RETURN_IF_ERROR(file->sync_data());
-  RETURN_IF_ERROR(file_system.rename_file(temporary_path, options.path));
-  RETURN_IF_ERROR(
-      file_system.sync_directory(std::filesystem::absolute(options.path).parent_path()));
+  RETURN_IF_ERROR(output.publish_file(file_system));
   return row_count;
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "client/blocking_client.h"
+#include "interchange/export/output_file.h"
 #include "interchange/import/input_file.h"
 #include "io/file_system.h"
 
@@ -31,5 +32,10 @@ struct ExportOptions {
 Result<uint64_t> export_table(BlockingClient& client, FileSystem& file_system,
                               const TableHandle& table, const ExportOptions& options,
                               const ProgressObserver& observer);
+
+/// The same for an `output` that was created with options.path.
+Result<uint64_t> export_table(BlockingClient& client, FileSystem& file_system,
+                              const TableHandle& table, const ExportOptions& options,
+                              const ProgressObserver& observer, OutputFile& output);
 
 }  // namespace nyala

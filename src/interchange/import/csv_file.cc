@@ -4,71 +4,29 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <arrow/api.h>
-#include <fmt/ranges.h>
 
+#include "interchange/import/csv_header.h"
 #include "interchange/text/csv_scanner.h"
 #include "interchange/text/text_chunk_reader.h"
 
 namespace nyala {
 namespace {
 
-constexpr int kMaxHeaderRowNumber = 30;
 /// What PostgreSQL and MySQL write for NULL in their text formats.
 constexpr std::string_view kNullMarker = "\\N";
 
-struct CsvHeader {
-  char delimiter = ',';
-  bool has_quoting = true;
-  std::vector<std::string> names;
-  std::vector<std::string> normalized_names;
-  std::vector<bool> is_name_quoted;
-  /// For each column, whether the start of the file has quoted values and no others, as in an
-  /// export.
+/// The header, and what the rows at the start of the file say about it.
+struct CsvLayout : CsvHeader {
+  /// For each column, whether it has quoted values and no others, as in an export.
   std::vector<bool> is_always_quoted;
-  /// True for "a, b, c", in which the spaces belong to the delimiter and not to the values.
-  bool has_padding = false;
-  int64_t line_number = 1;
-  /// The offset of the first data row.
-  size_t end_offset = 0;
+  std::vector<bool> has_unquoted_value;
+  /// CsvOptions::is_empty_row_null, which is absent if such a row is ambiguous.
+  std::optional<bool> is_empty_row_null;
 };
 
-std::optional<CsvHeader> find_header(std::string_view text, char delimiter, bool has_quoting,
-                                     std::span<const std::string> key_names) {
-  std::vector<CsvField> fields;
-  std::string buffer;
-  std::string_view rest = text;
-  for (int row_number = 1; row_number <= kMaxHeaderRowNumber && !rest.empty(); ++row_number) {
-    const size_t offset = text.size() - rest.size();
-    if (!consume_csv_row(rest, delimiter, fields, has_quoting)) {
-      // A title may have any quotes.
-      rest = text.substr(std::min(text.find_first_of("\r\n", offset), text.size() - 1) + 1);
-      continue;
-    }
-    CsvHeader header{.delimiter = delimiter,
-                     .has_quoting = has_quoting,
-                     .line_number = 1 + count_line_breaks(text.substr(0, offset)),
-                     .end_offset = text.size() - rest.size()};
-    for (const CsvField& field : fields) {
-      header.names.emplace_back(get_field_value(field, buffer));
-      header.normalized_names.push_back(normalize_name(field.text));
-      header.is_name_quoted.push_back(field.is_quoted);
-    }
-    const auto has_name = [&](const std::string& name) {
-      return std::ranges::contains(header.normalized_names, normalize_name(name));
-    };
-    if (!std::ranges::all_of(key_names, has_name)) continue;
-    const auto is_padded = [](const CsvField& field) {
-      return field.is_quoted ? *(field.text.data() - 2) == ' ' : field.text.starts_with(' ');
-    };
-    header.has_padding =
-        fields.size() > 1 && std::all_of(fields.begin() + 1, fields.end(), is_padded);
-    return header;
-  }
-  return std::nullopt;
-}
-
-bool is_blank(const CsvField& field) {
-  return !field.is_quoted && absl::StripAsciiWhitespace(field.text).empty();
+bool has_header_text(std::span<const CsvField> fields, const CsvHeader& header) {
+  return std::ranges::equal(fields, header.normalized_names, {},
+                            [](const CsvField& field) { return normalize_name(field.text); });
 }
 
 /// True if `row` has several lines, each of which is a complete row unless quotes enclose values.
@@ -84,31 +42,54 @@ bool has_ambiguous_quotes(std::string_view row, const CsvHeader& header) {
   return line_count > 1;
 }
 
-/// Returns CsvHeader::is_always_quoted. `text` follows the header, and may end inside a row.
-std::vector<bool> find_quoted_columns(std::string_view text, const CsvHeader& header) {
-  std::vector<bool> is_always_quoted(header.names.size());
+bool can_store_null_row(const CsvHeader& header, const CsvTarget& target) {
+  return target.key_names.empty() &&
+         std::ranges::none_of(target.not_null_names, [&](const std::string& name) {
+           return std::ranges::contains(header.normalized_names, normalize_name(name));
+         });
+}
+
+/// `file_start` may end inside a row.
+CsvLayout examine_rows(std::string_view file_start, const CsvHeader& header,
+                       const CsvOptions& options, const CsvTarget& target) {
+  CsvLayout layout{header, std::vector<bool>(header.names.size())};
+  bool has_export_form = header.line_number == 1 && !header.has_padding &&
+                         (header.delimiter == ',' || header.delimiter == '\t') &&
+                         file_start[header.end_offset - 1] == '\n' &&
+                         !file_start.substr(0, header.end_offset).ends_with("\r\n");
   std::vector<bool> has_unquoted_value(header.names.size());
   std::vector<CsvField> fields;
-  for (std::string_view rest = text;
+  for (std::string_view text = file_start.substr(header.end_offset), rest = text;
        !rest.empty() && consume_csv_row(rest, header.delimiter, fields, header.has_quoting);
        text = rest) {
-    if (fields.size() != header.names.size() ||
+    if (fields.size() != header.names.size() || has_header_text(fields, header) ||
         has_ambiguous_quotes(text.substr(0, text.size() - rest.size()), header)) {
       continue;
     }
+    const bool is_complete = !rest.empty() || text.ends_with('\n');
     for (size_t index = 0; index < fields.size(); ++index) {
-      if (has_unquoted_value[index] || is_blank(fields[index])) continue;
-      is_always_quoted[index] = fields[index].is_quoted;
-      has_unquoted_value[index] = !fields[index].is_quoted;
+      const CsvField& field = fields[index];
+      has_export_form &= !is_complete || field.is_quoted || field.text.empty() ||
+                         resembles_typed_value(field.text);
+      if (has_unquoted_value[index] || is_blank(field)) continue;
+      layout.is_always_quoted[index] = field.is_quoted;
+      has_unquoted_value[index] = !field.is_quoted;
     }
   }
-  return is_always_quoted;
+  layout.is_empty_row_null = options.is_empty_row_null;
+  if (!options.is_empty_row_null && !can_store_null_row(header, target)) {
+    layout.is_empty_row_null = false;
+  } else if (!options.is_empty_row_null && has_export_form) {
+    layout.is_empty_row_null = true;
+  }
+  layout.has_unquoted_value = std::move(has_unquoted_value);
+  return layout;
 }
 
-/// Parses one chunk into text columns, without its empty rows.
+/// Parses one chunk into text columns.
 class CsvChunkDecoder {
  public:
-  CsvChunkDecoder(const CsvHeader& header, const CsvOptions& options)
+  CsvChunkDecoder(const CsvLayout& header, const CsvOptions& options)
       : header_(header), options_(options), builders_(header.names.size()) {}
 
   Result<InputBatch> decode_rows(const TextChunk& chunk,
@@ -120,8 +101,12 @@ class CsvChunkDecoder {
       const char* row_start = text.data();
       Result<void> status = consume_csv_row(text, header_.delimiter, fields, header_.has_quoting);
       const std::string_view row(row_start, text.data());
-      if (status && !std::ranges::all_of(fields, is_blank)) {
-        status = append_row(row, fields);
+      const bool is_empty = status && std::ranges::all_of(fields, is_blank);
+      const bool is_skipped =
+          is_empty && (fields.size() != builders_.size() || header_.is_empty_row_null == false);
+      if (status && !is_skipped) {
+        status = is_empty ? append_empty_row(fields) : append_row(row, fields);
+        batch.null_row_count += is_empty;
         batch.line_numbers.push_back(line_number);
       }
       if (!status) return add_context(status.error(), fmt::format("line {}", line_number));
@@ -137,14 +122,28 @@ class CsvChunkDecoder {
 
  private:
   bool is_repeated_header(std::span<const CsvField> fields) const {
-    for (size_t index = 0; index < fields.size(); ++index) {
-      const bool is_quoted_as_value = fields[index].is_quoted && header_.is_always_quoted[index] &&
-                                      !header_.is_name_quoted[index];
-      if (is_quoted_as_value ||
-          normalize_name(fields[index].text) != header_.normalized_names[index])
+    if (!has_header_text(fields, header_)) return false;
+    // See CsvFormat::format_rows for the form in which an export has such a row.
+    const bool has_export_form = std::ranges::count(header_.is_name_quoted, false) < 2 ||
+                                 !std::ranges::all_of(fields, &CsvField::is_quoted);
+    for (size_t index = 0; has_export_form && index < fields.size(); ++index) {
+      if (fields[index].is_quoted && !header_.has_unquoted_value[index] &&
+          !header_.is_name_quoted[index]) {
         return false;
+      }
     }
     return true;
+  }
+
+  Result<void> append_empty_row(std::span<const CsvField> fields) {
+    if (!header_.is_empty_row_null) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the row is empty, and the table can have a row of NULLs; pass "
+                        "--empty-rows skip or --empty-rows null");
+    }
+    for (size_t index = 0; index < fields.size(); ++index)
+      RETURN_IF_ERROR(append_field(fields[index], index));
+    return {};
   }
 
   bool may_merge_rows(std::string_view row, std::span<const CsvField> fields) const {
@@ -209,50 +208,29 @@ class CsvChunkDecoder {
     return convert_result(builders_[index].Append(value));
   }
 
-  const CsvHeader& header_;
+  const CsvLayout& header_;
   const CsvOptions& options_;
   std::vector<CsvField> header_fields_;
   std::vector<arrow::StringBuilder> builders_;
   std::string buffer_;
 };
 
-Result<CsvHeader> read_header(const TextSource& source, const CsvOptions& options,
-                              std::span<const std::string> key_names) {
+Result<CsvLayout> read_layout(const TextSource& source, const CsvOptions& options,
+                              const CsvTarget& target) {
   ASSIGN_OR_RETURN(TextChunkReader reader, TextChunkReader::open_file(source));
   ASSIGN_OR_RETURN(const std::string_view text, reader.peek_text());
-  // The first one applies to a file of one column.
-  const std::string_view delimiters =
+  std::string_view delimiters =
       absl::StrContainsIgnoreCase(source.path, ".tsv") ? "\t,;|" : ",;\t|";
-  std::optional<CsvHeader> best_header;
-  for (const char delimiter :
-       options.delimiter ? std::string_view(&*options.delimiter, 1) : delimiters) {
-    std::optional<CsvHeader> header =
-        find_header(text, delimiter, options.has_quoting.value_or(true), key_names);
-    if (header && (!best_header || header->line_number < best_header->line_number ||
-                   (header->line_number == best_header->line_number &&
-                    header->names.size() > best_header->names.size()))) {
-      best_header = std::move(header);
-    }
-  }
-  if (best_header) {
-    best_header->is_always_quoted =
-        find_quoted_columns(text.substr(best_header->end_offset), *best_header);
-    return *std::move(best_header);
-  }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "none of the first {} rows is a header with the key columns {}; line 1 is "
-                    "{}. --encoding selects an encoding other than UTF-8, and --delimiter an "
-                    "unusual delimiter",
-                    kMaxHeaderRowNumber, key_names,
-                    quote_excerpt(text.substr(0, text.find_first_of("\r\n"))));
+  if (options.delimiter) delimiters = {&*options.delimiter, 1};
+  ASSIGN_OR_RETURN(const CsvHeader header, find_csv_header(text, delimiters, options, target));
+  return examine_rows(text, header, options, target);
 }
 
 }  // namespace
 
 Result<InputFile> open_csv_file(const TextSource& source, const CsvOptions& options,
-                                std::span<const std::string> key_names,
-                                const ProgressObserver& observer) {
-  ASSIGN_OR_RETURN(const CsvHeader header, read_header(source, options, key_names));
+                                const CsvTarget& target, const ProgressObserver& observer) {
+  ASSIGN_OR_RETURN(const CsvLayout header, read_layout(source, options, target));
   if (header.line_number > 1) {
     observer.report_notice(fmt::format("{}: the header is on line {}; the lines above are skipped",
                                        source.path, header.line_number));

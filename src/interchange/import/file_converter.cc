@@ -1,6 +1,7 @@
 #include "interchange/import/file_converter.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <absl/time/clock.h>
 #include <arrow/api.h>
 #include <fmt/ranges.h>
@@ -29,10 +30,13 @@ bool is_common_null_spelling(std::string_view text) {
                                absl::AsciiStrToLower(text));
 }
 
-HiddenKeyGenerator create_key_generator() {
-  std::random_device random;
-  return {std::uniform_int_distribution<uint64_t>()(random),
-          std::chrono::microseconds(absl::ToUnixMicros(absl::Now()))};
+void prepend_hidden_keys(const InputBatch& batch, std::array<int64_t, 2> first_key,
+                         ColumnBatch& rows) {
+  rows.columns.insert(rows.columns.begin(), first_key.size(), Column({TypeKind::kInt64}));
+  for (int64_t row = 0; row < batch.rows->num_rows(); ++row) {
+    rows.columns[0].append_int64(first_key[0] + batch.get_position(row));
+    rows.columns[1].append_int64(first_key[1]);
+  }
 }
 
 /// Makes a JSON document of each value that the file has as a string. Requires valid UTF-8.
@@ -62,7 +66,35 @@ std::expected<Column, ConversionError> parse_numerics(const Column& values, Numb
   return numbers;
 }
 
+/// Rejects a number that `type`, a numeric or an array of them, would round.
+std::expected<Column, ConversionError> reject_rounding(Column values, const SqlType& type) {
+  const SqlType exact_type{.name = type.name, .is_array = type.is_array};
+  for (size_t row = 0; row < values.get_row_count(); ++row) {
+    if (values.is_null(row)) continue;
+    // make_storable reports an invalid value.
+    const std::string text = make_canonical_text(exact_type, values.get_bytes(row)).value_or("");
+    for (const std::string_view element : absl::StrSplit(text, absl::ByAnyChar("{,}"))) {
+      const std::optional<DecimalNumber> number = scan_number(element, '.');
+      if (!number || number->digits.empty() || number->exponent >= -type.scale) continue;
+      return std::unexpected(
+          ConversionError{static_cast<int64_t>(row),
+                          {ErrorCode::kInvalidArgument,
+                           fmt::format("has more {} than numeric({},{}) holds",
+                                       type.scale < 0 ? "significant digits" : "decimal places",
+                                       type.modifier.value_or(0), type.scale)}});
+    }
+  }
+  return values;
+}
+
 }  // namespace
+
+std::array<int64_t, 2> generate_hidden_key() {
+  std::random_device random;
+  return HiddenKeyGenerator(std::uniform_int_distribution<uint64_t>()(random),
+                            std::chrono::microseconds(absl::ToUnixMicros(absl::Now())))
+      .generate_key();
+}
 
 const ColumnSchema* match_column(const Schema& schema, const std::string& field_name) {
   if (const ColumnSchema* column = schema.find_column(field_name)) return column;
@@ -145,6 +177,10 @@ Result<arrow::FieldVector> FileConverter::match_fields(const arrow::Schema& fiel
                         name, std::views::transform(visible_schema_.columns, &ColumnSchema::name));
     }
   }
+  if (matched_fields.empty() && fields.num_fields() > 0) {
+    return make_error(ErrorCode::kInvalidArgument, "the file has none of the columns {}",
+                      std::views::transform(visible_schema_.columns, &ColumnSchema::name));
+  }
   return matched_fields;
 }
 
@@ -177,12 +213,14 @@ std::expected<Column, ConversionError> FileConverter::convert_column(
     const InputBatch& batch, const ColumnSchema& column) const {
   const Source& source = sources_.at(column.id);
   const std::optional<SqlType> type = find_text_stored_type(sql_rules_, column);
-  auto values = format_for_sql_type(batch.rows->column(source.field_index), type)
-                    .and_then([&](const auto& array) {
-                      return convert_input_column(array, column.type, source.format);
-                    });
+  auto values =
+      format_for_sql_type(*batch.rows, source.field_index, type).and_then([&](const auto& array) {
+        return convert_input_column(array, column.type, source.format);
+      });
   if (!values || options_.is_restore) return values;
   if (is_numeric_text(type)) values = parse_numerics(*values, source.format.number_style);
+  if (values && type && type->name == "numeric" && type->modifier)
+    values = reject_rounding(*std::move(values), *type);
   if (!values) return values;
   if (type && !type->is_array && type->name.starts_with("json") && !batch.is_json_string.empty()) {
     values = quote_json_strings(*values, batch.is_json_string[source.field_index]);
@@ -246,7 +284,7 @@ Result<std::vector<WriteBatch>> FileConverter::convert_batch(const InputBatch& b
   }
   WriteBatch write{spec_};
   ASSIGN_OR_RETURN(write.rows, convert_columns(batch, ids));
-  if (has_hidden_key(schema_)) create_key_generator().prepend_keys(write.rows);
+  if (has_hidden_key(schema_)) prepend_hidden_keys(batch, first_hidden_key_, write.rows);
   const size_t key_column_count = schema_.key_columns.size();
   if (options_.is_restore) return split_oversized_rows(std::move(write), key_column_count);
   if (const Result<void> valid = validate_write_batch(schema_, write); !valid) {

@@ -1,6 +1,7 @@
 // Turns the batches of one input file into upserts for one table.
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <vector>
@@ -20,6 +21,9 @@ bool is_in_ranges(std::span<const KeyRange> ranges, const ValueView& value);
 /// Returns the first of `values` that none of the ascending `ranges` holds.
 std::optional<size_t> find_row_outside_ranges(std::span<const KeyRange> ranges,
                                               const Column& values);
+
+/// Returns the values of kHiddenKeyColumns for the first row of a new writer.
+std::array<int64_t, 2> generate_hidden_key();
 
 struct ConversionOptions {
   /// If absent, each column's values in the first block of a file decide these two for that column.
@@ -44,6 +48,9 @@ class FileConverter {
   /// or if a column that is NOT NULL and has no default has no field.
   static Result<FileConverter> create_converter(const InputFile& file, const Table& table,
                                                 const ConversionOptions& options);
+
+  /// Derives the hidden key of each row from `key` and the row's position in the file.
+  void set_first_hidden_key(std::array<int64_t, 2> key) { first_hidden_key_ = key; }
 
   /// Returns batches that the table accepts, in which the rows of one key keep their order, or an
   /// error with the position, column and value.
@@ -81,6 +88,7 @@ class FileConverter {
   std::vector<int> unnamed_field_indexes_;
   /// Assigns every column that has a field.
   WriteSpec spec_;
+  std::array<int64_t, 2> first_hidden_key_ = generate_hidden_key();
 };
 
 }  // namespace nyala

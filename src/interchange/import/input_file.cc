@@ -70,8 +70,7 @@ std::string quote_excerpt(std::string_view text) {
 }
 
 std::string InputBatch::describe_position(int64_t row) const {
-  return line_numbers.empty() ? fmt::format("row {}", first_row_number + row)
-                              : fmt::format("line {}", line_numbers[row]);
+  return fmt::format("{} {}", line_numbers.empty() ? "row" : "line", get_position(row));
 }
 
 }  // namespace nyala

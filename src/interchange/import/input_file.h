@@ -30,6 +30,10 @@ std::string quote_excerpt(std::string_view text);
 struct InputBatch {
   /// Returns "line N" for a text file and "row N" otherwise.
   std::string describe_position(int64_t row) const;
+  /// Returns that N, which no other row of the file has.
+  int64_t get_position(int64_t row) const {
+    return line_numbers.empty() ? first_row_number + row : line_numbers[row];
+  }
 
   std::shared_ptr<arrow::RecordBatch> rows;
   int64_t first_row_number = 1;
@@ -39,6 +43,8 @@ struct InputBatch {
   std::vector<std::vector<bool>> presence;
   /// For each field, whether each row has a JSON string. Empty for other formats.
   std::vector<std::vector<bool>> is_json_string;
+  /// The rows of a CSV file whose fields are all empty, and that `rows` has as NULLs.
+  uint64_t null_row_count = 0;
 };
 
 /// A few MiB of a file.
@@ -60,7 +66,7 @@ struct InputFile {
   std::shared_ptr<arrow::Schema> fields;
   /// The fields in which a JSON file has a string.
   std::set<int> string_field_indexes;
-  /// Of a Parquet file.
+  /// Of a Parquet or JSON file.
   uint64_t row_count = 0;
   /// Of a CSV file.
   char delimiter = ',';
@@ -89,12 +95,24 @@ struct CsvOptions {
   std::optional<bool> is_repeated_header_data;
   /// Unquoted values that are NULL, besides the empty one.
   std::vector<std::string> null_values;
+  /// Detected if absent.
+  std::optional<int64_t> header_line_number;
+  /// Whether a row of empty fields is a row of NULLs, or is skipped. If absent, it is skipped
+  /// unless the table can have such a row. Then it is stored if the file has the form of an export,
+  /// and otherwise an error.
+  std::optional<bool> is_empty_row_null;
 };
 
-/// The header is the first line that has all of `key_names`.
+/// The table into which a CSV file is imported.
+struct CsvTarget {
+  std::vector<std::string> key_names;
+  /// These two are empty if the table will be created.
+  std::vector<std::string> column_names;
+  std::vector<std::string> not_null_names;
+};
+
 Result<InputFile> open_csv_file(const TextSource& source, const CsvOptions& options,
-                                std::span<const std::string> key_names,
-                                const ProgressObserver& observer);
+                                const CsvTarget& target, const ProgressObserver& observer);
 /// Reads the whole file to find its fields.
 Result<InputFile> open_json_lines_file(const TextSource& source, const ProgressObserver& observer);
 Result<InputFile> open_parquet_file(const std::string& path);

@@ -245,10 +245,13 @@ Result<BlockReader> open_reader(const TextSource& source, const arrow::FieldVect
 Result<InputFile> open_json_lines_file(const TextSource& source, const ProgressObserver& observer) {
   InputFile file{.path = source.path, .format = FileFormat::kJsonLines};
   arrow::FieldVector fields;
-  const auto get_fields = [](const InputBatch& batch) -> Result<arrow::FieldVector> {
-    return batch.rows->schema()->fields();
+  using Block = std::pair<arrow::FieldVector, int64_t>;
+  const auto get_fields = [](const InputBatch& batch) -> Result<Block> {
+    return Block(batch.rows->schema()->fields(), batch.rows->num_rows());
   };
-  const auto merge_fields = [&](const arrow::FieldVector& batch_fields) {
+  const auto merge_fields = [&](const Block& block) {
+    const auto& [batch_fields, row_count] = block;
+    file.row_count += row_count;
     for (const auto& field : batch_fields) {
       const int index =
           std::ranges::find(fields, field->name(), &arrow::Field::name) - fields.begin();

@@ -12,6 +12,8 @@
 namespace nyala {
 namespace {
 
+constexpr const char* kBinaryElementsKey = "nyala:binary_elements";
+
 arrow::Status append_json_string(const std::string& text, std::string& output) {
   try {
     output += nlohmann::json(text).dump();
@@ -118,7 +120,57 @@ arrow::Result<std::shared_ptr<arrow::Array>> format_json_array(const arrow::Arra
   return builder.Finish();
 }
 
+void decode_hexadecimal_strings(nlohmann::json& value) {
+  if (value.is_array()) std::ranges::for_each(value, decode_hexadecimal_strings);
+  if (std::string bytes;
+      value.is_string() && absl::HexStringToBytes(value.get<std::string>().substr(2), &bytes)) {
+    value = std::move(bytes);
+  }
+}
+
 }  // namespace
+
+bool has_binary_elements(const arrow::DataType& type) {
+  const auto get_value_type = [](const arrow::DataType& source) -> const arrow::DataType& {
+    const auto* dictionary = dynamic_cast<const arrow::DictionaryType*>(&source);
+    return dictionary != nullptr ? *dictionary->value_type() : source;
+  };
+  const auto* list = dynamic_cast<const arrow::BaseListType*>(&get_value_type(type));
+  if (list == nullptr) return false;
+  const arrow::DataType& element = get_value_type(*list->value_type());
+  return arrow::is_binary(element.id()) || element.id() == arrow::Type::FIXED_SIZE_BINARY ||
+         element.id() == arrow::Type::BINARY_VIEW || has_binary_elements(element);
+}
+
+std::shared_ptr<arrow::Field> flatten_field(const arrow::Field& field,
+                                            const arrow::Array& flat_array) {
+  const std::shared_ptr<arrow::Field> flat_field = field.WithType(flat_array.type());
+  if (!has_binary_elements(*field.type())) return flat_field;
+  return flat_field->WithMergedMetadata(arrow::key_value_metadata({kBinaryElementsKey}, {""}));
+}
+
+bool had_binary_elements(const arrow::Field& field) {
+  return arrow::is_string(field.type()->id()) && field.HasMetadata() &&
+         field.metadata()->Contains(kBinaryElementsKey);
+}
+
+std::expected<std::shared_ptr<arrow::Array>, ConversionError> decode_binary_elements(
+    const arrow::Array& flat_array) {
+  const auto& texts = static_cast<const arrow::StringArray&>(flat_array);
+  arrow::StringBuilder builder;
+  for (int64_t row = 0; row < texts.length(); ++row) {
+    arrow::Status status;
+    try {
+      nlohmann::json list = texts.IsNull(row) ? nullptr : nlohmann::json::parse(texts.GetView(row));
+      decode_hexadecimal_strings(list);
+      status = list.is_null() ? builder.AppendNull() : builder.Append(list.dump());
+    } catch (const nlohmann::json::exception&) {
+      status = arrow::Status::Invalid("a binary element is not UTF-8");
+    }
+    if (!status.ok()) return std::unexpected(ConversionError{row, convert_status(status)});
+  }
+  return builder.Finish().ValueOrDie();
+}
 
 arrow::Result<std::shared_ptr<arrow::Array>> flatten_array(std::shared_ptr<arrow::Array> array) {
   ARROW_ASSIGN_OR_RAISE(array, decode_array(std::move(array)));

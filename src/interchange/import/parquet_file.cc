@@ -234,7 +234,7 @@ class ParquetBlockReader {
     arrow::ArrayVector columns = rows.columns();
     for (size_t index = 0; index < columns.size(); ++index) {
       ARROW_ASSIGN_OR_RAISE(columns[index], flatten_array(columns[index]));
-      fields[index] = fields[index]->WithType(columns[index]->type());
+      fields[index] = flatten_field(*fields[index], *columns[index]);
     }
     if (range_index_ && rows.schema()->GetFieldIndex(range_index_->name) < 0) {
       arrow::Int64Builder builder;

@@ -9,6 +9,7 @@
 #include "client/write/sql_values.h"
 #include "common/data/hidden_key.h"
 #include "interchange/import/duplicate_keys.h"
+#include "interchange/import/import_record.h"
 #include "interchange/import/schema_inference.h"
 #include "interchange/import/sharded_writer.h"
 #include "interchange/table_names.h"
@@ -41,11 +42,11 @@ struct ImportPlan {
 struct ValidatedBlock {
   InputSize size;
   std::vector<KeyHash> key_hashes;
+  uint64_t null_row_count = 0;
 };
 
 Result<InputFile> open_input_file(const std::string& path, const ImportOptions& options,
-                                  std::span<const std::string> key_names,
-                                  const ProgressObserver& observer) {
+                                  const CsvTarget& target, const ProgressObserver& observer) {
   std::error_code error;
   if (!std::filesystem::is_regular_file(path, error)) {
     return make_error(ErrorCode::kInvalidArgument, "{}",
@@ -53,16 +54,17 @@ Result<InputFile> open_input_file(const std::string& path, const ImportOptions& 
   }
   ASSIGN_OR_RETURN(const FileFormat format, resolve_file_format(path, options.format));
   if (format == FileFormat::kCsv)
-    return open_csv_file({path, options.encoding}, options.csv, key_names, observer);
+    return open_csv_file({path, options.encoding}, options.csv, target, observer);
   return format == FileFormat::kParquet ? open_parquet_file(path)
                                         : open_json_lines_file({path, options.encoding}, observer);
 }
 
+bool fits_transaction(InputSize size) {
+  return size.row_count <= kMaxTransactionRowCount && size.size_bytes <= kMaxTransactionBytes;
+}
+
 Result<void> check_atomic_size(const ImportOptions& options, InputSize size) {
-  if (!options.is_atomic ||
-      (size.row_count <= kMaxTransactionRowCount && size.size_bytes <= kMaxTransactionBytes)) {
-    return {};
-  }
+  if (options.is_atomic != true || fits_transaction(size)) return {};
   return make_error(ErrorCode::kLimitExceeded,
                     "an atomic import holds at most {} rows and {} bytes. Import into a new table "
                     "without --atomic and then rename it, or divide the input",
@@ -75,7 +77,7 @@ Result<void> validate_file(const InputFile& file, const FileConverter& converter
                            ImportPlan& plan, KeyHashSet& key_hashes) {
   const auto validate_batch = [&](const InputBatch& batch) -> Result<ValidatedBlock> {
     ASSIGN_OR_RETURN(const std::vector<WriteBatch> writes, converter.convert_batch(batch));
-    ValidatedBlock block;
+    ValidatedBlock block{.null_row_count = batch.null_row_count};
     for (const WriteBatch& write : writes) {
       block.size.row_count += write.rows.row_count;
       block.size.size_bytes += get_size_bytes(write.rows);
@@ -85,13 +87,21 @@ Result<void> validate_file(const InputFile& file, const FileConverter& converter
     }
     return block;
   };
+  uint64_t null_row_count = 0;
   const auto add_block = [&](const ValidatedBlock& block) -> Result<void> {
+    null_row_count += block.null_row_count;
     plan.size.row_count += block.size.row_count;
     plan.size.size_bytes += block.size.size_bytes;
     for (const KeyHash& hash : block.key_hashes) RETURN_IF_ERROR(key_hashes.add_hash(hash));
     return check_atomic_size(options, plan.size);
   };
-  return process_file(file, "Checking " + file.path, observer, validate_batch, add_block);
+  RETURN_IF_ERROR(process_file(file, "Checking " + file.path, observer, validate_batch, add_block));
+  if (null_row_count > 0 && !options.csv.is_empty_row_null) {
+    observer.report_notice(
+        fmt::format("{}: {} empty rows are rows of NULLs; --empty-rows skip omits them", file.path,
+                    null_row_count));
+  }
+  return {};
 }
 
 /// Returns the number of rows that have the key of an earlier row, if `options` allow them.
@@ -104,7 +114,7 @@ Result<uint64_t> check_duplicate_keys(const ImportPlan& plan, const ImportOption
                                             duplicates.examples, observer));
   const std::string message = fmt::format("{}; {} of {} rows have the key of an earlier row",
                                           example, duplicates.duplicate_count, plan.size.row_count);
-  if (options.duplicate_key_action == DuplicateKeyAction::kError || !options.key_names.empty()) {
+  if (options.duplicate_key_action == DuplicateKeyAction::kError || options.creates_table) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{}. Choose a unique key or no key, or pass --duplicate-keys keep-last",
                       message);
@@ -118,12 +128,17 @@ Result<uint64_t> check_duplicate_keys(const ImportPlan& plan, const ImportOption
 Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& options,
                                   const ProgressObserver& observer) {
   ImportPlan plan;
-  std::vector<std::string> key_names;
+  CsvTarget csv_target;
+  std::vector<std::string>& key_names = csv_target.key_names;
   ASSIGN_OR_RETURN(plan.table_name, fetch_table_name(client, options.table_name));
   if (const Result<TableHandle> table = client.open_table(plan.table_name)) {
     plan.table = *table;
     for (const ColumnId id : get_primary_key(plan.table->schema))
       key_names.push_back(plan.table->schema.find_column(id)->name);
+    for (const ColumnSchema& column : remove_hidden_key(plan.table->schema).columns) {
+      csv_target.column_names.push_back(column.name);
+      if (!column.is_nullable) csv_target.not_null_names.push_back(column.name);
+    }
     if (!options.key_names.empty() &&
         !std::ranges::equal(options.key_names, key_names, {}, normalize_name, normalize_name)) {
       return make_error(ErrorCode::kAlreadyExists, "table \"{}\" exists with another primary key",
@@ -141,12 +156,13 @@ Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& o
   InputSize declared_size;
   for (const std::string& path : options.paths) {
     Result<InputFile> file = open_with_change_check(
-        path, [&] { return open_input_file(path, options, key_names, observer); });
+        path, [&] { return open_input_file(path, options, csv_target, observer); });
     if (!file) return add_context(file.error(), path);
     declared_size.row_count += file->row_count;
     RETURN_IF_ERROR(check_atomic_size(options, declared_size));
     // A JSON Lines file without rows has no fields to match.
-    if (file->fields->num_fields() > 0) plan.files.push_back(*std::move(file));
+    if (file->fields->num_fields() > 0 || file->row_count > 0)
+      plan.files.push_back(*std::move(file));
   }
   ASSIGN_OR_RETURN(plan.schema,
                    plan.table ? plan.table->schema
@@ -165,12 +181,28 @@ Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& o
   return plan;
 }
 
+/// Returns the routes with which to load `file`. The load also works without an expansion.
+TableHandle expand_table(BlockingClient& client, const TableHandle& table, const InputFile& file) {
+  std::error_code error;
+  if (!table->is_small || std::filesystem::file_size(file.path, error) < kBulkLoadFileBytes ||
+      error)
+    return table;
+  pb::ExpandTablesRequest request;
+  request.add_table_ids(table->id.value);
+  request.set_wait_ms(kMaxExpansionWait / std::chrono::milliseconds(1));
+  return call_master(client, kExpandTablesMethod, request, 2 * kMaxExpansionWait)
+      .and_then([&](const pb::ExpandTablesResponse&) { return client.open_table(table->id); })
+      .value_or(table);
+}
+
 Result<void> load_atomically(BlockingClient& client, const ImportPlan& plan,
                              const ProgressObserver& observer) {
+  TableHandle table = plan.table;
+  for (const InputFile& file : plan.files) table = expand_table(client, table, file);
   const std::unique_ptr<Transaction> transaction = client.create_transaction();
   const auto add_writes = [&](const std::vector<WriteBatch>& writes) -> Result<void> {
     for (const WriteBatch& write : writes)
-      RETURN_IF_ERROR(client.add_writes(*transaction, plan.table, write));
+      RETURN_IF_ERROR(client.add_writes(*transaction, table, write));
     return {};
   };
   for (const auto& [file, converter] : std::views::zip(plan.files, plan.converters)) {
@@ -186,18 +218,41 @@ Result<void> load_atomically(BlockingClient& client, const ImportPlan& plan,
                     result.rejected_row->outcome);
 }
 
-/// Returns the routes with which to load `file`. The load also works without an expansion.
-TableHandle expand_table(BlockingClient& client, const TableHandle& table, const InputFile& file) {
-  std::error_code error;
-  if (!table->is_small || std::filesystem::file_size(file.path, error) < kBulkLoadFileBytes ||
-      error)
-    return table;
-  pb::ExpandTablesRequest request;
-  request.add_table_ids(table->id.value);
-  request.set_wait_ms(kMaxExpansionWait / std::chrono::milliseconds(1));
-  return call_master(client, kExpandTablesMethod, request, 2 * kMaxExpansionWait)
-      .and_then([&](const pb::ExpandTablesResponse&) { return client.open_table(table->id); })
-      .value_or(table);
+/// Gives the converters the hidden keys of an unfinished import of the same files. Returns nullptr
+/// if the table has a primary key, or if no record can be stored.
+std::unique_ptr<ImportRecord> record_import(ImportPlan& plan, const ProgressObserver& observer) {
+  if (!has_hidden_key(plan.schema)) return nullptr;
+  auto record = ImportRecord::open_record(*plan.table, plan.files);
+  if (!record) {
+    observer.report_notice(fmt::format("a repetition of this import will not be recognized: {}",
+                                       record.error().message));
+    return nullptr;
+  }
+  if ((*record)->is_repetition())
+    observer.report_notice("this repeats an unfinished import, whose rows are not added again");
+  for (size_t index = 0; index < plan.converters.size(); ++index)
+    plan.converters[index].set_first_hidden_key((*record)->get_first_key(index));
+  return *std::move(record);
+}
+
+/// The message of an error says whether rows were written.
+Result<void> load_files(BlockingClient& client, const ImportPlan& plan, bool is_atomic,
+                        std::string_view retry_advice, const ProgressObserver& observer) {
+  if (is_atomic) {
+    const Result<void> loaded = load_atomically(client, plan, observer);
+    if (loaded) return {};
+    return make_error(loaded.error().code, "{}\n{}", loaded.error().message,
+                      loaded.error().code == ErrorCode::kOutcomeUnknown
+                          ? fmt::format("All rows or none were imported. {}", retry_advice)
+                          : "Nothing was imported.");
+  }
+  for (const auto& [file, converter] : std::views::zip(plan.files, plan.converters)) {
+    const Result<uint64_t> row_count = load_file(client, plan.table, file, converter, observer);
+    if (row_count) continue;
+    return make_error(row_count.error().code, "{}\nSome rows may have been imported. {}",
+                      row_count.error().message, retry_advice);
+  }
+  return {};
 }
 
 }  // namespace
@@ -227,34 +282,27 @@ Result<ImportSummary> import_files(BlockingClient& client, const ImportOptions& 
   if (!plan)
     return make_error(plan.error().code, "{}\nNothing was imported.", plan.error().message);
   ImportSummary summary{.table_name = plan->table_name,
+                        .row_count = plan->size.row_count,
                         .duplicate_row_count = plan->duplicate_row_count};
   if (plan->table == nullptr) {
     ASSIGN_OR_RETURN(plan->table,
                      client.create_table({.name = plan->table_name, .schema = plan->schema}));
     summary.created_schema = remove_hidden_key(plan->schema);
   }
-  const std::string_view retry_advice =
-      has_hidden_key(plan->schema)
-          ? "The table has no primary key, so repeating the command would duplicate them."
-          : "Repeating the command is safe.";
-  if (options.is_atomic) {
-    summary.row_count = plan->size.row_count;
-    const Result<void> loaded = load_atomically(client, *plan, observer);
-    if (loaded) return summary;
-    return make_error(loaded.error().code, "{}\n{}", loaded.error().message,
-                      loaded.error().code == ErrorCode::kOutcomeUnknown
-                          ? fmt::format("All rows or none were imported. {}", retry_advice)
-                          : "Nothing was imported.");
+  const bool is_keyless = has_hidden_key(plan->schema);
+  const std::unique_ptr<ImportRecord> record = record_import(*plan, observer);
+  std::string_view retry_advice = "Repeating the command is safe.";
+  if (is_keyless) {
+    retry_advice =
+        record ? "Repeating the command with the unchanged files on this machine is safe."
+               : "The table has no primary key, so repeating the command would duplicate them.";
   }
-  for (size_t index = 0; index < plan->files.size(); ++index) {
-    const Result<uint64_t> row_count =
-        load_file(client, plan->table, plan->files[index], plan->converters[index], observer);
-    if (!row_count) {
-      return make_error(row_count.error().code, "{}\nSome rows may have been imported. {}",
-                        row_count.error().message, retry_advice);
-    }
-    summary.row_count += *row_count;
-  }
+  // A transaction counts the encoded rows, which can be larger than their columns.
+  const bool is_atomic = options.is_atomic.value_or(
+      is_keyless && fits_transaction({plan->size.row_count, 2 * plan->size.size_bytes}));
+  RETURN_IF_ERROR(load_files(client, *plan, is_atomic, retry_advice, observer));
+  if (const Result<void> removed = record ? record->remove_record() : Result<void>(); !removed)
+    return add_context(removed.error(), "all rows were imported, but its record remains");
   return summary;
 }
 

@@ -20,12 +20,14 @@ struct ImportOptions {
   /// A table that does not exist is created, with the primary key key_names or without one.
   bool creates_table = false;
   std::vector<std::string> key_names;
-  /// If absent, it is kError with key_names. Without, the last row is kept and a notice reports it.
+  /// If absent, it is kError with creates_table. Without, the last row is kept and a notice reports
+  /// it.
   std::optional<DuplicateKeyAction> duplicate_key_action;
   /// See TextSource.
   std::string encoding;
-  /// Writes all rows in one transaction.
-  bool is_atomic = false;
+  /// Writes all rows in one transaction. If absent, that is done for a table without a primary key,
+  /// if one transaction can hold the rows.
+  std::optional<bool> is_atomic;
   CsvOptions csv;
   ConversionOptions conversion;
 };

@@ -14,6 +14,8 @@ namespace nyala {
 namespace {
 
 constexpr std::string_view kHexPrefix = "\\x";
+/// Fewer distinct dates with one reading may be typing errors.
+constexpr size_t kMinDecidingDayCount = 3;
 
 bool is_numeric(Type type) {
   return type.kind >= TypeKind::kInt16 && type.kind <= TypeKind::kDecimal;
@@ -59,6 +61,9 @@ bool has_lossy_cast(const arrow::DataType& source, Type type) {
     case TypeKind::kVarchar:
     case TypeKind::kUuid:
       return !has_exact_cast(source, type);
+    case TypeKind::kBinary:
+      // Text is in the notation of bytea.
+      return arrow::is_string(source.id()) || source.id() == arrow::Type::STRING_VIEW;
     case TypeKind::kBoolean:
       return arrow::is_numeric(source.id());
     case TypeKind::kFloat32:
@@ -231,6 +236,11 @@ void FormatDetector::observe_values(const arrow::Array& array, Type type) {
       const auto month_first = parse_in_order(DateOrder::kMonthFirst);
       day_first_count_ += day_first && !month_first;
       month_first_count_ += month_first && !day_first;
+      if (day_first.has_value() != month_first.has_value() &&
+          deciding_days_.size() < kMinDecidingDayCount) {
+        constexpr int64_t kMicrosecondsPerDay = 86'400'000'000;
+        deciding_days_.insert((day_first ? *day_first : *month_first) / kMicrosecondsPerDay);
+      }
       ambiguous_date_count_ += day_first && month_first && *day_first != *month_first;
     }
   }
@@ -250,10 +260,12 @@ NumberStyle FormatDetector::choose_number_style(char delimiter) const {
 }
 
 std::optional<DateOrder> FormatDetector::find_date_order() const {
-  // The first 13 days of a month have 11 dates with two readings for the one that decides.
+  // Daily data has at most 11 dates with two readings for each with one.
   constexpr size_t kMaxAmbiguousDateRatio = 11;
+  const size_t max_ratio =
+      deciding_days_.size() < kMinDecidingDayCount ? 1 : kMaxAmbiguousDateRatio;
   if ((day_first_count_ > 0) == (month_first_count_ > 0) ||
-      ambiguous_date_count_ > kMaxAmbiguousDateRatio * (day_first_count_ + month_first_count_)) {
+      ambiguous_date_count_ > max_ratio * (day_first_count_ + month_first_count_)) {
     return std::nullopt;
   }
   return day_first_count_ > 0 ? DateOrder::kDayFirst : DateOrder::kMonthFirst;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string_view>
 
 #include "interchange/arrow/arrow_conversion.h"
@@ -50,7 +51,7 @@ class FormatDetector {
   void observe_values(const arrow::Array& array, Type type);
   /// Returns the style of the column in a CSV file with `delimiter`.
   NumberStyle choose_number_style(char delimiter) const;
-  /// Returns nothing unless more than a few outliers need one order, and no value needs the other.
+  /// Returns nothing if a value needs each order, or if those that need one may be outliers.
   std::optional<DateOrder> find_date_order() const;
 
  private:
@@ -60,6 +61,8 @@ class FormatDetector {
   size_t day_first_count_ = 0;
   size_t month_first_count_ = 0;
   size_t ambiguous_date_count_ = 0;
+  /// The first few distinct days among the dates with one reading.
+  std::set<int64_t> deciding_days_;
 };
 
 /// Returns PostgreSQL's text of a date, timestamp, bytea or uuid value that is not NULL.

@@ -56,7 +56,7 @@ def test_one_cell_does_not_decide_the_date_order(cluster, connection, write_file
     path = write_file("months.csv", "\n".join(["day", *months, "13/01/2024"]))
     assert_rejected(cluster, ["import", table, path], "--date-order")
     for date_format in ("%d/%m/%Y", "%m/%d/%Y"):
-        days = [datetime.date(2024, 1, day) for day in range(1, 14)]
+        days = [datetime.date(2024, 1, day) for day in range(1, 16)]
         lines = ["day", *(day.strftime(date_format) for day in days)]
         cluster.run_command("import", table, write_file("days.csv", "\n".join(lines)))
         assert sorted(connection.execute(f"TABLE {table}")) == [(day,) for day in days]
@@ -204,3 +204,46 @@ def test_the_last_character_is_decoded(cluster, connection, tmp_path):
         path.write_text(f"id,city\n1,{city}", encoding=encoding)
         cluster.run_command("import", "--encoding", encoding, table, path)
         assert read_rows(connection, table) == [f"(1,{city})"]
+
+
+@pytest.mark.parametrize(("month_count", "outlier_count"), [(2, 1), (11, 1), (11, 2)])
+def test_outliers_do_not_decide_the_order_of_few_dates(
+    cluster, connection, write_file, month_count, outlier_count
+):
+    table = create_table(connection, "day date PRIMARY KEY")
+    first_fields = [*range(2, 2 + month_count), *range(13, 13 + outlier_count)]
+    lines = ["day", *(f"{field:02}/01/2024" for field in first_fields)]
+    path = write_file("rows.csv", "\n".join(lines))
+    assert_rejected(cluster, ["import", table, path], "--date-order")
+
+
+def test_a_quoted_header_among_quoted_values_is_rejected(cluster, connection, write_file):
+    table = create_table(connection, "name text PRIMARY KEY, city text")
+    path = write_file("rows.csv", 'name,city\n"Ada","Oslo"\n"name","city"\n"Bo","Rome"\n')
+    assert_rejected(cluster, ["import", table, path], "line 3", "repeats the header")
+
+
+@pytest.mark.parametrize(
+    ("type_name", "exact_text", "inexact_text"),
+    [
+        ("numeric(40, 2)", "1.0100", "1.005"),
+        ("numeric(5, -2)", "1e2", "149"),
+        ("numeric(2, 4)", "0.0012", "0.00125"),
+        ("numeric(8, 2)[]", "[0:2]={1.50,NULL,NaN}", "{{0},{1005e-3}}"),
+        ("numeric(8, 0)[]", "[1, 0.0]", "[1, 1.5]"),
+    ],
+)
+def test_no_numeric_is_rounded(
+    cluster, connection, write_file, type_name, exact_text, inexact_text
+):
+    table = create_table(connection, f"id int PRIMARY KEY, value {type_name}")
+    path = write_file("rows.csv", f'id,value\n1,"{inexact_text}"\n')
+    assert_rejected(cluster, ["import", table, path], "line 2", "has more")
+    cluster.run_command("import", table, write_file("rows.csv", f'id,value\n1,"{exact_text}"\n'))
+    assert len(read_rows(connection, table)) == 1
+
+
+def test_create_rejects_duplicate_keys_for_an_existing_table(cluster, connection, write_file):
+    table = create_table(connection, "id int PRIMARY KEY")
+    path = write_file("rows.csv", "id\n1\n1\n")
+    assert_rejected(cluster, ["import", "--create", table, path], "duplicate key")

@@ -1,9 +1,13 @@
 """Every interface stores, finds and orders a value as PostgreSQL does."""
 
 import csv
+import datetime
 
 import nyala
+import pandas as pd
 import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from process.interchange.table_helpers import create_table, make_table_name, read_rows
 
@@ -117,3 +121,45 @@ def test_a_cidr_that_becomes_an_inet_gets_its_text(cluster, connection, suffix, 
     connection.execute(f"ALTER TABLE {name} ALTER address TYPE inet{suffix}")
     table = nyala.connect(cluster.directory).open_table(name)
     assert table.scan("address").read_all()["address"].to_pylist() == [text]
+
+
+@pytest.mark.parametrize(
+    ("type_name", "values", "expected_values"),
+    [
+        ("text[]", [[b"cold", None], None, ["é".encode()]], [["cold", None], None, ["é"]]),
+        ("text[]", [[[b"a"], [b"b"]]], [[["a"], ["b"]]]),
+        ("bytea[]", [[b"\xff"]], [[b"\xff"]]),
+        ("bytea", [r"\x61", "é", ""], [b"a", "é".encode(), b""]),
+        ("bytea", [rb"\x61"], [rb"\x61"]),
+    ],
+)
+def test_python_and_parquet_store_binary_values_alike(
+    cluster, connection, tmp_path, type_name, values, expected_values
+):
+    names = [create_table(connection, f"id int PRIMARY KEY, value {type_name}") for _ in range(2)]
+    rows = {"id": range(len(values)), "value": values}
+    nyala.connect(cluster.directory).open_table(names[0]).insert(rows)
+    pq.write_table(pa.table(rows), tmp_path / "rows.parquet")
+    cluster.run_command("import", names[1], tmp_path / "rows.parquet")
+    for name in names:
+        stored_rows = connection.execute(f"SELECT value FROM {name} ORDER BY id")
+        assert [row[0] for row in stored_rows] == expected_values
+
+
+def test_python_values_do_not_change_each_other(cluster, connection):
+    columns = "id int PRIMARY KEY, tags text[], data bytea, delay interval, times timestamptz[]"
+    name = create_table(connection, columns)
+    table = nyala.connect(cluster.directory).open_table(name)
+    for column, values, message in [
+        ("tags", [["fragile"], [b"cold"]], "mix str and bytes"),
+        ("tags", [[b"a"], [b"\xff"]], "row 1.*not UTF-8"),
+        ("times", ['{"2020-01-01 01:02pmz"}', None], "not a valid timestamp"),
+    ]:
+        with pytest.raises(nyala.Error, match=message):
+            table.insert({"id": [1, 2], column: values})
+    delays = [pd.Timedelta(nanoseconds=1600), None]
+    table.insert({"id": [1, 2], "data": [r"\x61", rb"\x61"], "delay": delays})
+    assert connection.execute(f"SELECT data, delay FROM {name} ORDER BY id").fetchall() == [
+        (b"a", datetime.timedelta(microseconds=2)),
+        (rb"\x61", None),
+    ]

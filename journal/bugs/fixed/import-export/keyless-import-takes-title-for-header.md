@@ -1,0 +1,17 @@
+# An import without a key took a title for the header
+
+**Found by.** The independent check of the native clients.
+
+**Symptom.** With `--ignore-unknown-columns`, a file with a title stored only NULLs. With `--create`, the title named the columns.
+
+**Cause.** The header was the first row that named every key column, which any row does if there is none.
+
+**Fix.** `csv_header.cc` chooses the row that names the most columns. For a new table it skips rows of one cell above a row of names, and rejects a
+first row with a number or a date above such a row. A file of any format must match a column. `--header-line` resolves what stays ambiguous.
+The table with a key keeps its rule: taking the best match there would skip the first of two concatenated files.
+
+A title of several words in separate cells, as wide as the table, still names the columns of a new table. The note about columns that became `text` shows it.
+
+**Cost.** None.
+
+**Test.** `test_a_title_is_skipped` and the tests after it, in `tests/process/interchange/test_import_without_key.py`.

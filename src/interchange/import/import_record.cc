@@ -1,0 +1,101 @@
+#include "interchange/import/import_record.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <cstring>
+
+#include "common/bytes.h"
+#include "interchange/import/file_converter.h"
+
+namespace nyala {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::unexpected<Error> describe_failure(const fs::path& path, int error_number = errno) {
+  return make_error(ErrorCode::kIoError, "{}: {}", path.string(), std::strerror(error_number));
+}
+
+Result<fs::path> find_record_directory() {
+  if (const char* state = std::getenv("XDG_STATE_HOME"); state != nullptr && *state != '\0')
+    return fs::path(state) / "nyala/imports";
+  if (const char* home = std::getenv("HOME")) return fs::path(home) / ".local/state/nyala/imports";
+  return make_error(ErrorCode::kNotFound, "neither XDG_STATE_HOME nor HOME is set");
+}
+
+uint64_t hash_import(const Table& table, std::span<const InputFile> files) {
+  std::string identity = fmt::format("{} {}", table.cluster_id, table.id);
+  for (const InputFile& file : files) {
+    std::error_code error;
+    identity += fmt::format(" {:?} {} {}", fs::canonical(file.path, error).string(),
+                            fs::file_size(file.path, error),
+                            fs::last_write_time(file.path, error).time_since_epoch().count());
+  }
+  return hash_bytes(identity);
+}
+
+Result<void> sync_directory(const fs::path& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return describe_failure(path);
+  const int error_number = fsync(descriptor) == 0 ? 0 : errno;
+  close(descriptor);
+  if (error_number != 0) return describe_failure(path, error_number);
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ImportRecord>> ImportRecord::open_record(const Table& table,
+                                                                std::span<const InputFile> files) {
+  ASSIGN_OR_RETURN(const fs::path directory, find_record_directory());
+  std::error_code error;
+  fs::create_directories(directory, error);
+  if (error) return describe_failure(directory, error.value());
+  const uint64_t hash = hash_import(table, files);
+  for (size_t index = 0;; ++index) {
+    auto record = std::make_unique<ImportRecord>();
+    record->path_ = directory / fmt::format("{:016x}.{}", hash, index);
+    ASSIGN_OR_RETURN(const bool is_locked, record->lock_record());
+    if (!is_locked) continue;
+    RETURN_IF_ERROR(record->load_or_store_key());
+    return record;
+  }
+}
+
+ImportRecord::~ImportRecord() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+Result<bool> ImportRecord::lock_record() {
+  descriptor_ = open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  if (descriptor_ < 0) return describe_failure(path_);
+  if (flock(descriptor_, LOCK_EX | LOCK_NB) != 0) {
+    if (errno == EWOULDBLOCK) return false;
+    return describe_failure(path_);
+  }
+  struct stat status{};
+  if (fstat(descriptor_, &status) != 0) return describe_failure(path_);
+  return status.st_nlink > 0;  // Its import may have succeeded since the file was opened.
+}
+
+Result<void> ImportRecord::load_or_store_key() {
+  constexpr ssize_t kKeyBytes = sizeof first_key_;
+  const ssize_t read_bytes = pread(descriptor_, first_key_.data(), kKeyBytes, 0);
+  if (read_bytes < 0) return describe_failure(path_);
+  is_repetition_ = read_bytes == kKeyBytes;
+  if (!is_repetition_) first_key_ = generate_hidden_key();
+  if (pwrite(descriptor_, first_key_.data(), kKeyBytes, 0) != kKeyBytes || fsync(descriptor_) != 0)
+    return describe_failure(path_);
+  return sync_directory(path_.parent_path());
+}
+
+Result<void> ImportRecord::remove_record() {
+  if (unlink(path_.c_str()) != 0) return describe_failure(path_);
+  return sync_directory(path_.parent_path());
+}
+
+}  // namespace nyala

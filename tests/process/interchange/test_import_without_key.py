@@ -1,0 +1,166 @@
+"""An import into a table without a primary key stores each row of its files exactly once."""
+
+import os
+import subprocess
+
+import nyala
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from cluster_control import BUILD_DIRECTORY
+from process.interchange.table_helpers import (
+    ALL_TYPES_COLUMNS,
+    EXTREME_ROWS,
+    assert_rejected,
+    create_table,
+    make_table_name,
+    read_rows,
+)
+
+STOP_ROWS = ["(1,Oslo)", "(2,Riga)"]
+STOPS = "id,city\n1,Oslo\n2,Riga\n"
+
+
+@pytest.fixture(autouse=True)
+def state_directory(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    return tmp_path / "state"
+
+
+@pytest.mark.parametrize("extension", ["csv", "tsv", "parquet"])
+@pytest.mark.parametrize(
+    ("columns", "rows"),
+    [
+        ("level float8", "(1.5), (NULL), (2.5), (NULL)"),
+        ("word text", "(NULL), (''), ('word'), (' ')"),
+        ("name text, city text", "('name', 'city'), (NULL, NULL), ('Ada', 'Oslo')"),
+        ("amount numeric, rates numeric[]", "(1.234, '{1.234}'), (-12.340, NULL), (NULL, NULL)"),
+        (ALL_TYPES_COLUMNS.replace(" PRIMARY KEY", ""), EXTREME_ROWS),
+    ],
+    ids=["number", "text", "header_text", "numeric", "all_types"],
+)
+def test_an_export_imports_whole(cluster, connection, tmp_path, extension, columns, rows):
+    source, target, copied = (create_table(connection, columns) for _ in range(3))
+    connection.execute(f"INSERT INTO {source} VALUES {rows}; INSERT INTO {source} DEFAULT VALUES")
+    path = tmp_path / f"rows.{extension}"
+    cluster.run_command("export", source, path)
+    cluster.run_command("import", target, path)
+    assert read_rows(connection, target) == read_rows(connection, source)
+    created = make_table_name()
+    if extension == "parquet" or len(rows) < 100:
+        cluster.run_command("import", "--create", created, path)
+        assert len(read_rows(connection, created)) == len(read_rows(connection, source))
+    if extension != "parquet":
+        delimiter = "," if extension == "csv" else "\t"
+        options = f"FORMAT csv, HEADER match, DELIMITER '{delimiter}'"
+        with connection.cursor().copy(f"COPY {copied} FROM STDIN ({options})") as copy:
+            copy.write(path.read_bytes())
+        assert read_rows(connection, copied) == read_rows(connection, source)
+
+
+@pytest.mark.parametrize("text", [STOPS + ",\n", 'id,city\r\n1,"Oslo"\r\n2,"Riga"\r\n,\r\n'])
+def test_an_empty_row_of_a_spreadsheet_needs_an_option(cluster, connection, write_file, text):
+    table, path = create_table(connection, "id int, city text"), write_file("rows.csv", text)
+    assert_rejected(cluster, ["import", table, path], "line 4", "--empty-rows")
+    cluster.run_command("import", table, path, "--empty-rows=skip")
+    assert read_rows(connection, table) == STOP_ROWS
+    cluster.run_command("import", table, path, "--empty-rows=null")
+    assert read_rows(connection, table) == sorted(["(,)", *STOP_ROWS * 2])
+    table = create_table(connection, "id int NOT NULL, city text")
+    cluster.run_command("import", table, path)
+    assert read_rows(connection, table) == STOP_ROWS
+
+
+@pytest.mark.parametrize("delimiter", [",", ";"])
+@pytest.mark.parametrize("title", ["Stops,\n", "Stops\n\nMay\n", "\n", ",\n", "sep=,\n"])
+def test_a_title_is_skipped(cluster, connection, write_file, title, delimiter):
+    path = write_file("rows.csv", (title + STOPS + "\n").replace(",", delimiter))
+    for options in [], ["--ignore-unknown-columns"], ["--create"]:
+        is_created = "--create" in options
+        table = make_table_name() if is_created else create_table(connection, "id int, city text")
+        assert "are skipped" in cluster.run_command("import", table, path, *options).stderr
+        assert read_rows(connection, table) == STOP_ROWS
+
+
+def test_a_title_that_may_be_the_header_needs_an_option(cluster, connection, write_file):
+    path, table = write_file("rows.csv", "Report,2024\n" + STOPS), make_table_name()
+    assert_rejected(cluster, ["import", "--create", table, path], "--header-line 2")
+    cluster.run_command("import", "--create", table, path, "--header-line=2")
+    assert read_rows(connection, table) == STOP_ROWS
+    path = write_file("rows.csv", "City,\n" + STOPS)
+    assert_rejected(cluster, ["import", table, path], "--header-line 2")
+    cluster.run_command("import", table, write_file("rows.csv", "City,Oslo\n" + STOPS))
+    assert read_rows(connection, table) == sorted(STOP_ROWS * 2)
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_rows"),
+    [
+        ("country,2023\nNorway,5\n", ["(Norway,5)"]),
+        ("note\na;b\nc;d\n", ["(a;b)", "(c;d)"]),
+        ("note,id\na;b;c,x\n1;2;3,y\n", ["(1;2;3,y)", "(a;b;c,x)"]),
+    ],
+)
+def test_a_header_is_no_title(cluster, connection, write_file, text, expected_rows):
+    table = make_table_name()
+    cluster.run_command("import", "--create", table, write_file("rows.csv", text))
+    assert read_rows(connection, table) == expected_rows
+
+
+def test_a_file_without_a_known_column_is_rejected(cluster, connection, write_file, tmp_path):
+    table = create_table(connection, "id int, city text")
+    pq.write_table(pa.table({"town": ["Oslo"]}), tmp_path / "rows.parquet")
+    paths = [write_file("rows.csv", "town\nOslo\n"), write_file("rows.jsonl", '{"town": "Oslo"}')]
+    for path in [*paths, tmp_path / "rows.parquet"]:
+        assert_rejected(cluster, ["import", table, path, "--ignore-unknown-columns"], '"city"')
+
+
+def test_rows_without_columns_are_inserted(cluster, connection, write_file):
+    name = create_table(connection, "id int, city text")
+    client = nyala.connect(cluster.directory)
+    table = client.open_table(name)
+    assert len(table.insert([{}, {}]).outcomes) == 2
+    table.insert(pd.DataFrame(index=range(3)))
+    cluster.run_command("import", name, write_file("rows.jsonl", "{}\n"))
+    assert read_rows(connection, name) == ["(,)"] * 6
+    with pytest.raises(nyala.Error, match='"id"'):
+        client.open_table(create_table(connection, "id int PRIMARY KEY")).insert([{}])
+
+
+def test_a_table_without_columns_is_not_exported(cluster, connection, tmp_path):
+    table = create_table(connection, "")
+    assert_rejected(cluster, ["export", table, tmp_path / "rows.csv"], "has no column")
+    connection.execute(f"DROP TABLE {table}")
+
+
+@pytest.mark.parametrize("options", [[], ["--no-atomic"]])
+@pytest.mark.parametrize("extension", ["csv", "parquet"])
+def test_a_killed_import_can_be_repeated(cluster, connection, tmp_path, options, extension):
+    row_count = 500_000
+    table, path = create_table(connection, "id bigint"), tmp_path / f"rows.{extension}"
+    frame = pd.DataFrame({"id": range(row_count)})
+    frame.to_csv(path, index=False) if extension == "csv" else frame.to_parquet(path, index=False)
+    arguments = ["import", table, path, path, *options]
+    command = [BUILD_DIRECTORY / "bin" / "nyala", *arguments, "--dir", cluster.directory]
+    count_query = f"SELECT count(*), count(DISTINCT id) FROM {table}"
+    with subprocess.Popen(command) as process:
+        while process.poll() is None and not connection.execute(count_query).fetchone()[0]:
+            pass
+        process.kill()
+    if not options:
+        assert connection.execute(count_query).fetchone() == (2 * row_count, row_count)
+    # Only an import that has ended leaves no record.
+    if os.listdir(tmp_path / "state/nyala/imports"):
+        assert "repeats an unfinished import" in cluster.run_command(*arguments).stderr
+    assert connection.execute(count_query).fetchone() == (2 * row_count, row_count)
+    cluster.run_command(*arguments)
+    assert connection.execute(count_query).fetchone() == (4 * row_count, row_count)
+
+
+def test_an_import_needs_no_state_directory(cluster, connection, write_file, state_directory):
+    state_directory.touch()
+    table = create_table(connection, "id int, city text")
+    result = cluster.run_command("import", table, write_file("rows.csv", STOPS))
+    assert "will not be recognized" in result.stderr
+    assert read_rows(connection, table) == STOP_ROWS
