@@ -18,23 +18,26 @@ constexpr size_t kMaxMemoryBytes = 64 << 20;
 /// The last operation of a key whose operations were all rolled back.
 constexpr OperationIndex kNoOperation = UINT64_MAX;
 
-/// Encodes the spec as a run without rows, followed by the columns.
+/// Encodes the spec as a run without rows, followed by the columns and a checksum.
 std::string encode_batch(const WriteBatch& batch) {
   std::string encoded_spec;
   OperationEncoder({batch.spec, select_rows(batch.rows, {})}).append_run(encoded_spec, {});
   std::string encoded;
-  encoded.reserve(encoded_spec.size() + get_size_bytes(batch.rows));
+  encoded.reserve(encoded_spec.size() + get_size_bytes(batch.rows) + sizeof(uint64_t));
   ByteWriter writer(encoded);
   writer.write_string(encoded_spec);
   write_column_batch(writer, batch.rows);
+  writer.write_fixed(hash_bytes(encoded));
   return encoded;
 }
 
 WriteBatch decode_batch(std::string_view encoded) {
-  ByteReader reader(encoded);
+  const std::string_view body = encoded.substr(0, encoded.size() - sizeof(uint64_t));
+  const auto checksum = ByteReader(encoded.substr(body.size())).read_fixed<uint64_t>();
+  ByteReader reader(body);
   OperationReader spec_reader;
   spec_reader.reset_input(reader.read_string());
-  if (!spec_reader.advance_run()) {
+  if (checksum != hash_bytes(body) || !spec_reader.advance_run()) {
     throw SqlError{.sqlstate = ERRCODE_DATA_CORRUPTED,
                    .message = "the temporary file for buffered writes is corrupt"};
   }
