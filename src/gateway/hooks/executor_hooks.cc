@@ -8,6 +8,7 @@
 #include "gateway/hooks/hooks.h"
 #include "gateway/hooks/steps.h"
 #include "gateway/postgres/error_bridge.h"
+#include "gateway/read/executor/repeated_statements.h"
 #include "gateway/transaction/borrowed_snapshots.h"
 #include "gateway/transaction/snapshot.h"
 #include "gateway/write/executor/write_node.h"
@@ -33,7 +34,8 @@ void dispatch_executor_start(QueryDesc* query, int flags) {
             // A tablet's response confirms the catalog only if the check began before the request.
             begin_query_check, check_populated_views,
             // Can send the statement's first request.
-            prepare_query_snapshot, start_in_postgres>(ExecutorStartCall{query, flags});
+            prepare_query_snapshot, sort_repeated_statement, start_in_postgres>(
+      ExecutorStartCall{query, flags});
 }
 
 /// PostgreSQL calls it from standard_ExecutorStart and for COPY. The steps are independent.

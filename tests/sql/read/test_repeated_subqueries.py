@@ -73,3 +73,45 @@ def test_deduplication_keeps_one_row_per_group(tables, subtests):
             connection.execute(f"DELETE FROM events e WHERE id <> ({subquery})")
             counts = connection.execute("SELECT count(*), count(DISTINCT customer) FROM events")
             assert counts.fetchone() == (30, 30)
+
+
+@pytest.mark.parametrize("volatility", ["STABLE", "VOLATILE"])
+@pytest.mark.parametrize("body", ["sql AS '{}'", "plpgsql AS 'BEGIN RETURN ({}); END'"])
+def test_calls_of_a_function_have_equal_values(tables, volatility, body, subtests):
+    connection = tables.connection
+    first_rows = ["SELECT id FROM {rows} ORDER BY day"] if body.startswith("sql") else []
+    for subquery in list_subqueries(CHOICES + SUMS + first_rows, "$1"):
+        with subtests.test(subquery), connection.transaction(force_rollback=True):
+            connection.execute(
+                f"CREATE FUNCTION choose(int) RETURNS float8 {volatility} "
+                f"LANGUAGE {body.format(subquery)}"
+            )
+            # These single calls cache a generic plan.
+            for _ in range(7):
+                connection.execute("SELECT choose(1)")
+            query = "SELECT count(DISTINCT choose(customer)) FROM events WHERE customer = 1"
+            assert connection.execute(query).fetchone() == (1,)
+
+
+@pytest.mark.parametrize(
+    "choice",
+    [
+        "SELECT DISTINCT ON (customer) id FROM events ORDER BY customer, day",
+        "SELECT id FROM (SELECT id, row_number() OVER (PARTITION BY customer ORDER BY day)"
+        " FROM events) s WHERE row_number = 1",
+        "SELECT id FROM events ORDER BY day LIMIT 30",
+    ],
+)
+def test_an_outer_copy_has_the_rows_of_a_subquery(tables, choice):
+    connection = tables.connection
+    queries = [
+        f"SELECT id FROM ({choice}) s WHERE id NOT IN ({choice})",
+        f"SELECT id FROM ({choice}) s WHERE id NOT IN ({choice}) ORDER BY 1 LIMIT 5",
+        f"({choice}) EXCEPT ({choice}) LIMIT 5",
+    ]
+    for _ in range(5):
+        assert [connection.execute(query).fetchall() for query in queries] == [[], [], []]
+        with connection.transaction(force_rollback=True):
+            deletion = f"WITH deleted AS (DELETE FROM events WHERE id IN ({choice})) {choice}"
+            ids = [row_id for (row_id,) in connection.execute(deletion)]
+            assert connection.execute("SELECT FROM events WHERE id = ANY (%s)", [ids]).rowcount == 0

@@ -17,6 +17,6 @@ partial format, and would differ from the fallback's.
 
 **Cost.** Not measured. [The manual](../../../../docs/reference/sql-queries.md#repeated-subqueries) lists the pushdowns that are lost.
 
-**Not covered.** The statements of a function that is not inlined are planned separately, so its calls can still choose different ties.
+The first fix missed [functions](function-subquery-deletes-every-tied-row.md) and [copies in the outer query](outer-copy-of-view-chooses-other-ties.md).
 
 **Test.** `tests/sql/read/test_repeated_subqueries.py`.

@@ -90,12 +90,43 @@ Bitmapset* find_constant_parameters(const PlannedStmt& statement) {
   return parameters;
 }
 
-void collect_dependent_roots(Plan* plan, List*& roots) {
-  if (depends_on_input_order(plan)) {
-    roots = lappend(roots, plan);
-  } else {
-    visit_children(plan, [&](Plan* child) { collect_dependent_roots(child, roots); });
+bool collect_subplan_ids(Node* node, Bitmapset** plan_ids) {
+  if (node == nullptr) return false;
+  if (IsA(node, SubPlan) && castNode(SubPlan, node)->subLinkType != CTE_SUBLINK)
+    *plan_ids = bms_add_member(*plan_ids, castNode(SubPlan, node)->plan_id);
+  return expression_tree_walker(node, collect_subplan_ids, static_cast<void*>(plan_ids));
+}
+
+/// Returns the nodes below `root`, and those of the subplans that they read.
+List* list_input_nodes(const PlannedStmt& statement, Plan* root) {
+  List* nodes = NIL;
+  Bitmapset* plan_ids = nullptr;
+  const auto add_node = [&](Plan* node) {
+    nodes = lappend(nodes, node);
+    if (IsA(node, CteScan)) plan_ids = bms_add_member(plan_ids, castNode(CteScan, node)->ctePlanId);
+    if (statement.subplans == NIL) return;
+    collect_subplan_ids(reinterpret_cast<Node*>(lappend(list_expressions(node), node->initPlan)),
+                        &plan_ids);
+  };
+  visit_nodes(root, add_node);
+  // A subplan follows those that it uses.
+  for (int id = -1; (id = bms_prev_member(plan_ids, id)) >= 0;)
+    visit_nodes(static_cast<Plan*>(list_nth(statement.subplans, id - 1)), add_node);
+  return nodes;
+}
+
+/// Returns the nodes that depend on the order of their input, and the plans of ARRAY subqueries.
+List* list_dependent_nodes(const PlannedStmt& statement) {
+  List* nodes = NIL;
+  visit_statement_nodes(statement, [&](Plan* node) {
+    if (depends_on_input_order(node)) nodes = lappend(nodes, node);
+  });
+  const Bitmapset* array_plan_ids = find_array_plan_ids(statement);
+  for (int id = -1; (id = bms_next_member(array_plan_ids, id)) >= 0;) {
+    if (void* plan = list_nth(statement.subplans, id - 1))
+      nodes = list_append_unique_ptr(nodes, plan);
   }
+  return nodes;
 }
 
 /// Returns the OIDs of the Nyala tables that `root` scans, and the plan IDs of its WITH queries.
@@ -293,37 +324,50 @@ Plan* sort_subtrees(const PlannedStmt& statement, Plan* plan, const List* roots,
   return plan;
 }
 
+/// A function can use only the first row of such a result, as SELECT INTO does.
+bool has_sorted_result(const PlannedStmt& statement) {
+  return statement.commandType == CMD_SELECT && contains_node(statement.planTree, [](Plan* node) {
+           return IsA(node, Sort) || IsA(node, IncrementalSort);
+         });
+}
+
+void sort_roots(PlannedStmt& statement, const List* roots, OrderUse result_use) {
+  if (roots == NIL) return;
+  const Bitmapset* array_plan_ids = find_array_plan_ids(statement);
+  statement.planTree = sort_subtrees(statement, statement.planTree, roots, result_use);
+  foreach_ptr(Plan, plan, statement.subplans) {
+    if (plan == nullptr) continue;
+    const int index = foreach_current_index(plan);
+    lfirst(list_nth_cell(statement.subplans, index)) = sort_subtrees(
+        statement, plan, roots,
+        bms_is_member(index + 1, array_plan_ids) ? OrderUse::kDirect : OrderUse::kNone);
+  }
+}
+
 }  // namespace
 
 RepeatedSubtrees find_repeated_subtrees(const PlannedStmt& statement) {
-  List* roots = NIL;
-  // The nodes above the first join or union run once, and have no copy.
-  Plan* top = statement.planTree;
-  while (IsA(top, SubqueryScan) || (top->lefttree != nullptr && top->righttree == nullptr)) {
-    top = IsA(top, SubqueryScan) ? castNode(SubqueryScan, top)->subplan : top->lefttree;
-  }
-  if (!IsA(top, CustomScan)) collect_dependent_roots(top, roots);
-  const Bitmapset* array_plan_ids = find_array_plan_ids(statement);
-  foreach_ptr(Plan, plan, statement.subplans) {
-    if (plan == nullptr) continue;
-    if (bms_is_member(foreach_current_index(plan) + 1, array_plan_ids)) {
-      roots = lappend(roots, plan);
-    } else {
-      collect_dependent_roots(plan, roots);
-    }
-  }
+  const List* roots = list_dependent_nodes(statement);
   if (roots == NIL) return {};
   RepeatedSubtrees subtrees{.constant_parameters = find_constant_parameters(statement)};
   List* sources = NIL;
-  foreach_ptr(Plan, root, roots) sources = lappend(sources, list_sources(statement, root));
+  List* inputs = NIL;
   foreach_ptr(Plan, root, roots) {
     CHECK_FOR_INTERRUPTS();
+    sources = lappend(sources, list_sources(statement, root));
+    inputs = lappend(inputs, list_input_nodes(statement, root));
+  }
+  foreach_ptr(Plan, root, roots) {
+    CHECK_FOR_INTERRUPTS();
+    const int index = foreach_current_index(root);
     bool is_copied = false;
     foreach_ptr(Plan, other, roots) {
-      is_copied |=
-          other != root &&
-          needs_agreement(root, list_nth_node(List, sources, foreach_current_index(root)), other,
-                          list_nth_node(List, sources, foreach_current_index(other)));
+      const int other_index = foreach_current_index(other);
+      // No node is a copy of its own input.
+      is_copied = is_copied || (needs_agreement(root, list_nth_node(List, sources, index), other,
+                                                list_nth_node(List, sources, other_index)) &&
+                                !list_member_ptr(list_nth_node(List, inputs, index), other) &&
+                                !list_member_ptr(list_nth_node(List, inputs, other_index), root));
     }
     if (is_copied) subtrees.copied_roots = lappend(subtrees.copied_roots, root);
     if (is_copied || !bms_is_subset(root->extParam, subtrees.constant_parameters)) {
@@ -343,17 +387,17 @@ int count_original_keys(const Sort& sort) {
 }
 
 void sort_repeated_inputs(PlannedStmt& statement) {
-  const List* roots = find_repeated_subtrees(statement).roots;
-  if (roots == NIL) return;
-  const Bitmapset* array_plan_ids = find_array_plan_ids(statement);
-  statement.planTree = sort_subtrees(statement, statement.planTree, roots, OrderUse::kNone);
-  foreach_ptr(Plan, plan, statement.subplans) {
-    if (plan == nullptr) continue;
-    const int index = foreach_current_index(plan);
-    lfirst(list_nth_cell(statement.subplans, index)) = sort_subtrees(
-        statement, plan, roots,
-        bms_is_member(index + 1, array_plan_ids) ? OrderUse::kDirect : OrderUse::kNone);
-  }
+  sort_roots(statement, find_repeated_subtrees(statement).roots, OrderUse::kNone);
+}
+
+bool depends_on_row_order(const PlannedStmt& statement) {
+  return has_sorted_result(statement) || list_dependent_nodes(statement) != NIL;
+}
+
+void sort_dependent_inputs(PlannedStmt& statement) {
+  List* roots = list_dependent_nodes(statement);
+  if (!has_sorted_result(statement)) return sort_roots(statement, roots, OrderUse::kNone);
+  sort_roots(statement, lappend(roots, statement.planTree), OrderUse::kDirect);
 }
 
 }  // namespace nyala

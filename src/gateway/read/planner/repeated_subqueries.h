@@ -10,7 +10,7 @@
 
 namespace nyala {
 
-/// The largest subtrees whose root depends on the order of its input, as Lists of Plans.
+/// The subtrees whose root depends on the order of its input, as Lists of Plans.
 struct RepeatedSubtrees {
   /// Those that are copied, or rescanned with changing parameters.
   List* roots = NIL;
@@ -24,6 +24,11 @@ RepeatedSubtrees find_repeated_subtrees(const PlannedStmt& statement);
 
 /// Sorts the inputs of those subtrees, and leaves their floating-point sums to PostgreSQL.
 void sort_repeated_inputs(PlannedStmt& statement);
+
+/// True if another order of a table's rows can give `statement` other rows.
+bool depends_on_row_order(const PlannedStmt& statement);
+/// Like sort_repeated_inputs, for a statement that is repeated as a whole.
+void sort_dependent_inputs(PlannedStmt& statement);
 
 /// Returns the number of keys of `sort` that precede those of sort_repeated_inputs.
 int count_original_keys(const Sort& sort);
