@@ -1,9 +1,8 @@
 // The state that all operations of one client share.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <functional>
+#include <map>
 #include <memory>
 #include <utility>
 
@@ -69,7 +68,8 @@ class OperationTable {
 
   EventLoop& loop_;
   OperationId last_id_;
-  absl::flat_hash_map<OperationId, Entry> entries_;
+  /// Destroying an entry cancels its calls, and a hash table's order differs between runs.
+  std::map<OperationId, Entry> entries_;
   Lifetime lifetime_;
 };
 

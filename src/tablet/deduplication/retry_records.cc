@@ -258,7 +258,7 @@ void RetryRecords::remove_expired_records(Timestamp log_time) {
   next_removal_time_ = add_duration(log_time, kRetryWindow / 4);
   const Timestamp expiry_horizon = add_duration(log_time, 2 * kRetryWindow);
   has_expiring_records_ = false;
-  absl::erase_if(records_, [&](auto& entry) {
+  const size_t removed_count = absl::erase_if(records_, [&](auto& entry) {
     ClientRecord& record = entry.second;
     if (!record.is_expired(log_time)) {
       has_expiring_records_ |= record.is_expired(expiry_horizon);
@@ -267,7 +267,8 @@ void RetryRecords::remove_expired_records(Timestamp log_time) {
     remove_window(record);
     return true;
   });
-  if (records_.size() < records_.capacity() / 4) records_.rehash(0);
+  // Erased slots would make the capacity, and so get_size_bytes, depend on the hash seed.
+  if (removed_count > 0) records_.rehash(0);
   removal_seconds_ = convert_to_seconds(log_time);
   histories_.remove_expired_histories(removal_seconds_);
 }
