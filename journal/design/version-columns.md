@@ -49,5 +49,5 @@ so the machine's noise hides any difference.
 ## Not done
 
 - A tombstone keeps all values of its row. A merge could drop them, but its replay of a reinsertion copies only the cells that differ from those values.
-- `pg_dump` has no place for rows that no query returns, so it omits tombstones.
+- `pg_dump` omitted tombstones in 0.5.0. They now [follow the rows](../bugs/fixed/backup/dump-omits-tombstones.md).
 - The option cannot be added to an existing table. Copy the rows to a new one.

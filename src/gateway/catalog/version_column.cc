@@ -14,18 +14,6 @@ extern "C" {
 namespace nyala {
 namespace {
 
-/// Requires PostgreSQL mode.
-const char* find_version_column_name(Oid relation_id) {
-  const HeapTuple tuple = SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(relation_id));
-  if (tuple == nullptr) return nullptr;
-  bool is_null = false;
-  const Datum options = SysCacheGetAttr(RELOID, tuple, Anum_pg_class_reloptions, &is_null);
-  foreach_node(DefElem, option, is_null ? NIL : untransformRelOptions(options)) {
-    if (strcmp(option->defname, "version_column") == 0) return defGetString(option);
-  }
-  return nullptr;
-}
-
 /// Requires PostgreSQL mode, and a lock on the relation.
 void require_update_of_all_columns(RTEPermissionInfo& permission) {
   permission.requiredPerms |= ACL_UPDATE;
@@ -39,6 +27,17 @@ void require_update_of_all_columns(RTEPermissionInfo& permission) {
 }
 
 }  // namespace
+
+const char* find_version_column_name(Oid relation_id) {
+  const HeapTuple tuple = SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(relation_id));
+  if (tuple == nullptr) return nullptr;
+  bool is_null = false;
+  const Datum options = SysCacheGetAttr(RELOID, tuple, Anum_pg_class_reloptions, &is_null);
+  foreach_node(DefElem, option, is_null ? NIL : untransformRelOptions(options)) {
+    if (strcmp(option->defname, "version_column") == 0) return defGetString(option);
+  }
+  return nullptr;
+}
 
 void define_version_column(Relation relation, Schema& schema) {
   const char* name = pg_call([&] { return find_version_column_name(RelationGetRelid(relation)); });

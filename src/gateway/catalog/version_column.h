@@ -10,6 +10,8 @@ namespace nyala {
 /// output of pg_dump. Throws if the option names no suitable column. Requires C++ mode.
 void define_version_column(Relation relation, Schema& schema);
 
+/// Returns the option, even before it has an effect, or nullptr. Requires PostgreSQL mode.
+const char* find_version_column_name(Oid relation_id);
 /// Requires PostgreSQL mode.
 bool has_version_column(Relation relation);
 

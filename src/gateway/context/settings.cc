@@ -114,6 +114,9 @@ void define_commit_settings() {
   DefineCustomBoolVariable(
       kAtomicCommitSetting, "If off, a transaction of blind writes commits each row by itself.",
       nullptr, &settings.is_atomic_commit, true, PGC_USERSET, 0, nullptr, nullptr, nullptr);
+  DefineCustomBoolVariable(
+      "nyala.dump_tombstones", "If off, pg_dump omits the versions of deleted rows.", nullptr,
+      &settings.dumps_tombstones, true, PGC_USERSET, 0, nullptr, nullptr, nullptr);
   DefineCustomIntVariable("nyala.max_transaction_rows",
                           "The greatest number of rows that a transaction writes and checks.",
                           nullptr, &settings.max_transaction_rows, kMaxTransactionRowCount, 1,

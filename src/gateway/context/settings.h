@@ -22,6 +22,7 @@ struct GatewaySettings {
   int distributed_query_rows = -1;
   bool prefers_followers = false;
   bool allows_scan_cache = true;
+  bool dumps_tombstones = true;
   /// Zero selects the latest snapshot.
   Timestamp snapshot_timestamp;
 

@@ -13,6 +13,7 @@
 #include "gateway/read/snapshot_statements.h"
 #include "gateway/sequence/sequence_functions.h"
 #include "gateway/write/executor/copy_statement.h"
+#include "gateway/write/executor/dump_tombstones.h"
 #include "gateway/write/pipeline/pipelined_writes.h"
 #include "gateway/write/retry/autocommit.h"
 #include "gateway/write/retry/client_protocol.h"
@@ -63,6 +64,8 @@ void dispatch_utility(PlannedStmt* planned, const char* query_string, bool is_re
       run_create_table_as, fill_materialized_view,
       // It replaces a statement by range changes and the DDL of a view.
       run_partition_statement,
+      // These precede the statements of a dump that they examine.
+      check_dump_cursor, skip_restored_primary_key,
       // Each of these handles other statements, so their order does not matter.
       run_copy_statement, discard_sequence_state, run_ddl_statement, run_snapshot_statement,
       check_notification_statement, run_in_postgres>(call);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "gateway/catalog/partition_dump.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/context/settings.h"
 #include "gateway/postgres/error_bridge.h"
@@ -45,6 +46,8 @@ bool is_atomic_commit_enabled() {
   if (is_required_by_function) get_transaction_context().requires_atomic_commit = true;
   return is_atomic_commit || get_transaction_context().requires_atomic_commit;
 }
+
+bool has_transaction_size_limit() { return !is_restoring_dump(); }
 
 uint64_t get_max_transaction_rows() { return get_settings().max_transaction_rows; }
 

@@ -30,6 +30,7 @@ struct RestoredTable {
   InputFile file;
   InputFile tombstone_file;
   std::string staging_name;
+  Schema schema;
   /// 0 until the staging table exists.
   uint64_t table_id = 0;
   /// The rules from which gateways define the table if the DDL log is not restored.
@@ -37,6 +38,23 @@ struct RestoredTable {
   /// standalone_rules after predict_sequence_ids.
   pb::SqlRules predicted_rules;
 };
+
+/// A definition omits a default that equals the schema's NULL, even if it overrides a domain's.
+void add_null_defaults(const Schema& schema, pb::SqlRules& rules) {
+  for (const pb::SqlRules::Details::UserType& type : rules.details().user_types()) {
+    const ColumnSchema* column = schema.find_column(ColumnId{type.column_id()});
+    if (type.inherits_default() || column == nullptr || !is_null(column->default_value) ||
+        std::ranges::contains(rules.defaults(), type.column_id(),
+                              &pb::SqlRules::Default::column_id)) {
+      continue;
+    }
+    pb::SqlRules::Default& rule = *rules.add_defaults();
+    rule.set_column_id(type.column_id());
+    rule.set_expression("NULL");
+    ByteWriter writer(*rule.mutable_constant());
+    write_value(writer, ValueView());
+  }
+}
 
 class Restoration {
  public:
@@ -72,10 +90,12 @@ class Restoration {
                          open_verified_file(file_system, source.tombstone_file_name(),
                                             source.tombstone_file_sha256()));
       }
+      ASSIGN_OR_RETURN(Schema schema, decode_schema(source.definition().schema()));
       // Every attempt uses the same name, so that it finds the leftovers of one that was killed.
       tables_.push_back({source, std::move(file), std::move(tombstone_file),
                          fmt::format("{}{:x}_{}", kStagingPrefix, manifest_.snapshot_timestamp(),
-                                     source.definition().table_id())});
+                                     source.definition().table_id()),
+                         std::move(schema)});
     }
     return {};
   }
@@ -372,6 +392,7 @@ class Restoration {
       creation.mutable_table()->set_table_id(table.table_id);
       *creation.mutable_table()->mutable_sql_rules() = table.standalone_rules;
       creation.mutable_table()->mutable_sql_rules()->set_is_restored(true);
+      add_null_defaults(table.schema, *creation.mutable_table()->mutable_sql_rules());
     }
     if (restores_ddl_log_) append_ddl_log(request);
     return request;

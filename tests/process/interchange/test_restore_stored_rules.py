@@ -2,6 +2,8 @@
 
 import json
 
+from process.interchange.table_helpers import create_table, make_table_name, read_rows
+
 MANIFEST_HEADER_BYTES = 16
 
 
@@ -35,3 +37,20 @@ def test_restore_stores_the_ids_that_gateways_assign(create_cluster, tmp_path):
     corrected_ids = back_up_sequence_ids(cluster, tmp_path / "corrected")
     assert all(corrected_ids.values())
     assert predicted_ids == corrected_ids | {"offers": None}
+
+
+def test_defaults_that_override_a_domain_are_restored(cluster, connection, tmp_path):
+    domain = make_table_name()
+    connection.execute(f"CREATE DOMAIN {domain} AS int DEFAULT 7")
+    columns = f"a {domain}, b {domain} DEFAULT NULL, c {domain} DEFAULT 1, d {domain} DEFAULT 2"
+    table = create_table(connection, f"id int PRIMARY KEY, {columns}")
+    connection.execute(f"ALTER TABLE {table} ADD e {domain}, ADD f {domain} DEFAULT NULL")
+    connection.execute(
+        f"ALTER TABLE {table} ALTER d SET DEFAULT NULL, ALTER e SET DEFAULT NULL, ADD g {domain}"
+    )
+    for key in range(3):
+        connection.execute(f"INSERT INTO {table} VALUES ({key})")
+        cluster.run_command("backup", tmp_path / str(key), table)
+        connection.execute(f"DROP TABLE {table}")
+        cluster.run_command("restore", tmp_path / str(key))
+    assert read_rows(connection, table) == [f"({key},7,,1,,,,7)" for key in range(3)]

@@ -145,6 +145,17 @@ def test_table_above_the_transaction_limit_is_restored(cluster, session, schema_
     assert describe_schema(cluster, session, schema_name) == expected
 
 
+@pytest.mark.parametrize("flags", [[], ["--single-transaction"], ["--jobs=4"]])
+def test_a_restore_has_no_transaction_limit(cluster, session, schema_name, tmp_path, flags):
+    session.execute(DEFINITIONS)
+    expected = describe_schema(cluster, session, schema_name)
+    path = tmp_path / "dump"
+    run_program("pg_dump", "-Fc", "-n", schema_name, "-f", path, cluster.get_dsn())
+    dsn = make_conninfo(cluster.get_dsn(), options="-c nyala.max_transaction_rows=1000")
+    run_program("pg_restore", "--clean", *flags, "-d", dsn, path)
+    assert describe_schema(cluster, session, schema_name) == expected
+
+
 @pytest.mark.parametrize("index", ["((id + get_factor()))", "(id) WHERE id > get_factor()"])
 def test_index_whose_replay_could_fail_is_rejected(session, index):
     session.execute("""

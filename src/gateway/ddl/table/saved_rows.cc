@@ -23,6 +23,7 @@ namespace {
 struct RowReceiver : DestReceiver {
   MemoryContext memory = CurrentMemoryContext;
   DestReceiver* store_receiver = nullptr;
+  const bool has_size_limit = has_transaction_size_limit();
   SavedRows rows;
 };
 
@@ -39,8 +40,8 @@ void start_receiver(DestReceiver* destination, int operation, TupleDesc descript
 
 bool receive_row(TupleTableSlot* row, DestReceiver* destination) {
   const auto& receiver = *static_cast<RowReceiver*>(destination);
-  if (std::cmp_greater_equal(tuplestore_tuple_count(receiver.rows.store),
-                             get_max_transaction_rows())) {
+  if (receiver.has_size_limit && std::cmp_greater_equal(tuplestore_tuple_count(receiver.rows.store),
+                                                        get_max_transaction_rows())) {
     ereport(ERROR, errcode(ERRCODE_PROGRAM_LIMIT_EXCEEDED),
             errmsg("the statement copies more rows than nyala.max_transaction_rows (%" PRIu64 ")",
                    get_max_transaction_rows()),

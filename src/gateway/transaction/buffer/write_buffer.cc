@@ -62,7 +62,8 @@ uint32_t measure_batch(const WriteBatch& batch) {
 }  // namespace
 
 bool WriteBuffer::has_capacity(const WriteBatch& batch) const {
-  return !is_atomic_commit_enabled() || batch.spec.mark.action >= MarkAction::kMarkExistence ||
+  return !is_atomic_commit_enabled() || !has_transaction_size_limit() ||
+         batch.spec.mark.action >= MarkAction::kMarkExistence ||
          (row_count_ + batch.rows.row_count <= get_max_transaction_rows() &&
           size_bytes_ + measure_batch(batch) <= kMaxTransactionBytes);
 }

@@ -7,6 +7,7 @@
 #include "gateway/ddl/statement/materialized_views.h"
 #include "gateway/sequence/sequence_functions.h"
 #include "gateway/transaction/snapshot.h"
+#include "gateway/write/executor/dump_tombstones.h"
 #include "gateway/write/executor/text_input.h"
 #include "gateway/write/executor/write_executor.h"
 
@@ -93,8 +94,10 @@ void check_copy_privileges(const CopyStmt* statement, Relation table, Relation r
 class CopyReader {
  public:
   CopyReader(const CopyStmt* statement, Relation relation, ParseState* parse_state,
-             EState* executor)
-      : context_(GetPerTupleExprContext(executor)), row_(create_row_slot(relation, executor)) {
+             EState* executor, DumpDataReader* dump_reader)
+      : context_(GetPerTupleExprContext(executor)),
+        row_(create_row_slot(relation, executor)),
+        dump_reader_(dump_reader) {
     if (statement->whereClause != nullptr) {
       Node* condition = coerce_to_boolean(
           parse_state, transformExpr(parse_state, statement->whereClause, EXPR_KIND_COPY_WHERE),
@@ -124,8 +127,7 @@ class CopyReader {
   TupleTableSlot* read_row() {
     const MemoryContext caller_memory = MemoryContextSwitchTo(context_->ecxt_per_tuple_memory);
     bool has_row = false;
-    while ((has_row = NextCopyFrom(state_, context_, row_->tts_values, row_->tts_isnull)) &&
-           !accept_row()) {
+    while ((has_row = parse_row()) && !accept_row()) {
       CHECK_FOR_INTERRUPTS();
       ResetExprContext(context_);
     }
@@ -142,6 +144,12 @@ class CopyReader {
   }
 
  private:
+  bool parse_row() {
+    return dump_reader_ != nullptr
+               ? dump_reader_->read_row(state_, context_, row_)
+               : NextCopyFrom(state_, context_, row_->tts_values, row_->tts_isnull);
+  }
+
   bool accept_row() {
     if (state_->escontext != nullptr && state_->escontext->error_occurred) {
       state_->escontext->error_occurred = false;
@@ -158,6 +166,8 @@ class CopyReader {
 
   ExprContext* context_;
   TupleTableSlot* row_;
+  /// Null unless the data may have tombstones.
+  DumpDataReader* dump_reader_;
   ExprState* condition_ = nullptr;
   CopyFromState state_ = nullptr;
 };
@@ -175,7 +185,7 @@ uint64_t write_rows(CopyReader& reader, const WritePlan& plan, Relation relation
 
 /// `partition` is the partition of `relation` that the statement names, or nullptr.
 uint64_t copy_into_table(const CopyStmt* statement, Relation relation, Relation partition,
-                         const char* query_string) {
+                         const char* query_string, DumpDataReader* dump_reader) {
   ParseState* parse_state = make_parsestate(nullptr);
   parse_state->p_sourcetext = query_string;
   check_copy_privileges(statement, relation, partition != nullptr ? partition : relation,
@@ -188,7 +198,7 @@ uint64_t copy_into_table(const CopyStmt* statement, Relation relation, Relation 
   for (int attribute = 1; attribute <= RelationGetNumberOfAttributes(relation); ++attribute) {
     plan.source_attributes = lappend_int(plan.source_attributes, attribute);
   }
-  CopyReader reader(statement, relation, parse_state, executor);
+  CopyReader reader(statement, relation, parse_state, executor, dump_reader);
   // A simple query sends its command tag after the commit, which finds the duplicate keys.
   const bool is_immediate = query_string == debug_query_string && !IsTransactionBlock();
   const uint64_t row_count =
@@ -212,20 +222,32 @@ void run_copy_statement(const UtilityCall& call, NextStep<UtilityCall> run_next)
       table_openrv(statement->relation, statement->is_from ? RowExclusiveLock : AccessShareLock);
   const Oid parent_id = find_partition_parent(RelationGetRelid(relation));
   const bool is_nyala_table = is_nyala_relation(relation) || OidIsValid(parent_id);
-  if (is_nyala_table && statement->is_from) {
+  if (!is_nyala_table) {
+    table_close(relation, NoLock);
+    return run_next(copy);
+  }
+  uint64_t row_count = 0;
+  if (statement->is_from) {
     const Relation partition = OidIsValid(parent_id) ? relation : nullptr;
     const Relation table =
         table_open(partition != nullptr ? parent_id : RelationGetRelid(relation), RowExclusiveLock);
     check_writable_relation(table);
-    const uint64_t row_count = copy_into_table(statement, table, partition, call.query_string);
+    std::optional<DumpDataReader> dump_reader;
+    if (DumpDataReader::is_needed(statement, relation)) dump_reader.emplace(relation);
+    row_count = copy_into_table(statement, table, partition, call.query_string,
+                                dump_reader ? &*dump_reader : nullptr);
     table_close(table, NoLock);
-    if (call.completion != nullptr) SetQueryCompletion(call.completion, CMDTAG_COPY, row_count);
+    table_close(relation, NoLock);
     CommandCounterIncrement();
-  } else if (is_nyala_table) {
+    if (dump_reader) dump_reader->restore_tombstones();
+  } else {
+    const bool has_tombstones = is_tombstone_dump(statement, relation, call.query_string);
     convert_to_query(statement, relation);
+    if (has_tombstones) row_count = send_dump_data(relation, statement->query, call.query_string);
+    table_close(relation, NoLock);
+    if (!has_tombstones) return run_next(copy);
   }
-  table_close(relation, NoLock);
-  if (!is_nyala_table || !statement->is_from) run_next(copy);
+  if (call.completion != nullptr) SetQueryCompletion(call.completion, CMDTAG_COPY, row_count);
 }
 
 }  // namespace nyala
