@@ -15,6 +15,7 @@ namespace nyala {
 namespace {
 
 constexpr int kMaxSnapshotAttemptCount = 200;
+constexpr int kMaxBackupAttemptCount = 20;
 /// A restore sends the DDL log and the definitions of the tables in one request of at most 128 MiB.
 constexpr size_t kMaxDefinitionBytes = 100 << 20;
 
@@ -227,13 +228,24 @@ Result<std::string> save_tombstones(BlockingClient& client, FileSystem& file_sys
   return hash_file(file_system, path, observer);
 }
 
-}  // namespace
+/// Returns the indexes of the tables. Those that DDL is likely to change come first, which shortens
+/// the time in which that can interrupt the backup, and the work that it wastes.
+std::vector<size_t> choose_table_order(const BackupSource& source,
+                                       std::span<const std::string> interrupted_names) {
+  std::vector<size_t> indexes(std::from_range, std::views::iota(size_t{0}, source.tables.size()));
+  std::ranges::stable_sort(indexes, std::greater(), [&](size_t index) {
+    const Table& table = *source.tables[index];
+    return std::tuple(std::ranges::count(interrupted_names, table.name),
+                      table.partition_schema.range_key_index.has_value());
+  });
+  return indexes;
+}
 
-Result<BackupSummary> back_up_tables(BlockingClient& client, FileSystem& file_system,
-                                     const BackupOptions& options,
-                                     const ProgressObserver& observer) {
-  RETURN_IF_ERROR(prepare_directory(file_system, options.directory));
-  ASSIGN_OR_RETURN(const BackupSource source, open_source(client, options));
+/// Leaves no file after an error. `last_table_name` receives the name of each table that it begins.
+Result<BackupSummary> save_source(BlockingClient& client, FileSystem& file_system,
+                                  const BackupOptions& options, const BackupSource& source,
+                                  std::span<const size_t> table_order,
+                                  const ProgressObserver& observer, std::string& last_table_name) {
   pb::BackupManifest manifest;
   manifest.set_snapshot_timestamp(source.snapshot.timestamp.value);
   manifest.set_includes_sql_rules(true);
@@ -245,7 +257,6 @@ Result<BackupSummary> back_up_tables(BlockingClient& client, FileSystem& file_sy
     RETURN_IF_ERROR(add_ddl_log(client, source.ddl_position, manifest));
   } else {
     RETURN_IF_ERROR(add_unrecorded_row_security(client, source.selection, manifest));
-    observer.report_notice(fmt::format("a backup of tables alone omits {}", kSqlDefinitions));
   }
   RETURN_IF_ERROR(add_sequence_values(client, source.selection, manifest));
 
@@ -255,7 +266,8 @@ Result<BackupSummary> back_up_tables(BlockingClient& client, FileSystem& file_sy
   };
   BackupSummary summary{.table_count = source.tables.size(),
                         .snapshot_timestamp = source.snapshot.timestamp};
-  for (size_t index = 0; index < source.tables.size(); ++index) {
+  for (const size_t index : table_order) {
+    last_table_name = source.tables[index]->name;
     const TableEntry& entry = source.selection.entries[index];
     pb::BackupManifest::Table& table = *manifest.mutable_tables(static_cast<int>(index));
     for (const KeyRange& range : list_ranges(*source.tables[index]))
@@ -285,6 +297,44 @@ Result<BackupSummary> back_up_tables(BlockingClient& client, FileSystem& file_sy
   RETURN_IF_ERROR(write_manifest(file_system, options.directory, manifest));
   std::move(remove_files).Cancel();
   return summary;
+}
+
+/// True if `error` may stem from DDL that has removed rows or columns of the source's snapshot.
+bool is_interrupted_by_ddl(BlockingClient& client, const BackupSource& source, const Error& error) {
+  constexpr std::array kCodes = {ErrorCode::kSnapshotTooOld, ErrorCode::kNotFound,
+                                 ErrorCode::kSchemaMismatch};
+  if (!std::ranges::contains(kCodes, error.code) ||
+      (source.lease && source.lease->find_limit_error())) {
+    return false;
+  }
+  const Result<TableSelection> selection = select_tables(client, {});
+  return selection && selection->catalog_version != source.selection.catalog_version;
+}
+
+}  // namespace
+
+Result<BackupSummary> back_up_tables(BlockingClient& client, FileSystem& file_system,
+                                     const BackupOptions& options,
+                                     const ProgressObserver& observer) {
+  RETURN_IF_ERROR(prepare_directory(file_system, options.directory));
+  std::vector<std::string> interrupted_names;
+  for (int attempt_count = 1;; ++attempt_count) {
+    ASSIGN_OR_RETURN(const BackupSource source, open_source(client, options));
+    if (attempt_count == 1 && !options.includes_ddl_log())
+      observer.report_notice(fmt::format("a backup of tables alone omits {}", kSqlDefinitions));
+    std::string table_name;
+    Result<BackupSummary> summary =
+        save_source(client, file_system, options, source,
+                    choose_table_order(source, interrupted_names), observer, table_name);
+    if (summary || !is_interrupted_by_ddl(client, source, summary.error())) return summary;
+    if (attempt_count == kMaxBackupAttemptCount) {
+      return add_context(summary.error(),
+                         fmt::format("DDL has interrupted {} attempts; pause it", attempt_count));
+    }
+    observer.report_notice(fmt::format(
+        "DDL has changed table \"{}\", so the backup restarts at a new snapshot", table_name));
+    interrupted_names.push_back(std::move(table_name));
+  }
 }
 
 }  // namespace nyala

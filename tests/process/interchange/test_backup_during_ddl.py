@@ -3,12 +3,16 @@
 import base64
 import itertools
 import json
+import os
 import re
+import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
 import pyarrow.parquet
 import pytest
+from cluster_control import BUILD_DIRECTORY
 
 BACKUP_COUNT = 25
 MANIFEST_HEADER_BYTES = 16
@@ -60,3 +64,53 @@ def test_backup_pairs_rows_with_their_definitions(
         finally:
             is_finished.set()
         migrations.result()
+
+
+def pause_backup_in_first_table(cluster, parent_directory):
+    """Returns the stopped process and its directory."""
+    for attempt in itertools.count():
+        directory = parent_directory / str(attempt)
+        command = [BUILD_DIRECTORY / "bin/nyala", "backup", "--dir", cluster.directory, directory]
+        process = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+        while process.poll() is None and not any(directory.glob("table-*")):
+            pass
+        process.send_signal(signal.SIGSTOP)
+        if process.returncode is None:
+            os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        if [path.name[:7] for path in directory.iterdir()] == ["table-1"]:
+            return process, directory
+        process.kill()
+        process.communicate()
+
+
+def test_ddl_that_removes_rows_restarts_a_backup(create_cluster, tmp_path):
+    cluster = create_cluster(masters=1, tservers=1)
+    session = cluster.open_connection()
+    definition = "(id int PRIMARY KEY, note text, size int) PARTITION BY RANGE (id)"
+    for name, row_count in [("archive", 100_000), ("events", 2)]:
+        session.execute(f"CREATE TABLE {name} {definition}")
+        session.execute(f"SELECT nyala.add_range_partition('{name}', 1, 2)")
+        session.execute(f"SELECT nyala.add_range_partition('{name}', 2, 1000000)")
+        session.execute(f"INSERT INTO {name} SELECT generate_series(1, {row_count}), 'x', 5")
+    for index, (statement, expected_rows) in enumerate(
+        [
+            (
+                "SELECT nyala.drop_range_partition('events', 1, 2)",
+                [{"id": 2, "note": "x", "size": 5}],
+            ),
+            ("ALTER TABLE events DROP size", [{"id": 2, "note": "x"}]),
+            ("TRUNCATE events", []),
+            ("DROP TABLE events", None),
+        ]
+    ):
+        process, directory = pause_backup_in_first_table(cluster, tmp_path / str(index))
+        try:
+            session.execute(statement)
+        finally:
+            process.send_signal(signal.SIGCONT)
+        _, messages = process.communicate()
+        assert (process.returncode, "restarts" in messages) == (0, True), messages
+        assert pyarrow.parquet.read_metadata(directory / "table-1.parquet").num_rows == 100_000
+        path = directory / "table-2.parquet"
+        rows = pyarrow.parquet.read_table(path).to_pylist() if path.exists() else None
+        assert rows == expected_rows
