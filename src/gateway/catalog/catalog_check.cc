@@ -398,6 +398,22 @@ void confirm_before_side_effect() { confirm_statement(); }
 
 void confirm_login() { begin_confirmed_statement(); }
 
+bool can_confirm_catalog(Duration timeout) {
+  // Asking the masters first leaves idle tablets alone.
+  pb::ReadDdlLogRequest request;
+  request.set_after_position(kEndOfDdlLog);
+  const auto response =
+      call_master(get_backend_client(), kReadDdlLogMethod, request, kMaxHedgeDelay);
+  if (response) return get_registration().generation >= response->gateway_fence();
+  try {
+    begin_check();
+    GenerationProbe().run_probe(timeout);
+    return true;
+  } catch (const SqlError&) {
+    return false;
+  }
+}
+
 void confirm_later_errors() { install_error_filter(confirm_error); }
 
 void begin_query_check(const ExecutorStartCall& call) {

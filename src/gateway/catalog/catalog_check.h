@@ -8,6 +8,7 @@
 
 #include <cstdint>
 
+#include "common/ids.h"
 #include "gateway/postgres/hook_calls.h"
 
 namespace nyala {
@@ -28,6 +29,9 @@ void confirm_utility_statement(const UtilityCall& call);
 void confirm_function_call_message(Oid function_id);
 /// The step for the end of a transaction. Raises no error.
 void end_statement_check();
+
+/// True if a login would pass its check within `timeout`. Requires C++ mode and a new transaction.
+bool can_confirm_catalog(Duration timeout);
 
 /// Declares that tablets have applied rows of the statement, whose error must therefore reach the
 /// client. Raises no error.

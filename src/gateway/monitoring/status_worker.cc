@@ -11,6 +11,7 @@
 #include <fstream>
 
 #include "gateway/backend_client.h"
+#include "gateway/catalog/catalog_check.h"
 #include "gateway/data_directory.h"
 #include "gateway/ddl/replay/ddl_replay.h"
 #include "gateway/drain.h"
@@ -68,9 +69,13 @@ void refresh_master_addresses() {
 }
 
 /// Returns nullptr if there is none.
-const char* find_health_problem() {
+const char* find_health_problem(bool is_draining) {
   if (!probe_postmaster()) return "degraded: the postmaster does not respond";
-  return get_shared_state().is_serving ? nullptr : "degraded: the catalog is not current";
+  if (!get_shared_state().is_serving) return "degraded: the catalog is not current";
+  // The check must not delay the end of a drain.
+  bool is_confirmed = is_draining;
+  if (!is_draining) run_transaction([&] { is_confirmed = can_confirm_catalog(kReportTimeout); });
+  return is_confirmed ? nullptr : "degraded: the gateway cannot show that it has applied all DDL";
 }
 
 void report_status(const pb::ReportGatewayRequest& request) {
@@ -103,7 +108,7 @@ void start_http_endpoint(GatewayMetrics& metrics) {
   });
   for (;; wait_for_interval()) {
     const bool is_draining = update_drain_state();
-    const char* problem = find_health_problem();
+    const char* problem = find_health_problem(is_draining);
     metrics.set_health_problem(is_draining ? "draining" : problem);
     pb::ReportGatewayRequest request;
     request.set_address(get_gateway_address());

@@ -92,6 +92,28 @@ def test_the_command_fails_when_the_postmaster_dies(gateway):
     assert gateway.process.wait() == 1
 
 
+def test_the_health_fails_while_logins_do(small_cluster, gateway):
+    problem = "degraded: the gateway cannot show that it has applied all DDL"
+    session = gateway.open_connection()
+    session.execute("CREATE TABLE events (id int PRIMARY KEY); SELECT FROM events")
+    [(worker_id,)] = session.execute(
+        "SELECT pid FROM pg_stat_activity WHERE backend_type = 'nyala catalog worker'"
+    )
+    os.kill(worker_id, signal.SIGSTOP)
+    try:
+        small_cluster.open_connection().execute("CREATE ROLE missed")
+        gateway.wait_for_health(503, problem)
+        wait_until(lambda: "\nnyala_gateway_is_ready 0" in gateway.fetch_metrics())
+    finally:
+        os.kill(worker_id, signal.SIGCONT)
+    gateway.wait_for_health(200, "ready")
+
+    small_cluster.stop_nodes("master-0", "tserver-0")
+    gateway.wait_for_health(503, problem)
+    small_cluster.start_cluster()
+    gateway.wait_for_health(200, "ready")
+
+
 def test_a_busy_http_port_fails_the_start(small_cluster, launch_gateway):
     gateway = launch_gateway(http_address=small_cluster.get_node("master-0")["http_address"])
     assert "cannot listen for HTTP" in gateway.process.stdout.read()
