@@ -228,6 +228,12 @@ int64_t get_infinity(Type type, bool is_negative) {
   return is_negative ? -max - 1 : max;
 }
 
+/// Fails if the finite `value` has the representation of an infinity.
+Result<Int128> reject_infinity(Int128 value, Type type) {
+  if (value != get_infinity(type, value < 0)) return value;
+  return make_error(ErrorCode::kInvalidArgument, "the value is out of range for {}", type);
+}
+
 }  // namespace
 
 Result<Int128> parse_datetime(std::string_view text, Type type, const TextFormat& format) {
@@ -254,11 +260,11 @@ Result<Int128> parse_datetime(std::string_view text, Type type, const TextFormat
     const absl::CivilDay day(time);
     if (day != time || microseconds != 0)
       return make_error(ErrorCode::kInvalidArgument, "a date holds no time of day");
-    return day - absl::CivilDay(kEpoch);
+    return reject_infinity(day - absl::CivilDay(kEpoch), type);
   }
   ASSIGN_OR_RETURN(const int64_t seconds,
                    apply_time_zone(time, fields->offset_seconds, type, format.time_zone));
-  return Int128{seconds} * kMicrosecondsPerSecond + microseconds;
+  return reject_infinity(Int128{seconds} * kMicrosecondsPerSecond + microseconds, type);
 }
 
 std::optional<TypeKind> classify_datetime(std::string_view text) {

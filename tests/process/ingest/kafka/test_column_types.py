@@ -175,3 +175,10 @@ def test_message_stores_what_sql_stores(cluster, create_stream, flags, has_schem
     expected, actual, nulls = stream.run_sql(f"SELECT {texts} FROM $table ORDER BY id")
     assert actual == expected
     assert set(nulls) == {None}
+
+
+def test_finite_time_never_becomes_infinity(cluster, create_stream):
+    stream = create_stream(cluster, "(a timestamp, b timestamptz, c date)")
+    time = "294247-01-10 04:00:54.775807"
+    stream.ingest_messages([{"a": time}, {"b": f"{time}+00"}, {"c": "5881580-07-11"}])
+    assert stream.list_dead_letters("message_offset") == [(0,), (1,), (2,)]
