@@ -127,11 +127,11 @@ Result<TableHandle> ChangeSink::open_or_create_table(const CreateTable& request)
 }
 
 Result<ChangeSink::StoredPositions> ChangeSink::read_positions(
-    std::span<const std::string> partitions) {
+    std::string_view stream_name, std::span<const std::string> partitions) {
   StoredPositions positions;
   ColumnBatch keys{partitions.size(), {Column(kText), Column(kText)}};
   for (const std::string& partition : partitions) {
-    keys.columns[0].append_bytes(stream_name_);
+    keys.columns[0].append_bytes(stream_name);
     keys.columns[1].append_bytes(partition);
     positions[partition] = {};
   }
@@ -191,12 +191,31 @@ Result<SourcePositions> ChangeSink::claim_partitions(std::span<const std::string
     // Each attempt has its own token, so that a delayed one cannot restore an earlier token.
     const Token token = draw_token();
     RETURN_IF_ERROR(replace_tokens(partitions, /*is_guarded=*/false, token));
-    ASSIGN_OR_RETURN(stored_positions, read_positions(partitions));
+    ASSIGN_OR_RETURN(stored_positions, read_positions(stream_name_, partitions));
     if (has_token(stored_positions, token)) return {};
     return make_error(ErrorCode::kConflict, "another consumer claims stream {:?}", stream_name_);
   }));
   for (const auto& [partition, stored] : stored_positions) {
     claims_[partition] = *stored.token;
+    if (stored.position) positions[partition] = *stored.position;
+  }
+  return positions;
+}
+
+Result<bool> ChangeSink::verify_claims(std::span<const std::string> partitions) {
+  if (partitions.empty()) return true;
+  ASSIGN_OR_RETURN(const StoredPositions stored_positions,
+                   read_positions(stream_name_, partitions));
+  return std::ranges::all_of(stored_positions, [&](const auto& entry) {
+    return entry.second.token == claims_.at(entry.first);
+  });
+}
+
+Result<SourcePositions> ChangeSink::fetch_positions(std::string_view stream_name,
+                                                    std::span<const std::string> partitions) {
+  ASSIGN_OR_RETURN(const StoredPositions stored_positions, read_positions(stream_name, partitions));
+  SourcePositions positions;
+  for (const auto& [partition, stored] : stored_positions) {
     if (stored.position) positions[partition] = *stored.position;
   }
   return positions;
@@ -272,7 +291,8 @@ Result<SinkResult> ChangeSink::resolve_attempt(const SourcePositions& positions,
   const Token abort_token = draw_token();
   RETURN_IF_ERROR(retry_operation(
       [&] { return replace_tokens(partitions, /*is_guarded=*/true, abort_token); }));
-  ASSIGN_OR_RETURN(const StoredPositions stored_positions, read_positions(partitions));
+  ASSIGN_OR_RETURN(const StoredPositions stored_positions,
+                   read_positions(stream_name_, partitions));
   const bool has_committed = has_token(stored_positions, token);
   if (!has_committed && !has_token(stored_positions, abort_token)) return release_claims(positions);
   update_claims(positions, has_committed ? token : abort_token);

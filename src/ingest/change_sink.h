@@ -67,6 +67,12 @@ class ChangeSink {
   /// positions of those that have one.
   Result<SourcePositions> claim_partitions(std::span<const std::string> partitions);
 
+  /// False if another sink has claimed one of the claimed `partitions`, or its row was deleted.
+  Result<bool> verify_claims(std::span<const std::string> partitions);
+  /// Returns the positions of those `partitions` of any stream that have one. Fences nobody.
+  Result<SourcePositions> fetch_positions(std::string_view stream_name,
+                                          std::span<const std::string> partitions);
+
   /// For a commit that exceeds memory: makes `changes` a part of the next commit_changes, which
   /// reports any transient failure as kAborted. The caller may then clear them.
   Result<void> stage_changes(const ChangeBuffer& changes);
@@ -113,7 +119,8 @@ class ChangeSink {
   /// Returns `error` unless it is transient.
   Result<void> wait_for_retry(const Error& error, size_t attempt_count);
   /// The result has every one of `partitions`.
-  Result<StoredPositions> read_positions(std::span<const std::string> partitions);
+  Result<StoredPositions> read_positions(std::string_view stream_name,
+                                         std::span<const std::string> partitions);
   /// With `is_guarded`, the commit is rejected unless the row still has the token of claims_.
   Result<void> add_position_write(const std::string& partition, bool is_guarded, Token token,
                                   const SourcePosition* position);

@@ -85,6 +85,72 @@ Result<FailureReasons> find_incomplete_inserts(ChangeSink& sink, const ChangeBuf
   return reasons;
 }
 
+Result<void> add_dead_letter(std::string_view stream_name, std::string_view topic,
+                             const KafkaMessage& message, std::string_view reason, RowBuilder& row,
+                             ChangeBuffer& changes) {
+  reason = reason.substr(0, kMaxReasonBytes);
+  std::string text =
+      validate_value({TypeKind::kText}, reason) ? std::string(reason) : absl::CHexEscape(reason);
+  const auto limit_payload = [&](std::optional<std::string_view> payload) -> ValueView {
+    if (!payload) return {};
+    if (payload->size() > kMaxPayloadBytes)
+      text += fmt::format(" (stored {} of {} bytes)", kMaxPayloadBytes, payload->size());
+    return payload->substr(0, kMaxPayloadBytes);
+  };
+  const ValueView key = limit_payload(message.get_key());
+  const ValueView value = limit_payload(message.get_value());
+  const auto cells = std::to_array<ValueView>(
+      {stream_name, topic, int64_t{message.get_partition()}, message.get_offset(), key, value,
+       std::string_view(text), absl::ToUnixMicros(absl::Now())});
+  row.start_row(OperationKind::kUpsert);
+  for (size_t index = 0; index < cells.size(); ++index)
+    RETURN_IF_ERROR(row.set_value(index, cells[index]));
+  return changes.add_row(row);
+}
+
+/// By a dead letter's topic, partition and offset.
+using MessageIndexes = std::map<std::tuple<std::string, int64_t, int64_t>, uint32_t>;
+
+/// Removes and returns the `indexes` whose key is that of a dead letter with another message.
+Result<std::vector<uint32_t>> extract_collisions(ChangeSink& sink, std::string_view stream_name,
+                                                 std::span<const KafkaMessage> messages,
+                                                 MessageIndexes& indexes) {
+  ASSIGN_OR_RETURN(const TableHandle table,
+                   sink.open_or_create_table(make_dead_letter_table_request()));
+  ColumnBatch keys{indexes.size()};
+  for (const Type type : table->schema.get_key_types()) keys.columns.emplace_back(type);
+  for (const auto& [topic, partition, offset] : indexes | std::views::keys) {
+    const auto values =
+        std::to_array<ValueView>({stream_name, std::string_view(topic), partition, offset});
+    for (const auto& [column, value] : std::views::zip(keys.columns, values))
+      column.append_value(value);
+  }
+  std::vector<ColumnId> columns;
+  for (const char* name :
+       {"topic", "partition_id", "message_offset", "message_key", "message_value"})
+    columns.push_back(table->schema.find_column(name)->id);
+  ASSIGN_OR_RETURN(const ScanResult result, sink.retry_operation([&] {
+    return sink.get_client().get_rows(table, keys, columns);
+  }));
+  std::vector<uint32_t> collisions;
+  for (const auto& [row_count, values] : result.batches) {
+    for (size_t row = 0; row < row_count; ++row) {
+      const auto is_stored = [&](const Column& column, std::optional<std::string_view> payload) {
+        return column.get_value(row) ==
+               (payload ? ValueView(payload->substr(0, kMaxPayloadBytes)) : ValueView());
+      };
+      const auto entry = indexes.find({std::string(values[0].get_bytes(row)),
+                                       values[1].get_int64(row), values[2].get_int64(row)});
+      const KafkaMessage& message = messages[entry->second];
+      if (is_stored(values[3], message.get_key()) && is_stored(values[4], message.get_value()))
+        continue;
+      collisions.push_back(entry->second);
+      indexes.erase(entry);
+    }
+  }
+  return collisions;
+}
+
 }  // namespace
 
 CreateTable make_dead_letter_table_request() {
@@ -100,26 +166,25 @@ CreateTable make_dead_letter_table_request() {
                      .key_columns = {{1}, {2}, {3}, {4}}}};
 }
 
-Result<void> add_dead_letter(std::string_view stream_name, const KafkaMessage& message,
-                             std::string_view reason, RowBuilder& row, ChangeBuffer& changes) {
-  reason = reason.substr(0, kMaxReasonBytes);
-  std::string text =
-      validate_value({TypeKind::kText}, reason) ? std::string(reason) : absl::CHexEscape(reason);
-  const auto limit_payload = [&](std::optional<std::string_view> payload) -> ValueView {
-    if (!payload) return {};
-    if (payload->size() > kMaxPayloadBytes)
-      text += fmt::format(" (stored {} of {} bytes)", kMaxPayloadBytes, payload->size());
-    return payload->substr(0, kMaxPayloadBytes);
-  };
-  const ValueView key = limit_payload(message.get_key());
-  const ValueView value = limit_payload(message.get_value());
-  const auto cells = std::to_array<ValueView>(
-      {stream_name, message.get_topic(), int64_t{message.get_partition()}, message.get_offset(),
-       key, value, std::string_view(text), absl::ToUnixMicros(absl::Now())});
-  row.start_row(OperationKind::kUpsert);
-  for (size_t index = 0; index < cells.size(); ++index)
-    RETURN_IF_ERROR(row.set_value(index, cells[index]));
-  return changes.add_row(row);
+Result<void> add_dead_letters(ChangeSink& sink, std::string_view stream_name,
+                              std::span<const KafkaMessage> messages, const FailureReasons& reasons,
+                              RowBuilder& row, ChangeBuffer& changes) {
+  std::vector<uint32_t> pending_indexes(std::from_range, reasons | std::views::keys);
+  for (size_t number = 1; !pending_indexes.empty(); ++number) {
+    const std::string suffix = number == 1 ? "" : fmt::format("#{}", number);
+    MessageIndexes indexes;
+    for (const uint32_t index : pending_indexes) {
+      const KafkaMessage& message = messages[index];
+      indexes[{std::string(message.get_topic()) + suffix, message.get_partition(),
+               message.get_offset()}] = index;
+    }
+    ASSIGN_OR_RETURN(pending_indexes, extract_collisions(sink, stream_name, messages, indexes));
+    for (const auto& [key, index] : indexes) {
+      RETURN_IF_ERROR(add_dead_letter(stream_name, std::get<0>(key), messages[index],
+                                      reasons.at(index), row, changes));
+    }
+  }
+  return {};
 }
 
 Result<FailureReasons> find_rejected_messages(ChangeSink& sink, const ChangeBuffer& changes,

@@ -15,9 +15,11 @@ using FailureReasons = std::map<uint32_t, std::string>;
 
 CreateTable make_dead_letter_table_request();
 
-/// `row` must be a builder of that table.
-Result<void> add_dead_letter(std::string_view stream_name, const KafkaMessage& message,
-                             std::string_view reason, RowBuilder& row, ChangeBuffer& changes);
+/// `row` must be a builder of that table. If another message's dead letter has the same offset, as
+/// after a topic was created again, the topic's name gets a suffix from "#2" on.
+Result<void> add_dead_letters(ChangeSink& sink, std::string_view stream_name,
+                              std::span<const KafkaMessage> messages, const FailureReasons& reasons,
+                              RowBuilder& row, ChangeBuffer& changes);
 
 /// Returns the message that caused `rejection`. If it lacks a NOT NULL column of a new row, the
 /// result also has the other such messages, each of which would otherwise cost a commit.

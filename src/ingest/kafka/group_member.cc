@@ -15,6 +15,16 @@ using Clock = std::chrono::steady_clock;
 constexpr size_t kMaxBatchMessageCount = 20'000;
 constexpr size_t kMaxBatchBytes = 16 << 20;
 constexpr auto kMaxPollTime = 100ms;
+constexpr auto kIdleCheckInterval = 1s;
+
+Result<void> check_topic_id(std::string_view name, std::string_view stored_id,
+                            std::string_view id) {
+  if (stored_id.empty() || id.empty() || stored_id == id) return {};
+  return make_error(ErrorCode::kConflict,
+                    "the position of {} belongs to another topic of that name: stored_id={} "
+                    "topic_id={}. To read this one from its start, delete its rows in {}",
+                    name, stored_id, id, kPositionTableName);
+}
 
 /// One membership in the group.
 class GroupMember {
@@ -35,24 +45,27 @@ class GroupMember {
                                     {std::bind_front(&GroupMember::assign_partitions, this),
                                      std::bind_front(&GroupMember::revoke_partitions, this)}));
     for (const std::string& topic : options_.topics) {
-      ASSIGN_OR_RETURN(topics_[topic].id, consumer_->fetch_topic_id(topic));
+      ASSIGN_OR_RETURN(const TopicDescription description,
+                       consumer_->fetch_topic_description(topic));
+      topics_[topic].id = description.id;
     }
     RETURN_IF_ERROR(consumer_->subscribe_to_topics(options_.topics));
     while (!context_.is_stop_requested() && !is_fenced_) {
       RETURN_IF_ERROR(poll_batch());
       report_lag();
-      RETURN_IF_ERROR(commit_batch());
+      if (!is_fenced_) RETURN_IF_ERROR(commit_batch());
     }
     return {};
   }
 
  private:
   struct PartitionState {
-    /// RD_KAFKA_OFFSET_BEGINNING before the first message.
     int64_t next_offset = 0;
     uint64_t uncommitted_count = 0;
     /// Until then, the consumer's position may be that of an earlier assignment.
     bool has_received_message = false;
+    /// Kafka has removed the messages before next_offset.
+    bool is_at_log_start = false;
   };
   struct TopicState {
     std::string id;
@@ -65,19 +78,22 @@ class GroupMember {
     for (const TopicPartition& partition : partitions) names.push_back(format_as(partition));
     ASSIGN_OR_RETURN(SourcePositions positions, sink_.claim_partitions(names));
     std::vector<int64_t> offsets;
+    SourcePositions initial_positions;
     for (const auto& [partition, name] : std::views::zip(partitions, names)) {
-      const auto& [offset, topic_id] =
-          positions.try_emplace(name, RD_KAFKA_OFFSET_BEGINNING).first->second;
       TopicState& topic = topics_.at(partition.topic);
-      if (!topic_id.empty() && !topic.id.empty() && topic_id != topic.id) {
-        return make_error(ErrorCode::kConflict,
-                          "the position of {} belongs to another topic of that name: stored_id={} "
-                          "topic_id={}. To read this one from its start, delete its rows in {}",
-                          name, topic_id, topic.id, kPositionTableName);
+      const bool is_new = !positions.contains(name);
+      if (is_new) {
+        ASSIGN_OR_RETURN(const int64_t offset, consumer_->fetch_earliest_offset(partition));
+        positions[name] = initial_positions[name] = {offset, topic.id};
       }
-      topic.partitions[partition.partition] = {offset};
+      const auto& [offset, topic_id] = positions[name];
+      RETURN_IF_ERROR(check_topic_id(name, topic_id, topic.id));
+      topic.partitions[partition.partition] = {.next_offset = offset, .is_at_log_start = is_new};
       offsets.push_back(offset);
     }
+    // Without a position, the expiry of a partition's first messages could not be detected.
+    if (!initial_positions.empty()) RETURN_IF_ERROR(commit_messages({}, initial_positions));
+    has_new_assignment_ = true;
     if (!names.empty()) context_.report_notice(fmt::format("reading {}", fmt::join(names, ", ")));
     return offsets;
   }
@@ -120,12 +136,52 @@ class GroupMember {
       }
       PartitionState* partition = find_partition(*message);
       if (partition == nullptr || message->get_offset() < partition->next_offset) continue;
-      if (message->get_offset() > partition->next_offset) message->mark_after_gap();
+      if (std::exchange(partition->is_at_log_start, false) ||
+          message->get_offset() > partition->next_offset)
+        message->mark_after_gap();
       partition->next_offset = message->get_offset() + 1;
       partition->has_received_message = true;
       ++partition->uncommitted_count;
       size_bytes += message->get_size_bytes();
       messages_.push_back(*std::move(message));
+    }
+    return {};
+  }
+
+  Result<void> commit_messages(std::span<const KafkaMessage> messages,
+                               const SourcePositions& positions) {
+    ASSIGN_OR_RETURN(const SinkResult result, writer_.write_messages(messages, positions));
+    next_idle_check_time_ = Clock::now() + kIdleCheckInterval;
+    if (result.outcome == SinkOutcome::kFenced) mark_fenced(result.reason);
+    return {};
+  }
+
+  void mark_fenced(const std::string& reason) {
+    is_fenced_ = true;
+    context_.report_notice(reason + "; joining the group again");
+  }
+
+  /// Notices a deleted position without a commit.
+  Result<void> check_idle_claims() {
+    if (Clock::now() < next_idle_check_time_) return {};
+    std::vector<std::string> names;
+    visit_partitions([&](const TopicPartition& partition, const PartitionState&) {
+      names.push_back(format_as(partition));
+    });
+    ASSIGN_OR_RETURN(const bool has_claims, sink_.verify_claims(names));
+    next_idle_check_time_ = Clock::now() + kIdleCheckInterval;
+    if (!has_claims) mark_fenced("a position was deleted, or claimed by another consumer");
+    return {};
+  }
+
+  /// Fails if the polled messages may be those of a topic that was created again.
+  Result<void> check_topic_ids() {
+    const bool has_disruption = consumer_->take_disruption();
+    if (!std::exchange(has_new_assignment_, false) && !has_disruption) return {};
+    for (const auto& [name, topic] : topics_) {
+      ASSIGN_OR_RETURN(const TopicDescription description,
+                       consumer_->fetch_topic_description(name));
+      RETURN_IF_ERROR(check_topic_id(name, topic.id, description.id));
     }
     return {};
   }
@@ -139,15 +195,12 @@ class GroupMember {
       if (std::exchange(state.next_offset, offset) != offset || state.uncommitted_count != 0)
         positions[format_as(partition)] = {offset, topics_.at(partition.topic).id};
     });
-    if (positions.empty()) return {};
+    if (positions.empty()) return check_idle_claims();
+    RETURN_IF_ERROR(check_topic_ids());
     next_commit_time_ = Clock::now() + options_.commit_interval;
-    ASSIGN_OR_RETURN(const SinkResult result, writer_.write_messages(messages_, positions));
+    RETURN_IF_ERROR(commit_messages(messages_, positions));
     messages_.clear();
-    is_fenced_ = result.outcome == SinkOutcome::kFenced;
-    if (is_fenced_) {
-      context_.report_notice(result.reason + "; joining the group again");
-      return {};
-    }
+    if (is_fenced_) return {};
     visit_partitions([&](const TopicPartition& partition, PartitionState& state) {
       state.uncommitted_count = 0;
       if (positions.contains(format_as(partition)))
@@ -174,6 +227,8 @@ class GroupMember {
   /// Every polled message of the assigned partitions that is not committed.
   std::vector<KafkaMessage> messages_;
   Clock::time_point next_commit_time_;
+  Clock::time_point next_idle_check_time_;
+  bool has_new_assignment_ = false;
   bool is_fenced_ = false;
 };
 

@@ -1,7 +1,10 @@
 #include "ingest/kafka/kafka_consumer.h"
 
+#include <sys/socket.h>
+
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <thread>
 
 #include "ingest/change_sink.h"
@@ -82,7 +85,8 @@ Event describe_topic(rd_kafka_t* handle, const char* topic, size_t attempt_index
 }
 
 /// Returns nothing after a transient failure.
-Result<std::optional<std::string>> read_topic_id(rd_kafka_event_t* event, std::string_view topic) {
+Result<std::optional<TopicDescription>> read_topic_description(rd_kafka_event_t* event,
+                                                               std::string_view topic) {
   if (event == nullptr || rd_kafka_event_error(event) != RD_KAFKA_RESP_ERR_NO_ERROR)
     return std::nullopt;
   size_t count = 0;
@@ -103,7 +107,10 @@ Result<std::optional<std::string>> read_topic_id(rd_kafka_event_t* event, std::s
   const rd_kafka_Uuid_t* id = rd_kafka_TopicDescription_topic_id(*descriptions);
   const bool is_zero =
       rd_kafka_Uuid_most_significant_bits(id) == 0 && rd_kafka_Uuid_least_significant_bits(id) == 0;
-  return is_zero ? "" : rd_kafka_Uuid_base64str(id);
+  size_t partition_count = 0;
+  rd_kafka_TopicDescription_partitions(*descriptions, &partition_count);
+  return TopicDescription{is_zero ? "" : rd_kafka_Uuid_base64str(id),
+                          static_cast<int32_t>(partition_count)};
 }
 
 }  // namespace
@@ -141,6 +148,12 @@ Result<std::unique_ptr<KafkaConsumer>> KafkaConsumer::create_consumer(const Inge
     static_cast<KafkaConsumer*>(rd_kafka_opaque(handle))
         ->context_.report_notice(fmt::format("Kafka: {}", text));
   });
+  rd_kafka_conf_set_connect_cb(
+      configuration.get(),
+      [](int socket, const sockaddr* address, int address_size, const char*, void* opaque) {
+        static_cast<KafkaConsumer*>(opaque)->has_disruption_ = true;
+        return ::connect(socket, address, address_size) == 0 || errno == EINPROGRESS ? 0 : errno;
+      });
   rd_kafka_conf_set_error_cb(configuration.get(),
                              [](rd_kafka_t*, int code, const char* reason, void* opaque) {
                                static_cast<KafkaConsumer*>(opaque)->handle_client_error(
@@ -166,18 +179,37 @@ KafkaConsumer::~KafkaConsumer() {
   if (handle_) rd_kafka_consumer_close(handle_.get());
 }
 
-Result<std::string> KafkaConsumer::fetch_topic_id(const std::string& topic) {
+Result<TopicDescription> KafkaConsumer::fetch_topic_description(const std::string& topic) {
   for (size_t attempt_index = 0; !context_.is_stop_requested(); ++attempt_index) {
     const Event event = describe_topic(handle_.get(), topic.c_str(), attempt_index);
-    ASSIGN_OR_RETURN(std::optional<std::string> id, read_topic_id(event.get(), topic));
-    if (id) return *std::move(id);
-    rd_kafka_poll(handle_.get(), 0);
+    const auto description = read_topic_description(event.get(), topic);
+    if (description && *description) return **description;
+    // Once the topic was found, its absence may be that of one restarting broker's metadata.
+    if (!is_subscribed_) {
+      RETURN_IF_ERROR(description);
+      rd_kafka_poll(handle_.get(), 0);
+    }
     RETURN_IF_ERROR(callback_result_);
     if (attempt_index % 10 == 0)
       context_.report_notice(fmt::format("waiting for the metadata of topic {:?}", topic));
     std::this_thread::sleep_for(kMetadataRetryDelay);
   }
   return make_error(ErrorCode::kCancelled, "stopped while waiting for topic {:?}", topic);
+}
+
+Result<int64_t> KafkaConsumer::fetch_earliest_offset(const TopicPartition& partition) {
+  while (!context_.is_stop_requested()) {
+    int64_t low_offset = 0;
+    int64_t high_offset = 0;
+    const Result<void> result = convert_code(rd_kafka_query_watermark_offsets(
+        handle_.get(), partition.topic.c_str(), partition.partition, &low_offset, &high_offset,
+        kMetadataTimeoutMilliseconds));
+    if (result) return low_offset;
+    context_.report_notice(fmt::format("waiting for the earliest offset of {}: {}", partition,
+                                       result.error().message));
+    std::this_thread::sleep_for(kMetadataRetryDelay);
+  }
+  return make_error(ErrorCode::kCancelled, "stopped while waiting for partition {}", partition);
 }
 
 Result<void> KafkaConsumer::subscribe_to_topics(std::span<const std::string> topics) {
@@ -252,6 +284,7 @@ Result<void> KafkaConsumer::handle_consumer_error(const rd_kafka_message_t& mess
     case RD_KAFKA_RESP_ERR__NOT_IMPLEMENTED:
       return make_error(ErrorCode::kIoError, "{}", text);
     default:
+      has_disruption_ = true;
       context_.report_notice(text);
       return {};
   }

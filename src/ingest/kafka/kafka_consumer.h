@@ -3,6 +3,7 @@
 
 #include <librdkafka/rdkafka.h>
 
+#include <atomic>
 #include <chrono>
 #include <map>
 #include <memory>
@@ -33,6 +34,12 @@ struct TopicPartition {
 
 /// Returns TOPIC/PARTITION. The name of a topic has no slash.
 std::string format_as(const TopicPartition& partition);
+
+struct TopicDescription {
+  /// Empty for brokers before Kafka 2.8.
+  std::string id;
+  int32_t partition_count = 0;
+};
 
 /// Must not outlive its consumer.
 class KafkaMessage {
@@ -67,7 +74,7 @@ class KafkaMessage {
 
 /// Both run inside KafkaConsumer::poll_message, and the second also in the destructor.
 struct RebalanceListener {
-  /// Returns the next offset of each partition, or RD_KAFKA_OFFSET_BEGINNING.
+  /// Returns the next offset of each partition.
   std::function<Result<std::vector<int64_t>>(std::span<const TopicPartition>)> assign_partitions;
   std::function<void(std::span<const TopicPartition>)> revoke_partitions;
 };
@@ -81,8 +88,12 @@ class KafkaConsumer {
                                                                 RebalanceListener listener);
   ~KafkaConsumer();
 
-  /// Returns an empty ID for brokers before Kafka 2.8. Waits while no broker is reachable.
-  Result<std::string> fetch_topic_id(const std::string& topic);
+  /// These two wait while no broker answers.
+  Result<TopicDescription> fetch_topic_description(const std::string& topic);
+  Result<int64_t> fetch_earliest_offset(const TopicPartition& partition);
+  /// True if a connection was opened or an error was reported since the last call. A topic's name
+  /// may then denote another topic.
+  bool take_disruption() { return has_disruption_.exchange(false); }
   Result<void> subscribe_to_topics(std::span<const std::string> topics);
   /// Reports transient failures as notices. After an error, the consumer is unusable.
   Result<std::optional<KafkaMessage>> poll_message(std::chrono::milliseconds timeout);
@@ -105,6 +116,8 @@ class KafkaConsumer {
   const RebalanceListener listener_;
   bool is_subscribed_ = false;
   bool is_closing_ = false;
+  /// librdkafka's threads set it too.
+  std::atomic<bool> has_disruption_ = false;
   /// The first error of a callback.
   Result<void> callback_result_;
   KafkaPointer<rd_kafka_t, rd_kafka_destroy> handle_;

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "ingest/kafka/group_member.h"
+#include "ingest/kafka/stream_registration.h"
 #include "interchange/table_names.h"
 
 namespace nyala {
@@ -47,10 +48,15 @@ Result<KafkaProperties> read_properties(const KafkaOptions& options) {
 }  // namespace
 
 Result<void> ingest_from_kafka(const IngestContext& context, KafkaOptions options) {
-  if (options.group.empty()) options.group = "nyala." + remove_public_schema(options.table_name);
+  const bool has_default_group = options.group.empty();
+  if (has_default_group) options.group = "nyala." + remove_public_schema(options.table_name);
   std::ranges::sort(options.topics);
   options.topics.erase(std::ranges::unique(options.topics).begin(), options.topics.end());
-  ASSIGN_OR_RETURN(const KafkaProperties properties, read_properties(options));
+  ASSIGN_OR_RETURN(KafkaProperties properties, read_properties(options));
+  ASSIGN_OR_RETURN(const TableHandle table,
+                   register_stream(context, options, properties, has_default_group));
+  // Each cluster needs all partitions, and a group divides them among its members.
+  if (has_default_group) properties["group.id"] += fmt::format(".{:016x}", table->cluster_id.value);
   std::atomic<bool> has_failed = false;
   IngestContext member_context = context;
   member_context.is_stop_requested = [&] { return has_failed || context.is_stop_requested(); };

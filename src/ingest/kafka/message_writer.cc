@@ -9,7 +9,6 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr auto kRefreshTimeout = 5s;
 constexpr auto kNoticeInterval = 10s;
 constexpr auto kAbortDelay = 50ms;
 /// The parts of a batch are decoded in parallel.
@@ -41,22 +40,6 @@ Result<void> MessageWriter::adopt_table(Result<TableHandle> table) {
   if (!ignores_sql_rules) RETURN_IF_ERROR(check_sql_rules(**table));
   table_ = *std::move(table);
   return {};
-}
-
-Result<bool> MessageWriter::try_refresh_table() {
-  if (!pending_refresh_.expired()) return false;
-  const auto response = std::make_shared<std::optional<Result<TableHandle>>>();
-  pending_refresh_ = response;
-  BlockingClient& client = sink_.get_client();
-  client.get_async_client().open_table(
-      table_->name, [response](Result<TableHandle> table) { *response = std::move(table); });
-  const auto deadline = Clock::now() + kRefreshTimeout;
-  client.wait_until([&] { return response->has_value() || Clock::now() >= deadline; });
-  if (!response->has_value()) return false;
-  const Result<TableHandle>& table = **response;
-  if (!table && is_transient_error(table.error())) return false;
-  RETURN_IF_ERROR(adopt_table(table));
-  return true;
 }
 
 ChangeBuffer MessageWriter::decode_messages(std::span<const KafkaMessage> messages,
@@ -93,21 +76,13 @@ ChangeBuffer MessageWriter::decode_messages(std::span<const KafkaMessage> messag
 Result<SinkResult> MessageWriter::write_messages(std::span<const KafkaMessage> messages,
                                                  const SourcePositions& positions) {
   // Tablets accept the writes of an older definition, in which a name may denote another column.
-  ASSIGN_OR_RETURN(bool is_table_current, try_refresh_table());
+  RETURN_IF_ERROR(adopt_table(sink_.open_table(table_->name)));
   FailureReasons rejections;
   while (true) {
     FailureReasons reasons = rejections;
     ChangeBuffer changes = decode_messages(messages, reasons);
-    // A message is invalid only under a definition that was read after the message.
-    if (!reasons.empty() && !std::exchange(is_table_current, true)) {
-      RETURN_IF_ERROR(open_tables());
-      rejections.clear();
-      continue;
-    }
-    for (const auto& [index, reason] : reasons) {
-      RETURN_IF_ERROR(
-          add_dead_letter(options_.group, messages[index], reason, *dead_letter_row_, changes));
-    }
+    RETURN_IF_ERROR(
+        add_dead_letters(sink_, options_.group, messages, reasons, *dead_letter_row_, changes));
     ASSIGN_OR_RETURN(SinkResult result, sink_.commit_changes(changes, positions));
     if (result.outcome == SinkOutcome::kRejected) {
       ASSIGN_OR_RETURN(FailureReasons rejected, find_rejected_messages(sink_, changes, result));

@@ -21,8 +21,6 @@ class MessageWriter {
 
  private:
   Result<void> adopt_table(Result<TableHandle> table);
-  /// Returns false if the masters do not answer in time.
-  Result<bool> try_refresh_table();
   /// Skips the messages in `reasons`, and adds the invalid ones to it.
   ChangeBuffer decode_messages(std::span<const KafkaMessage> messages,
                                FailureReasons& reasons) const;
@@ -33,8 +31,6 @@ class MessageWriter {
   ChangeSink& sink_;
   TableHandle table_;
   std::optional<RowBuilder> dead_letter_row_;
-  /// Its callback owns it, so it expires when the request has finished.
-  std::weak_ptr<void> pending_refresh_;
   std::chrono::steady_clock::time_point next_notice_time_;
 };
 

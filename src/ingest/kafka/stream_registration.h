@@ -1,0 +1,16 @@
+// What a process checks and records once, before its members join the group.
+#pragma once
+
+#include "client/table.h"
+#include "ingest/kafka/kafka_consumer.h"
+#include "ingest/kafka/kafka_source.h"
+
+namespace nyala {
+
+/// Records the stream's name and each topic's partition count under the table's ID, and returns the
+/// table. A partition that was added since the last call gets offset 0. With `has_default_group`,
+/// fails if the table's positions are those of another stream, as after its renaming.
+Result<TableHandle> register_stream(const IngestContext& context, const KafkaOptions& options,
+                                    const KafkaProperties& properties, bool has_default_group);
+
+}  // namespace nyala
