@@ -15,6 +15,8 @@ enum class Feature : uint8_t {
   kScalarExpressions,
   kTextExpressions,
   kBasicAggregates,
+  kKafkaPositionDetails,
+  kTombstoneReplacement,
 };
 
 struct FeatureDefinition {
@@ -28,6 +30,8 @@ inline constexpr auto kFeatures = std::to_array<FeatureDefinition>({
     {Feature::kScalarExpressions, 5, "scalar expressions"},
     {Feature::kTextExpressions, 5, "text expressions"},
     {Feature::kBasicAggregates, 5, "basic aggregates"},
+    {Feature::kKafkaPositionDetails, 6, "details of Kafka positions"},
+    {Feature::kTombstoneReplacement, 6, "replacement of a tombstone of the same version"},
 });
 
 using FeatureTable = std::remove_const_t<decltype(kFeatures)>;

@@ -120,6 +120,8 @@ class MasterClient {
   void set_cluster_pin(std::shared_ptr<ClusterPin> pin) {
     rpc_client_.set_cluster_pin(std::move(pin));
   }
+  /// Has the cluster version of the last response.
+  const VersionGate& get_version_gate() const { return environment_.get_version_gate(); }
   const std::vector<Address>& get_addresses() const { return addresses_; }
   /// True if the presumed leader is reached through another master.
   bool is_relayed() const { return rpc_client_.is_relayed(addresses_[leader_index_]); }

@@ -29,6 +29,8 @@ constexpr uint8_t kChecksPurgedKeysFlag = 8;
 constexpr uint8_t kHasNegativeZerosFlag = 16;
 /// WriteSpec::mark follows WriteSpec::inserted_by.
 constexpr uint8_t kHasMarkFlag = 32;
+/// Since cluster version 6.
+constexpr uint8_t kReplacesEqualTombstoneFlag = 64;
 
 std::string encode_spec(const WriteSpec& spec, bool has_negative_zeros) {
   std::string encoded;
@@ -38,6 +40,7 @@ std::string encode_spec(const WriteSpec& spec, bool has_negative_zeros) {
                         (spec.locks_skipped_row ? kLocksSkippedRowFlag : 0) |
                         (spec.checks_locks ? kChecksLocksFlag : 0) |
                         (spec.checks_purged_keys ? kChecksPurgedKeysFlag : 0) |
+                        (spec.replaces_equal_tombstone ? kReplacesEqualTombstoneFlag : 0) |
                         (spec.mark.action != MarkAction::kNone ? kHasMarkFlag : 0) |
                         (has_negative_zeros ? kHasNegativeZerosFlag : 0);
   const bool has_extension = flags != 0 || spec.inserted_by;
@@ -81,6 +84,7 @@ void read_spec(ByteReader& reader, WriteSpec& spec, bool& has_negative_zeros) {
   spec.locks_skipped_row = (flags & kLocksSkippedRowFlag) != 0;
   spec.checks_locks = (flags & kChecksLocksFlag) != 0;
   spec.checks_purged_keys = (flags & kChecksPurgedKeysFlag) != 0;
+  spec.replaces_equal_tombstone = (flags & kReplacesEqualTombstoneFlag) != 0;
   has_negative_zeros = (flags & kHasNegativeZerosFlag) != 0;
   spec.inserted_by = {has_extension ? reader.read_varint() : 0};
   spec.mark = {};

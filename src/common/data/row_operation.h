@@ -128,6 +128,9 @@ struct WriteSpec {
   /// With checks_locks, every absent row gives kConflict if the tablet has forgotten a key that was
   /// inserted after unchanged_since. ScanPlan::absent_since then tells whether it was this one.
   bool checks_purged_keys = false;
+  /// An insert or upsert is not skipped for a tombstone of its own version. Requires
+  /// Feature::kTombstoneReplacement.
+  bool replaces_equal_tombstone = false;
   /// If set, an update or delete gives kNotFound for a row that was inserted after this snapshot.
   Timestamp inserted_by;
   /// Ignored outside transactions.

@@ -130,6 +130,8 @@ Result<void> check_operation_features(const VersionGate& gate, std::string_view 
   thread_local OperationReader reader;
   reader.reset_input(operations);
   while (reader.advance_run()) {
+    if (reader.get_spec().replaces_equal_tombstone)
+      RETURN_IF_ERROR(gate.check_feature(Feature::kTombstoneReplacement));
     if (!reader.get_spec().program.empty()) {
       ASSIGN_OR_RETURN(const auto program, decode_row_program(reader.get_spec().program));
       RETURN_IF_ERROR(check_program(gate, *program));

@@ -223,6 +223,8 @@ class WorkloadGenerator {
               .inserted_by = spec.inserted_by};
     }
     spec.locks_skipped_row = random_.draw_bool(0.3);
+    // Without a further draw, so that each seed keeps its operations.
+    spec.replaces_equal_tombstone = schema.version_column && spec.locks_skipped_row;
     const bool is_delete = spec.kind == OperationKind::kDelete;
     for (const ColumnSchema& column : schema.columns) {
       if (schema.is_key_column(column.id) && column.type.kind == TypeKind::kFloat64 && !is_delete &&

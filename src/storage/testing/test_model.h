@@ -163,7 +163,9 @@ class TableModel {
     if (stored == nullptr && has_own_version) {
       const Value* tombstone = find_tombstone(key, {}, timestamp);
       if (is_deletion) outcome = RowOutcome::kDeleted;
-      if (tombstone != nullptr && version <= *tombstone) outcome = RowOutcome::kSkipped;
+      const bool wins_tie = spec.replaces_equal_tombstone && !is_deletion;
+      if (tombstone != nullptr && (wins_tie ? version < *tombstone : version <= *tombstone))
+        outcome = RowOutcome::kSkipped;
     } else if (stored != nullptr && outcome == RowOutcome::kDeleted) {
       if (is_null(version)) version = get_cell(*stored, column);
       if (version < get_cell(*stored, column)) outcome = RowOutcome::kSkipped;

@@ -32,8 +32,11 @@ std::optional<RowOutcome> decide_by_tombstone(const ColumnLayout& layout,
   const WritePlan& plan = *operation.plan;
   const ValueView version = get_proposed_version(operation);
   if (is_null(version)) return std::nullopt;
+  const VersionGuard guard = plan.spec.replaces_equal_tombstone && plan.may_insert()
+                                 ? VersionGuard::kGreaterOrEqual
+                                 : VersionGuard::kGreater;
   if (has_deleted_row && is_tombstone(read_cell(layout.get_deleted_column()), decision_time) &&
-      !is_guard_satisfied(VersionGuard::kGreater, version, read_cell(*plan.version_column))) {
+      !is_guard_satisfied(guard, version, read_cell(*plan.version_column))) {
     return RowOutcome::kSkipped;
   }
   if (plan.spec.kind == OperationKind::kDelete) return RowOutcome::kDeleted;
