@@ -1,7 +1,7 @@
 # Ingesting a stream exactly once
 
 **Problem.** A user's own Kafka consumer commits rows and offsets in two systems. A crash between them applies a batch twice, and a paused
-consumer overwrites its successor's rows. [The guide](../../docs/guide/ingest-kafka.md) describes the result. The servers are unchanged.
+consumer overwrites its successor's rows. [The guide](../../docs/guide/ingest-kafka.md) describes the result.
 
 ## The sink
 
@@ -61,7 +61,7 @@ Decoding a batch during the previous commit is untried.
   silently got NULL. Such a message is now an update that requires its row. The same independent check found three more silent cases, each a message read as an upsert that was none:
   an update without a key, an update of the key, and Kafka Connect's wrapper with `--ignore-unknown-columns`.
 - *Debezium fills an unknown `NOT NULL` value with zero.* Its converter prefers the column's default. With `version int NOT NULL DEFAULT 1`, each deletion of an updated row
-  was skipped as outdated. That value now counts as no version, even if it is the real one: a lost deletion would be the rule, and a replay over a recreated row is rare.
+  was skipped as outdated. [That value counts as no version](../bugs/fixed/ingest/debezium-deletion-misreads-version.md), even if it is the real one.
 - *A tombstone only repeats a deletion.* A compacted topic keeps only the tombstone, so skipping it kept the row. It now applies if it follows a gap in the offsets.
 - *Only arrays of text, bytes, integers and UUIDs have placeholders.* Debezium's source code also has them for `hstore` and for arrays of floats and decimals. They replaced the stored values.
 - *The next offset follows the last message.* A transaction's marker has an offset too, and its expiry would have stopped the process.

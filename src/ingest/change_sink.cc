@@ -5,10 +5,12 @@
 #include <ranges>
 #include <thread>
 
+#include "common/version_gate.h"
 #include "interchange/key_description.h"
 #include "interchange/sql_quoting.h"
 #include "interchange/table_names.h"
 #include "io/backoff.h"
+#include "protocol/master_client.h"
 
 namespace nyala {
 namespace {
@@ -51,10 +53,6 @@ bool has_same_definition(const Schema& left, const Schema& right) {
              });
 }
 
-bool is_table_change(ErrorCode code) {
-  return code == ErrorCode::kSchemaMismatch || code == ErrorCode::kNotFound;
-}
-
 int64_t draw_token() {
   std::random_device random;
   return std::uniform_int_distribution<int64_t>(1)(random);
@@ -76,6 +74,10 @@ bool is_transient_error(const Error& error) {
       error.code);
 }
 
+bool is_table_change(ErrorCode code) {
+  return code == ErrorCode::kSchemaMismatch || code == ErrorCode::kNotFound;
+}
+
 ChangeSink::ChangeSink(const IngestContext& context, std::string stream_name,
                        std::unique_ptr<BlockingClient> client)
     : context_(context),
@@ -94,6 +96,11 @@ Result<std::unique_ptr<ChangeSink>> ChangeSink::create_sink(const IngestContext&
   ASSIGN_OR_RETURN(sink->position_table_,
                    sink->open_or_create_table(make_position_table_request()));
   return sink;
+}
+
+bool ChangeSink::is_feature_enabled(Feature feature) {
+  return client_->get_async_client().get_master_client().get_version_gate().is_feature_enabled(
+      feature);
 }
 
 Result<void> ChangeSink::wait_for_retry(const Error& error, size_t attempt_count) {

@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 
+#include "common/features.h"
 #include "ingest/change_buffer.h"
 #include "ingest/ingest_context.h"
 
@@ -18,6 +19,9 @@ inline constexpr char kPositionTableName[] = "nyala_ingest_positions";
 
 /// True for a failure of the cluster that a repetition can overcome.
 bool is_transient_error(const Error& error);
+
+/// True if the table of a request was altered, replaced or dropped.
+bool is_table_change(ErrorCode code);
 
 /// The source defines both fields.
 struct SourcePosition {
@@ -93,6 +97,8 @@ class ChangeSink {
   Result<TableHandle> open_or_create_table(const CreateTable& request);
 
   BlockingClient& get_client() { return *client_; }
+  const Table& get_position_table() const { return *position_table_; }
+  bool is_feature_enabled(Feature feature);
   /// Repeats `operation`, which returns a Result, while it fails with a transient error.
   template <class Operation>
   std::invoke_result_t<Operation> retry_operation(const Operation& operation) {

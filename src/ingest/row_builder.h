@@ -31,15 +31,17 @@ class RowBuilder {
   void start_row(OperationKind kind);
   /// Makes the operation an update that rejects its commit if the row is absent.
   void require_existing_row();
+  /// See WriteSpec::replaces_equal_tombstone.
+  void replace_equal_tombstone() { shape_[cells_.size() + 1] = 1; }
   /// Converts as `nyala import` does. `text` must stay valid until the row has been added.
   Result<void> set_text(size_t index, std::string_view text);
   Result<void> set_null(size_t index) { return set_value(index, {}); }
   /// Requires NULL or the column's physical type. The same lifetime applies.
   Result<void> set_value(size_t index, ValueView value);
   bool has_value(size_t index) const { return shape_[index] != 0; }
-  /// Unsets the column if its value equals its default.
-  void omit_default_value(size_t index) {
-    if (cells_[index].value == view_value(schema_.columns[index].default_value)) shape_[index] = 0;
+  /// Unsets the column if it has `value`.
+  void omit_value(size_t index, const ValueView& value) {
+    if (cells_[index].value == value) shape_[index] = 0;
   }
   /// True for the columns that the row's operation uses.
   bool is_used(size_t index) const {
@@ -75,7 +77,8 @@ class RowBuilder {
   std::vector<KeyRange> ranges_;
   std::vector<Cell> cells_;
   std::vector<size_t> key_indexes_;
-  /// For each column whether it is set, then requires_existing_row, and then the OperationKind.
+  /// For each column whether it is set, then requires_existing_row, replaces_equal_tombstone and
+  /// the OperationKind.
   std::string shape_;
   size_t counted_bytes_ = 0;
   std::string encoded_key_;

@@ -8,6 +8,7 @@ from ctypes import c_char_p, c_size_t, c_void_p
 LIBRARY = ctypes.CDLL(f"{sys.prefix}/lib/librdkafka.so.1")
 PRODUCER_TYPE = 0
 COPY_FLAG = 2
+METADATA_API_KEY = 3
 
 
 def create_object(function_name, *arguments):
@@ -94,6 +95,10 @@ class KafkaCluster:
 
     def move_leader(self, topic, partition, broker_id):
         call_checked("mock_partition_set_leader", self.handle, topic.encode(), partition, broker_id)
+
+    def omit_topic_ids(self):
+        """As a broker before Kafka 2.8, so that another cluster's topic passes for this one's."""
+        call_checked("mock_set_apiversion", self.handle, METADATA_API_KEY, 0, 9)
 
     def advertise_port(self, broker_id, port):
         LIBRARY.rd_kafka_mock_broker_set_host_port(self.handle, broker_id, b"127.0.0.1", port)

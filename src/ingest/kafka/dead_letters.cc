@@ -32,6 +32,47 @@ std::string encode_key(const ColumnBatch& rows, const Table& table, size_t row) 
   return key;
 }
 
+void append_key(ColumnBatch& keys, const ColumnBatch& rows, size_t row) {
+  for (const auto& [key_column, column] : std::views::zip(keys.columns, rows.columns))
+    key_column.append_value(column.get_value(row));
+  ++keys.row_count;
+}
+
+/// Of a row or a tombstone. Each type of a version column is stored as int64_t.
+struct KeyVersion {
+  int64_t version = INT64_MIN;
+  bool has_row = false;
+};
+using KeyVersions = absl::flat_hash_map<std::string, KeyVersion>;
+
+/// Returns an entry for the key of each change whose message is among `message_indexes`.
+Result<KeyVersions> fetch_versions(ChangeSink& sink, const TableHandle& table,
+                                   const ChangeBuffer& changes,
+                                   const std::set<uint32_t>& message_indexes) {
+  KeyVersions versions;
+  ColumnBatch keys;
+  for (const Type type : table->schema.get_key_types()) keys.columns.emplace_back(type);
+  for (const ChangeGroup& group : changes.get_groups()) {
+    const ColumnBatch& rows = group.batch.rows;
+    for (size_t row = 0; row < rows.row_count; ++row) {
+      if (message_indexes.contains(group.source_indexes[row]) &&
+          versions.try_emplace(encode_key(rows, *table, row)).second) {
+        append_key(keys, rows, row);
+      }
+    }
+  }
+  std::vector<ColumnId> columns = table->schema.key_columns;
+  columns.push_back(table->schema.version_column);
+  ASSIGN_OR_RETURN(const ScanResult result, sink.retry_operation([&] {
+    return sink.get_client().get_rows(table, keys, columns);
+  }));
+  for (const ColumnBatch& rows : result.batches) {
+    for (size_t row = 0; row < rows.row_count; ++row)
+      versions[encode_key(rows, *table, row)] = {rows.columns.back().get_int64(row), true};
+  }
+  return versions;
+}
+
 /// Returns the keys that have no row, among those of the changes that cannot insert.
 Result<KeySet> fetch_absent_keys(ChangeSink& sink, const TableHandle& table, auto& groups) {
   KeySet absent_keys;
@@ -41,10 +82,7 @@ Result<KeySet> fetch_absent_keys(ChangeSink& sink, const TableHandle& table, aut
     if (!find_missing_value(group)) continue;
     const ColumnBatch& rows = group.batch.rows;
     for (size_t row = 0; row < rows.row_count; ++row) {
-      if (!absent_keys.insert(encode_key(rows, *table, row)).second) continue;
-      for (const auto& [key_column, column] : std::views::zip(keys.columns, rows.columns))
-        key_column.append_value(column.get_value(row));
-      ++keys.row_count;
+      if (absent_keys.insert(encode_key(rows, *table, row)).second) append_key(keys, rows, row);
     }
   }
   ASSIGN_OR_RETURN(const ScanResult result, sink.retry_operation([&] {
@@ -112,11 +150,10 @@ Result<void> add_dead_letter(std::string_view stream_name, std::string_view topi
 using MessageIndexes = std::map<std::tuple<std::string, int64_t, int64_t>, uint32_t>;
 
 /// Removes and returns the `indexes` whose key is that of a dead letter with another message.
-Result<std::vector<uint32_t>> extract_collisions(ChangeSink& sink, std::string_view stream_name,
+Result<std::vector<uint32_t>> extract_collisions(ChangeSink& sink, const TableHandle& table,
+                                                 std::string_view stream_name,
                                                  std::span<const KafkaMessage> messages,
                                                  MessageIndexes& indexes) {
-  ASSIGN_OR_RETURN(const TableHandle table,
-                   sink.open_or_create_table(make_dead_letter_table_request()));
   ColumnBatch keys{indexes.size()};
   for (const Type type : table->schema.get_key_types()) keys.columns.emplace_back(type);
   for (const auto& [topic, partition, offset] : indexes | std::views::keys) {
@@ -168,7 +205,11 @@ CreateTable make_dead_letter_table_request() {
 
 Result<void> add_dead_letters(ChangeSink& sink, std::string_view stream_name,
                               std::span<const KafkaMessage> messages, const FailureReasons& reasons,
-                              RowBuilder& row, ChangeBuffer& changes) {
+                              bool ignores_sql_rules, ChangeBuffer& changes) {
+  if (reasons.empty()) return {};
+  ASSIGN_OR_RETURN(const TableHandle table,
+                   sink.open_or_create_table(make_dead_letter_table_request()));
+  RowBuilder row(table, ignores_sql_rules);
   std::vector<uint32_t> pending_indexes(std::from_range, reasons | std::views::keys);
   for (size_t number = 1; !pending_indexes.empty(); ++number) {
     const std::string suffix = number == 1 ? "" : fmt::format("#{}", number);
@@ -178,13 +219,48 @@ Result<void> add_dead_letters(ChangeSink& sink, std::string_view stream_name,
       indexes[{std::string(message.get_topic()) + suffix, message.get_partition(),
                message.get_offset()}] = index;
     }
-    ASSIGN_OR_RETURN(pending_indexes, extract_collisions(sink, stream_name, messages, indexes));
+    ASSIGN_OR_RETURN(pending_indexes,
+                     extract_collisions(sink, table, stream_name, messages, indexes));
     for (const auto& [key, index] : indexes) {
       RETURN_IF_ERROR(add_dead_letter(stream_name, std::get<0>(key), messages[index],
                                       reasons.at(index), row, changes));
     }
   }
   return {};
+}
+
+Result<FailureReasons> find_outdated_deletions(ChangeSink& sink, const TableHandle& table,
+                                               const ChangeBuffer& changes,
+                                               const std::set<uint32_t>& deletion_indexes) {
+  if (deletion_indexes.empty()) return FailureReasons();
+  ASSIGN_OR_RETURN(KeyVersions versions, fetch_versions(sink, table, changes, deletion_indexes));
+  const Schema& schema = table->schema;
+  const ColumnSchema& column = *schema.find_column(schema.version_column);
+  FailureReasons reasons;
+  for (const ChangeGroup& group : changes.get_groups()) {
+    const auto& [spec, rows] = group.batch;
+    const auto assignment = std::ranges::find(spec.assignments, column.id, &Assignment::column);
+    const bool has_version = assignment != spec.assignments.end();
+    const bool is_deletion = spec.kind == OperationKind::kDelete;
+    const size_t index = schema.key_columns.size() + (assignment - spec.assignments.begin());
+    for (size_t row = 0; row < rows.row_count; ++row) {
+      const auto entry = versions.find(encode_key(rows, *table, row));
+      if (entry == versions.end()) continue;
+      KeyVersion& stored = entry->second;
+      const int64_t version = has_version ? rows.columns[index].get_int64(row) : stored.version;
+      if (version > stored.version ||
+          (version == stored.version && (is_deletion || spec.replaces_equal_tombstone))) {
+        stored = {version, !is_deletion};
+      } else if (stored.has_row && deletion_indexes.contains(group.source_indexes[row])) {
+        reasons[group.source_indexes[row]] = fmt::format(
+            "the row has a higher version than the deletion, which is either outdated or has the "
+            "source's default in place of its version. In that case, give column {:?} the same "
+            "default, or the source REPLICA IDENTITY FULL",
+            column.name);
+      }
+    }
+  }
+  return reasons;
 }
 
 Result<FailureReasons> find_rejected_messages(ChangeSink& sink, const ChangeBuffer& changes,

@@ -30,6 +30,8 @@ struct FieldEncoding {
   bool is_from_schema = false;
   /// Set only by a schema: the default of the source's column, as JsonValue::text.
   std::optional<std::string> default_text;
+
+  friend bool operator==(const FieldEncoding&, const FieldEncoding&) = default;
 };
 
 /// By the name of the field. That of an array describes its elements.

@@ -60,12 +60,12 @@ class GroupMember {
 
  private:
   struct PartitionState {
-    int64_t next_offset = 0;
+    /// After the polled messages. Its target and traits are those of the last commit.
+    KafkaPosition position;
     uint64_t uncommitted_count = 0;
     /// Until then, the consumer's position may be that of an earlier assignment.
     bool has_received_message = false;
-    /// Kafka has removed the messages before next_offset.
-    bool is_at_log_start = false;
+    bool has_requested_validation = false;
   };
   struct TopicState {
     std::string id;
@@ -76,23 +76,25 @@ class GroupMember {
   Result<std::vector<int64_t>> assign_partitions(std::span<const TopicPartition> partitions) {
     std::vector<std::string> names;
     for (const TopicPartition& partition : partitions) names.push_back(format_as(partition));
-    ASSIGN_OR_RETURN(SourcePositions positions, sink_.claim_partitions(names));
+    ASSIGN_OR_RETURN(const SourcePositions stored_positions, sink_.claim_partitions(names));
     std::vector<int64_t> offsets;
-    SourcePositions initial_positions;
+    KafkaPositions positions;
     for (const auto& [partition, name] : std::views::zip(partitions, names)) {
       TopicState& topic = topics_.at(partition.topic);
-      const bool is_new = !positions.contains(name);
-      if (is_new) {
-        ASSIGN_OR_RETURN(const int64_t offset, consumer_->fetch_earliest_offset(partition));
-        positions[name] = initial_positions[name] = {offset, topic.id};
+      KafkaPosition& position = positions[partition];
+      if (stored_positions.contains(name)) {
+        ASSIGN_OR_RETURN(position, decode_kafka_position(stored_positions.at(name)));
+      } else {
+        ASSIGN_OR_RETURN(position.next.offset, consumer_->fetch_earliest_offset(partition));
+        position.is_at_log_start = true;
       }
-      const auto& [offset, topic_id] = positions[name];
-      RETURN_IF_ERROR(check_topic_id(name, topic_id, topic.id));
-      topic.partitions[partition.partition] = {.next_offset = offset, .is_at_log_start = is_new};
-      offsets.push_back(offset);
+      RETURN_IF_ERROR(check_topic_id(name, position.topic_id, topic.id));
+      if (!topic.id.empty()) position.topic_id = topic.id;
+      topic.partitions[partition.partition] = {position};
+      offsets.push_back(position.next.offset);
     }
     // Without a position, the expiry of a partition's first messages could not be detected.
-    if (!initial_positions.empty()) RETURN_IF_ERROR(commit_messages({}, initial_positions));
+    if (!positions.empty()) RETURN_IF_ERROR(commit_messages({}, positions));
     has_new_assignment_ = true;
     if (!names.empty()) context_.report_notice(fmt::format("reading {}", fmt::join(names, ", ")));
     return offsets;
@@ -121,6 +123,28 @@ class GroupMember {
     }
   }
 
+  /// Returns false if `message` will be polled again, once the partition's leader has confirmed
+  /// that no election has truncated the log before the position. librdkafka checks that at each
+  /// change of the leader, but not for the offset of an assignment.
+  Result<bool> validate_leader_epoch(const KafkaMessage& message, PartitionState& state) {
+    const PartitionOffset position = state.position.next;
+    const int32_t epoch = message.get_leader_epoch();
+    if (state.has_received_message || position.leader_epoch == kNoLeaderEpoch ||
+        epoch == kNoLeaderEpoch || epoch == position.leader_epoch) {
+      return true;
+    }
+    const TopicPartition partition{std::string(message.get_topic()), message.get_partition()};
+    if (epoch < position.leader_epoch) {
+      return make_lost_offset_error(
+          fmt::format("the log of {} was truncated: offset={} leader_epoch={} stored_epoch={}",
+                      partition, message.get_offset(), epoch, position.leader_epoch));
+    }
+    if (std::exchange(state.has_requested_validation, true)) return true;
+    if (const Result<void> sought = consumer_->seek_partition(partition, position); !sought)
+      mark_fenced(sought.error().message);
+    return false;
+  }
+
   /// Returns when the batch is full, or when it is due and has every message that has arrived.
   Result<void> poll_batch() {
     size_t size_bytes = 0;
@@ -135,11 +159,16 @@ class GroupMember {
         continue;
       }
       PartitionState* partition = find_partition(*message);
-      if (partition == nullptr || message->get_offset() < partition->next_offset) continue;
-      if (std::exchange(partition->is_at_log_start, false) ||
-          message->get_offset() > partition->next_offset)
+      if (partition == nullptr) continue;
+      KafkaPosition& position = partition->position;
+      if (message->get_offset() < position.next.offset) continue;
+      ASSIGN_OR_RETURN(const bool is_validated, validate_leader_epoch(*message, *partition));
+      if (is_fenced_) break;
+      if (!is_validated) continue;
+      if (std::exchange(position.is_at_log_start, false) ||
+          message->get_offset() > position.next.offset)
         message->mark_after_gap();
-      partition->next_offset = message->get_offset() + 1;
+      position.next = {message->get_offset() + 1, message->get_leader_epoch()};
       partition->has_received_message = true;
       ++partition->uncommitted_count;
       size_bytes += message->get_size_bytes();
@@ -148,11 +177,12 @@ class GroupMember {
     return {};
   }
 
-  Result<void> commit_messages(std::span<const KafkaMessage> messages,
-                               const SourcePositions& positions) {
+  Result<void> commit_messages(std::span<const KafkaMessage> messages, KafkaPositions& positions) {
     ASSIGN_OR_RETURN(const SinkResult result, writer_.write_messages(messages, positions));
     next_idle_check_time_ = Clock::now() + kIdleCheckInterval;
     if (result.outcome == SinkOutcome::kFenced) mark_fenced(result.reason);
+    for (const auto& [partition, position] : positions)
+      topics_.at(partition.topic).partitions.at(partition.partition).position = position;
     return {};
   }
 
@@ -187,13 +217,14 @@ class GroupMember {
   }
 
   Result<void> commit_batch() {
-    SourcePositions positions;
+    KafkaPositions positions;
     visit_partitions([&](const TopicPartition& partition, PartitionState& state) {
       if (!state.has_received_message) return;
       // The expiry of a transaction's marker must not count as a loss of messages.
-      const int64_t offset = std::max(state.next_offset, consumer_->get_position(partition));
-      if (std::exchange(state.next_offset, offset) != offset || state.uncommitted_count != 0)
-        positions[format_as(partition)] = {offset, topics_.at(partition.topic).id};
+      const PartitionOffset next = consumer_->get_position(partition);
+      const bool has_marker = next.offset > state.position.next.offset;
+      if (has_marker) state.position.next = next;
+      if (has_marker || state.uncommitted_count != 0) positions[partition] = state.position;
     });
     if (positions.empty()) return check_idle_claims();
     RETURN_IF_ERROR(check_topic_ids());
@@ -203,8 +234,8 @@ class GroupMember {
     if (is_fenced_) return {};
     visit_partitions([&](const TopicPartition& partition, PartitionState& state) {
       state.uncommitted_count = 0;
-      if (positions.contains(format_as(partition)))
-        consumer_->publish_offset(partition, state.next_offset);
+      if (positions.contains(partition))
+        consumer_->publish_offset(partition, state.position.next.offset);
     });
     report_lag();
     return {};
@@ -214,7 +245,8 @@ class GroupMember {
     visit_partitions([&](const TopicPartition& partition, const PartitionState& state) {
       context_.statistics.set_lag(
           format_as(partition),
-          state.uncommitted_count + consumer_->get_unread_count(partition, state.next_offset));
+          state.uncommitted_count +
+              consumer_->get_unread_count(partition, state.position.next.offset));
     });
   }
 

@@ -119,6 +119,13 @@ std::string format_as(const TopicPartition& partition) {
   return fmt::format("{}/{}", partition.topic, partition.partition);
 }
 
+std::unexpected<Error> make_lost_offset_error(std::string_view cause) {
+  return make_error(ErrorCode::kNotFound,
+                    "{}. The partition lacks the next offset, so messages may be lost. To continue "
+                    "at its earliest message, delete its row in {}",
+                    cause, kPositionTableName);
+}
+
 std::optional<std::chrono::system_clock::time_point> KafkaMessage::get_time() const {
   using Clock = std::chrono::system_clock;
   const std::chrono::milliseconds time(rd_kafka_message_timestamp(message_.get(), nullptr));
@@ -270,10 +277,7 @@ Result<void> KafkaConsumer::handle_consumer_error(const rd_kafka_message_t& mess
   }
   switch (message.err) {
     case RD_KAFKA_RESP_ERR__AUTO_OFFSET_RESET:
-      return make_error(ErrorCode::kNotFound,
-                        "{}. The partition lacks the next offset, so messages may be lost. To "
-                        "continue at its earliest message, delete its row in {}",
-                        text, kPositionTableName);
+      return make_lost_offset_error(text);
     case RD_KAFKA_RESP_ERR_TOPIC_AUTHORIZATION_FAILED:
     case RD_KAFKA_RESP_ERR_GROUP_AUTHORIZATION_FAILED:
       return make_error(ErrorCode::kPermissionDenied, "{}", text);
@@ -301,10 +305,20 @@ Result<std::optional<KafkaMessage>> KafkaConsumer::poll_message(std::chrono::mil
   return std::nullopt;
 }
 
-int64_t KafkaConsumer::get_position(const TopicPartition& partition) const {
+PartitionOffset KafkaConsumer::get_position(const TopicPartition& partition) const {
   const PartitionList list = make_partition_list(partition);
   rd_kafka_position(handle_.get(), list.get());
-  return list->elems->offset;
+  return {list->elems->offset, rd_kafka_topic_partition_get_leader_epoch(list->elems)};
+}
+
+Result<void> KafkaConsumer::seek_partition(const TopicPartition& partition,
+                                           PartitionOffset position) {
+  const PartitionList list = make_partition_list(partition);
+  list->elems->offset = position.offset;
+  rd_kafka_topic_partition_set_leader_epoch(list->elems, position.leader_epoch);
+  RETURN_IF_ERROR(consume_error(
+      rd_kafka_seek_partitions(handle_.get(), list.get(), kMetadataTimeoutMilliseconds)));
+  return convert_code(list->elems->err);
 }
 
 uint64_t KafkaConsumer::get_unread_count(const TopicPartition& partition,
@@ -314,7 +328,7 @@ uint64_t KafkaConsumer::get_unread_count(const TopicPartition& partition,
   rd_kafka_get_watermark_offsets(handle_.get(), partition.topic.c_str(), partition.partition,
                                  &low_offset, &high_offset);
   const int64_t next_offset =
-      std::max({int64_t{0}, low_offset, start_offset, get_position(partition)});
+      std::max({int64_t{0}, low_offset, start_offset, get_position(partition).offset});
   return std::max(high_offset, next_offset) - next_offset;
 }
 

@@ -35,11 +35,23 @@ struct TopicPartition {
 /// Returns TOPIC/PARTITION. The name of a topic has no slash.
 std::string format_as(const TopicPartition& partition);
 
+inline constexpr int32_t kNoLeaderEpoch = -1;
+
+/// The offset after a message.
+struct PartitionOffset {
+  int64_t offset = 0;
+  /// That of the message.
+  int32_t leader_epoch = kNoLeaderEpoch;
+};
+
 struct TopicDescription {
   /// Empty for brokers before Kafka 2.8.
   std::string id;
   int32_t partition_count = 0;
 };
+
+/// Returns the error for a partition that lacks its next offset because of `cause`.
+std::unexpected<Error> make_lost_offset_error(std::string_view cause);
 
 /// Must not outlive its consumer.
 class KafkaMessage {
@@ -49,6 +61,7 @@ class KafkaMessage {
   std::string_view get_topic() const { return rd_kafka_topic_name(message_->rkt); }
   int32_t get_partition() const { return message_->partition; }
   int64_t get_offset() const { return message_->offset; }
+  int32_t get_leader_epoch() const { return rd_kafka_message_leader_epoch(message_.get()); }
   std::optional<std::string_view> get_key() const {
     return view_bytes(message_->key, message_->key_len);
   }
@@ -98,7 +111,10 @@ class KafkaConsumer {
   /// Reports transient failures as notices. After an error, the consumer is unusable.
   Result<std::optional<KafkaMessage>> poll_message(std::chrono::milliseconds timeout);
   /// Returns the offset after the last polled message, or after a later marker of a transaction.
-  int64_t get_position(const TopicPartition& partition) const;
+  PartitionOffset get_position(const TopicPartition& partition) const;
+  /// Discards the fetched messages, and continues at `position` once the partition's leader has
+  /// confirmed that its epoch does not end earlier. Otherwise poll_message fails.
+  Result<void> seek_partition(const TopicPartition& partition, PartitionOffset position);
   /// Returns the number of offsets after the last polled message, as of the last fetch.
   uint64_t get_unread_count(const TopicPartition& partition, int64_t start_offset) const;
   /// Copies a position to the group's offsets in the background, for monitoring tools only.

@@ -7,7 +7,6 @@
 
 #include "ingest/kafka/group_member.h"
 #include "ingest/kafka/stream_registration.h"
-#include "interchange/table_names.h"
 
 namespace nyala {
 namespace {
@@ -49,7 +48,7 @@ Result<KafkaProperties> read_properties(const KafkaOptions& options) {
 
 Result<void> ingest_from_kafka(const IngestContext& context, KafkaOptions options) {
   const bool has_default_group = options.group.empty();
-  if (has_default_group) options.group = "nyala." + remove_public_schema(options.table_name);
+  if (has_default_group) options.group = make_default_group(options.table_name);
   std::ranges::sort(options.topics);
   options.topics.erase(std::ranges::unique(options.topics).begin(), options.topics.end());
   ASSIGN_OR_RETURN(KafkaProperties properties, read_properties(options));

@@ -19,12 +19,20 @@ bool is_zero_value(std::string_view text) {
          text == "1970-01-01Z" || text.starts_with("1970-01-01T00:00:00");
 }
 
+/// True for what Debezium writes in place of an unknown value of a column without a default.
+bool is_filler_value(const JsonValue& value) {
+  static constexpr auto kEmptyTexts = std::to_array<std::string_view>(
+      {"false", "{}", "[]", "00000000-0000-0000-0000-000000000000"});
+  return value.kind == JsonKind::kNull || is_zero_value(value.text) ||
+         std::ranges::contains(kEmptyTexts, value.text);
+}
+
 }  // namespace
 
-MessageDecoder::MessageDecoder(TableHandle table, const DecoderOptions& options,
-                               bool ignores_sql_rules)
-    : options_(options),
-      row_(std::move(table), ignores_sql_rules),
+MessageDecoder::MessageDecoder(const DecoderTarget& target, const DecoderOptions& options)
+    : target_(target),
+      options_(options),
+      row_(target.table, target.ignores_sql_rules),
       write_kind_(row_.get_schema().key_columns.empty() ? OperationKind::kInsert
                                                         : OperationKind::kUpsert),
       converted_texts_(row_.get_schema().columns.size()) {
@@ -41,7 +49,9 @@ MessageDecoder::MessageDecoder(TableHandle table, const DecoderOptions& options,
 }
 
 Result<void> MessageDecoder::decode_message(const KafkaMessage& message, uint32_t source_index,
-                                            ChangeBuffer& changes) {
+                                            ProducerTraits& traits, ChangeBuffer& changes) {
+  traits_ = &traits;
+  has_uncertain_version_ = false;
   const bool is_debezium = options_.format == MessageFormat::kDebezium;
   if (const auto value = message.get_value()) {
     RETURN_IF_ERROR(is_debezium ? decode_envelope(*value) : decode_json(*value));
@@ -51,6 +61,7 @@ Result<void> MessageDecoder::decode_message(const KafkaMessage& message, uint32_
     return {};
   } else {
     row_.start_row(OperationKind::kDelete);
+    if (is_debezium && row_.get_schema().version_column) traits.omits_deletion_versions = true;
   }
   if (const Result<void> decoded = decode_key(message.get_key()); !decoded)
     return add_context(decoded.error(), "the value lacks a key column, and in the message's key");
@@ -131,6 +142,9 @@ Result<void> MessageDecoder::decode_row(OperationKind kind, const Payload& paylo
                                         bool has_fillers) {
   row_.start_row(kind);
   const bool is_deletion = kind == OperationKind::kDelete;
+  update_key_encodings(payload);
+  if (!is_deletion && traits_->omits_deletion_versions && target_.can_replace_tombstones)
+    row_.replace_equal_tombstone();
   std::optional<std::string_view> unknown_name;
   bool has_known_member = false;
   for (const JsonMember& member : payload.members) {
@@ -146,8 +160,13 @@ Result<void> MessageDecoder::decode_row(OperationKind kind, const Payload& paylo
       continue;
     }
     RETURN_IF_ERROR(is_deletion && has_fillers && !is_key(index)
-                        ? set_deletion_version(*index, member, payload.encodings)
+                        ? set_deletion_version(*index, member, payload)
                         : set_cell(*index, member, payload.encodings));
+  }
+  if (const Schema& schema = row_.get_schema();
+      is_deletion && has_fillers && schema.version_column &&
+      !row_.has_value(schema.find_column(schema.version_column) - schema.columns.data())) {
+    traits_->omits_deletion_versions = true;
   }
   if (!unknown_name || is_deletion || (has_known_member && options_.ignores_unknown_columns))
     return {};
@@ -158,34 +177,64 @@ Result<void> MessageDecoder::decode_row(OperationKind kind, const Payload& paylo
 }
 
 Result<void> MessageDecoder::set_deletion_version(size_t index, const JsonMember& member,
-                                                  const FieldEncodings* encodings) {
+                                                  const Payload& payload) {
+  if (!row_.is_used(index) || is_zero_value(member.value.text)) return {};
+  const FieldEncodings* const encodings = payload.encodings;
   const bool has_schema = encodings != nullptr && encodings->contains(member.name);
-  if (is_zero_value(member.value.text) ||
-      (has_schema && encodings->at(member.name).default_text == member.value.text)) {
+  if (has_schema ? encodings->at(member.name).default_text == member.value.text
+                 : has_only_fillers(payload.members, index)) {
     return {};
   }
   RETURN_IF_ERROR(set_cell(index, member, encodings));
-  if (!has_schema && row_.has_value(index)) row_.omit_default_value(index);
+  if (has_schema) return {};
+  row_.omit_value(index, view_value(target_.default_version));
+  has_uncertain_version_ = row_.has_value(index);
   return {};
+}
+
+bool MessageDecoder::has_only_fillers(Members members, size_t version_index) {
+  bool has_other_column = false;
+  for (const auto& [name, value] : members) {
+    const std::optional<size_t> index = find_column_index(name);
+    // ExtractNewRecordState adds members with that prefix.
+    if (index == version_index || is_key(index) || name.starts_with("__")) continue;
+    if (!is_filler_value(value)) return false;
+    has_other_column = true;
+  }
+  return has_other_column;
+}
+
+void MessageDecoder::update_key_encodings(const Payload& payload) {
+  FieldEncodings& key_encodings = traits_->key_encodings;
+  key_encodings.clear();
+  if (payload.encodings == nullptr) return;
+  for (const auto& [name, encoding] : *payload.encodings) {
+    if (!(encoding.time_unit || encoding.scale) || !is_key(find_column_index(name))) continue;
+    (key_encodings[name] = encoding).default_text.reset();
+  }
 }
 
 Result<void> MessageDecoder::decode_key(std::optional<std::string_view> key) {
   if (!key ||
       std::ranges::all_of(key_indexes_, [&](size_t index) { return row_.has_value(index); }))
     return {};
+  const FieldEncodings* const value_encodings =
+      traits_->key_encodings.empty() ? nullptr : &traits_->key_encodings;
   if (key_indexes_.size() == 1 && !key->starts_with('{')) {
     if (!key->starts_with('"')) return row_.set_text(key_indexes_[0], *key);
     ASSIGN_OR_RETURN(const Members elements,
                      key_readers_.outer.read_array(fmt::format("[{}]", *key)));
+    const std::string& name = row_.get_schema().columns[key_indexes_[0]].name;
     for (const JsonMember& element : elements)
-      RETURN_IF_ERROR(set_cell(key_indexes_[0], element, nullptr));
+      RETURN_IF_ERROR(set_cell(key_indexes_[0], {name, element.value}, value_encodings));
     return {};
   }
   ASSIGN_OR_RETURN(const Payload payload, read_payload(*key, key_readers_));
   for (const JsonMember& member : payload.members) {
     const std::optional<size_t> index = find_column_index(member.name);
-    if (is_key(index) && !row_.has_value(*index))
-      RETURN_IF_ERROR(set_cell(*index, member, payload.encodings));
+    if (!is_key(index) || row_.has_value(*index)) continue;
+    RETURN_IF_ERROR(set_cell(*index, member,
+                             payload.encodings != nullptr ? payload.encodings : value_encodings));
   }
   return {};
 }

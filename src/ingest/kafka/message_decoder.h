@@ -17,14 +17,39 @@ struct DecoderOptions {
   FieldEncoding default_encoding;
 };
 
+/// What the earlier messages of a partition have shown about their producer.
+struct ProducerTraits {
+  /// It has sent a deletion without a version, whose tombstone has the version of the stored row.
+  /// If that deletion was a repetition, a write of this version follows, and must apply again.
+  bool omits_deletion_versions = false;
+  /// The scales and units of the key columns in the last value's schema, for a key without one.
+  FieldEncodings key_encodings;
+
+  friend bool operator==(const ProducerTraits&, const ProducerTraits&) = default;
+};
+
+/// What the decoder needs to know about its table.
+struct DecoderTarget {
+  TableHandle table;
+  bool ignores_sql_rules = false;
+  /// The present constant default of the version column, or NULL.
+  Value default_version;
+  /// Feature::kTombstoneReplacement is enabled.
+  bool can_replace_tombstones = false;
+};
+
 /// For one version of a table, on one thread. docs/guide/ingest-kafka.md defines the formats.
 class MessageDecoder {
  public:
-  MessageDecoder(TableHandle table, const DecoderOptions& options, bool ignores_sql_rules);
+  /// `target` must outlive the object.
+  MessageDecoder(const DecoderTarget& target, const DecoderOptions& options);
 
-  /// Adds at most one row to `changes`. An error is the reason for a dead letter.
+  /// Adds at most one row to `changes`, and updates the `traits` of the message's partition. An
+  /// error is the reason for a dead letter.
   Result<void> decode_message(const KafkaMessage& message, uint32_t source_index,
-                              ChangeBuffer& changes);
+                              ProducerTraits& traits, ChangeBuffer& changes);
+  /// True if the last message is a deletion whose version may be a default of the source.
+  bool has_uncertain_version() const { return has_uncertain_version_; }
   const TableHandle& get_table() const { return row_.get_table(); }
 
  private:
@@ -49,8 +74,10 @@ class MessageDecoder {
   Result<void> decode_row(OperationKind kind, const Payload& payload, bool has_fillers);
   /// Sets the version of a deletion unless it is a filler: in a NOT NULL column outside the
   /// source's replica identity, Debezium writes the column's default, or else zero.
-  Result<void> set_deletion_version(size_t index, const JsonMember& member,
-                                    const FieldEncodings* encodings);
+  Result<void> set_deletion_version(size_t index, const JsonMember& member, const Payload& payload);
+  /// True if `members` has other columns than the key and the version, and each is null or empty.
+  bool has_only_fillers(Members members, size_t version_index);
+  void update_key_encodings(const Payload& payload);
   Result<void> check_unchanged_key(const JsonValue& before, Members after);
   /// Sets the key columns that the value lacks.
   Result<void> decode_key(std::optional<std::string_view> key);
@@ -60,6 +87,7 @@ class MessageDecoder {
   }
   Result<void> set_cell(size_t index, const JsonMember& member, const FieldEncodings* encodings);
 
+  const DecoderTarget& target_;
   const DecoderOptions options_;
   RowBuilder row_;
   /// kInsert for a table without a primary key.
@@ -72,6 +100,9 @@ class MessageDecoder {
   PayloadReaders key_readers_;
   PayloadReaders envelope_readers_;
   JsonReader row_reader_;
+  /// These two are of the current message.
+  ProducerTraits* traits_ = nullptr;
+  bool has_uncertain_version_ = false;
 };
 
 }  // namespace nyala

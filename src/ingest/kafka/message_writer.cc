@@ -1,7 +1,11 @@
 #include "ingest/kafka/message_writer.h"
 
 #include <future>
+#include <ranges>
 #include <thread>
+
+#include "ingest/kafka/table_history.h"
+#include "interchange/backup/backup_manifest.h"
 
 namespace nyala {
 namespace {
@@ -25,67 +29,167 @@ Result<void> check_sql_rules(const Table& table) {
                     allowed.error().message);
 }
 
+/// Returns the constant default of the version column, or NULL.
+Result<Value> fetch_default_version(ChangeSink& sink, const Table& table) {
+  const ColumnId id = table.schema.version_column;
+  if (!id) return Value();
+  if (!std::ranges::contains(table.sql_rules.default_columns, id))
+    return table.schema.find_column(id)->default_value;
+  pb::GetTableRequest request;
+  request.set_table_id(table.id.value);
+  const Result<pb::GetTableResponse> response = sink.retry_operation(
+      [&] { return call_master(sink.get_client(), kGetTableMethod, request, kCatalogTimeout); });
+  // The next commit notices that the table was replaced.
+  if (!response && response.error().code == ErrorCode::kNotFound) return Value();
+  RETURN_IF_ERROR(response);
+  for (const pb::SqlRules::Default& rule : response->table().sql_rules().defaults()) {
+    if (rule.column_id() != id.value || rule.constant().empty()) continue;
+    ByteReader reader(rule.constant());
+    return read_value(reader);
+  }
+  return Value();
+}
+
 }  // namespace
 
 Result<void> MessageWriter::open_tables() {
   RETURN_IF_ERROR(adopt_table(sink_.open_table(options_.table_name)));
-  ASSIGN_OR_RETURN(TableHandle table, sink_.open_or_create_table(make_dead_letter_table_request()));
-  dead_letter_row_.emplace(std::move(table), context_.connection.client.ignores_sql_rules);
+  RETURN_IF_ERROR(sink_.open_or_create_table(make_dead_letter_table_request()));
   return {};
 }
 
 Result<void> MessageWriter::adopt_table(Result<TableHandle> table) {
   RETURN_IF_ERROR(table);
-  const bool ignores_sql_rules = context_.connection.client.ignores_sql_rules;
-  if (!ignores_sql_rules) RETURN_IF_ERROR(check_sql_rules(**table));
-  table_ = *std::move(table);
+  const Table& current = **table;
+  target_.ignores_sql_rules = context_.connection.client.ignores_sql_rules;
+  if (!target_.ignores_sql_rules) RETURN_IF_ERROR(check_sql_rules(current));
+  if (!target_.table || target_.table->id != current.id ||
+      target_.table->schema.version != current.schema.version) {
+    ASSIGN_OR_RETURN(target_.default_version, fetch_default_version(sink_, current));
+  }
+  target_.can_replace_tombstones = sink_.is_feature_enabled(Feature::kTombstoneReplacement);
+  target_.table = *std::move(table);
   return {};
 }
 
-ChangeBuffer MessageWriter::decode_messages(std::span<const KafkaMessage> messages,
-                                            FailureReasons& reasons) const {
-  const FailureReasons skipped = reasons;
-  const size_t part_count =
-      std::clamp<size_t>(messages.size() / kMinPartMessageCount, 1, kMaxPartCount);
-  using DecodedPart = std::pair<ChangeBuffer, FailureReasons>;
+PositionTarget MessageWriter::get_position_target() const {
+  return {target_.table->cluster_id.value, sink_.get_position_table().id.value,
+          target_.table->id.value};
+}
+
+Result<std::optional<Error>> MessageWriter::find_foreign_position(const KafkaPositions& positions) {
+  const PositionTarget current = get_position_target();
+  std::optional<TableHistory> history;
+  for (const auto& [partition, position] : positions) {
+    const PositionTarget& stored = position.target;
+    // A position that was restored along with its table has the IDs of the backup.
+    if (stored == current || stored.cluster_id != current.cluster_id ||
+        stored.position_table_id != current.position_table_id) {
+      continue;
+    }
+    if (!history) {
+      ASSIGN_OR_RETURN(history, TableHistory::fetch_history(sink_));
+    }
+    if (history->is_successor(current.table_id, stored.table_id)) continue;
+    return Error{
+        ErrorCode::kInvalidArgument,
+        fmt::format(
+            "table {:?} was restored or created again, so it may lack messages before "
+            "the position of {}. To replay the topic, delete the rows of stream {:?} in {}. "
+            "To continue at their source_offset, set their source_state to ''",
+            target_.table->name, partition, options_.group, kPositionTableName)};
+  }
+  return std::nullopt;
+}
+
+MessageWriter::DecodedBatch MessageWriter::decode_messages(std::span<const KafkaMessage> messages,
+                                                           const KafkaPositions& positions,
+                                                           const FailureReasons& rejections,
+                                                           size_t part_count) const {
   const auto decode_part = [&](size_t part_index) {
-    MessageDecoder decoder(table_, options_.decoder, context_.connection.client.ignores_sql_rules);
-    DecodedPart part;
+    MessageDecoder decoder(target_, options_.decoder);
+    DecodedBatch part{.positions = positions};
+    auto entry = part.positions.begin();
     const size_t end_index = messages.size() * (part_index + 1) / part_count;
     for (size_t index = messages.size() * part_index / part_count; index < end_index; ++index) {
-      if (skipped.contains(index)) continue;
+      if (rejections.contains(index)) continue;
       const KafkaMessage& message = messages[index];
-      Result<void> decoded = decoder.decode_message(message, index, part.first);
-      if (!decoded) part.second[index] = std::move(decoded.error().message);
+      if (entry->first.partition != message.get_partition() ||
+          entry->first.topic != message.get_topic()) {
+        entry = part.positions.find({std::string(message.get_topic()), message.get_partition()});
+      }
+      Result<void> decoded =
+          decoder.decode_message(message, index, entry->second.traits, part.changes);
+      if (!decoded) {
+        part.reasons[index] = std::move(decoded.error().message);
+      } else if (decoder.has_uncertain_version()) {
+        part.uncertain_indexes.insert(index);
+      }
     }
     return part;
   };
-  std::vector<std::future<DecodedPart>> parts(part_count);
+  std::vector<std::future<DecodedBatch>> parts(part_count);
   for (size_t index = 0; index < part_count; ++index)
     parts[index] =
         std::async(index == 0 ? std::launch::deferred : std::launch::async, decode_part, index);
-  ChangeBuffer changes;
-  for (auto& part : parts) {
-    auto [part_changes, part_reasons] = part.get();
-    changes.append_changes(std::move(part_changes));
-    reasons.merge(part_reasons);
+  const auto get_traits = [](const auto& entry) -> const ProducerTraits& {
+    return entry.second.traits;
+  };
+  DecodedBatch batch{.reasons = rejections, .positions = positions};
+  for (auto& future : parts) {
+    // Each part has assumed that the earlier ones leave the traits unchanged.
+    if (!std::ranges::equal(batch.positions, positions, {}, get_traits, get_traits))
+      return decode_messages(messages, positions, rejections, /*part_count=*/1);
+    DecodedBatch part = future.get();
+    batch.changes.append_changes(std::move(part.changes));
+    batch.reasons.merge(part.reasons);
+    batch.uncertain_indexes.merge(part.uncertain_indexes);
+    batch.positions = std::move(part.positions);
   }
-  return changes;
+  return batch;
+}
+
+Result<SinkResult> MessageWriter::commit_batch(std::span<const KafkaMessage> messages,
+                                               DecodedBatch& batch) {
+  Result<FailureReasons> outdated =
+      find_outdated_deletions(sink_, target_.table, batch.changes, batch.uncertain_indexes);
+  if (!outdated && is_table_change(outdated.error().code))
+    return SinkResult{.outcome = SinkOutcome::kAborted, .reason = outdated.error().message};
+  RETURN_IF_ERROR(outdated);
+  batch.reasons.merge(*outdated);
+  RETURN_IF_ERROR(add_dead_letters(sink_, options_.group, messages, batch.reasons,
+                                   target_.ignores_sql_rules, batch.changes));
+  const bool has_details = sink_.is_feature_enabled(Feature::kKafkaPositionDetails);
+  SourcePositions positions;
+  for (auto& [partition, position] : batch.positions) {
+    position.target = get_position_target();
+    positions[format_as(partition)] = encode_kafka_position(position, has_details);
+  }
+  return sink_.commit_changes(batch.changes, positions);
 }
 
 Result<SinkResult> MessageWriter::write_messages(std::span<const KafkaMessage> messages,
-                                                 const SourcePositions& positions) {
+                                                 KafkaPositions& positions) {
   // Tablets accept the writes of an older definition, in which a name may denote another column.
-  RETURN_IF_ERROR(adopt_table(sink_.open_table(table_->name)));
+  RETURN_IF_ERROR(adopt_table(sink_.open_table(target_.table->name)));
+  const size_t part_count =
+      std::clamp<size_t>(messages.size() / kMinPartMessageCount, 1, kMaxPartCount);
   FailureReasons rejections;
   while (true) {
-    FailureReasons reasons = rejections;
-    ChangeBuffer changes = decode_messages(messages, reasons);
-    RETURN_IF_ERROR(
-        add_dead_letters(sink_, options_.group, messages, reasons, *dead_letter_row_, changes));
-    ASSIGN_OR_RETURN(SinkResult result, sink_.commit_changes(changes, positions));
+    ASSIGN_OR_RETURN(const std::optional<Error> error, find_foreign_position(positions));
+    if (error) {
+      std::vector<std::string> names;
+      for (const TopicPartition& partition : positions | std::views::keys)
+        names.push_back(format_as(partition));
+      ASSIGN_OR_RETURN(const bool has_claims, sink_.verify_claims(names));
+      if (has_claims) return std::unexpected(*error);
+      return SinkResult{.outcome = SinkOutcome::kFenced, .reason = "a position was replaced"};
+    }
+    DecodedBatch batch = decode_messages(messages, positions, rejections, part_count);
+    ASSIGN_OR_RETURN(SinkResult result, commit_batch(messages, batch));
     if (result.outcome == SinkOutcome::kRejected) {
-      ASSIGN_OR_RETURN(FailureReasons rejected, find_rejected_messages(sink_, changes, result));
+      ASSIGN_OR_RETURN(FailureReasons rejected,
+                       find_rejected_messages(sink_, batch.changes, result));
       rejections.merge(rejected);
     } else if (result.outcome == SinkOutcome::kAborted) {
       if (context_.is_stop_requested())
@@ -95,7 +199,9 @@ Result<SinkResult> MessageWriter::write_messages(std::span<const KafkaMessage> m
       RETURN_IF_ERROR(open_tables());
       rejections.clear();
     } else {
-      if (result.outcome == SinkOutcome::kCommitted) report_commit(messages, reasons);
+      if (result.outcome == SinkOutcome::kFenced) return result;
+      if (!messages.empty()) report_commit(messages, batch.reasons);
+      positions = std::move(batch.positions);
       return result;
     }
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ingest/kafka/dead_letters.h"
+#include "ingest/kafka/kafka_position.h"
 #include "ingest/kafka/kafka_source.h"
 
 namespace nyala {
@@ -15,22 +16,37 @@ class MessageWriter {
 
   /// Must precede write_messages.
   Result<void> open_tables();
-  /// The outcome is kCommitted or kFenced.
+  /// The outcome is kCommitted or kFenced. `positions` must have the partition of each message, and
+  /// gets the committed targets and traits.
   Result<SinkResult> write_messages(std::span<const KafkaMessage> messages,
-                                    const SourcePositions& positions);
+                                    KafkaPositions& positions);
 
  private:
+  struct DecodedBatch {
+    ChangeBuffer changes;
+    FailureReasons reasons;
+    /// See MessageDecoder::has_uncertain_version.
+    std::set<uint32_t> uncertain_indexes;
+    /// With the traits after the messages.
+    KafkaPositions positions;
+  };
+
   Result<void> adopt_table(Result<TableHandle> table);
-  /// Skips the messages in `reasons`, and adds the invalid ones to it.
-  ChangeBuffer decode_messages(std::span<const KafkaMessage> messages,
-                               FailureReasons& reasons) const;
+  /// Returns nothing if the table continues each of `positions`, or else the error to end with.
+  Result<std::optional<Error>> find_foreign_position(const KafkaPositions& positions);
+  PositionTarget get_position_target() const;
+  /// Decodes `part_count` parts in parallel, without the messages in `rejections`.
+  DecodedBatch decode_messages(std::span<const KafkaMessage> messages,
+                               const KafkaPositions& positions, const FailureReasons& rejections,
+                               size_t part_count) const;
+  /// Adds the dead letters and the positions to `batch`, and commits it.
+  Result<SinkResult> commit_batch(std::span<const KafkaMessage> messages, DecodedBatch& batch);
   void report_commit(std::span<const KafkaMessage> messages, const FailureReasons& reasons);
 
   const IngestContext& context_;
   const KafkaOptions& options_;
   ChangeSink& sink_;
-  TableHandle table_;
-  std::optional<RowBuilder> dead_letter_row_;
+  DecoderTarget target_;
   std::chrono::steady_clock::time_point next_notice_time_;
 };
 

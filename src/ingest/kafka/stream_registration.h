@@ -7,9 +7,11 @@
 
 namespace nyala {
 
-/// Records the stream's name and each topic's partition count under the table's ID, and returns the
-/// table. A partition that was added since the last call gets offset 0. With `has_default_group`,
-/// fails if the table's positions are those of another stream, as after its renaming.
+std::string make_default_group(std::string_view table_name);
+
+/// Records each topic's partition count, and returns the table. A partition that was added since
+/// the last call gets offset 0. With `has_default_group`, fails if the table's positions are those
+/// of a former name.
 Result<TableHandle> register_stream(const IngestContext& context, const KafkaOptions& options,
                                     const KafkaProperties& properties, bool has_default_group);
 

@@ -6,7 +6,7 @@
 
 **Cause.** No offset was stored before the first message.
 
-**Fix.** The first claim stores the earliest offset. A partition that was added since the last start gets offset 0.
+**Fix.** The first claim stores the earliest offset. A partition that was added since the last start gets offset 0. The partition count is in the `source_state` of its own row: in `source_offset`, it falsified the sum of the offsets.
 
 **Cost.** None.
 

@@ -26,8 +26,9 @@ class Stream:
         )
         return cursor.fetchall() if cursor.description else None
 
-    def start_ingest(self, *flags, thread_count=1, properties=MOCK_PROPERTIES):
-        source = ["kafka", self.name, "--topic", self.name, "--brokers", self.kafka.brokers]
+    def start_ingest(self, *flags, thread_count=1, properties=MOCK_PROPERTIES, table_suffix=""):
+        table_name = self.name + table_suffix
+        source = ["kafka", table_name, "--topic", self.name, "--brokers", self.kafka.brokers]
         options = [f"--threads={thread_count}", *(f"--property={text}" for text in properties)]
         return self.resources.enter_context(IngestProcess(self.cluster, *source, *options, *flags))
 

@@ -1,6 +1,7 @@
 """A position belongs to one cluster, table and topic, and exists from a partition's first claim."""
 
 import random
+from itertools import pairwise
 
 import pytest
 from kafka_cluster import KafkaCluster
@@ -18,7 +19,7 @@ def test_expiry_in_partition_without_messages_is_detected(cluster, create_stream
         # A mock broker cannot add a partition, so this stores the state of a topic with one.
         stream.run_sql(f"{DELETE_POSITIONS} AND source_partition = '$table/1'")
         stream.run_sql(
-            "UPDATE nyala_ingest_positions SET source_offset = 1 WHERE source_partition = '$table'"
+            "UPDATE nyala_ingest_positions SET source_state = '1' WHERE source_partition = '$table'"
         )
     for index in range(1, 9):
         stream.send_messages([(random.randbytes(1 << 20), {"id": index})], partition=1)
@@ -36,21 +37,139 @@ def test_deleted_positions_replay_idle_topic(cluster, create_stream):
     assert stream.list_rows() == [(1,), (1,)]
 
 
-def test_renamed_table_needs_its_former_group(cluster, create_stream):
+@pytest.mark.parametrize(
+    "statement", ["", "ALTER TABLE $table ALTER id TYPE bigint;"], ids=["plain", "rewritten"]
+)
+def test_renamed_table_needs_its_former_group(cluster, create_stream, statement):
+    stream = create_stream(cluster, "(id int)")
+    stream.ingest_messages([{"id": 1}])
+    stream.run_sql(f"{statement} ALTER TABLE $table RENAME TO $table_renamed")
+    stream.send_messages([{"id": 2}])
+    process = stream.start_ingest(table_suffix="_renamed")
+    assert f'--group "nyala.{stream.name}"' in process.wait_for_failure()
+    process = stream.start_ingest(f"--group=nyala.{stream.name}", table_suffix="_renamed")
+    stream.wait_for_commit(process)
+    assert stream.run_sql("TABLE $table_renamed ORDER BY id") == [(1,), (2,)]
+
+
+def test_swapped_table_does_not_take_the_position_of_its_name(cluster, create_stream):
+    stream = create_stream(cluster, "(id int)")
+    stream.run_sql("CREATE TABLE $table_new (id int)")
+    stream.send_messages([{"id": 1}])
+    process = stream.start_ingest(table_suffix="_new")
+    process.wait_for_output("events=1 ")
+    process.stop_process()
+    stream.ingest_messages([{"id": 2}])
+    stream.run_sql("DROP TABLE $table; ALTER TABLE $table_new RENAME TO $table")
+    assert f'--group "nyala.{stream.name}_new"' in stream.start_ingest().wait_for_failure()
+
+
+def test_position_continues_in_the_successors_of_its_table(cluster, create_stream):
+    stream = create_stream(cluster, "(id int)", partition_count=2)
+    process = stream.start_ingest()
+    copy = (
+        "CREATE TABLE $table_copy AS TABLE $table; DROP TABLE $table;"
+        "ALTER TABLE $table_copy RENAME TO $table"
+    )
+    for index, script in enumerate(
+        ["SELECT", "ALTER TABLE $table ALTER id TYPE bigint", copy, copy]
+    ):
+        for statement in script.split(";"):
+            stream.run_sql(statement)
+        stream.send_messages([{"id": index}])
+        stream.wait_for_commit(process)
+    process.stop_process()
+    # The idle partition's position still names the first table.
+    stream.send_messages([{"id": 4}], partition=1)
+    stream.ingest_messages([])
+    assert stream.list_rows() == [(index,) for index in range(5)]
+
+
+def test_recreated_table_needs_new_positions(cluster, create_stream):
+    stream = create_stream(cluster, "(id int)")
+    stream.ingest_messages([{"id": 1}])
+    stream.run_sql("DROP TABLE $table")
+    stream.run_sql("CREATE TABLE $table (id int)")
+    assert "restored or created again" in stream.start_ingest().wait_for_failure()
+    stream.run_sql(DELETE_POSITIONS)
+    stream.ingest_messages([{"id": 2}])
+    assert stream.list_rows() == [(1,), (2,)]
+
+
+def test_restored_table_needs_the_positions_of_its_backup(create_cluster, create_stream, tmp_path):
+    cluster = create_cluster(masters=1, tservers=1)
     stream = create_stream(cluster, "(id int)")
     process = stream.start_ingest()
     stream.send_messages([{"id": 1}])
     stream.wait_for_commit(process)
-    process.stop_process()
-    stream.run_sql("ALTER TABLE $table RENAME TO $table_renamed")
+    cluster.run_command("backup", tmp_path / "backup")
     stream.send_messages([{"id": 2}])
-    process.command[process.command.index(stream.name)] += "_renamed"
-    process.start_process()
-    assert f'--group "nyala.{stream.name}"' in process.wait_for_failure()
-    process.command.append(f"--group=nyala.{stream.name}")
-    process.start_process()
     stream.wait_for_commit(process)
-    assert stream.run_sql("TABLE $table_renamed ORDER BY id") == [(1,), (2,)]
+    stream.run_sql("ALTER TABLE $table RENAME TO damaged")
+    cluster.run_command("restore", tmp_path / "backup", stream.name)
+    stream.send_messages([{"id": 3}])
+    assert "restored or created again" in process.wait_for_failure()
+    stream.run_sql("ALTER TABLE $table ALTER id TYPE bigint")
+    assert "restored or created again" in stream.start_ingest().wait_for_failure()
+    stream.run_sql(
+        "UPDATE nyala_ingest_positions SET source_offset = 1, source_state = '' "
+        "WHERE stream = 'nyala.$table'"
+    )
+    stream.ingest_messages([])
+    assert stream.list_rows() == [(1,), (2,), (3,)]
+
+    stream.cluster = create_cluster(masters=1, tservers=1)
+    stream.cluster.run_command("restore", tmp_path / "backup")
+    stream.connection = stream.resources.enter_context(stream.cluster.open_connection())
+    stream.ingest_messages([])
+    assert stream.list_rows() == [(1,), (2,), (3,)]
+
+
+def test_position_of_release_0_5_0_continues(cluster, create_stream):
+    stream = create_stream(cluster, "(id int)")
+    stream.ingest_messages([{"id": 1}])
+    stream.run_sql("DELETE FROM nyala_ingest_positions WHERE stream = 'kafka_topics:nyala.$table'")
+    stream.run_sql(
+        "UPDATE nyala_ingest_positions SET source_state = source_state::jsonb ->> 'topic_id' "
+        "WHERE stream = 'nyala.$table'"
+    )
+    stream.ingest_messages([{"id": 2}])
+    assert stream.list_rows() == [(1,), (2,)]
+
+
+@pytest.mark.parametrize(
+    ("epochs", "is_truncated"),
+    [([1, 1, 1], False), ([1, 1, 2], False), ([1, 2, 2], True), ([0, 0, 0], True)],
+)
+def test_truncated_partition_is_detected(cluster, create_stream, resources, epochs, is_truncated):
+    def replace_log(leader_epochs):
+        stream.kafka, stream.message_count = resources.enter_context(KafkaCluster()), 0
+        stream.kafka.omit_topic_ids()
+        stream.kafka.create_topic(stream.name)
+        for index, (previous, epoch) in enumerate(pairwise([0, *leader_epochs])):
+            for _ in range(epoch - previous):
+                stream.kafka.move_leader(stream.name, 0, 1)
+            stream.send_messages([{"id": index}])
+
+    stream = create_stream(cluster, "(id int)")
+    replace_log([1, 1])
+    stream.ingest_messages([])
+    replace_log(epochs)
+    if is_truncated:
+        assert "messages may be lost" in stream.start_ingest().wait_for_failure()
+    else:
+        stream.ingest_messages([])
+    assert stream.list_rows() == [(0,), (1,)] + [(2,)] * (not is_truncated)
+
+
+def test_renamed_dead_letter_table_is_created_again(create_cluster, create_stream):
+    stream = create_stream(create_cluster(masters=1, tservers=1), "(id int)")
+    process = stream.start_ingest()
+    process.wait_for_output("reading")
+    stream.run_sql("ALTER TABLE nyala_ingest_dead_letters RENAME TO archived")
+    stream.send_messages(["invalid"])
+    stream.wait_for_commit(process)
+    assert stream.list_dead_letters("message_value") == [(b"invalid",)]
 
 
 def test_dead_letters_of_recreated_topic_are_kept_once(cluster, create_stream, resources):

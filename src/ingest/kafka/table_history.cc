@@ -1,0 +1,75 @@
+#include "ingest/kafka/table_history.h"
+
+#include <ranges>
+
+#include "interchange/backup/backup_manifest.h"
+
+namespace nyala {
+
+Result<TableHistory> TableHistory::fetch_history(ChangeSink& sink) {
+  BlockingClient& client = sink.get_client();
+  ASSIGN_OR_RETURN(const std::vector<pb::DdlEntry> entries, sink.retry_operation([&] {
+    return call_master(client, kListTablesMethod, pb::ListTablesRequest(), kCatalogTimeout)
+        .and_then([&](const pb::ListTablesResponse& response) {
+          return read_ddl_log(client, response.catalog_version());
+        });
+  }));
+  TableHistory history;
+  std::map<std::string, uint64_t> ids_by_name;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    for (const pb::DdlEntry::AppliedChange& applied : entries[index].changes()) {
+      const pb::TableChange& change = applied.change();
+      const uint64_t id = applied.table().table_id();
+      if (!change.has_create_table() && !change.has_rename_table() && !change.has_drop_table())
+        continue;
+      TableRecord& table = history.tables_.try_emplace(id, index).first->second;
+      // A restore's entry drops its staging table, and creates it again under its final name.
+      table.removal_index = change.has_drop_table() ? index : SIZE_MAX;
+      if (change.has_drop_table()) continue;
+      table.is_restored |= change.create_table().is_staging();
+      const std::string& name =
+          change.has_rename_table() ? change.rename_table() : applied.table().name();
+      table.names.insert(name);
+      const uint64_t holder_id = std::exchange(ids_by_name[name], id);
+      if (holder_id == 0 || holder_id == id || table.is_rewrite ||
+          history.tables_.at(holder_id).removal_index < table.creation_index) {
+        continue;
+      }
+      table.predecessor_id = holder_id;
+      table.is_rewrite = change.create_table().is_rewrite();
+    }
+  }
+  return history;
+}
+
+bool TableHistory::is_successor(uint64_t table_id, uint64_t previous_id) const {
+  if (!tables_.contains(table_id) || !tables_.contains(previous_id)) return false;
+  // Two tables that have swapped their names are each other's predecessors.
+  for (std::set<uint64_t> visited_ids; table_id != previous_id;) {
+    const TableRecord& table = tables_.at(table_id);
+    if (table.is_restored) return false;
+    if (table.predecessor_id == 0 || !visited_ids.insert(table_id).second)
+      return table.creation_index <= tables_.at(previous_id).removal_index;
+    table_id = table.predecessor_id;
+  }
+  return true;
+}
+
+std::vector<uint64_t> TableHistory::list_ids(uint64_t table_id) const {
+  std::vector<uint64_t> ids = {table_id};
+  while (tables_.contains(ids.back()) && tables_.at(ids.back()).is_rewrite &&
+         !std::ranges::contains(ids, tables_.at(ids.back()).predecessor_id)) {
+    ids.push_back(tables_.at(ids.back()).predecessor_id);
+  }
+  return ids;
+}
+
+std::set<std::string> TableHistory::list_names(uint64_t table_id) const {
+  std::set<std::string> names;
+  for (const uint64_t id : list_ids(table_id)) {
+    if (tables_.contains(id)) names.insert_range(tables_.at(id).names);
+  }
+  return names;
+}
+
+}  // namespace nyala

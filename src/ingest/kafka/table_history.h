@@ -1,0 +1,38 @@
+// Which table has replaced which, and their former names, from the masters' DDL log.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "ingest/change_sink.h"
+
+namespace nyala {
+
+class TableHistory {
+ public:
+  static Result<TableHistory> fetch_history(ChangeSink& sink);
+
+  /// False if a restore has created the table, or if it was created after `previous_id` was dropped
+  /// and has not taken its name from a successor. It then has older rows than that table, or none.
+  bool is_successor(uint64_t table_id, uint64_t previous_id) const;
+  /// Returns `table_id`, and the IDs that the table had before its rewrites.
+  std::vector<uint64_t> list_ids(uint64_t table_id) const;
+  /// Returns the present and former names of the table.
+  std::set<std::string> list_names(uint64_t table_id) const;
+
+ private:
+  struct TableRecord {
+    /// These two are indexes of log entries.
+    size_t creation_index = 0;
+    size_t removal_index = SIZE_MAX;
+    /// The previous holder of the table's name, if both have existed at once, or else 0.
+    uint64_t predecessor_id = 0;
+    bool is_rewrite = false;
+    bool is_restored = false;
+    std::set<std::string> names;
+  };
+
+  std::map<uint64_t, TableRecord> tables_;
+};
+
+}  // namespace nyala
