@@ -6,8 +6,7 @@
 
 #include "ingest/postgres/change_applier.h"
 #include "ingest/postgres/schema_changes.h"
-#include "ingest/postgres/source_server.h"
-#include "ingest/postgres/source_snapshot.h"
+#include "ingest/postgres/slotless_snapshot.h"
 #include "ingest/postgres/table_copy.h"
 #include "ingest/postgres/target_catalog.h"
 #include "ingest/postgres/truncation.h"
@@ -216,6 +215,7 @@ class IngestSession {
       if (checks_catalog) {
         ASSIGN_OR_RETURN(const bool has_changes, check_catalog_after(batch));
         if (has_changes) return {};
+        if (batch.transactions.empty()) RETURN_IF_ERROR(catalog_.check_table_names(tables_));
       }
       if (!batch.transactions.empty())
         RETURN_IF_ERROR(commit_transactions(applier, batch.transactions));
@@ -263,6 +263,7 @@ class IngestSession {
     }
     ASSIGN_OR_RETURN(const uint64_t change_count,
                      applier.stage_transactions(transactions, uses_gateway));
+    RETURN_IF_ERROR(catalog_.check_table_names(tables_));
     store_.stage_last_commit(transactions.back().commit);
     RETURN_IF_ERROR(uses_gateway ? commit_truncation(context_.gateway, context_.sink, store_,
                                                      truncated_tables, end_lsn)
@@ -271,15 +272,52 @@ class IngestSession {
     return change_count;
   }
 
+  /// A snapshot in which the tables to copy are locked.
+  struct PreparedCopy {
+    SourceSnapshot snapshot;
+    SchemaChanges changes;
+  };
+
   /// Moves the tables to the position of a new snapshot, and copies from it what they lack.
   Result<void> copy_snapshot() {
     context_.ingest.report_notice(
         "taking a snapshot, which waits for the source's open write transactions");
     ASSIGN_OR_RETURN(const auto earlier_tables,
                      read_published_tables(source_, context_.options.publication_name));
-    ASSIGN_OR_RETURN(SourceSnapshot snapshot,
-                     SourceSnapshot::create_snapshot(context_.source, get_prefix() + "snapshot",
-                                                     context_.options.copy_connection_count));
+    ASSIGN_OR_RETURN(const bool is_source_standby, is_standby(source_));
+    const bool has_stream = !tables_.empty() && !is_source_standby;
+    // The slot must not wait for commits that wait for the stream.
+    Result<std::optional<PreparedCopy>> copy =
+        SourceSnapshot::create_snapshot(context_.source, get_prefix() + "snapshot",
+                                        context_.options.copy_connection_count,
+                                        has_stream && visibility_.may_await_stream)
+            .and_then([&](SourceSnapshot&& snapshot) {
+              return prepare_copy(std::move(snapshot), earlier_tables);
+            });
+    if (!copy && copy.error().code == ErrorCode::kUnavailable && has_stream) {
+      context_.ingest.report_notice("taking a snapshot without a slot: " + copy.error().message);
+      copy = prepare_slotless_copy();
+    }
+    if (!copy) return std::unexpected(copy.error());
+    if (!*copy) return {};
+    auto& [snapshot, changes] = **copy;
+    RETURN_IF_ERROR(catalog_.check_table_names(tables_));
+    IngestState state = store_.get_state();
+    state.copy_generation = state.generation;
+    if (!changes.stale_tables.empty()) {
+      ASSIGN_OR_RETURN(const bool has_replaced_slot,
+                       stage_changes_and_reloads(snapshot, changes, earlier_tables, state));
+      RETURN_IF_ERROR(commit_copy(snapshot, state));
+      if (has_replaced_slot || (changes.new_tables.empty() && changes.extended_tables.empty()))
+        return {};
+    }
+    RETURN_IF_ERROR(copy_additions(snapshot, changes, state));
+    return commit_copy(snapshot, state);
+  }
+
+  /// Returns nothing if a later session must copy the tables.
+  Result<std::optional<PreparedCopy>> prepare_copy(SourceSnapshot snapshot,
+                                                   std::span<const SourceTable> earlier_tables) {
     ASSIGN_OR_RETURN(SchemaChanges changes,
                      read_schema_changes(snapshot.get_connections().front()));
     // A transaction that commits after the snapshot may have written at any time since
@@ -290,23 +328,53 @@ class IngestSession {
     std::erase_if(changes.new_tables, has_concurrent_ddl);
     const std::vector<SourceTable> tables = changes.list_copied_tables();
     if (changes.deferred_error || tables.empty() || std::ranges::any_of(tables, has_concurrent_ddl))
-      return {};
+      return std::nullopt;
     RETURN_IF_ERROR(
         snapshot.lock_tables(context_.source, context_.options.publication_name, tables));
+    return PreparedCopy{std::move(snapshot), std::move(changes)};
+  }
 
-    IngestState state = store_.get_state();
-    state.copy_generation = state.generation;
-    // The other copies need tables that are at the snapshot, so they follow in the next session.
-    RETURN_IF_ERROR(changes.stale_tables.empty()
-                        ? copy_additions(snapshot, changes, state)
-                        : stage_reloads(snapshot, changes.stale_tables, state));
+  Result<std::optional<PreparedCopy>> prepare_slotless_copy() {
+    ASSIGN_OR_RETURN(const SchemaChanges changes, read_schema_changes(source_));
+    if (changes.deferred_error) return std::nullopt;
+    const bool is_reload = !changes.stale_tables.empty();
+    SlotlessSnapshotSource::Options options{
+        .publication_name = context_.options.publication_name,
+        .tables = changes.list_copied_tables(),
+        // The other connections would wait behind DDL that waits for the first.
+        .connection_count = is_reload ? 1 : context_.options.copy_connection_count,
+        .has_lock_timeout = !is_reload || visibility_.may_await_stream};
+    const std::vector<SourceTable> tables = options.tables;
+    for (const SourceTable& table : tables) {
+      const auto known = store_.get_state().tables.find(table.oid);
+      if (known == store_.get_state().tables.end() ||
+          !is_published_identically({&known->second.source, 1}, table)) {
+        options.republished_oids.insert(table.oid);
+      }
+    }
+    SlotlessSnapshotSource snapshots(context_.source, source_, std::move(options));
+    while (true) {
+      ASSIGN_OR_RETURN(auto stream, open_stream(std::nullopt, /*merges_transactions=*/false));
+      ASSIGN_OR_RETURN(std::optional<SourceSnapshot> snapshot,
+                       snapshots.take_snapshot(*stream, store_.get_position()));
+      stream.reset();
+      // It has a position only for `tables`, so prepare_copy must accept no other.
+      if (snapshot) return prepare_copy(*std::move(snapshot), tables);
+      ASSIGN_OR_RETURN(const bool has_changes, check_catalog());
+      if (!has_changes || deferred_error_ || !visibility_.may_await_stream) return std::nullopt;
+      if (snapshots.may_block_commits()) RETURN_IF_ERROR(follow_stream(log_end_));
+    }
+  }
+
+  Result<void> commit_copy(SourceSnapshot& snapshot, IngestState& state) {
     if (state.slot_name.empty()) {
       state.source_id = source_id_;
       state.slot_name = get_prefix() + "stream";
       RETURN_IF_ERROR(snapshot.persist_slot(state.slot_name));
       store_.stage_last_commit({});
     }
-    return store_.commit_position(snapshot.get_position(), std::move(state));
+    RETURN_IF_ERROR(catalog_.check_table_names(tables_));
+    return store_.commit_position(snapshot.get_position(), state);
   }
 
   /// Copies the new tables and columns under their staging names, and adds them to `state`.
@@ -333,14 +401,48 @@ class IngestSession {
     return copy_tables(context_.ingest, snapshot.get_connections(), tasks, get_prefix());
   }
 
-  /// Stages the changes up to the snapshot, and then its version of the stale rows.
+  /// If the source cannot decode its log up to the snapshot, this reloads all tables, clears the
+  /// slot of `state`, and returns true.
+  Result<bool> stage_changes_and_reloads(SourceSnapshot& snapshot, const SchemaChanges& changes,
+                                         std::span<const SourceTable> earlier_tables,
+                                         IngestState& state) {
+    ASSIGN_OR_RETURN(const auto stream,
+                     open_stream(snapshot.get_position(), /*merges_transactions=*/true));
+    Result<TransactionBatch> batch;
+    while (batch && batch->end_lsn < snapshot.get_position())
+      batch = stream->take_batch(kBatchTimeout);
+    if (batch) {
+      RETURN_IF_ERROR(stage_reloads(snapshot, changes.stale_tables, &*batch, state));
+      return false;
+    }
+    if (batch.error().code != ErrorCode::kInvalidArgument || !snapshot.has_slot())
+      return std::unexpected(batch.error());
+    context_.ingest.report_notice("replacing the replication slot: " + batch.error().message);
+    const std::string& publication_name = context_.options.publication_name;
+    ASSIGN_OR_RETURN(std::vector<SourceTable> tables,
+                     read_published_tables(snapshot.get_connections().front(), publication_name));
+    std::erase_if(tables, [&](const SourceTable& table) { return !tables_.contains(table.oid); });
+    for (const SourceTable& table : tables) {
+      if (is_published_identically(earlier_tables, table)) continue;
+      return make_error(ErrorCode::kUnavailable, "source table {} has changed during the snapshot",
+                        table.get_sql_name());
+    }
+    RETURN_IF_ERROR(snapshot.lock_tables(context_.source, publication_name, tables));
+    RETURN_IF_ERROR(stage_reloads(snapshot, tables, nullptr, state));
+    state.slot_name.clear();
+    return true;
+  }
+
+  /// Stages `batch`, which ends at the snapshot, and then the snapshot's version of the stale rows.
+  /// Without `batch`, all rows are stale.
   Result<void> stage_reloads(SourceSnapshot& snapshot, std::span<const SourceTable> stale_tables,
-                             IngestState& state) {
+                             const TransactionBatch* batch, IngestState& state) {
     std::vector<SourceTable> replaced_tables;
     std::vector<std::pair<TargetTable, std::string>> targets_with_conditions;
     for (SourceTable source : stale_tables) {
       ReplicatedTable& replicated = state.tables[source.oid];
-      const std::optional<std::string> condition = find_stale_condition(replicated.source, source);
+      const std::optional<std::string> condition =
+          batch == nullptr ? std::nullopt : find_stale_condition(replicated.source, source);
       report_copy(condition ? "copying the rows with new enum values of" : "reloading",
                   {&source, 1});
       if (condition) {
@@ -358,15 +460,11 @@ class IngestSession {
           std::move(target), fmt::format("({}) AND ({})", snapshot.get_row_filter(source),
                                          condition.value_or("true")));
     }
-    ASSIGN_OR_RETURN(ChangeApplier applier, create_applier(replaced_tables));
-    ASSIGN_OR_RETURN(const auto stream,
-                     open_stream(snapshot.get_position(), /*merges_transactions=*/true));
-    TransactionBatch batch;
-    while (batch.end_lsn < snapshot.get_position()) {
-      ASSIGN_OR_RETURN(batch, stream->take_batch(kBatchTimeout));
+    if (batch != nullptr && !batch->transactions.empty()) {
+      ASSIGN_OR_RETURN(ChangeApplier applier, create_applier(replaced_tables));
+      RETURN_IF_ERROR(applier.stage_transactions(batch->transactions));
+      store_.stage_last_commit(batch->transactions.back().commit);
     }
-    RETURN_IF_ERROR(applier.stage_transactions(batch.transactions));
-    if (!batch.transactions.empty()) store_.stage_last_commit(batch.transactions.back().commit);
     for (auto& [target, condition] : targets_with_conditions) {
       const SourceTable& source = target.get_source();
       if (std::ranges::contains(replaced_tables, source))

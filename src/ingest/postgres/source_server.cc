@@ -1,5 +1,7 @@
 #include "ingest/postgres/source_server.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 namespace nyala {
@@ -42,6 +44,38 @@ Result<Lsn> read_log_end(PostgresConnection& connection) {
       connection.fetch_row("SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() "
                            "ELSE pg_current_wal_flush_lsn() END"));
   return parse_lsn(row[0]);
+}
+
+Result<Lsn> flush_log(PostgresConnection& connection) {
+  // The transaction ID gives this transaction a commit record, which the WAL writer flushes.
+  ASSIGN_OR_RETURN(const auto row,
+                   connection.fetch_row("SELECT pg_current_wal_insert_lsn(), pg_current_xact_id(), "
+                                        "set_config('synchronous_commit', 'local', true)"));
+  return parse_lsn(row[0]);
+}
+
+Result<bool> is_standby(PostgresConnection& connection) {
+  ASSIGN_OR_RETURN(const auto row, connection.fetch_row("SELECT pg_is_in_recovery()"));
+  return row[0] == "t";
+}
+
+Result<std::vector<uint32_t>> list_writers(PostgresConnection& connection,
+                                           const std::set<uint32_t>& table_oids,
+                                           bool includes_waiters) {
+  constexpr std::string_view kQuery = R"sql(
+    WITH entry AS MATERIALIZED (TABLE pg_locks)
+    SELECT DISTINCT own.transactionid::text FROM entry own JOIN entry USING (virtualtransaction)
+    WHERE own.locktype = 'transactionid' AND own.mode = 'ExclusiveLock' AND entry.granted
+      AND entry.mode IN ('RowExclusiveLock', 'AccessExclusiveLock')
+      AND entry.relation = ANY ('{{{}}}')
+      AND entry.database = (SELECT oid FROM pg_database WHERE datname = current_database())
+      AND ({} OR virtualtransaction NOT IN (SELECT virtualtransaction FROM entry WHERE NOT granted)))sql";
+  ASSIGN_OR_RETURN(const TextRows rows, connection.execute_sql(fmt::format(
+                                            kQuery, fmt::join(table_oids, ","), includes_waiters)));
+  std::vector<uint32_t> ids;
+  ids.reserve(rows.size());
+  for (const auto& row : rows) ids.push_back(static_cast<uint32_t>(std::stoull(row[0])));
+  return ids;
 }
 
 Result<bool> have_transactions_ended(PostgresConnection& connection,

@@ -1,6 +1,8 @@
 // The source's identity, log position and replication slots.
 #pragma once
 
+#include <set>
+
 #include "ingest/postgres/ingest_state.h"
 #include "ingest/postgres/object_names.h"
 
@@ -23,6 +25,15 @@ Result<TransactionVisibility> read_visibility(PostgresConnection& connection);
 Result<std::string> identify_source(PostgresConnection& connection);
 /// Returns the end of the log that the source can decode.
 Result<Lsn> read_log_end(PostgresConnection& connection);
+/// Returns a position after every commit that is visible, which the stream will reach soon.
+/// Requires a source that is not a standby.
+Result<Lsn> flush_log(PostgresConnection& connection);
+Result<bool> is_standby(PostgresConnection& connection);
+/// Returns the IDs of the running transactions that may have changed one of the tables. One that
+/// waits for a lock has not committed, and counts only with `includes_waiters`.
+Result<std::vector<uint32_t>> list_writers(PostgresConnection& connection,
+                                           const std::set<uint32_t>& table_oids,
+                                           bool includes_waiters);
 /// True if the write transactions with IDs below `id_limit` have ended. An absent limit is first
 /// set above the ID of every transaction that has ended.
 Result<bool> have_transactions_ended(PostgresConnection& connection,

@@ -3,35 +3,77 @@
 #include <algorithm>
 
 namespace nyala {
+namespace {
+
+constexpr char kBeginStatement[] = "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ;";
+constexpr char kLockTimeoutStatement[] = "SET lock_timeout = '2s';";
+
+}  // namespace
 
 Result<SourceSnapshot> SourceSnapshot::create_snapshot(const PostgresEndpoint& source,
                                                        const std::string& slot_name,
-                                                       size_t connection_count) {
+                                                       size_t connection_count,
+                                                       bool has_lock_timeout) {
+  SourceSnapshot snapshot;
+  snapshot.slot_name_ = slot_name;
   ASSIGN_OR_RETURN(
       PostgresConnection slot_connection,
       PostgresConnection::open_connection(source, PostgresConnection::Mode::kReplication));
-  SourceSnapshot snapshot(std::move(slot_connection), slot_name);
+  if (has_lock_timeout) RETURN_IF_ERROR(slot_connection.execute_sql(kLockTimeoutStatement));
   // The slot's name, its consistent point, and the snapshot's name.
   ASSIGN_OR_RETURN(const auto slot,
-                   snapshot.slot_connection_.fetch_row(fmt::format(
+                   slot_connection.fetch_row(fmt::format(
                        "CREATE_REPLICATION_SLOT {} TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')",
                        quote_identifier(slot_name))));
+  snapshot.slot_connection_ = std::move(slot_connection);
   ASSIGN_OR_RETURN(snapshot.position_, parse_lsn(slot.at(1)));
-  while (snapshot.connections_.size() < connection_count) {
-    ASSIGN_OR_RETURN(PostgresConnection connection, PostgresConnection::open_connection(source));
-    RETURN_IF_ERROR(connection.execute_sql(
-        "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT " +
-        quote_literal(slot.at(2))));
-    snapshot.connections_.push_back(std::move(connection));
-  }
+  RETURN_IF_ERROR(snapshot.add_connections(source, slot.at(2), connection_count));
   return snapshot;
+}
+
+Result<SourceSnapshot> SourceSnapshot::create_locked_snapshot(const PostgresEndpoint& source,
+                                                              std::span<const SourceTable> tables,
+                                                              size_t connection_count,
+                                                              bool has_lock_timeout) {
+  ASSIGN_OR_RETURN(PostgresConnection connection, PostgresConnection::open_connection(source));
+  // Any query would fix the transaction's snapshot before the locks.
+  std::string sql =
+      fmt::format("{}{}", kBeginStatement, has_lock_timeout ? kLockTimeoutStatement : "");
+  for (const SourceTable& table : tables) {
+    ASSIGN_OR_RETURN(const auto row,
+                     connection.fetch_row(
+                         fmt::format("SELECT has_table_privilege({}::oid, 'SELECT')", table.oid)));
+    if (row[0] == "t")
+      sql += fmt::format("LOCK ONLY {} IN ACCESS SHARE MODE;", table.get_sql_name());
+  }
+  const auto row = connection.fetch_row(sql + "SELECT pg_export_snapshot()");
+  // The next catalog read reports a table that was dropped or renamed meanwhile.
+  if (!row && row.error().code == ErrorCode::kInvalidArgument)
+    return make_error(ErrorCode::kUnavailable, "{}", row.error().message);
+  RETURN_IF_ERROR(row);
+  SourceSnapshot snapshot;
+  snapshot.connections_.push_back(std::move(connection));
+  RETURN_IF_ERROR(snapshot.add_connections(source, row->at(0), connection_count));
+  return snapshot;
+}
+
+Result<void> SourceSnapshot::add_connections(const PostgresEndpoint& source,
+                                             const std::string& snapshot_name,
+                                             size_t connection_count) {
+  while (connections_.size() < connection_count) {
+    ASSIGN_OR_RETURN(PostgresConnection connection, PostgresConnection::open_connection(source));
+    RETURN_IF_ERROR(connection.execute_sql(fmt::format(
+        "{} SET TRANSACTION SNAPSHOT {}", kBeginStatement, quote_literal(snapshot_name))));
+    connections_.push_back(std::move(connection));
+  }
+  return {};
 }
 
 Result<void> SourceSnapshot::lock_tables(const PostgresEndpoint& source,
                                          const std::string& publication_name,
                                          std::span<const SourceTable> tables) {
   // The source cannot detect the deadlock if one connection waits for DDL that waits for another.
-  std::string sql = "SET LOCAL lock_timeout = '2s';";
+  std::string sql = kLockTimeoutStatement;
   // Unlike LOCK TABLE, this needs only the privilege for some column.
   for (const SourceTable& table : tables)
     sql += fmt::format("SELECT FROM ONLY {} LIMIT 0;", table.get_sql_name());
@@ -63,7 +105,7 @@ Result<void> SourceSnapshot::lock_tables(const PostgresEndpoint& source,
 }
 
 Result<void> SourceSnapshot::persist_slot(const std::string& permanent_name) {
-  RETURN_IF_ERROR(slot_connection_.execute_sql(
+  RETURN_IF_ERROR(slot_connection_->execute_sql(
       fmt::format("SELECT pg_copy_logical_replication_slot({}, {}, false)",
                   quote_literal(slot_name_), quote_literal(permanent_name))));
   return {};

@@ -8,16 +8,25 @@
 
 namespace nyala {
 
-/// Holds a temporary replication slot, so the source keeps nothing for a process that has died.
+/// Its replication slot, if any, is temporary, so the source keeps nothing for a dead process.
 class SourceSnapshot {
  public:
-  /// Waits until the source's running write transactions have ended.
+  /// Waits until the source's running write transactions have ended. With `has_lock_timeout`, a
+  /// long wait for one gives kUnavailable.
   static Result<SourceSnapshot> create_snapshot(const PostgresEndpoint& source,
                                                 const std::string& slot_name,
-                                                size_t connection_count);
+                                                size_t connection_count, bool has_lock_timeout);
+  /// Blocks DDL on `tables` first, unless the role can read only some of their columns. The result
+  /// has no slot, and needs set_position.
+  static Result<SourceSnapshot> create_locked_snapshot(const PostgresEndpoint& source,
+                                                       std::span<const SourceTable> tables,
+                                                       size_t connection_count,
+                                                       bool has_lock_timeout);
 
-  /// The snapshot has exactly the transactions that committed before this position.
+  /// The locked tables have exactly the transactions that committed before this position.
   Lsn get_position() const { return position_; }
+  void set_position(Lsn position) { position_ = position; }
+  bool has_slot() const { return slot_connection_.has_value(); }
   std::span<PostgresConnection> get_connections() { return connections_; }
 
   /// Blocks DDL on `tables`, whose definitions are those of the snapshot. kUnavailable if one has
@@ -28,14 +37,16 @@ class SourceSnapshot {
   const std::string& get_row_filter(const SourceTable& table) const {
     return row_filters_.at({table.schema_name, table.name});
   }
-  /// Creates a permanent slot whose stream starts at the snapshot.
+  /// Creates a permanent slot whose stream starts at the snapshot. Requires has_slot.
   Result<void> persist_slot(const std::string& permanent_name);
 
  private:
-  SourceSnapshot(PostgresConnection slot_connection, std::string slot_name)
-      : slot_connection_(std::move(slot_connection)), slot_name_(std::move(slot_name)) {}
+  SourceSnapshot() = default;
 
-  PostgresConnection slot_connection_;
+  Result<void> add_connections(const PostgresEndpoint& source, const std::string& snapshot_name,
+                               size_t connection_count);
+
+  std::optional<PostgresConnection> slot_connection_;
   std::string slot_name_;
   Lsn position_;
   std::vector<PostgresConnection> connections_;

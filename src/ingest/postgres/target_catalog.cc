@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "interchange/backup/backup_manifest.h"
 #include "interchange/table_names.h"
 
 namespace nyala {
@@ -102,6 +103,27 @@ std::string TargetCatalog::make_column_recovery(const IngestState& state, const 
                                     name, quote_identifier(copied->name));
   }
   return statements;
+}
+
+Result<void> TargetCatalog::check_table_names(const std::map<uint32_t, TableHandle>& tables) {
+  if (tables.empty()) return {};
+  pb::GetTableRequest request;
+  request.set_table_id(sink_.get_position_table().id.value);
+  ASSIGN_OR_RETURN(const pb::GetTableResponse response, sink_.retry_operation([&] {
+    return call_master(sink_.get_client(), kGetTableMethod, request, kCatalogTimeout);
+  }));
+  if (response.catalog_version() == checked_catalog_version_) return {};
+  ASSIGN_OR_RETURN(const auto summaries,
+                   sink_.retry_operation([&] { return sink_.get_client().list_tables(); }));
+  std::map<TableId, std::string_view> names;
+  for (const TableSummary& summary : summaries) names[summary.id] = summary.name;
+  for (const TableHandle& table : tables | std::views::values) {
+    if (names[table->id] == table->name) continue;
+    return make_error(ErrorCode::kUnavailable, "table {:?} was renamed or dropped in Nyala",
+                      table->name);
+  }
+  checked_catalog_version_ = response.catalog_version();
+  return {};
 }
 
 Result<std::map<uint32_t, TableHandle>> TargetCatalog::recover_tables(const IngestState& state) {

@@ -21,6 +21,8 @@ class TargetCatalog {
   /// Renames the staging objects of a committed copy, and drops those of abandoned ones. Returns
   /// the target tables by source OID, without those that a user has dropped or renamed.
   Result<std::map<uint32_t, TableHandle>> recover_tables(const IngestState& state);
+  /// kUnavailable if a user has dropped or renamed one of `tables`.
+  Result<void> check_table_names(const std::map<uint32_t, TableHandle>& tables);
 
  private:
   Result<TableHandle> open_table(TableId id);
@@ -36,6 +38,8 @@ class TargetCatalog {
   const ObjectNames& names_;
   /// Opened on demand, because the stream needs no gateway.
   std::optional<PostgresConnection> connection_;
+  /// That of the last successful check_table_names.
+  std::optional<uint64_t> checked_catalog_version_;
 };
 
 }  // namespace nyala

@@ -1,0 +1,13 @@
+# A running stream changed a table that was renamed in Nyala
+
+**Found by** the independent check of clients and connectors.
+
+**Symptom.** A source's `TRUNCATE` emptied the table that had been renamed to keep its rows.
+
+**Cause.** Names were compared once for each session.
+
+**Fix.** Each commit, and each idle read of the catalog, asks the masters for their catalog version, and compares the names if it has changed. A new session then copies the table again.
+
+**Cost.** One call for each commit. The stream waits while the masters are unavailable.
+
+**Test.** `test_table_that_is_renamed_in_nyala_leaves_the_stream` in `tests/process/ingest/postgres/test_stalled_streams.py`.

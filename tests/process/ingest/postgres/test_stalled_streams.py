@@ -1,0 +1,148 @@
+"""A copy or reload completes, although the source's commits wait for it or keep invalidating it."""
+
+import itertools
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+from postgres_server import run_postgres_server
+from process.ingest.postgres.replication import open_replication
+
+pytestmark = pytest.mark.slow
+
+DEFINITIONS = """
+    CREATE TABLE events (id int); CREATE TABLE totals (event_count bigint);
+    INSERT INTO totals VALUES (0)"""
+# Each state of the source has one row in `totals`, with the row count of `events`.
+IMBALANCE_QUERY = "SELECT event_count - (SELECT count(*) FROM events) FROM totals"
+
+
+@pytest.fixture
+def private_server(cluster):
+    with run_postgres_server(cluster, wal_level="logical") as server:
+        yield server
+
+
+@contextmanager
+def repeat_in_background(replication, *transactions):
+    stop_event = threading.Event()
+
+    def repeat_transaction(transaction):
+        with replication.connect_to_source() as connection:
+            for index in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count()):
+                connection.execute(transaction.format(index=index))
+
+    with ThreadPoolExecutor() as executor:
+        futures = [executor.submit(repeat_transaction, text) for text in transactions]
+        try:
+            yield
+        except BaseException:
+            # A commit may be waiting for the stream.
+            replication.run_on_source("""
+                SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+                WHERE datname = current_database() AND pid <> pg_backend_pid()""")
+            raise
+        finally:
+            stop_event.set()
+    for future in futures:
+        future.result()
+
+
+def wait_for_rows(replication, process, query):
+    def has_rows():
+        assert replication.run_on_target(IMBALANCE_QUERY) == [(0,)]
+        return replication.run_on_target(query)
+
+    process.wait_until(has_rows)
+
+
+def wait_for_column(replication, process, table_name, column_name):
+    query = f"""SELECT 1 FROM pg_attribute
+        WHERE attrelid = to_regclass('{table_name}') AND attname = '{column_name}'"""
+    wait_for_rows(replication, process, query)
+
+
+def test_stream_advances_during_repeated_truncations(cluster, private_server):
+    refresh = """
+        INSERT INTO events VALUES ({index}); TRUNCATE totals;
+        INSERT INTO totals SELECT count(*) FROM events; SELECT pg_sleep(0.3)"""
+    with open_replication(cluster, private_server) as replication:
+        replication.run_on_source(DEFINITIONS, "CREATE TABLE other (id int)")
+        process = replication.start_following()
+        insertion = "INSERT INTO other VALUES ({index}); SELECT pg_sleep(0.002)"
+        with repeat_in_background(replication, refresh, insertion, insertion):
+            wait_for_rows(replication, process, "SELECT 1 FROM events WHERE id = 10")
+            replication.run_on_source("CREATE TABLE added AS SELECT 1 AS id")
+            wait_for_column(replication, process, "added", "id")
+        replication.assert_replicated(process, "events", "totals", "other", "added")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "ALTER TABLE prices ALTER price TYPE int USING price * 100",
+        "ALTER TABLE events ADD note float DEFAULT random()",
+        "ALTER TABLE totals ADD note float DEFAULT random()",
+        "ALTER TABLE prices ADD note float DEFAULT random()",
+        "ALTER PUBLICATION {name} SET (publish = 'insert, update, delete, truncate')",
+    ],
+    ids=["rewrite", "keyless_column", "updated_table", "column", "publication"],
+)
+def test_copy_completes_as_the_only_synchronous_standby(cluster, private_server, statement):
+    with open_replication(cluster, private_server) as replication:
+        replication.run_on_source(
+            DEFINITIONS,
+            "ALTER TABLE totals ADD id int PRIMARY KEY DEFAULT 1",
+            "CREATE TABLE prices (id int PRIMARY KEY, price int); INSERT INTO prices VALUES (1, 5)",
+        )
+        process = replication.start_following()
+        replication.run_on_source("ALTER SYSTEM SET synchronous_standby_names = '*'")
+        private_server.stop_server(signal.SIGINT)
+        private_server.start_server()
+        insertion = """
+            UPDATE totals SET event_count = event_count + 1; INSERT INTO events VALUES ({index})"""
+        with repeat_in_background(replication, insertion, insertion):
+            wait_for_rows(replication, process, "SELECT 1 FROM events WHERE id = 5")
+            following_count = process.read_output().count("following")
+            replication.run_on_source(statement.format(name=replication.name))
+            process.wait_for_output("following", following_count + 1)
+            ((last_id,),) = replication.run_on_source("SELECT max(id) FROM events")
+            wait_for_rows(replication, process, f"SELECT 1 FROM events WHERE id > {last_id + 5}")
+        replication.assert_replicated(process, "events", "totals", "prices")
+
+
+def test_tables_are_reloaded_if_the_source_cannot_decode_its_log(replication):
+    """Before PostgreSQL 18, a change while the publication is missing has the same effect."""
+    replication.run_on_source("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE other (id int)")
+    replication.replace_publication("FOR TABLE other, t WHERE (10 / id > 0)")
+    replication.start_following().stop_process()
+    former_slots = replication.list_slots()
+    replication.run_on_source(
+        "INSERT INTO other VALUES (1)",
+        "INSERT INTO t VALUES (0), (1)",
+        f"ALTER PUBLICATION {replication.name} SET TABLE other, t",
+    )
+    process = replication.start_following()
+    replication.run_on_source("INSERT INTO other VALUES (2)")
+    replication.assert_replicated(process, "t", "other")
+    process.wait_until(lambda: len(replication.list_slots()) == 1)
+    assert replication.list_slots() != former_slots
+
+
+@pytest.mark.parametrize(
+    "change",
+    ["TRUNCATE t", "DELETE FROM t", "ALTER TABLE t ALTER id TYPE int USING id + 1"],
+    ids=["truncation", "deletion", "reload"],
+)
+def test_table_that_is_renamed_in_nyala_leaves_the_stream(replication, change):
+    replication.run_on_source("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+    replication.replace_publication("FOR TABLE t")
+    process = replication.start_following()
+    replication.run_on_target("ALTER TABLE t RENAME TO archive")
+    replication.run_on_source(change)
+    process.wait_until(lambda: replication.list_target_tables() == ["archive", "t"])
+    process.wait_for_output("following", 2)
+    replication.assert_same_rows("t")
+    assert replication.run_on_target("TABLE archive") == [(1,)]
