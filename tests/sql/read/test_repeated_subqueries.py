@@ -115,3 +115,23 @@ def test_an_outer_copy_has_the_rows_of_a_subquery(tables, choice):
             deletion = f"WITH deleted AS (DELETE FROM events WHERE id IN ({choice})) {choice}"
             ids = [row_id for (row_id,) in connection.execute(deletion)]
             assert connection.execute("SELECT FROM events WHERE id = ANY (%s)", [ids]).rowcount == 0
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT customer FROM revenue WHERE total = (SELECT max(total) FROM revenue)",
+        "SELECT id FROM orders JOIN revenue ON id = revenue.customer"
+        " WHERE total = (SELECT max(total) FROM revenue)",
+        "SELECT customer FROM revenue WHERE customer = 1 AND total IN (SELECT total FROM revenue)",
+        "SELECT row_count FROM overall WHERE total = (SELECT total FROM overall)",
+    ],
+)
+def test_copies_of_a_view_have_equal_sums(session, query):
+    session.execute("""
+        CREATE TABLE orders (id int PRIMARY KEY, customer int, price float8) WITH (tablets = 12);
+        INSERT INTO orders SELECT n, n % 20, sqrt(n) FROM generate_series(0, 9999) n;
+        CREATE VIEW revenue AS SELECT customer, sum(price) AS total FROM orders GROUP BY customer;
+        CREATE VIEW overall AS SELECT sum(price) AS total, count(*) AS row_count FROM orders
+    """)
+    assert {session.execute(query).rowcount for _ in range(30)} == {1}

@@ -26,15 +26,28 @@ constexpr const char* kTieKeyName = "?tie key?";
 /// `record *< record`, which compares binary images, and so accepts fields of any type.
 constexpr Oid kRecordImageLessOperator = 3190;
 
-bool has_ordered_aggregate(Node* node, void* /*context*/) {
+bool collect_ordered_aggregates(Node* node, List** function_ids) {
   using enum AggregateFunction;
   if (node == nullptr) return false;
-  if (!IsA(node, Aggref)) return expression_tree_walker(node, has_ordered_aggregate, nullptr);
+  if (!IsA(node, Aggref))
+    return expression_tree_walker(node, collect_ordered_aggregates,
+                                  static_cast<void*>(function_ids));
   const Aggref& call = *castNode(Aggref, node);
   const AggregateFunction function = classify_aggregate(call);
-  return function == kOther ||
-         ((function == kSum || function == kAverage || function == kVariance) &&
-          (call.aggtype == FLOAT4OID || call.aggtype == FLOAT8OID));
+  if (function == kOther || ((function == kSum || function == kAverage || function == kVariance) &&
+                             (call.aggtype == FLOAT4OID || call.aggtype == FLOAT8OID))) {
+    *function_ids = lappend_oid(*function_ids, call.aggfnoid);
+  }
+  return false;
+}
+
+/// Returns the OIDs of the functions of `aggregation` that depend on the order of their rows.
+List* list_ordered_aggregates(Plan* aggregation) {
+  List* expressions = IsA(aggregation, Agg) ? list_expressions(aggregation)
+                                            : castNode(CustomScan, aggregation)->custom_scan_tlist;
+  List* function_ids = NIL;
+  collect_ordered_aggregates(reinterpret_cast<Node*>(expressions), &function_ids);
+  return function_ids;
 }
 
 bool is_aggregation(const Plan* plan) {
@@ -45,9 +58,7 @@ bool is_aggregation(const Plan* plan) {
 bool depends_on_input_order(Plan* plan) {
   if (IsA(plan, Unique)) return castNode(Unique, plan)->numCols < list_length(plan->targetlist);
   if (!is_aggregation(plan)) return IsA(plan, Limit) || IsA(plan, WindowAgg);
-  List* expressions =
-      IsA(plan, Agg) ? list_expressions(plan) : castNode(CustomScan, plan)->custom_scan_tlist;
-  return has_ordered_aggregate(reinterpret_cast<Node*>(expressions), nullptr);
+  return list_ordered_aggregates(plan) != NIL;
 }
 
 bool collect_array_plan_ids(Node* node, Bitmapset** plan_ids) {
@@ -141,17 +152,39 @@ List* list_sources(const PlannedStmt& statement, Plan* root) {
   return sources;
 }
 
-/// Subqueries that select rows of one table must break ties in one way, even if they return
-/// different columns. Aggregations need to agree only with their copies, which have the same cost.
-bool needs_agreement(const Plan* left, const List* left_sources, const Plan* right,
-                     const List* right_sources) {
-  if ((is_aggregation(left) || is_aggregation(right)) && left->total_cost != right->total_cost) {
-    return false;
-  }
-  foreach_oid(source, left_sources) {
-    if (list_member_oid(right_sources, source)) return true;
+bool has_common_oid(const List* left, const List* right) {
+  foreach_oid(id, left) {
+    if (list_member_oid(right, id)) return true;
   }
   return false;
+}
+
+/// Returns the Agg of `aggregation`, or of its fallback.
+const Agg* find_agg_node(Plan* aggregation) {
+  if (!IsA(aggregation, Agg))
+    aggregation = static_cast<Plan*>(linitial(castNode(CustomScan, aggregation)->custom_plans));
+  while (aggregation != nullptr && !IsA(aggregation, Agg)) aggregation = aggregation->lefttree;
+  return reinterpret_cast<const Agg*>(aggregation);
+}
+
+/// True if two aggregations of one table may compute a value from the same rows. The planner
+/// removes the unused columns of a copy, and adds conditions on its groups.
+bool may_aggregate_same_rows(Plan* left, Plan* right) {
+  if (!has_common_oid(list_ordered_aggregates(left), list_ordered_aggregates(right))) return false;
+  const Agg* left_node = find_agg_node(left);
+  const Agg* right_node = find_agg_node(right);
+  if (left_node == nullptr || right_node == nullptr) return true;
+  const bool has_groups = left_node->aggstrategy != AGG_PLAIN;
+  if (has_groups != (right_node->aggstrategy != AGG_PLAIN)) return false;
+  return has_groups || left_node->plan.lefttree->plan_rows == right_node->plan.lefttree->plan_rows;
+}
+
+/// Subqueries that select rows of one table must break ties in one way, even if they return
+/// different columns. Aggregations need to agree only with their copies.
+bool needs_agreement(Plan* left, const List* left_sources, Plan* right, const List* right_sources) {
+  if (!has_common_oid(left_sources, right_sources)) return false;
+  if (is_aggregation(left) != is_aggregation(right)) return false;
+  return !is_aggregation(left) || may_aggregate_same_rows(left, right);
 }
 
 Plan* make_projection(Plan* input) {
