@@ -190,4 +190,4 @@ of its time; [the manual](../docs/README.md) describes the present product.
 
 ## Fixed bugs
 
-[backup](bugs/fixed/backup), [ddl](bugs/fixed/ddl), [disk-space](bugs/fixed/disk-space), [import-export](bugs/fixed/import-export), [ingest](bugs/fixed/ingest), [memory](bugs/fixed/memory), [operations](bugs/fixed/operations), [partitions](bugs/fixed/partitions), [privileges](bugs/fixed/privileges), [producers](bugs/fixed/producers), [python](bugs/fixed/python), [queries](bugs/fixed/queries), [replication](bugs/fixed/replication), [sequences](bugs/fixed/sequences), [sql-writes](bugs/fixed/sql-writes), [table-changes](bugs/fixed/table-changes), [timestamps](bugs/fixed/timestamps), [transactions](bugs/fixed/transactions), [upgrade](bugs/fixed/upgrade).
+[backup](bugs/fixed/backup), [ddl](bugs/fixed/ddl), [disk-space](bugs/fixed/disk-space), [import-export](bugs/fixed/import-export), [ingest](bugs/fixed/ingest), [memory](bugs/fixed/memory), [operations](bugs/fixed/operations), [partitions](bugs/fixed/partitions), [privileges](bugs/fixed/privileges), [producers](bugs/fixed/producers), [python](bugs/fixed/python), [queries](bugs/fixed/queries), [replication](bugs/fixed/replication), [sequences](bugs/fixed/sequences), [simulator](bugs/fixed/simulator), [sql-writes](bugs/fixed/sql-writes), [table-changes](bugs/fixed/table-changes), [timestamps](bugs/fixed/timestamps), [transactions](bugs/fixed/transactions), [upgrade](bugs/fixed/upgrade).
