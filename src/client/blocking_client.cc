@@ -277,7 +277,10 @@ Result<void> BlockingClient::add_writes(Transaction& transaction, const TableHan
                                         const WriteBatch& batch, OutcomeSet allowed_outcomes) {
   RETURN_IF_ERROR(retry_with_new_ranges(
       *this, table, [&] { return transaction.add_writes(table, batch, allowed_outcomes); }));
-  if (!transaction.needs_staging()) return {};
+  return transaction.needs_staging() ? stage_writes(transaction) : Result<void>();
+}
+
+Result<void> BlockingClient::stage_writes(Transaction& transaction) {
   return impl_->run_operation<void>(
       [&](auto on_result) { return transaction.stage_writes(on_result); });
 }

@@ -62,6 +62,7 @@ class BlockingClient {
   Result<void> add_writes(Transaction& transaction, const TableHandle& table,
                           const WriteBatch& batch,
                           OutcomeSet allowed_outcomes = kSuccessfulOutcomes);
+  Result<void> stage_writes(Transaction& transaction);
   Result<CommitResult> commit_writes(Transaction& transaction, CommitOptions options = {});
 
   Result<Snapshot> get_latest_snapshot(std::span<const SnapshotTarget> targets);

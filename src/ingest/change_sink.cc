@@ -18,6 +18,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Backoff<std::chrono::milliseconds> kRetryBackoff{50ms, 1s};
+constexpr auto kRenewalInterval = 60s;
 constexpr OutcomeSet kExistingRowOutcomes{RowOutcome::kUpdated, RowOutcome::kSkipped};
 constexpr Type kText{TypeKind::kText};
 constexpr Type kInt64{TypeKind::kInt64};
@@ -242,21 +243,28 @@ Result<void> ChangeSink::add_batch(const TableHandle& table, const WriteBatch& b
   return make_error(ErrorCode::kSchemaMismatch, "{}", added.error().message);
 }
 
+Result<void> ChangeSink::record_staging_result(Result<void> result) {
+  if (result || !(is_transient_error(result.error()) || is_table_change(result.error().code)))
+    return result;
+  staging_error_ = result.error();
+  return {};
+}
+
 Result<void> ChangeSink::stage_batch(const TableHandle& table, const WriteBatch& batch,
                                      bool requires_existing_rows) {
-  has_staged_changes_ = true;
+  if (!std::exchange(has_staged_changes_, true))
+    next_renewal_time_ = std::chrono::steady_clock::now() + kRenewalInterval;
   if (staging_error_) return {};
-  const Result<void> added = add_batch(table, batch, requires_existing_rows);
-  if (added || !(is_transient_error(added.error()) || is_table_change(added.error().code)))
-    return added;
-  staging_error_ = added.error();
-  return {};
+  return record_staging_result(add_batch(table, batch, requires_existing_rows));
 }
 
 Result<void> ChangeSink::stage_changes(const ChangeBuffer& changes) {
   for (const ChangeGroup& group : changes.get_groups())
     RETURN_IF_ERROR(stage_batch(group.table, group.batch, group.requires_existing_rows));
-  return {};
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  if (!has_staged_changes_ || staging_error_ || now < next_renewal_time_) return {};
+  next_renewal_time_ = now + kRenewalInterval;
+  return record_staging_result(client_->stage_writes(*transaction_));
 }
 
 void ChangeSink::discard_staged_changes() {

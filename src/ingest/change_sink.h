@@ -78,7 +78,8 @@ class ChangeSink {
                                           std::span<const std::string> partitions);
 
   /// For a commit that exceeds memory: makes `changes` a part of the next commit_changes, which
-  /// reports any transient failure as kAborted. The caller may then clear them.
+  /// reports any transient failure as kAborted. The caller may then clear them. Staged changes
+  /// expire unless this is called every few minutes.
   Result<void> stage_changes(const ChangeBuffer& changes);
   Result<void> stage_batch(const TableHandle& table, const WriteBatch& batch,
                            bool requires_existing_rows = false);
@@ -135,6 +136,8 @@ class ChangeSink {
                               Token token);
   Result<void> add_batch(const TableHandle& table, const WriteBatch& batch,
                          bool requires_existing_rows);
+  /// Keeps a failure that a repetition can overcome for the commit.
+  Result<void> record_staging_result(Result<void> result);
   /// A transient error means that the attempt had no effect.
   Result<SinkResult> attempt_commit(const ChangeBuffer& changes, const SourcePositions& positions);
   /// Finds the outcome of the attempt that would have written `token`.
@@ -152,6 +155,7 @@ class ChangeSink {
   /// Those that transaction_ writes.
   std::map<TableId, TableHandle> tables_;
   bool has_staged_changes_ = false;
+  MonotonicTime next_renewal_time_;
   std::optional<Error> staging_error_;
 };
 

@@ -16,6 +16,9 @@ constexpr uint64_t kRangePageCount = 2048;
 /// A failed write restarts the whole copy, so it outlasts most outages.
 constexpr auto kWriteTimeout = std::chrono::minutes(10);
 
+/// A batch can be empty, so that its consumer can renew the staged changes.
+constexpr auto kMaxBatchInterval = std::chrono::seconds(10);
+
 using BatchConsumer = std::function<Result<void>(const ChangeBuffer&)>;
 
 char decode_escape(char code) {
@@ -33,7 +36,14 @@ Result<void> read_rows(PostgresConnection& connection, TargetTable& target, Oper
       "COPY (SELECT {} FROM ONLY {} WHERE {}) TO STDOUT", names, table.get_sql_name(), condition)));
   ChangeBuffer changes;
   Tuple tuple;
+  MonotonicTime batch_time = std::chrono::steady_clock::now();
   while (true) {
+    const MonotonicTime now = std::chrono::steady_clock::now();
+    if (changes.get_size_bytes() >= kBatchBytes || now - batch_time >= kMaxBatchInterval) {
+      RETURN_IF_ERROR(consume(changes));
+      changes.clear_rows();
+      batch_time = now;
+    }
     ASSIGN_OR_RETURN(const auto line, connection.read_copy_message());
     if (!line) return consume(changes);
     if (line->empty()) continue;
@@ -44,9 +54,6 @@ Result<void> read_rows(PostgresConnection& connection, TargetTable& target, Oper
                         table.get_sql_name(), tuple.size(), table.columns.size());
     }
     RETURN_IF_ERROR(target.add_row(changes, kind, tuple));
-    if (changes.get_size_bytes() < kBatchBytes) continue;
-    RETURN_IF_ERROR(consume(changes));
-    changes.clear_rows();
   }
 }
 
