@@ -33,7 +33,9 @@ std::unexpected<Error> reject_change(const TargetTable& target, std::string_view
 
 }  // namespace
 
-ChangeApplier::ChangeApplier(ChangeSink& sink, std::vector<TargetTable> targets) : sink_(sink) {
+ChangeApplier::ChangeApplier(ChangeSink& sink, std::vector<TargetTable> targets,
+                             std::set<uint32_t>& ambiguous_oids)
+    : sink_(sink), ambiguous_oids_(ambiguous_oids) {
   for (TargetTable& target : targets) {
     const uint32_t oid = target.get_source().oid;
     tables_.emplace(oid, TableState{std::move(target)});
@@ -53,7 +55,7 @@ Result<void> ChangeApplier::visit_messages(std::span<const SourceTransaction> tr
   for (auto& [oid, pending] : pending_tables_) pending.layout = pending.table->committed_layout;
   size_t number = 0;
   for (const SourceTransaction& transaction : transactions) {
-    for (ByteReader reader(transaction.messages.get_view()); !reader.is_at_end();) {
+    for (ByteReader reader(transaction.messages.bytes.get_view()); !reader.is_at_end();) {
       const std::string_view message = reader.read_string();
       RETURN_IF_ERROR(get_message_kind(message) == MessageKind::kRelation
                           ? update_layout(message)
@@ -89,6 +91,8 @@ Result<uint64_t> ChangeApplier::stage_transactions(std::span<const SourceTransac
   RETURN_IF_ERROR(stage_buffer());
   for (const auto& [oid, pending] : pending_tables_)
     RETURN_IF_ERROR(pending.moved_rows.stage_stored_values(sink_, pending.table->target));
+  for (const SourceTransaction& transaction : transactions)
+    RETURN_IF_ERROR(transaction.messages.verify_checksum());
   return change_count_;
 }
 
@@ -111,8 +115,15 @@ Result<void> ChangeApplier::update_layout(std::string_view message) {
     if (match == relation.columns.end())
       return reject_change(target,
                            fmt::format("column \"{}\" was dropped or renamed", column.name));
-    // A later column has the name during a migration that replaces the column and is reverted.
+    // Either a later column had the name, or an earlier one was published, for some time.
     const RelationMessage::Column& sent = relation.columns[index];
+    if (sent.name != column.name) {
+      ambiguous_oids_.insert(relation.table_oid);
+      return make_error(
+          ErrorCode::kUnavailable,
+          "source table {} had another column at the index of \"{}\", and needs a reload",
+          target.get_source().get_sql_name(), column.name);
+    }
     if (sent.type_oid != column.type_oid || sent.type_modifier != column.type_modifier)
       return reject_change(target,
                            fmt::format("the type of column \"{}\" has changed", column.name));

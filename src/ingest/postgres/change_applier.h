@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "ingest/postgres/moved_rows.h"
 #include "ingest/postgres/replication_stream.h"
@@ -12,8 +13,10 @@ namespace nyala {
 /// copy supplies them, and fails at a change of a table whose known columns or key are different.
 class ChangeApplier {
  public:
-  /// `sink` must outlive the object.
-  ChangeApplier(ChangeSink& sink, std::vector<TargetTable> targets);
+  /// If a message does not tell which values are a table's columns, its OID is added to
+  /// `ambiguous_oids`, and the call gives kUnavailable. The references must outlive the object.
+  ChangeApplier(ChangeSink& sink, std::vector<TargetTable> targets,
+                std::set<uint32_t>& ambiguous_oids);
 
   /// Returns the number of changes. Requires that the target tables have the preceding
   /// transactions, and that the sink has no staged changes of them. With `skips_truncations`, the
@@ -61,6 +64,7 @@ class ChangeApplier {
   Result<void> stage_buffer();
 
   ChangeSink& sink_;
+  std::set<uint32_t>& ambiguous_oids_;
   std::map<uint32_t, TableState> tables_;
   absl::node_hash_map<uint32_t, PendingTable> pending_tables_;
   RowMessage row_;

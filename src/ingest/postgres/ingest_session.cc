@@ -31,15 +31,14 @@ class IngestSession {
 
   Result<void> replicate_tables() {
     RETURN_IF_ERROR(recover_state());
-    ASSIGN_OR_RETURN(bool has_changes, check_catalog());
-    if (!has_changes && tables_.empty()) {
-      return make_error(ErrorCode::kInvalidArgument, "publication {} has no table",
-                        quote_identifier(context_.options.publication_name));
-    }
-    if (!has_changes) RETURN_IF_ERROR(follow_stream(std::nullopt));
-    if (!deferred_error_) return copy_snapshot();
-    RETURN_IF_ERROR(follow_stream(log_end_));
-    return std::unexpected(*deferred_error_);
+    Result<void> result = advance_tables();
+    if (ambiguous_oids_.empty()) return result;
+    context_.sink.discard_staged_changes();
+    IngestState state = store_.get_state();
+    // Any other version makes a table stale.
+    for (const uint32_t oid : ambiguous_oids_) state.tables[oid].source.publication_version.clear();
+    RETURN_IF_ERROR(store_.commit_position(store_.get_position(), std::move(state)));
+    return result;
   }
 
   Result<void> remove_stream() {
@@ -53,6 +52,18 @@ class IngestSession {
   }
 
  private:
+  Result<void> advance_tables() {
+    ASSIGN_OR_RETURN(bool has_changes, check_catalog());
+    if (!has_changes && tables_.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "publication {} has no table",
+                        quote_identifier(context_.options.publication_name));
+    }
+    if (!has_changes) RETURN_IF_ERROR(follow_stream(std::nullopt));
+    if (!deferred_error_) return copy_snapshot();
+    RETURN_IF_ERROR(follow_stream(log_end_));
+    return std::unexpected(*deferred_error_);
+  }
+
   Result<void> reset_state() {
     return store_.commit_position({}, IngestState{.generation = store_.get_state().generation});
   }
@@ -60,6 +71,14 @@ class IngestSession {
   /// Finishes or undoes what the previous generation has left, and opens tables_.
   Result<void> recover_state() {
     ASSIGN_OR_RETURN(source_id_, identify_source(source_));
+    // A restored position table has an earlier generation than the slots.
+    ASSIGN_OR_RETURN(const auto slots, list_slots(source_, context_.names));
+    for (const uint64_t generation : slots | std::views::values) {
+      if (generation < store_.get_state().generation) continue;
+      IngestState state = store_.get_state();
+      state.generation = generation + 1;
+      RETURN_IF_ERROR(store_.commit_position(store_.get_position(), std::move(state)));
+    }
     // A restored backup has the slot and the table IDs of another cluster.
     if (!store_.get_state().tables.empty() &&
         !context_.names.parse_generation(store_.get_state().slot_name)) {
@@ -187,14 +206,14 @@ class IngestSession {
                                      get_prefix());
   }
 
-  Result<ChangeApplier> create_applier(std::span<const SourceTable> skipped_tables = {}) const {
+  Result<ChangeApplier> create_applier(std::span<const SourceTable> skipped_tables = {}) {
     std::vector<TargetTable> targets;
     for (const auto& [oid, table] : store_.get_state().tables) {
       if (std::ranges::contains(skipped_tables, oid, &SourceTable::oid)) continue;
       ASSIGN_OR_RETURN(TargetTable target, bind_columns(table.source, tables_.at(oid)));
       targets.push_back(std::move(target));
     }
-    return ChangeApplier(context_.sink, std::move(targets));
+    return ChangeApplier(context_.sink, std::move(targets), ambiguous_oids_);
   }
 
   /// Commits the transactions up to `end_lsn`, or without one until check_catalog returns true.
@@ -494,6 +513,8 @@ class IngestSession {
   std::string source_id_;
   /// The target of each table of the state.
   std::map<uint32_t, TableHandle> tables_;
+  /// See ChangeApplier.
+  std::set<uint32_t> ambiguous_oids_;
   /// These three are of the last check_catalog.
   TransactionVisibility visibility_;
   Lsn log_end_;

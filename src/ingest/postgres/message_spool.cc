@@ -31,6 +31,13 @@ Result<std::shared_ptr<std::FILE>> create_temporary_file() {
 
 }  // namespace
 
+Result<void> SpooledMessages::verify_checksum() const {
+  if (!checksum || absl::ComputeCrc32c(bytes.get_view()) == *checksum) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "the temporary file of a source transaction is damaged: size_bytes={}",
+                    bytes.get_size());
+}
+
 Result<void> MessageSpool::append_message(std::string_view message) {
   ByteWriter(buffer_).write_string(message);
   return buffer_.size() > max_memory_bytes_ ? spill_buffer() : Result<void>();
@@ -44,19 +51,23 @@ Result<void> MessageSpool::spill_buffer() {
       std::fflush(file_.get()) != 0) {
     return make_spool_error(errno);
   }
+  file_checksum_ = absl::ExtendCrc32c(file_checksum_, buffer_);
   buffer_.clear();
   return {};
 }
 
-Result<SharedBytes> MessageSpool::take_messages() {
-  if (file_ == nullptr) return SharedBytes(std::exchange(buffer_, {}));
+Result<SpooledMessages> MessageSpool::take_messages() {
+  if (file_ == nullptr) return SpooledMessages{SharedBytes(std::exchange(buffer_, {}))};
   RETURN_IF_ERROR(spill_buffer());
   const std::shared_ptr<std::FILE> file = std::move(file_);
   const size_t size = std::ftell(file.get());
   void* const data = mmap(nullptr, size, PROT_READ, MAP_SHARED, fileno(file.get()), 0);
   if (data == MAP_FAILED) return make_spool_error(errno);
-  return SharedBytes({data, [size](void* mapping) { munmap(mapping, size); }},
-                     {static_cast<const char*>(data), size});
+  SpooledMessages messages{SharedBytes({data, [size](void* mapping) { munmap(mapping, size); }},
+                                       {static_cast<const char*>(data), size}),
+                           std::exchange(file_checksum_, {})};
+  RETURN_IF_ERROR(messages.verify_checksum());
+  return messages;
 }
 
 }  // namespace nyala

@@ -112,13 +112,13 @@ Result<void> ReplicationStream::advance_position(Lsn lsn) {
   decoded_lsn_ = std::max(decoded_lsn_, lsn);
   received_lsn_ = std::max(received_lsn_, std::min(lsn, options_.end_lsn.value_or(lsn)));
   if (options_.merges_transactions && received_lsn_ != options_.end_lsn) return {};
-  SharedBytes messages;
+  SpooledMessages messages;
   if (spooled_commit_) {
     ASSIGN_OR_RETURN(messages, spool_.take_messages());
   }
   const std::lock_guard lock(mutex_);
   if (spooled_commit_) {
-    pending_bytes_ += messages.get_size() + sizeof(SourceTransaction);
+    pending_bytes_ += messages.bytes.get_size() + sizeof(SourceTransaction);
     pending_batch_.transactions.push_back({std::move(messages), *spooled_commit_, transaction_id_});
     spooled_commit_.reset();
     state_changed_.notify_all();

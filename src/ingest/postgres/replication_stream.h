@@ -13,8 +13,8 @@
 namespace nyala {
 
 struct SourceTransaction {
-  /// Of a MessageSpool, without the begin and the commit.
-  SharedBytes messages;
+  /// Without the begin and the commit.
+  SpooledMessages messages;
   CommitMessage commit;
   uint32_t id = 0;
 };

@@ -11,7 +11,7 @@ constexpr auto kBatchTimeout = std::chrono::milliseconds(100);
 
 Result<bool> SnapshotLocator::changes_copied_table(const SourceTransaction& transaction) const {
   RowMessage row;
-  for (ByteReader reader(transaction.messages.get_view()); !reader.is_at_end();) {
+  for (ByteReader reader(transaction.messages.bytes.get_view()); !reader.is_at_end();) {
     const std::string_view message = reader.read_string();
     if (is_row_change(get_message_kind(message))) {
       RETURN_IF_ERROR(decode_row_message(message, row));

@@ -104,16 +104,25 @@ Result<Lsn> check_slot(PostgresConnection& connection, const std::string& slot_n
                   slot_name, format_lsn(slot_position), format_lsn(log_end), format_lsn(position)));
 }
 
-Result<void> drop_unused_slots(PostgresConnection& connection, const ObjectNames& names,
-                               const IngestState& state) {
+Result<std::map<std::string, uint64_t>> list_slots(PostgresConnection& connection,
+                                                   const ObjectNames& names) {
   ASSIGN_OR_RETURN(
       const TextRows rows,
       connection.execute_sql("SELECT slot_name FROM pg_replication_slots WHERE NOT temporary"));
+  std::map<std::string, uint64_t> slots;
   for (const auto& row : rows) {
-    const std::optional<uint64_t> generation = names.parse_generation(row[0]);
-    if (!generation || *generation >= state.generation || row[0] == state.slot_name) continue;
+    if (const auto generation = names.parse_generation(row[0])) slots[row[0]] = *generation;
+  }
+  return slots;
+}
+
+Result<void> drop_unused_slots(PostgresConnection& connection, const ObjectNames& names,
+                               const IngestState& state) {
+  ASSIGN_OR_RETURN(const auto slots, list_slots(connection, names));
+  for (const auto& [name, generation] : slots) {
+    if (generation >= state.generation || name == state.slot_name) continue;
     RETURN_IF_ERROR(connection.execute_sql(
-        fmt::format("SELECT pg_drop_replication_slot({})", quote_literal(row[0]))));
+        fmt::format("SELECT pg_drop_replication_slot({})", quote_literal(name))));
   }
   return {};
 }

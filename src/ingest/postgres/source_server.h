@@ -40,6 +40,9 @@ Result<bool> have_transactions_ended(PostgresConnection& connection,
                                      std::optional<uint64_t>& id_limit);
 /// Returns the slot's position. Fails unless the slot has every transaction from `position` on.
 Result<Lsn> check_slot(PostgresConnection& connection, const std::string& slot_name, Lsn position);
+/// Returns the generation of each permanent slot of the stream, by name.
+Result<std::map<std::string, uint64_t>> list_slots(PostgresConnection& connection,
+                                                   const ObjectNames& names);
 /// Drops the permanent slots of earlier generations, other than that of `state`.
 Result<void> drop_unused_slots(PostgresConnection& connection, const ObjectNames& names,
                                const IngestState& state);

@@ -62,8 +62,12 @@ Result<void> SourceSnapshot::add_connections(const PostgresEndpoint& source,
                                              size_t connection_count) {
   while (connections_.size() < connection_count) {
     ASSIGN_OR_RETURN(PostgresConnection connection, PostgresConnection::open_connection(source));
-    RETURN_IF_ERROR(connection.execute_sql(fmt::format(
-        "{} SET TRANSACTION SNAPSHOT {}", kBeginStatement, quote_literal(snapshot_name))));
+    const Result<TextRows> imported = connection.execute_sql(fmt::format(
+        "{} SET TRANSACTION SNAPSHOT {}", kBeginStatement, quote_literal(snapshot_name)));
+    // The snapshot ends with the connection that has exported it.
+    if (!imported && imported.error().code == ErrorCode::kInvalidArgument)
+      return make_error(ErrorCode::kUnavailable, "{}", imported.error().message);
+    RETURN_IF_ERROR(imported);
     connections_.push_back(std::move(connection));
   }
   return {};

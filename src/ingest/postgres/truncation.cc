@@ -19,7 +19,7 @@ Result<void> stage_deletion_of_all_rows(ChangeSink& sink, const TableHandle& tab
 
 bool is_truncation(const SourceTransaction& transaction) {
   bool has_truncation = false;
-  for (ByteReader reader(transaction.messages.get_view()); !reader.is_at_end();) {
+  for (ByteReader reader(transaction.messages.bytes.get_view()); !reader.is_at_end();) {
     const MessageKind kind = get_message_kind(reader.read_string());
     if (is_row_change(kind)) return false;
     has_truncation |= kind == MessageKind::kTruncate;

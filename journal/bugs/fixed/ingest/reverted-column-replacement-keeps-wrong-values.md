@@ -6,7 +6,7 @@
 
 **Cause.** The columns of a relation message were matched by name.
 
-**Fix.** They are matched by index: the known columns have the lowest numbers. A column that becomes published between them reloads the table. Rejecting such a message would have stopped the stream for good.
+**Fix.** A message that has a known name at another index reloads the table. [Matching by index](dropped-generated-column-shifts-values.md) was wrong too. Rejecting such a message would have stopped the stream for good.
 
 **Cost.** `DROP EXPRESSION` can reload a table.
 

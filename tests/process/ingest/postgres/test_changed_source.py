@@ -82,6 +82,19 @@ def test_reverted_column_replacement(replication, removal):
     replication.assert_replicated(replication.start_ingest(), "t")
 
 
+@pytest.mark.parametrize("has_other_reload", [False, True])
+def test_column_is_published_temporarily(replication, has_other_reload):
+    replication.run_on_source("""
+        CREATE TABLE t (id int PRIMARY KEY, a int GENERATED ALWAYS AS (id) STORED, b int);
+        INSERT INTO t (id, b) VALUES (1, 5); CREATE TABLE other AS SELECT 1 AS id""")
+    process = replication.start_following()
+    replication.run_on_source(
+        "ALTER TABLE t ALTER a DROP EXPRESSION; UPDATE t SET b = b + 1; ALTER TABLE t DROP a;"
+        + "ALTER TABLE other ALTER id TYPE int USING id + 1" * has_other_reload
+    )
+    replication.assert_replicated(process, "t", "other")
+
+
 def test_column_is_published_between_known_columns(replication):
     replication.run_on_source(
         "CREATE TABLE t (id int PRIMARY KEY, a int GENERATED ALWAYS AS (id) STORED, b int)"

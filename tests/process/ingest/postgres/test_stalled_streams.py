@@ -146,3 +146,36 @@ def test_table_that_is_renamed_in_nyala_leaves_the_stream(replication, change):
     process.wait_for_output("following", 2)
     replication.assert_same_rows("t")
     assert replication.run_on_target("TABLE archive") == [(1,)]
+
+
+def test_copy_restarts_if_its_snapshot_ends_before_the_import(cluster, private_server):
+    termination = """
+        SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+        WHERE backend_type = 'walsender'"""
+    with open_replication(cluster, private_server) as replication:
+        replication.run_on_source(DEFINITIONS)
+        with replication.connect_to_source() as writer:
+            writer.execute("BEGIN; INSERT INTO events VALUES (1)")
+            process = replication.start_ingest()
+            blocker_query = f"""SELECT 1 FROM pg_stat_activity
+                WHERE {writer.info.backend_pid} = ANY (pg_blocking_pids(pid))"""
+            process.wait_until(lambda: replication.run_on_source(blocker_query))
+            process.send_signal(signal.SIGSTOP)
+            writer.execute("COMMIT")
+        exported_query = "SELECT 1 FROM pg_stat_activity WHERE state = 'idle in transaction'"
+        process.wait_until(lambda: replication.run_on_source(exported_query))
+        replication.run_on_source(termination)
+        process.send_signal(signal.SIGCONT)
+        replication.assert_replicated(process, "events", "totals")
+
+
+def test_slot_of_a_later_generation_than_a_restored_state_is_dropped(replication):
+    replication.run_on_source(DEFINITIONS)
+    replication.start_following().stop_process()
+    (slot_name,) = replication.list_slots()
+    later_name = slot_name.rsplit("_", 2)[0] + "_100_stream"
+    replication.run_on_source(
+        f"SELECT pg_create_logical_replication_slot('{later_name}', 'pgoutput')"
+    )
+    replication.start_following()
+    assert replication.list_slots() == [slot_name]
