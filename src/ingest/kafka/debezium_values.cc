@@ -25,8 +25,8 @@ constexpr std::string_view kPlaceholder = "__debezium_unavailable_value";
 constexpr size_t kMaxPlaceholderBytes = 2 << 10;
 /// Enough for the 147,455 digits of PostgreSQL's largest numeric.
 constexpr size_t kMaxDecimalBytes = 64 << 10;
-/// The JDBC driver's values of infinity and -infinity, which Debezium passes on in any unit.
-/// Its newer versions use the limits of int64_t.
+/// The JDBC driver's values of infinity and -infinity, which Debezium passes on in any unit,
+/// or converts from microseconds to milliseconds. Its newer versions use the limits of int64_t.
 constexpr int64_t kInfiniteTimestamp = 9'223'372'036'825'200'000;
 constexpr int64_t kNegativeInfiniteTimestamp = -9'223'372'036'832'400'000;
 
@@ -143,15 +143,19 @@ DecodedText decode_time(std::string_view text, const TargetType& target,
   const bool is_date = target.category == TargetType::kDate;
   ASSIGN_OR_RETURN(const Int128 count,
                    parse_exact_number(text, {TypeKind::kDecimal}, NumberStyle::kSql));
-  if (target.category == TargetType::kTimestamp &&
-      (count == kInfiniteTimestamp || count == kNegativeInfiniteTimestamp || count == INT64_MAX ||
-       count == INT64_MIN)) {
-    return count < 0 ? "-infinity" : "infinity";
-  }
   const auto unit_nanoseconds =
       std::to_underlying(unit.value_or(is_date                         ? TimeUnit::kDay
                                        : target.scale.value_or(6) <= 3 ? TimeUnit::kMillisecond
                                                                        : TimeUnit::kMicrosecond));
+  const auto is_infinity = [&](int64_t marker) {
+    return count == marker || (unit_nanoseconds == std::to_underlying(TimeUnit::kMillisecond) &&
+                               count == marker / 1000);
+  };
+  if (target.category == TargetType::kTimestamp &&
+      (is_infinity(kInfiniteTimestamp) || is_infinity(kNegativeInfiniteTimestamp) ||
+       count == INT64_MAX || count == INT64_MIN)) {
+    return count < 0 ? "-infinity" : "infinity";
+  }
   const std::chrono::duration<Int128, std::nano> time(
       std::clamp<Int128>(count, INT64_MIN, INT64_MAX) * unit_nanoseconds);
   const Int128 rounded =

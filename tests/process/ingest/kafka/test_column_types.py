@@ -91,6 +91,8 @@ DEBEZIUM_CASES = [
         make_time_schema("MicroTimestamp"),
     ),
     ("timestamp(3)", "1969-12-31 23:59:59.999", -1, make_time_schema("Timestamp")),
+    ("timestamp(3)", "infinity", 9223372036825200, make_time_schema("Timestamp")),
+    ("timestamp(3)", "-infinity", -9223372036832400, make_time_schema("Timestamp")),
     ("timestamp", "infinity", 9223372036825200000, make_time_schema("MicroTimestamp")),
     ("timestamp", "infinity", 2**63 - 1, make_time_schema("MicroTimestamp")),
     ("timestamp", "-infinity", -(2**63), make_time_schema("MicroTimestamp")),
