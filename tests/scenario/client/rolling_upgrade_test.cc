@@ -19,6 +19,7 @@ constexpr int64_t kRowCount = 60;
 ProgramVersion make_next_release() {
   ProgramVersion program{"next", {kOldVersion, kNewVersion}};
   program.features[std::to_underlying(Feature::kTextExpressions)].version = kNewVersion;
+  program.features[std::to_underlying(Feature::kTombstoneReplacement)].version = kNewVersion;
   return program;
 }
 
@@ -135,6 +136,15 @@ TEST_F(RollingUpgradeTest, rejects_a_new_expression_until_finalization) {
   run_load(1s);
   check_ok(finalize_upgrade());
   expect_new_feature_works();
+}
+
+TEST_F(RollingUpgradeTest, rejects_tombstone_replacement_until_finalization) {
+  upgrade_all_processes();
+  WriteBatch batch = make_increments(0, kRowCount);
+  batch.spec.replaces_equal_tombstone = true;
+  EXPECT_THAT(write_batches({batch}).error.value().message, HasSubstr("upgrade finalize"));
+  check_ok(finalize_upgrade());
+  EXPECT_FALSE(write_batches({batch}).error);
 }
 
 TEST_F(RollingUpgradeTest, rejects_finalization_while_a_server_is_older_or_down) {
