@@ -32,12 +32,7 @@ class IngestSession {
   Result<void> replicate_tables() {
     RETURN_IF_ERROR(recover_state());
     Result<void> result = advance_tables();
-    if (ambiguous_oids_.empty()) return result;
-    context_.sink.discard_staged_changes();
-    IngestState state = store_.get_state();
-    // Any other version makes a table stale.
-    for (const uint32_t oid : ambiguous_oids_) state.tables[oid].source.publication_version.clear();
-    RETURN_IF_ERROR(store_.commit_position(store_.get_position(), std::move(state)));
+    if (!ambiguous_oids_.empty()) RETURN_IF_ERROR(mark_stale(ambiguous_oids_));
     return result;
   }
 
@@ -52,7 +47,30 @@ class IngestSession {
   }
 
  private:
+  /// Makes the next check_catalog demand a reload of the tables.
+  Result<void> mark_stale(const auto& oids) {
+    context_.sink.discard_staged_changes();
+    IngestState state = store_.get_state();
+    for (const uint32_t oid : oids) state.tables[oid].source.publication_version.clear();
+    return store_.commit_position(store_.get_position(), std::move(state));
+  }
+
+  /// The source looks up a publication's name as of each change, so the slot is then of no use.
+  bool has_other_publication() const {
+    return store_.get_state().publication_name != context_.options.publication_name;
+  }
+
   Result<void> advance_tables() {
+    if (store_.get_state().publication_name.empty()) {
+      IngestState state = store_.get_state();
+      state.publication_name = context_.options.publication_name;
+      RETURN_IF_ERROR(store_.commit_position(store_.get_position(), std::move(state)));
+    }
+    if (has_other_publication()) {
+      // A misspelled name must not cause a reload.
+      RETURN_IF_ERROR(read_schema_changes(source_));
+      RETURN_IF_ERROR(mark_stale(tables_ | std::views::keys));
+    }
     ASSIGN_OR_RETURN(bool has_changes, check_catalog());
     if (!has_changes && tables_.empty()) {
       return make_error(ErrorCode::kInvalidArgument, "publication {} has no table",
@@ -304,7 +322,7 @@ class IngestSession {
     ASSIGN_OR_RETURN(const auto earlier_tables,
                      read_published_tables(source_, context_.options.publication_name));
     ASSIGN_OR_RETURN(const bool is_source_standby, is_standby(source_));
-    const bool has_stream = !tables_.empty() && !is_source_standby;
+    const bool has_stream = !tables_.empty() && !is_source_standby && !has_other_publication();
     // The slot must not wait for commits that wait for the stream.
     Result<std::optional<PreparedCopy>> copy =
         SourceSnapshot::create_snapshot(context_.source, get_prefix() + "snapshot",
@@ -388,6 +406,7 @@ class IngestSession {
   Result<void> commit_copy(SourceSnapshot& snapshot, IngestState& state) {
     if (state.slot_name.empty()) {
       state.source_id = source_id_;
+      state.publication_name = context_.options.publication_name;
       state.slot_name = get_prefix() + "stream";
       RETURN_IF_ERROR(snapshot.persist_slot(state.slot_name));
       store_.stage_last_commit({});
@@ -425,18 +444,20 @@ class IngestSession {
   Result<bool> stage_changes_and_reloads(SourceSnapshot& snapshot, const SchemaChanges& changes,
                                          std::span<const SourceTable> earlier_tables,
                                          IngestState& state) {
-    ASSIGN_OR_RETURN(const auto stream,
-                     open_stream(snapshot.get_position(), /*merges_transactions=*/true));
-    Result<TransactionBatch> batch;
-    while (batch && batch->end_lsn < snapshot.get_position())
-      batch = stream->take_batch(kBatchTimeout);
-    if (batch) {
-      RETURN_IF_ERROR(stage_reloads(snapshot, changes.stale_tables, &*batch, state));
-      return false;
+    if (!has_other_publication()) {
+      ASSIGN_OR_RETURN(const auto stream,
+                       open_stream(snapshot.get_position(), /*merges_transactions=*/true));
+      Result<TransactionBatch> batch;
+      while (batch && batch->end_lsn < snapshot.get_position())
+        batch = stream->take_batch(kBatchTimeout);
+      if (batch) {
+        RETURN_IF_ERROR(stage_reloads(snapshot, changes.stale_tables, &*batch, state));
+        return false;
+      }
+      if (batch.error().code != ErrorCode::kInvalidArgument || !snapshot.has_slot())
+        return std::unexpected(batch.error());
+      context_.ingest.report_notice("replacing the replication slot: " + batch.error().message);
     }
-    if (batch.error().code != ErrorCode::kInvalidArgument || !snapshot.has_slot())
-      return std::unexpected(batch.error());
-    context_.ingest.report_notice("replacing the replication slot: " + batch.error().message);
     const std::string& publication_name = context_.options.publication_name;
     ASSIGN_OR_RETURN(std::vector<SourceTable> tables,
                      read_published_tables(snapshot.get_connections().front(), publication_name));

@@ -8,8 +8,8 @@
 namespace nyala {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplicatedTable, source, target_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IngestState, generation, copy_generation, source_id, slot_name,
-                                   tables)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IngestState, generation, copy_generation, source_id,
+                                                slot_name, publication_name, tables)
 
 namespace {
 

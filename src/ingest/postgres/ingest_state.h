@@ -28,6 +28,8 @@ struct IngestState {
   /// The source's system identifier and database OID. This and the slot are set by the first copy.
   std::string source_id;
   std::string slot_name;
+  /// The slot has been decoded with it. Empty in a state of release 0.5.0.
+  std::string publication_name;
   ReplicatedTables tables;
 };
 

@@ -219,11 +219,36 @@ def test_restored_source(cluster, private_server, tmp_path, has_lost_row, has_ne
         replication.assert_replicated(replication.start_following(), "t")
 
 
+def test_renamed_publication_is_not_taken_for_a_restore(private_replication, private_server):
+    replication = private_replication
+    name = replication.name
+    replication.run_on_source("CREATE TABLE t (id int)")
+    process = replication.start_following()
+    replication.run_on_source("INSERT INTO t VALUES (1)")
+    replication.assert_replicated(process, "t")
+    process.stop_process()
+    # After a crash, the slot precedes the position.
+    private_server.stop_server()
+    private_server.start_server()
+    replication.run_on_source(
+        f"ALTER PUBLICATION {name} RENAME TO renamed", "INSERT INTO t VALUES (2)"
+    )
+    process.command[process.command.index(name)] = "renamed"
+    process.command.append(f"--name={name}")
+    for value in (3, 4):
+        process.start_process()
+        replication.run_on_source(f"INSERT INTO t VALUES ({value})")
+        replication.assert_replicated(process, "t")
+        process.stop_process()
+    assert process.read_output().count("reloading") == 1
+
+
 def store_state_of_release_0_5(replication):
     replication.run_on_target(f"""
         UPDATE public.nyala_ingest_positions SET source_state = CASE source_partition
             WHEN 'lsn' THEN split_part(source_state, ' ', 1)
-            ELSE regexp_replace(source_state, '"filter_version":"[^"]*",| padded', '', 'g') END
+            ELSE regexp_replace(source_state,
+                '"(filter_version|publication_name)":"[^"]*",| padded', '', 'g') END
         WHERE stream = 'postgres:{replication.name}'""")
 
 
