@@ -180,6 +180,31 @@ def test_access_begins_with_its_grant(gateway_pair, grant):
             assert read_with_export(gateway_pair, index, query) == [(0,)]
 
 
+@pytest.mark.parametrize("change", ["DISABLE", "NO FORCE"])
+@pytest.mark.parametrize("source", ["low", "low_view", "list_low()"])
+def test_a_partition_reveals_no_row_that_its_table_hid(gateway_pair, change, source):
+    with create_objects(gateway_pair) as run_ddl:
+        run_ddl("""
+            CREATE TABLE notes (id int PRIMARY KEY) PARTITION BY RANGE (id) WITH (tablets = 1);
+            CREATE TABLE low PARTITION OF notes FOR VALUES FROM (0) TO (10);
+            CREATE VIEW low_view AS TABLE low; ALTER VIEW low_view OWNER TO {name};
+            CREATE FUNCTION list_low() RETURNS SETOF int STABLE LANGUAGE sql AS 'TABLE low';
+            GRANT SELECT ON low TO {name}; CREATE POLICY p ON notes USING (id = 1);
+            ALTER TABLE notes ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY
+        """)
+        run_ddl("INSERT INTO notes VALUES (1), (2)")
+        session, query = gateway_pair.open_role_session(1), f"SELECT * FROM {source} ORDER BY 1"
+        timestamp = take_timestamp(gateway_pair.owner)
+        for read_rows in READERS:
+            assert read_rows(session, timestamp, query) == [(1,)]
+        run_ddl("DELETE FROM notes WHERE id = 2")
+        run_ddl(f"ALTER TABLE notes {change} ROW LEVEL SECURITY")
+        for read_rows in READERS:
+            assert read_rows(session, timestamp, query) == "72000"
+            assert read_rows(session, take_timestamp(gateway_pair.owner), query) == [(1,)]
+            assert read_rows(gateway_pair.owner, timestamp, "TABLE low ORDER BY 1") == [(1,), (2,)]
+
+
 def test_a_new_role_had_no_privilege_of_public(gateway_pair):
     with create_objects(gateway_pair) as run_ddl:
         run_ddl("GRANT SELECT ON t TO PUBLIC")

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "gateway/catalog/history/role_history.h"
+#include "gateway/catalog/partition_views.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/postgres/catalog_scan.h"
 #include "gateway/postgres/error_bridge.h"
@@ -306,6 +307,18 @@ class DependencyCheck {
     }
     check_relation_privileges(relation, permission, role);
     check_row_security(relation, role);
+    check_partition_row_security(RelationGetRelid(relation), role);
+  }
+
+  /// Unless the table forces row security now, the plan accesses it as its owner. It may have
+  /// forced it at the snapshot.
+  void check_partition_row_security(Oid relation_id, const RoleHistory& role) const {
+    const Oid table_id = pg_call([&] { return find_partition_parent(relation_id); });
+    const ObjectAddress table{RelationRelationId, table_id, 0};
+    if (OidIsValid(table_id) && (changes_.has_changed({FactKind::kRowSecurity, table}) ||
+                                 changes_.has_changed({FactKind::kOwner, table}))) {
+      check_row_security(OpenRelation(table_id, AccessShareLock).get_relation(), role);
+    }
   }
 
   void check_schema_usage(Oid schema_id) const {
