@@ -25,14 +25,20 @@ INSTANTIATE_TEST_SUITE_P(single_voters, SimulatorSeedTest,
                                         kSeedsPerTest),
                          testing::PrintToStringParamName());
 
-TEST(SimulatorTest, equal_seeds_have_equal_traces) {
+class SimulatorDeterminismTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(SimulatorDeterminismTest, equal_seeds_have_equal_traces) {
   uint64_t previous_hash = 0;
-  for (uint64_t seed = 1000; seed < 1015; ++seed) {
+  for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
     const uint64_t hash = run_simulation(seed).trace_hash;
     EXPECT_EQ(run_simulation(seed).trace_hash, hash) << "seed=" << seed;
     EXPECT_NE(std::exchange(previous_hash, hash), hash);
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(fixed_seeds, SimulatorDeterminismTest,
+                         testing::Range<uint64_t>(1000, 1200, kSeedsPerTest),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace nyala::simulation
