@@ -35,6 +35,22 @@ def test_a_replay_needs_no_result_of_the_constraint_of_a_domain(gateway_pair, ca
 
 
 @pytest.mark.parametrize(
+    "call", ["set_config('test.owner', 'a', true)", "query_to_xml('SELECT', false, false, '')"]
+)
+def test_a_replay_evaluates_no_volatile_default(gateway_pair, call):
+    execute_statements(
+        gateway_pair.owner,
+        "CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1)",
+        f"ALTER TABLE orders ADD is_known bool NOT NULL DEFAULT ({call} IS NOT NULL), "
+        "ADD IF NOT EXISTS id int DEFAULT 7, ADD size int DEFAULT 3",
+    )
+    session = gateway_pair.open_session(1)
+    assert try_statement(session, "INSERT INTO orders DEFAULT VALUES") == "23502"
+    session.execute("INSERT INTO orders VALUES (2)")
+    assert try_statement(session, "TABLE orders ORDER BY 1") == [(1, True, 3), (2, True, 3)]
+
+
+@pytest.mark.parametrize(
     "definition",
     [
         "LANGUAGE plpgsql AS $$ BEGIN RETURN current_setting('test.threshold'); END $$",

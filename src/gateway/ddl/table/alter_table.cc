@@ -134,7 +134,7 @@ bool has_mutable_function(Node* node, void*) {
 /// volatile one is instead evaluated for each row, which only a rewrite does.
 bool has_replayable_default(const ColumnDef* column, bool is_rewrite) {
   Node* expression = find_added_default(column);
-  return is_builtin_expression(expression) &&
+  return !has_user_function(expression) &&
          (!has_mutable_function(expression, nullptr) ||
           (is_rewrite &&
            contain_volatile_functions_after_planning(reinterpret_cast<Expr*>(expression))));
@@ -238,6 +238,29 @@ void omit_row_expressions(AlterTableCmd* command) {
   }
 }
 
+/// Moves the defaults of added columns into SET DEFAULT commands, which PostgreSQL does not
+/// evaluate. The rows of a rewritten table have their values. Requires PostgreSQL mode.
+void postpone_added_defaults(Oid relation_id, AlterTableStmt* statement) {
+  List* commands = NIL;
+  foreach_node(AlterTableCmd, command, statement->cmds) {
+    if (command->subtype != AT_AddColumn) continue;
+    ColumnDef* column = castNode(ColumnDef, command->def);
+    if (command->missing_ok && get_attnum(relation_id, column->colname) != InvalidAttrNumber)
+      continue;
+    foreach_node(Constraint, constraint, column->constraints) {
+      if (constraint->contype != CONSTR_DEFAULT) continue;
+      AlterTableCmd* change = makeNode(AlterTableCmd);
+      change->subtype = AT_ColumnDefault;
+      change->name = column->colname;
+      change->def = constraint->raw_expr;
+      commands = lappend(commands, change);
+      column->constraints = foreach_delete_current(column->constraints, constraint);
+    }
+  }
+  // The statement's own SET DEFAULT overrides them.
+  statement->cmds = list_concat(commands, statement->cmds);
+}
+
 /// Such a command must follow a rewrite, whose rows get the defaults that ADD COLUMN has given.
 /// PostgreSQL too runs it after the others.
 bool affects_only_new_rows(const AlterTableCmd* command) {
@@ -337,6 +360,8 @@ void alter_table(AlterTableStmt* statement, const RunStatement& run_statement) {
   if (!is_catalog_worker()) return validate_new_checks(relation_id, statement->cmds, run_commands);
   pg_call(
       [&] { foreach_node(AlterTableCmd, command, statement->cmds) omit_row_expressions(command); });
+  if (needs_table_rewrite(relation_id, statement->cmds))
+    pg_call([&] { postpone_added_defaults(relation_id, statement); });
   run_commands();
 }
 
