@@ -101,6 +101,8 @@ struct Context {
     servers.set_denial_check([this] { router.discover_servers(); });
     servers.set_master_source([this] { return master.get_addresses(); });
     master.set_address_source(options.find_master_addresses);
+    if (!options.shared_client)
+      master.set_server_source([this] { return servers.list_healthy_addresses(); });
   }
   ~Context() { is_closing = true; }
 

@@ -17,6 +17,7 @@ enum class Feature : uint8_t {
   kBasicAggregates,
   kKafkaPositionDetails,
   kTombstoneReplacement,
+  kKnownMasters,
 };
 
 struct FeatureDefinition {
@@ -32,6 +33,7 @@ inline constexpr auto kFeatures = std::to_array<FeatureDefinition>({
     {Feature::kBasicAggregates, 5, "basic aggregates"},
     {Feature::kKafkaPositionDetails, 6, "details of Kafka positions"},
     {Feature::kTombstoneReplacement, 6, "replacement of a tombstone of the same version"},
+    {Feature::kKnownMasters, 6, "masters that a tablet server knows"},
 });
 
 using FeatureTable = std::remove_const_t<decltype(kFeatures)>;

@@ -6,6 +6,8 @@
 #include <set>
 
 #include "common/check.h"
+#include "common/features.h"
+#include "common/version_gate.h"
 #include "io/backoff.h"
 #include "io/resource_errors.h"
 
@@ -68,17 +70,26 @@ void MasterClient::add_addresses(const std::vector<Address>& addresses) {
   }
 }
 
-void MasterClient::discover_masters(const Address& address) {
+void MasterClient::discover_masters(const Address& address, RpcMethod method) {
   if (std::exchange(is_discovering_, true)) return;
   rpc_client_.send_call(
-      address, kListMastersMethod.id, {}, kAttemptTimeouts.first_delay,
-      [this](const Result<SharedBytes>& bytes) {
+      address, method, {}, kAttemptTimeouts.first_delay, [this](const Result<SharedBytes>& bytes) {
         is_discovering_ = false;
         if (!bytes) return;
         const auto response = parse_message<pb::ListMastersResponse>(bytes->get_view());
         if (!response) return;
         add_addresses({response->addresses().begin(), response->addresses().end()});
       });
+}
+
+void MasterClient::ask_tablet_server() {
+  if (!list_servers_ || is_discovering_ ||
+      !environment_.get_version_gate().is_feature_enabled(Feature::kKnownMasters)) {
+    return;
+  }
+  const std::vector<Address> servers = list_servers_();
+  if (servers.empty()) return;
+  discover_masters(servers[server_request_count_++ % servers.size()], kListKnownMastersMethod);
 }
 
 void MasterClient::start_call(RpcMethod method, std::string request, Duration timeout,
@@ -127,7 +138,7 @@ void MasterClient::finish_attempt(uint64_t call_id, size_t address_index,
     call.errors[addresses_[address_index]] = response.error().message;
     if (leader_index_ == address_index) leader_index_ = (leader_index_ + 1) % addresses_.size();
     if (code == ErrorCode::kNotLeader && call.attempt_count + 1 >= addresses_.size()) {
-      discover_masters(addresses_[address_index]);
+      discover_masters(addresses_[address_index], kListMastersMethod.id);
     }
     if (code == ErrorCode::kTimedOut && ++call.timeout_count > 1) {
       call.attempt_timeout = kAttemptTimeouts.get_next_delay(call.attempt_timeout);
@@ -135,6 +146,7 @@ void MasterClient::finish_attempt(uint64_t call_id, size_t address_index,
     Duration delay{};
     if (++call.attempt_count % addresses_.size() == 0) {
       if (find_addresses_) add_addresses(find_addresses_());
+      ask_tablet_server();
       delay = std::exchange(call.retry_delay, kRetryBackoff.get_next_delay(call.retry_delay));
     }
     EventLoop& loop = environment_.get_loop();

@@ -68,6 +68,8 @@ inline constexpr ProtobufMethod<pb::ExpandTablesRequest, pb::ExpandTablesRespons
     kExpandTablesMethod{{235}, PeerRole::kReadWrite};
 /// The longest that a bulk load waits for kExpandTablesMethod.
 inline constexpr Duration kMaxExpansionWait = std::chrono::seconds(5);
+/// Served by tablet servers, which respond with a pb::ListMastersResponse.
+inline constexpr RpcMethod kListKnownMastersMethod{249};
 /// A one-way pb::ExecuteCommandsRequest, served by tablet servers.
 inline constexpr RpcMethod kExecuteCommandsMethod{250};
 
@@ -116,6 +118,10 @@ class MasterClient {
   void set_address_source(std::function<std::vector<Address>()> find_addresses) {
     find_addresses_ = std::move(find_addresses);
   }
+  /// One of the tablet servers of `list_servers` is then asked for the masters too.
+  void set_server_source(std::function<std::vector<Address>()> list_servers) {
+    list_servers_ = std::move(list_servers);
+  }
   /// See RpcClient::set_cluster_pin.
   void set_cluster_pin(std::shared_ptr<ClusterPin> pin) {
     rpc_client_.set_cluster_pin(std::move(pin));
@@ -133,13 +139,16 @@ class MasterClient {
                   RpcCallback on_response);
   void send_attempt(uint64_t call_id);
   void finish_attempt(uint64_t call_id, size_t address_index, Result<SharedBytes> response);
-  /// Asks the master at `address` for the others, in the background.
-  void discover_masters(const Address& address);
+  /// Asks the server at `address` for the masters, in the background.
+  void discover_masters(const Address& address, RpcMethod method);
+  void ask_tablet_server();
 
   Environment& environment_;
   RpcClient rpc_client_;
   std::vector<Address> addresses_;
   std::function<std::vector<Address>()> find_addresses_;
+  std::function<std::vector<Address>()> list_servers_;
+  size_t server_request_count_ = 0;
   /// The addresses after this many were learned.
   size_t configured_address_count_ = 0;
   size_t leader_index_ = 0;

@@ -91,6 +91,13 @@ class ClusterMemberImpl final : public ClusterMember {
     may_be_copy_ = may_be_copy(*core_);
     register_trust_handler(core_->get_rpc_server(),
                            std::bind_front(&ClusterMemberImpl::handle_trust_request, this));
+    core_->get_rpc_server().register_handler(
+        kListKnownMastersMethod, PeerRole::kReadOnly, [this](SharedBytes, RpcResponder responder) {
+          pb::ListMastersResponse response;
+          for (const Address& address : master_client_.get_addresses())
+            response.add_addresses(address);
+          responder.send_response(response.SerializeAsString());
+        });
     present_claim();
     return {};
   }
