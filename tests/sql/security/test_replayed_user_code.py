@@ -20,6 +20,7 @@ def test_a_replay_needs_no_result_of_the_constraint_of_a_domain(gateway_pair, ca
         gateway_pair.owner,
         "SET test.threshold = 0",
         f"CREATE DOMAIN amount AS int CHECK ({call} IS NOT NULL AND VALUE > 0)",
+        f"ALTER DOMAIN amount ADD CONSTRAINT bounded CHECK ({call} IS NOT NULL AND VALUE < 9)",
         "CREATE TABLE orders (id int PRIMARY KEY, amounts int[], total int)",
         "INSERT INTO orders VALUES (1, NULL, 2)",
         "ALTER TABLE orders ALTER amounts SET DEFAULT '{1}'::amount[], "
@@ -32,6 +33,9 @@ def test_a_replay_needs_no_result_of_the_constraint_of_a_domain(gateway_pair, ca
     assert try_statement(session, "SELECT pg_typeof(total)::text FROM orders") == [("amount",)]
     assert try_statement(session, "INSERT INTO orders VALUES (2) RETURNING amounts") == [([],)]
     assert try_statement(session, "SELECT 0::amount") == "23514"
+    assert try_statement(session, "SELECT 9::amount") == "23514"
+    query = "SELECT bool_and(convalidated) FROM pg_constraint WHERE contypid = 'amount'::regtype"
+    assert try_statement(session, query) == [(True,)]
 
 
 @pytest.mark.parametrize(
@@ -86,6 +90,7 @@ def test_folding_a_constraint_calls_no_function_in_the_replay(gateway_pair, defi
         "ADD CONSTRAINT known NOT NULL amount",
         "ALTER amount SET NOT NULL, ALTER note TYPE varchar(3)",
         "ALTER amount SET NOT NULL, DROP CONSTRAINT bounded",
+        "ALTER amount SET NOT NULL, VALIDATE CONSTRAINT bounded",
     ],
 )
 def test_a_replay_needs_no_result_of_a_function(gateway_pair, condition, change):

@@ -12,6 +12,7 @@
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/statement/dependent_rules.h"
 #include "gateway/ddl/statement/index_statements.h"
+#include "gateway/ddl/table/check_validation.h"
 #include "gateway/postgres/catalog_scan.h"
 #include "gateway/transaction/gateway_transaction.h"
 
@@ -70,6 +71,23 @@ bool is_dropped_column(const TypedColumn& column) {
          get_attnum(column.relation_id, column.name) != column.attribute;
 }
 
+/// PostgreSQL prepares the condition for a validation, although the domain has no rows.
+void replay_added_check(Oid type_id, Constraint* check, const RunStatement& run_statement) {
+  const CommandId first_command_id = pg_call([] {
+    CommandCounterIncrement();
+    return GetCurrentCommandId(false);
+  });
+  check->skip_validation = true;
+  run_statement();
+  pg_call([] { CommandCounterIncrement(); });
+  const auto is_added = [&](HeapTuple tuple) {
+    return static_cast<Form_pg_constraint>(GETSTRUCT(tuple))->contypid == type_id &&
+           is_written_since(tuple, first_command_id);
+  };
+  for (const auto& row : read_catalog_rows<FormData_pg_constraint>(ConstraintRelationId, is_added))
+    pg_call([&] { set_check_validity(row.oid, true); });
+}
+
 }  // namespace
 
 void alter_enum(const AlterEnumStmt* statement, const RunStatement& run_statement) {
@@ -107,7 +125,12 @@ void alter_domain(const AlterDomainStmt* statement, const RunStatement& run_stat
                     get_table_name(linitial_oid(relation_ids))),
         "CHECK ... NOT VALID, which applies to new values only, is supported.");
   }
-  run_statement();
+  if (is_catalog_worker() && checks_rows && statement->subtype == 'C' &&
+      castNode(Constraint, statement->def)->contype == CONSTR_CHECK) {
+    replay_added_check(type_id, castNode(Constraint, statement->def), run_statement);
+  } else {
+    run_statement();
+  }
   pg_call([&] {
     foreach_oid(relation_id, relation_ids) {
       // The cached plans of writes contain the domain's default, and omit it if it has no

@@ -309,7 +309,8 @@ void run_table_commands(Oid relation_id, AlterTableStmt* statement,
     // A rewrite, validate_new_checks or the default of an added column ensures each constraint.
     const NestedContext context;
     context->ddl.allows_empty_scans = true;
-    is_catalog_worker() ? run_without_user_checks(relation_id, run_statement) : run_statement();
+    is_catalog_worker() ? run_without_user_checks(relation_id, statement, run_statement)
+                        : run_statement();
   };
   if (is_rewrite) {
     statement->cmds = rewriting_commands;

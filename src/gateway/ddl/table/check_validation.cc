@@ -73,19 +73,6 @@ void check_replayable_conditions(List* commands, List* check_ids) {
   }
 }
 
-/// Does nothing for a dropped constraint. Requires PostgreSQL mode.
-void set_check_validity(Oid check_id, bool is_valid) {
-  const HeapTuple tuple = SearchSysCacheCopy1(CONSTROID, ObjectIdGetDatum(check_id));
-  if (tuple == nullptr) return;
-  auto* row = static_cast<Form_pg_constraint>(GETSTRUCT(tuple));
-  row->convalidated = is_valid;
-  const Relation catalog = table_open(ConstraintRelationId, RowExclusiveLock);
-  CatalogTupleUpdate(catalog, &tuple->t_self, tuple);
-  table_close(catalog, RowExclusiveLock);
-  CacheInvalidateRelcacheByRelid(row->conrelid);
-  CommandCounterIncrement();
-}
-
 /// Makes sure that every write either precedes the next scan, obeys the constraints, or fails the
 /// commit.
 void exclude_unchecked_writes(Oid relation_id) {
@@ -129,13 +116,37 @@ void validate_new_checks(Oid relation_id, List* commands,
   run_ddl_scan(relation_id, &TableReadTimes::locked_time, scan_rows);
 }
 
-void run_without_user_checks(Oid relation_id, const std::function<void()>& alter_table) {
+void set_check_validity(Oid check_id, bool is_valid) {
+  const HeapTuple tuple = SearchSysCacheCopy1(CONSTROID, ObjectIdGetDatum(check_id));
+  if (tuple == nullptr) return;
+  auto* row = static_cast<Form_pg_constraint>(GETSTRUCT(tuple));
+  row->convalidated = is_valid;
+  const Relation catalog = table_open(ConstraintRelationId, RowExclusiveLock);
+  CatalogTupleUpdate(catalog, &tuple->t_self, tuple);
+  table_close(catalog, RowExclusiveLock);
+  if (OidIsValid(row->conrelid)) CacheInvalidateRelcacheByRelid(row->conrelid);
+  CommandCounterIncrement();
+}
+
+void run_without_user_checks(Oid relation_id, AlterTableStmt* statement,
+                             const std::function<void()>& alter_table) {
   std::vector<Oid> check_ids;
   const List* valid_ids = list_valid_checks(relation_id);
   foreach_oid(check_id, valid_ids) {
     if (!is_builtin_check(check_id)) check_ids.push_back(check_id);
   }
-  for (const Oid check_id : check_ids) pg_call([&] { set_check_validity(check_id, false); });
+  statement->cmds = pg_call([&] { return list_copy(statement->cmds); });
+  for (const Oid check_id : check_ids) {
+    pg_call([&] {
+      set_check_validity(check_id, false);
+      foreach_node(AlterTableCmd, command, statement->cmds) {
+        if (command->subtype == AT_ValidateConstraint &&
+            strcmp(command->name, get_constraint_name(check_id)) == 0) {
+          statement->cmds = foreach_delete_current(statement->cmds, command);
+        }
+      }
+    });
+  }
   alter_table();
   pg_call([] { CommandCounterIncrement(); });
   for (const Oid check_id : check_ids) pg_call([&] { set_check_validity(check_id, true); });

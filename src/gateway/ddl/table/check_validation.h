@@ -15,6 +15,11 @@ void validate_new_checks(Oid relation_id, List* commands, const std::function<vo
 
 /// Calls `alter_table` while the constraints that call a user-defined function count as NOT VALID.
 /// SET NOT NULL evaluates the constant parts of the valid ones, which a replay cannot do.
-void run_without_user_checks(Oid relation_id, const std::function<void()>& alter_table);
+/// Removes their repeated validation from `statement`.
+void run_without_user_checks(Oid relation_id, AlterTableStmt* statement,
+                             const std::function<void()>& alter_table);
+
+/// Does nothing for a dropped constraint. Requires PostgreSQL mode.
+void set_check_validity(Oid check_id, bool is_valid);
 
 }  // namespace nyala
