@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/bytes.h"
 #include "common/data/hidden_key.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/user_types.h"
@@ -11,7 +12,7 @@
 #include "gateway/write/executor/statement_writes.h"
 
 extern "C" {
-#include <executor/tstoreReceiver.h>
+#include <access/heaptoast.h>
 #include <optimizer/optimizer.h>
 #include <rewrite/rewriteHandler.h>
 }
@@ -22,24 +23,52 @@ namespace {
 /// Its callbacks require PostgreSQL mode.
 struct RowReceiver : DestReceiver {
   MemoryContext memory = CurrentMemoryContext;
-  DestReceiver* store_receiver = nullptr;
+  TupleTableSlot* stored_row = nullptr;
   const bool has_size_limit = has_transaction_size_limit();
   SavedRows rows;
 };
 
-void start_receiver(DestReceiver* destination, int operation, TupleDesc descriptor) {
+void start_receiver(DestReceiver* destination, int /*operation*/, TupleDesc descriptor) {
   auto& receiver = *static_cast<RowReceiver*>(destination);
   const MemoryContext query_memory = MemoryContextSwitchTo(receiver.memory);
   receiver.rows.descriptor = CreateTupleDescCopy(descriptor);
-  receiver.store_receiver = CreateDestReceiver(DestTuplestore);
-  SetTuplestoreDestReceiverParams(receiver.store_receiver, receiver.rows.store, receiver.memory,
-                                  /*detoast=*/true, nullptr, nullptr);
-  receiver.store_receiver->rStartup(receiver.store_receiver, operation, descriptor);
+  receiver.stored_row = MakeSingleTupleTableSlot(receiver.rows.descriptor, &TTSOpsMinimalTuple);
   MemoryContextSwitchTo(query_memory);
 }
 
+uint64_t extend_checksum(uint64_t checksum, const MinimalTupleData* tuple) {
+  const std::string_view bytes(reinterpret_cast<const char*>(tuple), tuple->t_len);
+  return hash_bytes(bytes.substr(MINIMAL_TUPLE_DATA_OFFSET), checksum);
+}
+
+/// Returns `row` without references to other storage. Requires PostgreSQL mode.
+MinimalTuple flatten_row(TupleTableSlot* row) {
+  slot_getallattrs(row);
+  HeapTuple tuple = heap_form_tuple(row->tts_tupleDescriptor, row->tts_values, row->tts_isnull);
+  if (HeapTupleHasExternal(tuple))
+    heap_freetuple(std::exchange(tuple, toast_flatten_tuple(tuple, row->tts_tupleDescriptor)));
+  const MinimalTuple result = minimal_tuple_from_heap_tuple(tuple, 0);
+  heap_freetuple(tuple);
+  return result;
+}
+
+/// Returns false at the end of `rows`. `checksum` is that of the rows so far. Requires PostgreSQL
+/// mode.
+bool read_saved_row(const SavedRows& rows, TupleTableSlot* row, uint64_t& checksum) {
+  if (tuplestore_gettupleslot(rows.store, true, false, row)) {
+    bool is_copy = false;
+    checksum = extend_checksum(checksum, ExecFetchSlotMinimalTuple(row, &is_copy));
+    return true;
+  }
+  if (checksum != rows.checksum) {
+    ereport(ERROR, errcode(ERRCODE_DATA_CORRUPTED),
+            errmsg("the temporary file for copied rows is corrupt"));
+  }
+  return false;
+}
+
 bool receive_row(TupleTableSlot* row, DestReceiver* destination) {
-  const auto& receiver = *static_cast<RowReceiver*>(destination);
+  auto& receiver = *static_cast<RowReceiver*>(destination);
   if (receiver.has_size_limit && std::cmp_greater_equal(tuplestore_tuple_count(receiver.rows.store),
                                                         get_max_transaction_rows())) {
     ereport(ERROR, errcode(ERRCODE_PROGRAM_LIMIT_EXCEEDED),
@@ -47,7 +76,12 @@ bool receive_row(TupleTableSlot* row, DestReceiver* destination) {
                    get_max_transaction_rows()),
             errhint("Create a new table, and insert the rows in several transactions."));
   }
-  return receiver.store_receiver->receiveSlot(row, receiver.store_receiver);
+  const MinimalTuple tuple = flatten_row(row);
+  receiver.rows.checksum = extend_checksum(receiver.rows.checksum, tuple);
+  tuplestore_puttupleslot(receiver.rows.store,
+                          ExecStoreMinimalTuple(tuple, receiver.stored_row, /*shouldFree=*/true));
+  ExecClearTuple(receiver.stored_row);
+  return true;
 }
 
 /// Requires PostgreSQL mode.
@@ -71,7 +105,8 @@ void send_converted_rows(Oid relation_id, const SavedRows& rows, List* conversio
       targets, context, ExecInitExtraTupleSlot(executor, descriptor, &TTSOpsVirtual), nullptr,
       nullptr);
   destination->rStartup(destination, CMD_SELECT, descriptor);
-  while (tuplestore_gettupleslot(rows.store, true, false, context->ecxt_scantuple)) {
+  uint64_t checksum = 0;
+  while (read_saved_row(rows, context->ecxt_scantuple, checksum)) {
     CHECK_FOR_INTERRUPTS();
     context->ecxt_scantuple->tts_tableOid = relation_id;
     destination->receiveSlot(ExecProject(projection), destination);
@@ -129,8 +164,7 @@ class RowLoader {
 
   /// Returns false at the end of the rows.
   bool load_next_row() {
-    if (!pg_call([&] { return tuplestore_gettupleslot(rows_.store, true, false, saved_row_); }))
-      return false;
+    if (!pg_call([&] { return read_saved_row(rows_, saved_row_, checksum_); })) return false;
     const RowMemoryScope memory(context_);
     values_.clear();
     if (key_generator_) values_.append_range(key_generator_->generate_key());
@@ -190,6 +224,7 @@ class RowLoader {
 
   Relation relation_;
   const SavedRows rows_;
+  uint64_t checksum_ = 0;
   StatementWrites writes_;
   BatchBuilder builder_;
   /// In the order of a batch.

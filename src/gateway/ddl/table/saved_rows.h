@@ -12,6 +12,8 @@ namespace nyala {
 struct SavedRows {
   Tuplestorestate* store = nullptr;
   TupleDesc descriptor = nullptr;
+  /// Of all rows, because that file has none. Reading the last row throws XX001 for a mismatch.
+  uint64_t checksum = 0;
 };
 
 /// Calls `run_query`, which sends one result to its argument. Throws 54000 as soon as that has more
