@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
+#include <ranges>
 
 #include "storage/format/manifest.h"
 #include "storage/testing/test_generator.h"
@@ -157,6 +158,41 @@ TEST_F(TabletStoreTest, reads_the_changes_of_contained_rows_while_their_history_
   EXPECT_EQ(KeyLists({1}, {1, 2, 3}), read_changed_keys(now_, origin));
   flush_store();
   EXPECT_EQ(KeyLists({1, 2, 3}, {1}), read_changed_keys(origin, now_));
+}
+
+TEST_F(TabletStoreTest, leases_retain_only_the_contained_rows_of_inherited_rowsets) {
+  constexpr const char* kCloneDirectory = "/data/clone";
+  constexpr int64_t kContainedCount = 100;
+  const std::vector<KeyRange> contained_range = {{"", encode_key(kContainedCount)}};
+  HistoryPolicy policy{.window = 1s};
+  std::vector<TableContents> expected_contents;
+  write_rows(kInsert, make_keys(0, 4000), 200);
+  for (const int64_t key : {1, 2}) {
+    policy.leased_timestamps.push_back(now_);
+    store_->set_history_policy(policy);
+    expected_contents.push_back(check_ok(read_store(now_, {.key_ranges = contained_range})));
+    write_rows(kUpdate, {key + 10}, 200);
+    write_rows(kDelete, {key});
+  }
+  flush_store();
+  const uint64_t source_bytes = store_->get_status().disk_bytes;
+  check_ok(machine_.get_file_system().create_directories(kCloneDirectory));
+  check_ok(TabletStore::clone_store(*machine_.context, kDirectory, kCloneDirectory,
+                                    [](const FlushMark& mark) { return mark; }));
+  for (int open_count = 0; open_count < 2; ++open_count) {
+    store_.reset();
+    store_ = check_ok(TabletStore::open_store(*machine_.context, kCloneDirectory));
+    store_->set_key_filter([&](std::string_view key) { return key < contained_range[0].upper; });
+    store_->set_history_policy(policy);
+    run_due_maintenance();
+    expire_history();
+    run_due_maintenance();
+    EXPECT_LT(store_->get_status().disk_bytes, source_bytes / 4);
+    for (const auto& [timestamp, expected] :
+         std::views::zip(policy.leased_timestamps, expected_contents)) {
+      EXPECT_TRUE(are_contents_equal(expected, check_ok(read_store(timestamp))));
+    }
+  }
 }
 
 TEST_F(TabletStoreTest, intermediate_versions_of_a_string_take_no_memory) {

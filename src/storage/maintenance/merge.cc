@@ -119,9 +119,23 @@ MergePlan plan_merge(StoreState& state) {
   return plan;
 }
 
+/// Returns an inherited rowset that only leases retain, or null. It has the rows of other tablets
+/// too, which each copy of the store would keep until those leases end.
+std::shared_ptr<Rowset> find_leased_inherited_rowset(const StoreState& state)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
+  const auto found =
+      std::ranges::find_if(state.retired, [horizon = state.servable.horizon](const auto& rowset) {
+        return rowset->is_inherited && rowset->retired_at <= horizon;
+      });
+  return found != state.retired.end() ? *found : nullptr;
+}
+
 class Merge {
  public:
   Merge(const std::shared_ptr<StoreState>& state, RowsetList inputs);
+  /// Copies the retired `input` as the snapshot at the store timestamp `timestamp` sees it.
+  Merge(const std::shared_ptr<StoreState>& state, std::shared_ptr<Rowset> input,
+        Timestamp timestamp);
 
   Result<void> write_outputs();
   /// Replays the writes up to now and returns the number of changed rows.
@@ -130,6 +144,7 @@ class Merge {
   void replace_inputs();
   /// Evicts the pages of the inputs, which few snapshots still read, if they were replaced.
   void release_inputs();
+  const RowsetList& get_outputs() const { return outputs_.get_rowsets(); }
 
  private:
   Result<void> add_range(RowsetBuilder& builder, const KeyRange& range);
@@ -161,6 +176,15 @@ Merge::Merge(const std::shared_ptr<StoreState>& state, RowsetList inputs) : stat
   tombstone_horizon_ = state_.tombstone_horizon;
   snapshot_ = std::make_shared<Snapshot>(
       state, std::make_shared<RowsetVersion>(std::move(inputs), nullptr), timestamp_);
+}
+
+Merge::Merge(const std::shared_ptr<StoreState>& state, std::shared_ptr<Rowset> input,
+             Timestamp timestamp)
+    : state_(*state), timestamp_(timestamp) {
+  const StoreLock lock(state_.mutex);
+  base_timestamp_ = state_.timestamps.get_log_time();
+  snapshot_ = std::make_shared<Snapshot>(
+      state, std::make_shared<RowsetVersion>(RowsetList{std::move(input)}, nullptr), timestamp_);
 }
 
 Result<void> Merge::write_outputs() {
@@ -347,6 +371,38 @@ Result<void> merge_rowsets(const std::shared_ptr<StoreState>& state, RowsetList 
   return {};
 }
 
+/// Replaces the result of find_leased_inherited_rowset by this store's rows at each lease.
+Result<void> rewrite_leased_rowset(const std::shared_ptr<StoreState>& state) {
+  StoreLock lock(state->mutex);
+  const std::shared_ptr<Rowset> input = find_leased_inherited_rowset(*state);
+  if (input == nullptr) return {};
+  const std::shared_ptr<const ColumnLayout> layout = state->layout;
+  // No other timestamp below the horizon can become servable again.
+  std::vector<Timestamp> timestamps =
+      state->timestamps.map_timestamps(state->servable).earlier_timestamps;
+  std::erase_if(timestamps, [&](Timestamp leased) { return !input->is_visible_at(leased); });
+  lock.unlock();
+  RowsetList outputs;
+  for (const Timestamp timestamp : timestamps) {
+    Merge merge(state, input, timestamp);
+    RETURN_IF_ERROR(merge.write_outputs());
+    const StoreLock output_lock(state->mutex);
+    for (const auto& output : merge.get_outputs()) {
+      output->created_at = timestamp;
+      output->retired_at = timestamp + 1;
+      outputs.push_back(output);
+    }
+  }
+  const StoreLock replacement_lock(state->mutex);
+  // See Merge::replace_inputs.
+  if (state->layout != layout) return {};
+  std::erase(state->retired, input);
+  state->retired.append_range(outputs);
+  state->last_rowset_discard_time = std::max(state->last_rowset_discard_time, input->retired_at);
+  state->has_unsaved_merge = true;
+  return {};
+}
+
 }  // namespace
 
 double get_merge_score(const StoreState& state) {
@@ -363,7 +419,8 @@ void update_merge_score(StoreState& state) {
   }
   const MergePlan plan = plan_merge(state);
   const StoreLock lock(state.mutex);
-  state.merge_score = plan.score;
+  state.merge_score =
+      find_leased_inherited_rowset(state) != nullptr ? std::max(plan.score, 1.0) : plan.score;
   state.merge_backlog = plan.backlog;
   if (!plan.is_split) state.needs_split = false;
 }
@@ -373,6 +430,8 @@ Result<void> run_merge(const std::shared_ptr<StoreState>& state) {
   if (state->get_durable_state().manifest_file_number == 0) return {};
   if (MergePlan plan = plan_merge(*state); plan.score >= 1) {
     RETURN_IF_ERROR(merge_rowsets(state, std::move(plan.inputs)));
+  } else {
+    RETURN_IF_ERROR(rewrite_leased_rowset(state));
   }
   update_merge_score(*state);
   state->context.evict_excess();
