@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "io/file/file_copy.h"
 #include "io/resource_errors.h"
 #include "tablet/transaction/saved_transactions.h"
 
@@ -168,8 +169,8 @@ Result<void> TabletState::create_successor_state(StorageContext& context, FileSy
     ASSIGN_OR_RETURN(TabletDescriptor descriptor, decode_descriptor(parent.descriptor));
     descriptor.partition.subbucket = descriptor.partition.subbucket.get_half(half_index);
     for (const RecordFile& file : parent.producer_files) {
-      RETURN_IF_ERROR(file_system.link_file(parent_directory + "/" + file.get_name(),
-                                            directory + "/" + file.get_name()));
+      RETURN_IF_ERROR(link_or_copy_file(file_system, parent_directory + "/" + file.get_name(),
+                                        directory + "/" + file.get_name()));
     }
     FlushMark mark;
     ByteWriter writer(mark.caller_state);

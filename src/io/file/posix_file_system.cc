@@ -269,8 +269,13 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<void> link_file(const std::string& source, const std::string& target) override {
-    if (link(source.c_str(), target.c_str()) != 0) return make_system_error("link", source);
-    return {};
+    if (link(source.c_str(), target.c_str()) == 0) return {};
+    const int error_number = errno;
+    auto failure = make_system_error("link", source, error_number);
+    // File systems without hard links differ in their error numbers.
+    if (std::ranges::contains(std::array{EPERM, EACCES, EOPNOTSUPP, ENOSYS, EMLINK}, error_number))
+      failure.error().code = ErrorCode::kUnsupported;
+    return failure;
   }
 
   Result<void> remove_path(const std::string& path) override {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "io/file/file_copy.h"
 #include "storage/maintenance/merge.h"
 
 namespace nyala::storage {
@@ -156,8 +157,8 @@ Result<void> clone_files(SharedContext& context, const std::string& source_direc
                    read_manifest(context.open_files, source_directory, manifest_number));
   ASSIGN_OR_RETURN(manifest.mark, convert_mark(manifest.mark));
   for (const auto& [number, file] : manifest.files) {
-    RETURN_IF_ERROR(
-        file_system.link_file(file->path, directory + "/" + get_file_name(number, file->kind)));
+    RETURN_IF_ERROR(link_or_copy_file(file_system, file->path,
+                                      directory + "/" + get_file_name(number, file->kind)));
   }
   for (RowsetEntry& rowset : manifest.rowsets) {
     rowset.is_inherited = true;

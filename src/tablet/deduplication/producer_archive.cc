@@ -1,5 +1,7 @@
 #include "tablet/deduplication/producer_archive.h"
 
+#include "io/file/file_copy.h"
+
 #include "common/data/outcome_set.h"
 
 namespace nyala {
@@ -8,20 +10,6 @@ namespace {
 constexpr uint32_t kFormatVersion = 1;
 
 std::string get_state_path(const std::string& directory) { return directory + "/state"; }
-
-Result<void> copy_file(FileSystem& file_system, const File& source,
-                       const std::string& target_path) {
-  constexpr uint64_t kBufferBytes = 1 << 20;
-  ASSIGN_OR_RETURN(const uint64_t size_bytes, source.get_size());
-  ASSIGN_OR_RETURN(const auto target, file_system.open_file(target_path, OpenMode::kCreate));
-  std::string buffer;
-  for (uint64_t offset = 0; offset < size_bytes; offset += buffer.size()) {
-    buffer.resize(std::min(kBufferBytes, size_bytes - offset));
-    RETURN_IF_ERROR(source.read_bytes(offset, buffer));
-    RETURN_IF_ERROR(target->write_bytes(offset, buffer));
-  }
-  return target->sync_data();
-}
 
 }  // namespace
 

@@ -1,6 +1,8 @@
 """Splits of tablets, from SQL, the command and the native client, under load."""
 
 import json
+import os
+import subprocess
 
 import nyala
 import psycopg
@@ -61,6 +63,30 @@ def test_open_transactions_commit_across_a_split(create_cluster):
             writer.execute("INSERT INTO t SELECT generate_series(1, 50), 1")
         assert connection.execute("SELECT count(*), sum(n) FROM t").fetchone() == (50, 50)
         assert count_tablets(cluster, "t") == 16
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="attaching strace needs root")
+@pytest.mark.parametrize("error_name", ["EPERM", "EOPNOTSUPP"])
+def test_a_split_copies_files_without_hard_links(create_cluster, tmp_path, error_name):
+    cluster = create_cluster(masters=1, tservers=1)
+    trace_path = tmp_path / "trace"
+    command = ["strace", "-f", "-o", trace_path, "-e", "trace=/^link(at)?$"]
+    command += ["-e", f"inject=/^link(at)?$:error={error_name}"]
+    command += ["-p", str(cluster.get_node("tserver-0")["pid"])]
+    with (
+        subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as strace,
+        cluster.open_connection() as connection,
+    ):
+        try:
+            assert "attached" in strace.stderr.readline()
+            connection.execute("CREATE TABLE t (id int PRIMARY KEY) WITH (tablets = 1)")
+            connection.execute("INSERT INTO t SELECT generate_series(1, 1000)")
+            connection.execute("ALTER TABLE t SET (tablets = 2)")
+            wait_until(lambda: count_tablets(cluster, "t") == 2)
+        finally:
+            strace.terminate()
+        assert connection.execute("SELECT count(*) FROM t").fetchone() == (1000,)
+    assert "INJECTED" in trace_path.read_text()
 
 
 def test_ranges_and_backups_keep_the_raised_count(create_cluster, tmp_path):
