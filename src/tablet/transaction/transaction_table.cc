@@ -124,7 +124,8 @@ Result<TransactionRecord*> TransactionTable::find_record(const TransactionHeader
     if (entry == records_.end()) entry = records_.try_emplace(coordinator_id).first;
     TransactionRecord& record = entry->second;
     if (record.reply.state == kPrepared || record.is_executing) {
-      return make_error(ErrorCode::kInvalidArgument,
+      // `nyala recover` can discard the decision, which the resolver then repeats.
+      return make_error(ErrorCode::kUnavailable,
                         "an earlier attempt is unfinished: sequence={} earlier_sequence={}",
                         sequence, known_sequence);
     }

@@ -1,0 +1,53 @@
+// Clients that continue after `nyala recover` has discarded the end of a tablet's log.
+#include "scenario/client/client_fixture.h"
+
+namespace nyala {
+namespace {
+
+class DiscardedLogTest : public ClientTest {
+ protected:
+  DiscardedLogTest() { cluster_options_.tserver_count = 3; }
+
+  /// Restarts every tablet from the first server, which must have been killed.
+  void recover_from_first_server() {
+    for (SimulatedNode& node : cluster_->get_tservers() | std::views::drop(1)) {
+      node.get_machine().kill_process();
+      node.get_machine().restore_disk(nullptr);
+    }
+    for (SimulatedNode& node : cluster_->get_tservers()) check_ok(node.start_server());
+    get_simulation().run_for(10s);
+    pb::RecoverTabletsRequest request;
+    request.set_accepts_data_loss(true);
+    check_ok(client_->get_master_client().run_call(kRecoverTabletsMethod, request, 1min));
+  }
+};
+
+TEST_F(DiscardedLogTest, a_commit_waits_for_an_earlier_attempt_whose_decision_was_discarded) {
+  start_cluster(make_count_table(4));
+  std::vector<std::unique_ptr<Transaction>> transactions(8);
+  bool is_stopping = false;
+  size_t running_count = transactions.size();
+  size_t commit_count = 0;
+  std::function<void(int64_t)> start_commit = [&](int64_t index) {
+    std::unique_ptr<Transaction>& transaction = transactions[index];
+    if (transaction == nullptr) transaction = client_->create_transaction();
+    check_ok(transaction->add_writes(table_, make_increments(20 * index, 20 * index + 20)));
+    transaction->commit_writes({.timeout = 2min}, [&, index](const Result<CommitResult>& result) {
+      EXPECT_NE(get_error_code(result), ErrorCode::kInvalidArgument);
+      commit_count += result.has_value();
+      if (!is_stopping) return start_commit(index);
+      --running_count;
+    });
+  };
+  for (int64_t index = 0; index < std::ssize(transactions); ++index) start_commit(index);
+  wait_until([&] { return commit_count >= 100; });
+  cluster_->get_tservers()[0].get_machine().kill_process();
+  wait_until([&] { return commit_count >= 200; });
+  recover_from_first_server();
+  wait_until([&] { return commit_count >= 300; });
+  is_stopping = true;
+  wait_until([&] { return running_count == 0; });
+}
+
+}  // namespace
+}  // namespace nyala
