@@ -5,12 +5,14 @@
 
 #include "gateway/catalog/relation_table.h"
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/statement/materialized_views.h"
 #include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/error_bridge.h"
 
 extern "C" {
 #include <catalog/namespace.h>
+#include <commands/tablecmds.h>
 #include <rewrite/rewriteHandler.h>
 #include <storage/lmgr.h>
 #include <tcop/utility.h>
@@ -40,6 +42,13 @@ const char* get_rejection_hint(Node* statement) {
     default:
       return "docs/reference/sql-reference.md lists the supported statements.";
   }
+}
+
+/// Returns the lock that PostgreSQL takes on the target relations of `statement`.
+LOCKMODE get_lock_mode(Node* statement) {
+  if (IsA(statement, IndexStmt)) return ShareLock;
+  if (!IsA(statement, AlterTableStmt)) return AccessExclusiveLock;
+  return pg_call([&] { return AlterTableGetLockLevel(castNode(AlterTableStmt, statement)->cmds); });
 }
 
 [[noreturn]] void reject_statement(Node* statement) {
@@ -395,12 +404,13 @@ bool is_cluster_statement(Node* statement) {
 void wait_for_table_users(Node* statement) {
   if (IsA(statement, CommentStmt) || IsA(statement, GrantStmt) || is_concurrent_refresh(statement))
     return;
+  const LOCKMODE mode = is_catalog_worker() ? get_lock_mode(statement) : AccessExclusiveLock;
   for (const RangeVar* name : list_target_relations(statement)) {
     const Oid relation_id = find_relation(name);
     if (!OidIsValid(relation_id)) continue;
     LOCKTAG tag;
     SET_LOCKTAG_RELATION(tag, MyDatabaseId, relation_id);
-    pg_call([&] { WaitForLockers(tag, AccessExclusiveLock, false); });
+    pg_call([&] { WaitForLockers(tag, mode, false); });
   }
 }
 

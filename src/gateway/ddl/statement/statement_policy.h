@@ -16,8 +16,9 @@ enum class StatementScope {
 /// Throws SQLSTATE 0A000 for a statement that is not supported.
 StatementScope classify_statement(Node* statement);
 
-/// Waits for the transactions that now use a relation which `statement` will lock exclusively.
-/// Unlike the lock request itself, this does not make new queries wait behind a long scan.
+/// Waits for the transactions that now use a relation which `statement` will change. Unlike the
+/// lock request itself, this does not make new queries wait behind a long scan. A replay ends the
+/// transactions for which it waits, and so waits only for those whose locks conflict with its own.
 void wait_for_table_users(Node* statement);
 
 /// Call it after a statement that has changed nothing, as with IF EXISTS. Waits until the earlier
