@@ -30,8 +30,9 @@ Result<std::optional<SourceSnapshot>> SlotlessSnapshotSource::take_snapshot(
   SnapshotLocator locator(stream, start_lsn, list_oids(options_.tables));
   for (int count = 0; count < kAttemptCount; ++count) {
     Result<std::optional<SourceSnapshot>> snapshot = attempt_snapshot(locator, writer_ids);
-    if (snapshot ? snapshot->has_value() : snapshot.error().code != ErrorCode::kUnavailable)
-      return snapshot;
+    // The holder of a lock may be waiting for the stream, and so would a further attempt.
+    if (!snapshot && snapshot.error().code == ErrorCode::kUnavailable) break;
+    if (!snapshot || *snapshot) return snapshot;
     std::this_thread::sleep_for(kAttemptDelay);
   }
   ASSIGN_OR_RETURN(const TransactionVisibility visibility, read_visibility(connection_));

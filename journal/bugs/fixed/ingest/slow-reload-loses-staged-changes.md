@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None in the repository, because the timeout is a constant of 5 minutes. It was checked by pausing the backend of the `COPY` for that long.
+**Test.** None in the repository, because the timeout is a constant of 5 minutes. With the backend of the `COPY` paused for 330 s, 0.5.0 repeated the reload, and the fix did not.
