@@ -176,11 +176,8 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [After a range is replaced, one Python call applies its later rows and rejects its earlier rows of the same keys](bugs/open/python-write-is-reordered-after-range-replacement.md)
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
-- [With PostgreSQL 15 to 17, a publication that is dropped and created again stops `nyala ingest postgres` permanently](bugs/open/recreated-publication-stops-stream.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
-- [A running `nyala ingest postgres` empties a table that was renamed in Nyala, and later abandons it](bugs/open/running-ingest-empties-renamed-table.md)
 - [An autocommit `setval` gives 40001 beside `ALTER TABLE` (open)](bugs/open/setval-conflicts-with-alter-table.md)
-- [`nyala ingest postgres` deadlocks with a source that counts it as a synchronous standby](bugs/open/synchronous-source-deadlocks-with-snapshot.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)
 - [A write with a short timeout fails across a broken link and a truncation (open)](bugs/open/write-times-out-across-broken-link-and-truncate.md)
@@ -190,4 +187,4 @@ of its time; [the manual](../docs/README.md) describes the present product.
 
 ## Fixed bugs
 
-[backup](bugs/fixed/backup), [ddl](bugs/fixed/ddl), [disk-space](bugs/fixed/disk-space), [import-export](bugs/fixed/import-export), [ingest](bugs/fixed/ingest), [memory](bugs/fixed/memory), [operations](bugs/fixed/operations), [partitions](bugs/fixed/partitions), [privileges](bugs/fixed/privileges), [producers](bugs/fixed/producers), [python](bugs/fixed/python), [queries](bugs/fixed/queries), [replication](bugs/fixed/replication), [sequences](bugs/fixed/sequences), [simulator](bugs/fixed/simulator), [sql-writes](bugs/fixed/sql-writes), [table-changes](bugs/fixed/table-changes), [timestamps](bugs/fixed/timestamps), [transactions](bugs/fixed/transactions), [upgrade](bugs/fixed/upgrade).
+[backup](bugs/fixed/backup), [ddl](bugs/fixed/ddl), [disk-space](bugs/fixed/disk-space), [import-export](bugs/fixed/import-export), [ingest](bugs/fixed/ingest), [memory](bugs/fixed/memory), [operations](bugs/fixed/operations), [partitions](bugs/fixed/partitions), [privileges](bugs/fixed/privileges), [producers](bugs/fixed/producers), [python](bugs/fixed/python), [queries](bugs/fixed/queries), [replication](bugs/fixed/replication), [sequences](bugs/fixed/sequences), [simulator](bugs/fixed/simulator), [splits](bugs/fixed/splits), [sql-writes](bugs/fixed/sql-writes), [table-changes](bugs/fixed/table-changes), [timestamps](bugs/fixed/timestamps), [transactions](bugs/fixed/transactions), [upgrade](bugs/fixed/upgrade).
