@@ -18,6 +18,9 @@ About one seed in 65 has such a scenario, and a patched runner selected them. Wh
 
 Of the last six, 818010423 and 818114727 have a truncation and a broken link from the clients. 818073965 and 818107959 have a truncation and an expansion. Only the first of these four was traced.
 
-**Fix.** None was tried. A successor could hold a write until it has opened. In seed 818010423, writes that may have applied went to the truncated tablet once more before their lookup, which cost 0.3 s.
+A directed schedule has the same waits without a truncation: a producer submits 20 rows every 50 ms while 1 tablet becomes 16, and messages and disk operations take up to 20 ms.
+A write takes about 0.15 s, and the slowest of a run 0.9 to 1.5 s in 20 seeds. By reading, it waits in turn for the split of its binding's tablet and for those of its rows.
+
+**Fix.** None was tried. A successor could hold a write until it has opened, but that saves only the client's retry delay of up to 0.1 s, and neither the flush, the creation nor the election. In seed 818010423, writes that may have applied went to the truncated tablet once more before their lookup, which cost 0.3 s.
 
 **Test.** None.
