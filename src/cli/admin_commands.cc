@@ -319,6 +319,15 @@ Result<void> recover_tablets(MasterConnection& masters, const AdminArguments& ar
                    tablet.tablet_id());
       continue;
     }
+    if (tablet.is_unreported()) {
+      waiting_count += !tablet.awaited_address().empty();
+      fmt::println("Tablet {} of {}: no server has reported it, and it may never have existed: {}",
+                   tablet.tablet_id(), tablet.table_name(),
+                   tablet.awaited_address().empty()
+                       ? "an empty tablet replaces it"
+                       : "start or decommission " + tablet.awaited_address());
+      continue;
+    }
     if (!tablet.awaited_address().empty()) {
       ++waiting_count;
       fmt::println("Tablet {} of {}: waits for its replica on {}", tablet.tablet_id(),

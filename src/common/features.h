@@ -18,6 +18,9 @@ enum class Feature : uint8_t {
   kKafkaPositionDetails,
   kTombstoneReplacement,
   kKnownMasters,
+  kTabletAdoption,
+  kLoggedDiskGenerations,
+  kTableTimestampBounds,
 };
 
 struct FeatureDefinition {
@@ -34,6 +37,9 @@ inline constexpr auto kFeatures = std::to_array<FeatureDefinition>({
     {Feature::kKafkaPositionDetails, 6, "details of Kafka positions"},
     {Feature::kTombstoneReplacement, 6, "replacement of a tombstone of the same version"},
     {Feature::kKnownMasters, 6, "masters that a tablet server knows"},
+    {Feature::kTabletAdoption, 6, "recoveries of unlisted tablets"},
+    {Feature::kLoggedDiskGenerations, 6, "logged disk generations"},
+    {Feature::kTableTimestampBounds, 6, "timestamp bounds of tables"},
 });
 
 using FeatureTable = std::remove_const_t<decltype(kFeatures)>;

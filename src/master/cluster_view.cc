@@ -167,6 +167,8 @@ void ClusterView::apply_report(ServerId server_id, const pb::TabletReport& repor
   TabletView& tablet = tablets_[tablet_id];
   if (report.state() == pb::REPLICA_STATE_RUNNING && (!tablet.origin || report.origin_id() != 0))
     tablet.origin = {{report.origin_id()}, {report.subbucket()}};
+  if (report.has_description() && !(tablet.description && tablet.description->has_is_open()))
+    tablet.description = std::make_shared<const pb::TabletDescription>(report.description());
   if (!report.membership().members().empty()) {
     replica.membership_index = LogIndex{report.membership().index()};
     const uint64_t recovery_epoch = get_recovery_epoch(replica.last_term);

@@ -50,6 +50,8 @@ struct TabletView {
   uint64_t recovery_epoch = 0;
   /// Absent until a running replica is reported.
   std::optional<TabletOrigin> origin;
+  /// Null until a replica has answered pb::TabletCommand::describe_tablet.
+  std::shared_ptr<const pb::TabletDescription> description;
   uint64_t row_count = 0;
   uint64_t disk_bytes = 0;
   uint64_t pinned_bytes = 0;

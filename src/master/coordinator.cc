@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/version_gate.h"
 #include "master/console/cluster_report.h"
 #include "master/placement/timestamp_placement.h"
 
@@ -37,7 +38,8 @@ bool has_changes(const pb::CatalogEntry::UpdateCluster& update) {
          update.has_preceding_timestamp_tablet_id() || update.has_timestamp_placement() ||
          !update.planned_split_ids().empty() || !update.completed_split_ids().empty() ||
          !update.cancelled_split_ids().empty() || !update.adopted_splits().empty() ||
-         !update.retired_skipped_ids().empty() || !update.expansions().empty();
+         !update.retired_skipped_ids().empty() || !update.expansions().empty() ||
+         !update.adopted_tables().empty() || !update.adopted_dropped_tablets().empty();
 }
 
 pb::DiskStateReport make_position(ServerId server_id, uint64_t wal_position) {
@@ -255,6 +257,9 @@ void Coordinator::run_pass() {
   last_pass_time_ = view.get_time();
   ReconcilerState& state = term_->reconciler_state;
   state.unreplicated_successor_id = find_unreplicated_id();
+  const VersionGate& gate = environment_.get_version_gate();
+  state.can_adopt_tablets = gate.is_feature_enabled(Feature::kTabletAdoption);
+  state.can_bound_tables = gate.is_feature_enabled(Feature::kTableTimestampBounds);
   ReconciliationPlan plan = reconcile_cluster(get_catalog(), view, options_, state);
   dispatcher_.dispatch_commands(get_catalog(), view.get_timestamp(), plan.commands);
   dispatcher_.forget_finished_commands();

@@ -12,6 +12,7 @@ using Entries = google::protobuf::RepeatedPtrField<Entry>;
 
 uint64_t get_entry_id(const pb::FenceRecord::Server& entry) { return entry.server_id(); }
 uint64_t get_entry_id(const pb::FenceRecord::Tablet& entry) { return entry.tablet_id(); }
+uint64_t get_entry_id(const pb::FenceRecord::Table& entry) { return entry.table_id(); }
 
 /// Returns an empty entry if none has `id`.
 template <class Entry>
@@ -50,10 +51,15 @@ const pb::FenceRecord::Tablet& get_tablet_fence(const pb::FenceRecord& record, T
   return find_entry(record.tablets(), tablet_id.value);
 }
 
+const pb::FenceRecord::Table& get_table_fence(const pb::FenceRecord& record, TableId table_id) {
+  return find_entry(record.tables(), table_id.value);
+}
+
 bool includes_fence_record(const pb::FenceRecord& record, const pb::FenceRecord& other) {
   return other.epoch() <= record.epoch() && other.gateway_fence() <= record.gateway_fence() &&
          includes_entries(record.servers(), other.servers()) &&
-         includes_entries(record.tablets(), other.tablets());
+         includes_entries(record.tablets(), other.tablets()) &&
+         includes_entries(record.tables(), other.tables());
 }
 
 bool merge_fence_record(pb::FenceRecord& record, const pb::FenceRecord& other) {
@@ -62,6 +68,7 @@ bool merge_fence_record(pb::FenceRecord& record, const pb::FenceRecord& other) {
   record.set_gateway_fence(std::max(record.gateway_fence(), other.gateway_fence()));
   merge_entries(*record.mutable_servers(), other.servers());
   merge_entries(*record.mutable_tablets(), other.tablets());
+  merge_entries(*record.mutable_tables(), other.tables());
   return true;
 }
 

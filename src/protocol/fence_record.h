@@ -13,6 +13,7 @@ uint64_t get_min_registration_epoch(const pb::FenceRecord& record, ServerId serv
 
 /// Returns an empty entry if `record` has none for `tablet_id`.
 const pb::FenceRecord::Tablet& get_tablet_fence(const pb::FenceRecord& record, TabletId tablet_id);
+const pb::FenceRecord::Table& get_table_fence(const pb::FenceRecord& record, TableId table_id);
 
 /// True if merging `other` into `record` would change nothing.
 bool includes_fence_record(const pb::FenceRecord& record, const pb::FenceRecord& other);

@@ -1,10 +1,17 @@
 #include "raft/configuration.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/bytes.h"
 
 namespace nyala {
+namespace {
+
+constexpr uint8_t kVoterFlag = 1;
+constexpr uint8_t kDiskGenerationFlag = 2;
+
+}  // namespace
 
 const Member* Configuration::find_member(ServerId server_id) const {
   const auto member = std::ranges::find(members, server_id, &Member::server_id);
@@ -60,6 +67,8 @@ Result<Configuration> apply_configuration_change(const Configuration& configurat
       break;
     case kPromoteLearner:
       member->is_voter = true;
+      for (auto [other, generation] : std::views::zip(changed.members, change.disk_generations))
+        other.disk_generation = generation;
       break;
     case kRemoveMember:
       changed.members.erase(member);
@@ -85,7 +94,9 @@ std::string encode_configuration(const Configuration& configuration) {
   for (const Member& member : configuration.members) {
     writer.write_fixed(member.server_id);
     writer.write_string(member.address);
-    writer.write_fixed<uint8_t>(member.is_voter);
+    writer.write_fixed<uint8_t>((member.is_voter ? kVoterFlag : 0) |
+                                (member.disk_generation != 0 ? kDiskGenerationFlag : 0));
+    if (member.disk_generation != 0) writer.write_fixed(member.disk_generation);
   }
   return bytes;
 }
@@ -99,7 +110,9 @@ Result<Configuration> decode_configuration(std::string_view bytes) {
   for (Member& member : configuration.members) {
     member.server_id = reader.read_fixed<ServerId>();
     member.address = reader.read_string();
-    member.is_voter = reader.read_fixed<uint8_t>() != 0;
+    const auto flags = reader.read_fixed<uint8_t>();
+    member.is_voter = (flags & kVoterFlag) != 0;
+    if ((flags & kDiskGenerationFlag) != 0) member.disk_generation = reader.read_fixed<uint64_t>();
   }
   if (reader.has_failed() || !reader.is_at_end() || !validate_configuration(configuration)) {
     return make_error(ErrorCode::kCorruption, "decode_configuration: malformed input: size={}",

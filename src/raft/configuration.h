@@ -18,6 +18,9 @@ struct Member {
   std::string address;
   /// A learner receives the log, but neither votes nor counts toward a majority.
   bool is_voter = true;
+  /// As the leader knew it at the last promotion, or 0. So every voter can reject the member's
+  /// older copies, even one that has never heard the member.
+  uint64_t disk_generation = 0;
 
   bool operator==(const Member&) const = default;
 };
@@ -53,6 +56,8 @@ struct ConfigurationChange {
   std::string address;
   /// The change is rejected with kConflict unless this is the current Configuration::index.
   LogIndex expected_index;
+  /// For kPromoteLearner: the new Member::disk_generation of each member, in their order, or empty.
+  std::vector<uint64_t> disk_generations;
 };
 
 /// Returns kInvalidArgument unless there is a voter, member IDs are distinct and nonzero, there are

@@ -215,8 +215,13 @@ Timestamp HostedReplica::issue_timestamp() {
 
 void HostedReplica::change_configuration(const ConfigurationChange& change,
                                          CompletionCallback on_done) {
+  ConfigurationChange logged_change = change;
+  for (const Member& member : group_.get_configuration().members) {
+    logged_change.disk_generations.push_back(
+        context_.options.get_member_disk_generation(member.server_id));
+  }
   const Result<LogIndex> index =
-      check_leadership().and_then([&] { return group_.change_configuration(change); });
+      check_leadership().and_then([&] { return group_.change_configuration(logged_change); });
   context_.schedule_worker(*this);
   if (index) return get_applier()->add_proposal(*index, 0, std::move(on_done));
   context_.defer_error(index.error(), std::move(on_done));

@@ -361,6 +361,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   }
 
   void join_groups() {
+    admit_logged_disk_generations();
     context_->transport->start_transport(rpc_server_);
     copy_source_.register_handlers(rpc_server_);
     rpc_server_.register_handler(
@@ -434,6 +435,16 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
       std::ranges::for_each(replica->get_group().list_reported_configurations(), add_members);
     }
     context_->transport->set_group_members(members);
+    admit_logged_disk_generations();
+  }
+
+  void admit_logged_disk_generations() {
+    for (HostedReplica* replica : live_replicas_) {
+      for (const Member& member : replica->get_group().get_configuration().members) {
+        if (member.disk_generation != 0 && member.server_id != context_->options.server_id)
+          context_->options.admit_disk_generation(member.server_id, member.disk_generation, {});
+      }
+    }
   }
 
   ServerHealth get_health() const {

@@ -246,7 +246,10 @@ struct ReplicaHostOptions {
   };
   /// Returns this server's disk generation, which must not change once replication has started.
   std::function<uint64_t()> get_disk_generation = [] { return 0; };
-  /// Judges the disk generation in a peer's frame. `address` is empty unless the frame has it.
+  /// Returns the Member::disk_generation that a promotion logs for a server, which may be this one.
+  std::function<uint64_t(ServerId)> get_member_disk_generation = [](ServerId) { return 0; };
+  /// Judges the disk generation in a peer's frame or in a configuration. `address` is empty unless
+  /// the frame has it.
   std::function<DiskGenerationCheckResult(ServerId, uint64_t disk_generation,
                                           std::string_view address)>
       admit_disk_generation =

@@ -53,6 +53,7 @@ class TabletService {
   virtual pb::SplitState report_split_state(TabletId tablet_id) = 0;
   /// Starts a fetch from the timestamp tablet, for its side effects.
   virtual void fetch_timestamp() = 0;
+  virtual pb::TabletDescription describe_tablet(Replica& replica) = 0;
   /// Must be cheap; the counts may be estimates.
   virtual TabletSummary get_tablet_summary(Replica& replica) = 0;
   /// Sets the fields about memory.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "common/version_gate.h"
 #include "server/upgrade/version_agent.h"
 
 namespace nyala {
@@ -81,6 +82,12 @@ Result<void> ServerCore::open_host() {
     verifier_->record_clock_upper_bound(clock_upper_bound);
   };
   host_options.get_disk_generation = [this] { return directory_.get_identity().disk_generation(); };
+  host_options.get_member_disk_generation = [this](ServerId server_id) -> uint64_t {
+    if (!environment_.get_version_gate().is_feature_enabled(Feature::kLoggedDiskGenerations))
+      return 0;
+    return server_id == get_server_id() ? directory_.get_identity().disk_generation()
+                                        : stale_disk_detector_.get_disk_generation(server_id);
+  };
   host_options.admit_disk_generation =
       std::bind_front(&StaleDiskDetector::admit_disk_generation, &stale_disk_detector_);
   ASSIGN_OR_RETURN(auto host, ReplicaHost::open_host(environment_, rpc_server_, factory_,

@@ -25,6 +25,9 @@ class TimestampMembership {
   /// peers have sent since. That tablet starts above it, unless a server counted as lost at the
   /// time.
   virtual Timestamp get_adoption_timestamp() const = 0;
+  /// True if a lost server may have returned with commits of the table that were acknowledged
+  /// before `snapshot` was issued, and have greater timestamps. See pb::FenceRecord::Table.
+  virtual bool may_lack_earlier_commits(TableId table_id, Timestamp snapshot) const = 0;
   /// Records that a process of `server_id` runs, so that the masters let no copy take its place.
   virtual void observe_fetcher(ServerId server_id) = 0;
   /// Returns the latest known disk generation of `server_id`, which may be this server, or 0.

@@ -119,6 +119,8 @@ Result<void> SimulatedFileSystem::begin_mutation(std::string_view path, bool nee
   if (!process_->is_alive) return make_error(ErrorCode::kIoError, "the process has crashed");
   RETURN_IF_ERROR(isolated_mounts_.begin_operation(get_mount(path), std::move(late_effect)));
   if (needs_space && is_full(path)) return make_error(ErrorCode::kDiskFull, "the disk is full");
+  if (!faults_.unwritable_path_part.empty() && path.contains(faults_.unwritable_path_part))
+    return make_error(ErrorCode::kIoError, "injected write failure: path={}", path);
   return draw_error(path);
 }
 

@@ -16,6 +16,8 @@ struct DiskFaults {
   bool is_copy_on_write = false;
   ErrorCode error_code = ErrorCode::kIoError;
   double error_probability = 0;
+  /// Unless it is empty, every mutation of a path that contains it fails.
+  std::string unwritable_path_part;
   /// The default is MountState::kHealthy.
   std::map<std::string, MountState, std::less<>> mount_states;
   /// Runs before each mutating operation, and may crash the process.

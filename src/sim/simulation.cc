@@ -290,6 +290,9 @@ class Machine final : public SimulatedMachine {
     hardware_.disk_faults.error_code = code;
     hardware_.disk_faults.error_probability = probability;
   }
+  void set_unwritable_path(std::string path_part) override {
+    hardware_.disk_faults.unwritable_path_part = std::move(path_part);
+  }
   bool corrupt_file(std::string_view path_part) override {
     return hardware_.disk.corrupt_file(path_part, world_.scheduler.get_random());
   }

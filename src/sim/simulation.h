@@ -108,6 +108,8 @@ class SimulatedMachine {
   /// Each file operation fails with `code` with `probability`. A failed write may have changed some
   /// sectors. A failed sync loses a random part of the unsynced writes, and the next one succeeds.
   virtual void set_file_errors(ErrorCode code, double probability) = 0;
+  /// Makes every mutation of a path that contains `path_part` fail. An empty one ends that.
+  virtual void set_unwritable_path(std::string path_part) = 0;
   /// Flips one bit in the non-empty file that is named `path_part`, or else in a random one whose
   /// path contains it. False if there is none.
   virtual bool corrupt_file(std::string_view path_part) = 0;

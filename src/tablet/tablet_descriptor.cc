@@ -5,7 +5,9 @@
 namespace nyala {
 namespace {
 
-constexpr uint8_t kFormatVersion = 4;
+constexpr uint8_t kFormatVersion = 5;
+/// Release 0.5.0 can read it.
+constexpr uint8_t kFormatVersionWithoutOriginalTable = 4;
 
 bool has_valid_partition(const TabletDescriptor& descriptor) {
   const PartitionSchema& partition_schema = descriptor.partition_schema;
@@ -25,7 +27,8 @@ bool TabletDescriptor::contains_key(std::string_view key) const {
 std::string encode_descriptor(const TabletDescriptor& descriptor) {
   std::string encoded;
   ByteWriter writer(encoded);
-  writer.write_fixed(kFormatVersion);
+  writer.write_fixed(descriptor.original_table_id ? kFormatVersion
+                                                  : kFormatVersionWithoutOriginalTable);
   writer.write_fixed(descriptor.table_id);
   writer.write_string(encode_schema(*descriptor.schema));
   writer.write_fixed(descriptor.partition_schema.bucket_count);
@@ -39,6 +42,7 @@ std::string encode_descriptor(const TabletDescriptor& descriptor) {
   writer.write_fixed(descriptor.min_write_version);
   writer.write_fixed(descriptor.min_logged_version);
   writer.write_fixed(descriptor.partition.subbucket.node);
+  if (descriptor.original_table_id) writer.write_fixed(descriptor.original_table_id);
   return encoded;
 }
 
@@ -66,6 +70,7 @@ Result<TabletDescriptor> decode_descriptor(std::string_view encoded) {
   if (version >= 2) descriptor.min_write_version = reader.read_fixed<uint32_t>();
   if (version >= 3) descriptor.min_logged_version = reader.read_fixed<uint32_t>();
   if (version >= 4) descriptor.partition.subbucket.node = reader.read_fixed<uint32_t>();
+  if (version >= 5) descriptor.original_table_id = reader.read_fixed<TableId>();
   if (reader.has_failed() || !reader.is_at_end() || !has_valid_partition(descriptor) ||
       descriptor.history_window < Duration::zero()) {
     return make_error(ErrorCode::kCorruption, "decode_descriptor: malformed descriptor: size={}",

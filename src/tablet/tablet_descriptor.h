@@ -11,9 +11,12 @@
 
 namespace nyala {
 
-/// Only `schema` and `history_window` change, together with Schema::version.
+/// Only `schema` and `history_window` change, together with Schema::version. The table IDs do too
+/// when recovered masters adopt the tablet.
 struct TabletDescriptor {
   TableId table_id;
+  /// See pb::TableDefinition. Unless it is 0, the encoding has format version 5.
+  TableId original_table_id;
   /// A TabletState shares it with its store, and so with the table's other tablets.
   std::shared_ptr<const Schema> schema;
   PartitionSchema partition_schema;

@@ -35,6 +35,7 @@ Result<TabletDescriptor> make_descriptor(const pb::TableDefinition& table, Parti
   ASSIGN_OR_RETURN(Schema schema, decode_schema(table.schema()));
   std::vector<Type> key_types = schema.get_key_types();
   return TabletDescriptor{.table_id = TableId{table.table_id()},
+                          .original_table_id = TableId{table.original_table_id()},
                           .schema = std::make_shared<const Schema>(std::move(schema)),
                           .partition_schema = convert_from_message(table.partition_schema()),
                           .partition = std::move(partition),
@@ -213,6 +214,27 @@ class TabletServer final : public Server, public TabletService {
     propose_catalog_command(*timestamps_, registry_, *tablet,
                             encode_command(AlterCommand{*std::move(altered)}),
                             ProposalClass::kSchemaChange, finish_change);
+  }
+
+  pb::TabletDescription describe_tablet(Replica& replica) override {
+    const auto& tablet = static_cast<const Tablet&>(replica.get_state_machine());
+    const TabletDescriptor& descriptor = *tablet.get_descriptor();
+    pb::TabletDescription description;
+    pb::TableDefinition& table = *description.mutable_table();
+    table.set_table_id(descriptor.table_id.value);
+    table.set_original_table_id(descriptor.original_table_id.value);
+    table.set_schema(encode_schema(*descriptor.schema));
+    *table.mutable_partition_schema() = convert_to_message(descriptor.partition_schema);
+    pb::Partition& partition = *description.mutable_partition();
+    partition.set_bucket(descriptor.partition.bucket);
+    partition.set_subbucket(descriptor.partition.subbucket.node);
+    *partition.mutable_range() = convert_to_message(descriptor.partition.range);
+    const StateSummary& summary = tablet.get_summary();
+    if (tablet.has_applied_earlier_terms() && !summary.has_undecided_ddl &&
+        summary.newest_schema_version == descriptor.schema->version) {
+      description.set_is_open(summary.close_time == kMaxTimestamp);
+    }
+    return description;
   }
 
   TabletSummary get_tablet_summary(Replica& replica) override {

@@ -261,6 +261,10 @@ class Catalog::Transaction {
         return make_error(ErrorCode::kInvalidArgument, "is_rewrite requires an earlier drop_table");
       RETURN_IF_ERROR(check_rewritten_ranges(*old_table, *table));
       inherit_removed_producers(*old_table, *table);
+      if (change.create_table().has_original_table()) {
+        table->mutable_definition()->set_original_table_id(
+            get_original_table_id(old_table->definition()).value);
+      }
       rewrites_.emplace_back(TableId{old_table->definition().table_id()}, table_id);
     }
     changed_tables_[table_id] = *std::move(table);
@@ -753,6 +757,15 @@ void Catalog::compact_ddl_log() {
 void Catalog::store_table(TableId table_id, pb::TableRecord* table,
                           bool are_dropped_tablets_closed) {
   std::set<TabletId> dropped_ids = collect_tablet_ids(tables_[table_id]);
+  // A recorded membership may not show a removal that the former factor has caused.
+  if (const uint32_t factor = tables_[table_id].definition().replication_factor();
+      table != nullptr && table->definition().replication_factor() > factor) {
+    for (const TabletId tablet_id : dropped_ids) {
+      pb::TabletRecord& tablet = tablets_.at(tablet_id);
+      if (count_voters(tablet.membership()) > factor)
+        tablet.set_surplus_membership_index(tablet.membership().index());
+    }
+  }
   if (table == nullptr) {
     tables_.erase(table_id);
     staged_table_ids_.erase(table_id);
@@ -835,6 +848,7 @@ void Catalog::update_cluster(const pb::CatalogEntry::UpdateCluster& entry) {
   }
   for (const pb::TabletRecord& update : entry.memberships()) record_membership(update);
   update_splits(entry);
+  update_adoptions(entry);
   update_timestamp_tablet(entry);
   if (entry.has_listed_gateways()) *gateways_.mutable_listed() = entry.listed_gateways();
   for (const uint64_t table_id : entry.diverged_table_ids()) {
@@ -925,6 +939,7 @@ bool Catalog::fence_tablet(TabletId tablet_id, uint64_t timestamp) {
 void Catalog::record_recovery(uint64_t skipped_id_count) {
   recovery_position_ = get_version();
   ++recovery_count_;
+  skip_staged_rewrites();
   skip_ids(skipped_id_count);
   // The lost changes may have used epochs too, and may have placed the timestamp tablet.
   pb::FenceRecord skipped_epochs;

@@ -52,6 +52,12 @@ class Catalog {
   bool is_balancing_paused() const { return is_balancing_paused_; }
   TabletId get_next_tablet_id() const { return {next_id_}; }
   const SkippedIds& get_skipped_ids() const { return skipped_ids_; }
+  /// True if the ID may have been allocated before the last recovery of the masters, so that the
+  /// lost changes may have placed, moved or split its tablet.
+  bool predates_recovery(TabletId tablet_id) const {
+    return !skipped_ids_.get_ranges().empty() &&
+           tablet_id.value < skipped_ids_.get_ranges().rbegin()->second;
+  }
   /// Retired IDs are the allocated ones that belong to no tablet and are not skipped. The ranges
   /// are ascending.
   bool is_id_retired(TabletId tablet_id) const;
@@ -147,6 +153,15 @@ class Catalog {
   void complete_split(pb::TabletRecord& parent);
   void adopt_split(pb::TabletRecord& parent, const pb::CatalogEntry::AdoptSplit& adoption);
 
+  // In catalog_adoptions.cc.
+  void update_adoptions(const pb::CatalogEntry::UpdateCluster& entry);
+  void adopt_table(const pb::CatalogEntry::AdoptTable& adoption, uint64_t timestamp);
+  /// Gives `tablet`, which has a skipped ID, a record in `table_id`.
+  pb::TabletRecord& adopt_tablet(const pb::TabletRecord& tablet, TableId table_id);
+  /// Turns the tablets of staged rewrites into skipped IDs, since their commit may be lost.
+  void skip_staged_rewrites();
+  void replace_unreported_tablet(TabletId tablet_id);
+
   // In catalog_servers.cc.
   Result<void> register_server(const pb::RegisterServerRequest& request);
   Result<void> set_server_mode(const pb::SetServerModeRequest& request);
@@ -214,6 +229,11 @@ inline auto list_successor_ids(const pb::TabletRecord& tablet) {
 size_t count_voters(const pb::Membership& membership);
 /// Returns null if `server_id` is not a member.
 const pb::Member* find_member(const pb::Membership& membership, ServerId server_id);
+
+/// Returns the first table in the chain of rewrites that has led to `table`, which may be itself.
+inline TableId get_original_table_id(const pb::TableDefinition& table) {
+  return {table.original_table_id() != 0 ? table.original_table_id() : table.table_id()};
+}
 
 /// True if `membership`, from a log of `recovery_epoch`, follows the recorded one of `tablet`.
 bool is_membership_newer(const pb::Membership& membership, uint64_t recovery_epoch,

@@ -93,6 +93,11 @@ Result<void> Catalog::set_server_mode(const pb::SetServerModeRequest& request) {
   for (pb::ServerRecord* server : selected) {
     server->set_is_stop_approved(request.mode() == pb::SERVER_MODE_MAINTENANCE &&
                                  (request.approves_stop() || server->is_stop_approved()));
+    pb::TabletRecord& timestamp_tablet = *timestamp_record_.mutable_tablet();
+    if (server->mode() == pb::SERVER_MODE_DECOMMISSIONING &&
+        find_member(timestamp_tablet.membership(), {server->claim().server_id()}) != nullptr) {
+      timestamp_tablet.set_surplus_membership_index(timestamp_tablet.membership().index());
+    }
     server->set_mode(request.mode());
     declares_loss ? declare_server_lost(*server) : server->clear_is_declared_lost();
   }
@@ -144,6 +149,8 @@ void Catalog::abandon_servers(const pb::CatalogEntry::AbandonServers& entry) {
       membership.set_index(std::min(membership.index(), update.membership().index()));
     }
   }
+  for (const uint64_t tablet_id : entry.unreported_tablet_ids())
+    replace_unreported_tablet({tablet_id});
   if (!entry.fenced_tablets().empty()) {
     pb::FenceRecord addition;
     *addition.mutable_tablets() = entry.fenced_tablets();
@@ -247,6 +254,16 @@ void Catalog::update_timestamp_tablet(const pb::CatalogEntry::UpdateCluster& ent
                               table.definition().change_timestamp()});
   }
   timestamp_record_.set_min_timestamp(min_timestamp);
+  pb::FenceRecord addition;
+  for (const uint64_t table_id : entry.unreported_table_ids()) {
+    // The servers that an earlier replacement has lost may still return too.
+    if (get_table_fence(get_fence(), {table_id}).epoch() != 0) continue;
+    pb::FenceRecord::Table& table = *addition.add_tables();
+    table.set_table_id(table_id);
+    table.set_epoch(get_fence().epoch() + 1);
+    table.set_min_timestamp(min_timestamp);
+  }
+  if (!addition.tables().empty()) extend_fence(addition);
 }
 
 bool is_server_abandoned(const pb::ServerRecord& server) {

@@ -10,7 +10,7 @@ namespace nyala {
 
 class SkippedIds {
  public:
-  /// Requires that `first` is above every ID in the set.
+  /// Requires that the set has none of these IDs.
   void add_range(uint64_t first, uint64_t end) {
     if (first == end) return;
     const bool extends_last_range = !ranges_.empty() && ranges_.rbegin()->second == first;

@@ -73,6 +73,7 @@ Result<PartitionSchema> resolve_partition_schema(const pb::PartitionSchema& mess
 void allocate_tablet_ids(pb::RangeRecord& range, uint64_t& next_id) {
   renumber_tablets(range, next_id);
   range.clear_initial_table_index();
+  range.clear_is_adopted();
 }
 
 Result<void> check_tablet_count(size_t tablet_count) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "common/version_gate.h"
 #include "master/catalog/unrecorded_row_security.h"
 #include "master/console/cluster_report.h"
 #include "master/membership/server_memory.h"
@@ -251,6 +252,10 @@ void TableService::try_change(const pb::ChangeCatalogRequest& request,
     }
     choose_range_tablet_count(replica_.get_catalog(), coordinator_, change);
     if (!change.has_create_table()) continue;
+    change.mutable_create_table()->set_has_original_table(
+        change.create_table().is_rewrite() &&
+        coordinator_.get_environment().get_version_gate().is_feature_enabled(
+            Feature::kTabletAdoption));
     const bool is_staged =
         !request.staged_change_indexes().empty() || change.staged_table_id() != 0;
     const bool starts_small =

@@ -6,6 +6,7 @@
 
 #include "master/catalog/table_change.h"
 #include "master/console/cluster_report.h"
+#include "master/membership/skipped_tablets.h"
 
 namespace nyala {
 namespace {
@@ -154,6 +155,13 @@ void add_link_problems(Status& status) {
 
 void add_lost_change_problems(const Catalog& catalog, const ClusterView& view, Status& response) {
   for (const pb::TableRecord& table : catalog.get_tables() | std::views::values) {
+    size_t unreported_count = 0;
+    for (const pb::RangeRecord& range : table.ranges())
+      unreported_count += list_unreported_tablets(catalog, view, range).size();
+    add_count_problem(response, true, unreported_count, "tablet",
+                      fmt::format("unreported since the recovery of the masters, in table \"{}\": "
+                                  "start every tablet server, or see `nyala recover`",
+                                  table.definition().name()));
     if (!table.has_lost_changes()) continue;
     size_t tablet_count = 0;
     for (const pb::RangeRecord& range : table.ranges()) {

@@ -33,18 +33,35 @@ pb::WaitingReplica make_waiting_replica(const Catalog& catalog, const pb::Tablet
   return replica;
 }
 
+/// The group may have removed one voter that the catalog still records. `max_voter_count` is the
+/// number of voters that it is to keep.
+size_t count_certain_voters(const Catalog& catalog, const pb::TabletRecord& tablet,
+                            size_t max_voter_count) {
+  const pb::Membership& membership = tablet.membership();
+  const size_t voter_count = count_voters(membership);
+  const auto may_be_removed = [&](const pb::Member& member) {
+    const auto server = catalog.get_servers().find({member.server_id()});
+    if (member.is_learner() || server == catalog.get_servers().end()) return false;
+    // One of two voters cannot lead without the other.
+    if (server->second.is_replaced()) return voter_count > 2;
+    return tablet.table_id() == 0 && server->second.mode() == pb::SERVER_MODE_DECOMMISSIONING;
+  };
+  const bool may_have_removed_voter = (tablet.has_surplus_membership_index() &&
+                                       tablet.surplus_membership_index() == membership.index()) ||
+                                      std::ranges::any_of(membership.members(), may_be_removed);
+  return std::min(voter_count - (may_have_removed_voter && voter_count > 1), max_voter_count);
+}
+
 /// True if `server_id` and the members that have changed their addresses could still commit at
 /// their former ones. Otherwise the remaining voters reject those processes.
 bool can_former_processes_commit(const Catalog& catalog, const pb::Membership& membership,
-                                 ServerId server_id, size_t max_voter_count) {
+                                 ServerId server_id, size_t voter_count) {
   const size_t moved_count = std::ranges::count_if(membership.members(), [&](const auto& member) {
     const auto record = catalog.get_servers().find({member.server_id()});
     return member.server_id() == server_id.value ||
            (record != catalog.get_servers().end() && record->second.address() != member.address());
   });
-  // The group may have removed a surplus voter already.
-  return find_member(membership, server_id) &&
-         2 * moved_count > std::min(count_voters(membership), max_voter_count);
+  return find_member(membership, server_id) && 2 * moved_count > voter_count;
 }
 
 /// Returns the replicas for whose sake a possible copy of `server`, at `address`, must wait.
@@ -54,11 +71,13 @@ std::vector<pb::WaitingReplica> list_unfenced_replicas(const Catalog& catalog,
   std::vector<pb::WaitingReplica> replicas;
   const auto add_if_unfenced = [&](const pb::TabletRecord& tablet, size_t max_voter_count) {
     if (can_former_processes_commit(catalog, tablet.membership(), {server.claim().server_id()},
-                                    max_voter_count)) {
+                                    count_certain_voters(catalog, tablet, max_voter_count))) {
       replicas.push_back(make_waiting_replica(catalog, tablet, address));
     }
   };
-  add_if_unfenced(catalog.get_timestamp_tablet(), kMaxMemberCount);
+  // The timestamp tablet keeps four voters only during a change.
+  const bool is_changing = count_voters(catalog.get_timestamp_tablet().membership()) == 4;
+  add_if_unfenced(catalog.get_timestamp_tablet(), is_changing ? 3 : kMaxMemberCount);
   // At the same address, a reboot is likely, and the fence record stops an original.
   if (address == server.address()) return replicas;
   for (const pb::TabletRecord& tablet : catalog.get_tablets() | std::views::values) {
@@ -423,11 +442,13 @@ void ServerService::set_server_mode(const pb::SetServerModeRequest& request,
 void ServerService::recover_tablets(const pb::RecoverTabletsRequest& request,
                                     Reply<pb::RecoverTabletsResponse> reply) {
   const Catalog& catalog = replica_.get_catalog();
-  if (!is_view_complete(catalog, coordinator_.get_view()) ||
+  // A new leading master counts no server as failed yet, and may not know every server.
+  if (!is_view_complete(catalog, coordinator_.get_view()) || coordinator_.get_view().is_new() ||
       (catalog.get_timestamp_tablet().tablet_id() == 0 && !catalog.get_servers().empty())) {
     return reply(make_error(ErrorCode::kUnavailable, "the tablet servers are still reporting"));
   }
-  RecoveryPlan plan = plan_recovery(catalog, coordinator_.get_view(), coordinator_.get_options());
+  RecoveryPlan plan = plan_recovery(catalog, coordinator_.get_view(), coordinator_.get_options(),
+                                    coordinator_.get_reconciler_state().can_adopt_tablets);
   if (!request.accepts_data_loss() || plan.abandonment.ByteSizeLong() == 0)
     return reply(plan.description);
   for (const auto& [tablet_id, command] : plan.commands)

@@ -4,7 +4,9 @@
 #include <set>
 #include <tuple>
 
+#include "master/membership/skipped_tablets.h"
 #include "master/placement/timestamp_placement.h"
+#include "master/split/split_planner.h"
 #include "protocol/fence_record.h"
 #include "raft/recovery_epoch.h"
 
@@ -37,11 +39,17 @@ bool blocks_deletion(const ServerLoad* voter) {
 
 class RecoveryPlanner {
  public:
-  RecoveryPlanner(const Catalog& catalog, const ClusterView& view, const MasterOptions& options)
-      : catalog_(catalog), view_(view), load_(catalog, view, options) {}
+  RecoveryPlanner(const Catalog& catalog, const ClusterView& view, const MasterOptions& options,
+                  bool can_adopt_tablets)
+      : catalog_(catalog),
+        view_(view),
+        can_adopt_tablets_(can_adopt_tablets),
+        load_(catalog, view, options) {}
 
   RecoveryPlan make_plan() && {
     for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) plan_tablet(tablet);
+    for (const pb::TableRecord& table : catalog_.get_tables() | std::views::values)
+      plan_unreported_tablets(table);
     plan_timestamp_tablet();
     plan_.abandonment.mutable_server_ids()->Add(abandoned_ids_.begin(), abandoned_ids_.end());
     for (const pb::Member& member : unknown_servers_) {
@@ -86,6 +94,12 @@ class RecoveryPlanner {
     const TabletView& tablet_view = view_.get_tablet({tablet.tablet_id()});
     // The successor of a planned split need not exist.
     if (tablet.parent_id() != 0 && !tablet.is_dropped() && tablet_view.replicas.empty()) return;
+    if (has_needed_parent_replica(catalog_, view_, tablet, voters)) {
+      // The successors have greater IDs, and so are planned later.
+      for (const TabletId successor_id : list_successor_ids(tablet))
+        parents_[successor_id] = &tablet;
+      return;
+    }
     if (tablet.is_dropped() && 2 * failed_count < voters.size() &&
         awaits_failed_replicas(tablet, voters)) {
       plan_.abandonment.add_undrained_tablet_ids(tablet.tablet_id());
@@ -120,14 +134,98 @@ class RecoveryPlanner {
       const ReplicaView* replica = tablet_view.find_replica(voter->server_id);
       return replica != nullptr && replica->state == pb::REPLICA_STATE_OPENING;
     });
-    if (awaited != voters.end()) return entry.set_awaited_address((*awaited)->record->address());
-    const ReplicaView* survivor = find_survivor(view_, tablet_view, tablet.membership());
-    if (survivor == nullptr) return;
-    entry.set_survivor_address(load_.get_server(survivor->server_id).record->address());
-    for (const ServerLoad* voter : voters) {
-      if (voter->has_failed) abandoned_ids_.insert(voter->server_id.value);
+    if (awaited != voters.end()) {
+      const std::string& address = (*awaited)->record->address();
+      return is_creating_successor(**awaited, tablet) ? entry.set_survivor_address(address)
+                                                      : entry.set_awaited_address(address);
     }
+    const ReplicaView* survivor = find_survivor(view_, tablet_view, tablet.membership());
+    if (survivor == nullptr) return plan_parent_restart(tablet, entry);
+    entry.set_survivor_address(load_.get_server(survivor->server_id).record->address());
+    abandon_failed_voters(tablet);
     plan_restart(tablet, *survivor);
+  }
+
+  bool is_creating_successor(const ServerLoad& server, const pb::TabletRecord& successor) const {
+    const auto parent = parents_.find({successor.tablet_id()});
+    if (!server.is_live || parent == parents_.end()) return false;
+    const ReplicaView* replica =
+        view_.get_tablet({parent->second->tablet_id()}).find_replica(server.server_id);
+    return replica != nullptr && replica->split_state == pb::SPLIT_STATE_SPLIT;
+  }
+
+  void abandon_failed_voters(const pb::TabletRecord& tablet) {
+    for (const ServerLoad* voter : load_.list_voters(tablet.membership())) {
+      if (!voter->has_failed) continue;
+      describe_lost_server(*voter, tablet.membership());
+      abandoned_ids_.insert(voter->server_id.value);
+    }
+  }
+
+  /// True if the listed tablet has lost its majority, and no other replica of it can run.
+  bool is_tablet_lost(TabletId tablet_id) {
+    const auto tablet = catalog_.get_tablets().find(tablet_id);
+    if (tablet == catalog_.get_tablets().end() || tablet->second.is_dropped()) return false;
+    const pb::Membership& membership = tablet->second.membership();
+    const ServerList voters = load_.list_voters(membership);
+    return 2 * std::ranges::count_if(voters, &ServerLoad::has_failed) >= std::ssize(voters) &&
+           std::ranges::all_of(
+               voters, [](const auto* voter) { return voter->is_live || voter->has_failed; }) &&
+           find_survivor(view_, view_.get_tablet(tablet_id), membership) == nullptr;
+  }
+
+  /// A server that has missed the split of `successor`'s parent has the rows in that parent. It is
+  /// restarted and splits again. The operator's repeated request then restarts the successors.
+  void plan_parent_restart(const pb::TabletRecord& successor,
+                           pb::RecoverTabletsResponse::Tablet& entry) {
+    const auto found = parents_.find({successor.tablet_id()});
+    if (!can_adopt_tablets_ || found == parents_.end()) return;
+    const pb::TabletRecord& parent = *found->second;
+    const TabletView& parent_view = view_.get_tablet({parent.tablet_id()});
+    const auto can_create = [&](ServerId server_id, TabletId successor_id) {
+      const pb::Member* member =
+          find_member(catalog_.get_tablets().at(successor_id).membership(), server_id);
+      const ReplicaView* replica = view_.get_tablet(successor_id).find_replica(server_id);
+      return member != nullptr && !member->is_learner() &&
+             (replica == nullptr || !replica->membership_index);
+    };
+    const ReplicaView* survivor = find_survivor(view_, parent_view, parent.membership());
+    if (survivor == nullptr || !can_create(survivor->server_id, {successor.tablet_id()})) return;
+    const bool needs_restart =
+        survivor->split_state != pb::SPLIT_STATE_SPLIT && view_.find_leader(parent_view) == nullptr;
+    // The parent serves until it has split again, which it must not beside a running successor.
+    if (needs_restart && !std::ranges::all_of(list_successor_ids(parent), [&](TabletId id) {
+          return is_tablet_lost(id) && can_create(survivor->server_id, id);
+        })) {
+      return;
+    }
+    entry.set_survivor_address(load_.get_server(survivor->server_id).record->address());
+    abandon_failed_voters(successor);
+    if (!needs_restart || plan_.commands.contains({parent.tablet_id()})) return;
+    abandon_failed_voters(parent);
+    plan_restart(parent, *survivor);
+  }
+
+  /// The tablets get new IDs. The fence stops their former groups, if those exist.
+  void plan_unreported_tablets(const pb::TableRecord& table) {
+    if (!can_adopt_tablets_ || table.definition().is_staged()) return;
+    for (const pb::RangeRecord& range : table.ranges()) {
+      for (const TabletId tablet_id : list_unreported_tablets(catalog_, view_, range)) {
+        pb::RecoverTabletsResponse::Tablet& entry = *plan_.description.add_tablets();
+        entry.set_tablet_id(tablet_id.value);
+        entry.set_table_name(table.definition().name());
+        entry.set_is_unreported(true);
+        for (const ServerLoad& server : load_.get_servers()) {
+          if (!server.is_live && is_server_permanent(*server.record))
+            entry.set_awaited_address(server.record->address());
+        }
+        if (!entry.awaited_address().empty()) continue;
+        plan_.abandonment.add_unreported_tablet_ids(tablet_id.value);
+        pb::FenceRecord::Tablet& fence = *plan_.abandonment.add_fenced_tablets();
+        fence.set_tablet_id(tablet_id.value);
+        fence.set_recovery_epoch(UINT64_MAX);
+      }
+    }
   }
 
   void plan_restart(const pb::TabletRecord& tablet, const ReplicaView& survivor) {
@@ -202,8 +300,11 @@ class RecoveryPlanner {
 
   const Catalog& catalog_;
   const ClusterView& view_;
+  const bool can_adopt_tablets_;
   ClusterLoad load_;
   RecoveryPlan plan_;
+  /// By successor: the parents for which has_needed_parent_replica is true.
+  std::map<TabletId, const pb::TabletRecord*> parents_;
   std::set<uint64_t> abandoned_ids_;
   std::set<ServerId> described_ids_;
   /// The failed members whose registration recovered masters have missed.
@@ -213,8 +314,8 @@ class RecoveryPlanner {
 }  // namespace
 
 RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
-                           const MasterOptions& options) {
-  return RecoveryPlanner(catalog, view, options).make_plan();
+                           const MasterOptions& options, bool can_adopt_tablets) {
+  return RecoveryPlanner(catalog, view, options, can_adopt_tablets).make_plan();
 }
 
 }  // namespace nyala

@@ -4,11 +4,11 @@
 
 #include "master/catalog/table_change.h"
 #include "master/console/cluster_report.h"
+#include "master/membership/skipped_tablets.h"
 #include "master/placement/membership_planner.h"
 #include "master/placement/membership_steps.h"
 #include "master/placement/placement.h"
 #include "master/placement/timestamp_placement.h"
-#include "master/split/split_adoption.h"
 #include "master/split/split_planner.h"
 #include "raft/recovery_epoch.h"
 
@@ -82,7 +82,7 @@ class ReconciliationPass {
     std::erase_if(state_.drop_times, [this](const auto& entry) {
       return !catalog_.get_tablets().contains(entry.first);
     });
-    plan_adoptions(catalog_, view_, plan_.update);
+    plan_skipped_tablets(catalog_, view_, load_, state_.can_adopt_tablets, plan_);
     continue_recoveries();
     state_.needs_balancing |= selection.may_affect_balance;
     if (is_view_complete_) plan_moves();
@@ -227,6 +227,9 @@ class ReconciliationPass {
     if (membership.members().empty()) return;
     plan_.update.mutable_timestamp_placement()->set_tablet_id(tablet_id.value);
     *plan_.update.mutable_timestamp_placement()->mutable_membership() = std::move(membership);
+    if (!state_.can_bound_tables) return;
+    for (const TableId table_id : list_unreported_tables(catalog_, view_))
+      plan_.update.add_unreported_table_ids(table_id.value);
   }
 
   void change_timestamp_voters(const pb::TabletRecord& tablet, const TabletView& tablet_view) {
@@ -279,7 +282,7 @@ class ReconciliationPass {
         const pb::TabletRecord& tablet = catalog_.get_tablets().at(tablet_id);
         const TabletView& tablet_view = view_.get_tablet(tablet_id);
         if (record_membership(tablet, tablet_view)) continue;
-        if (listed.origin_id() != listed.tablet_id()) {
+        if (listed.origin_id() != listed.tablet_id() || range.is_adopted()) {
           // Only a split or a copy can create a replica that starts with rows.
         } else if (!tablet_view.replicas.empty() || may_start_tablet()) {
           create_initial_replicas(tablet, tablet_view, range, listed, initial_table);
@@ -461,18 +464,11 @@ class ReconciliationPass {
     return !view_.get_tablet(tablet_id).newest_membership.members().empty();
   }
 
-  /// A second placement of a tablet would start a second group with its ID.
-  bool may_have_unreported_tablets(const pb::TableRecord& table,
-                                   const pb::RangeRecord& range) const {
-    if (!range.may_have_lost_placement() ||
-        std::ranges::all_of(list_tablet_ids(range),
-                            [this](TabletId id) { return is_membership_reported(id); })) {
-      return false;
-    }
-    // Servers that the catalog does not know need time to register.
-    return view_.is_new() || std::ranges::any_of(catalog_.get_servers(), [this](const auto& entry) {
-             return is_server_permanent(entry.second) && !view_.is_server_live(entry.first);
-           });
+  bool may_have_unreported_tablets(const pb::RangeRecord& range) const {
+    // The fence stops the groups that `nyala recover` has replaced.
+    return !list_unreported_tablets(catalog_, view_, range).empty() ||
+           (range.may_have_lost_placement() && !catalog_.is_fence_enforced() &&
+            !catalog_.get_fence().tablets().empty());
   }
 
   void place_new_ranges(const pb::TableRecord& table) {
@@ -480,7 +476,7 @@ class ReconciliationPass {
     if (!has_timestamp_voters_for(table.definition())) return;
     if (!planner_) add_table_counts(table);
     for (const pb::RangeRecord& range : table.ranges()) {
-      if (range.has_initial_table_index() || may_have_unreported_tablets(table, range)) continue;
+      if (range.has_initial_table_index() || may_have_unreported_tablets(range)) continue;
       auto memberships =
           place_tablets(load_, table.definition(), range.tablets_size(), options_.copyset_width);
       if (!memberships) return;
@@ -516,10 +512,15 @@ class ReconciliationPass {
     size_t remaining_count = 0;
     const MonotonicTime drop_time =
         state_.drop_times.try_emplace(tablet_id, view_.get_time()).first->second;
+    if (has_needed_parent_replica(catalog_, view_, tablet, voters)) {
+      repeat_split(tablet, tablet_view);
+      return delete_removed_replicas(tablet, tablet_view);
+    }
     if (tablet.is_split() && view_.get_time() - drop_time < options_.split_tablet_retention &&
         may_retain_split_tablet(catalog_, tablet, tablet_view, voters))
       return delete_removed_replicas(tablet, tablet_view);
     const bool must_drain = can_drain(tablet, tablet_view, voters, drop_time);
+    if (may_serve_elsewhere(tablet, tablet_view, must_drain)) return;
     // The other participants of its transactions must know this before they find it deleted.
     if (!must_drain && !voters.empty() && !has_dropped_replica(tablet_view) &&
         !catalog_.is_tablet_undrained(tablet_id)) {
@@ -544,6 +545,44 @@ class ReconciliationPass {
                std::ranges::any_of(tablet_view.replicas, &ReplicaView::is_closed)) {
       plan_.update.add_closed_tablet_ids(tablet_id.value);
     }
+  }
+
+  /// Has a parent that `nyala recover` has restarted create its successors again. They get their
+  /// recorded membership, and so wait for their own restart.
+  void repeat_split(const pb::TabletRecord& parent, const TabletView& tablet_view) {
+    const ReplicaView* leader = view_.find_leader(tablet_view);
+    const auto successor = catalog_.get_tablets().find({parent.first_successor_id()});
+    if (!state_.can_adopt_tablets || parent.recovery_epoch() == 0 || leader == nullptr ||
+        leader->split_state == pb::SPLIT_STATE_SPLIT || successor == catalog_.get_tablets().end()) {
+      return;
+    }
+    pb::SplitTablet& command =
+        *add_command(leader->server_id, {parent.tablet_id()}).mutable_split_tablet();
+    command.set_first_successor_id(parent.first_successor_id());
+    command.set_expected_index(parent.membership().index());
+    *command.mutable_successor_membership() = successor->second.membership();
+  }
+
+  /// Recovered masters can have missed any number of moves and splits. So unless the recorded
+  /// voters can close the tablet, any server that may still serve can have its rows.
+  bool may_serve_elsewhere(const pb::TabletRecord& tablet, const TabletView& tablet_view,
+                           bool must_drain) {
+    if (!catalog_.predates_recovery({tablet.tablet_id()}) || tablet.is_fenced()) return false;
+    const auto has_missed_split = [&](const ReplicaView& replica) {
+      return replica.split_state == pb::SPLIT_STATE_SPLIT && tablet.first_successor_id() == 0;
+    };
+    if ((must_drain || has_dropped_replica(tablet_view)) &&
+        std::ranges::none_of(tablet_view.replicas, has_missed_split)) {
+      return false;
+    }
+    const auto is_reported_or_fenced = [&](const ServerLoad& server) {
+      return server.is_live ||
+             (is_server_lost(*server.record) &&
+              server.record->fence_epoch() <= catalog_.get_enforced_fence_epoch());
+    };
+    return view_.is_new() || !std::ranges::all_of(load_.get_servers(), is_reported_or_fenced) ||
+           (state_.can_adopt_tablets &&
+            may_have_skipped_tablets(catalog_, view_, {tablet.table_id()}));
   }
 
   /// The masters may have missed the learner's promotion, and it would then lead with the votes of

@@ -104,6 +104,23 @@ std::optional<pb::ChangeMembership> plan_voter_change(ClusterLoad& load, const C
   return std::nullopt;
 }
 
+bool has_reported_clock(const Catalog& catalog, const ClusterView& view, ServerId server_id) {
+  return view.get_server(server_id).timestamp_tablet_id.value ==
+         catalog.get_timestamp_tablet().tablet_id();
+}
+
+/// Returns the voters that have not reported their clocks, unless a majority has.
+std::vector<ServerId> list_unreported_majority(const Catalog& catalog, const ClusterView& view,
+                                               const pb::TabletRecord& tablet) {
+  std::vector<ServerId> server_ids;
+  for (const pb::Member& member : tablet.membership().members()) {
+    if (!member.is_learner() && !has_reported_clock(catalog, view, {member.server_id()}))
+      server_ids.push_back({member.server_id()});
+  }
+  if (2 * server_ids.size() < count_voters(tablet.membership())) server_ids.clear();
+  return server_ids;
+}
+
 }  // namespace
 
 ServerList choose_timestamp_voters(ClusterLoad& load, const pb::Membership& membership) {
@@ -162,29 +179,33 @@ std::optional<pb::ChangeMembership> plan_timestamp_change(ClusterLoad& load,
 
 std::vector<ServerId> list_unreported_servers(const Catalog& catalog, const ClusterView& view) {
   const pb::TimestampTabletRecord& record = catalog.get_timestamp_record();
-  const auto has_reported = [&](uint64_t server_id) {
-    return view.get_server({server_id}).timestamp_tablet_id.value == record.tablet().tablet_id();
-  };
   // Without an earlier timestamp tablet, no server commits before it has this one. So one majority
   // of each tablet has seen all of that tablet's timestamps.
   std::set<ServerId> required_ids;
   for (const pb::TabletRecord& tablet : catalog.get_tablets() | std::views::values) {
-    auto voter_ids = tablet.membership().members() |
-                     std::views::filter(std::not_fn(&pb::Member::is_learner)) |
-                     std::views::transform(&pb::Member::server_id);
-    if (2 * std::ranges::count_if(voter_ids, has_reported) > std::ranges::distance(voter_ids)) {
-      continue;
-    }
-    for (const uint64_t server_id : voter_ids) required_ids.insert({server_id});
+    required_ids.insert_range(list_unreported_majority(catalog, view, tablet));
   }
   std::vector<ServerId> server_ids;
   for (const auto& [server_id, server] : catalog.get_servers()) {
     if ((record.has_predecessor() || required_ids.contains(server_id)) && !is_server_lost(server) &&
-        !has_reported(server_id.value)) {
+        !has_reported_clock(catalog, view, server_id)) {
       server_ids.push_back(server_id);
     }
   }
   return server_ids;
+}
+
+std::set<TableId> list_unreported_tables(const Catalog& catalog, const ClusterView& view) {
+  const auto may_return = [&](ServerId server_id) {
+    const auto server = catalog.get_servers().find(server_id);
+    return server == catalog.get_servers().end() || !is_server_abandoned(server->second);
+  };
+  std::set<TableId> table_ids;
+  for (const pb::TabletRecord& tablet : catalog.get_tablets() | std::views::values) {
+    if (std::ranges::any_of(list_unreported_majority(catalog, view, tablet), may_return))
+      table_ids.insert({tablet.table_id()});
+  }
+  return table_ids;
 }
 
 pb::TimestampRoute make_timestamp_route(const Catalog& catalog) {

@@ -32,6 +32,8 @@ std::optional<pb::ChangeMembership> plan_timestamp_change(ClusterLoad& load,
 /// Returns the servers whose clocks a new tablet has to exceed, and that have not reported them
 /// since they adopted its ID. Requires that the tablet is not placed.
 std::vector<ServerId> list_unreported_servers(const Catalog& catalog, const ClusterView& view);
+/// Returns the tables whose commits the reported clocks may not cover. See pb::FenceRecord::Table.
+std::set<TableId> list_unreported_tables(const Catalog& catalog, const ClusterView& view);
 
 /// Has only the first three fields.
 pb::TimestampRoute make_timestamp_route(const Catalog& catalog);

@@ -12,16 +12,28 @@ bool contains_subbucket(Subbucket outer, Subbucket inner) {
   return outer.get_depth() <= inner.get_depth() && outer.contains_offset(inner.get_first_offset());
 }
 
-/// Appends the widest established `descendants` that partition `subbucket`, in the order of their
-/// hashes. Returns false if a part has none.
-bool add_successors(const ClusterView& view, const Descendants& descendants, Subbucket subbucket,
-                    pb::CatalogEntry::AdoptSplit& adoption) {
+/// True if the tablet has a survivor and has lost its majority. `nyala recover` restarts only
+/// listed tablets.
+bool needs_recovery(const ClusterView& view, ClusterLoad& load, const TabletView& tablet) {
+  const ServerList voters = load.list_voters(tablet.newest_membership);
+  return !view.is_new() &&
+         2 * std::ranges::count_if(voters, &ServerLoad::has_failed) >= std::ssize(voters) &&
+         std::ranges::any_of(voters, [&](const ServerLoad* voter) {
+           return view.is_replica_healthy(tablet, voter->server_id);
+         });
+}
+
+/// Appends the widest `descendants` that are established or need a recovery, and that partition
+/// `subbucket`, in the order of their hashes. Returns false if a part has none.
+bool add_successors(const ClusterView& view, ClusterLoad& load, const Descendants& descendants,
+                    Subbucket subbucket, pb::CatalogEntry::AdoptSplit& adoption) {
   if (subbucket.get_depth() == Subbucket::kMaxDepth) return false;
   for (const Subbucket half : {subbucket.get_half(0), subbucket.get_half(1)}) {
     if (const auto descendant = descendants.find(half.node); descendant != descendants.end()) {
       const TabletId tablet_id = descendant->second;
       const TabletView& tablet_view = view.get_tablet(tablet_id);
-      if (is_tablet_established(view, tablet_id, tablet_view.newest_membership)) {
+      if (is_tablet_established(view, tablet_id, tablet_view.newest_membership) ||
+          needs_recovery(view, load, tablet_view)) {
         auto& successor = *adoption.add_successors();
         successor.set_tablet_id(tablet_id.value);
         successor.set_subbucket(half.node);
@@ -30,7 +42,7 @@ bool add_successors(const ClusterView& view, const Descendants& descendants, Sub
         continue;
       }
     }
-    if (!add_successors(view, descendants, half, adoption)) return false;
+    if (!add_successors(view, load, descendants, half, adoption)) return false;
   }
   return true;
 }
@@ -49,11 +61,12 @@ bool is_tablet_established(const ClusterView& view, TabletId tablet_id,
          leader->has_committed_entry;
 }
 
-void plan_adoptions(const Catalog& catalog, const ClusterView& view,
-                    pb::CatalogEntry::UpdateCluster& update) {
-  if (catalog.get_skipped_ids().get_ranges().empty()) return;
+UnlistedTablets plan_split_adoptions(const Catalog& catalog, const ClusterView& view,
+                                     ClusterLoad& load, pb::CatalogEntry::UpdateCluster& update) {
+  if (catalog.get_skipped_ids().get_ranges().empty()) return {};
   const auto is_skipped = [&](uint64_t id) { return catalog.get_skipped_ids().contains_id(id); };
-  std::set<TabletId> unneeded_ids;
+  UnlistedTablets unlisted;
+  std::set<TabletId>& unneeded_ids = unlisted.other_ids;
   std::map<TabletId, Descendants> descendants_by_origin;
   for (const auto& [tablet_id, tablet_view] : view.get_tablets()) {
     // Only a running replica reports its origin.
@@ -67,7 +80,7 @@ void plan_adoptions(const Catalog& catalog, const ClusterView& view,
     descendants_by_origin[tablet_view.origin->tablet_id][tablet_view.origin->subbucket.node] =
         tablet_id;
   }
-  if (unneeded_ids.empty()) return;
+  if (unneeded_ids.empty()) return {};
   for (const pb::TableRecord& table : catalog.get_tables() | std::views::values) {
     for (const pb::RangeRecord& range : table.ranges()) {
       for (const pb::RangeTablet& listed : range.tablets()) {
@@ -76,17 +89,19 @@ void plan_adoptions(const Catalog& catalog, const ClusterView& view,
         const Subbucket subbucket{listed.subbucket()};
         bool has_missed_split = false;
         for (const auto& [node, tablet_id] : descendants->second) {
-          if (contains_subbucket(subbucket, {node}))
-            has_missed_split |= unneeded_ids.erase(tablet_id) > 0;
+          if (!contains_subbucket(subbucket, {node})) continue;
+          has_missed_split |= unneeded_ids.erase(tablet_id) > 0;
+          unlisted.descendant_ids[{table.definition().table_id()}].push_back(tablet_id);
         }
         pb::CatalogEntry::AdoptSplit adoption;
         adoption.set_parent_id(listed.tablet_id());
-        if (has_missed_split && add_successors(view, descendants->second, subbucket, adoption))
+        if (has_missed_split &&
+            add_successors(view, load, descendants->second, subbucket, adoption))
           *update.add_adopted_splits() = std::move(adoption);
       }
     }
   }
-  for (const TabletId tablet_id : unneeded_ids) update.add_retired_skipped_ids(tablet_id.value);
+  return unlisted;
 }
 
 }  // namespace nyala

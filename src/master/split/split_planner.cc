@@ -238,6 +238,29 @@ void plan_splits(const Catalog& catalog, const ClusterView& view, const TabletSe
   SplitPlanner(catalog, view, selection, load, state, plan).plan_splits();
 }
 
+bool has_needed_parent_replica(const Catalog& catalog, const ClusterView& view,
+                               const pb::TabletRecord& parent, const ServerList& voters) {
+  const TabletView& parent_view = view.get_tablet({parent.tablet_id()});
+  // Requests to a parent without a majority wait until its ID is retired.
+  if (!parent.is_split() ||
+      std::ranges::contains(parent_view.replicas, pb::REPLICA_STATE_DROPPED, &ReplicaView::state)) {
+    return false;
+  }
+  return std::ranges::any_of(voters, [&](const ServerLoad* voter) {
+    const auto lacks_successor = [&](TabletId successor_id) {
+      const auto successor = catalog.get_tablets().find(successor_id);
+      const ReplicaView* replica = view.get_tablet(successor_id).find_replica(voter->server_id);
+      return successor != catalog.get_tablets().end() && !successor->second.is_dropped() &&
+             find_member(successor->second.membership(), voter->server_id) != nullptr &&
+             (replica == nullptr || replica->state != pb::REPLICA_STATE_RUNNING);
+    };
+    const bool may_have_parent = voter->is_live
+                                     ? parent_view.find_replica(voter->server_id) != nullptr
+                                     : !is_server_lost(*voter->record);
+    return may_have_parent && std::ranges::any_of(list_successor_ids(parent), lacks_successor);
+  });
+}
+
 bool may_retain_split_tablet(const Catalog& catalog, const pb::TabletRecord& tablet,
                              const TabletView& tablet_view, const ServerList& voters) {
   const auto table = catalog.get_tables().find({tablet.table_id()});

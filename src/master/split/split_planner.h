@@ -17,4 +17,9 @@ void plan_splits(const Catalog& catalog, const ClusterView& view, const TabletSe
 bool may_retain_split_tablet(const Catalog& catalog, const pb::TabletRecord& tablet,
                              const TabletView& tablet_view, const ServerList& voters);
 
+/// True if a voter of the completed split `parent` may have that replica as its only copy of the
+/// rows: it is a member of a successor, and has reported no running replica of that.
+bool has_needed_parent_replica(const Catalog& catalog, const ClusterView& view,
+                               const pb::TabletRecord& parent, const ServerList& voters);
+
 }  // namespace nyala

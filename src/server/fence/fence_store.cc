@@ -237,6 +237,12 @@ void FenceStore::adopt_master_route(const pb::TimestampRoute& route) {
   schedule_save();
 }
 
+bool FenceStore::may_lack_earlier_commits(TableId table_id, Timestamp snapshot) const {
+  if (snapshot.value > file_.max_replaced_timestamp()) return false;
+  const pb::FenceRecord::Table& table = get_table_fence(get_state().fence(), table_id);
+  return table.epoch() != 0 && snapshot.value > table.min_timestamp();
+}
+
 uint64_t FenceStore::get_disk_generation(ServerId server_id) const {
   return server_id == core_->get_server_id()
              ? core_->get_directory().get_identity().disk_generation()

@@ -70,6 +70,7 @@ class FenceStore final : public TimestampMembership {
   Timestamp get_adoption_timestamp() const override {
     return {std::max(file_.adoption_timestamp(), file_.max_replaced_timestamp())};
   }
+  bool may_lack_earlier_commits(TableId table_id, Timestamp snapshot) const override;
   void observe_fetcher(ServerId server_id) override { fetcher_ids_.insert(server_id); }
   uint64_t get_disk_generation(ServerId server_id) const override;
   const pb::LoggedFence* find_logged_fence(TabletId tablet_id) const override;

@@ -64,6 +64,9 @@ Result<void> CommandExecutor::execute_command(std::span<const SharedTable> table
     case pb::TabletCommand::kAddVacantReplica:
       core_.get_host().add_vacant_replica(tablet_id);
       return {};
+    case pb::TabletCommand::kDescribeTablet:
+      heartbeater_.describe_tablet(tablet_id);
+      return {};
     case pb::TabletCommand::kChangeMembership: {
       ASSIGN_OR_RETURN(const auto change, convert_from_message(command.change_membership()));
       ASSIGN_OR_RETURN(Replica * leader, find_leader(tablet_id));

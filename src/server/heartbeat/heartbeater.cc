@@ -68,6 +68,11 @@ void Heartbeater::report_tablet(TabletId tablet_id) {
   request_heartbeat();
 }
 
+void Heartbeater::describe_tablet(TabletId tablet_id) {
+  described_tablets_.insert(tablet_id);
+  report_tablet(tablet_id);
+}
+
 void Heartbeater::request_heartbeat() {
   if (timer_ && is_master_reachable_) schedule_heartbeat(kReportDelay);
 }
@@ -139,6 +144,7 @@ void Heartbeater::send_heartbeat() {
     report.set_state(pb::REPLICA_STATE_DROPPED);
   }
   changed_tablets_.clear();
+  described_tablets_.clear();
   dropped_tablets_.clear();
   if (request.is_full_report() || loop_.get_monotonic_time() >= next_statistics_time_) {
     add_statistics(request);
@@ -182,6 +188,8 @@ void Heartbeater::add_report(pb::HeartbeatRequest& request, const ReplicaStatus&
       report.set_origin_id(summary.origin_id.value);
       report.set_subbucket(summary.subbucket);
     }
+    if (described_tablets_.contains(status.tablet_id))
+      *report.mutable_description() = service_.describe_tablet(*replica);
     report.set_split_state(service_.report_split_state(status.tablet_id));
     if ((report.split_state() == pb::SPLIT_STATE_IDLE ||
          report.split_state() == pb::SPLIT_STATE_PREPARED) &&

@@ -32,6 +32,8 @@ class Heartbeater {
   /// server allows, or have been given some seconds for that.
   bool awaits_timestamp_voters() const { return awaits_timestamp_voters_; }
   void report_tablet(TabletId tablet_id);
+  /// Like report_tablet, with a pb::TabletDescription.
+  void describe_tablet(TabletId tablet_id);
   /// Reports that the replica is durably dropped.
   void report_dropped_tablet(TabletId tablet_id);
   /// These two enclose a drop. Until it is durable, the replica would be reported as absent, and
@@ -75,6 +77,7 @@ class Heartbeater {
   bool has_response_ = true;
   std::string exhausted_resource_;
   std::set<TabletId> changed_tablets_;
+  std::set<TabletId> described_tablets_;
   std::set<TabletId> dropped_tablets_;
   std::set<TabletId> suspended_tablets_;
   std::set<TabletId> led_tablets_;

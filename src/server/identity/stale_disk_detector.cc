@@ -230,6 +230,7 @@ void StaleDiskDetector::start_save() {
   auto finish_save =
       [this, state, responses = std::exchange(pending_responses_, {})](const Result<void>& saved) {
         if (saved) check_.handle_saved_state(state.claims());
+        if (!saved) spdlog::warn("cannot save the witness state: {}", saved.error());
         is_saving_ = false;
         is_dirty_ |= !saved;
         for (const auto& [responder, response] : responses) {

@@ -333,6 +333,8 @@ Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& gra
       input.errors.push_back(make_absent_tablet_error(host_, tablet_id));
       continue;
     }
+    RETURN_IF_ERROR(
+        timestamps_.check_table_snapshot(tablet->get_descriptor()->table_id, grant.timestamp));
     input.targets.push_back({tablet_id, index, tablet->get_store(), tablet->get_descriptor(),
                              grant.timestamp < tablet->get_summary().empty_until});
     if (read.changes) {

@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "server/heartbeat/membership_conversion.h"
+
 namespace nyala {
 namespace {
 
@@ -47,9 +49,12 @@ void TabletSplitter::execute_command(TabletId tablet_id, const pb::SplitTablet& 
   }
   watched.expiry_time = loop_.get_monotonic_time() + kPreparationLifetime;
   if (command.first_successor_id() != 0) {
+    const Configuration configuration = command.has_successor_membership()
+                                            ? convert_from_message(command.successor_membership())
+                                            : status.configuration;
     // After an error, the masters repeat the command.
     std::ignore = tablet->propose_command(
-        encode_command(SplitCommand{{command.first_successor_id()}, status.configuration}),
+        encode_command(SplitCommand{{command.first_successor_id()}, configuration}),
         [](const CommandResult&) {});
   }
   advance_tablet(tablet_id);

@@ -197,6 +197,13 @@ Result<void> TimestampSource::check_snapshot_fetch(const IssuedTimestamp& issued
       issued.timestamp, adoption_timestamp);
 }
 
+Result<void> TimestampSource::check_table_snapshot(TableId table_id, Timestamp snapshot) const {
+  if (!membership_.may_lack_earlier_commits(table_id, snapshot)) return {};
+  return make_error(ErrorCode::kSnapshotNotConfirmed,
+                    "the snapshot precedes the return of a lost server: snapshot={} table_id={}",
+                    snapshot, table_id);
+}
+
 void TimestampSource::admit_read(Timestamp timestamp, const IssuedTimestamp& issued,
                                  CompletionCallback on_done) {
   if (const Result<void> checked = check_snapshot_fetch(issued); !checked) {

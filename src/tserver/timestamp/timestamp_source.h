@@ -39,6 +39,8 @@ class TimestampSource {
   /// The part of admit_read that a peer's frame can invalidate. A read repeats it after each wait
   /// for log entries.
   Result<void> check_snapshot_fetch(const IssuedTimestamp& issued) const;
+  /// The same for a chosen timestamp, which may be that of a latest snapshot without its fetch.
+  Result<void> check_table_snapshot(TableId table_id, Timestamp snapshot) const;
 
   /// Begins a fetch that issues this server's clock, and has the latest fence record.
   FetchNumber start_fetch();

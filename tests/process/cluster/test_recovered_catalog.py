@@ -169,3 +169,40 @@ def test_recovered_masters_adopt_a_missed_recovery_of_a_tablet(create_cluster):
             wait_until(lambda: get_cluster_status(cluster)["health"]["unavailable_count"] == 0)
         finally:
             survivor.kill()
+
+
+def test_missed_rewrites_lose_no_rows(create_cluster):
+    cluster = create_cluster(tservers=1)
+    session = cluster.open_connection()
+    cluster.stop_nodes("master-0")
+    rows = [(number, number) for number in range(1, 101)]
+    for name, key in [("trucks", "PRIMARY KEY"), ("trips", ""), ("depots", "PRIMARY KEY")]:
+        session.execute(f"CREATE TABLE {name} (id int {key}, speed int)")
+        session.execute(f"INSERT INTO {name} SELECT id, id FROM generate_series(1, 100) id")
+    session.execute("CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM trucks")
+    cluster.start_nodes("master-0")
+    command = read_survivor_command(cluster)
+    cluster.stop_nodes("master-1")
+    session.execute("ALTER TABLE trucks ALTER speed SET NOT NULL")
+    session.execute("ALTER TABLE trips ADD token float8 DEFAULT random()")
+    session.execute("ALTER TABLE depots ALTER speed TYPE bigint")
+    session.execute("INSERT INTO trucks VALUES (101, 101)")
+    session.execute("REFRESH MATERIALIZED VIEW totals")
+    with start_recovery(cluster, command) as survivor:
+        try:
+            session = connect_to_new_gateway(cluster)
+            query = "SELECT relname FROM pg_class WHERE relname LIKE 'recovered%' AND relkind = 'r'"
+            wait_until(lambda: session.execute(query).fetchall())
+            ((recovered_name,),) = session.execute(query).fetchall()
+            session.execute("DROP TABLE depots")
+            wait_until(lambda: cluster.run_command("check", check=False).returncode == 0)
+            assert try_statement(session, f"TABLE {recovered_name} ORDER BY id") == rows
+            assert try_statement(session, "TABLE trips ORDER BY id") == rows
+            assert try_statement(session, "TABLE totals") == [(101,)]
+            assert try_statement(session, "INSERT INTO trucks VALUES (102, NULL)") == "INSERT 0 1"
+            later_rows = [(101, 101), (102, None)]
+            assert try_statement(session, "TABLE trucks ORDER BY id") == rows + later_rows
+            session.execute("REFRESH MATERIALIZED VIEW totals")
+            assert try_statement(session, "TABLE totals") == [(102,)]
+        finally:
+            survivor.kill()

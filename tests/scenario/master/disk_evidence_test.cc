@@ -118,7 +118,12 @@ TEST_F(DiskEvidenceTest, an_old_copy_is_rejected_after_the_disk_has_run_on_anoth
   expect_rebuilt(node, old_id);
 }
 
-TEST_F(DiskEvidenceTest, an_old_copy_is_rejected_by_voters_that_joined_after_the_move) {
+/// With the parameter, the new voters cannot write their `witness` files.
+class LaterVoterTest : public DiskEvidenceTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(WitnessFaults, LaterVoterTest, testing::Bool());
+
+TEST_P(LaterVoterTest, an_old_copy_is_rejected_by_voters_that_joined_after_the_move) {
   options_.master.repair_grace_period = 1h;
   start_cluster(1, 5);
   table_ = create_replicated_table("events", 5);
@@ -137,6 +142,10 @@ TEST_F(DiskEvidenceTest, an_old_copy_is_rejected_by_voters_that_joined_after_the
   check_ok(get_master(0).start_server());
   for (const size_t index : {3, 4}) {
     restart_with_disk(get_tserver(index), nullptr);
+    if (GetParam()) {
+      run_for(200ms);
+      get_tserver(index).get_machine().set_unwritable_path("witness");
+    }
     run_for(30s);
   }
   kill_masters();
@@ -358,6 +367,49 @@ TEST_F(DiskEvidenceTest, a_new_cluster_rejects_the_clients_of_its_predecessor) {
   const auto tables = run_call(kListTablesMethod, {}, 5s);
   ASSERT_FALSE(tables);
   EXPECT_TRUE(tables.error().message.contains("belongs to cluster"));
+}
+
+TEST_F(DiskEvidenceTest, a_copy_waits_after_an_unrecorded_removal_and_a_higher_factor) {
+  start_cluster(1, 5);
+  // They remain the timestamp voters, and get no other replica.
+  for (SimulatedNode& node : cluster_->get_tservers())
+    set_server_mode(node, pb::SERVER_MODE_MAINTENANCE);
+  add_tservers(2);
+  table_ = create_replicated_table("events", 2);
+  run_for(10s);
+  const size_t leader_index = get_tserver(5).get_metric("nyala_tablet_leaders") == 1 ? 5 : 6;
+  SimulatedNode& original = get_tserver(leader_index);
+  SimulatedNode& removed = get_tserver(11 - leader_index);
+  const auto set_replication_factor = [&](uint32_t replication_factor) {
+    pb::TableChange change;
+    change.set_table_name("events");
+    change.set_set_replication_factor(replication_factor);
+    std::ignore = change_table(change, 200ms);
+  };
+  original.get_machine().set_disk_delay(500ms);
+  set_replication_factor(1);
+  run_for(200ms);
+  kill_masters();
+  run_for(3s);
+  original.get_machine().set_disk_delay({});
+  removed.get_machine().kill_process();
+  const auto image = original.get_machine().save_disk();
+  add_rows();
+  original.get_machine().kill_process();
+
+  check_ok(get_master(0).start_server());
+  for (size_t index = 0; index < 5; ++index)
+    set_server_mode(get_tserver(index), pb::SERVER_MODE_ACTIVE);
+  set_replication_factor(3);
+  SimulatedNode& copy = cluster_->add_tserver();
+  restart_with_disk(copy, image);
+  run_for(20s);
+  EXPECT_EQ(get_status().waiting_replicas_size(), 1);
+  client_.emplace(cluster_->create_client_environment("reader"),
+                  ClientOptions{.master_addresses = cluster_->get_master_addresses()});
+  EXPECT_FALSE(count_rows(open_table("events"), {.timeout = 20s}));
+  check_ok(original.start_server());
+  EXPECT_EQ(count_rows(open_table("events")), row_count_);
 }
 
 }  // namespace

@@ -332,6 +332,9 @@ TEST_P(ReturnedServerTest, a_replica_serves_no_snapshot_below_commits_from_a_ret
     const auto row_count = count_rows(table_, {.snapshot = snapshot});
     ASSERT_FALSE(row_count) << "restarts=" << restarts << " row_count=" << *row_count;
     EXPECT_EQ(row_count.error().code, ErrorCode::kSnapshotNotConfirmed);
+    // A held snapshot is read by its timestamp alone.
+    const ScanOptions options{.snapshot = Snapshot{snapshot.timestamp}};
+    EXPECT_EQ(count_rows(table_, options).error_or(Error{}).code, ErrorCode::kSnapshotNotConfirmed);
   }
 }
 

@@ -9,7 +9,7 @@
 **Fix.** A placement adopts the memberships that servers report. A range that was unplaced at the recovery waits until each of its
 tablets is reported, or every tablet server is live. Giving such a range new IDs, as first tried, avoided two groups but lost all its rows.
 
-By reading, a tablet is still placed twice if all its servers are down and unknown to the survivor, or are decommissioned and return.
+That [still placed a tablet twice](recovered-masters-place-tablet-twice.md) if all its servers were down and unknown to the survivor.
 
 **Cost.** Such a range can wait for a dead server until that is decommissioned.
 

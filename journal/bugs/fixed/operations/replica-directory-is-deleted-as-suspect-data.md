@@ -18,8 +18,9 @@ servers deleted `D/replicas-1`. An operator's `replicas-ID.bak` or `replicas-bac
 | A replica directory that no WAL record names | The parsed name, below the server's own `replicas-ID`, after the disk check | Held. Of two directories with one name, the unused one is never removed |
 | The old directory of a copy or a move | The durable record that names the new one | Held |
 | A removed member's replica | A committed configuration without it, and a leader | Held |
-| The parent of a split | Its successors had a majority once | Lost a survivor |
-| A tablet with an ID that recovered masters have skipped | It is no successor of a listed tablet | Lost a rewritten table |
+| The parent of a split | Its successors had a majority once | [Lost a survivor](../replication/survivor-of-missed-split-is-deleted.md) |
+| A tablet with an ID that recovered masters have skipped | It is no successor of a listed tablet | [Lost a rewritten table](master-recovery-deletes-rewritten-table.md) |
+| A dropped tablet | The drops of its recorded voters | [Missed a moved group](truncation-misses-moved-tablet.md) |
 | A second group with one ID | The lower membership index | [Lost rows](recovered-masters-place-tablets-twice.md) |
 
 **Cost.** One small file in the data directory.

@@ -10,8 +10,7 @@ down. They then elected a leader with its old copy, and the rows were lost. This
 **Fix.** While a member of one of its groups is down, a server sends that member's lineage to its peers, every 2 s and before it
 promotes a learner.
 
-The promotion does not wait until the learner has stored it, so a learner that fails in those milliseconds can still lack it.
-Closing that gap needs the lineages in the Raft configuration, and so a log entry for each reboot and tablet. That was not built.
+The promotion did not wait until the learner had stored it, which [lost rows too](voters-without-disk-generation-accept-old-copy.md).
 A [lost `witness` file](../timestamps/lost-witness-file-admits-old-copy.md) had the same effect.
 
 **Cost.** One small message to each peer every 2 s, while a server that has ever rebooted is down.

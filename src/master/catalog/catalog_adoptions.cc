@@ -1,0 +1,98 @@
+// How recovered masters record the tablets that only the lost catalog changes have listed. See
+// master/membership/skipped_tablets.h.
+#include <algorithm>
+
+#include "master/catalog/catalog.h"
+#include "master/catalog/table_change.h"
+
+namespace nyala {
+
+void Catalog::update_adoptions(const pb::CatalogEntry::UpdateCluster& entry) {
+  for (const pb::CatalogEntry::AdoptTable& adoption : entry.adopted_tables())
+    adopt_table(adoption, entry.timestamp());
+  for (const pb::TabletRecord& tablet : entry.adopted_dropped_tablets()) {
+    if (!skipped_ids_.contains_id(tablet.tablet_id())) continue;
+    adopt_tablet(tablet, {tablet.table_id()}).set_is_dropped(true);
+    dropped_tablet_ids_.insert({tablet.tablet_id()});
+    ++unfenced_counts_[{tablet.table_id()}];
+  }
+}
+
+pb::TabletRecord& Catalog::adopt_tablet(const pb::TabletRecord& tablet, TableId table_id) {
+  skipped_ids_.remove_id(tablet.tablet_id());
+  pb::TabletRecord& record = tablets_[{tablet.tablet_id()}] = tablet;
+  record.set_table_id(table_id.value);
+  return record;
+}
+
+void Catalog::adopt_table(const pb::CatalogEntry::AdoptTable& adoption, uint64_t timestamp) {
+  const auto is_skipped = [this](const pb::TabletRecord& tablet) {
+    return skipped_ids_.contains_id(tablet.tablet_id());
+  };
+  TableId table_id{adoption.table_id()};
+  // DDL can precede this entry in the log without preceding its plan.
+  if (!tables_.contains(table_id) || !std::ranges::all_of(adoption.tablets(), is_skipped)) return;
+  if (adoption.has_creation()) {
+    if (!change_tables(adoption.creation())) return;
+    table_id = table_ids_.at(adoption.creation().request().changes(0).table_name());
+  } else if (get_schema_version(tables_.at(table_id).definition()) != adoption.expected_version()) {
+    return;
+  }
+  pb::TableRecord& table = tables_.at(table_id);
+  pb::TableDefinition& definition = *table.mutable_definition();
+  definition.mutable_partition_schema()->set_bucket_count(adoption.bucket_count());
+  // Its version only bounds those of the tablets from below.
+  table.clear_initial_tables();
+  write_schema_version(*(*table.add_initial_tables() = definition).mutable_schema(), 1);
+  definition.set_schema(adoption.schema());
+  record_lost_changes(table);
+  definition.set_min_write_version(get_schema_version(definition));
+  definition.set_change_timestamp(std::max(definition.change_timestamp(), timestamp));
+  reject_snapshots_through(definition, timestamp);
+  for (auto [range, adopted] : std::views::zip(*table.mutable_ranges(), adoption.ranges())) {
+    for (const TabletId tablet_id : list_tablet_ids(range)) {
+      for (const TabletId successor_id : list_successor_ids(tablets_.at(tablet_id)))
+        erase_tablet(successor_id);
+      erase_tablet(tablet_id);
+    }
+    *range.mutable_tablets() = adopted.tablets();
+    range.set_first_tablet_id(adopted.tablets(0).origin_id());
+    range.set_initial_table_index(0);
+    range.set_is_adopted(true);
+  }
+  for (const pb::TabletRecord& tablet : adoption.tablets()) adopt_tablet(tablet, table_id);
+}
+
+void Catalog::skip_staged_rewrites() {
+  std::erase_if(staged_table_ids_, [this](TableId table_id) {
+    const pb::TableRecord& table = tables_.at(table_id);
+    if (table.definition().original_table_id() == 0) return false;
+    for (const pb::RangeRecord& range : table.ranges()) {
+      for (const TabletId tablet_id : list_tablet_ids(range)) {
+        erase_tablet(tablet_id);
+        skipped_ids_.add_range(tablet_id.value, tablet_id.value + 1);
+      }
+    }
+    tables_.erase(table_id);
+    return true;
+  });
+}
+
+void Catalog::replace_unreported_tablet(TabletId tablet_id) {
+  const auto entry = tablets_.find(tablet_id);
+  if (entry == tablets_.end() || entry->second.is_dropped() || entry->second.has_membership())
+    return;
+  pb::TabletRecord tablet = std::move(entry->second);
+  erase_tablet(tablet_id);
+  tablet.set_tablet_id(next_id_++);
+  for (pb::RangeRecord& range : *tables_.at({tablet.table_id()}).mutable_ranges()) {
+    for (pb::RangeTablet& listed : *range.mutable_tablets()) {
+      if (listed.tablet_id() != tablet_id.value) continue;
+      listed.set_tablet_id(tablet.tablet_id());
+      listed.set_origin_id(tablet.tablet_id());
+    }
+  }
+  tablets_[{tablet.tablet_id()}] = tablet;
+}
+
+}  // namespace nyala

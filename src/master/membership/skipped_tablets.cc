@@ -1,0 +1,174 @@
+#include "master/membership/skipped_tablets.h"
+
+#include <algorithm>
+
+#include "master/membership/table_adoption.h"
+#include "master/split/split_adoption.h"
+
+namespace nyala {
+namespace {
+
+/// Each description has a schema, so this bounds the size of a heartbeat.
+constexpr size_t kMaxDescriptionsPerPass = 64;
+
+class SkippedTabletPlanner {
+ public:
+  SkippedTabletPlanner(const Catalog& catalog, const ClusterView& view, ClusterLoad& load,
+                       ReconciliationPlan& plan)
+      : catalog_(catalog), view_(view), load_(load), plan_(plan) {}
+
+  void plan_tablets(UnlistedTablets unlisted) {
+    for (const TabletId id : unlisted.descendant_ids | std::views::values | std::views::join)
+      is_complete_ &= request_description(id);
+    std::map<TableId, std::vector<TabletId>> ids_by_original_table;
+    for (const TabletId tablet_id : unlisted.other_ids) {
+      const auto& description = view_.get_tablet(tablet_id).description;
+      if (description) {
+        ids_by_original_table[get_original_table_id(description->table())].push_back(tablet_id);
+      }
+      is_complete_ &= request_description(tablet_id);
+    }
+    for (const pb::TableRecord& table : catalog_.get_tables() | std::views::values) {
+      if (table.definition().is_staged()) continue;
+      const auto entry = ids_by_original_table.extract(get_original_table_id(table.definition()));
+      if (entry)
+        plan_table(table, unlisted.descendant_ids[{table.definition().table_id()}], entry.mapped());
+    }
+    for (const TabletId tablet_id : ids_by_original_table | std::views::values | std::views::join)
+      remove_tablet(tablet_id, {view_.get_tablet(tablet_id).description->table().table_id()});
+  }
+
+ private:
+  /// Returns false while a replica can add to the tablet's description.
+  bool request_description(TabletId tablet_id) {
+    const TabletView& tablet = view_.get_tablet(tablet_id);
+    if (tablet.description && tablet.description->has_is_open()) return true;
+    const ReplicaView* source = view_.find_leader(tablet);
+    for (const ReplicaView& replica : tablet.replicas) {
+      if (source == nullptr && !tablet.description &&
+          view_.is_replica_healthy(tablet, replica.server_id)) {
+        source = &replica;
+      }
+    }
+    if (source == nullptr) return true;
+    if (++description_count_ <= kMaxDescriptionsPerPass) {
+      pb::TabletCommand& command = plan_.commands.emplace_back(source->server_id).command;
+      command.set_tablet_id(tablet_id.value);
+      command.set_describe_tablet(true);
+    }
+    return false;
+  }
+
+  /// `tablet_ids` are the other skipped tablets of `table`, and those of its rewrites.
+  void plan_table(const pb::TableRecord& table, const std::vector<TabletId>& descendant_ids,
+                  std::vector<TabletId>& tablet_ids) {
+    const TableId table_id{table.definition().table_id()};
+    bool is_replaced =
+        std::ranges::all_of(descendant_ids, [this](TabletId id) { return is_tablet_removed(id); });
+    TabletId min_listed_id{UINT64_MAX};
+    // A tablet without a description may be closed.
+    bool is_open = true;
+    for (const pb::RangeRecord& range : table.ranges()) {
+      min_listed_id = std::min(min_listed_id, TabletId{range.first_tablet_id()});
+      for (const TabletId listed_id : list_tablet_ids(range)) {
+        is_complete_ &= request_description(listed_id);
+        is_open &= is_tablet_open(view_.get_tablet(listed_id));
+        is_replaced &= is_tablet_removed(listed_id);
+      }
+    }
+    // The rows of a tablet that precedes every range have been removed since.
+    std::erase_if(tablet_ids, [&](TabletId tablet_id) {
+      if (!is_open && tablet_id > min_listed_id) return false;
+      remove_tablet(tablet_id, table_id);
+      return true;
+    });
+    if (!is_replaced || !is_complete_ || catalog_.has_unfenced_tablets(table_id)) return;
+    auto adoption = plan_table_adoption(view_, table, tablet_ids);
+    if (adoption && is_committed(*adoption))
+      *plan_.update.add_adopted_tables() = *std::move(adoption);
+  }
+
+  /// Staged tablets have no rows. Empty ones are committed if no server has what they replace.
+  bool is_committed(const pb::CatalogEntry::AdoptTable& adoption) const {
+    const auto has_rows = [this](const pb::TabletRecord& tablet) {
+      return view_.get_tablet({tablet.tablet_id()}).row_count != 0;
+    };
+    const auto is_reported_or_lost = [](const ServerLoad& server) {
+      return server.is_live || is_server_lost(*server.record);
+    };
+    return std::ranges::any_of(adoption.tablets(), has_rows) ||
+           (!view_.is_new() && std::ranges::all_of(load_.get_servers(), is_reported_or_lost));
+  }
+
+  /// True if the tablet has been closed or deleted.
+  bool is_tablet_removed(TabletId tablet_id) {
+    const TabletView& tablet = view_.get_tablet(tablet_id);
+    const auto record = catalog_.get_tablets().find(tablet_id);
+    const pb::Membership& membership = record != catalog_.get_tablets().end()
+                                           ? record->second.membership()
+                                           : tablet.newest_membership;
+    if (tablet.description && tablet.description->has_is_open()) return !is_tablet_open(tablet);
+    // The replicas that remain are those of servers that have missed the deletion.
+    const ServerList voters = load_.list_voters(membership);
+    return view_.find_leader(tablet) == nullptr &&
+           (voters.empty() || std::ranges::any_of(voters, [&](const ServerLoad* voter) {
+              const ReplicaView* replica = tablet.find_replica(voter->server_id);
+              return voter->is_live &&
+                     (replica == nullptr || replica->state == pb::REPLICA_STATE_DROPPED);
+            }));
+  }
+
+  void remove_tablet(TabletId tablet_id, TableId table_id) {
+    if (!catalog_.has_unfenced_tablets(table_id))
+      return plan_.update.add_retired_skipped_ids(tablet_id.value);
+    // It may be the successor of a dropped tablet, and serve clients until it is drained.
+    pb::TabletRecord& record = *plan_.update.add_adopted_dropped_tablets() =
+        make_reported_record(view_, tablet_id);
+    record.set_table_id(table_id.value);
+  }
+
+  const Catalog& catalog_;
+  const ClusterView& view_;
+  ClusterLoad& load_;
+  ReconciliationPlan& plan_;
+  size_t description_count_ = 0;
+  /// No requested description is outstanding.
+  bool is_complete_ = true;
+};
+
+}  // namespace
+
+void plan_skipped_tablets(const Catalog& catalog, const ClusterView& view, ClusterLoad& load,
+                          bool can_adopt_tablets, ReconciliationPlan& plan) {
+  UnlistedTablets unlisted = plan_split_adoptions(catalog, view, load, plan.update);
+  if (unlisted.other_ids.empty() && unlisted.descendant_ids.empty()) return;
+  if (can_adopt_tablets)
+    return SkippedTabletPlanner(catalog, view, load, plan).plan_tablets(std::move(unlisted));
+  for (const TabletId tablet_id : unlisted.other_ids)
+    plan.update.add_retired_skipped_ids(tablet_id.value);
+}
+
+bool may_have_skipped_tablets(const Catalog& catalog, const ClusterView& view, TableId table_id) {
+  return std::ranges::any_of(view.get_tablets(), [&](const auto& entry) {
+    const auto& [tablet_id, tablet] = entry;
+    const auto is_usable = [&](const ReplicaView& replica) {
+      return view.is_server_live(replica.server_id) &&
+             (replica.state == pb::REPLICA_STATE_RUNNING ||
+              replica.state == pb::REPLICA_STATE_OPENING);
+    };
+    return catalog.get_skipped_ids().contains_id(tablet_id.value) &&
+           (!tablet.description || tablet.description->table().table_id() == table_id.value) &&
+           std::ranges::any_of(tablet.replicas, is_usable);
+  });
+}
+
+std::vector<TabletId> list_unreported_tablets(const Catalog& catalog, const ClusterView& view,
+                                              const pb::RangeRecord& range) {
+  if (range.has_initial_table_index() || !range.may_have_lost_placement()) return {};
+  return {std::from_range, list_tablet_ids(range) | std::views::filter([&](TabletId tablet_id) {
+                             return catalog.predates_recovery(tablet_id) &&
+                                    view.get_tablet(tablet_id).newest_membership.members().empty();
+                           })};
+}
+
+}  // namespace nyala

@@ -1,0 +1,232 @@
+// Recovered masters have missed the creation, move or replacement of tablets.
+#include "scenario/master/master_fixture.h"
+
+namespace nyala {
+namespace {
+
+class UnlistedTabletTest : public MasterTest {
+ protected:
+  UnlistedTabletTest() { options_.master.balance_delay = 1h; }
+
+  void save_master_image() {
+    run_for(2s);
+    image_ = get_master(0).get_machine().save_disk();
+  }
+
+  void recover_master() {
+    get_master(0).get_machine().cut_power();
+    cluster_->get_master_options().recovery_incarnation = 2;
+    restart_with_disk(get_master(0), image_);
+    cluster_->get_master_options().recovery_incarnation.reset();
+    client_.emplace(cluster_->create_client_environment("reader"),
+                    ClientOptions{.master_addresses = cluster_->get_master_addresses()});
+    run_for(10s);
+  }
+
+  static pb::TableChange make_truncation() {
+    pb::TableChange change;
+    change.set_table_name("events");
+    change.mutable_truncate_table();
+    return change;
+  }
+
+  pb::ChangeCatalogRequest make_rewrite(pb::TableChange creation) {
+    pb::ChangeCatalogRequest request;
+    request.set_request_id(++last_request_id_);
+    request.add_changes()->set_table_name("events");
+    request.mutable_changes(0)->mutable_drop_table();
+    creation.mutable_create_table()->set_is_rewrite(true);
+    *request.add_changes() = std::move(creation);
+    return request;
+  }
+
+  void rewrite_table(pb::TableChange creation, int64_t row_count) {
+    check_ok(run_call(kChangeCatalogMethod, make_rewrite(std::move(creation))));
+    check_ok(insert_rows(open_table("events"), 0, row_count));
+  }
+
+  void stage_rewrite() {
+    pb::ChangeCatalogRequest request = make_rewrite(make_create_table("events", 2));
+    request.add_staged_change_indexes(1);
+    check_ok(run_call(kChangeCatalogMethod, request));
+    run_for(1s);
+  }
+
+  void split_table(uint32_t tablet_count) {
+    client_->set_tablet_count("events", tablet_count, [](const Result<void>&) {});
+    NYALA_CHECK(wait_for_status(
+        [&](const auto& status) { return status.health().tablet_count() == tablet_count; }));
+  }
+
+  void expect_rows(const std::string& name, int64_t row_count, int tablet_count) {
+    run_for(3min);
+    ASSERT_TRUE(wait_until_healthy());
+    const TableHandle table = open_table(name);
+    EXPECT_EQ(count_rows(table), row_count);
+    check_ok(insert_rows(table, row_count, 100));
+    EXPECT_EQ(count_rows(table), row_count + 100);
+    double replica_count = 0;
+    for (const SimulatedNode& node : cluster_->get_tservers())
+      replica_count += node.get_metric("nyala_tablet_replicas");
+    EXPECT_EQ(replica_count, 3 * tablet_count);
+  }
+
+  void start_with_image() {
+    start_cluster(1, 3);
+    check_ok(insert_rows(create_table("events", 2), 0, 100));
+    save_master_image();
+  }
+
+  void set_added_servers_running(bool is_running) {
+    for (SimulatedNode& node : cluster_->get_tservers() | std::views::drop(5))
+      is_running ? check_ok(node.start_server()) : node.get_machine().kill_process();
+  }
+
+  /// The image has a truncation, but neither the added servers nor the placement on them.
+  void miss_placement() {
+    start_cluster(1, 5);
+    create_table("events", 2);
+    for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_paused(true);
+    std::ignore = change_table(make_truncation(), 2s);
+    save_master_image();
+    for (SimulatedNode& node : cluster_->get_tservers())
+      set_server_mode(node, pb::SERVER_MODE_MAINTENANCE);
+    for (size_t count = 0; count < 3; ++count) cluster_->add_tserver();
+    run_for(5s);
+    for (SimulatedNode& node : cluster_->get_tservers() | std::views::take(5))
+      node.get_machine().set_paused(false);
+  }
+
+  std::shared_ptr<const DiskImage> image_;
+};
+
+TEST_F(UnlistedTabletTest, a_table_gets_the_tablets_of_its_last_rewrite) {
+  start_with_image();
+  rewrite_table(make_create_table("events", 3), 150);
+  rewrite_table(make_create_table("events", 1), 200);
+  split_table(4);
+  recover_master();
+  expect_rows("events", 200, 4);
+}
+
+TEST_F(UnlistedTabletTest, a_table_gets_the_tablets_of_a_truncation) {
+  start_with_image();
+  check_ok(change_table(make_truncation()));
+  check_ok(insert_rows(open_table("events"), 0, 30));
+  recover_master();
+  expect_rows("events", 30, 2);
+}
+
+TEST_F(UnlistedTabletTest, the_tablets_of_a_rewrite_are_kept_until_they_have_a_majority) {
+  start_with_image();
+  rewrite_table(make_create_table("events", 3), 150);
+  for (const size_t index : {1, 2}) get_tserver(index).get_machine().kill_process();
+  recover_master();
+  run_for(3min);
+  EXPECT_EQ(get_tserver(0).get_metric("nyala_tablet_replicas"), 3);
+  for (const size_t index : {1, 2}) check_ok(get_tserver(index).start_server());
+  expect_rows("events", 150, 3);
+}
+
+TEST_F(UnlistedTabletTest, a_rewrite_with_other_columns_becomes_a_new_table) {
+  start_with_image();
+  pb::TableChange creation = make_create_table("events", 3);
+  creation.mutable_create_table()->set_schema(
+      encode_schema({.columns = {{ColumnId{2}, "key", {}, false}}, .key_columns = {ColumnId{2}}}));
+  rewrite_table(creation, 150);
+  const TabletId first_id = open_table("events")->tablets[0].id;
+  recover_master();
+  pb::TableChange drop;
+  drop.set_table_name("events");
+  drop.mutable_drop_table();
+  check_ok(change_table(drop));
+  expect_rows(fmt::format("recovered_{}", first_id), 150, 3);
+}
+
+TEST_F(UnlistedTabletTest, a_rewrite_that_was_only_staged_replaces_nothing) {
+  for (const uint32_t tablet_count : {2, 4}) {
+    client_.reset();
+    start_with_image();
+    split_table(tablet_count);
+    stage_rewrite();
+    recover_master();
+    expect_rows("events", 100, static_cast<int>(tablet_count));
+  }
+}
+
+TEST_F(UnlistedTabletTest, the_successors_of_a_missed_split_can_be_recovered) {
+  start_with_image();
+  split_table(4);
+  check_ok(insert_rows(open_table("events"), 100, 100));
+  run_for(1s);
+  for (const size_t index : {1, 2}) restart_with_disk(get_tserver(index), nullptr);
+  recover_master();
+  run_for(1min);
+  EXPECT_EQ(std::ranges::count(run_tablet_recovery().tablets(), get_tserver(0).get_address(),
+                               &pb::RecoverTabletsResponse::Tablet::survivor_address),
+            4);
+  expect_rows("events", 200, 4);
+}
+
+TEST_F(UnlistedTabletTest, tablets_on_unknown_servers_are_not_placed_again) {
+  miss_placement();
+  check_ok(insert_rows(open_table("events"), 0, 100));
+  set_added_servers_running(false);
+  recover_master();
+  run_for(2min);
+  EXPECT_FALSE(check_ok(get_table("events")).is_ready());
+  set_added_servers_running(true);
+  expect_rows("events", 100, 2);
+}
+
+TEST_F(UnlistedTabletTest, a_recovery_replaces_unreported_tablets) {
+  miss_placement();
+  check_ok(insert_rows(open_table("events"), 1000, 100));
+  set_added_servers_running(false);
+  recover_master();
+  EXPECT_EQ(run_tablet_recovery().tablets_size(), 2);
+  run_for(5s);
+  check_ok(insert_rows(open_table("events"), 0, 30));
+  set_added_servers_running(true);
+  expect_rows("events", 30, 2);
+}
+
+/// With the parameter, the tablets are also split.
+class MissedMoveTest : public UnlistedTabletTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Splits, MissedMoveTest, testing::Bool());
+
+TEST_P(MissedMoveTest, a_truncation_waits_for_the_servers_that_may_have_the_tablets) {
+  start_cluster(1, 5);
+  // They stay the timestamp voters, and get no other replica.
+  for (SimulatedNode& node : cluster_->get_tservers())
+    set_server_mode(node, pb::SERVER_MODE_MAINTENANCE);
+  add_tservers(3);
+  create_table("events", 2);
+  add_tservers(3);
+  save_master_image();
+  if (GetParam()) split_table(4);
+  for (const size_t index : {5, 6, 7})
+    set_server_mode(get_tserver(index), pb::SERVER_MODE_DECOMMISSIONING);
+  run_for(3min);
+  const auto send_row = [this] {
+    WriteBatch batch{.rows = {.row_count = 1, .columns = {Column({})}}};
+    batch.rows.columns[0].append_int64(-1);
+    const auto session = client_->create_session(ClientId{7});
+    bool is_done = false;
+    check_ok(session->submit_write(open_table("events"), {&batch, 1}, {.sequence = 1},
+                                   [&](const WriteResult&) { is_done = true; }));
+    NYALA_CHECK(wait_until([&] { return is_done; }));
+  };
+  send_row();
+  for (const size_t index : {8, 9, 10}) get_tserver(index).get_machine().set_paused(true);
+  recover_master();
+  EXPECT_FALSE(change_table(make_truncation(), 20s));
+  for (const size_t index : {8, 9, 10}) get_tserver(index).get_machine().set_paused(false);
+  run_for(10s);
+  send_row();
+  expect_rows("events", 0, 2);
+}
+
+}  // namespace
+}  // namespace nyala
