@@ -182,9 +182,9 @@ class Simulator {
   }
 
   /// `nyala recover` gives up no single voter, so it must lose nothing when the lost servers
-  /// return. Only they may know the last timestamps, so the order depends on the clocks.
+  /// return. Only they may know the last timestamps.
   Result<void> verify_timestamp_recovery() {
-    if (scenario_.replication_factor != 1 || scenario_.has_wrong_clocks()) return {};
+    if (scenario_.replication_factor != 1) return {};
     MasterClient& masters = process_->client.get_master_client();
     ASSIGN_OR_RETURN(const auto status,
                      masters.run_call(kGetClusterStatusMethod, {}, kOperationTimeout));
