@@ -4,6 +4,7 @@
 #include "gateway/catalog/partition_dump.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/visible_ddl.h"
+#include "gateway/changes/change_dependencies.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/table/range_parameters.h"
 #include "gateway/ddl/table/range_partitions.h"
@@ -12,6 +13,7 @@
 #include "gateway/hooks/steps.h"
 #include "gateway/postgres/sql_function_results.h"
 #include "gateway/read/planner/generic_plans.h"
+#include "gateway/read/planner/later_constraints.h"
 #include "gateway/read/planner/read_planner.h"
 #include "gateway/read/planner/table_paths.h"
 #include "gateway/write/pipeline/pipelined_writes.h"
@@ -35,6 +37,7 @@ void dispatch_analyzed_query(ParseState* state, Query* query, JumbleState* jumbl
   admit_statement();
   resolve_before_preparing();
   assign_range_parameter_types(state, query);
+  add_change_dependencies(query);
   previous_hook<post_parse_analyze_hook>(state, query, jumble_state);
   wrap_sql_function_results(state, query);
 }
@@ -72,12 +75,15 @@ PlannedStmt* dispatch_planner(Query* query, const char* query_string, int cursor
       // After plan_writes, which would take the added call for one that runs queries.
       plan_range_options,
       // Plans that query like any other.
-      plan_reads, plan_in_postgres>(call);
+      plan_reads, plan_without_constraint_exclusion, plan_in_postgres>(call);
 }
 
 void dispatch_relation_info(PlannerInfo* root, Oid relation_id, bool is_parent, RelOptInfo* table) {
   previous_hook<get_relation_info_hook>(root, relation_id, is_parent, table);
-  if (is_nyala_relation(relation_id)) set_table_estimates(relation_id, table);
+  if (is_nyala_relation(relation_id)) {
+    set_table_estimates(relation_id, table);
+    hide_unique_indexes(relation_id, table);
+  }
   hide_index_statistics(root, table);
 }
 

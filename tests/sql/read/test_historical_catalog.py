@@ -279,3 +279,36 @@ def test_a_native_scan_rejects_a_timestamp_before_the_reuse_of_a_name(gateway_pa
         with pytest.raises(nyala.Error, match="took another's name after the snapshot"):
             read_prices(timestamp)
         assert read_prices(take_timestamp(gateway_pair.owner)) == read_prices(None)
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM all_charges WHERE amount < 0",
+        "SELECT id FROM charges WHERE amount < 0",
+        "SELECT m.id FROM archived_charges JOIN magnitudes m USING (amount) ORDER BY 1",
+        "SELECT count(*) FROM archived_charges LEFT JOIN magnitudes USING (amount)",
+        "SELECT amount, id FROM magnitudes GROUP BY amount, id ORDER BY id",
+    ],
+)
+def test_read_ignores_later_constraints(session, query, is_prepared):
+    session.execute("""
+        SET constraint_exclusion = on;
+        CREATE TABLE charges (id int PRIMARY KEY, amount int) WITH (tablets = 1);
+        CREATE TABLE archived_charges (id int PRIMARY KEY, amount int) WITH (tablets = 1);
+        CREATE VIEW all_charges AS TABLE charges UNION ALL TABLE archived_charges;
+        INSERT INTO charges VALUES (1, -5), (2, 5);
+        CREATE MATERIALIZED VIEW magnitudes AS SELECT id, abs(amount) AS amount FROM charges;
+        CREATE UNIQUE INDEX ON magnitudes (id)
+    """)
+    session.execute("INSERT INTO archived_charges VALUES (3, 5)")
+    [(timestamp,)] = session.execute("SHOW nyala.last_commit_timestamp")
+    expected = session.execute(query).fetchall()
+    session.execute("DELETE FROM charges WHERE amount < 0")
+    session.execute("REFRESH MATERIALIZED VIEW CONCURRENTLY magnitudes")
+    session.execute("ALTER TABLE charges ADD CHECK (amount >= 0)")
+    session.execute("CREATE UNIQUE INDEX ON magnitudes (amount)")
+    session.execute(query, prepare=is_prepared)
+    session.execute(f"SET nyala.snapshot_timestamp = '{timestamp}'")
+    assert session.execute(query, prepare=is_prepared).fetchall() == expected

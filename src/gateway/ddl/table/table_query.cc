@@ -58,11 +58,8 @@ uint64_t run_unchecked_query(const char* sql, Oid user_id, DestReceiver* destina
   return row_count;
 }
 
-/// The scans must read the latest rows, even if a constraint says that none can match.
-void set_scan_settings() {
-  set_setting("constraint_exclusion", "off");
-  set_setting("nyala.snapshot_timestamp", "0");
-}
+/// The scans must read the latest rows.
+void set_scan_settings() { set_setting("nyala.snapshot_timestamp", "0"); }
 
 }  // namespace
 
