@@ -21,6 +21,18 @@ extern "C" {
 }
 
 namespace nyala {
+namespace {
+
+/// Returns the text of pg_get_constraintdef, which would read the catalog at the transaction's
+/// snapshot. Requires PostgreSQL mode.
+const char* format_domain_constraint(const DomainConstraint& constraint) {
+  if (constraint.condition == nullptr) return "NOT NULL";
+  const Datum tree = CStringGetTextDatum(nodeToString(constraint.condition));
+  return psprintf("CHECK (%s)", TextDatumGetCString(DirectFunctionCall2(
+                                    pg_get_expr, tree, ObjectIdGetDatum(InvalidOid))));
+}
+
+}  // namespace
 
 List* list_dependents(Oid class_id, Oid object_id) {
   std::array<ScanKeyData, 2> keys{};
@@ -109,9 +121,7 @@ std::vector<std::string> list_type_signatures(Oid type_id) {
     const List* constraints = pg_call([&] { return list_domain_constraints(type_id); });
     foreach_ptr(DomainConstraint, constraint, constraints) {
       if (!constraint->is_validated) continue;
-      parts.emplace_back(pg_call([&] {
-        return TextDatumGetCString(DirectFunctionCall1(pg_get_constraintdef, constraint->id));
-      }));
+      parts.emplace_back(pg_call([&] { return format_domain_constraint(*constraint); }));
     }
     std::sort(parts.begin() + 1, parts.end());
     signatures.push_back(fmt::format("domain {} AS {}", name, fmt::join(parts, " ")));

@@ -294,3 +294,11 @@ def test_settings_do_not_change_stored_values(open_session):
             (True,)
         ]
     assert try_statement(writer, "SELECT a::text FROM items") == [("{03/02/2024,NULL}",)]
+
+
+def test_repeatable_read_ddl_commits_after_a_new_domain(open_session):
+    session, other_session = open_session(), open_session()
+    session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    other_session.execute("CREATE DOMAIN positive AS int NOT NULL CHECK (VALUE > 0)")
+    session.execute("CREATE TABLE orders (id int)")
+    assert session.execute("COMMIT").statusmessage == "COMMIT"
