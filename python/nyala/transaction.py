@@ -47,8 +47,8 @@ class Transaction:
         elif self._transaction is not None or self._has_failed:
             self.commit()
 
-    def insert(self, table: Table, rows: RowData) -> None:
-        self._add_writes(table, OperationKind.INSERT, rows, None, (), require_applied=True)
+    def insert(self, table: Table, rows: RowData, *, require_applied: bool = False) -> None:
+        self._add_writes(table, OperationKind.INSERT, rows, None, (), require_applied)
 
     def upsert(
         self,

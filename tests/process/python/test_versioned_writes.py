@@ -80,3 +80,15 @@ def test_restore_keeps_the_tombstones(
     for key, version in [(1, 4), *[(key, 7) for key in deleted_keys]]:
         connection.execute(f"INSERT INTO {table_name} VALUES ({key}, {version}, 'late')")
     assert list_rows(nyala.connect(cluster.directory).open_table(table_name)) == expected
+
+
+def test_an_outdated_insert_rejects_a_transaction_only_on_request(cluster, table, table_name):
+    client = nyala.connect(cluster.directory)
+    table = client.open_table(table_name)
+    table.delete(make_rows((1, 5)))
+    rows = make_rows((1, 4, "late"), (2, 4, "new"))
+    with pytest.raises(nyala.RejectedRowError), client.create_transaction() as transaction:
+        transaction.insert(table, rows, require_applied=True)
+    with client.create_transaction() as transaction:
+        transaction.insert(table, rows)
+    assert list_rows(table) == [(2, 4, "new")]
