@@ -15,8 +15,10 @@
 #include <nanobind/stl/vector.h>
 
 #include <map>
+#include <ranges>
 
 #include "client/enum_labels.h"
+#include "client/outdated_handles.h"
 #include "common/data/hidden_key.h"
 #include "common/process/machine_resources.h"
 #include "interchange/export/change_export.h"
@@ -160,6 +162,12 @@ NativeScanner open_scanner(SharedClient& client, ScanPart part) {
   });
 }
 
+bool has_changed_type(const Table& earlier, const Table& newest) {
+  const std::vector<ColumnId> columns(
+      std::from_range, earlier.schema.columns | std::views::transform(&ColumnSchema::id));
+  return client_internal::has_changed_type(earlier, newest, columns);
+}
+
 struct NativeSession {
   std::shared_ptr<WriteSession> session;
 };
@@ -172,39 +180,66 @@ struct NativeTable {
   std::shared_ptr<SharedClient> client;
   TableHandle table;
 
-  /// Returns `table` with the present values of its enum types, if it has any.
-  TableHandle refresh_enum_values() const {
+  /// Returns the newest version that the client knows.
+  TableHandle get_newest_table() const {
+    return call_client(*client, [&](BlockingClient& blocking) -> Result<TableHandle> {
+      return blocking.get_async_client().get_newest_table(table);
+    });
+  }
+
+  /// Returns `table` with the present SQL types of its columns, and the values of its enum types.
+  TableHandle refresh_column_types() const {
     const auto is_enum = [](const SqlRules::ColumnType& type) {
       return type.type_name.starts_with("enum");
     };
-    if (std::ranges::none_of(table->sql_rules.column_types, is_enum)) return table;
-    const TableHandle latest = call_client(
-        *client, [&](BlockingClient& blocking) { return blocking.open_table(table->id); });
+    const bool has_enum = std::ranges::any_of(table->sql_rules.column_types, is_enum);
+    const TableHandle latest =
+        has_enum
+            ? call_client(*client, [&](auto& blocking) { return blocking.open_table(table->id); })
+            : get_newest_table();
+    if (!has_enum && !has_changed_type(*table, *latest)) return table;
     auto refreshed = std::make_shared<Table>(*table);
-    for (SqlRules::ColumnType& type : refreshed->sql_rules.column_types) {
-      const auto& latest_types = latest->sql_rules.column_types;
-      const auto latest_type =
-          std::ranges::find(latest_types, type.column, &SqlRules::ColumnType::column);
-      if (latest_type != latest_types.end()) type = *latest_type;
-    }
+    std::vector<SqlRules::ColumnType>& types = refreshed->sql_rules.column_types;
+    std::erase_if(types, [&](const auto& type) { return latest->schema.find_column(type.column); });
+    types.append_range(latest->sql_rules.column_types);
     return refreshed;
   }
 
-  ScanPart make_scan_part(const Names& columns, const FilterArguments& filter_arguments) const {
+  /// Returns a version that has every column of the snapshot at `timestamp`. Needs the masters only
+  /// if the table has changed, or has an enum type.
+  TableHandle fetch_current_table(Timestamp timestamp) const {
+    refresh_column_types();
+    // A tablet makes the client fetch a newer version.
+    call_client(*client, [&](BlockingClient& blocking) {
+      return blocking.collect_rows(table, {.limit = 1}, {.snapshot = Snapshot{timestamp}});
+    });
+    return get_newest_table();
+  }
+
+  /// The filters may use the column names of `current` or of `table`.
+  ScanPart make_scan_part(const TableHandle& current, const Names& columns,
+                          const FilterArguments& filter_arguments) const {
     std::vector<ScanFilter> filters;
-    for (const auto& [column, operator_name, operands] : filter_arguments) {
+    for (const auto& [name, operator_name, operands] : filter_arguments) {
       const auto batch =
           get_or_raise(convert_result(import_table(operands)->CombineChunksToBatch()));
-      filters.push_back({column, operator_name, batch->column(0)});
+      const ColumnSchema* column = table->schema.find_column(name);
+      const ColumnSchema* renamed = column && !current->schema.find_column(name)
+                                        ? current->schema.find_column(column->id)
+                                        : nullptr;
+      filters.push_back({renamed ? renamed->name : name, operator_name, batch->column(0)});
     }
-    const TableHandle current = refresh_enum_values();
     return {current, get_or_raise(make_scan_plan(*current, columns, filters))};
   }
 
   NativeScanner scan_rows(const Names& columns, const FilterArguments& filters,
                           std::optional<uint64_t> timestamp,
                           std::optional<std::pair<uint64_t, bool>> changes) const {
-    ScanPart part = make_scan_part(columns, filters);
+    // A consumer must not acknowledge a batch that lacks an added column.
+    const TableHandle current = changes && timestamp && columns.empty()
+                                    ? fetch_current_table({*timestamp})
+                                    : refresh_column_types();
+    ScanPart part = make_scan_part(current, columns, filters);
     if (changes) part.options.changes = ChangeSelection{{changes->first}, changes->second};
     if (timestamp) part.options.snapshot = Snapshot{{*timestamp}};
     return open_scanner(*client, std::move(part));
@@ -213,7 +248,7 @@ struct NativeTable {
   nb::list split_rows(const Names& columns, const FilterArguments& filters, uint64_t timestamp,
                       size_t part_count) const {
     nb::list parts;
-    const ScanPart scan = make_scan_part(columns, filters);
+    const ScanPart scan = make_scan_part(refresh_column_types(), columns, filters);
     for (const std::string& part :
          get_or_raise(split_scan(*scan.table, scan.plan, {{timestamp}}, part_count))) {
       parts.append(nb::bytes(part.data(), part.size()));
@@ -233,7 +268,7 @@ struct NativeTable {
 
   ExportedRows get_rows(const nb::object& key_table, const Names& column_names) const {
     const auto keys = import_table(key_table);
-    const TableHandle current = refresh_enum_values();
+    const TableHandle current = refresh_column_types();
     return call_client(*client, [&](BlockingClient& blocking) -> Result<ExportedRows> {
       ASSIGN_OR_RETURN(const auto columns, find_columns(table->schema, column_names));
       ASSIGN_OR_RETURN(const auto key_rows, convert_result(keys->CombineChunksToBatch()));
@@ -261,9 +296,19 @@ struct NativeTable {
                        std::optional<uint64_t> sequence) const {
     const auto rows = import_table(row_table);
     const ArrowWriteOptions options{OperationKind{kind}, std::move(guard), std::move(increments)};
-    const TableHandle current = refresh_enum_values();
-    const WriteResult result = run_without_gil(
-        [&] { return client->write_rows(*session.session, current, *rows, options, sequence); });
+    const auto write_converted_rows = [&](const TableHandle& current) {
+      return run_without_gil(
+          [&] { return client->write_rows(*session.session, current, *rows, options, sequence); });
+    };
+    const TableHandle current = refresh_column_types();
+    WriteResult result = write_converted_rows(current);
+    // A producer reports the rows that it has not sent as unknown.
+    const RowOutcome unsent_outcome = sequence ? RowOutcome::kUnknown : RowOutcome::kNotApplied;
+    if (result.error && result.error->code == ErrorCode::kSchemaMismatch &&
+        std::ranges::count(result.outcomes, unsent_outcome) == std::ssize(result.outcomes) &&
+        has_changed_type(*current, *get_newest_table())) {
+      result = write_converted_rows(refresh_column_types());
+    }
     std::optional<std::pair<std::string, std::string>> error;
     if (result.error) error.emplace(get_error_name(result.error->code), result.error->message);
     return nb::make_tuple(nb::bytes(result.outcomes.data(), result.outcomes.size()),
@@ -280,7 +325,7 @@ struct NativeTransaction {
                   std::optional<std::string> guard, Names increments, bool requires_applied) {
     const auto rows = import_table(row_table);
     const ArrowWriteOptions options{OperationKind{kind}, std::move(guard), std::move(increments)};
-    const TableHandle current = target.refresh_enum_values();
+    const TableHandle current = target.refresh_column_types();
     const std::vector<WriteBatch> batches =
         run_without_gil([&] { return convert_rows(*current, *rows, options); });
     tables[target.table->id] = target.table;
@@ -288,7 +333,7 @@ struct NativeTransaction {
     call_client(*client, [&](BlockingClient& blocking) -> Result<void> {
       for (size_t index = 0; index < batches.size(); ++index) {
         const Result<void> added =
-            blocking.add_writes(*transaction, target.table, batches[index], allowed_outcomes);
+            blocking.add_writes(*transaction, current, batches[index], allowed_outcomes);
         if (!added)
           return std::unexpected(
               describe_batch_error(blocking, target.table, batches, index, added.error()));

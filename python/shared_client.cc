@@ -3,6 +3,7 @@
 #include <arrow/api.h>
 
 #include <atomic>
+#include <deque>
 #include <future>
 #include <map>
 
@@ -69,6 +70,53 @@ Result<Expression> make_condition(const Table& table, const ScanFilter& filter) 
   return make_error(ErrorCode::kInvalidArgument, "None can be compared only with == and !=");
 }
 
+/// Requires a table with a range column.
+const Column& get_range_values(const Table& table, const WriteBatch& batch) {
+  return batch.rows
+      .columns[has_hidden_key(table.schema) ? 0 : *table.partition_schema.range_key_index];
+}
+
+/// Writes the batches from `index` on, and advances it. It stops before a batch that needs newer
+/// routes than the first one, and so could overtake rows whose range was replaced.
+WriteResult write_next_batches(BlockingClient& client, WriteSession& session,
+                               const TableHandle& table, std::span<const WriteBatch> batches,
+                               size_t& index) {
+  client_internal::WriteRerouter rerouter(client, session, table);
+  const size_t first_index = index;
+  const bool has_ranges = table->partition_schema.range_key_index && batches.size() > 1;
+  std::vector<KeyRange> ranges;
+  if (has_ranges) ranges = list_ranges(*client.get_async_client().get_newest_table(table));
+  std::deque<WriteResult> parts;
+  std::optional<Error> submit_error;
+  for (; index < batches.size(); ++index) {
+    if (has_ranges && index > first_index) {
+      // The routes can change while submit_write waits for capacity.
+      if (!client.wait_until([&] { return client.get_async_client().has_write_capacity(); })) {
+        submit_error = {ErrorCode::kCancelled, "write_rows: interrupted"};
+        break;
+      }
+      if (rerouter.has_removed_range() ||
+          find_row_outside_ranges(ranges, get_range_values(*table, batches[index]))) {
+        break;
+      }
+    }
+    const auto submitted = client.submit_write(
+        session, table, {&batches[index], 1}, {},
+        [&part = parts.emplace_back()](WriteResult result) { part = std::move(result); });
+    if (submitted) continue;
+    submit_error = describe_batch_error(client, table, batches, index, submitted.error());
+    break;
+  }
+  client.flush_session(session);
+  WriteResult total;
+  for (WriteResult& part : parts) append_result(total, std::move(part));
+  const size_t batch_count = index - first_index;
+  if (!submit_error)
+    rerouter.reroute_rows(batches.subspan(first_index, batch_count), batch_count, {}, total);
+  if (!total.error) total.error = std::move(submit_error);
+  return total;
+}
+
 }  // namespace
 
 Result<std::vector<WriteBatch>> convert_rows(const Table& table, const arrow::Table& rows,
@@ -102,11 +150,11 @@ Result<std::vector<WriteBatch>> convert_rows(const Table& table, const arrow::Ta
 
 Error describe_batch_error(BlockingClient& client, const TableHandle& table,
                            std::span<const WriteBatch> batches, size_t index, Error error) {
-  const std::optional<uint32_t> key_index = table->partition_schema.range_key_index;
-  if (index == 0 || error.code != ErrorCode::kNotFound || !key_index) return error;
-  std::optional<size_t> row = find_row_outside_ranges(
-      list_ranges(*client.get_async_client().get_current_routes(table)),
-      batches[index].rows.columns[has_hidden_key(table->schema) ? 0 : *key_index]);
+  if (index == 0 || error.code != ErrorCode::kNotFound || !table->partition_schema.range_key_index)
+    return error;
+  std::optional<size_t> row =
+      find_row_outside_ranges(list_ranges(*client.get_async_client().get_current_routes(table)),
+                              get_range_values(*table, batches[index]));
   if (!row) return error;
   for (const WriteBatch& batch : batches.first(index)) *row += batch.rows.row_count;
   return {error.code,
@@ -132,27 +180,10 @@ Result<WriteResult> SharedClient::write_rows(WriteSession& session, const TableH
   ASSIGN_OR_RETURN(const std::vector<WriteBatch> batches, convert_rows(*table, rows, options));
   return use_client([&](BlockingClient& client) -> Result<WriteResult> {
     if (sequence) return client.write_rows(session, table, batches, {.sequence = sequence});
-    client_internal::WriteRerouter rerouter(client, session, table);
-    std::vector<WriteResult> parts(batches.size());
-    std::optional<Error> submit_error;
-    for (size_t index = 0; index < batches.size(); ++index) {
-      if (!submit_error) {
-        const auto submitted = client.submit_write(
-            session, table, {&batches[index], 1}, {},
-            [&part = parts[index]](WriteResult result) { part = std::move(result); });
-        if (!submitted)
-          submit_error = describe_batch_error(client, table, batches, index, submitted.error());
-      }
-      if (submit_error) {
-        parts[index] = {
-            .outcomes = std::vector(batches[index].rows.row_count, RowOutcome::kNotApplied),
-            .error = submit_error};
-      }
-    }
-    client.flush_session(session);
     WriteResult total;
-    for (WriteResult& part : parts) append_result(total, std::move(part));
-    if (!submit_error) rerouter.reroute_rows(batches, batches.size(), {}, total);
+    for (size_t index = 0; index < batches.size() && !total.error;)
+      append_result(total, write_next_batches(client, session, table, batches, index));
+    total.outcomes.resize(rows.num_rows(), RowOutcome::kNotApplied);
     return total;
   });
 }

@@ -180,8 +180,8 @@ OperationId Client::create_table(CreateTable request, Callback<TableHandle> on_r
                           const Result<pb::ChangeCatalogResponse>& response) mutable {
       if (!response) return on_done(std::unexpected(response.error()));
       pb::GetTableRequest lookup;
-      for (const auto& change : response->entry().changes()) {
-        lookup.set_table_id(change.table().table_id());
+      for (const auto& applied : response->entry().changes()) {
+        if (applied.change().has_create_table()) lookup.set_table_id(applied.table().table_id());
       }
       lookup.set_wait_ms(get_milliseconds(context.options.default_timeout / 2));
       context.router.fetch_table(lookup, context.options.default_timeout, std::move(on_done));

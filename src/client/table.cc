@@ -234,7 +234,9 @@ Result<TableHandle> convert_cluster_table(const pb::GetTableResponse& response,
               .catalog_commit_time = {definition.catalog_commit_timestamp()},
               .cluster_id = cluster_id,
               .name_reuse_time = {response.name_reuse_timestamp()},
-              .is_small = definition.is_small()};
+              .is_small = definition.is_small(),
+              .enum_rename_time = {response.enum_rename_timestamp()}};
+  for (const auto& [name, timestamp] : response.lost_names()) table.lost_names[name] = {timestamp};
   ASSIGN_OR_RETURN(table.schema, decode_schema(definition.schema()));
   table.tablets.reserve(response.tablets_size());
   for (const pb::TabletLocation& location : response.tablets()) {

@@ -1,6 +1,7 @@
 // Table metadata as a client sees it.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -49,6 +50,11 @@ struct Table {
   Timestamp name_reuse_time;
   /// It has few tablets, until the masters learn of many rows or of a bulk load.
   bool is_small = false;
+  /// The table's former names that another table has taken, each with the timestamp of that.
+  /// encode_table omits this field and the next.
+  std::map<std::string, Timestamp> lost_names;
+  /// When a value of an enum type of its columns was last renamed.
+  Timestamp enum_rename_time;
 };
 
 /// Immutable, so any number of clients and threads may share it. A client needs no master to read

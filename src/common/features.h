@@ -21,6 +21,8 @@ enum class Feature : uint8_t {
   kTabletAdoption,
   kLoggedDiskGenerations,
   kTableTimestampBounds,
+  kReusedNameChecks,
+  kLoggedSchemaVersions,
 };
 
 struct FeatureDefinition {
@@ -40,6 +42,8 @@ inline constexpr auto kFeatures = std::to_array<FeatureDefinition>({
     {Feature::kTabletAdoption, 6, "recoveries of unlisted tablets"},
     {Feature::kLoggedDiskGenerations, 6, "logged disk generations"},
     {Feature::kTableTimestampBounds, 6, "timestamp bounds of tables"},
+    {Feature::kReusedNameChecks, 6, "checks of reused names"},
+    {Feature::kLoggedSchemaVersions, 6, "logged schema versions"},
 });
 
 using FeatureTable = std::remove_const_t<decltype(kFeatures)>;

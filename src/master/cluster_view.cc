@@ -156,6 +156,7 @@ void ClusterView::apply_report(ServerId server_id, const pb::TabletReport& repor
                       .last_term = {report.last_term()},
                       .is_leader = report.is_leader(),
                       .schema_version = report.schema_version(),
+                      .logged_schema_version = report.logged_schema_version(),
                       .is_waiting = report.is_waiting(),
                       .is_catching_up = report.is_catching_up(),
                       .is_closed = report.is_closed(),

@@ -27,6 +27,7 @@ struct ReplicaView {
   /// Absent if the replica has no data.
   std::optional<LogIndex> membership_index;
   uint32_t schema_version = 0;
+  uint32_t logged_schema_version = 0;
   std::vector<ServerId> caught_up_ids;
   bool is_waiting = false;
   bool is_catching_up = false;

@@ -25,6 +25,7 @@ struct TabletSummary {
   /// See pb::TabletReport.
   TabletId origin_id;
   uint32_t subbucket = 0;
+  uint32_t logged_schema_version = 0;
 };
 
 /// What the tablet server supplies to ClusterMember. These methods run on the event loop.

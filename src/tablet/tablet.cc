@@ -449,6 +449,7 @@ void Tablet::fetch_later_entries() {
 
 void Tablet::publish_state() {
   const std::optional<RunningWork> previous_work = summary_.running_work;
+  const uint32_t previous_version = summary_.newest_schema_version;
   summary_ = state_.get_summary();
   is_work_repeated_ = summary_.running_work == previous_work;
   if (has_final_rows(summary_)) {
@@ -461,7 +462,8 @@ void Tablet::publish_state() {
   }
   if (needs_resolution(summary_)) owner_.handle_unresolved_state(*this);
   if (!observers_.empty()) notify_observers(&summary_);
-  if (descriptor_ != state_.get_descriptor()) {
+  if (descriptor_ != state_.get_descriptor() ||
+      summary_.newest_schema_version != previous_version) {
     descriptor_ = state_.get_descriptor();
     owner_.handle_schema_change(*this);
   }

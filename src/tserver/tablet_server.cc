@@ -248,7 +248,8 @@ class TabletServer final : public Server, public TabletService {
             tablet.get_applied_bytes(),
             status.row_bytes,
             tablet.get_summary().origin_id,
-            tablet.get_descriptor()->partition.subbucket.node};
+            tablet.get_descriptor()->partition.subbucket.node,
+            tablet.get_summary().newest_schema_version};
   }
 
   pb::ServerCapacity get_capacity() const override {

@@ -68,9 +68,14 @@ Result<void> check_change_interval(const Context& context, const Table& requeste
   }
   if (!since) return {};
   RETURN_IF_ERROR(check_snapshot_coverage(context, requested_table, routes, {since}, {}));
-  // Unlike a historical read, a gateway's change scan accepts later columns.
-  if (!context.options.get_gateway_generation) return {};
-  return check_name_reuse(*routes.table, since);
+  // Unlike a historical read, a change scan returns the current columns and labels.
+  RETURN_IF_ERROR(check_name_reuse(*routes.table, since));
+  // A gateway has the history of its own catalog.
+  if (context.options.get_gateway_generation || since >= routes.table->enum_rename_time) return {};
+  return make_error(ErrorCode::kSnapshotTooOld,
+                    "an enum value of table \"{}\" was renamed after the snapshot: snapshot={} "
+                    "enum_rename_time={}",
+                    routes.table->name, since, routes.table->enum_rename_time);
 }
 
 }  // namespace nyala::client_internal

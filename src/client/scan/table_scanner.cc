@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/context.h"
+#include "client/outdated_handles.h"
 #include "client/scan/snapshot_coverage.h"
 #include "common/data/hidden_key.h"
 #include "exec/aggregate/top_groups.h"
@@ -133,8 +134,22 @@ void TableScanner::verify_snapshot_routes() {
                                        get_retry_timeout(), SnapshotChecks::kNone, on_fetched);
 }
 
+Result<void> TableScanner::check_names(const Table& newest) const {
+  // A gateway resolves names in its own catalog.
+  if (context_.options.get_gateway_generation) return {};
+  const Timestamp snapshot = options_.snapshot           ? options_.snapshot->timestamp
+                             : delivered_row_count_ != 0 ? timestamp_
+                                                         : kMaxTimestamp;
+  RETURN_IF_ERROR(check_table_name(*table_, newest, snapshot));
+  // check_change_interval rejects an earlier start.
+  const Timestamp since = options_.changes ? options_.changes->since : Timestamp();
+  if ((since ? since : snapshot) < newest.name_reuse_time || !newest.name_reuse_time) return {};
+  return check_column_names(*table_, newest, get_referenced_columns(plan_));
+}
+
 Result<void> TableScanner::bind_plan() {
   const RoutesHandle& routes = context_.router.resolve_table(table_);
+  RETURN_IF_ERROR(check_names(*routes->table));
   ASSIGN_OR_RETURN(tablets_, select_tablets(*routes, &plan_));
   plan_.allows_group_pruning = is_prunable_plan(plan_);
   std::erase_if(tablets_, [&](const RemoteTablet* tablet) {

@@ -36,6 +36,7 @@ class TableScanner : public Scanner {
   void fail_scan(Error error);
 
  private:
+  Result<void> check_names(const Table& newest) const;
   Result<void> bind_plan();
   Result<void> check_snapshot(const Snapshot& snapshot) const;
   void start_scan();

@@ -132,6 +132,8 @@ Result<void> TransactionBuffer::add_writes(const TableHandle& table, const Write
   if (!context_.options.ignores_sql_rules) {
     RETURN_IF_ERROR(reject_affected_writes(newest.sql_rules, newest.schema, {&batch.spec, 1}));
   }
+  WrittenDefinition definition(context_, table, submission.routes->table, {&batch, 1});
+  RETURN_IF_ERROR(definition.check_table(newest));
   ASSIGN_OR_RETURN(const std::vector<WriteBatch> prepared,
                    prepare_batches(context_, newest, {&batch, 1}));
   const size_t max_chunk_bytes = context_.options.max_tablet_write_bytes;
@@ -176,6 +178,9 @@ Result<void> TransactionBuffer::add_writes(const TableHandle& table, const Write
     spec.mark = {};
     if (!std::ranges::contains(specs, spec)) specs.push_back(std::move(spec));
   }
+  std::vector<WrittenDefinition>& definitions = definitions_[newest.id];
+  if (definitions.empty() || definitions.back() != definition)
+    definitions.push_back(std::move(definition));
   row_count_ = row_count;
   ++batch_count_;
   has_mark_request_ |= batch.spec.mark.action != MarkAction::kNone;
@@ -228,6 +233,8 @@ Result<bool> TransactionBuffer::adopt_newest_routes() {
     if (buffered.schema_version == newest.schema.version) continue;
     RETURN_IF_ERROR(
         reject_affected_writes(newest.sql_rules, newest.schema, checked_specs_[newest.id]));
+    for (const WrittenDefinition& definition : definitions_[newest.id])
+      RETURN_IF_ERROR(definition.check_table(newest));
     // The tablet checks the staged chunks.
     for (const std::string& chunk : buffered.chunks) {
       for (ByteReader reader(chunk); !reader.is_at_end();) {
@@ -247,6 +254,7 @@ Result<bool> TransactionBuffer::adopt_newest_routes() {
 
 void TransactionBuffer::clear_rows() {
   checked_specs_.clear();
+  definitions_.clear();
   tablets_.clear();
   positions_.clear();
   owners_.clear();

@@ -99,6 +99,7 @@ class TransactionBuffer {
   absl::flat_hash_map<TabletId, uint32_t> positions_;
   /// The distinct specs of each table. Empty with ClientOptions::ignores_sql_rules.
   std::map<TableId, std::vector<WriteSpec>> checked_specs_;
+  std::map<TableId, std::vector<WrittenDefinition>> definitions_;
   uint32_t batch_count_ = 0;
   bool has_mark_request_ = false;
   /// The Router::get_division_count at the last divide_tablets.

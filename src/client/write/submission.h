@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "client/outdated_handles.h"
 #include "client/routing/router.h"
 #include "client/write.h"
 
@@ -70,6 +71,7 @@ struct Submission : std::enable_shared_from_this<Submission> {
   RoutesHandle routes;
   /// Those of the batches. Empty with ClientOptions::ignores_sql_rules.
   std::vector<WriteSpec> checked_specs;
+  WrittenDefinition definition;
   uint64_t first_sequence = 0;
   /// See WriteOptions.
   std::optional<Timestamp> applied_catalog_time;

@@ -120,17 +120,18 @@ void record_earlier_delivery(PendingWrite& write, const TabletWriteResult& deliv
   result.max_commit_timestamp = std::max(result.max_commit_timestamp, delivery.commit_timestamp);
 }
 
-Result<void> check_sql_rules(const Submission& submission, const TableRoutes& routes) {
+Result<void> check_definition(const Submission& submission, const TableRoutes& routes) {
+  RETURN_IF_ERROR(submission.definition.check_table(*routes.table));
   return reject_affected_writes(routes.table->sql_rules, routes.table->schema,
                                 submission.checked_specs);
 }
 
-/// Returns the newest version, unless its SQL rules reject the write. The tablet then answers the
+/// Returns the newest version, unless check_definition rejects it. The tablet then answers the
 /// submission's own version with kSchemaMismatch, which ends the write.
 uint32_t choose_schema_version(const PendingWrite& write) {
   const TableRoutes& submitted = *write.submission->routes;
   const TableRoutes& newest = *write.tablet->table->routes;
-  const bool is_rejected = &newest != &submitted && !check_sql_rules(*write.submission, newest);
+  const bool is_rejected = &newest != &submitted && !check_definition(*write.submission, newest);
   return (is_rejected ? submitted : newest).table->schema.version;
 }
 
@@ -263,8 +264,9 @@ Result<OperationId> WritePipeline::submit_write(const std::shared_ptr<SessionSta
   submission->applied_catalog_time = options.applied_catalog_time;
   if (!context_.options.ignores_sql_rules) {
     submission->checked_specs.append_range(std::views::transform(batches, &WriteBatch::spec));
-    RETURN_IF_ERROR(check_sql_rules(*submission, *submission->routes));
   }
+  submission->definition = {context_, table, submission->routes->table, batches};
+  RETURN_IF_ERROR(check_definition(*submission, *submission->routes));
   const Table& newest = *submission->routes->table;
   std::optional<HiddenKeyGenerator> producer_keys;
   if (session->is_restartable && has_hidden_key(newest.schema)) {
@@ -351,6 +353,8 @@ void WritePipeline::send_binding(Submission& submission, RoutesHandle routes) {
   const SessionState& session = *submission.session;
   const auto binding = submission.binding = std::make_shared<Submission>(context_.scheduler);
   binding->routes = std::move(routes);
+  // A sequence number must not be bound to values that its next submission would convert otherwise.
+  binding->definition = submission.definition;
   binding->first_sequence = submission.first_sequence;
   binding->fingerprint = submission.fingerprint;
   binding->legacy_fingerprint = submission.legacy_fingerprint;
@@ -377,6 +381,8 @@ void WritePipeline::finish_binding(OperationId id, const WriteResult& result) {
     const RoutesHandle& routes = context_.router.resolve_table(submission.routes->table);
     if (!routes->tablets.empty()) return send_binding(submission, routes);
   }
+  // No other values can apply under this sequence number.
+  submission.definition.accept_types();
   release_submissions(*submission.session);
 }
 
@@ -796,7 +802,7 @@ void WritePipeline::handle_failure(PendingWrite& write, RemoteServer& server,
     const Result<size_t> row_count =
         validate_operations(tablet.table->get_schema(), write.submission->get_operations(write));
     if (!row_count) return abandon_write(write, {code, row_count.error().message});
-    const Result<void> is_allowed = check_sql_rules(*write.submission, *tablet.table->routes);
+    const Result<void> is_allowed = check_definition(*write.submission, *tablet.table->routes);
     if (!is_allowed) return abandon_write(write, is_allowed.error());
   }
   const MonotonicTime now = context_.scheduler.get_time();

@@ -69,6 +69,7 @@ WriteRerouter::WriteRerouter(BlockingClient& client, WriteSession& session,
                              const TableHandle& table)
     : client_(client),
       session_(session),
+      requested_table_(table),
       table_(client.get_async_client().get_newest_table(table)),
       state_(find_session_state(session)),
       initial_request_count_(state_ ? state_->request_count : 0) {}
@@ -86,7 +87,12 @@ bool WriteRerouter::has_removed_range() const {
 void WriteRerouter::reroute_rows(std::span<const WriteBatch> batches, size_t submission_count,
                                  WriteOptions options, WriteResult& result) {
   if (!result.error || result.error->code != ErrorCode::kSchemaMismatch || state_ == nullptr ||
-      state_->request_count != initial_request_count_ + submission_count || !has_removed_range()) {
+      state_->request_count != initial_request_count_ + submission_count) {
+    return;
+  }
+  if (!has_removed_range() &&
+      !has_changed_type(*table_, *client_.get_async_client().get_newest_table(table_),
+                        list_written_columns(table_->schema, batches))) {
     return;
   }
   std::vector<WriteBatch> unapplied_batches;
@@ -99,8 +105,9 @@ void WriteRerouter::reroute_rows(std::span<const WriteBatch> batches, size_t sub
   }
   // Unlike BlockingClient::submit_write, this runs no callback that could submit first.
   std::optional<WriteResult> retry;
-  const Result<OperationId> id = session_.submit_write(
-      table_, batches, options, [&retry](WriteResult value) { retry = std::move(value); });
+  const Result<OperationId> id =
+      session_.submit_write(requested_table_, batches, options,
+                            [&retry](WriteResult value) { retry = std::move(value); });
   if (!id) return;
   while (!client_.wait_until([&] { return retry.has_value(); }))
     client_.get_async_client().cancel_operation(*id);

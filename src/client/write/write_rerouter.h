@@ -1,4 +1,5 @@
-// Repeats the writes of a blocking call whose range was replaced by ranges with other bounds.
+// Repeats the writes of a blocking call whose range was replaced by ranges with other bounds, or
+// whose values were converted for a column's former type.
 //
 // The pipeline orders writes by tablet, so it can only move them to a tablet with the same bounds.
 // After a blocking call, no later submission of the session exists that a repetition would
@@ -23,12 +24,13 @@ class WriteRerouter {
   /// a submission was cancelled, or one of those rows has no range.
   void reroute_rows(std::span<const WriteBatch> batches, size_t submission_count,
                     WriteOptions options, WriteResult& result);
-
- private:
+  /// True if later submissions could overtake the rows that reroute_rows would repeat.
   bool has_removed_range() const;
 
+ private:
   BlockingClient& client_;
   WriteSession& session_;
+  const TableHandle requested_table_;
   /// The newest version before the first submission.
   const TableHandle table_;
   const SessionState* const state_;

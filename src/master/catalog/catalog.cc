@@ -623,8 +623,33 @@ Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry)
     *ddl_entry.mutable_transaction_id() = request.transaction_id();
     ddl_entry.set_commit_timestamp(commit_timestamp);
   }
-  append_ddl_entry(std::move(ddl_entry));
+  const std::set<TableId> outdated_ids = append_ddl_entry(std::move(ddl_entry));
+  if (!entry.rejects_writes_to_reused_names()) return {};
+  for (const TableId table_id : outdated_ids) reject_stale_writes(table_id, entry.timestamp());
   return {};
+}
+
+void Catalog::reject_stale_writes(TableId table_id, uint64_t timestamp) {
+  auto& changes = *ddl_log_.back().mutable_changes();
+  const auto get_table_id = [](const auto& applied) { return applied.change().table_id(); };
+  if (!std::ranges::contains(changes, table_id.value, get_table_id)) {
+    // This change has no effect other than a new version.
+    pb::TableChange change;
+    change.set_table_id(table_id.value);
+    change.set_set_history_window_ms(tables_.at(table_id).definition().history_window_ms());
+    Transaction transaction(*this, timestamp, /*commit_timestamp=*/0);
+    std::optional<pb::SqlObjectNames> no_objects;
+    Result<pb::DdlEntry::AppliedChange> applied = transaction.apply_change(change, no_objects);
+    // Clients cannot use an invalid definition either.
+    if (!applied) return;
+    applied->mutable_change()->clear_change();
+    *changes.Add() = *std::move(applied);
+    transaction.commit_changes();
+  }
+  std::ranges::find(changes | std::views::reverse, table_id.value, get_table_id)
+      ->set_rejects_stale_writes(true);
+  pb::TableDefinition& definition = *tables_.at(table_id).mutable_definition();
+  definition.set_min_write_version(get_schema_version(definition));
 }
 
 Result<void> Catalog::check_preconditions(const pb::ChangeCatalogRequest& request) const {
@@ -674,27 +699,28 @@ bool Catalog::has_conflicting_entry(const pb::ChangeCatalogRequest& request) con
       });
 }
 
-void Catalog::append_ddl_entry(pb::DdlEntry entry) {
+std::set<TableId> Catalog::append_ddl_entry(pb::DdlEntry entry) {
   entry.set_position(get_version() + 1);
   if (!entry.is_staging()) {
     // The entry makes every request fail that could use these.
     aborted_transactions_.clear();
     while (!staged_table_ids_.empty()) store_table(*staged_table_ids_.begin(), nullptr);
   }
-  index_ddl_entry(ddl_log_.emplace_back(std::move(entry)));
+  std::set<TableId> outdated_ids = index_ddl_entry(ddl_log_.emplace_back(std::move(entry)));
   compact_ddl_log();
+  return outdated_ids;
 }
 
-void Catalog::index_ddl_entry(const pb::DdlEntry& entry) {
+std::set<TableId> Catalog::index_ddl_entry(const pb::DdlEntry& entry) {
   if (entry.request_id() != 0) ddl_indexes_by_request_[entry.request_id()] = entry.position() - 1;
   if (!entry.is_staging()) last_change_position_ = entry.position();
   if (changes_definitions(entry)) definition_position_ = entry.position();
   if (entry.effective_timestamp() != 0) stamped_position_ = entry.position();
-  reused_names_.add_entry(entry);
   if (entry.has_transaction_id()) {
     commit_timestamps_[convert_from_message(entry.transaction_id())] = {entry.commit_timestamp()};
     last_commit_timestamp_ = {entry.commit_timestamp()};
   }
+  return reused_names_.add_entry(entry);
 }
 
 void Catalog::stamp_ddl_entries(const pb::DdlTimestamps& stamp) {
@@ -720,8 +746,18 @@ Result<void> Catalog::save_checkpoint(const pb::CatalogCheckpoint& checkpoint) {
   return {};
 }
 
-Timestamp Catalog::get_name_reuse_timestamp(const pb::TableDefinition& table) const {
-  const uint64_t position = reused_names_.find_reuse_position({table.table_id()});
+void Catalog::describe_name_changes(const pb::TableDefinition& table,
+                                    pb::GetTableResponse& response) const {
+  const TableId table_id{table.table_id()};
+  response.set_name_reuse_timestamp(
+      get_entry_timestamp(reused_names_.find_reuse_position(table_id), table).value);
+  response.set_enum_rename_timestamp(
+      get_entry_timestamp(reused_names_.find_enum_rename_position(table_id), table).value);
+  for (const auto& [name, position] : reused_names_.list_lost_names(table_id))
+    (*response.mutable_lost_names())[name] = get_entry_timestamp(position, table).value;
+}
+
+Timestamp Catalog::get_entry_timestamp(uint64_t position, const pb::TableDefinition& table) const {
   if (position == 0) return {};
   const pb::DdlEntry& entry = ddl_log_[position - 1];
   if (entry.commit_timestamp() != 0) return {entry.commit_timestamp()};

@@ -68,8 +68,9 @@ class Catalog {
   uint64_t get_definition_position() const { return definition_position_; }
   /// Returns the position of the last entry with an effective_timestamp, or 0.
   uint64_t get_stamped_position() const { return stamped_position_; }
-  /// See pb::GetTableResponse.
-  Timestamp get_name_reuse_timestamp(const pb::TableDefinition& table) const;
+  /// Sets name_reuse_timestamp, lost_names and enum_rename_timestamp.
+  void describe_name_changes(const pb::TableDefinition& table,
+                             pb::GetTableResponse& response) const;
 
   const std::map<TableId, pb::TableRecord>& get_tables() const { return tables_; }
   const std::map<std::string, TableId>& get_table_ids() const { return table_ids_; }
@@ -121,9 +122,13 @@ class Catalog {
   Result<void> check_preconditions(const pb::ChangeCatalogRequest& request) const;
   /// Requires an expected_position that is in the log.
   bool has_conflicting_entry(const pb::ChangeCatalogRequest& request) const;
-  /// Assigns the position.
-  void append_ddl_entry(pb::DdlEntry entry);
-  void index_ddl_entry(const pb::DdlEntry& entry);
+  /// Assigns the position. These two return the result of ReusedNames::add_entry.
+  std::set<TableId> append_ddl_entry(pb::DdlEntry entry);
+  std::set<TableId> index_ddl_entry(const pb::DdlEntry& entry);
+  /// Makes writers fetch the table again, as a part of the last entry of the DDL log.
+  void reject_stale_writes(TableId table_id, uint64_t timestamp);
+  /// Returns when the entry at `position`, which has changed `table`, took effect, or 0 for 0.
+  Timestamp get_entry_timestamp(uint64_t position, const pb::TableDefinition& table) const;
   void stamp_ddl_entries(const pb::DdlTimestamps& stamp);
   Result<void> save_checkpoint(const pb::CatalogCheckpoint& checkpoint);
   void abort_transaction(const TransactionId& id);

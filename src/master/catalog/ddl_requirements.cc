@@ -45,10 +45,11 @@ auto DdlRequirements::list_table_requirements(const pb::DdlEntry& entry)
     const pb::TableChange& change = applied.change();
     const TableId table_id{change.table_id()};
     if (change.has_create_table()) created_ids.insert(table_id);
+    const bool is_restricted = restricts_requests(change) || applied.rejects_stale_writes();
     if (!created_ids.contains(table_id) &&
-        (change.has_drop_table() || removes_tablets(change) || restricts_requests(change))) {
+        (change.has_drop_table() || removes_tablets(change) || is_restricted)) {
       tables[table_id].name = change.table_name();
-      tables[table_id].needs_schema_version |= restricts_requests(change);
+      tables[table_id].needs_schema_version |= is_restricted;
     }
   }
   return tables;

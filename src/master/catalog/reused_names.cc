@@ -1,17 +1,27 @@
 #include "master/catalog/reused_names.h"
 
+#include <ranges>
+
 namespace nyala {
 
-void ReusedNames::add_entry(const pb::DdlEntry& entry) {
+std::set<TableId> ReusedNames::add_entry(const pb::DdlEntry& entry) {
+  std::set<TableId> outdated_ids;
   for (const pb::DdlEntry::AppliedChange& applied : entry.changes()) {
     const pb::TableChange& change = applied.change();
     const TableId table_id{change.table_id()};
     const auto check_column_name = [&](const std::string& name) {
-      if (tables_[table_id].former_column_names.contains(name))
-        tables_[table_id].reuse_position = entry.position();
+      if (!tables_[table_id].former_column_names.contains(name)) return;
+      tables_[table_id].reuse_position = entry.position();
+      outdated_ids.insert(table_id);
     };
     switch (change.change_case()) {
+      case pb::TableChange::kCreateTable:
+        // It has an earliest_snapshot instead of a reuse_position.
+        take_table_name(table_id, change.table_name(), entry.position(), outdated_ids);
+        break;
       case pb::TableChange::kRenameTable:
+        take_table_name(table_id, change.rename_table(), entry.position(), outdated_ids);
+        tables_[table_id].lost_names.erase(change.rename_table());
         for (const auto& [other_id, position] : former_table_names_[change.rename_table()]) {
           uint64_t& reuse_position = tables_[table_id].reuse_position;
           if (other_id != table_id) reuse_position = std::max(reuse_position, position);
@@ -21,6 +31,7 @@ void ReusedNames::add_entry(const pb::DdlEntry& entry) {
       case pb::TableChange::kDropTable:
         former_table_names_[change.table_name()] = {{table_id, entry.position()}};
         tables_.erase(table_id);
+        outdated_ids.erase(table_id);
         break;
       case pb::TableChange::kAddColumn:
         check_column_name(change.add_column().name());
@@ -32,11 +43,59 @@ void ReusedNames::add_entry(const pb::DdlEntry& entry) {
       case pb::TableChange::kDropColumn:
         tables_[table_id].former_column_names.insert(change.drop_column());
         break;
+      case pb::TableChange::kSetSqlRules:
+        update_enum_labels(table_id, change.set_sql_rules(), entry.position());
+        break;
       default:
-        // A table that is created with a former name has an earliest_snapshot instead.
         break;
     }
   }
+  return outdated_ids;
+}
+
+void ReusedNames::take_table_name(TableId table_id, const std::string& name, uint64_t position,
+                                  std::set<TableId>& outdated_ids) {
+  const auto owners = former_table_names_.find(name);
+  if (owners == former_table_names_.end()) return;
+  for (const TableId owner_id : owners->second | std::views::keys) {
+    const auto owner = tables_.find(owner_id);
+    if (owner_id != table_id && owner != tables_.end() &&
+        owner->second.lost_names.try_emplace(name, position).second) {
+      outdated_ids.insert(owner_id);
+    }
+  }
+}
+
+void ReusedNames::update_enum_labels(TableId table_id, const pb::SqlRules& rules,
+                                     uint64_t position) {
+  EnumLabels labels;
+  for (const pb::SqlRules::Check& check : rules.checks()) {
+    for (const pb::SqlRules::EnumValue& value : check.enum_values()) {
+      for (const uint32_t column_id : check.column_ids()) {
+        auto& column_labels = labels[column_id];
+        if (value.label() != value.stored_text())
+          column_labels[value.stored_text()] = value.label();
+      }
+    }
+  }
+  if (labels.empty() && !tables_.contains(table_id)) return;
+  TableNames& table = tables_[table_id];
+  for (const auto& [column_id, column_labels] : labels) {
+    const auto previous = table.enum_labels.find(column_id);
+    if (previous != table.enum_labels.end() && previous->second != column_labels)
+      table.enum_rename_position = position;
+  }
+  table.enum_labels = std::move(labels);
+}
+
+std::map<std::string, uint64_t> ReusedNames::list_lost_names(TableId table_id) const {
+  const auto table = tables_.find(table_id);
+  return table == tables_.end() ? std::map<std::string, uint64_t>() : table->second.lost_names;
+}
+
+uint64_t ReusedNames::find_enum_rename_position(TableId table_id) const {
+  const auto table = tables_.find(table_id);
+  return table == tables_.end() ? 0 : table->second.enum_rename_position;
 }
 
 uint64_t ReusedNames::find_reuse_position(TableId table_id) const {

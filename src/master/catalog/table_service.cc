@@ -239,6 +239,9 @@ void TableService::try_change(const pb::ChangeCatalogRequest& request,
   pb::CatalogEntry entry;
   pb::CatalogEntry::ChangeTables& change_tables = *entry.mutable_change_tables();
   change_tables.set_starts_tables_at_commit(true);
+  change_tables.set_rejects_writes_to_reused_names(
+      coordinator_.get_environment().get_version_gate().is_feature_enabled(
+          Feature::kReusedNameChecks));
   *change_tables.mutable_request() = request;
   bool follows_rename = false;
   size_t default_table_count = 0;

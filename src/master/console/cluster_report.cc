@@ -101,6 +101,16 @@ void sort_servers(pb::GetClusterStatusResponse& response) {
       [](const auto* left, const auto* right) { return left->address() < right->address(); });
 }
 
+bool has_full_server(const ClusterView& view, const pb::GetTableResponse& table) {
+  const auto is_full = [&](const pb::Member& member) {
+    const ServerView& server = view.get_server({member.server_id()});
+    return server.is_disk_full || server.capacity.is_memory_full();
+  };
+  return std::ranges::any_of(table.tablets(), [&](const pb::TabletLocation& tablet) {
+    return std::ranges::any_of(tablet.replicas(), is_full);
+  });
+}
+
 }  // namespace
 
 void add_tablet_statistics(const TabletView& tablet, pb::TableStatistics& statistics) {
@@ -170,12 +180,13 @@ pb::GetTableResponse describe_table(const Catalog& catalog, const ClusterView& v
   response.set_is_ready(is_table_ready(catalog, view, table));
   response.set_has_unfenced_tablets(catalog.has_unfenced_tablets({table.definition().table_id()}));
   *response.mutable_statistics() = sum_statistics(view, table);
-  response.set_name_reuse_timestamp(catalog.get_name_reuse_timestamp(table.definition()).value);
+  catalog.describe_name_changes(table.definition(), response);
   describe_routes(catalog, view, table, table.removed_producers(), response);
+  response.set_has_full_server(has_full_server(view, response));
   if (response.has_unfenced_tablets() && table.has_before_range_drop()) {
     describe_routes(catalog, view, table.before_range_drop(), table.removed_producers(),
                     *response.mutable_before_range_drop());
-    response.mutable_before_range_drop()->set_name_reuse_timestamp(response.name_reuse_timestamp());
+    catalog.describe_name_changes(table.definition(), *response.mutable_before_range_drop());
   }
   return response;
 }

@@ -313,12 +313,13 @@ class ReconciliationPass {
     }
   }
 
-  /// Returns a version that every placed tablet is known to have reached.
+  /// Returns a version below which every placed tablet is known to reject reads. A change that
+  /// waits for prepared transactions counts, because those may need a tablet that has not started.
   uint32_t find_min_schema_version(const pb::TableRecord& table) const {
     uint32_t min_version = UINT32_MAX;
     const auto add_tablet = [&](TabletId tablet_id, uint32_t version) {
       for (const ReplicaView& replica : view_.get_tablet(tablet_id).replicas) {
-        version = std::max(version, replica.schema_version);
+        version = std::max({version, replica.schema_version, replica.logged_schema_version});
       }
       min_version = std::min(min_version, version);
     };

@@ -324,7 +324,9 @@ Result<void> ReadJob::open_snapshot(ReadTarget& target) const {
 }
 
 Result<void> check_schema_version(const ReadTarget& target, uint32_t expected_version) {
-  const uint32_t version = target.snapshot->get_schema().version;
+  const uint32_t version = expected_version < target.min_request_version
+                               ? target.min_request_version
+                               : target.snapshot->get_schema().version;
   if (version == expected_version) return {};
   return make_error(
       version < expected_version ? ErrorCode::kReplicaLagging : ErrorCode::kSchemaMismatch,

@@ -61,6 +61,9 @@ struct ReadTarget {
   std::shared_ptr<const TabletDescriptor> descriptor;
   /// The snapshot is below StateSummary::empty_until.
   bool is_empty = false;
+  /// Counts a schema change that waits for prepared transactions. It may have added a range that
+  /// has rows already.
+  uint32_t min_request_version = 0;
   /// Set by ReadJob before prepare_job.
   std::shared_ptr<const TabletSnapshot> snapshot;
   /// If set, `snapshot` has these changes instead of the tablet's rows.

@@ -337,6 +337,8 @@ Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& gra
         timestamps_.check_table_snapshot(tablet->get_descriptor()->table_id, grant.timestamp));
     input.targets.push_back({tablet_id, index, tablet->get_store(), tablet->get_descriptor(),
                              grant.timestamp < tablet->get_summary().empty_until});
+    if (tablet->get_descriptor()->partition_schema.range_key_index)
+      input.targets.back().min_request_version = tablet->get_summary().newest_schema_version;
     if (read.changes) {
       Timestamp& since = input.targets.back().changes.emplace(*read.changes).since;
       // The tablet has neither history nor leases from before its first write.

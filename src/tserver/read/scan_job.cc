@@ -203,7 +203,13 @@ ReadJob::EarlyOutcome ScanJob::try_answer_early() {
   view_lookup_ = {};
   const std::shared_ptr<const Schema> schema = input.targets.front().store->get_schema();
   // prepare_job reports the errors.
-  if (schema->version != input.schema_version || !compile_plan(*schema)) return kUnanswered;
+  const auto rejects_version = [&](const ReadTarget& target) {
+    return schema->version < target.min_request_version;
+  };
+  if (schema->version != input.schema_version ||
+      std::ranges::any_of(input.targets, rejects_version) || !compile_plan(*schema)) {
+    return kUnanswered;
+  }
   read_view(*schema);
   if (view_lookup_.is_complete) return kAnswered;
   return wait_for_view() ? kSuspended : kUnanswered;

@@ -46,6 +46,18 @@ def test_the_last_write_to_a_row_applies_last(cluster):
     assert fetch_totals(cluster) == {15: 59_999}
 
 
+@pytest.mark.parametrize("other_day", [15, -5])
+def test_no_batch_overtakes_the_rows_of_a_replaced_range(cluster, other_day):
+    table = open_stale_table(cluster)
+    cluster.open_connection().execute("SELECT nyala.add_range_partition('events', '-10', '0')")
+    row_count = 600_000
+    days = [15] * row_count
+    # A day without a known range makes the client fetch the routes.
+    days[20_000] = other_day
+    table.upsert({"id": [1] * row_count, "day": days, "total": list(range(row_count))})
+    assert fetch_totals(cluster)[15] == row_count - 1
+
+
 @pytest.mark.parametrize("is_resend", [False, True])
 def test_a_sequence_applies_once_across_the_new_ranges(cluster, is_resend):
     rows = [{"id": 1, "day": day, "total": 1} for day in (15, 5, 25)]

@@ -143,5 +143,58 @@ TEST_F(RotatedRangeTest, a_new_range_takes_no_write_while_a_dropped_one_serves_o
   EXPECT_EQ(read_counts(), make_counts(100, 101, 1));
 }
 
+using UnstartedRangeTest = ClientTest;
+
+TEST_F(UnstartedRangeTest, it_starts_while_transactions_that_need_it_are_prepared) {
+  cluster_options_.master_count = 1;
+  CreateTable definition = make_count_table(1);
+  definition.partition_schema.range_key_index = 0;
+  definition.ranges = {make_range(0, 100)};
+  start_cluster(definition);
+  definition.name = "other";
+  const std::array old_tables = {table_, check_ok(run_operation<TableHandle>([&](auto on_result) {
+                                   client_->create_table(definition, on_result);
+                                 }))};
+  for (const TableHandle& table : old_tables) {
+    table_ = table;
+    increment_rows(0, 1);
+  }
+  for (SimulatedNode& node : cluster_->get_tservers())
+    get_simulation().set_link_blocked("master0", node.get_host_name(), true);
+  pb::TableChange change;
+  *change.mutable_add_range() = convert_to_message(make_range(100, 200));
+  std::vector<TableHandle> new_tables;
+  for (const TableHandle& table : old_tables) {
+    table_ = table;
+    start_table_change(change);
+    get_simulation().run_for(100ms);
+    new_tables.push_back(check_ok(run_operation<TableHandle>(
+        [&](auto on_result) { client_->open_table(table->id, on_result); })));
+  }
+  // Each commit is prepared on one table's old range, and needs the other's added range.
+  for (const size_t index : {0, 1}) {
+    SimulatedMachine& machine = get_simulation().get_machine(fmt::format("writer{}", index));
+    std::optional<Client> writer;
+    std::unique_ptr<Transaction> transaction;
+    const auto stop_writer = [&] {
+      transaction.reset();
+      writer.reset();
+    };
+    writer.emplace(machine.start_process(stop_writer), client_options_);
+    transaction = writer->create_transaction();
+    check_ok(transaction->add_writes(old_tables[index], make_increments(1, 2)));
+    check_ok(transaction->add_writes(new_tables[1 - index], make_increments(101, 102)));
+    transaction->commit_writes({}, [](const Result<CommitResult>&) {});
+    get_simulation().run_for(300ms);
+    machine.kill_process();
+  }
+  get_simulation().unblock_links();
+  for (const TableHandle& table : new_tables) {
+    table_ = table;
+    increment_rows(100, 101);
+    EXPECT_EQ(read_counts(), (Counts{{0, 1}, {100, 1}}));
+  }
+}
+
 }  // namespace
 }  // namespace nyala
