@@ -194,6 +194,8 @@ Timestamp check_write_catalog() {
 
 bool has_stale_plan() { return get_uses().is_plan_stale; }
 
+void mark_plan_stale() { get_uses().is_plan_stale = true; }
+
 void clear_write_uses() {
   get_uses().write_uses.clear();
   get_uses().is_plan_stale = false;

@@ -34,6 +34,8 @@ void check_read_catalog(Timestamp snapshot);
 Timestamp check_write_catalog();
 /// True if the last of these checks has failed, and new plans would pass it. Raises no error.
 bool has_stale_plan();
+/// Makes has_stale_plan true until the next check. Raises no error.
+void mark_plan_stale();
 /// Call it before the transaction's only write is planned again. Raises no error.
 void clear_write_uses();
 /// True if a tablet has reported a commit with DDL after `applied_catalog_time`.

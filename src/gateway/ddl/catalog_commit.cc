@@ -93,6 +93,23 @@ bool releases_reused_name(const pb::ChangeCatalogRequest& request, const pb::Tab
   });
 }
 
+/// True if a write that has waited for the lock of the removal `change` can succeed after the
+/// commit, so that PostgreSQL would keep its rows.
+bool is_replacing_removal(const pb::ChangeCatalogRequest& request, const pb::TableChange& change) {
+  if (change.has_truncate_table()) return true;
+  return std::ranges::any_of(request.changes(), [&](const pb::TableChange& other) {
+    if (change.has_drop_table()) {
+      return other.table_id() != change.table_id() &&
+             (other.has_create_table() ? other.table_name() : other.rename_table()) ==
+                 change.table_name();
+    }
+    const KeyRange added = convert_from_message(other.add_range());
+    const KeyRange dropped = convert_from_message(change.drop_range());
+    return other.table_id() == change.table_id() && other.has_add_range() &&
+           (added.contains_key(dropped.lower) || dropped.contains_key(added.lower));
+  });
+}
+
 /// True if only rewrites remove tablets of the relation. `relation_ids` has that of each change.
 bool keeps_rows(const pb::ChangeCatalogRequest& request, std::span<const Oid> relation_ids,
                 Oid relation_id) {
@@ -156,6 +173,7 @@ CatalogCommit::CatalogCommit(std::span<const PendingChange> changes, std::string
   request.set_sql_payload(std::move(sql_payload));
   for (const PendingChange& pending : changes) {
     relation_ids_.push_back(pending.relation_id);
+    lock_times_.push_back(pending.lock_time);
     *request.add_changes() = pending.change;
   }
   // PostgreSQL stops its timer before a commit. Each wait below ends at a cancellation.
@@ -213,6 +231,7 @@ DdlCommit CatalogCommit::prepare_commit() {
     const auto rejects_stale_writes = [&](const pb::TableChange& change) {
       return change.table_id() == table->id.value &&
              (change.has_set_sql_rules() || change.has_drop_column() ||
+              change.has_rename_column() || change.has_rename_table() ||
               (change.has_add_column() && times.row_size_check_time != kMaxTimestamp));
     };
     if (std::ranges::any_of(state_->request.changes(), rejects_stale_writes)) {
@@ -253,8 +272,10 @@ Timestamp CatalogCommit::get_removal_read_time(int change_index) const {
   const Oid relation_id = relation_ids_[change_index];
   const TableReadTimes times = get_table_read_times(relation_id);
   if (keeps_rows(state_->request, relation_ids_, relation_id)) return times.locked_time;
+  const Timestamp lock_time =
+      is_replacing_removal(state_->request, change) ? lock_times_[change_index] : kMaxTimestamp;
   // A copy counts even before the lock, because LOCK TABLE cannot precede it.
-  return std::min(times.locked_time, times.copy_time);
+  return std::min({times.locked_time, times.copy_time, lock_time});
 }
 
 std::map<Oid, TableHandle> CatalogCommit::stage_tables() {
@@ -311,7 +332,9 @@ void CatalogCommit::add_removed_tablets(DdlCommit& commit, Clock::time_point rea
       });
     });
     commit.participants.emplace_back(table);
-    commit.locked_tables.emplace_back(table, get_removal_read_time(indexes.front()));
+    const auto get_read_time = [this](int index) { return get_removal_read_time(index); };
+    commit.locked_tables.emplace_back(
+        table, std::ranges::min(indexes | std::views::transform(get_read_time)));
   }
 }
 

@@ -17,6 +17,8 @@ namespace nyala {
 struct PendingChange {
   Oid relation_id = InvalidOid;
   pb::TableChange change;
+  /// For a removal of rows whose statement may return before the commit: when it took its lock.
+  Timestamp lock_time = kMaxTimestamp;
 };
 
 class CatalogCommit {
@@ -54,8 +56,8 @@ class CatalogCommit {
   bool needs_votes() const;
   /// True if the tablets of the change's table must vote even in a transaction without writes.
   bool needs_table_vote(int change_index) const;
-  /// Returns kMaxTimestamp unless the change removes rows that must be as the transaction read
-  /// them.
+  /// Returns kMaxTimestamp unless the change removes rows that must be as the transaction read or
+  /// locked them.
   Timestamp get_removal_read_time(int change_index) const;
   void add_removed_tablets(DdlCommit& commit,
                            std::chrono::steady_clock::time_point ready_deadline) const;
@@ -63,6 +65,8 @@ class CatalogCommit {
 
   /// The relation of each change of the request.
   std::vector<Oid> relation_ids_;
+  /// The PendingChange::lock_time of each.
+  std::vector<Timestamp> lock_times_;
   std::shared_ptr<State> state_ = std::make_shared<State>();
   std::vector<TableId> staged_table_ids_;
   bool has_statement_timer_ = false;

@@ -10,15 +10,18 @@
 #include "gateway/catalog/history/change_log.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/table_access_method.h"
+#include "gateway/catalog/table_cache.h"
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/ddl/catalog_commit.h"
+#include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/table/table_options.h"
 #include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/after_commit.h"
 #include "gateway/sequence/sequence_changes.h"
 #include "gateway/shared_state.h"
 #include "gateway/transaction/relation_locks.h"
+#include "gateway/transaction/request_boundary.h"
 #include "gateway/transaction/table_reads.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
@@ -66,6 +69,7 @@ struct TransactionDdl {
   std::optional<CatalogCommit> running_commit;
   /// Of the transaction's committed entry if that changes definitions, or 0.
   uint64_t definition_position = 0;
+  bool has_started = false;
 };
 
 namespace {
@@ -115,9 +119,21 @@ void wait_for_timestamp(uint64_t position) {
   if (response) advance_catalog_timestamp({response->effective_timestamp()});
 }
 
+/// Returns a timestamp between all acknowledged writes and those that begin later. It needs no
+/// tablet of the table.
+Timestamp fetch_lock_time(Oid relation_id) {
+  const TableHandle table = open_stored_table(relation_id);
+  // A removal must be able to free a full server.
+  if (table == nullptr || has_full_server(table->id, kMasterTimeout)) return kMaxTimestamp;
+  const ScanPlan plan{.keys = std::vector<std::string>()};
+  const SnapshotTarget target{table, &plan};
+  return get_or_throw(get_backend_client().get_latest_snapshot({&target, 1})).timestamp;
+}
+
 class RecordedDdl final : public PendingDdl {
  public:
   bool has_changes() const override { return has_pending_ddl(); }
+  bool has_started() const override { return get_ddl().has_started; }
   PendingDefinition get_definition(Oid relation_id) const override {
     return get_pending_definition(relation_id);
   }
@@ -151,7 +167,7 @@ class RecordedDdl final : public PendingDdl {
   void protect_locked_reads() override {
     for (const Oid relation_id : list_locked_reads()) {
       // Only a refresh writes a materialized view, and two of them conflict by their deletions.
-      if (has_pending_ddl() || !is_locked_against_writes(relation_id) ||
+      if (has_pending_ddl() || !has_locked_write_path(relation_id) ||
           pg_call([&] { return get_rel_relkind(relation_id); }) == RELKIND_MATVIEW) {
         continue;
       }
@@ -172,6 +188,8 @@ class RecordedDdl final : public PendingDdl {
                                      read_applied_position());
     for (const pb::SequenceLock& lock : list_sequence_locks()) {
       get_ddl().running_commit->add_sequence_lock(lock);
+      // After an unknown outcome, the local abort restores the block and releases its lock.
+      ++get_shared_state().get_sequence_lock_count(lock.sequence_id());
     }
     return get_ddl().running_commit->prepare_commit();
   }
@@ -238,6 +256,7 @@ void release_idle_ddl_lock() {
 }
 
 void begin_ddl() {
+  get_ddl().has_started = true;
   if (has_pending_ddl()) return;
   while (true) {
     acquire_ddl_lock();
@@ -266,8 +285,12 @@ void record_table_change(Oid relation_id, const std::string& table_name, pb::Tab
     record_table_lock(relation_id, removes_tablets(change) || change.has_drop_table() ||
                                        change.has_rename_table());
   }
-  if (removes_tablets(change) || change.has_drop_table()) record_row_removal(relation_id);
-  get_ddl().changes.append_element({relation_id, std::move(change)});
+  Timestamp lock_time = kMaxTimestamp;
+  if (removes_tablets(change) || change.has_drop_table()) {
+    record_row_removal(relation_id);
+    if (!is_catalog_worker() && !commits_with_request()) lock_time = fetch_lock_time(relation_id);
+  }
+  get_ddl().changes.append_element({relation_id, std::move(change), lock_time});
 }
 
 void record_change_without_effect(Oid relation_id) {

@@ -6,8 +6,6 @@
 namespace nyala {
 namespace {
 
-constexpr std::string_view kRaiseFunction = "exec_stmt_raise";
-
 bool is_cluster_failure_code(int sqlstate) {
   const int category = ERRCODE_TO_CATEGORY(sqlstate);
   return category == ERRCODE_TRANSACTION_ROLLBACK || category == ERRCODE_INSUFFICIENT_RESOURCES ||
@@ -18,9 +16,10 @@ bool is_cluster_failure_code(int sqlstate) {
 
 }  // namespace
 
-void record_error_code(int sqlstate, std::string_view source_function) {
-  if (is_cluster_failure_code(sqlstate) && source_function != kRaiseFunction)
-    record_cluster_failure();
+void record_error_code(int sqlstate, std::string_view source_file) {
+  // The extension has only C++ files.
+  const bool is_from_postgres = source_file.ends_with(".c") || source_file.ends_with(".y");
+  if (is_cluster_failure_code(sqlstate) && !is_from_postgres) record_cluster_failure();
 }
 
 void record_current_error() {
@@ -33,7 +32,7 @@ void record_current_error() {
   const MemoryContext caller_memory = MemoryContextSwitchTo(memory);
   const ErrorData* error = CopyErrorData();
   if (error->elevel >= ERROR)
-    record_error_code(sqlstate, error->funcname == nullptr ? "" : error->funcname);
+    record_error_code(sqlstate, error->filename == nullptr ? "" : error->filename);
   MemoryContextSwitchTo(caller_memory);
   MemoryContextDelete(memory);
 }

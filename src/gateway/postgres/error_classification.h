@@ -1,13 +1,13 @@
 // Detects the errors that PostgreSQL itself might not have raised, and calls record_cluster_failure
-// for them. An error of PL/pgSQL's RAISE is never one, whatever its SQLSTATE.
+// for them. An error that PostgreSQL's own code raises is never one, whatever its SQLSTATE.
 #pragma once
 
 #include <string_view>
 
 namespace nyala {
 
-/// `source_function` is the C function that has raised the error, if known. Raises no error.
-void record_error_code(int sqlstate, std::string_view source_function = {});
+/// `source_file` has raised the error. A SqlError has none. Raises no error.
+void record_error_code(int sqlstate, std::string_view source_file = {});
 
 /// The same for the top of PostgreSQL's error stack. Requires PostgreSQL mode.
 void record_current_error();

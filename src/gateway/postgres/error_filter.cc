@@ -64,7 +64,7 @@ std::optional<std::string> filter_message(std::string_view message) {
   const int sqlstate = MAKE_SQLSTATE(code[0], code[1], code[2], code[3], code[4]);
   const std::optional<SqlError> replacement = get_installed_filter().filter_error(sqlstate);
   // PostgreSQL sends an error before it aborts the transaction.
-  record_error_code(sqlstate, find_field(message, PG_DIAG_SOURCE_FUNCTION));
+  record_error_code(sqlstate, find_field(message, PG_DIAG_SOURCE_FILE));
   if (replacement) record_error_code(replacement->sqlstate);
   return replacement.transform(encode_error);
 }

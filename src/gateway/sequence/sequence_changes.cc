@@ -12,6 +12,7 @@
 #include "gateway/context/backend_context.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/postgres/error_bridge.h"
+#include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
 #include <pgstat.h>
@@ -38,6 +39,8 @@ struct SequenceChange {
   SubTransactionId subtransaction_id = InvalidSubTransactionId;
   /// Has the sequence's ID before the change, and position 0 unless the change has locked that.
   pb::SequenceLock lock;
+  /// Of that ID, while the masters have no value for it.
+  SequenceState first_state;
   /// The masters' state of the locked ID, if it is known.
   std::optional<SequenceState> locked_state;
   std::optional<Setval> setval;
@@ -89,10 +92,30 @@ Result<void> store_previous_counter(SequenceChange& change, SequenceState state)
   return store_locked_state(change.lock, state);
 }
 
-/// That includes the end of the gateway, which must not wait for the masters either.
-bool is_followed_by_cluster_failure(const Setval& setval) {
-  return setval.cluster_failure_count != get_session_context().signal_flags.cluster_failure_count ||
-         pgStatSessionEndCause == DISCONNECT_KILLED || !PostmasterIsAliveInternal();
+/// Makes all later values of the counter that the sequence had before `change` follow those of
+/// `setval`, without moving it backward. Returns the state that it has stored.
+Result<SequenceState> advance_previous_counter(SequenceChange& change, const Setval& setval) {
+  const uint64_t id = change.lock.sequence_id();
+  if (change.lock.position() == 0) {
+    // This ends early if the masters have caused the failure.
+    RETURN_IF_ERROR(fetch_counter(id, change.first_state));
+    ASSIGN_OR_RETURN(change.lock, lock_sequence(id));
+  }
+  ASSIGN_OR_RETURN(SequenceState state, fetch_counter(id, change.first_state));
+  if (is_later_state(setval.state, state, setval.is_ascending)) state = setval.state;
+  RETURN_IF_ERROR(store_previous_counter(change, state));
+  return state;
+}
+
+/// A gateway that ends the session must not wait for the masters.
+bool is_session_ended_by_gateway() {
+  return pgStatSessionEndCause == DISCONNECT_KILLED || !PostmasterIsAliveInternal();
+}
+
+/// True if the next attempt of the statement calls setval again.
+bool is_statement_retried() {
+  return get_statement_context().retry != nullptr &&
+         (get_transaction().has_conflict() || get_transaction().must_retry());
 }
 
 /// `changes` are those of one sequence that are rolled back, and `previous` is the one before them
@@ -105,14 +128,21 @@ std::optional<SequenceState> keep_setval(std::span<SequenceChange> changes,
   const auto undone = std::ranges::find_if_not(changes, &SequenceChange::is_setval);
   if (undone == changes.begin()) return std::nullopt;
   const Setval& setval = *std::prev(undone)->setval;
-  if (is_followed_by_cluster_failure(setval)) return std::nullopt;
+  if (is_session_ended_by_gateway()) return std::nullopt;
+  const bool has_cluster_failure =
+      setval.cluster_failure_count != get_session_context().signal_flags.cluster_failure_count;
   if (previous != nullptr && previous->lock.sequence_id() == changes.front().lock.sequence_id()) {
-    previous->lost_setval = setval;
+    if (!has_cluster_failure) previous->lost_setval = setval;
     return std::nullopt;
   }
-  if (status || status.error().code == ErrorCode::kConflict) {
-    status = store_previous_counter(changes.front(), setval.state);
+  const bool are_masters_available = status || status.error().code == ErrorCode::kConflict;
+  if (has_cluster_failure) {
+    if (setval.is_stored || !are_masters_available || is_statement_retried()) return std::nullopt;
+    const Result<SequenceState> state = advance_previous_counter(changes.front(), setval);
+    status = state.transform([](SequenceState) {});
+    return state ? std::optional(*state) : std::nullopt;
   }
+  if (are_masters_available) status = store_previous_counter(changes.front(), setval.state);
   if (status) return setval.state;
   if (!setval.is_stored) {
     ereport(WARNING,
@@ -141,6 +171,7 @@ void reject_lost_setval(std::span<const SequenceChange> changes) {
 void record_sequence_change(Relation sequence, bool needs_lock) {
   SequenceChange change{.subtransaction_id = GetCurrentSubTransactionId()};
   change.lock.set_sequence_id(get_cluster_sequence_id(sequence));
+  change.first_state = {get_first_value(sequence), is_first_value_used(sequence)};
   std::vector<SequenceChange>& changes = get_changes().by_sequence[sequence->rd_id];
   changes.push_back(std::move(change));
   const auto has_lock = [](const SequenceChange& earlier) { return earlier.lock.position() != 0; };

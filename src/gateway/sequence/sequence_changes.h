@@ -2,8 +2,9 @@
 //
 // setval is a restart, so its commit is atomic with the transaction's other changes. PostgreSQL
 // does not undo it, so a rollback copies its state to the counter that the sequence has again. The
-// exception is a rollback that the cluster has caused: PostgreSQL would have committed instead, and
-// the rows that use the earlier values may have been meant to go. Requires C++ mode. See
+// exception is a backward move in a rollback that the cluster has caused: PostgreSQL would have
+// committed instead, and the rows that use the earlier values may have been meant to go. Requires
+// C++ mode. See
 // journal/bugs/fixed/sequences/rollback-undoes-setval.md.
 #pragma once
 

@@ -65,6 +65,16 @@ Result<void> store_locked_state(const pb::SequenceLock& lock, SequenceState stat
                     "another gateway has used the sequence after this transaction called setval");
 }
 
+Result<SequenceState> fetch_counter(uint64_t cluster_sequence_id, SequenceState first_state) {
+  pb::ReadSequencesRequest request;
+  request.set_sequence_id(cluster_sequence_id);
+  ASSIGN_OR_RETURN(
+      const pb::ReadSequencesResponse response,
+      call_master(get_backend_client(), kReadSequencesMethod, request, kReleaseTimeout));
+  if (response.sequences().empty() || !response.sequences(0).has_value()) return first_state;
+  return SequenceState{response.sequences(0).value(), !response.sequences(0).is_unused()};
+}
+
 void release_sequence_lock(uint64_t cluster_sequence_id, uint64_t lock_position) {
   pb::UpdateSequenceRequest request;
   request.mutable_expected()->set_sequence_id(cluster_sequence_id);

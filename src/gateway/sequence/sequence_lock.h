@@ -23,6 +23,10 @@ Result<pb::SequenceLock> lock_sequence(uint64_t cluster_sequence_id);
 /// Raises no error.
 Result<void> store_locked_state(const pb::SequenceLock& lock, SequenceState state);
 
+/// Returns the last reserved value, or else `first_state`. It waits only briefly for the masters,
+/// and needs no local catalog. Raises no error.
+Result<SequenceState> fetch_counter(uint64_t cluster_sequence_id, SequenceState first_state);
+
 /// After a failure, wait_for_sequence_lock releases the lock. Raises no error.
 void release_sequence_lock(uint64_t cluster_sequence_id, uint64_t lock_position);
 

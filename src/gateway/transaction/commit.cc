@@ -110,7 +110,8 @@ Result<bool> add_chunks(WriteBuffer& buffer, std::span<const WriteChunk* const> 
     }
     if (result) continue;
     if (result.error().code == ErrorCode::kSchemaMismatch) return std::unexpected(result.error());
-    throw_submission_error(chunk->relation_id, *table, result.error());
+    throw_submission_error(chunk->relation_id, *table, result.error(),
+                           /*is_commit=*/chunk->role == ChunkRole::kOperation);
   }
   return true;
 }
@@ -255,7 +256,7 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
     }
     get_cluster_transaction().clear_writes();
     for (auto& [relation_id, table] : ddl.write_targets) {
-      table = get_or_throw(fetch_table(table->id, get_commit_timeout(), kTabletReadyTimeout));
+      table = refetch_written_table(table->id, kTabletReadyTimeout);
     }
   }
 }

@@ -49,6 +49,8 @@ class PendingDdl {
 
   /// Raises no error.
   virtual bool has_changes() const = 0;
+  /// Also true after DDL without effect, whose locks remain. Raises no error.
+  virtual bool has_started() const = 0;
   /// Raises no error.
   virtual PendingDefinition get_definition(Oid relation_id) const = 0;
   /// Returns the tables of the cluster that the transaction has dropped or rewritten.

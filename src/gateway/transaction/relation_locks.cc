@@ -64,7 +64,7 @@ bool has_locked_write_path(Oid table_id) {
   if (is_locked_against_writes(table_id)) return true;
   const PendingDdl& ddl = get_transaction().get_ddl();
   // The lock on a partition's view does not concern the writers of other ranges.
-  if (!ddl.has_changes() || ddl.get_definition(table_id).has_dropped_range) return false;
+  if (!ddl.has_started() || ddl.get_definition(table_id).has_dropped_range) return false;
   std::vector<Oid> relation_ids = {table_id};
   for (size_t index = 0; index < relation_ids.size(); ++index) {
     const Oid id = relation_ids[index];

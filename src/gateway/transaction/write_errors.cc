@@ -5,10 +5,13 @@
 #include <algorithm>
 
 #include "common/data/hidden_key.h"
-#include "gateway/backend_client.h"
 #include "gateway/catalog/relation_table.h"
+#include "gateway/catalog/table_cache.h"
+#include "gateway/catalog/visible_ddl.h"
 #include "gateway/postgres/column_types.h"
 #include "gateway/transaction/buffer/column_rows.h"
+#include "gateway/transaction/commit_settings.h"
+#include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
 #include <utils/acl.h>
@@ -69,12 +72,25 @@ SqlError make_nested_write_error() {
           .message = "a function that is not VOLATILE cannot change Nyala tables during a write"};
 }
 
-void throw_submission_error(Oid relation_id, const Table& table, const Error& error) {
+void throw_submission_error(Oid relation_id, const Table& table, const Error& error,
+                            bool is_commit) {
+  if (error.code != ErrorCode::kNotFound) throw_error(error);
   // Unless the whole table is gone, a range was dropped after the statement had checked it.
-  if (error.code == ErrorCode::kNotFound && get_backend_client().open_table(table.id)) {
-    throw make_missing_range_error(OpenRelation(relation_id, NoLock).get_relation());
+  refetch_written_table(table.id);
+  // An earlier statement of the block has reported the row as written.
+  if (is_commit && IsTransactionBlock())
+    throw_concurrent_ddl("The partition of a written row has been dropped.");
+  throw make_missing_range_error(OpenRelation(relation_id, NoLock).get_relation());
+}
+
+TableHandle refetch_written_table(TableId id, std::chrono::milliseconds ready_timeout) {
+  Result<TableHandle> table = fetch_table(id, get_commit_timeout(), ready_timeout);
+  // A rewrite gives the relation another table. After a drop, the next plan raises the error.
+  if (!table && table.error().code == ErrorCode::kNotFound &&
+      get_transaction().get_single_write() != nullptr) {
+    mark_plan_stale();
   }
-  throw_error(error);
+  return get_or_throw(std::move(table));
 }
 
 SqlError make_row_error(Relation relation, RowOutcome outcome, std::string_view key,

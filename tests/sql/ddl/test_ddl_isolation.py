@@ -30,6 +30,8 @@ REBUILDS = {
     "client copy": "SELECT * FROM t; TRUNCATE t; INSERT INTO t VALUES (1, 10)",
     "conversion": "UPDATE t SET value = value * 100; ALTER TABLE t RENAME value TO cents",
     "truncate": "INSERT INTO archive SELECT * FROM t; TRUNCATE t",
+    "export and truncate": "SELECT * FROM t; TRUNCATE t",
+    "reload": "TRUNCATE t; INSERT INTO t VALUES (5, 5)",
     "drop a range": """
         INSERT INTO archive SELECT * FROM t WHERE id < 100;
         SELECT nyala.drop_range_partition('t', 0, 100)
@@ -77,8 +79,6 @@ def test_rebuild_fails_after_a_concurrent_write(gateway_pair, owner, rebuild):
     "statements",
     [
         "SELECT * FROM t; ALTER TABLE t ADD note text; INSERT INTO archive VALUES (5, 5)",
-        "SELECT * FROM t; TRUNCATE t",
-        "TRUNCATE t; INSERT INTO t VALUES (5, 5)",
         "GRANT SELECT ON t TO PUBLIC; INSERT INTO archive SELECT * FROM t",
         REBUILDS["drop a range"],
     ],

@@ -1,5 +1,8 @@
 """Where a lock would make PostgreSQL's writer wait, no acknowledged write is lost."""
 
+from contextlib import suppress
+
+import nyala
 import pytest
 from sql.statements import execute_statements, try_statement
 
@@ -22,10 +25,17 @@ MIGRATIONS = [
     ["CREATE OR REPLACE VIEW outer_view AS TABLE archive", COPY],
     ["ALTER VIEW outer_view RENAME TO retired", COPY],
     ["DROP VIEW outer_view", COPY],
+    ["ALTER VIEW outer_view ALTER value DROP DEFAULT", COPY],
+    ["DROP TABLE t CASCADE", "CREATE TABLE t AS TABLE source"],
+    ["DROP TABLE t CASCADE", "CREATE TABLE t (id int)"],
+    ["DROP TABLE t CASCADE", "ALTER TABLE source RENAME TO t"],
+]
+RELOADS = [
+    ["TRUNCATE t"],
+    ["TRUNCATE t", "INSERT INTO t VALUES (1, 1)"],
     ["TRUNCATE t", RELOAD],
     ["TRUNCATE t", f"{RELOAD} EXCEPT TABLE source"],
     ["TRUNCATE t", "TABLE source", "INSERT INTO t VALUES (1, 1)"],
-    ["DROP TABLE t CASCADE", "CREATE TABLE t AS TABLE source"],
 ]
 
 
@@ -41,14 +51,18 @@ def owner(gateway_pair):
     return gateway_pair.owner
 
 
-@pytest.mark.parametrize("writer", ["gateway", "native", None])
-@pytest.mark.parametrize("statements", MIGRATIONS, ids="; ".join)
-def test_migration_fails_only_after_concurrent_write(gateway_pair, owner, statements, writer):
-    execute_statements(owner, "BEGIN", *statements)
+def insert_row(gateway_pair, writer):
     if writer == "gateway":
         gateway_pair.open_session(1).execute("INSERT INTO outer_view VALUES (2, 2)")
     elif writer == "native":
         gateway_pair.open_table("t").insert({"id": [2], "value": [2]})
+
+
+@pytest.mark.parametrize("writer", ["gateway", "native", None])
+@pytest.mark.parametrize("statements", MIGRATIONS, ids="; ".join)
+def test_migration_fails_only_after_concurrent_write(gateway_pair, owner, statements, writer):
+    execute_statements(owner, "BEGIN", *statements)
+    insert_row(gateway_pair, writer)
     assert try_statement(owner, "COMMIT") == ("40001" if writer else "COMMIT")
 
 
@@ -59,3 +73,97 @@ def test_rolled_back_lock_causes_no_conflict(gateway_pair, owner, statement):
     execute_statements(owner, "BEGIN", "SAVEPOINT s", statement, "ROLLBACK TO s", COPY)
     gateway_pair.open_session(1).execute("INSERT INTO t VALUES (2, 2)")
     assert try_statement(owner, "COMMIT") == "COMMIT"
+
+
+@pytest.mark.parametrize("writer", ["gateway", "native"])
+@pytest.mark.parametrize("is_empty", [False, True])
+@pytest.mark.parametrize("statements", RELOADS, ids="; ".join)
+def test_write_after_truncate_survives(gateway_pair, owner, statements, is_empty, writer):
+    """The write waits for the reload, or makes it fail if the table is empty or it is idle."""
+    if is_empty:
+        owner.execute("DELETE FROM t")
+    execute_statements(owner, "BEGIN", *statements)
+    write = gateway_pair.start_call(insert_row, gateway_pair, writer)
+    expected_outcomes = ["40001"] if write.done() else ["COMMIT", "40001"]
+    assert try_statement(owner, "COMMIT") in expected_outcomes
+    try:
+        write.result()
+    except nyala.WriteError as error:
+        # The client cannot tell whether the old tablet has applied an attempt that timed out.
+        assert error.result.counts == {nyala.RowOutcome.UNKNOWN: 1}
+        insert_row(gateway_pair, writer)
+    assert try_statement(owner, "SELECT value FROM t WHERE id = 2") == [(2,)]
+
+
+def test_reload_commits_beside_writers(gateway_pair, owner):
+    table = gateway_pair.open_table("t")
+    is_running = True
+
+    def write_rows():
+        while is_running:
+            with suppress(nyala.WriteError):
+                table.upsert({"id": [2], "value": [2]})
+
+    writes = gateway_pair.start_call(write_rows)
+    outcome = try_statement(owner, f"BEGIN; TRUNCATE t; {RELOAD}; COMMIT")
+    is_running = False
+    writes.result()
+    assert outcome == "BEGIN"
+
+
+@pytest.mark.parametrize(
+    ("statement", "written_id", "expected_outcome"),
+    [
+        ("TRUNCATE low", 1, "40001"),
+        ("TRUNCATE low", 11, "COMMIT"),
+        ("DROP TABLE low", 11, "COMMIT"),
+        ("DROP TABLE low; CREATE TABLE low PARTITION OF p FOR VALUES FROM (1) TO (5)", 1, "40001"),
+    ],
+)
+def test_replaced_range_conflicts_with_its_writers(
+    gateway_pair, statement, written_id, expected_outcome
+):
+    owner = gateway_pair.owner
+    owner.execute("""
+        CREATE TABLE p (id int PRIMARY KEY) PARTITION BY RANGE (id) WITH (tablets = 1);
+        CREATE TABLE low PARTITION OF p FOR VALUES FROM (0) TO (10);
+        CREATE TABLE high PARTITION OF p FOR VALUES FROM (10) TO (20)
+    """)
+    execute_statements(owner, "BEGIN", statement)
+    gateway_pair.open_table("p").insert({"id": [written_id]})
+    assert try_statement(owner, "COMMIT") == expected_outcome
+
+
+@pytest.mark.parametrize(
+    "removal",
+    [
+        "ALTER TABLE t DROP value CASCADE",
+        "ALTER TABLE t RENAME value TO retired; ALTER TABLE t RENAME spare TO value",
+        "ALTER TABLE t RENAME TO retired; ALTER TABLE source RENAME TO t",
+    ],
+)
+def test_native_write_that_waits_for_a_migration_is_not_lost(gateway_pair, owner, removal):
+    owner.execute("ALTER TABLE t ADD spare int, ADD CONSTRAINT positive CHECK (id > 0) NOT VALID")
+    table = gateway_pair.open_table("t")
+    # The validation makes writers wait.
+    execute_statements(
+        owner, "BEGIN", "ALTER TABLE t DISABLE TRIGGER ALL, VALIDATE CONSTRAINT positive", COPY
+    )
+    write = gateway_pair.start_call(table.update, {"id": [1], "value": [2]})
+    owner.execute(removal)
+    if try_statement(owner, "COMMIT") == "COMMIT":
+        with pytest.raises(nyala.Error):
+            write.result()
+    else:
+        write.result()
+
+
+@pytest.mark.parametrize("command", ["ALTER value TYPE bigint", "ALTER value SET NOT NULL"])
+def test_autocommit_insert_waits_for_a_rewrite(gateway_pair, owner, command):
+    writer = gateway_pair.open_session(1)
+    writer.execute("INSERT INTO source VALUES (2, 2)")
+    execute_statements(owner, "BEGIN", f"ALTER TABLE source {command}")
+    write = gateway_pair.start_statement(writer, "INSERT INTO source VALUES (3, 3)")
+    assert try_statement(owner, "COMMIT") in ["COMMIT", "40001"]
+    assert write.result() == "INSERT 0 1"
+    assert try_statement(owner, "SELECT count(*) FROM source") == [(3,)]

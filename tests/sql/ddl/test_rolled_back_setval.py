@@ -23,6 +23,8 @@ CAUGHT_ERROR = (
         [f"{SETVAL}; ROLLBACK", STATE],
         [f"{SETVAL}; SELECT 1 / 0", STATE],
         [f"{SETVAL} / 0", STATE],
+        [f"{SETVAL}; SELECT repeat('ab', 2000000000)", STATE],
+        ["BEGIN", SETVAL, "SELECT (SELECT count(*) FOR UPDATE)", "ROLLBACK", STATE],
         ["BEGIN", SETVAL, "SELECT 1 / 0", "COMMIT"],
         ["BEGIN", SETVAL, "INSERT INTO items VALUES (1)", "COMMIT"],
         [f"{SETVAL}; INSERT INTO items VALUES (1)"],
@@ -113,6 +115,18 @@ def test_a_caught_unsupported_statement_does_not_move_the_sequence_backward(
     first.execute("ROLLBACK")
     assert try_statement(first, "TABLE counters") == [(1, 0)]
     assert try_statement(first, NEXTVAL) == [(1001,)]
+
+
+@pytest.mark.parametrize("script", ["{}", "BEGIN; {}"])
+@pytest.mark.parametrize(("value", "next_value"), [(50, 2001), (1500, 2001), (5000, 5001)])
+def test_an_unsupported_statement_keeps_a_forward_move(sessions, script, value, next_value):
+    first, second = sessions
+    assert try_statement(first, NEXTVAL) == [(1001,)]
+    statements = f"{SETVAL.format(value)}; SELECT ctid FROM counters"
+    assert try_statement(first, script.format(statements)) == "0A000"
+    first.execute("ROLLBACK")
+    assert try_statement(first, NEXTVAL) == [(next_value,)]
+    assert try_statement(second, NEXTVAL) == [(next_value + 1000,)]
 
 
 def test_setval_survives_a_disconnection(gateway_pair, sessions):

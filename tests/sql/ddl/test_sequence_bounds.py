@@ -66,3 +66,26 @@ def test_a_bound_that_is_passed_before_the_commit_is_not_stored(gateway_pair):
     )
     second.execute(f"{NEXTVAL} FROM generate_series(1, 100)")
     assert try_statement(first, "COMMIT") == "40001"
+
+
+@pytest.mark.parametrize(
+    "change", ["ALTER SEQUENCE numbers MAXVALUE 999999999", "SELECT setval('numbers', 10)"]
+)
+def test_unknown_outcome_of_a_change_repeats_no_value(gateway_pair, change):
+    draw_values = "SELECT nextval('numbers') FROM generate_series(1, 10)"
+    session, writer = gateway_pair.owner, gateway_pair.open_session(0)
+    session.execute("CREATE SEQUENCE numbers")
+    values = writer.execute(draw_values).fetchall()
+    session.execute(f"BEGIN; {change}")
+    waiting_draw = gateway_pair.start_statement(writer, draw_values)
+    with gateway_pair.block_replay():
+        commit = gateway_pair.start_statement(session, "COMMIT")
+        session.cancel()
+        commit.result()
+    # DDL waits until the earlier DDL is in force.
+    session.execute("CREATE VIEW later AS SELECT")
+    # The draw fails if the replay needs a lock of its transaction.
+    if waiting_draw.result() != "40001":
+        values += waiting_draw.result()
+    values += writer.execute(draw_values).fetchall()
+    assert len(set(values)) == len(values)

@@ -6,7 +6,7 @@
 
 **Cause.** A read counted as locked only with pending DDL, and only a commit with DDL checks tables.
 
-**Fix.** The lock alone decides. A transaction with writes and such a read adds a change without effect at its commit.
+**Fix.** The lock alone decides, also one on a view of the table. A transaction with writes and such a read adds a change without effect at its commit.
 
 **Cost.** That commit needs the masters, and adds an entry to the DDL log.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The commit raised the minimum schema version of writes for changed rules, but not for a dropped column.
 
-**Fix.** It does so for a dropped column too.
+**Fix.** It does so for a dropped or renamed column and a renamed table too.
 
 **Cost.** Such writes wait until the tablet has the new schema.
 
-**Test.** Only the timing-based script of the check has shown it. There is no deterministic test yet.
+**Test.** `tests/sql/ddl/test_locks_between_gateways.py`. A validation reserves the table there, so that the write waits for the commit.

@@ -34,7 +34,7 @@ lock takes it during the rollback. The abort callback needs no name, only the co
 The first version also kept a backward move when the postmaster was killed, because its backends still ran their abort callbacks. An existing
 test then got a used value. The end of a session by the gateway now counts as a failure of the cluster.
 
-**What still differs:** Such a failure undoes a backward `setval`, and any that has no transaction block. A `setval` in a rolled-back
+**What still differs:** Such a failure undoes a backward `setval`. [A later fix](failed-statement-undoes-setval.md) keeps the forward ones. A `setval` in a rolled-back
 savepoint after an uncommitted `ALTER SEQUENCE` without `RESTART` has no counter of its own to go to. Stored in the committed one, it
 outlasted the rollback of both, so `nextval` and `COMMIT` give 0A000 instead. The first list of failures lacked 0A000: after
 `DELETE; setval(1, false); CREATE UNIQUE INDEX`, the rows came back and their values were repeated.

@@ -1,7 +1,5 @@
 #include "gateway/ddl/statement/sequence_statements.h"
 
-#include <absl/strings/match.h>
-
 #include <string_view>
 
 #include "gateway/catalog/relation_table.h"
@@ -12,15 +10,13 @@
 #include "gateway/postgres/sql_execution.h"
 #include "gateway/sequence/sequence_changes.h"
 #include "gateway/sequence/sequence_values.h"
-#include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/request_boundary.h"
 
 extern "C" {
 #include <catalog/dependency.h>
 #include <catalog/namespace.h>
 #include <commands/defrem.h>
 #include <commands/tablecmds.h>
-#include <tcop/pquery.h>
-#include <tcop/tcopprot.h>
 }
 
 namespace nyala {
@@ -31,27 +27,6 @@ bool has_option(const AlterSeqStmt* statement, std::string_view name) {
     if (option->defname == name) return true;
   }
   return false;
-}
-
-/// Requires IsTransactionBlock, which is also true for a message or pipeline with several
-/// statements.
-bool is_explicit_transaction_block() {
-  EndImplicitTransactionBlock();
-  const bool is_explicit = IsTransactionBlock();
-  BeginImplicitTransactionBlock();
-  return is_explicit;
-}
-
-/// True if the transaction ends with the client's current request, which is therefore atomic.
-bool commits_with_request() {
-  if (get_transaction().is_retriable()) return true;
-  // The portal of a simple query has the message's own text, and that of Execute a copy.
-  if (ActivePortal == nullptr || ActivePortal->sourceText != debug_query_string) return false;
-  if (!IsTransactionBlock()) return true;
-  // A later statement of the message could make the block explicit.
-  return !is_explicit_transaction_block() &&
-         !absl::StrContainsIgnoreCase(debug_query_string, "begin") &&
-         !absl::StrContainsIgnoreCase(debug_query_string, "transaction");
 }
 
 /// Locks the relation as ALTER SEQUENCE does. Returns InvalidOid unless it is a sequence.

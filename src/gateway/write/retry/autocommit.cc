@@ -218,6 +218,7 @@ bool run_until_conflict(absl::FunctionRef<void()> run_statement) {
     if (!has_conflict) ReThrowError(error);
     record_conflict();
     record_cluster_failure();
+    transaction.require_retry();
   }
   PG_END_TRY();
   return !has_conflict;
