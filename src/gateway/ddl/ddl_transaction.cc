@@ -15,7 +15,6 @@
 #include "gateway/context/backend_context.h"
 #include "gateway/ddl/catalog_commit.h"
 #include "gateway/ddl/replay/catalog_worker.h"
-#include "gateway/ddl/table/table_options.h"
 #include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/after_commit.h"
 #include "gateway/sequence/sequence_changes.h"
@@ -25,7 +24,6 @@
 #include "gateway/transaction/table_reads.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
-#include "protocol/table_defaults.h"
 
 extern "C" {
 #include <catalog/pg_am_d.h>
@@ -294,9 +292,14 @@ void record_table_change(Oid relation_id, const std::string& table_name, pb::Tab
 }
 
 void record_change_without_effect(Oid relation_id) {
-  const uint64_t window_ms = read_table_options(relation_id).history_window_ms;
+  if (has_pending_ddl()) return;
+  // Other gateways need no lock to replay this kind of change.
   pb::TableChange change;
-  change.set_set_history_window_ms(window_ms == 0 ? kDefaultHistoryWindowMs : window_ms);
+  auto& column_ids = *change.mutable_set_indexed_columns()->mutable_column_ids();
+  const TableHandle table = get_or_throw(fetch_table(get_table_id(relation_id), kMasterTimeout));
+  for (const ColumnSchema& column : table->schema.columns) {
+    if (column.is_indexed) column_ids.Add(column.id.value);
+  }
   record_table_change(relation_id, get_table_name(relation_id), std::move(change));
 }
 

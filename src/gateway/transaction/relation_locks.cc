@@ -1,15 +1,19 @@
 #include "gateway/transaction/relation_locks.h"
 
 #include <algorithm>
+#include <set>
 #include <vector>
 
 #include "gateway/catalog/partition_views.h"
+#include "gateway/catalog/relation_table.h"
 #include "gateway/postgres/catalog_scan.h"
 #include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
 #include <catalog/pg_depend.h>
 #include <catalog/pg_rewrite.h>
+#include <parser/parsetree.h>
+#include <rewrite/rewriteHandler.h>
 #include <storage/lmgr.h>
 #include <utils/fmgroids.h>
 #include <utils/snapmgr.h>
@@ -18,9 +22,9 @@ extern "C" {
 namespace nyala {
 namespace {
 
-/// Returns the rows whose `attribute` is `id`, without the changes of this transaction.
-template <class Row>
-std::vector<Row> read_committed_rows(Oid catalog_id, Oid index_id, AttrNumber attribute, Oid id) {
+/// Like scan_catalog for the rows whose `attribute` is `id`, without this transaction's changes.
+void scan_committed_rows(Oid catalog_id, Oid index_id, AttrNumber attribute, Oid id,
+                         const auto& visit_row) {
   ScanKeyData key;
   SnapshotData* const snapshot = pg_call([&] {
     ScanKeyInit(&key, attribute, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(id));
@@ -28,29 +32,52 @@ std::vector<Row> read_committed_rows(Oid catalog_id, Oid index_id, AttrNumber at
   });
   // RegisterSnapshot has made a copy.
   snapshot->curcid = FirstCommandId;
-  std::vector<Row> rows;
-  scan_catalog(
-      catalog_id, [&](HeapTuple tuple) { rows.push_back(*static_cast<Row*>(GETSTRUCT(tuple))); },
-      snapshot, index_id, &key);
+  scan_catalog(catalog_id, visit_row, snapshot, index_id, &key);
   pg_call([&] { UnregisterSnapshot(snapshot); });
-  return rows;
 }
 
-/// Adds the views whose committed query uses the relation, unless `relation_ids` has them.
-void add_dependent_views(Oid relation_id, std::vector<Oid>& relation_ids) {
-  for (const auto& dependency : read_committed_rows<FormData_pg_depend>(
-           DependRelationId, DependReferenceIndexId, Anum_pg_depend_refobjid, relation_id)) {
-    if (dependency.refclassid != RelationRelationId || dependency.classid != RewriteRelationId)
-      continue;
-    for (const auto& rule : read_committed_rows<FormData_pg_rewrite>(
-             RewriteRelationId, RewriteOidIndexId, Anum_pg_rewrite_oid, dependency.objid)) {
-      if (std::ranges::contains(relation_ids, rule.ev_class)) continue;
-      for (const auto& owner : read_committed_rows<FormData_pg_class>(
-               RelationRelationId, ClassOidIndexId, Anum_pg_class_oid, rule.ev_class)) {
-        if (owner.relkind == RELKIND_VIEW && owner.relpersistence != RELPERSISTENCE_TEMP)
-          relation_ids.push_back(owner.oid);
-      }
-    }
+/// Returns the relation that receives the writes to the view of `rule`, or InvalidOid. Requires
+/// PostgreSQL mode.
+Oid find_base_relation(HeapTuple rule, TupleDesc descriptor) {
+  bool is_null = false;
+  const Datum action = heap_getattr(rule, Anum_pg_rewrite_ev_action, descriptor, &is_null);
+  Query* query = linitial_node(Query, castNode(List, stringToNode(TextDatumGetCString(action))));
+  if (view_query_is_auto_updatable(query, /*check_cols=*/false) != nullptr) return InvalidOid;
+  const int index = linitial_node(RangeTblRef, query->jointree->fromlist)->rtindex;
+  return rt_fetch(index, query->rtable)->relid;
+}
+
+bool is_permanent_view(Oid relation_id) {
+  bool is_view = false;
+  scan_committed_rows(
+      RelationRelationId, ClassOidIndexId, Anum_pg_class_oid, relation_id, [&](HeapTuple tuple) {
+        const auto* row = static_cast<Form_pg_class>(GETSTRUCT(tuple));
+        is_view = row->relkind == RELKIND_VIEW && row->relpersistence != RELPERSISTENCE_TEMP;
+      });
+  return is_view;
+}
+
+/// Adds the views whose committed query passes writes to the relation, unless `relation_ids` has
+/// them.
+void add_writable_views(Oid relation_id, std::vector<Oid>& relation_ids) {
+  std::set<Oid> rule_ids;
+  scan_committed_rows(
+      DependRelationId, DependReferenceIndexId, Anum_pg_depend_refobjid, relation_id,
+      [&](HeapTuple tuple) {
+        const auto* row = static_cast<Form_pg_depend>(GETSTRUCT(tuple));
+        if (row->refclassid == RelationRelationId && row->classid == RewriteRelationId)
+          rule_ids.insert(row->objid);
+      });
+  const OpenRelation rules(RewriteRelationId, AccessShareLock);
+  for (const Oid rule_id : rule_ids) {
+    Oid view_id = InvalidOid;
+    scan_committed_rows(
+        RewriteRelationId, RewriteOidIndexId, Anum_pg_rewrite_oid, rule_id, [&](HeapTuple rule) {
+          if (find_base_relation(rule, RelationGetDescr(rules.get_relation())) == relation_id)
+            view_id = static_cast<Form_pg_rewrite>(GETSTRUCT(rule))->ev_class;
+        });
+    if (!std::ranges::contains(relation_ids, view_id) && is_permanent_view(view_id))
+      relation_ids.push_back(view_id);
   }
 }
 
@@ -71,7 +98,7 @@ bool has_locked_write_path(Oid table_id) {
     if (is_locked_against_writes(id) &&
         !OidIsValid(pg_call([&] { return find_partition_parent(id); })))
       return true;
-    add_dependent_views(id, relation_ids);
+    add_writable_views(id, relation_ids);
   }
   return false;
 }

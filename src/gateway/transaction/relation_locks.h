@@ -8,7 +8,7 @@ namespace nyala {
 
 /// True if the transaction holds a lock on the relation that would make PostgreSQL's writers wait.
 bool is_locked_against_writes(Oid relation_id);
-/// Also true if it holds such a lock on a view that led to the table before its own DDL.
+/// Also true if it holds such a lock on a view that wrote to the table before its own DDL.
 bool has_locked_write_path(Oid table_id);
 
 }  // namespace nyala

@@ -25,6 +25,7 @@ MIGRATIONS = [
     ["CREATE OR REPLACE VIEW outer_view AS TABLE archive", COPY],
     ["ALTER VIEW outer_view RENAME TO retired", COPY],
     ["DROP VIEW outer_view", COPY],
+    ["ALTER VIEW outer_view OWNER TO CURRENT_USER", COPY],
     ["ALTER VIEW outer_view ALTER value DROP DEFAULT", COPY],
     ["DROP TABLE t CASCADE", "CREATE TABLE t AS TABLE source"],
     ["DROP TABLE t CASCADE", "CREATE TABLE t (id int)"],
@@ -167,3 +168,27 @@ def test_autocommit_insert_waits_for_a_rewrite(gateway_pair, owner, command):
     assert try_statement(owner, "COMMIT") in ["COMMIT", "40001"]
     assert write.result() == "INSERT 0 1"
     assert try_statement(owner, "SELECT count(*) FROM source") == [(3,)]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT value, count(*) FROM t GROUP BY value",
+        "SELECT * FROM t JOIN source USING (id, value)",
+        "SELECT * FROM source WHERE id IN (SELECT id FROM t)",
+    ],
+)
+@pytest.mark.parametrize("statement", ["DROP VIEW report", "CREATE OR REPLACE VIEW report AS {}"])
+def test_view_that_cannot_write_a_table_does_not_lock_it(gateway_pair, owner, query, statement):
+    owner.execute(f"CREATE VIEW report AS {query}")
+    execute_statements(owner, "BEGIN", statement.format(query), COPY)
+    insert_row(gateway_pair, "native")
+    assert try_statement(owner, "COMMIT") == "COMMIT"
+
+
+def test_ddl_without_effect_does_not_disturb_other_gateways(gateway_pair, owner):
+    reader = gateway_pair.open_session(1)
+    reader.execute("BEGIN; TABLE t")
+    execute_statements(owner, "BEGIN", "ALTER TABLE t ADD IF NOT EXISTS value int", COPY, "COMMIT")
+    options = "SELECT reloptions FROM pg_class WHERE oid = 't'::regclass"
+    assert try_statement(reader, options) == try_statement(owner, options)

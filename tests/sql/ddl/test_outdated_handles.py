@@ -96,7 +96,8 @@ def test_handle_reads_its_snapshot_after_its_name_is_reused(owner, table, statem
 
 def test_native_table_can_take_a_former_name(gateway_pair, owner, client, table):
     owner.execute("ALTER TABLE t RENAME TO retired")
-    client.create_table(f"{gateway_pair.name}.t", table.schema, primary_key="id")
+    new_table = client.create_table(f"{gateway_pair.name}.t", table.schema, primary_key="id")
+    assert new_table.scan().read_all().num_rows == 0
     with pytest.raises(nyala.Error, match="open the table again"):
         table.upsert(ROW)
     gateway_pair.open_table("retired").upsert(ROW)

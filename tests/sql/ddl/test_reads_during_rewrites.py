@@ -100,3 +100,14 @@ def test_drop_of_included_column_leaves_table_writable(owner):
     assert try_statement(owner, "DROP TYPE status CASCADE") == "0A000"
     execute_statements(owner, "INSERT INTO orders VALUES (1)", "ALTER TABLE orders DROP status")
     assert try_statement(owner, "INSERT INTO orders VALUES (1)") == "INSERT 0 1"
+
+
+def test_function_of_a_cursor_sees_a_refreshed_view(session):
+    session.execute("""
+        CREATE MATERIALIZED VIEW prices AS SELECT 10 AS price;
+        CREATE FUNCTION get_price() RETURNS int STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN (SELECT price FROM prices); END'
+    """)
+    session.execute("BEGIN; DECLARE c CURSOR FOR SELECT get_price()")
+    session.execute("REFRESH MATERIALIZED VIEW prices")
+    assert session.execute("FETCH c").fetchall() == [(10,)]

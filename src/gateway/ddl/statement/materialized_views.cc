@@ -131,9 +131,16 @@ uint64_t insert_view_rows(Oid view_id, const UtilityCall& call, OperationIndex o
     });
   });
   check_saved_keys(view, rows);
-  if (IsA(call.get_statement(), RefreshMatViewStmt) && !is_concurrent_refresh(call.get_statement()))
-    record_truncated_table(view_id);
-  const uint64_t row_count = load_rows(view, rows);
+  uint64_t row_count = 0;
+  if (is_concurrent_refresh(call.get_statement())) {
+    row_count = load_rows(view, rows);
+  } else {
+    // PostgreSQL freezes these rows, so earlier commands see them too.
+    get_transaction().get_writes().run_rewrite(view_id, [&] {
+      if (IsA(call.get_statement(), RefreshMatViewStmt)) record_truncated_table(view_id);
+      row_count = load_rows(view, rows);
+    });
+  }
   SetUserIdAndSecContext(caller_id, caller_context);
   return row_count;
 }
