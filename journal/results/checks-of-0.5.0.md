@@ -123,7 +123,7 @@ They ran at d07a2691 on 12 cores, at a load average of about 100. The first thre
 |---|---|---|---|---|
 | 80811 | 4 | 23, mostly power loss, packet loss, slewed clocks, and old and empty disks | 26,518 | Coverage: all three table swaps met other DDL and got 40001 |
 | 80812 | 5 | 16 of all kinds, with a small cache | 39,444 | 0 |
-| 80813 | 4, with two disks each | 18, mostly of single disks | 60,674 | Availability: [one commit was unknown](../bugs/open/idle-commit-after-truncation-is-unknown.md) |
+| 80813 | 4, with two disks each | 18, mostly of single disks | 60,674 | Availability: [one commit was unknown](../bugs/fixed/transactions/idle-commit-after-truncation-is-unknown.md) |
 | 80814 | 3 | 5 | | 0 |
 | 80815 | 5 | 5 | | 0 |
 

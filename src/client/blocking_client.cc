@@ -14,6 +14,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kInterruptInterval = 10ms;
+/// No server restarts within a shorter time.
+constexpr Duration kMinIdleDuration = 20ms;
 
 Result<std::unique_ptr<Environment>> create_environment(const ConnectOptions& options) {
   return create_real_environment(
@@ -62,15 +64,22 @@ class BlockingClient::Impl {
                                       : environment_->get_loop().run_until(is_done, 1h);
     } while (!has_finished && !(polls_interrupts && options_.is_interrupted()));
     get_context().scheduler.suspend_time();
+    last_run_time_ = environment_->get_loop().get_monotonic_time();
     return has_finished;
+  }
+
+  /// Notices the connections that have closed while the loop was idle. A commit that is sent on
+  /// one has an unknown outcome if its tablet was removed meanwhile.
+  void poll_idle_connections() {
+    if (environment_->get_loop().get_monotonic_time() - last_run_time_ >= kMinIdleDuration)
+      run_ready_events();
   }
 
   /// Sends the requests of a new submission. If earlier ones are unfinished, also runs the events
   /// that are ready, which costs system calls.
   void advance_writes() {
-    bool has_polled = get_context().writes.get_submission_count() <= 1;
-    if (!has_polled) environment_->get_loop().post_task([&has_polled] { has_polled = true; });
-    run_loop([&] { return has_polled; }, false);
+    if (get_context().writes.get_submission_count() > 1) return run_ready_events();
+    run_loop([] { return true; }, false);
   }
 
   /// Waits for `is_done`. After an interrupt, `cancel_work` must make it true.
@@ -84,6 +93,7 @@ class BlockingClient::Impl {
   /// `start` receives the callback of an operation and returns its ID.
   template <class T, class Start>
   Result<T> run_operation(Start start) {
+    poll_idle_connections();
     std::optional<Result<T>> result;
     const OperationId id = start([&result](Result<T> value) { result = std::move(value); });
     wait_or_cancel([&] { return result.has_value(); }, [&] { client_.cancel_operation(id); });
@@ -92,6 +102,12 @@ class BlockingClient::Impl {
 
  private:
   client_internal::Context& get_context() { return *client_.context_; }
+
+  void run_ready_events() {
+    bool has_polled = false;
+    environment_->get_loop().post_task([&has_polled] { has_polled = true; });
+    run_loop([&] { return has_polled; }, false);
+  }
 
   /// Returns is_done(). With a shared client, a poll shares the wakeup of a tick if there is one.
   bool run_until_poll(const std::function<bool()>& is_done) {
@@ -119,6 +135,7 @@ class BlockingClient::Impl {
   }
 
   const pid_t process_id_ = getpid();
+  MonotonicTime last_run_time_;
   ConnectOptions options_;
   std::unique_ptr<Environment> environment_;
   /// Outlives the client, whose operations may hold leases.

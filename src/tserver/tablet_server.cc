@@ -159,8 +159,9 @@ class TabletServer final : public Server, public TabletService {
     splitter_.emplace(environment_.get_loop(), host, registry_, member_->get_server_id(),
                       [this](TabletId id) { member_->report_tablet(id); });
     chunk_collector_.emplace(environment_, rpc_server, registry_);
-    decision_service_.emplace(target, rpc_server, metrics_,
-                              [this](TransactionId id) { resolver_->record_ping(id); });
+    decision_service_.emplace(
+        target, rpc_server, metrics_,
+        [this](const TransactionHeader& header) { resolver_->record_ping(header); });
     poll_tablets();
   }
 

@@ -22,7 +22,7 @@ bool is_closed_rejection(const TransactionReply& reply) {
 
 DecisionService::DecisionService(const CommandTarget& target, RpcServer& rpc_server,
                                  TabletServerMetrics& metrics,
-                                 std::function<void(TransactionId)> on_ping)
+                                 std::function<void(const TransactionHeader&)> on_ping)
     : target_(target), metrics_(metrics), on_ping_(std::move(on_ping)) {
   for (const auto& [method, role] :
        {std::pair(kDecisionMethod, PeerRole::kReadWrite), {kRecoveryMethod, PeerRole::kServer}}) {
@@ -61,7 +61,7 @@ void DecisionService::handle_request(RpcMethod method, const SharedBytes& encode
         .is_working = target_.registry.get_long_work().is_advancing(request->header.id)}));
   }
   if (request->header.step == TransactionStep::kPing) {
-    on_ping_(request->header.id);
+    on_ping_(request->header);
     TransactionResponse response{.server_clock = target_.host.read_clock()};
     for (const TabletStep& step : request->steps) {
       // Only a leader counts pings, so the coordinator has to find it.

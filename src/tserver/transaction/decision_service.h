@@ -13,7 +13,7 @@ class DecisionService {
  public:
   /// Registers its handler with `rpc_server`. `on_ping` runs for TransactionStep::kPing.
   DecisionService(const CommandTarget& target, RpcServer& rpc_server, TabletServerMetrics& metrics,
-                  std::function<void(TransactionId)> on_ping);
+                  std::function<void(const TransactionHeader&)> on_ping);
 
  private:
   void handle_request(RpcMethod method, const SharedBytes& encoded, RpcResponder responder);
@@ -21,7 +21,7 @@ class DecisionService {
 
   const CommandTarget target_;
   TabletServerMetrics& metrics_;
-  const std::function<void(TransactionId)> on_ping_;
+  const std::function<void(const TransactionHeader&)> on_ping_;
 };
 
 /// Returns the batch to which the steps of `request` are to be added, in order.

@@ -21,6 +21,9 @@ constexpr Duration kForgetDelay = kRetryWindow / 2;
 /// attempts, so that a coordinator with a lossy link still commits.
 constexpr Duration kDryRunTimeout = 2s;
 constexpr uint64_t kMaxDryRunTimeoutFactor = 4;
+/// kCoordinatorTimeout grows likewise for a prepared attempt that is slow enough to send pings,
+/// because it may wait for the dry run of another participant.
+constexpr uint64_t kMaxPreparedTimeoutFactor = 10;
 constexpr Duration kCommitPollInterval = 2s;
 constexpr Duration kMaxDrainWait = 5s;
 constexpr size_t kMaxRecoveryCount = 1024;
@@ -52,15 +55,18 @@ void TransactionResolver::watch_tablet(TabletId tablet_id) {
   target_.loop.start_timer(kPollInterval, [this] { poll_tablets(); });
 }
 
-void TransactionResolver::record_ping(TransactionId id) {
-  if (ping_times_.size() >= kMaxPingCount) {
+void TransactionResolver::record_ping(const TransactionHeader& header) {
+  if (pings_.size() >= kMaxPingCount) {
     // Running coordinators repeat their pings, so the older half is that of finished attempts.
-    std::vector times(std::from_range, ping_times_ | std::views::values);
+    std::vector times(std::from_range,
+                      pings_ | std::views::values | std::views::transform(&Ping::time));
     const auto median = times.begin() + std::ssize(times) / 2;
     std::ranges::nth_element(times, median);
-    std::erase_if(ping_times_, [&](const auto& ping) { return ping.second <= *median; });
+    std::erase_if(pings_, [&](const auto& ping) { return ping.second.time <= *median; });
   }
-  ping_times_[id] = target_.loop.get_monotonic_time();
+  // The ping of a reservation has no first_sequence.
+  pings_[header.id] = {target_.loop.get_monotonic_time(),
+                       header.first_sequence == 0 ? 0 : header.id.sequence - header.first_sequence};
 }
 
 void TransactionResolver::drain_tablet(TabletId tablet_id, Task on_drained) {
@@ -112,7 +118,7 @@ void TransactionResolver::poll_commits() {
   const MonotonicTime now = target_.loop.get_monotonic_time();
   if (now < next_commit_poll_time_) return;
   next_commit_poll_time_ = now + kCommitPollInterval;
-  std::erase_if(ping_times_, [&](const auto& ping) { return now - ping.second > kStagingTimeout; });
+  std::erase_if(pings_, [&](const auto& ping) { return now - ping.second.time > kStagingTimeout; });
   // Forgetting can wait, and would use up the WAL space that elections and deletions need.
   if (target_.host.is_disk_full()) return;
   const Timestamp commit_bound = add_duration(target_.host.read_clock(), -kForgetDelay);
@@ -156,8 +162,11 @@ void TransactionResolver::handle_unresolved(
 bool TransactionResolver::is_due(const Tablet& tablet, const UnresolvedTransaction& transaction,
                                  MonotonicTime last_time) const {
   if (transaction.kind == Kind::kCommitted) return forgetting_count_ < kMaxForgettingCount;
-  if (const auto ping = ping_times_.find(transaction.id); ping != ping_times_.end()) {
-    last_time = std::max(last_time, ping->second);
+  int64_t prepared_factor = 1;
+  if (const auto ping = pings_.find(transaction.id); ping != pings_.end()) {
+    last_time = std::max(last_time, ping->second.time);
+    prepared_factor += static_cast<int64_t>(
+        std::min(ping->second.earlier_attempt_count, kMaxPreparedTimeoutFactor - 1));
   }
   const Duration idle_duration = target_.loop.get_monotonic_time() - last_time;
   if (transaction.kind == Kind::kStaged) return idle_duration > kStagingTimeout;
@@ -165,8 +174,9 @@ bool TransactionResolver::is_due(const Tablet& tablet, const UnresolvedTransacti
   if (environment_.should_inject_fault("tserver.resolve_early")) return true;
   const auto factor = static_cast<int64_t>(
       std::clamp<uint64_t>(transaction.earlier_attempt_count, 1, kMaxDryRunTimeoutFactor));
-  const Duration timeout =
-      transaction.kind == Kind::kChecking ? factor * kDryRunTimeout : kCoordinatorTimeout;
+  const Duration timeout = transaction.kind == Kind::kChecking
+                               ? factor * kDryRunTimeout
+                               : prepared_factor * kCoordinatorTimeout;
   if (!transaction.is_fenced && idle_duration <= timeout) return false;
   const auto list = decode_message<ParticipantList>(transaction.participants);
   const bool has_other_home = list && list->participants[0].tablet_id != tablet.get_tablet_id();

@@ -20,7 +20,7 @@ class TransactionResolver {
 
   /// See TabletOwner::handle_unresolved_state.
   void watch_tablet(TabletId tablet_id);
-  void record_ping(TransactionId id);
+  void record_ping(const TransactionHeader& header);
   /// Call it about once a second. Lets the records of old commits expire.
   void poll_commits();
   /// Closes the tablet if this server leads it. Calls `on_drained` once a log entry has closed it
@@ -35,6 +35,12 @@ class TransactionResolver {
   struct Activity {
     LogIndex last_index;
     MonotonicTime last_time;
+  };
+
+  struct Ping {
+    MonotonicTime time;
+    /// Of the same commit.
+    uint64_t earlier_attempt_count = 0;
   };
 
   struct WatchedTablet {
@@ -62,7 +68,7 @@ class TransactionResolver {
 
   std::map<TabletId, WatchedTablet> watched_tablets_;
   bool is_timer_running_ = false;
-  std::map<TransactionId, MonotonicTime> ping_times_;
+  std::map<TransactionId, Ping> pings_;
   MonotonicTime next_commit_poll_time_;
   /// The running recoveries, and how many of them only forget a commit.
   std::set<Key> recoveries_;

@@ -1,10 +1,6 @@
-"""An idle client's commit has an unknown outcome after a truncation and a restart.
-
-journal/bugs/open/idle-commit-after-truncation-is-unknown.md has the cause.
-"""
+"""A blocking client notices the connections that closed while it was idle."""
 
 import nyala
-from known_bugs.marks import assert_equal, deterministic_bug
 
 
 def commit_row(client, table):
@@ -17,7 +13,6 @@ def commit_row(client, table):
     return None
 
 
-@deterministic_bug
 def test_idle_client_commits_after_a_truncation_and_a_restart(create_cluster):
     cluster = create_cluster(masters=1, tservers=1, memory_limit="256MiB")
     session = cluster.open_connection()
@@ -28,4 +23,4 @@ def test_idle_client_commits_after_a_truncation_and_a_restart(create_cluster):
     session.execute("TRUNCATE events")
     cluster.kill_nodes("tserver-0")
     cluster.start_nodes("tserver-0")
-    assert_equal(None, commit_row(client, table))
+    assert commit_row(client, table) is None

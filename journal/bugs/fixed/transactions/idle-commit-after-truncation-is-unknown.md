@@ -8,6 +8,9 @@ after 75 ms. A truncation gives the same, and the row is absent afterwards. With
 **Cause.** By reading: the client sends the commit on its broken connection, which makes the call ambiguous. Its retry finds the tablet removed, and
 `TransactionCoordinator::resolve_execution` can resolve that only for a split.
 
-**Not attempted.** A blocking client could poll its connections before it sends. That leaves the case of a connection that breaks without a notice.
+**Fix.** A blocking client that was idle for 20 ms polls its connections before an operation. A connection that breaks without a notice still gives
+an unknown outcome, which is then true for the client.
 
-**Test.** `tests/known_bugs/test_idle_commit_after_truncation_is_unknown.py`.
+**Cost.** One poll per operation after a pause.
+
+**Test.** `tests/process/cluster/test_idle_client.py`.
