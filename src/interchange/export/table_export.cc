@@ -5,7 +5,10 @@
 #include <arrow/io/file.h>
 #include <parquet/arrow/writer.h>
 
+#include <ranges>
+
 #include "client/enum_labels.h"
+#include "client/write/row_selection.h"
 #include "common/data/hidden_key.h"
 #include "interchange/export/csv_output.h"
 #include "interchange/ordered_tasks.h"
@@ -102,20 +105,38 @@ class CsvWriter final : public BatchWriter {
   }
 
   Result<void> write_batch(ColumnBatch batch) override {
+    if (batch.columns.size() == 1 && last_line_.empty()) withhold_value(batch);
     return formatters_.start_task([this, batch = std::move(batch)] -> Result<std::string> {
       return format_->format_rows(batch);
     });
   }
 
-  Result<void> finish_file() override { return formatters_.finish_tasks(); }
+  Result<void> finish_file() override {
+    RETURN_IF_ERROR(formatters_.finish_tasks());
+    return write_text(last_line_);
+  }
 
  private:
+  /// Moves a value to last_line_. An empty line at the end need not mean a NULL.
+  void withhold_value(ColumnBatch& batch) {
+    std::vector<uint32_t> rows(
+        std::from_range, std::views::iota(uint32_t{0}, static_cast<uint32_t>(batch.row_count)));
+    const auto value_row = std::ranges::find_last_if(rows, [&](uint32_t row) {
+                             return !batch.columns[0].is_null(row);
+                           }).begin();
+    if (value_row == rows.end()) return;
+    last_line_ = format_->format_rows(select_rows(batch, {&*value_row, 1}));
+    rows.erase(value_row);
+    batch = select_rows(batch, rows);
+  }
+
   Result<void> write_text(const Result<std::string>& text) {
     RETURN_IF_ERROR(text);
     return convert_result(output_->Write(*text));
   }
 
   std::shared_ptr<arrow::io::OutputStream> output_;
+  std::string last_line_;
   /// Outlives this object.
   const CsvFormat* format_ = nullptr;
   OrderedTasks<std::string> formatters_{std::bind_front(&CsvWriter::write_text, this)};

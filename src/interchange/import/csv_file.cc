@@ -22,6 +22,9 @@ struct CsvLayout : CsvHeader {
   std::vector<bool> has_unquoted_value;
   /// CsvOptions::is_empty_row_null, which is absent if such a row is ambiguous.
   std::optional<bool> is_empty_row_null;
+  /// Many files end with an empty line, and an export of one column does so only if it has no
+  /// value.
+  bool is_last_empty_row_ambiguous = false;
 };
 
 bool has_header_text(std::span<const CsvField> fields, const CsvHeader& header) {
@@ -82,6 +85,8 @@ CsvLayout examine_rows(std::string_view file_start, const CsvHeader& header,
   } else if (!options.is_empty_row_null && has_export_form) {
     layout.is_empty_row_null = true;
   }
+  layout.is_last_empty_row_ambiguous = !options.is_empty_row_null && header.names.size() == 1 &&
+                                       (has_unquoted_value[0] || layout.is_always_quoted[0]);
   layout.has_unquoted_value = std::move(has_unquoted_value);
   return layout;
 }
@@ -105,7 +110,8 @@ class CsvChunkDecoder {
       const bool is_skipped =
           is_empty && (fields.size() != builders_.size() || header_.is_empty_row_null == false);
       if (status && !is_skipped) {
-        status = is_empty ? append_empty_row(fields) : append_row(row, fields);
+        status = is_empty ? append_empty_row(fields, chunk.is_last && text.empty())
+                          : append_row(row, fields);
         batch.null_row_count += is_empty;
         batch.line_numbers.push_back(line_number);
       }
@@ -135,8 +141,8 @@ class CsvChunkDecoder {
     return true;
   }
 
-  Result<void> append_empty_row(std::span<const CsvField> fields) {
-    if (!header_.is_empty_row_null) {
+  Result<void> append_empty_row(std::span<const CsvField> fields, bool is_last) {
+    if (!header_.is_empty_row_null || (is_last && header_.is_last_empty_row_ambiguous)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the row is empty, and the table can have a row of NULLs; pass "
                         "--empty-rows skip or --empty-rows null");

@@ -138,17 +138,24 @@ Result<const Candidate*> infer_header(std::span<const Candidates> readings) {
         !is_rectangular({header, rows.end()})) {
       continue;
     }
-    const auto is_title = [](const Candidate& row) { return row.count_names() <= 1; };
+    // pandas and R leave the first name of a header empty.
+    const auto is_title = [](const Candidate& row) {
+      return row.count_names() == 1 && !row.normalized_names[0].empty();
+    };
     const bool has_typed_rows =
         std::ranges::any_of(header + 1, rows.end(), &Candidate::has_typed_value);
     if (!is_first_consistent && std::ranges::all_of(rows.begin(), header, is_title) &&
         (has_typed_rows || rows.front().names.size() > 1)) {
+      // The values of a single column may contain any delimiter but the first.
+      if (header != rows.begin() && first->names.size() == 1 && is_rectangular(readings.front()) &&
+          &rows != readings.data())
+        return reject_ambiguous_header(*first, *header);
       return &*header;
     }
     // An export quotes its text, and not its names.
     const bool is_exported_row = std::ranges::contains(header->is_name_quoted, true) &&
                                  std::ranges::contains(first->is_name_quoted, false);
-    if (rows.data() == first && has_typed_rows && !is_exported_row)
+    if (rows.data() == first && first->has_typed_value() && has_typed_rows && !is_exported_row)
       return reject_ambiguous_header(*first, *header);
   }
   return first;

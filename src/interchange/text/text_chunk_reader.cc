@@ -85,7 +85,7 @@ Result<void> TextChunkReader::fill_buffer(size_t size_bytes) {
                    convert_result(stream_->Read(size_bytes - old_size, buffer_.data() + old_size)));
   buffer_.resize(old_size + read_bytes);
   is_at_end_ = buffer_.size() < size_bytes;
-  if (is_at_end_ && !buffer_.ends_with('\n')) buffer_ += '\n';
+  if (is_at_end_ && !buffer_.empty() && !buffer_.ends_with('\n')) buffer_ += '\n';
   return {};
 }
 
@@ -110,6 +110,8 @@ Result<std::optional<TextChunk>> TextChunkReader::read_chunk(
     if (const size_t records_end = find_records_end(text); records_end > 0) {
       TextChunk chunk{buffer_.substr(0, records_end), line_number_};
       skip_bytes(chunk.text.size());
+      RETURN_IF_ERROR(fill_buffer(1));
+      chunk.is_last = buffer_.empty();
       return chunk;
     }
     if (is_at_end_) {

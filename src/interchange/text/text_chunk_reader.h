@@ -20,6 +20,7 @@ struct TextChunk {
   /// Ends with a line break.
   std::string text;
   int64_t first_line_number = 1;
+  bool is_last = false;
 };
 
 /// Returns the size of the complete records at the start of a text.

@@ -33,12 +33,13 @@ def state_directory(tmp_path, monkeypatch):
     ("columns", "rows"),
     [
         ("level float8", "(1.5), (NULL), (2.5), (NULL)"),
+        ("level float8", "(NULL)"),
         ("word text", "(NULL), (''), ('word'), (' ')"),
         ("name text, city text", "('name', 'city'), (NULL, NULL), ('Ada', 'Oslo')"),
         ("amount numeric, rates numeric[]", "(1.234, '{1.234}'), (-12.340, NULL), (NULL, NULL)"),
         (ALL_TYPES_COLUMNS.replace(" PRIMARY KEY", ""), EXTREME_ROWS),
     ],
-    ids=["number", "text", "header_text", "numeric", "all_types"],
+    ids=["number", "null", "text", "header_text", "numeric", "all_types"],
 )
 def test_an_export_imports_whole(cluster, connection, tmp_path, extension, columns, rows):
     source, target, copied = (create_table(connection, columns) for _ in range(3))
@@ -78,6 +79,9 @@ def test_a_title_is_skipped(cluster, connection, write_file, title, delimiter):
     path = write_file("rows.csv", (title + STOPS + "\n").replace(",", delimiter))
     for options in [], ["--ignore-unknown-columns"], ["--create"]:
         is_created = "--create" in options
+        if is_created and "May" in title and delimiter == ";":
+            assert_rejected(cluster, ["import", "--create", "absent", path], "--header-line 4")
+            options.append("--header-line=4")
         table = make_table_name() if is_created else create_table(connection, "id int, city text")
         assert "are skipped" in cluster.run_command("import", table, path, *options).stderr
         assert read_rows(connection, table) == STOP_ROWS
@@ -106,6 +110,21 @@ def test_a_header_is_no_title(cluster, connection, write_file, text, expected_ro
     table = make_table_name()
     cluster.run_command("import", "--create", table, write_file("rows.csv", text))
     assert read_rows(connection, table) == expected_rows
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (",city\nada,Oslo\nbo,Rome\n", "no name"),
+        ('"","city"\n"ada","Oslo"\n"bo","5"\n', "no name"),
+        ("tags\nred|blue\ngreen|5\n", "--header-line 1"),
+        ("id\n1\n2\n\n", "--empty-rows"),
+    ],
+)
+def test_no_row_is_lost_or_added_by_a_guess(cluster, write_file, text, message):
+    assert_rejected(
+        cluster, ["import", "--create", "absent", write_file("rows.csv", text)], message
+    )
 
 
 def test_a_file_without_a_known_column_is_rejected(cluster, connection, write_file, tmp_path):

@@ -17,6 +17,9 @@ cannot store a tombstone. So the first such line defines the key, the restoring 
 
 A dump that cannot have them first got a warning, but `pg_dump` prints those only with `--verbose`. It now fails, as it does for row security.
 
+The lines were first written at any cluster version, since no process of the cluster reads a dump. A review restored one after a rollback to 0.5.0, which left the table empty.
+Until finalization, a dump now has no tombstones.
+
 **Cost.** With tombstones, `--inserts` and a role that only has `SELECT` need `nyala.dump_tombstones=off`, as does a restore into PostgreSQL or 0.5.0. The key that `COPY` adds lacks its index's storage parameters, which have no effect.
 
 **Test.** `tests/sql/ddl/test_dumped_tombstones.py`.

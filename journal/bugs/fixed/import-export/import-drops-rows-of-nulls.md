@@ -16,7 +16,8 @@ both a spreadsheet's empty row and a row of NULLs.
 | Mark an export by the quoting of its header | The exports of earlier releases have no mark |
 | Store it if the file has the form of an export, and otherwise require `--empty-rows` | Chosen |
 
-A file with LF line endings and no unquoted text has that form whoever wrote it, so a note counts the stored rows.
+A file with LF line endings and no unquoted text has that form whoever wrote it, so a note counts the stored rows. A review got a NULL from the empty last line of
+a single column. That line is now an error, and an export puts a value last.
 
 **Cost.** Other files with such rows need `--empty-rows` for a table without a key.
 

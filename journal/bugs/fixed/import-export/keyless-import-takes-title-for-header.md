@@ -10,6 +10,9 @@
 first row with a number or a date above such a row. A file of any format must match a column. `--header-line` resolves what stays ambiguous.
 The table with a key keeps its rule: taking the best match there would skip the first of two concatenated files.
 
+The first version took any row with one name for a title, under any delimiter. A review lost the first row of `,city` from pandas, and of one column whose values
+contain `|`. A title must now be in the first cell, and a file that is also a single column is an error.
+
 A title of several words in separate cells, as wide as the table, still names the columns of a new table. The note about columns that became `text` shows it.
 
 **Cost.** None.
