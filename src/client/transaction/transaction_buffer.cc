@@ -141,7 +141,9 @@ Result<void> TransactionBuffer::add_writes(const TableHandle& table, const Write
                                           max_chunk_bytes, submission));
   const uint64_t row_count = row_count_ + batch.rows.row_count;
   const uint64_t size_bytes = total_bytes_ + submission.operations.get_size();
-  if (row_count > kMaxTransactionRowCount || size_bytes > kMaxTransactionBytes) {
+  // A gateway applies the limit to its own buffer, except in the restore of a dump.
+  const bool is_gateway = context_.options.get_gateway_generation != nullptr;
+  if (!is_gateway && (row_count > kMaxTransactionRowCount || size_bytes > kMaxTransactionBytes)) {
     return make_error(ErrorCode::kLimitExceeded,
                       "the transaction is too large: row_count={} size_bytes={} max_row_count={} "
                       "max_bytes={}. Divide it, or write without atomicity",
