@@ -112,6 +112,21 @@ Result<void> check_rule_dependencies(const pb::TableDefinition& table,
                         table.name(), signature);
     }
   }
+  // PostgreSQL rejects a sequence with the name of a type.
+  for (std::string_view signature : objects.type_signatures()) {
+    if (!absl::ConsumePrefix(&signature, "enum type ") &&
+        !absl::ConsumePrefix(&signature, "domain "))
+      continue;
+    const std::optional<std::string> type_name = consume_qualified_name(signature);
+    for (const pb::SqlRules::Sequence& sequence : table.sql_rules().sequences()) {
+      std::string_view name = sequence.name();
+      if (!type_name || consume_qualified_name(name) != type_name) continue;
+      return make_error(
+          ErrorCode::kAlreadyExists,
+          "a type has the name of sequence {}, which table \"{}\" needs; drop or rename it",
+          sequence.name(), table.name());
+    }
+  }
   for (const auto& rule : table.sql_rules().checks())
     RETURN_IF_ERROR(check_expression(rule.expression()));
   for (const auto& rule : table.sql_rules().defaults())

@@ -2,7 +2,13 @@
 
 import json
 
-from process.interchange.table_helpers import create_table, make_table_name, read_rows
+import pytest
+from process.interchange.table_helpers import (
+    assert_rejected,
+    create_table,
+    make_table_name,
+    read_rows,
+)
 
 MANIFEST_HEADER_BYTES = 16
 
@@ -54,3 +60,11 @@ def test_defaults_that_override_a_domain_are_restored(cluster, connection, tmp_p
         connection.execute(f"DROP TABLE {table}")
         cluster.run_command("restore", tmp_path / str(key))
     assert read_rows(connection, table) == [f"({key},7,,1,,,,7)" for key in range(3)]
+
+
+@pytest.mark.parametrize("definition", ["TYPE {} AS ENUM ('a')", "DOMAIN {} AS int"])
+def test_a_type_with_the_name_of_a_sequence_is_rejected(cluster, connection, tmp_path, definition):
+    table = create_table(connection, "id serial PRIMARY KEY")
+    cluster.run_command("backup", tmp_path / "backup", table)
+    connection.execute(f"DROP TABLE {table}; CREATE {definition.format(f'{table}_id_seq')}")
+    assert_rejected(cluster, ["restore", tmp_path / "backup"], "a type has the name of sequence")
