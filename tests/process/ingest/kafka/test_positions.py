@@ -50,16 +50,18 @@ def test_paused_former_consumer_cannot_commit_its_batch(create_cluster, create_s
     stream.wait_for_commit(former)
     stream.run_sql("ALTER TABLE $table RENAME id TO number")
     cluster.pause_nodes("master-0")
-    # Without the masters, a batch waits before its commit.
-    stream.send_messages([{"number": 10}])
+    # Without the masters, only a batch with an unknown column waits before its commit.
+    stream.send_messages([{"id": 10}])
+    former.wait_until(lambda: former.get_last_report().get("events") == 11)
+    stream.send_messages([{"number": 11}])
     former.wait_until(lambda: former.get_last_report()["lag_messages"] == 1)
     former.wait_for_output("retrying", former.read_output().count("retrying") + 1)
     former.send_signal(signal.SIGSTOP)
     cluster.resume_nodes("master-0")
-    stream.ingest_messages([{"number": 11}])
+    stream.ingest_messages([{"number": 12}])
     former.send_signal(signal.SIGCONT)
     former.wait_for_output("fenced by another consumer")
-    stream.send_messages([{"number": 12}])
+    stream.send_messages([{"number": 13}])
     stream.wait_for_commit(former)
     assert_each_applied_once(stream)
 
