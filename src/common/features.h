@@ -23,6 +23,7 @@ enum class Feature : uint8_t {
   kTableTimestampBounds,
   kReusedNameChecks,
   kLoggedSchemaVersions,
+  kTableChangeReads,
 };
 
 struct FeatureDefinition {
@@ -44,6 +45,7 @@ inline constexpr auto kFeatures = std::to_array<FeatureDefinition>({
     {Feature::kTableTimestampBounds, 6, "timestamp bounds of tables"},
     {Feature::kReusedNameChecks, 6, "checks of reused names"},
     {Feature::kLoggedSchemaVersions, 6, "logged schema versions"},
+    {Feature::kTableChangeReads, 6, "reads of the table changes in the DDL log"},
 });
 
 using FeatureTable = std::remove_const_t<decltype(kFeatures)>;

@@ -13,6 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
+constexpr auto kRefreshTimeout = 5s;
 constexpr auto kNoticeInterval = 10s;
 constexpr auto kAbortDelay = 50ms;
 /// The parts of a batch are decoded in parallel.
@@ -70,6 +71,29 @@ Result<void> MessageWriter::adopt_table(Result<TableHandle> table) {
   target_.can_replace_tombstones = sink_.is_feature_enabled(Feature::kTombstoneReplacement);
   target_.table = *std::move(table);
   return {};
+}
+
+Result<bool> MessageWriter::try_refresh_table() {
+  // Otherwise the tablets accept a definition in which a name denotes another column, or the
+  // decoder skips the values of a new one.
+  if (!sink_.is_feature_enabled(Feature::kReusedNameChecks) ||
+      options_.decoder.ignores_unknown_columns) {
+    RETURN_IF_ERROR(adopt_table(sink_.open_table(target_.table->name)));
+    return true;
+  }
+  if (!pending_refresh_.expired()) return false;
+  const auto response = std::make_shared<std::optional<Result<TableHandle>>>();
+  pending_refresh_ = response;
+  BlockingClient& client = sink_.get_client();
+  client.get_async_client().open_table(
+      target_.table->name, [response](Result<TableHandle> table) { *response = std::move(table); });
+  const auto deadline = Clock::now() + kRefreshTimeout;
+  client.wait_until([&] { return response->has_value() || Clock::now() >= deadline; });
+  if (!response->has_value()) return false;
+  const Result<TableHandle>& table = **response;
+  if (!table && is_transient_error(table.error())) return false;
+  RETURN_IF_ERROR(adopt_table(table));
+  return true;
 }
 
 PositionTarget MessageWriter::get_position_target() const {
@@ -170,8 +194,7 @@ Result<SinkResult> MessageWriter::commit_batch(std::span<const KafkaMessage> mes
 
 Result<SinkResult> MessageWriter::write_messages(std::span<const KafkaMessage> messages,
                                                  KafkaPositions& positions) {
-  // Tablets accept the writes of an older definition, in which a name may denote another column.
-  RETURN_IF_ERROR(adopt_table(sink_.open_table(target_.table->name)));
+  ASSIGN_OR_RETURN(bool is_table_current, try_refresh_table());
   const size_t part_count =
       std::clamp<size_t>(messages.size() / kMinPartMessageCount, 1, kMaxPartCount);
   FailureReasons rejections;
@@ -186,6 +209,12 @@ Result<SinkResult> MessageWriter::write_messages(std::span<const KafkaMessage> m
       return SinkResult{.outcome = SinkOutcome::kFenced, .reason = "a position was replaced"};
     }
     DecodedBatch batch = decode_messages(messages, positions, rejections, part_count);
+    // A message is invalid only under a definition that was read after the message.
+    if (!batch.reasons.empty() && !std::exchange(is_table_current, true)) {
+      RETURN_IF_ERROR(open_tables());
+      rejections.clear();
+      continue;
+    }
     ASSIGN_OR_RETURN(SinkResult result, commit_batch(messages, batch));
     if (result.outcome == SinkOutcome::kRejected) {
       ASSIGN_OR_RETURN(FailureReasons rejected,

@@ -32,6 +32,8 @@ class MessageWriter {
   };
 
   Result<void> adopt_table(Result<TableHandle> table);
+  /// Returns false if the masters do not answer in time, and the former definition is safe to use.
+  Result<bool> try_refresh_table();
   /// Returns nothing if the table continues each of `positions`, or else the error to end with.
   Result<std::optional<Error>> find_foreign_position(const KafkaPositions& positions);
   PositionTarget get_position_target() const;
@@ -47,6 +49,8 @@ class MessageWriter {
   const KafkaOptions& options_;
   ChangeSink& sink_;
   DecoderTarget target_;
+  /// Its callback owns it, so it expires when the request has finished.
+  std::weak_ptr<void> pending_refresh_;
   std::chrono::steady_clock::time_point next_notice_time_;
 };
 

@@ -3,17 +3,33 @@
 #include <ranges>
 
 #include "interchange/backup/backup_manifest.h"
+#include "protocol/table_change_methods.h"
 
 namespace nyala {
+namespace {
+
+/// Returns the entries of the DDL log, with each restore replaced by its nested entries.
+Result<std::vector<pb::DdlEntry>> read_table_changes(BlockingClient& client) {
+  std::vector<pb::DdlEntry> entries;
+  pb::ReadDdlLogRequest request;
+  while (true) {
+    ASSIGN_OR_RETURN(const pb::ReadDdlLogResponse response,
+                     call_master(client, kReadTableChangesMethod, request, kCatalogTimeout));
+    for (const pb::DdlEntry& entry : response.entries()) {
+      request.set_after_position(entry.position());
+      if (entry.restored_entries().empty() && !entry.is_staging()) entries.push_back(entry);
+      entries.append_range(entry.restored_entries());
+    }
+    if (request.after_position() >= response.last_position()) return entries;
+  }
+}
+
+}  // namespace
 
 Result<TableHistory> TableHistory::fetch_history(ChangeSink& sink) {
-  BlockingClient& client = sink.get_client();
-  ASSIGN_OR_RETURN(const std::vector<pb::DdlEntry> entries, sink.retry_operation([&] {
-    return call_master(client, kListTablesMethod, pb::ListTablesRequest(), kCatalogTimeout)
-        .and_then([&](const pb::ListTablesResponse& response) {
-          return read_ddl_log(client, response.catalog_version());
-        });
-  }));
+  if (!sink.is_feature_enabled(Feature::kTableChangeReads)) return TableHistory();
+  ASSIGN_OR_RETURN(const std::vector<pb::DdlEntry> entries,
+                   sink.retry_operation([&] { return read_table_changes(sink.get_client()); }));
   TableHistory history;
   std::map<std::string, uint64_t> ids_by_name;
   for (size_t index = 0; index < entries.size(); ++index) {
@@ -31,6 +47,7 @@ Result<TableHistory> TableHistory::fetch_history(ChangeSink& sink) {
           change.has_rename_table() ? change.rename_table() : applied.table().name();
       table.names.insert(name);
       const uint64_t holder_id = std::exchange(ids_by_name[name], id);
+      if (holder_id != id) table.is_recreated = holder_id != 0 && change.has_create_table();
       if (holder_id == 0 || holder_id == id || table.is_rewrite ||
           history.tables_.at(holder_id).removal_index < table.creation_index) {
         continue;
@@ -47,7 +64,7 @@ bool TableHistory::is_successor(uint64_t table_id, uint64_t previous_id) const {
   // Two tables that have swapped their names are each other's predecessors.
   for (std::set<uint64_t> visited_ids; table_id != previous_id;) {
     const TableRecord& table = tables_.at(table_id);
-    if (table.is_restored) return false;
+    if (table.is_restored || (table.is_recreated && !table.is_rewrite)) return false;
     if (table.predecessor_id == 0 || !visited_ids.insert(table_id).second)
       return table.creation_index <= tables_.at(previous_id).removal_index;
     table_id = table.predecessor_id;

@@ -10,10 +10,11 @@ namespace nyala {
 
 class TableHistory {
  public:
+  /// The history is empty before cluster version 6.
   static Result<TableHistory> fetch_history(ChangeSink& sink);
 
-  /// False if a restore has created the table, or if it was created after `previous_id` was dropped
-  /// and has not taken its name from a successor. It then has older rows than that table, or none.
+  /// True for a rewrite of `previous_id`, and for a table that has existed beside it under another
+  /// name. One that was restored or created under a used name may have older rows, or none.
   bool is_successor(uint64_t table_id, uint64_t previous_id) const;
   /// Returns `table_id`, and the IDs that the table had before its rewrites.
   std::vector<uint64_t> list_ids(uint64_t table_id) const;
@@ -29,6 +30,8 @@ class TableHistory {
     uint64_t predecessor_id = 0;
     bool is_rewrite = false;
     bool is_restored = false;
+    /// It has its name from its creation, and another table has had that name.
+    bool is_recreated = false;
     std::set<std::string> names;
   };
 

@@ -11,6 +11,7 @@
 #include "master/split/tablet_counts.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
+#include "protocol/table_change_methods.h"
 
 namespace nyala {
 namespace {
@@ -191,6 +192,8 @@ TableService::TableService(Environment& environment, LeaderGate& gate, CatalogRe
   gate.register_handler(kGetTableMethod, kConfirmedLeader, *this, &TableService::get_table);
   gate.register_handler(kListTablesMethod, kConfirmedLeader, *this, &TableService::list_tables);
   gate.register_handler(kReadDdlLogMethod, kConfirmedLeader, *this, &TableService::read_ddl_log);
+  gate.register_handler(kReadTableChangesMethod, kConfirmedLeader, *this,
+                        &TableService::read_table_changes);
   gate.register_handler(kMarkRedundantDdlMethod, kLeader, *this, &TableService::mark_redundant_ddl);
   gate.register_handler(kUpdateSequenceMethod, kLeader, *this, &TableService::update_sequence);
   gate.register_handler(kReadSequencesMethod, kConfirmedLeader, *this,
@@ -531,15 +534,20 @@ void TableService::read_ddl_log(const pb::ReadDdlLogRequest& request,
   });
 }
 
-void TableService::reply_with_entries(const pb::ReadDdlLogRequest& request,
-                                      const Reply<pb::ReadDdlLogResponse>& reply) {
+void TableService::read_table_changes(const pb::ReadDdlLogRequest& request,
+                                      Reply<pb::ReadDdlLogResponse> reply) {
+  pb::ReadDdlLogResponse response = read_entries(request);
+  for (pb::DdlEntry& entry : *response.mutable_entries()) {
+    entry.clear_sql_payload();
+    for (pb::DdlEntry& restored : *entry.mutable_restored_entries()) restored.clear_sql_payload();
+  }
+  reply(response);
+}
+
+pb::ReadDdlLogResponse TableService::read_entries(const pb::ReadDdlLogRequest& request) const {
   const auto& ddl_log = replica_.get_catalog().get_ddl_log();
   pb::ReadDdlLogResponse response;
   response.set_last_position(ddl_log.size());
-  gateways_.describe_registration(request.reader_id(), response);
-  gateways_.describe_primary(request, response);
-  response.set_other_session_count(sessions_.count_other_sessions(
-      request.counted_role_hash(), request.session_counts().reader_id()));
   size_t size_bytes = 0;
   for (uint64_t index = request.after_position();
        index < ddl_log.size() && size_bytes < kMaxDdlResponseBytes;) {
@@ -548,6 +556,16 @@ void TableService::reply_with_entries(const pb::ReadDdlLogRequest& request,
     size_bytes += entry.ByteSizeLong();
     index = entry.position();
   }
+  return response;
+}
+
+void TableService::reply_with_entries(const pb::ReadDdlLogRequest& request,
+                                      const Reply<pb::ReadDdlLogResponse>& reply) {
+  pb::ReadDdlLogResponse response = read_entries(request);
+  gateways_.describe_registration(request.reader_id(), response);
+  gateways_.describe_primary(request, response);
+  response.set_other_session_count(sessions_.count_other_sessions(
+      request.counted_role_hash(), request.session_counts().reader_id()));
   for (const pb::DdlEntry& entry : view_stamped_entries(replica_.get_catalog(), request) |
                                        std::views::take(kMaxDdlTimestampCount)) {
     pb::DdlTimestamps& timestamps = *response.add_timestamps();

@@ -30,6 +30,9 @@ class TableService {
   void get_table(const pb::GetTableRequest& request, Reply<pb::GetTableResponse> reply);
   void list_tables(const pb::ListTablesRequest& request, Reply<pb::ListTablesResponse> reply);
   void read_ddl_log(const pb::ReadDdlLogRequest& request, Reply<pb::ReadDdlLogResponse> reply);
+  void read_table_changes(const pb::ReadDdlLogRequest& request,
+                          Reply<pb::ReadDdlLogResponse> reply);
+  pb::ReadDdlLogResponse read_entries(const pb::ReadDdlLogRequest& request) const;
   void mark_redundant_ddl(const pb::MarkRedundantDdlRequest& request,
                           Reply<pb::MarkRedundantDdlResponse> reply);
   void update_sequence(const pb::UpdateSequenceRequest& request,

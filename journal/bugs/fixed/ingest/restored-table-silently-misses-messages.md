@@ -8,7 +8,7 @@
 
 **Fix.** A position has the IDs of its cluster, its position table and its table. For another table, `TableHistory` decides from the DDL log: a rewrite, or a table that existed beside the former one, continues. A restored table, or one that was created after the drop, is an error. A position with other IDs in the first two was restored itself, and is accepted.
 
-Refusing every other ID, as `ingest postgres` does, would stop the stream at each rewrite. A dump that is loaded beside the renamed original looks like a migration, and is accepted.
+Refusing every other ID, as `ingest postgres` does, would stop the stream at each rewrite. [A later fix](table-restored-in-one-transaction-misses-messages.md) narrowed the successors.
 
 **Cost.** The state is JSON from cluster version 6 on, because 0.5.0 compares it with the topic's ID. Dropping and creating a table now requires the documented deletion of its positions, or an empty `source_state`.
 

@@ -4,6 +4,7 @@ import random
 from itertools import pairwise
 
 import pytest
+from cluster_control import run_nyala
 from kafka_cluster import KafkaCluster
 
 pytestmark = pytest.mark.slow
@@ -85,11 +86,19 @@ def test_position_continues_in_the_successors_of_its_table(cluster, create_strea
     assert stream.list_rows() == [(index,) for index in range(5)]
 
 
-def test_recreated_table_needs_new_positions(cluster, create_stream):
+@pytest.mark.parametrize(
+    "statements",
+    [
+        ["DROP TABLE $table", "CREATE TABLE $table (id int)"],
+        ["DROP TABLE $table; CREATE TABLE $table (id int)"],
+        ["ALTER TABLE $table RENAME TO $table_damaged", "CREATE TABLE $table (id int)"],
+    ],
+)
+def test_recreated_table_needs_new_positions(cluster, create_stream, statements):
     stream = create_stream(cluster, "(id int)")
     stream.ingest_messages([{"id": 1}])
-    stream.run_sql("DROP TABLE $table")
-    stream.run_sql("CREATE TABLE $table (id int)")
+    for statement in statements:
+        stream.run_sql(statement)
     assert "restored or created again" in stream.start_ingest().wait_for_failure()
     stream.run_sql(DELETE_POSITIONS)
     stream.ingest_messages([{"id": 2}])
@@ -233,3 +242,18 @@ def test_batch_waits_for_the_current_definition(create_cluster, create_stream):
     cluster.resume_nodes("master-0")
     stream.wait_for_commit(process)
     assert stream.list_rows() == [(1, 50, 80)]
+
+
+def test_read_write_credentials_follow_a_rewrite(cluster, create_stream, tmp_path):
+    # The first run creates the tables of positions and dead letters.
+    create_stream(cluster, "(id int)").ingest_messages([{"id": 1}])
+    credentials = tmp_path / "credentials"
+    authority = cluster.directory / "credentials"
+    run_nyala("credentials", "issue", authority, "--role", "read-write", "--output", credentials)
+    stream = create_stream(cluster, "(id int)")
+    process = stream.start_ingest("--credentials", credentials)
+    for index, statement in enumerate(["SELECT", "ALTER TABLE $table ALTER id TYPE bigint"]):
+        stream.run_sql(statement)
+        stream.send_messages([{"id": index}])
+        stream.wait_for_commit(process)
+    assert stream.list_rows() == [(0,), (1,)]
