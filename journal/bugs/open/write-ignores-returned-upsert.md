@@ -11,7 +11,7 @@ commits. If the increment commits too, the row ends as 100 instead of 105. The r
 
 | Option | Result |
 |---|---|
-| The upsert's commit checks marks | Built earlier. The history checker's `stream_conflict` rejects it, because blocks of unconditional upserts never conflict. It also misses the increment that commits, whose marks are removed |
+| The upsert's commit checks marks | Built. It fixes the increment that is rolled back, but blocks of upserts then got 40001 in five history tests with a minority fault, which allow no failed request, and in `test_independent_writes_do_not_conflict`. It also misses the increment that commits, whose marks are removed |
 | It checks that its rows are unchanged | Not built. Overlapping batches of upserts would fail each other |
 | The upsert leaves a record, and the later write waits or fails | Not built. It needs a replicated write per statement. If the record expires, its idle owner must fail. If it does not, an idle or dead client locks the row |
 
