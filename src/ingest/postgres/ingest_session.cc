@@ -252,7 +252,7 @@ class IngestSession {
       if (checks_catalog) {
         ASSIGN_OR_RETURN(const bool has_changes, check_catalog_after(batch));
         if (has_changes) return {};
-        if (batch.transactions.empty()) RETURN_IF_ERROR(catalog_.check_table_names(tables_));
+        if (batch.transactions.empty()) RETURN_IF_ERROR(catalog_.poll_table_names(tables_));
       }
       if (!batch.transactions.empty())
         RETURN_IF_ERROR(commit_transactions(applier, batch.transactions));
@@ -300,7 +300,9 @@ class IngestSession {
     }
     ASSIGN_OR_RETURN(const uint64_t change_count,
                      applier.stage_transactions(transactions, uses_gateway));
-    RETURN_IF_ERROR(catalog_.check_table_names(tables_));
+    RETURN_IF_ERROR(std::ranges::any_of(transactions, is_truncation)
+                        ? catalog_.check_table_names(tables_)
+                        : catalog_.poll_table_names(tables_));
     store_.stage_last_commit(transactions.back().commit);
     RETURN_IF_ERROR(uses_gateway ? commit_truncation(context_.gateway, context_.sink, store_,
                                                      truncated_tables, end_lsn)

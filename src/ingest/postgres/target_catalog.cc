@@ -105,14 +105,32 @@ std::string TargetCatalog::make_column_recovery(const IngestState& state, const 
   return statements;
 }
 
-Result<void> TargetCatalog::check_table_names(const std::map<uint32_t, TableHandle>& tables) {
-  if (tables.empty()) return {};
+Result<uint64_t> TargetCatalog::fetch_catalog_version(Duration timeout) {
   pb::GetTableRequest request;
   request.set_table_id(sink_.get_position_table().id.value);
-  ASSIGN_OR_RETURN(const pb::GetTableResponse response, sink_.retry_operation([&] {
-    return call_master(sink_.get_client(), kGetTableMethod, request, kCatalogTimeout);
-  }));
-  if (response.catalog_version() == checked_catalog_version_) return {};
+  return call_master(sink_.get_client(), kGetTableMethod, request, timeout)
+      .transform(&pb::GetTableResponse::catalog_version);
+}
+
+Result<void> TargetCatalog::poll_table_names(const std::map<uint32_t, TableHandle>& tables) {
+  // The timeout covers an election of the masters.
+  constexpr std::chrono::seconds kPollTimeout(5);
+  constexpr std::chrono::seconds kUnavailablePollInterval(10);
+  if (tables.empty() || std::chrono::steady_clock::now() < next_poll_time_) return {};
+  const Result<uint64_t> version = fetch_catalog_version(kPollTimeout);
+  if (!version && is_transient_error(version.error())) {
+    next_poll_time_ = std::chrono::steady_clock::now() + kUnavailablePollInterval;
+    return {};
+  }
+  RETURN_IF_ERROR(version);
+  return *version == checked_catalog_version_ ? Result<void>() : check_table_names(tables);
+}
+
+Result<void> TargetCatalog::check_table_names(const std::map<uint32_t, TableHandle>& tables) {
+  if (tables.empty()) return {};
+  ASSIGN_OR_RETURN(const uint64_t version,
+                   sink_.retry_operation([&] { return fetch_catalog_version(kCatalogTimeout); }));
+  if (version == checked_catalog_version_) return {};
   ASSIGN_OR_RETURN(const auto summaries,
                    sink_.retry_operation([&] { return sink_.get_client().list_tables(); }));
   std::map<TableId, std::string_view> names;
@@ -122,7 +140,7 @@ Result<void> TargetCatalog::check_table_names(const std::map<uint32_t, TableHand
     return make_error(ErrorCode::kUnavailable, "table {:?} was renamed or dropped in Nyala",
                       table->name);
   }
-  checked_catalog_version_ = response.catalog_version();
+  checked_catalog_version_ = version;
   return {};
 }
 

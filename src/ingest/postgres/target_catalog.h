@@ -23,8 +23,11 @@ class TargetCatalog {
   Result<std::map<uint32_t, TableHandle>> recover_tables(const IngestState& state);
   /// kUnavailable if a user has dropped or renamed one of `tables`.
   Result<void> check_table_names(const std::map<uint32_t, TableHandle>& tables);
+  /// The same, but it succeeds while the masters are unavailable, so that changes of rows continue.
+  Result<void> poll_table_names(const std::map<uint32_t, TableHandle>& tables);
 
  private:
+  Result<uint64_t> fetch_catalog_version(Duration timeout);
   Result<TableHandle> open_table(TableId id);
   /// Runs `statements` in one transaction.
   Result<TextRows> execute_sql(const std::string& statements);
@@ -40,6 +43,7 @@ class TargetCatalog {
   std::optional<PostgresConnection> connection_;
   /// That of the last successful check_table_names.
   std::optional<uint64_t> checked_catalog_version_;
+  std::chrono::steady_clock::time_point next_poll_time_;
 };
 
 }  // namespace nyala

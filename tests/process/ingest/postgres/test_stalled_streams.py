@@ -148,6 +148,19 @@ def test_table_that_is_renamed_in_nyala_leaves_the_stream(replication, change):
     assert replication.run_on_target("TABLE archive") == [(1,)]
 
 
+def test_stream_continues_without_the_masters(create_cluster, private_server):
+    cluster = create_cluster(masters=1, tservers=1)
+    with open_replication(cluster, private_server) as replication:
+        replication.run_on_source("CREATE TABLE t (id int PRIMARY KEY)")
+        process = replication.start_following()
+        replication.run_on_source("INSERT INTO t VALUES (1)")
+        process.wait_until(lambda: replication.run_on_target("TABLE t") == [(1,)])
+        cluster.kill_nodes("master-0")
+        replication.run_on_source("INSERT INTO t VALUES (2)")
+        process.wait_until(lambda: replication.run_on_target("SELECT count(*) FROM t") == [(2,)])
+        cluster.start_nodes("master-0")
+
+
 def test_copy_restarts_if_its_snapshot_ends_before_the_import(cluster, private_server):
     termination = """
         SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
