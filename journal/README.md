@@ -172,13 +172,14 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A partition is still a view for pg_restore and the parser](bugs/open/partition-is-a-view.md)
 - [PostgreSQL 18.6 crashes on some queries without tables (open)](bugs/open/postgresql-crashes-on-constant-grouping-sets.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
-- [After a range is replaced, one Python call applies its later rows and rejects its earlier rows of the same keys](bugs/open/python-write-is-reordered-after-range-replacement.md)
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
+- [A repeated deletion loses a row whose last update has an unavailable value](bugs/open/repeated-deletion-loses-row-with-unavailable-value.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
 - [A resend applies after a recovery has given up a truncated tablet](bugs/open/resend-applies-again-after-recovered-truncation.md)
 - [An autocommit `setval` gives 40001 beside `ALTER TABLE` (open)](bugs/open/setval-conflicts-with-alter-table.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)
+- [A write ignores another block's upsert that has returned](bugs/open/write-ignores-returned-upsert.md)
 - [A write with a short timeout fails across a broken link and a truncation (open)](bugs/open/write-times-out-across-broken-link-and-truncate.md)
 - [A write with a short timeout fails while its tablet moves across a broken link (open)](bugs/open/write-times-out-during-moves.md)
 - [A write with a short timeout fails during repeated splits (open)](bugs/open/write-times-out-during-repeated-splits.md)
