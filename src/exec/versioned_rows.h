@@ -24,6 +24,10 @@ struct RowChanges {
   bool lists_row_indexes = false;
   std::vector<uint16_t> removed_indexes;
   std::vector<uint16_t> added_indexes;
+  /// The estimated size of the rows so far, and the limit on that plus the memory that reading the
+  /// next ones takes.
+  size_t size_bytes = 0;
+  size_t max_bytes = SIZE_MAX;
 };
 
 /// The rows of one tablet replica at any timestamp up to which its writes have been applied.
@@ -36,7 +40,8 @@ class VersionedRows {
   /// Unique in the process.
   virtual uint64_t get_instance_id() const = 0;
   /// Appends the rows that turn the snapshot at `origin` into that at `target`, which may be the
-  /// earlier one. Fails with kLimitExceeded above max_cost. An error leaves `changes` unspecified.
+  /// earlier one. Fails with kLimitExceeded above max_cost or max_bytes. An error leaves `changes`
+  /// unspecified.
   virtual Result<void> read_changes(uint32_t schema_version, Timestamp origin, Timestamp target,
                                     RowChanges& changes) = 0;
   /// Returns all blocks of a snapshot. The result may outlive this object.

@@ -46,6 +46,13 @@ Result<void> AggregationState::append_output(size_t output_index, std::span<cons
 
 Result<ColumnBatch> AggregationState::compute_outputs(std::span<const size_t> output_indexes,
                                                       std::span<const uint32_t> groups) const {
+  size_t string_bytes = 0;
+  for (size_t index = 0; index < grouping_.get_key_count(); ++index) {
+    if (std::ranges::contains(output_indexes, index)) {
+      string_bytes += grouping_.count_string_bytes(index, groups);
+    }
+  }
+  RETURN_IF_ERROR(check_size(string_bytes));
   ColumnBatch outputs = make_empty_batch(output_types_);
   outputs.row_count = groups.size();
   for (const size_t index : output_indexes) {
@@ -117,10 +124,10 @@ bool AggregationState::is_result_exact(std::optional<ColumnBatch>& candidate_key
   if (!candidates) return false;
   if (candidates->are_complete) return true;
   if (candidates->groups.size() > kMaxCandidateCount) return false;
-  candidate_keys = make_empty_batch(std::span(output_types_).first(grouping_.get_key_count()));
-  candidate_keys->row_count = candidates->groups.size();
-  for (size_t index = 0; index < grouping_.get_key_count(); ++index) {
-    grouping_.append_keys(index, candidates->groups, candidate_keys->columns[index]);
+  const auto key_count = static_cast<ptrdiff_t>(grouping_.get_key_count());
+  if (auto keys = compute_outputs(list_numbers<size_t>(0, key_count), candidates->groups)) {
+    keys->columns.erase(keys->columns.begin() + key_count, keys->columns.end());
+    candidate_keys = *std::move(keys);
   }
   return false;
 }

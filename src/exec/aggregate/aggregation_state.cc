@@ -105,8 +105,11 @@ Result<void> AggregationState::resize_aggregates() {
     return make_error(ErrorCode::kLimitExceeded, "a scan has too many groups: max_group_count={}",
                       max_group_count_);
   }
-  for (AggregateState& aggregate : aggregates_)
+  size_t size_bytes = 0;
+  for (AggregateState& aggregate : aggregates_) {
     aggregate.resize_groups(grouping_.get_group_count());
+    RETURN_IF_ERROR(check_size(size_bytes += aggregate.accumulator->get_size_bytes()));
+  }
   return {};
 }
 
@@ -139,6 +142,7 @@ size_t AggregationState::get_max_partition_count(size_t batch_size) const {
 Result<void> AggregationState::start_batch(std::span<Operand> keys, const RowSet& rows,
                                            ScratchArena& arena) {
   first_new_group_ = grouping_.get_group_count() + 1;
+  added_state_bytes_ = 0;
   grouping_.assign_rows(keys, rows, get_max_partition_count(rows.get_batch_size()), arena);
   return resize_aggregates();
 }
@@ -192,7 +196,8 @@ Result<void> AggregationState::add_input(size_t aggregate_index, AggregateInput&
   if (input.is_restricted) groups = restrict_groups(groups, input, arena);
   aggregate.flag_groups({groups, input.rows.get_batch_size()}, first_new_group_,
                         !input.is_restricted);
-  return aggregate.accumulator->add_rows(groups, input.values, input.rows, arena);
+  RETURN_IF_ERROR(aggregate.accumulator->add_rows(groups, input.values, input.rows, arena));
+  return check_size(added_state_bytes_ += aggregate.accumulator->get_size_bytes());
 }
 
 void AggregationState::take_state(ByteWriter& writer) {
@@ -232,6 +237,7 @@ Result<void> AggregationState::merge_aggregates(ByteReader& reader,
                                                 std::span<const uint32_t> groups,
                                                 size_t first_new_group) {
   RETURN_IF_ERROR(resize_aggregates());
+  size_t size_bytes = 0;
   for (AggregateState& aggregate : aggregates_) {
     if (aggregate.is_nullable()) {
       const Operand flags = read_integers(reader, groups.size());
@@ -244,6 +250,7 @@ Result<void> AggregationState::merge_aggregates(ByteReader& reader,
       }
     }
     RETURN_IF_ERROR(aggregate.accumulator->merge_state(reader, groups));
+    RETURN_IF_ERROR(check_size(size_bytes += aggregate.accumulator->get_size_bytes()));
   }
   return {};
 }

@@ -128,6 +128,9 @@ class AggregationState final : public ResultState {
   Grouping grouping_;
   std::vector<AggregateState> aggregates_;
   size_t first_new_group_ = 0;  ///< Of the current batch.
+  /// The size of the accumulators to which the current batch has added rows. Each may grow to the
+  /// whole memory limit, so the sum is checked after each.
+  size_t added_state_bytes_ = 0;
 };
 
 }  // namespace nyala::exec

@@ -216,6 +216,18 @@ std::vector<uint32_t> Grouping::add_keys(std::span<const SourceKey> source_keys,
   return groups;
 }
 
+size_t Grouping::count_string_bytes(size_t key_index, std::span<const uint32_t> groups) const {
+  const Key& key = keys_[key_index];
+  if (get_physical_type(key.type) != PhysicalType::kBytes) return 0;
+  const GroupIndex::KeyColumn& codes = index_->get_key_column(key_index);
+  size_t size_bytes = 0;
+  for (const uint32_t group : groups) {
+    if (codes.null_flags[group] == 0)
+      size_bytes += key.encoder.get_string(codes.values[group]).size();
+  }
+  return size_bytes;
+}
+
 void Grouping::append_keys(size_t key_index, std::span<const uint32_t> groups,
                            Column& column) const {
   const Key& key = keys_[key_index];

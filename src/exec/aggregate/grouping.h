@@ -50,6 +50,8 @@ class Grouping {
   /// source has one further key for each of `filters`, and the groups that those reject get group
   /// 0.
   std::vector<uint32_t> merge_keys(ByteReader& reader, std::span<const KeyFilter> filters = {});
+  /// The bytes of the strings that append_keys copies. Groups can share one string of the state.
+  size_t count_string_bytes(size_t key_index, std::span<const uint32_t> groups) const;
   void append_keys(size_t key_index, std::span<const uint32_t> groups, Column& column) const;
 
  private:

@@ -22,8 +22,7 @@ Result<void> ResultState::merge_partial_result(std::string_view partial_result) 
   return check_memory_limit();
 }
 
-Result<void> ResultState::check_memory_limit() const {
-  const size_t size_bytes = get_size_bytes();
+Result<void> ResultState::check_size(size_t size_bytes) const {
   if (size_bytes <= memory_limit_bytes_) return {};
   return make_error(ErrorCode::kLimitExceeded,
                     "a scan has too many groups, distinct values or rows for its memory limit: "

@@ -31,7 +31,9 @@ class ResultState {
 
  protected:
   size_t get_memory_limit_bytes() const { return memory_limit_bytes_; }
-  Result<void> check_memory_limit() const;
+  Result<void> check_memory_limit() const { return check_size(get_size_bytes()); }
+  /// Returns kLimitExceeded if size_bytes exceeds the memory limit.
+  Result<void> check_size(size_t size_bytes) const;
 
  private:
   virtual void take_state(ByteWriter& writer) = 0;

@@ -1,8 +1,11 @@
 #include "exec/result/row_buffer.h"
 
+#include <numeric>
+
 #include "exec/expression/operand_operations.h"
 #include "exec/plan/plan_validation.h"
 #include "exec/result/row_sorting.h"
+#include "exec/rows/column_array.h"
 
 namespace nyala::exec {
 
@@ -18,13 +21,34 @@ uint64_t RowBuffer::get_remaining_count() const {
 }
 
 Result<void> RowBuffer::add_batch(std::span<const Operand> columns, size_t row_count) {
+  // A constant or a column's default can be far smaller than its copies.
+  size_t size_bytes = get_size_bytes();
+  for (const Operand& column : columns) size_bytes += count_string_bytes(column, row_count);
+  if (size_bytes > get_memory_limit_bytes() && row_count > 1) return add_halves(columns, row_count);
   if (rows_.row_count == 0) rows_ = make_empty_batch(types_);
   for (size_t index = 0; index < columns.size(); ++index) {
     append_operand(columns[index], row_count, rows_.columns[index]);
   }
   rows_.row_count += row_count;
   discard_excess_rows();
-  return check_memory_limit();
+  const Result<void> checked = check_memory_limit();
+  if (checked || sort_keys_.empty() || rows_.row_count <= limit_) return checked;
+  sort_and_limit();
+  // Without spare memory, each further row would cause another sort.
+  return check_size(get_size_bytes() / 3 * 4);
+}
+
+Result<void> RowBuffer::add_halves(std::span<const Operand> columns, size_t row_count) {
+  ScratchArena arena;
+  const std::span rows(arena.allocate_array<uint16_t>(row_count), row_count);
+  std::ranges::iota(rows, 0);
+  for (const std::span<uint16_t> half : {rows.first(row_count / 2), rows.subspan(row_count / 2)}) {
+    std::vector<Operand> half_columns;
+    half_columns.reserve(columns.size());
+    for (const Operand& column : columns) half_columns.push_back(gather_rows(column, half, arena));
+    RETURN_IF_ERROR(add_batch(half_columns, half.size()));
+  }
+  return {};
 }
 
 void RowBuffer::discard_excess_rows() {

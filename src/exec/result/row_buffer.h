@@ -31,6 +31,8 @@ class RowBuffer final : public ResultState {
  private:
   void take_state(ByteWriter& writer) override;
   Result<void> merge_state(ByteReader& reader) override;
+  /// Adds the two halves of a batch one after the other.
+  Result<void> add_halves(std::span<const Operand> columns, size_t row_count);
   void discard_excess_rows();
   void sort_and_limit();
 

@@ -227,6 +227,7 @@ Result<std::string> AggregateView::encode_result(const ViewPlan& plan,
 
 size_t AggregateView::get_size_bytes() const {
   size_t size_bytes = aggregation_.get_size_bytes() + pending_rows_.get_size_bytes();
+  if (subscription_ != nullptr) size_bytes += ChangeFeed::get_branch_bytes(*subscription_);
   for (const Bound& bound : bounds_) size_bytes += bound.margin.get_size_bytes();
   return size_bytes;
 }

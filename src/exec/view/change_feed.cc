@@ -7,6 +7,10 @@ namespace {
 
 /// Reading a changed row from storage takes as long as applying this many row versions to a view.
 constexpr uint64_t kRowVersionsPerCost = 4;
+/// A step that exceeds the feed's limit still serves the scan that has read it. Reading one may
+/// take this multiple of the limit, or kMinStepLimitBytes.
+constexpr size_t kStepLimitFactor = 4;
+constexpr size_t kMinStepLimitBytes = 4 << 20;
 
 size_t count_row_versions(const RowChanges& changes) {
   return changes.removed_rows.row_count + changes.added_rows.row_count;
@@ -31,6 +35,7 @@ struct ChangeFeed::Subscription {
     constexpr size_t kInitialRowCapacity = 16;
     constexpr size_t kInitialColumnCapacity = 12;
     changes.max_cost = std::max(changes.max_cost, max_row_count / kRowVersionsPerCost);
+    changes.max_bytes = max_step_bytes;
     changes.columns.reserve(kInitialColumnCapacity);
     for (const auto& [id, type] : columns) {
       if (std::ranges::contains(changes.columns, id)) continue;
@@ -55,6 +60,7 @@ struct ChangeFeed::Subscription {
 
   std::vector<std::pair<ColumnId, Type>> columns;
   uint64_t max_row_count = 0;
+  size_t max_step_bytes = 0;
   /// The earlier steps may lack its columns.
   Timestamp min_timestamp;
   /// Leads from `position` to the view's snapshot. May be null.
@@ -69,7 +75,9 @@ struct ChangeFeed::Subscription {
 std::shared_ptr<ChangeFeed::Subscription> ChangeFeed::add_subscription(
     const TabletSetSnapshot& snapshot, std::span<const Expression> columns,
     uint64_t max_row_count) {
-  auto subscription = std::make_shared<Subscription>(Subscription{.max_row_count = max_row_count});
+  auto subscription = std::make_shared<Subscription>(Subscription{
+      .max_row_count = max_row_count,
+      .max_step_bytes = std::max(kStepLimitFactor * limit_bytes_, kMinStepLimitBytes)});
   for (const Expression& column : columns) {
     subscription->columns.emplace_back(column.column, column.type);
   }
@@ -118,6 +126,10 @@ Result<std::optional<ChangeFeed::StepList>> ChangeFeed::read_steps(
   if (!is_latest) RETURN_IF_ERROR(subscription.read_branch(snapshot, branch_origin));
   if (subscription.branch) steps.push_back({subscription.branch});
   return steps;
+}
+
+size_t ChangeFeed::get_branch_bytes(const Subscription& subscription) {
+  return subscription.branch ? subscription.branch->size_bytes : 0;
 }
 
 void ChangeFeed::list_steps(uint64_t origin, uint64_t target, StepList& steps) const {

@@ -60,6 +60,8 @@ class ChangeFeed {
   Result<std::optional<StepList>> read_steps(const TabletSetSnapshot& snapshot,
                                              Subscription& subscription);
   size_t get_size_bytes() const { return size_bytes_; }
+  /// The size of the subscription's branch, which get_size_bytes omits.
+  static size_t get_branch_bytes(const Subscription& subscription);
 
  private:
   struct Step {

@@ -23,7 +23,12 @@ RetractableAggregation::RetractableAggregation(ScanPlan plan, size_t bound_count
     aggregates_.push_back({aggregate.kind, find_total_count(plan_.source, aggregate).has_value(),
                            make_retractable_accumulator(aggregate, memory_limit_bytes)});
   }
-  resize_groups();
+  // A plan without keys has one group. The first block reports an excess.
+  row_counts_.resize(get_group_count() + 1);
+  empty_group_count_ = get_group_count();
+  for (AggregateState& aggregate : aggregates_) {
+    if (aggregate.accumulator != nullptr) aggregate.accumulator->resize_groups(get_group_count());
+  }
 }
 
 Result<void> RetractableAggregation::apply_block(BlockCursor& cursor, size_t row_count,
@@ -51,10 +56,16 @@ Result<void> RetractableAggregation::apply_block(BlockCursor& cursor, size_t row
     empty_group_count += count == 0 ? 1 : 0;
   });
   empty_group_count_ = empty_group_count;
+  size_t size_bytes = 0;
   for (size_t index = 0; index < aggregates_.size(); ++index) {
     RETURN_IF_ERROR(apply_to_aggregate(index, groups, sign));
+    RETURN_IF_ERROR(check_size(size_bytes += aggregates_[index].get_size_bytes()));
   }
-  if (get_size_bytes() <= memory_limit_bytes_) return {};
+  return check_size(get_size_bytes());
+}
+
+Result<void> RetractableAggregation::check_size(size_t size_bytes) const {
+  if (size_bytes <= memory_limit_bytes_) return {};
   return make_error(ErrorCode::kLimitExceeded, "a view exceeds memory_limit_bytes={}",
                     memory_limit_bytes_);
 }
@@ -66,18 +77,21 @@ Result<const uint32_t*> RetractableAggregation::assign_groups() {
   }
   grouping_.assign_rows(keys_, rows, /*max_partition_count=*/0, evaluator_.get_arena());
   const uint32_t* groups = grouping_.find_row_groups();
-  resize_groups();
+  RETURN_IF_ERROR(resize_groups());
   return groups;
 }
 
-void RetractableAggregation::resize_groups() {
+Result<void> RetractableAggregation::resize_groups() {
   const size_t group_count = get_group_count();
   empty_group_count_ += group_count + 1 - row_counts_.size();
   row_counts_.resize(group_count + 1);
+  size_t size_bytes = 0;
   for (AggregateState& aggregate : aggregates_) {
     if (aggregate.accumulator != nullptr) aggregate.accumulator->resize_groups(group_count);
     if (!aggregate.omitted_counts.empty()) aggregate.omitted_counts.resize(group_count + 1);
+    RETURN_IF_ERROR(check_size(size_bytes += aggregate.get_size_bytes()));
   }
+  return {};
 }
 
 Result<void> RetractableAggregation::apply_to_aggregate(size_t index, const uint32_t* groups,
@@ -124,7 +138,7 @@ Result<void> RetractableAggregation::merge_aggregation(const RetractableAggregat
     return make_error(ErrorCode::kUnavailable, "a view cannot merge group_count={}",
                       other.get_group_count());
   }
-  resize_groups();
+  RETURN_IF_ERROR(resize_groups());
   const auto add_counts = [&](const std::vector<int64_t>& source, std::vector<int64_t>& target) {
     if (source.empty()) return;
     target.resize(row_counts_.size());
@@ -221,11 +235,12 @@ void RetractableAggregation::write_aggregate(const AggregateState& aggregate,
 size_t RetractableAggregation::get_size_bytes() const {
   size_t size_bytes =
       evaluator_.get_scratch_bytes() + grouping_.get_size_bytes() + get_capacity_bytes(row_counts_);
-  for (const AggregateState& aggregate : aggregates_) {
-    size_bytes += get_capacity_bytes(aggregate.omitted_counts);
-    if (aggregate.accumulator != nullptr) size_bytes += aggregate.accumulator->get_size_bytes();
-  }
+  for (const AggregateState& aggregate : aggregates_) size_bytes += aggregate.get_size_bytes();
   return size_bytes;
+}
+
+size_t RetractableAggregation::AggregateState::get_size_bytes() const {
+  return get_capacity_bytes(omitted_counts) + (accumulator ? accumulator->get_size_bytes() : 0);
 }
 
 }  // namespace nyala::exec

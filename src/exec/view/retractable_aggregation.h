@@ -56,10 +56,14 @@ class RetractableAggregation {
     std::unique_ptr<RetractableAccumulator> accumulator;
     /// By group: the rows that are NULL or fail the aggregate's filter. Empty if there was none.
     std::vector<int64_t> omitted_counts;
+
+    size_t get_size_bytes() const;
   };
 
   Result<const uint32_t*> assign_groups();
-  void resize_groups();
+  Result<void> resize_groups();
+  /// Each aggregate may grow to the whole memory limit, so their sum is checked after each.
+  Result<void> check_size(size_t size_bytes) const;
   Result<void> apply_to_aggregate(size_t index, const uint32_t* groups, RowSign sign);
   int64_t count_values(const AggregateState& aggregate, uint32_t group) const {
     return row_counts_[group] -

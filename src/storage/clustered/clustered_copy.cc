@@ -16,6 +16,9 @@ constexpr size_t kMaxAddedBlockLimit = 48;
 /// Beyond the lower bound, those blocks have at most this share of
 /// ClusteredCopyOptions::limit_bytes.
 constexpr size_t kAdditionsPerLimit = 32;
+/// Reading the changes of a block may take this share of it, or kMinChangeLimitBytes.
+constexpr size_t kChangesPerLimit = 8;
+constexpr size_t kMinChangeLimitBytes = 4 << 20;
 /// The rows that are inserted in one hold of the mutex.
 constexpr size_t kInsertedRowsPerLock = 256;
 /// Each failure of a block quadruples the misses that it needs, this many times at most.
@@ -71,9 +74,13 @@ ClusteredCopy::ClusteredCopy(const ClusteredCopyOptions& options, size_t rows_pe
       columns_(std::move(columns)),
       column_ids_(std::ranges::to<std::vector>(std::views::transform(columns_, &ColumnInfo::id))),
       clustering_index_(clustering_index),
+      rows_per_block_(rows_per_chunk),
       charge_(*account_),
       rows_(columns_, clustering_index, rows_per_chunk),
-      changes_{.columns = column_ids_, .lists_row_indexes = true} {
+      changes_{
+          .columns = column_ids_,
+          .lists_row_indexes = true,
+          .max_bytes = std::max(options.limit_bytes / kChangesPerLimit, kMinChangeLimitBytes)} {
   for (const ColumnInfo* column : columns_) {
     changes_.added_rows.columns.emplace_back(column->type);
     changes_.removed_rows.columns.emplace_back(column->type);
@@ -168,6 +175,7 @@ bool ClusteredCopy::correct_block(BlockReference block, Timestamp origin, BlockS
   const uint64_t allowed_cost = scan_number_ + kMaxAdvanceCost - state.paid_scan_number;
   const uint64_t previous_cost = changes_.cost;
   changes_.max_cost = std::min(previous_cost + allowed_cost, kMaxChangeCostPerScan);
+  changes_.size_bytes = 0;
   // After an error, the scan reads the block and reports it.
   const bool is_complete =
       block.directory->read_changes(block.rowset_index, block.block_index, origin, changes_) &&
@@ -262,6 +270,8 @@ void ClusteredCopy::add_missed_blocks(Directories directories,
   if (ranges.empty() || account_->get_bytes() >= options_.limit_bytes) return;
   const std::vector<BlockReference> due_blocks = count_misses(directories, ranges);
   if (due_blocks.empty()) return;
+  // Covers the source blocks and their copies, so the scans that add blocks share one limit.
+  MemoryCharge reservation(*account_);
   std::vector<BlockReference> blocks;
   std::vector<SourceBlock> sources;
   std::vector<SourceId> source_ids;
@@ -276,17 +286,24 @@ void ClusteredCopy::add_missed_blocks(Directories directories,
              .emplace(get_rowset_key(*block.directory, block.rowset_index), block.block_index)
              .second)
       continue;
+    const size_t previous_bytes = reservation.get_bytes();
+    if (!try_reserve_bytes(reservation, estimate_source_bytes(*block.directory))) break;
     Result<SourceBlock> source = SourceBlock::read_block(
         *block.directory, {block.rowset_index, block.block_index, block.block_index + 1}, columns_,
         clustering_index_);
-    const int64_t max_string_size = source ? source->get_max_string_size() : 0;
+    const SourceBlock::CopySize copy_size =
+        source ? source->measure_copy() : SourceBlock::CopySize();
     const bool is_suitable =
-        source && max_string_size <= kMaxStringBytes &&
+        source && copy_size.max_string_bytes <= kMaxStringBytes &&
         source->estimate_distinct_count() >=
-            std::min(options_.min_distinct_count, source->get_keys().size() / 2 + 1);
+            std::min(options_.min_distinct_count, source->get_keys().size() / 2 + 1) &&
+        try_reserve_bytes(reservation, copy_size.size_bytes);
     const SourceId source_id = reserve_source(block, is_suitable);
-    if (source_id == 0) continue;
-    size_bytes += source->get_keys().size() * (max_string_size + columns_.size() * sizeof(int64_t));
+    if (source_id == 0) {
+      reservation.set_bytes(previous_bytes);
+      continue;
+    }
+    size_bytes += copy_size.size_bytes;
     blocks.push_back(block);
     sources.push_back(*std::move(source));
     source_ids.push_back(source_id);
@@ -301,6 +318,20 @@ void ClusteredCopy::add_missed_blocks(Directories directories,
   reserved_sources_.clear();
   is_adding_blocks_ = false;
   update_charge();
+}
+
+size_t ClusteredCopy::estimate_source_bytes(const SnapshotDirectory& directory) const {
+  const bool has_strings =
+      std::ranges::contains(columns_, PhysicalType::kBytes, &ColumnInfo::physical_type);
+  return rows_per_block_ * columns_.size() * sizeof(int64_t) +
+         (has_strings ? directory.get_block_string_bytes() : 0);
+}
+
+bool ClusteredCopy::try_reserve_bytes(MemoryCharge& reservation, size_t size_bytes) const {
+  reservation.set_bytes(reservation.get_bytes() + size_bytes);
+  if (account_->get_bytes() <= options_.limit_bytes) return true;
+  reservation.set_bytes(reservation.get_bytes() - size_bytes);
+  return false;
 }
 
 SourceId ClusteredCopy::reserve_source(BlockReference block, bool is_suitable) {

@@ -86,6 +86,10 @@ class ClusteredCopy {
   /// Returns the blocks that the caller must add. If there is one, it sets is_adding_blocks_.
   std::vector<BlockReference> count_misses(Directories directories,
                                            std::span<const exec::SelectedRange> ranges);
+  /// The most that reading the copy's columns of one block of `directory` takes.
+  size_t estimate_source_bytes(const SnapshotDirectory& directory) const;
+  /// Raises `reservation`, unless the account would exceed ClusteredCopyOptions::limit_bytes.
+  bool try_reserve_bytes(MemoryCharge& reservation, size_t size_bytes) const;
   /// Returns 0, and counts a failure, if the block cannot be added.
   SourceId reserve_source(BlockReference block, bool is_suitable) ABSL_LOCKS_EXCLUDED(mutex_);
   /// Other scans run meanwhile. `source_ids` are reserved and ascending.
@@ -103,6 +107,7 @@ class ClusteredCopy {
   const std::vector<const ColumnInfo*> columns_;
   const std::vector<ColumnId> column_ids_;
   const size_t clustering_index_;
+  const size_t rows_per_block_;
 
   Mutex mutex_;
   MemoryCharge charge_ ABSL_GUARDED_BY(mutex_);

@@ -75,17 +75,18 @@ size_t SourceBlock::estimate_distinct_count() const {
   return hash_prefixes.count();
 }
 
-int64_t SourceBlock::get_max_string_size() const {
-  int64_t max_size = 0;
+SourceBlock::CopySize SourceBlock::measure_copy() const {
+  CopySize size{.size_bytes = keys_.size() * (vectors_.size() + 1) * sizeof(int64_t)};
   for (size_t index = 0; index < vectors_.size(); ++index) {
     if (vectors_[index].encoding != VectorEncoding::kPlain) continue;
     for (const uint64_t key : keys_) {
       ValueView value;
       read_value(index, static_cast<RowPosition>(key), value);
-      max_size = std::max(max_size, get_string_size(value));
+      size.size_bytes += get_string_size(value);
+      size.max_string_bytes = std::max(size.max_string_bytes, get_string_size(value));
     }
   }
-  return max_size;
+  return size;
 }
 
 }  // namespace nyala::storage

@@ -25,8 +25,14 @@ class SourceBlock {
   void read_row(size_t row, std::span<ValueView> values) const;
   /// A lower bound that is close for up to about 100 values.
   size_t estimate_distinct_count() const;
+
+  struct CopySize {
+    /// Counts a string that rows share once for each.
+    size_t size_bytes = 0;
+    int64_t max_string_bytes = 0;
+  };
   /// Ignores the strings of dictionaries, which are short.
-  int64_t get_max_string_size() const;
+  CopySize measure_copy() const;
 
  private:
   void read_value(size_t column_index, size_t row, ValueView& value) const;

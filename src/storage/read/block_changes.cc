@@ -150,15 +150,17 @@ bool has_same_values(std::span<const ValueView> left_row, std::span<const ValueV
   });
 }
 
-/// Returns the bytes of the row's strings.
-size_t append_row(std::span<const ValueView> values, ColumnBatch& batch) {
+size_t count_string_bytes(std::span<const ValueView> values) {
   size_t string_bytes = 0;
+  for (const ValueView& value : values) string_bytes += get_string_size(value);
+  return string_bytes;
+}
+
+void append_row(std::span<const ValueView> values, ColumnBatch& batch) {
   for (size_t column = 0; column < values.size(); ++column) {
     batch.columns[column].append_value(values[column]);
-    string_bytes += get_string_size(values[column]);
   }
   ++batch.row_count;
-  return string_bytes;
 }
 
 /// Reads the changes of one store, under its mutex.
@@ -245,6 +247,8 @@ class ChangeReader {
       return false;
     }
     RETURN_IF_ERROR(add_cost(versions_.get_cost()));
+    RETURN_IF_ERROR(
+        check_size(2 * versions_.get_rows().size() * columns_.size() * sizeof(ValueView)));
     versions_.read_values(block);
     for (size_t index = 0; index < versions_.get_rows().size(); ++index) {
       RETURN_IF_ERROR(add_change(versions_.get_rows()[index], versions_.find_version(index, 0),
@@ -269,6 +273,8 @@ class ChangeReader {
       std::erase_if(rows, [&](uint16_t row) { return row >= row_counts[0]; });
       for (size_t row = row_counts[0]; row < row_counts[1]; ++row) rows.push_back(row);
       RETURN_IF_ERROR(add_cost(rows.size() + row_counts[1] / kRecordsPerCost));
+      RETURN_IF_ERROR(
+          check_size((row_counts[0] + row_counts[1]) * columns_.size() * sizeof(int64_t)));
       std::array<std::vector<Page>, 2> pages;
       for (size_t version = 0; version < 2; ++version) {
         if (row_counts[version] == 0) continue;
@@ -296,13 +302,28 @@ class ChangeReader {
     const RowVersion removed = is_forward_ ? earlier : later;
     const RowVersion added = is_forward_ ? later : earlier;
     size_t string_bytes = 0;
-    if (removed) string_bytes += append_row(*removed, changes_.removed_rows);
-    if (added) string_bytes += append_row(*added, changes_.added_rows);
+    for (const RowVersion& version : {removed, added}) {
+      if (!version) continue;
+      string_bytes += count_string_bytes(*version);
+      changes_.size_bytes += version->size() * sizeof(int64_t);
+    }
+    changes_.size_bytes += string_bytes;
+    RETURN_IF_ERROR(check_size(0));
+    if (removed) append_row(*removed, changes_.removed_rows);
+    if (added) append_row(*added, changes_.added_rows);
     if (changes_.lists_row_indexes) {
       if (removed) changes_.removed_indexes.push_back(row);
       if (added) changes_.added_indexes.push_back(row);
     }
     return add_cost(string_bytes / kStringBytesPerCost);
+  }
+
+  /// Checks that the changes and `scratch_bytes` are within RowChanges::max_bytes.
+  Result<void> check_size(size_t scratch_bytes) const {
+    const size_t size_bytes = changes_.size_bytes + scratch_bytes;
+    if (size_bytes <= changes_.max_bytes) return {};
+    return make_error(ErrorCode::kLimitExceeded, "read_changes: size_bytes={} exceeds max_bytes={}",
+                      size_bytes, changes_.max_bytes);
   }
 
   Result<void> add_cost(uint64_t cost) {

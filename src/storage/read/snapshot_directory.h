@@ -31,6 +31,7 @@ class SnapshotDirectory final : public BlockDirectory {
   std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const override;
 
   const std::shared_ptr<const ColumnLayout>& get_layout() const { return snapshot_->layout; }
+  size_t get_block_string_bytes() const { return snapshot_->get_block_string_bytes(); }
   size_t get_rowset_count() const { return snapshot_->version->get_rowsets().size(); }
   /// No write after this, up to the snapshot, has changed a rowset.
   Timestamp get_last_write_time() const { return last_write_time_; }

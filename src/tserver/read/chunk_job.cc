@@ -160,6 +160,7 @@ class ChunkJob::Worker final : public ReadWorker {
         return job_.attribute_error(target, std::move(is_interval_read).error());
       }
       close_interval();
+      executor_.reset();
       may_read_whole_tablet_ = false;
       if (!is_whole_tablet_) interval_row_count_ = std::max<size_t>(1, interval_row_count_ / 8);
       return false;
