@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace nyala {
+namespace {
+
+/// A repeated task reserves this multiple of the size at which it was rejected, so it is repeated
+/// only a few times.
+constexpr size_t kReservationFactor = 4;
+
+}  // namespace
 
 ExchangeService::ExchangeService(RpcServer& rpc_server, ReplicaHost& host, ClusterMember& member,
                                  ReadService& reads, const std::string& data_directory)
@@ -12,6 +19,7 @@ ExchangeService::ExchangeService(RpcServer& rpc_server, ReplicaHost& host, Clust
       resources_{QueryMemory(reads.get_resources().memory),
                  SpillDirectory(environment_.get_file_system(), data_directory),
                  OutputStore(environment_)},
+      admission_(environment_.get_loop(), resources_.memory),
       peers_(environment_, host, member) {
   const auto register_handler = [&](RpcMethod method, auto handler) {
     rpc_server.register_handler(method, PeerRole::kReadOnly, std::bind_front(handler, this));
@@ -24,26 +32,54 @@ ExchangeService::ExchangeService(RpcServer& rpc_server, ReplicaHost& host, Clust
 void ExchangeService::handle_run_task(const SharedBytes& encoded, RpcResponder responder) {
   Result<RunTaskRequest> decoded = decode_message<RunTaskRequest>(encoded);
   if (!decoded) return responder.send_error(decoded.error());
-  if (loading_task_count_ >= ReadService::kMaxReadCount) {
-    return responder.send_error({ErrorCode::kResourceExhausted, "too many tasks wait for inputs"});
+  const MonotonicTime start_time = resources_.outputs.get_start_time(decoded->attempt_id);
+  queue_task(std::make_shared<TaskCall>(*std::move(decoded), encoded.get_size(), start_time,
+                                        responder, responder.track_call()),
+             /*rejected_bytes=*/0);
+}
+
+void ExchangeService::queue_task(const TaskCallHandle& call, size_t rejected_bytes) {
+  const bool has_sources = std::ranges::any_of(
+      call->request.inputs, [](const TaskInput& input) { return !input.sources.empty(); });
+  const size_t initial_bytes =
+      has_sources ? InputLoader::kFetchBytes : ReadMemory::kSmallReservationBytes;
+  const Result<void> added = admission_.add_task(
+      call->attempt_start_time,
+      {.call_token = call->call_token,
+       .request_bytes = call->request_bytes,
+       .reservation_bytes = std::max(initial_bytes, kReservationFactor * rejected_bytes),
+       .is_repeated = rejected_bytes != 0,
+       .start_task = std::bind_front(&ExchangeService::load_task, this, call)});
+  if (!added) call->responder.send_error(added.error());
+}
+
+void ExchangeService::handle_task_error(const TaskCallHandle& call, const MemoryCharge& charge,
+                                        const Error& error) {
+  if (error.code != ErrorCode::kResourceExhausted || charge.get_rejected_bytes() == 0) {
+    return call->responder.send_error(error);
   }
-  ++loading_task_count_;
-  const auto request = std::make_shared<RunTaskRequest>(*std::move(decoded));
+  queue_task(call, charge.get_rejected_bytes());
+}
+
+void ExchangeService::load_task(const TaskCallHandle& call,
+                                const std::shared_ptr<MemoryCharge>& charge) {
   std::make_shared<InputLoader>(reads_.get_resources(), resources_.memory, resources_.outputs,
-                                peers_, responder.track_call())
-      ->load_inputs(*request, [=, this](InputLoader::Outcome outcome) {
-        --loading_task_count_;
+                                peers_, call->call_token, charge)
+      ->load_inputs(call->request, [=, this](InputLoader::Outcome outcome) {
         if (!outcome.failed_source.empty()) {
-          return responder.send_response(encode_message(RunTaskResponse{
+          return call->responder.send_response(encode_message(RunTaskResponse{
               .server_clock = host_.read_clock(), .failed_source = outcome.failed_source}));
         }
-        if (!outcome.inputs) return responder.send_error(outcome.inputs.error());
-        start_task({std::move(*request), *std::move(outcome.inputs), std::move(outcome.charge)},
-                   responder);
+        if (!outcome.inputs) return handle_task_error(call, *charge, outcome.inputs.error());
+        start_task(call,
+                   {call->request, call->attempt_start_time, *std::move(outcome.inputs), charge});
       });
 }
 
-void ExchangeService::start_task(LoadedTask task, RpcResponder responder) {
+void ExchangeService::start_task(const TaskCallHandle& call, LoadedTask task) {
+  auto on_error = [this, call, charge = task.charge](const Error& error) {
+    handle_task_error(call, *charge, error);
+  };
   ScanRequest read{.timeout = task.request.snapshot_timeout,
                    .timestamp = task.request.timestamp,
                    .issued = task.request.issued};
@@ -57,7 +93,7 @@ void ExchangeService::start_task(LoadedTask task, RpcResponder responder) {
     return create_task_job(reads_.get_resources(), resources_, std::move(input),
                            std::exchange(*task, {}));
   };
-  reads_.start_task(std::move(read), std::move(create_job), std::move(responder));
+  reads_.start_task(std::move(read), std::move(create_job), call->responder, std::move(on_error));
 }
 
 void ExchangeService::handle_fetch_output(const SharedBytes& encoded, RpcResponder responder) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "tserver/exchange/input_loader.h"
+#include "tserver/exchange/task_admission.h"
 #include "tserver/exchange/task_job.h"
 #include "tserver/read/read_service.h"
 
@@ -17,17 +18,32 @@ class ExchangeService {
                   ReadService& reads, const std::string& data_directory);
 
  private:
+  struct TaskCall {
+    RunTaskRequest request;
+    size_t request_bytes = 0;
+    MonotonicTime attempt_start_time;
+    RpcResponder responder;
+    std::weak_ptr<void> call_token;
+  };
+  using TaskCallHandle = std::shared_ptr<const TaskCall>;
+
   void handle_run_task(const SharedBytes& encoded, RpcResponder responder);
   void handle_fetch_output(const SharedBytes& encoded, RpcResponder responder);
   void handle_retain_outputs(const SharedBytes& encoded, RpcResponder responder);
-  void start_task(LoadedTask task, RpcResponder responder);
+  /// `rejected_bytes` is the size at which the task's last run was rejected, or 0.
+  void queue_task(const TaskCallHandle& call, size_t rejected_bytes);
+  void load_task(const TaskCallHandle& call, const std::shared_ptr<MemoryCharge>& charge);
+  void start_task(const TaskCallHandle& call, LoadedTask task);
+  /// Queues the task again if it has outgrown its reservation, and otherwise sends `error`.
+  void handle_task_error(const TaskCallHandle& call, const MemoryCharge& charge,
+                         const Error& error);
 
   Environment& environment_;
   ReplicaHost& host_;
   ReadService& reads_;
   TaskResources resources_;
+  TaskAdmission admission_;
   PeerFetcher peers_;
-  size_t loading_task_count_ = 0;
 };
 
 }  // namespace nyala

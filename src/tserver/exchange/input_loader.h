@@ -19,13 +19,16 @@ class InputLoader : public std::enable_shared_from_this<InputLoader> {
     Result<std::vector<std::vector<RunSlice>>> inputs;
     /// Set if the error is that of another server.
     Address failed_source;
-    /// Covers the decoded runs.
-    std::shared_ptr<MemoryCharge> charge;
   };
   using DoneCallback = std::move_only_function<void(Outcome)>;
 
+  /// The memory of one fetch: its response and a decoded run.
+  static constexpr size_t kFetchBytes = 4 << 20;
+
+  /// `charge` gets the decoded runs, and its reservation must cover one fetch. Further fetches run
+  /// beside that one only if `memory` has capacity for them.
   InputLoader(ReadResources& resources, QueryMemory& memory, OutputStore& store, PeerFetcher& peers,
-              std::weak_ptr<void> call_token);
+              std::weak_ptr<void> call_token, std::shared_ptr<MemoryCharge> charge);
 
   /// `on_done` may run inside this call. It gets kCancelled if the call token has expired.
   void load_inputs(const RunTaskRequest& request, DoneCallback on_done);
@@ -41,22 +44,30 @@ class InputLoader : public std::enable_shared_from_this<InputLoader> {
   };
 
   void start_reads();
+  bool try_reserve_fetch();
   void start_read(Read read);
+  /// A cancelled task must not keep its memory until a silent source has timed out.
+  void schedule_cancellation_check();
   void handle_response(Read read, Result<FetchOutputResponse> response);
   /// Runs on the executor.
-  void decode_runs(const Read& read, std::span<const SharedBytes> runs);
+  void decode_runs(const Read& read, std::span<const SharedBytes> runs, MemoryCharge& charge);
   void fail_load(Error error, Address failed_source = {});
+  void finish_load(Outcome outcome);
 
   ReadResources& resources_;
   Environment& environment_;
   OutputStore& store_;
   PeerFetcher& peers_;
   const std::weak_ptr<void> call_token_;
-  const std::shared_ptr<MemoryCharge> charge_;
+  /// Both are null once the load has ended. The second covers all fetches but one.
+  std::shared_ptr<MemoryCharge> charge_;
+  std::unique_ptr<MemoryCharge> fetch_charge_;
   std::vector<std::vector<RunSlice>> inputs_;
   std::deque<Read> queued_reads_;
   /// The fetches and decodings that are in progress.
   size_t running_count_ = 0;
+  size_t reserved_fetch_count_ = 1;
+  TimerId cancellation_timer_;
   /// Null once the load has ended.
   DoneCallback on_done_;
 };

@@ -2,10 +2,17 @@
 
 namespace nyala {
 
-void OutputStore::add_output(AttemptId attempt_id, TaskId task_id, OutputHandle output) {
-  Attempt& attempt = attempts_[attempt_id];
+void OutputStore::add_output(AttemptId attempt_id, MonotonicTime attempt_start_time, TaskId task_id,
+                             OutputHandle output) {
+  Attempt& attempt = attempts_.try_emplace(attempt_id, attempt_start_time).first->second;
   attempt.outputs.try_emplace(task_id, std::move(output));
   renew_attempt(attempt_id, attempt);
+}
+
+MonotonicTime OutputStore::get_start_time(AttemptId attempt_id) const {
+  const auto attempt = attempts_.find(attempt_id);
+  return attempt != attempts_.end() ? attempt->second.start_time
+                                    : environment_.get_loop().get_monotonic_time();
 }
 
 Result<OutputStore::OutputHandle> OutputStore::find_output(AttemptId attempt_id,

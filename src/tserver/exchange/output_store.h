@@ -16,13 +16,17 @@ class OutputStore {
 
   explicit OutputStore(Environment& environment) : environment_(environment) {}
 
-  void add_output(AttemptId attempt_id, TaskId task_id, OutputHandle output);
+  void add_output(AttemptId attempt_id, MonotonicTime attempt_start_time, TaskId task_id,
+                  OutputHandle output);
+  /// Returns the current time for an attempt without outputs.
+  MonotonicTime get_start_time(AttemptId attempt_id) const;
   /// kNotFound if it has expired, or if the server has restarted.
   Result<OutputHandle> find_output(AttemptId attempt_id, TaskId task_id) const;
   void retain_outputs(const RetainOutputsRequest& request);
 
  private:
   struct Attempt {
+    MonotonicTime start_time;
     std::map<TaskId, OutputHandle> outputs;
     TimerId expiry_timer;
   };

@@ -242,9 +242,9 @@ Result<std::string> TaskJob::encode_response() {
     // This precedes the response, and follows a cancellation that the loop has already seen.
     get_resources().environment.get_loop().post_task(
         [&outputs = task_resources_.outputs, call_token = input.call_token,
-         attempt_id = task_.request.attempt_id, task_id = task_.request.task_id,
-         output = std::move(output_)] {
-          if (!call_token.expired()) outputs.add_output(attempt_id, task_id, output);
+         attempt_id = task_.request.attempt_id, start_time = task_.attempt_start_time,
+         task_id = task_.request.task_id, output = std::move(output_)] {
+          if (!call_token.expired()) outputs.add_output(attempt_id, start_time, task_id, output);
         });
   }
   return encode_message(response);

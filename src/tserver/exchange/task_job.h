@@ -18,6 +18,8 @@ struct TaskResources {
 /// A request whose sources have been loaded.
 struct LoadedTask {
   RunTaskRequest request;
+  /// When the first task of its attempt arrived at this server.
+  MonotonicTime attempt_start_time;
   std::vector<std::vector<RunSlice>> inputs;
   std::shared_ptr<MemoryCharge> charge;
 };

@@ -25,6 +25,9 @@ class ReadMemory {
   size_t get_limit_bytes() const { return limit_bytes_; }
   size_t get_used_bytes() const { return used_bytes_; }
   bool has_waiting_reads() const { return waiting_count_ != 0; }
+  bool has_capacity(size_t size_bytes, size_t excess_bytes = 0) const {
+    return used_bytes_ + response_bytes_ + size_bytes <= capacity_bytes_ + excess_bytes;
+  }
   /// True while the reads and their unsent responses exceed the capacity.
   bool is_exhausted() const { return !has_capacity(0); }
 
@@ -56,9 +59,6 @@ class ReadMemory {
     Task on_reserved;
   };
 
-  bool has_capacity(size_t size_bytes, size_t excess_bytes = 0) const {
-    return used_bytes_ + response_bytes_ + size_bytes <= capacity_bytes_ + excess_bytes;
-  }
   /// Requires mutex_, unless the reservation is small.
   bool try_reserve_bytes(size_t size_bytes);
   void admit_waiting_reads();

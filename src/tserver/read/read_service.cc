@@ -436,6 +436,7 @@ void ReadService::finish_read(const Read& read, const Result<std::string>& respo
   if (code == ErrorCode::kCancelled || code == ErrorCode::kTimedOut) {
     metrics.cancelled_scans.Increment();
   }
+  if (read.on_error) return read.on_error(response.error());
   read.responder.send_error(response.error());
 }
 

@@ -43,14 +43,16 @@ class ReadService {
               TabletServerMetrics& metrics, TimestampSource& timestamps);
 
   /// Waits for the snapshot of `request`, whose tablets may be of any tables and schema versions,
-  /// and responds with the result of a job. Requires that the call has not been cancelled.
+  /// and responds with the result of a job, or passes its error to `on_error`. Requires that the
+  /// call has not been cancelled.
   void start_task(ScanRequest request,
                   std::function<std::shared_ptr<ReadJob>(ReadInput)> create_job,
-                  RpcResponder responder) {
+                  RpcResponder responder, std::function<void(const Error&)> on_error) {
     start_read({.request = std::move(request),
                 .has_plan = false,
                 .create_job = std::move(create_job),
-                .responder = std::move(responder)});
+                .responder = std::move(responder),
+                .on_error = std::move(on_error)});
   }
   ReadResources& get_resources() { return resources_; }
 
@@ -69,6 +71,8 @@ class ReadService {
     bool continues_stream = false;
     std::function<std::shared_ptr<ReadJob>(ReadInput)> create_job;
     RpcResponder responder;
+    /// If set, it replaces RpcResponder::send_error.
+    std::function<void(const Error&)> on_error;
     std::weak_ptr<void> call_token;
     MonotonicTime arrival_time;
     Duration snapshot_wait{};
