@@ -100,6 +100,9 @@ class ChunkJob final : public ReadJob {
 
   std::string_view get_encoded_plan() const override { return request_.scan.plan.get_view(); }
   Result<std::unique_ptr<ReadWorker>> prepare_job() override;
+  size_t get_max_copied_bytes() const override {
+    return std::max(kMinIntervalLimitBytes, 2 * target_bytes_);
+  }
 
   Result<std::string> encode_response() override {
     const ReadInput& input = get_input();
@@ -191,7 +194,7 @@ class ChunkJob::Worker final : public ReadWorker {
       executor_.emplace(
           job_.plan_, interval_row_count_ == 1
                           ? std::max(job_.get_resources().get_max_state_bytes(), kMinRowLimitBytes)
-                          : std::max(kMinIntervalLimitBytes, 2 * job_.target_bytes_));
+                          : job_.get_max_copied_bytes());
       if (!job_.uses_index_) {
         cursor_ = target.snapshot->open_cursor({interval_.ranges, interval_.keys});
       } else if (!is_whole_tablet_) {
@@ -284,10 +287,11 @@ Result<std::unique_ptr<ReadWorker>> ChunkJob::prepare_job() {
     return make_error(ErrorCode::kInvalidArgument, "a row stream cannot aggregate or sort");
   }
   plan.limit.reset();
-  estimate_memory(get_input().targets.front().snapshot->get_schema(), get_referenced_columns(plan),
-                  /*reads_keys=*/true, target_bytes_);
-  const size_t row_bytes = std::max(kBytesPerValue * std::max<size_t>(1, plan.projections.size()),
-                                    get_block_bytes() / kMaxBlockRows);
+  const std::vector<ColumnId> columns = get_referenced_columns(plan);
+  estimate_memory(schema, columns, /*reads_keys=*/true, target_bytes_);
+  const size_t row_bytes =
+      std::max({kBytesPerValue * std::max<size_t>(1, plan.projections.size()),
+                get_block_bytes() / kMaxBlockRows, count_default_bytes(schema, columns)});
   ASSIGN_OR_RETURN(plan_, request_.changes ? compile_change_plan(std::move(plan), schema)
                                            : compile_scan_plan(std::move(plan), schema));
   selection_ = derive_key_selection(get_scan_plan(*plan_), schema);

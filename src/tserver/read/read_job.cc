@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "exec/plan/plan_codec.h"
+#include "exec/rows/column_array.h"
 #include "tablet/empty_snapshot.h"
 #include "tserver/tablet_registry.h"
 
@@ -197,7 +198,8 @@ Result<bool> ReadJob::reserve_plan_memory() {
   // A second wait could deadlock, so this also covers the largest block, whichever columns are
   // read.
   plan_bytes_ = plan_bytes;
-  reserved_bytes_ = plan_bytes + kBlockCopyCount * find_max_string_bytes(input_.targets);
+  reserved_bytes_ = plan_bytes + input_.growth_reservation_bytes +
+                    kBlockCopyCount * find_max_string_bytes(input_.targets);
   return resources_.memory.reserve_bytes(reserved_bytes_,
                                          [self = shared_from_this()] { self->submit_worker({}); });
 }
@@ -221,9 +223,30 @@ void ReadJob::estimate_memory(const Schema& schema, std::span<const ColumnId> co
       (reads_keys && std::ranges::any_of(schema.key_columns, has_strings))) {
     string_bytes = find_max_string_bytes(input_.targets);
   }
+  if (const size_t default_bytes = count_default_bytes(schema, columns); default_bytes != 0) {
+    size_t row_count = 0;
+    for (const ReadTarget& target : input_.targets) {
+      row_count = std::max(row_count, target.snapshot->get_row_count_bound());
+    }
+    // The copies take twice their limit at most, while their array grows.
+    string_bytes += std::min(default_bytes * std::min(row_count, kMaxBlockRows),
+                             2 * get_max_copied_bytes() / kBlockCopyCount);
+  }
   block_bytes_ =
       std::max(block_bytes_, string_bytes + std::max<size_t>(columns.size(), 1) * kBytesPerColumn);
   result_bytes_ = result_bytes;
+}
+
+size_t ReadJob::count_default_bytes(const Schema& schema, std::span<const ColumnId> columns) {
+  size_t size_bytes = 0;
+  for (const ColumnSchema& column : schema.columns) {
+    const auto* bytes = std::get_if<std::string>(&column.default_value);
+    if (bytes != nullptr && bytes->size() > exec::kMaxShortStringBytes &&
+        std::ranges::contains(columns, column.id)) {
+      size_bytes += bytes->size();
+    }
+  }
+  return size_bytes;
 }
 
 size_t ReadJob::get_step_block_count(size_t max_count) const {
@@ -243,12 +266,14 @@ ReadJob::WorkerState ReadJob::make_worker_state(std::unique_ptr<ReadWorker> work
 bool ReadJob::reserve_memory(WorkerState& state) {
   if (plan_bytes_ != 0) {
     const size_t excess_bytes =
-        std::max(plan_bytes_ + get_worker_bytes(), reserved_bytes_) - reserved_bytes_;
+        std::max(plan_bytes_ + input_.growth_reservation_bytes + get_worker_bytes(),
+                 reserved_bytes_) -
+        reserved_bytes_;
     added_bytes_ += excess_bytes;
     resources_.memory.add_bytes(excess_bytes);
     return true;
   }
-  reserved_bytes_ = get_worker_bytes();
+  reserved_bytes_ = input_.growth_reservation_bytes + get_worker_bytes();
   waiting_worker_ = std::move(state);
   const bool is_reserved =
       resources_.memory.reserve_bytes(reserved_bytes_, [self = shared_from_this()] {
@@ -269,8 +294,11 @@ bool ReadJob::account_memory(WorkerState& state) {
       2 * state_growth_bytes + raise_size(state.scratch_bytes, state.worker->get_scratch_bytes());
   if (growth_bytes == 0) return false;
   state_bytes_ += state_growth_bytes;
-  added_bytes_ += growth_bytes;
-  resources_.memory.add_bytes(growth_bytes);
+  const size_t grown_bytes = grown_bytes_ += growth_bytes;
+  const size_t unreserved_bytes =
+      std::min(growth_bytes, grown_bytes - std::min(grown_bytes, input_.growth_reservation_bytes));
+  added_bytes_ += unreserved_bytes;
+  resources_.memory.add_bytes(unreserved_bytes);
   return true;
 }
 
@@ -281,9 +309,11 @@ Result<void> ReadJob::check_memory() {
                       "the scan's state has {} bytes, and the server's memory limit allows {}",
                       state_bytes, resources_.get_max_state_bytes());
   }
-  if (!memory.is_exhausted() || added_bytes_ <= kSmallJobBytes || memory.acquire_priority(this)) {
+  if (!memory.is_exhausted() || added_bytes_ <= kSmallJobBytes ||
+      grown_bytes_ <= input_.growth_reservation_bytes || memory.acquire_priority(this)) {
     return {};
   }
+  needs_more_memory_ = true;
   return make_error(ErrorCode::kResourceExhausted,
                     "all scans need {} bytes, and the server's memory limit allows at most {}",
                     memory.get_used_bytes(), memory.get_limit_bytes());
@@ -360,6 +390,14 @@ void ReadJob::finish_job() {
                   .cpu_time = get_cpu_time(),
                   .queue_wait = queue_wait_,
                   .run_time = get_elapsed_time() - queue_wait_};
+  if (needs_more_memory_ && !outcome.response &&
+      outcome.response.error().code == ErrorCode::kResourceExhausted) {
+    // The reservation grows geometrically, so a job is repeated only a few times.
+    const size_t grown_bytes = std::max<size_t>(grown_bytes_, kSmallJobBytes);
+    outcome.needs_more_memory = true;
+    input_.growth_reservation_bytes =
+        std::clamp(resources_.memory.get_limit_bytes() / 2, grown_bytes / 2 * 3, 4 * grown_bytes);
+  }
   // The last reference to a snapshot may free much memory, which the event loop should not do.
   for (ReadTarget& target : input_.targets) target.snapshot.reset();
   outcome.input = std::move(input_);

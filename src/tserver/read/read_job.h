@@ -88,6 +88,8 @@ struct ReadInput {
   bool has_low_priority = false;
   /// The job runs even if it has no targets, because it reads something else.
   bool runs_without_targets = false;
+  /// What the job reserves for the growth of its state, because an earlier run could not grow.
+  size_t growth_reservation_bytes = 0;
   /// See ScanResponse.
   Timestamp catalog_commit_time;
   uint64_t announced_key_bits = 0;
@@ -123,6 +125,9 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
     Result<std::string> response;
     /// If set, the error is a failure to read this tablet's files.
     std::optional<TabletId> damaged_tablet;
+    /// The job could not grow beside the others, and `input` has a larger reservation for its next
+    /// run.
+    bool needs_more_memory = false;
     /// Without the targets whose snapshot could not be opened, which have become errors.
     ReadInput input;
     /// Without the last step of the last worker.
@@ -177,7 +182,12 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   /// `reads_keys`, and for a result of `result_bytes`. Of several calls, the largest block counts.
   void estimate_memory(const Schema& schema, std::span<const ColumnId> columns, bool reads_keys,
                        size_t result_bytes = 0);
-  /// The estimated size of those columns in one block.
+  /// Rows that precede a column share its default, so a block's size omits their copies. Returns
+  /// the size of those of one row.
+  static size_t count_default_bytes(const Schema& schema, std::span<const ColumnId> columns);
+  /// The limit at which the job's executors stop copying them.
+  virtual size_t get_max_copied_bytes() const { return resources_.get_max_state_bytes(); }
+  /// The estimated size of the columns of estimate_memory in one block.
   size_t get_block_bytes() const { return block_bytes_; }
   /// Returns how many blocks a step may read, so that its state grows by a few megabytes at most.
   size_t get_step_block_count(size_t max_count) const;
@@ -270,6 +280,9 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   std::atomic<size_t> added_bytes_ = 0;
   /// The size of all workers' states beyond their reservations.
   std::atomic<size_t> state_bytes_ = 0;
+  /// All growth of the workers, with the part that ReadInput::growth_reservation_bytes covers.
+  std::atomic<size_t> grown_bytes_ = 0;
+  std::atomic<bool> needs_more_memory_ = false;
   std::atomic<bool> has_failed_ = false;
   std::mutex failure_mutex_;
   std::optional<Error> error_;              ///< Guarded by failure_mutex_.

@@ -369,7 +369,8 @@ void ReadService::start_job(std::unique_ptr<Read> read, ReadInput input) {
         !read->continues_stream) {
       resources_.last_short_scan_time = resources_.environment.get_loop().get_monotonic_time();
     }
-    if (!outcome.response && std::exchange(outcome.input.runs_on_event_loop, false)) {
+    if (!outcome.response &&
+        (std::exchange(outcome.input.runs_on_event_loop, false) || outcome.needs_more_memory)) {
       return start_job(std::move(read), std::move(outcome.input));
     }
     log_outcome(*read, outcome);

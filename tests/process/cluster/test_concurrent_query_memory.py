@@ -3,8 +3,8 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from faults.memory import assert_nodes_within
 from cluster_control import wait_until
+from faults.memory import assert_nodes_within
 
 LIMIT_MIB = 256
 ROW_COUNT = 400_000

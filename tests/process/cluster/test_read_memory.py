@@ -56,6 +56,18 @@ def test_queries_of_long_added_default(small_cluster, query, expected_length):
     assert_nodes_within(small_cluster, LIMIT_MIB)
 
 
+def test_concurrent_streams_of_long_added_default(small_cluster):
+    session = small_cluster.open_connection()
+    add_long_default(session, 4000, 50_000)
+    session.execute("ANALYZE orders")
+    sessions = [small_cluster.open_connection() for _ in range(8)]
+    query = "SELECT terms FROM orders LIMIT 700"
+    with ThreadPoolExecutor(len(sessions)) as pool:
+        counts = pool.map(lambda reader: count_copied_rows(reader, f"({query})"), sessions)
+        assert set(counts) == {700}
+    assert_nodes_within(small_cluster, LIMIT_MIB)
+
+
 def test_groups_that_share_a_long_key(small_cluster):
     session = small_cluster.open_connection()
     session.execute("CREATE TABLE orders AS SELECT generate_series(1, 30000) customer")

@@ -296,6 +296,33 @@ TEST_F(QueryTest, spills_and_divides_what_exceeds_the_memory_limit) {
   EXPECT_EQ(sum_scan_memory(), 0);
 }
 
+TEST_F(QueryTest, concurrent_scans_wait_for_their_memory) {
+  constexpr size_t kScanCount = 24;
+  cluster_options_.tserver.memory_limit_bytes = 32 << 20;
+  load_table(100'000);
+  const Expression sparse_key = make_operation(
+      ExpressionKind::kMultiply, kInteger,
+      {make_input_reference(0, kInteger), make_constant(kInteger, int64_t{1} << 32)});
+  size_t finished_count = 0;
+  for (size_t index = 0; index < kScanCount; ++index) {
+    client_->collect_rows(table_,
+                          {.projections = {sparse_key},
+                           .aggregates = {{AggregateKind::kCount}},
+                           .is_aggregation = true,
+                           .allows_scan_cache = false},
+                          {.snapshot = options_.snapshot}, [&](Result<ScanResult> result) {
+                            EXPECT_EQ(check_ok(std::move(result)).batches.at(0).row_count,
+                                      row_count_);
+                            ++finished_count;
+                          });
+  }
+  wait_until([&] { return finished_count == kScanCount; });
+  for (const SimulatedNode& node : cluster_->get_tservers()) {
+    EXPECT_EQ(node.get_metric("nyala_rejected_scans_total"), 0);
+  }
+  EXPECT_EQ(sum_scan_memory(), 0);
+}
+
 TEST_F(QueryTest, reports_errors_without_another_attempt) {
   load_table(100);
   QueryPlan plan = make_join_plan();
