@@ -267,6 +267,12 @@ void describe_servers(const Catalog& catalog, const ClusterView& view, const Mas
   std::map<ServerId, uint32_t> leader_counts;
   for (const auto& [tablet_id, tablet] : view.get_tablets()) {
     if (tablet_id.value == catalog.get_timestamp_tablet().tablet_id()) continue;
+    // Nothing moves the leaders of dropped tablets and of planned successors.
+    if (const auto record = catalog.get_tablets().find(tablet_id);
+        record != catalog.get_tablets().end() &&
+        (record->second.is_dropped() || record->second.parent_id() != 0)) {
+      continue;
+    }
     if (const ReplicaView* leader = view.find_leader(tablet)) ++leader_counts[leader->server_id];
   }
   ClusterLoad load(catalog, view, options);

@@ -360,6 +360,17 @@ TEST_F(SplitTest, an_undivided_resend_gets_the_outcomes_that_quarters_have_inher
   EXPECT_EQ(result.outcomes, make_insert_outcomes(RowOutcome::kSkipped));
 }
 
+TEST_F(SplitTest, the_status_counts_no_leader_of_a_retained_parent) {
+  start_split_cluster();
+  split_table(8);
+  get_simulation().run_for(10s);
+  uint32_t leader_count = 0;
+  for (const pb::ServerStatus& server : fetch_status().servers()) {
+    leader_count += server.leader_count();
+  }
+  EXPECT_EQ(leader_count, 8);
+}
+
 TEST_F(SplitTest, a_snapshot_and_its_scan_parts_stay_valid) {
   start_split_cluster();
   increment_rows(0, kKeyCount);
