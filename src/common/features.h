@@ -24,6 +24,8 @@ enum class Feature : uint8_t {
   kReusedNameChecks,
   kLoggedSchemaVersions,
   kTableChangeReads,
+  kTaggedFingerprints,
+  kMarkEviction,
 };
 
 struct FeatureDefinition {
@@ -46,6 +48,8 @@ inline constexpr auto kFeatures = std::to_array<FeatureDefinition>({
     {Feature::kReusedNameChecks, 6, "checks of reused names"},
     {Feature::kLoggedSchemaVersions, 6, "logged schema versions"},
     {Feature::kTableChangeReads, 6, "reads of the table changes in the DDL log"},
+    {Feature::kTaggedFingerprints, 6, "fingerprints with a definition tag"},
+    {Feature::kMarkEviction, 6, "logged evictions of row marks"},
 });
 
 using FeatureTable = std::remove_const_t<decltype(kFeatures)>;

@@ -89,10 +89,10 @@ struct WriteIdentity {
   /// holds a producer's bindings, which detect other rows even if those go to other tablets.
   bool is_binding = false;
   /// A nonzero hash of the whole submission if is_restartable. Zero in the logs of version 0.2.0.
-  /// Its upper half depends only on the rows, and its lower half also on their order and parts.
+  /// See write_fingerprint.h.
   uint64_t fingerprint = 0;
-  /// The hash that version 0.3.0 stored for the same submission. It is odd, and `fingerprint` is
-  /// then even. Zero in the logs of earlier versions.
+  /// The fingerprint that version 0.3.0 stored for the same submission, or for a table with a
+  /// hidden key that of the other later format. Zero in the logs of 0.3.0 and earlier.
   uint64_t legacy_fingerprint = 0;
   /// A tablet that this one replaces may have applied the sequence, so this one must not.
   bool is_report_only = false;

@@ -1,6 +1,8 @@
 #include "client/write/submission.h"
 #include "client/write/operation_division.h"
 #include "common/check.h"
+#include "common/data/hidden_key.h"
+#include "protocol/write_fingerprint.h"
 
 #include <algorithm>
 #include <ranges>
@@ -34,10 +36,28 @@ uint64_t hash_spec(WriteSpec spec, std::vector<size_t>& value_indexes) {
   return hash_bytes(encode_write_spec(spec));
 }
 
+/// Returns a hash of all that decides how a caller's columns and values become operations.
+uint64_t hash_definitions(const Table& table) {
+  std::string encoded;
+  ByteWriter writer(encoded);
+  for (const ColumnSchema& column : table.schema.columns) {
+    writer.write_fixed(column.id);
+    writer.write_string(column.name);
+    write_type(writer, column.type);
+  }
+  write_sql_rules(writer, {.column_types = table.sql_rules.column_types});
+  return hash_bytes(encoded);
+}
+
 }  // namespace
 
-uint64_t compute_fingerprint(const Submission& submission) {
+void set_fingerprints(Submission& submission, bool is_tagged) {
+  const Table& table = *submission.routes->table;
+  // Hidden keys are numbered in the order of the rows.
+  const size_t hidden_key_bytes =
+      has_hidden_key(table.schema) ? kHiddenKeyColumns.size() * sizeof(int64_t) : 0;
   uint64_t rows_hash = 0;
+  uint64_t visible_rows_hash = 0;
   uint64_t layout_hash = 0;
   OperationReader reader;
   std::vector<size_t> value_indexes;
@@ -50,16 +70,29 @@ uint64_t compute_fingerprint(const Submission& submission) {
         encoded_row.clear();
         ByteWriter writer(encoded_row);
         writer.write_string(reader.get_key());
+        const size_t key_offset = encoded_row.size() - reader.get_key().size();
         for (const size_t index : value_indexes) write_value(writer, reader.get_values()[index]);
         rows_hash += hash_bytes(encoded_row, spec_hash);
+        if (hidden_key_bytes != 0) {
+          visible_rows_hash += hash_bytes(
+              std::string_view(encoded_row).substr(key_offset + hidden_key_bytes), spec_hash);
+        }
         writer.write_fixed(submission.row_indexes[position++]);
         writer.write_fixed(write.part_index);
         layout_hash += hash_bytes(encoded_row, spec_hash);
       }
     }
   }
-  // Even and not zero.
-  return rows_hash >> 32 << 32 | layout_hash >> 34 << 2 | 2;
+  const uint64_t untagged = make_untagged_fingerprint(rows_hash, layout_hash);
+  const uint64_t tagged = make_tagged_fingerprint(
+      hidden_key_bytes != 0 ? visible_rows_hash : rows_hash, layout_hash, hash_definitions(table));
+  submission.fingerprint = is_tagged ? tagged : untagged;
+  if (hidden_key_bytes == 0) {
+    submission.legacy_fingerprint = hash_bytes(submission.operations.get_view()) | 1;
+  } else {
+    // Version 0.3.0 had no hidden keys.
+    submission.legacy_fingerprint = is_tagged ? untagged : tagged;
+  }
 }
 
 std::optional<RowOutcomes> select_outcomes(const PendingWrite& write, Subbucket selected_subbucket,

@@ -100,9 +100,9 @@ struct Submission : std::enable_shared_from_this<Submission> {
   Timer timeout_timer;
 };
 
-/// Returns WriteIdentity::fingerprint of an encoded submission. It depends neither on the division
-/// into batches nor on the order of columns.
-uint64_t compute_fingerprint(const Submission& submission);
+/// Sets both fingerprints of an encoded submission. Submission::fingerprint depends neither on the
+/// division into batches nor on the order of columns. `is_tagged` selects its format.
+void set_fingerprints(Submission& submission, bool is_tagged);
 
 /// Returns the outcomes of the rows of `write` among `outcomes`, which may be those of a tablet
 /// from which its own was split. Returns nothing if no such tablet had that many of its rows.

@@ -7,6 +7,7 @@
 #include "client/write/batch_preparation.h"
 #include "client/write/operation_division.h"
 #include "client/write/removed_write_lookup.h"
+#include "common/version_gate.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -328,8 +329,8 @@ void WritePipeline::add_submission(const std::shared_ptr<SessionState>& session,
 }
 
 void WritePipeline::start_binding(Submission& submission) {
-  submission.fingerprint = compute_fingerprint(submission);
-  submission.legacy_fingerprint = hash_bytes(submission.operations.get_view()) | 1;
+  const VersionGate& gate = context_.environment.get_version_gate();
+  set_fingerprints(submission, gate.is_feature_enabled(Feature::kTaggedFingerprints));
   hold_submission(submission);
   send_binding(submission, submission.routes);
 }
@@ -760,8 +761,9 @@ void WritePipeline::handle_result(PendingWrite& write, RemoteServer& server,
       return abandon_write(
           write, {ErrorCode::kOutcomeUnknown,
                   fmt::format("the resend was not applied again, and its earlier outcome "
-                              "is unknown: it is too old, has its rows in another order, or "
-                              "its records were lost or are from 0.3.0: sequence={}",
+                              "is unknown: it is too old, has its rows in another order, "
+                              "differs after a change of columns or an upgrade, or its records "
+                              "were lost: sequence={}",
                               get_sequence(write) / kMaxPartCount)});
     case WriteStatus::kFenced:
       return fail_write(

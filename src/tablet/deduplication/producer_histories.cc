@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/write_fingerprint.h"
+
 namespace nyala {
 namespace {
 
@@ -69,12 +71,14 @@ ProducerHistories::Match ProducerHistories::match_write(const WriteIdentity& ide
       std::ranges::lower_bound(history.entries, identity.sequence, {}, &Entry::sequence);
   if (entry == history.entries.end() || entry->sequence != identity.sequence) return Match::kAbsent;
   const uint64_t stored = entry->fingerprint;
-  if (stored == identity.fingerprint || stored == identity.legacy_fingerprint)
+  if (stored == identity.fingerprint) return Match::kSameRows;
+  // The logs of version 0.3.0 have only one fingerprint.
+  if (identity.legacy_fingerprint == 0) return Match::kOtherRows;
+  if (are_fingerprints_equivalent(stored, identity.fingerprint) ||
+      are_fingerprints_equivalent(stored, identity.legacy_fingerprint)) {
     return Match::kSameRows;
-  // The hash of version 0.3.0 also depends on batch boundaries and on the order of columns.
-  const bool may_be_same_rows = identity.legacy_fingerprint != 0 &&
-                                (stored % 2 == 1 || stored >> 32 == identity.fingerprint >> 32);
-  return may_be_same_rows ? Match::kPurged : Match::kOtherRows;
+  }
+  return may_have_same_rows(stored, identity.fingerprint) ? Match::kPurged : Match::kOtherRows;
 }
 
 RowOutcomes ProducerHistories::get_outcomes(const WriteIdentity& identity) const {

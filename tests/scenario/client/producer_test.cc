@@ -1,6 +1,8 @@
 // Producers that resend after a restart, and lifetimes under wrong wall clocks.
 #include <gmock/gmock.h>
 
+#include "common/data/hidden_key.h"
+#include "common/version_gate.h"
 #include "protocol/master_conversion.h"
 #include "scenario/client/client_fixture.h"
 #include "sim/simulated_disk.h"
@@ -473,6 +475,54 @@ TEST_F(ProducerTest, cluster_time_is_wall_time_again_after_days_of_downtime) {
   get_simulation().run_for(5s);
   EXPECT_LT(std::chrono::abs(get_clock_error(increment_rows(0, 50)) - 72h), 1s);
 }
+
+/// The parameter is true for a table with a hidden key.
+class FingerprintFormatTest : public ProducerTest, public testing::WithParamInterface<bool> {
+ protected:
+  /// Inserts the keys from `first_key` to 20 as a restarted producer.
+  WriteResult send_rows(bool is_tagged, uint64_t sequence, int64_t first_key = 0) {
+    ProgramVersion program = get_build_version();
+    if (!is_tagged) ++program.features[std::to_underlying(Feature::kTaggedFingerprints)].version;
+    const std::string host_name = fmt::format("producer{}", ++host_count_);
+    get_simulation().get_machine(host_name).install_program(program);
+    environment_ = &cluster_->create_client_environment(host_name);
+    restart_producer();
+    reopen_table();
+    WriteBatch batch = make_increments(first_key, 20);
+    batch.spec = {.kind = OperationKind::kInsert, .assignments = {{kCountColumn}}};
+    if (GetParam()) batch.spec.assignments = {{kKeyColumn}, {kCountColumn}};
+    return write_batches({batch}, {.sequence = sequence});
+  }
+
+  size_t host_count_ = 0;
+};
+
+TEST_P(FingerprintFormatTest, a_resend_matches_the_record_of_the_other_format) {
+  CreateTable definition = make_count_table(2);
+  if (GetParam()) {
+    definition.schema.key_columns.clear();
+    add_hidden_key(definition.schema);
+    definition.partition_schema.hash_column_count = kHiddenKeyColumns.size();
+  }
+  start_cluster(definition);
+  for (uint64_t sequence = 0; const bool is_tagged : {false, true}) {
+    const WriteResult first = send_rows(is_tagged, ++sequence);
+    ASSERT_FALSE(first.error);
+    const WriteResult resent = send_rows(!is_tagged, sequence);
+    EXPECT_FALSE(resent.error);
+    EXPECT_EQ(resent.commit_timestamps, first.commit_timestamps);
+    EXPECT_THAT(send_rows(is_tagged, sequence, 1).outcomes, Each(RowOutcome::kNotApplied));
+    EXPECT_THAT(send_rows(!is_tagged, sequence, 1).outcomes, Each(RowOutcome::kUnknown));
+    if (!GetParam()) {
+      WriteBatch deletion = make_increments(0, 20);
+      deletion.spec = {.kind = OperationKind::kDelete};
+      deletion.rows.columns.pop_back();
+      ASSERT_FALSE(write_batches({deletion}, {.sequence = ++sequence}).error);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Keys, FingerprintFormatTest, testing::Bool());
 
 }  // namespace
 }  // namespace nyala
