@@ -46,6 +46,10 @@ void write_fields(ByteWriter& writer, const SplitCommand& command) {
   writer.write_raw(encode_configuration(command.configuration));
 }
 
+void write_fields(ByteWriter& writer, const EvictMarksCommand& command) {
+  writer.write_varint(command.max_bytes);
+}
+
 TransactionCommand read_transaction_command(ByteReader& reader) {
   const SharedBytes input(nullptr, reader.get_remaining());
   FieldDecoder decoder(input);
@@ -86,6 +90,8 @@ Result<TabletCommand> read_command(ByteReader& reader) {
       ASSIGN_OR_RETURN(command.configuration, decode_configuration(reader.get_remaining()));
       return command;
     }
+    case 7:
+      return EvictMarksCommand{reader.read_varint()};
     default:
       return make_error(ErrorCode::kUnsupported, "decode_command: unknown kind={}", kind);
   }

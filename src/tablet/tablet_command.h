@@ -57,9 +57,16 @@ struct SplitCommand {
   Configuration configuration;
 };
 
+/// Evicts the oldest row marks until the others fit `max_bytes`. It precedes a split, whose
+/// successors each get all of them.
+struct EvictMarksCommand {
+  uint64_t max_bytes = 0;
+};
+
 /// The first byte of a payload is the index of the alternative: append only.
-using TabletCommand = std::variant<WriteCommand, AlterCommand, LeaseCommand, AdvanceTimeCommand,
-                                   TransactionCommand, CloseCommand, SplitCommand>;
+using TabletCommand =
+    std::variant<WriteCommand, AlterCommand, LeaseCommand, AdvanceTimeCommand, TransactionCommand,
+                 CloseCommand, SplitCommand, EvictMarksCommand>;
 
 /// At most this many bytes precede the operations of an encoded WriteCommand.
 inline constexpr size_t kMaxWriteHeaderBytes = 72;

@@ -386,6 +386,7 @@ Result<bool> TabletState::apply_command(TabletCommand& command, const LogEntry& 
   if (WriteBacklog* backlog = transactions_.find_backlog();
       backlog != nullptr && (std::holds_alternative<AlterCommand>(command) ||
                              std::holds_alternative<CloseCommand>(command) ||
+                             std::holds_alternative<EvictMarksCommand>(command) ||
                              std::holds_alternative<SplitCommand>(command))) {
     backlog->mark_awaited();
     return false;
@@ -417,6 +418,8 @@ Result<bool> TabletState::apply_command(TabletCommand& command, const LogEntry& 
     transactions_.close_tablet(entry.timestamp);
   } else if (auto* split = std::get_if<SplitCommand>(&command)) {
     split_ = std::make_shared<const SplitCommand>(std::move(*split));
+  } else if (const auto* eviction = std::get_if<EvictMarksCommand>(&command)) {
+    transactions_.evict_marks(eviction->max_bytes);
   }
   return true;
 }

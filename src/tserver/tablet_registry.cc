@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/version_gate.h"
+
 namespace nyala {
 namespace {
 
@@ -153,6 +155,12 @@ size_t TabletRegistry::get_mark_capacity_bytes() const {
   if (mark_bytes_ < budget_.get_mark_bytes()) return RowMarks::kMaxSizeBytes;
   return std::clamp(budget_.get_mark_bytes() / (tablets_.size() + 1), RowMarks::kMinSizeBytes,
                     RowMarks::kMaxSizeBytes);
+}
+
+// Every tablet may split at once, and the parents of several generations are retained.
+size_t TabletRegistry::get_inherited_mark_bytes() const {
+  if (!environment_.get_version_gate().is_feature_enabled(Feature::kMarkEviction)) return SIZE_MAX;
+  return std::max(budget_.get_mark_bytes() / (4 * (tablets_.size() + 1)), RowMarks::kMinSizeBytes);
 }
 
 void TabletRegistry::resume_applies() {

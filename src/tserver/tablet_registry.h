@@ -67,6 +67,8 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   /// Resumes suspended applies if the pressure allows it.
   void resume_applies();
   size_t get_held_bytes() const { return held_bytes_; }
+  /// Returns how many bytes of row marks a tablet may pass to each of its successors.
+  size_t get_inherited_mark_bytes() const;
   /// Returns the value for TransactionCommand::max_mark_bytes.
   size_t get_mark_capacity_bytes() const;
   size_t get_tablet_state_bytes() const { return retry_record_bytes_ + held_bytes_; }

@@ -282,6 +282,10 @@ void RowMarks::remove_expired_marks(Timestamp log_time) {
   }
 }
 
+void RowMarks::evict_oldest_marks(uint64_t max_bytes) {
+  while (size_bytes_ > max_bytes) evict_mark(marks_.begin());
+}
+
 bool RowMarks::has_later_eviction(const MarkRequest& check) const {
   return (check.owner_id == eviction_.owner_id ? eviction_.other_time : eviction_.time) >
          check.write_time;

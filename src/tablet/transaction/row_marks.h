@@ -81,6 +81,7 @@ class RowMarks {
   void record_commit(std::string_view groups, Timestamp commit_time);
   void release_marks(const MarkRequest& request, Timestamp commit_time);
   void remove_expired_marks(Timestamp log_time);
+  void evict_oldest_marks(uint64_t max_bytes);
 
  private:
   friend struct SavedTransactions;

@@ -148,6 +148,7 @@ class TransactionTable {
   bool has_records() const {
     return !records_.empty() || (!inherited_commits_.empty() && close_time_ == kMaxTimestamp);
   }
+  void evict_marks(uint64_t max_bytes) { marks_.evict_oldest_marks(max_bytes); }
   size_t get_mark_bytes() const { return marks_.get_size_bytes(); }
   const IntentSummary& get_intents() const { return marks_.get_intents().get_summary(); }
   /// Excludes the queue.

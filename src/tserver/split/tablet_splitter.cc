@@ -49,6 +49,7 @@ void TabletSplitter::execute_command(TabletId tablet_id, const pb::SplitTablet& 
   }
   watched.expiry_time = loop_.get_monotonic_time() + kPreparationLifetime;
   if (command.first_successor_id() != 0) {
+    if (!evict_excess_marks(*tablet)) return advance_tablet(tablet_id);
     const Configuration configuration = command.has_successor_membership()
                                             ? convert_from_message(command.successor_membership())
                                             : status.configuration;
@@ -58,6 +59,13 @@ void TabletSplitter::execute_command(TabletId tablet_id, const pb::SplitTablet& 
         [](const CommandResult&) {});
   }
   advance_tablet(tablet_id);
+}
+
+bool TabletSplitter::evict_excess_marks(Tablet& tablet) {
+  const size_t max_bytes = registry_.get_inherited_mark_bytes();
+  return tablet.get_summary().mark_bytes <= max_bytes ||
+         tablet.propose_command(encode_command(EvictMarksCommand{max_bytes}),
+                                [](const CommandResult&) {});
 }
 
 void TabletSplitter::handle_split(TabletId tablet_id) {

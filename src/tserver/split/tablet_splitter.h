@@ -40,6 +40,8 @@ class TabletSplitter {
 
   WatchedTablet& watch_tablet(const Tablet& tablet);
   pb::SplitState get_split_state(const Tablet& tablet, const WatchedTablet& watched) const;
+  /// Returns false if the tablet has too many row marks for a split, and cannot log their eviction.
+  bool evict_excess_marks(Tablet& tablet);
   void poll_tablets();
   void advance_tablet(TabletId tablet_id);
   /// Returns false if the tablet need not be watched any more.

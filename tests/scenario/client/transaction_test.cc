@@ -393,6 +393,31 @@ TEST_F(TransactionTest, reads_report_an_announced_deletion_until_its_owner_commi
   EXPECT_EQ(count_announced_bits(earlier_snapshot), 64);
 }
 
+TEST_F(TransactionTest, splits_do_not_multiply_marks_and_keep_their_effect) {
+  constexpr int64_t kMarkedCount = 200'000;
+  constexpr uint32_t kTabletCount = 32;
+  cluster_options_.tserver_count = 3;
+  cluster_options_.tserver.memory_limit_bytes = 256 << 20;
+  start_cluster(make_count_table(1));
+  const Timestamp write_time = increment_rows(0, 100);
+  for (int64_t key = 0; key < kMarkedCount; key += 10'000) {
+    ASSERT_FALSE(check_ok(commit_batches({make_marks(key, key + 10'000, 1)})).rejected_row);
+  }
+  get_simulation().run_for(2s);
+  const SimulatedNode& node = cluster_->get_tservers()[0];
+  const double initial_bytes = node.get_metric("nyala_pinned_memory_bytes");
+  check_ok(run_operation<void>(
+      [&](auto on_result) { client_->set_tablet_count(table_->name, kTabletCount, on_result); }));
+  get_simulation().run_for(1min);
+  table_ = check_ok(run_operation<TableHandle>(
+      [&](auto on_result) { client_->open_table("counts", on_result); }));
+  ASSERT_EQ(table_->tablets.size(), kTabletCount);
+  // With its parents, the table has twice as many tablets. All marks would take 100 MB.
+  EXPECT_LT(node.get_metric("nyala_pinned_memory_bytes") - initial_bytes, 40 << 20);
+  EXPECT_TRUE(check_ok(commit_batches({make_checked_upserts(0, 1, 2, write_time)})).rejected_row);
+  EXPECT_FALSE(check_ok(commit_batches({make_checked_upserts(0, 1, 1, write_time)})).rejected_row);
+}
+
 TEST_F(TransactionTest, a_split_tablet_names_its_successors_to_a_step_with_a_newer_schema_version) {
   start_cluster(make_count_table(1));
   increment_rows(0, 100);
