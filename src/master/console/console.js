@@ -17,6 +17,7 @@ function formatScaled(value, base, units) {
 }
 
 const formatCount = (count) => formatScaled(Math.round(count), 1000, ["", " k", " M", " G", " T"]);
+const formatRate = (rate) => (rate < 10 ? String(Number(rate.toFixed(1))) : formatCount(rate));
 // Rounds up to the three digits that formatCount shows.
 function formatUpperBound(count) {
   const unit = 10 ** Math.max(0, String(count).length - 3);
@@ -40,7 +41,7 @@ const findMaximum = (values) => Math.max(0, ...values);
 const CHARTS = [
   ["Rows written per second", "nyala_written_rows_total:rate", sumValues, formatCount],
   ["Write p99, slowest server", "nyala_write_seconds:p99", findMaximum, formatSeconds],
-  ["SQL statements per second", "nyala_gateway_statement_seconds:rate", sumValues, formatCount],
+  ["SQL statements per second", "nyala_gateway_statement_seconds:rate", sumValues, formatRate],
   ["SQL statement p99, slowest gateway", "nyala_gateway_statement_seconds:p99", findMaximum, formatSeconds],
   ["Rows scanned per second", "nyala_scanned_rows_total:rate", sumValues, formatCount],
   ["Scan request p99, slowest server", "nyala_scan_seconds:p99", findMaximum, formatSeconds],
@@ -135,8 +136,11 @@ function describeVolumes(server) {
   const volumes = server.metrics.filter(({ name, value }) => name.startsWith(prefix) && value > 0)
     .map(({ name, value: totalBytes }) => {
       const path = name.slice(prefix.length);
-      const usedBytes = totalBytes - getMetric(server, `nyala_volume_free_bytes:${path}`);
-      return { path, usedBytes, totalBytes, percentage: Math.round((100 * usedBytes) / totalBytes) };
+      const freeBytes = getMetric(server, `nyala_volume_free_bytes:${path}`);
+      // A server of release 0.5.0 does not report its used space.
+      const usedBytes = getMetric(server, `nyala_volume_used_bytes:${path}`) || totalBytes - freeBytes;
+      // As in df, reserved blocks are neither used nor free.
+      return { path, usedBytes, totalBytes, percentage: Math.ceil((100 * usedBytes) / (usedBytes + freeBytes)) };
     });
   const texts = volumes.map(({ path, usedBytes, totalBytes, percentage }) =>
     `${volumes.length > 1 ? `${path}: ` : ""}${percentage}%, ${formatBytes(usedBytes)} of ${formatBytes(totalBytes)}`);
@@ -250,14 +254,18 @@ function drawTables(status, tables) {
   });
 }
 
-function drawStatements(statements) {
+function drawStatements(statements, masters) {
+  const addresses = masters.map((master) => master.member.address).join(",");
   drawTable("statements", statements.slice(0, MAX_LISTED_STATEMENT_COUNT), {
     Age: (statement) => formatAge(statement.age_ms),
     User: (statement) => statement.user_name,
     Gateway: (statement) => statement.gateway,
     Text: (statement) => [statement.query, "statement"],
-    "To cancel it": (statement) => createElement("code", "", `nyala statement cancel ${statement.id}`),
+    "To cancel it": (statement) =>
+      createElement("code", "", `nyala statement cancel ${statement.id} --dir DIRECTORY`),
   });
+  updateText(document.getElementById("cancel-flags"), statements.length === 0 ? "" :
+    `DIRECTORY is that of a local cluster. For any other, use --masters ${addresses} and its --credentials instead.`);
   const omittedCount = statements.length - MAX_LISTED_STATEMENT_COUNT;
   updateText(document.getElementById("omitted-statements"),
     omittedCount > 0 ? `nyala statement list shows ${omittedCount} more.` : "");
@@ -343,7 +351,7 @@ function drawPage(status, activity, details, showsTable) {
   document.getElementById("table-page").hidden = !showsTable;
   if (showsTable) return drawTablePage(details);
   drawSummary(status);
-  drawStatements(activity.statements);
+  drawStatements(activity.statements, status.masters);
   drawTables(status, details.tables);
 }
 

@@ -18,6 +18,8 @@ void update_gauges(MetricRegistry& registry, const std::string& path) {
   };
   set_gauge("nyala_volume_bytes", "Size of a directory's volume, or 0 if it fails", space.capacity);
   set_gauge("nyala_volume_free_bytes", "Free space of that volume", space.available);
+  set_gauge("nyala_volume_used_bytes", "Used space of that volume, without its reserved blocks",
+            space.capacity - space.free);
 }
 
 }  // namespace

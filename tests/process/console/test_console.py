@@ -12,7 +12,7 @@ from pathlib import Path
 import nyala
 import psycopg
 import pytest
-from cluster_control import REPOSITORY_DIRECTORY, wait_until
+from cluster_control import REPOSITORY_DIRECTORY, run_nyala, wait_until
 
 NODE_MODULES = REPOSITORY_DIRECTORY / "build/node/node_modules"
 CHROMIUM = shutil.which("chromium")
@@ -266,7 +266,8 @@ def test_statements_are_listed_as_text_with_the_command_that_cancels_them(
     session.pgconn.send_query(b"SELECT pg_sleep(600), 'secret' AS \"<b>\"")
     [row] = wait_until(lambda: page.get_rows("statements"))
     assert (row[1], row[3]) == ("postgres", 'SELECT pg_sleep(?), ? AS "<b>"')
-    cluster.run_command(*row[4].split()[1:])
+    assert "--masters 127.0.0.1:" in page.get_text("#cancel-flags")
+    run_nyala(*(cluster.directory if word == "DIRECTORY" else word for word in row[4].split()[1:]))
     assert b"canceling statement" in session.pgconn.get_result().error_message
     wait_until(lambda: page.get_rows("statements") == [])
 
@@ -286,6 +287,13 @@ def test_a_disk_shows_its_used_and_total_space(create_cluster, open_console):
     total, unit = re.fullmatch(r"\d+%, [\d.]+ .iB of ([\d.]+) (.)iB", text).groups()
     expected_bytes = shutil.disk_usage(cluster.directory).total
     assert float(total) * 1024 ** " KMGT".index(unit) == pytest.approx(expected_bytes, rel=0.01)
+
+    def matches_df():
+        usage = shutil.disk_usage(cluster.directory)
+        percentage = int(page.get_rows("servers")[0][-1].partition("%")[0])
+        return abs(percentage - 100 * usage.used / (usage.used + usage.free)) < 2
+
+    wait_until(matches_df)
 
 
 def test_range_bounds_show_infinities_and_the_time_zone(create_cluster, open_console):
