@@ -45,7 +45,7 @@ groups:
         annotations:
           summary: "One disk of {{ $labels.instance }} cannot be written. See nyala status."
       - alert: NyalaDiskNearlyFull
-        expr: 1 - nyala_volume_free_bytes / nyala_volume_bytes > 0.85
+        expr: nyala_volume_used_bytes / (nyala_volume_used_bytes + nyala_volume_free_bytes) > 0.85
         for: 10m
         labels: { severity: warning }
         annotations:
