@@ -130,6 +130,7 @@ void ConsumerOperation::lease_batch_end(Timestamp timestamp) {
     pb::ChangeConsumer record = record_;
     record.mutable_batch_end()->set_timestamp(timestamp.value);
     record.mutable_batch_end()->set_lease_id(record.pending_lease_id());
+    record.mutable_batch_end()->set_supports_related_tables(true);
     record.clear_pending_lease_id();
     replace_record(std::move(record), [this] { finish_operation({}); });
   });

@@ -15,7 +15,6 @@ extern "C" {
 #include <funcapi.h>
 #include <tcop/utility.h>
 #include <utils/acl.h>
-#include <utils/rls.h>
 #include <utils/timestamp.h>
 }
 
@@ -95,12 +94,9 @@ void list_consumers(FunctionCallInfo fcinfo) {
 
 Datum open_change_batch(FunctionCallInfo fcinfo) {
   const auto [table, name] = read_consumer_arguments(fcinfo);
-  // The role's change scans evaluate the policies at the ends of the batch.
-  std::vector<TableHandle> policy_tables;
-  if (pg_call([&] { return check_enable_rls(PG_GETARG_OID(0), InvalidOid, true); }) == RLS_ENABLED)
-    policy_tables = list_policy_tables(fcinfo);
-  const ChangeBatch batch =
-      get_consumer_result(get_backend_client().open_change_batch(table, name, policy_tables));
+  // Change scans evaluate the policies at the ends of the batch.
+  const ChangeBatch batch = get_consumer_result(
+      get_backend_client().open_change_batch(table, name, list_policy_tables(fcinfo)));
   return pg_call([&] {
     TupleDesc descriptor = nullptr;
     get_call_result_type(fcinfo, nullptr, &descriptor);

@@ -53,6 +53,7 @@ bool add_references(Node* node, void* references) {
 }
 
 void add_policy_references(Relation relation, References& references) {
+  // It is null unless row security is enabled.
   if (relation->rd_rsdesc == nullptr) return;
   foreach_ptr(RowSecurityPolicy, policy, relation->rd_rsdesc->policies) {
     if (policy->polcmd == ACL_SELECT_CHR || policy->polcmd == '*')
@@ -140,8 +141,10 @@ PolicyTables find_policy_tables(Relation relation) {
     if (relation_index == list_length(references.relation_ids)) return result;
     const Oid relation_id = list_nth_oid(references.relation_ids, relation_index++);
     if (!add_relation_references(relation_id, references)) continue;
-    if (TableHandle table = open_stored_table(relation_id))
+    if (TableHandle table = open_stored_table(relation_id)) {
       result.tables.push_back(std::move(table));
+      result.relation_ids.push_back(relation_id);
+    }
   }
 }
 

@@ -12,11 +12,13 @@ struct PolicyTables {
   /// Through subqueries, views, functions and other policies. A function body that is a string
   /// counts as using every relation and function whose name is one of its words.
   std::vector<TableHandle> tables;
+  /// Of the same tables.
+  std::vector<Oid> relation_ids;
   /// A function may compute its statements, and so read any other table.
   bool has_dynamic_sql = false;
 };
 
-/// Covers the SELECT policies of all roles.
+/// Covers the SELECT policies of all roles, so a query may read fewer tables.
 PolicyTables find_policy_tables(Relation relation);
 
 }  // namespace nyala

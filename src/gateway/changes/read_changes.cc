@@ -139,7 +139,7 @@ class ChangeWriter {
   bool needs_replaced_rows() const { return policy_plan_ != nullptr; }
   /// True if the policies can show or hide a row that has not changed.
   bool needs_all_rows() const {
-    return policy_plan_ != nullptr && snapshots_->since != snapshots_->until;
+    return policy_plan_ != nullptr && snapshots_->get_since() != snapshots_->get_until();
   }
 
   void write_changes(ColumnBatch batch) {
@@ -243,8 +243,8 @@ class ChangeWriter {
       return flags;
     };
     const MemoryContext caller_memory = MemoryContextSwitchTo(group_memory_);
-    const bool* was_visible = filter_rows(snapshots_->since);
-    const bool* is_visible = needs_all_rows() ? filter_rows(snapshots_->until) : was_visible;
+    const bool* was_visible = filter_rows(snapshots_->get_since());
+    const bool* is_visible = needs_all_rows() ? filter_rows(snapshots_->get_until()) : was_visible;
     MemoryContextSwitchTo(caller_memory);
     for (size_t row = 0; row < row_count; ++row) {
       results[row].was_visible = was_visible[row];
@@ -316,10 +316,9 @@ void read_changes(FunctionCallInfo fcinfo) {
   std::optional<PolicySnapshots> snapshots;
   if (pg_call([&] { return check_enable_rls(RelationGetRelid(relation), InvalidOid, true); }) ==
       RLS_ENABLED) {
-    snapshots = choose_policy_snapshots(relation, since, until);
+    context->policy_snapshots = &snapshots.emplace(relation, since, until);
     context->policy_snapshot = earliest_snapshot;
-    context->policy_read_timestamp = snapshots->since;
-    context->policy_chooser_id = snapshots->chooser_id;
+    context->policy_read_timestamp = snapshots->get_since();
     // No hook would see a function that the cached plan of another function has inlined.
     pg_call([] { ResetPlanCache(); });
   }

@@ -20,6 +20,7 @@ struct BufFile;
 
 namespace nyala {
 
+class PolicySnapshots;
 struct LoggedStatement;
 struct SavedSequenceValues;
 struct SavedSessionLocks;
@@ -93,8 +94,8 @@ struct StatementContext {
   Timestamp policy_snapshot;
   /// The snapshot that they read. It overrides nyala.snapshot_timestamp.
   Timestamp policy_read_timestamp;
-  /// The role that counts as having chosen it, or InvalidOid if it is the latest.
-  Oid policy_chooser_id = InvalidOid;
+  /// Set with those two.
+  PolicySnapshots* policy_snapshots = nullptr;
   /// ANALYZE of the sample's table uses it instead of reading one.
   const TableSample* prepared_sample = nullptr;
   DdlContext ddl;

@@ -10,6 +10,7 @@
 #include "gateway/catalog/history/change_log.h"
 #include "gateway/catalog/history/historical_reads.h"
 #include "gateway/catalog/relation_table.h"
+#include "gateway/changes/policy_snapshots.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/context/query_context.h"
 #include "gateway/context/settings.h"
@@ -18,6 +19,7 @@
 #include "gateway/transaction/borrowed_snapshots.h"
 #include "gateway/transaction/caller_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/pending_access.h"
 
 extern "C" {
 #include <access/parallel.h>
@@ -92,8 +94,8 @@ Timestamp get_requested_timestamp() {
 }
 
 Oid find_requesting_role() {
-  const StatementContext& context = get_statement_context();
-  if (context.policy_read_timestamp) return context.policy_chooser_id;
+  // register_table checks each table of a policy.
+  if (get_statement_context().policy_read_timestamp) return InvalidOid;
   return pg_call([] { return find_setting_role(kSnapshotTimestampSetting); });
 }
 
@@ -259,6 +261,11 @@ void register_table(EState* statement, const TableHandle& table, bool is_paramet
     throw_unsupported("a parallel worker cannot read a Nyala table",
                       "Declare the function that reads the table PARALLEL RESTRICTED.");
   }
+  if (const StatementContext& context = get_statement_context(); context.policy_read_timestamp) {
+    const Oid chooser_id =
+        context.policy_snapshots->find_chooser(table, context.policy_read_timestamp);
+    pg_call([&] { check_chosen_snapshot(chooser_id, statement->es_plannedstmt); });
+  }
   QuerySnapshot& state = get_statement(statement);
   state.has_single_scan = state.tables.empty() && !is_parameterized;
   if (std::ranges::contains(state.tables, table)) return;
@@ -327,6 +334,9 @@ void check_historical_query(const QueryDesc* query) {
                                     : scan_timestamp;
     if (timestamp) check_historical_relation(timestamp, *permission, query->sourceText);
   }
+  const QuerySnapshot* statement = find_statement(query->estate);
+  if (statement != nullptr && OidIsValid(statement->shared->chooser_id))
+    check_pending_access(query->plannedstmt, statement->shared->chooser_id);
 }
 
 /// True while a cursor's portal starts. Time may pass before its first fetch.

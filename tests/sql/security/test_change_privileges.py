@@ -246,3 +246,46 @@ def test_a_batch_retains_the_history_of_the_policy_tables(gateway_pair):
         assert read_changes(session, unleased_timestamp, until) == "72000"
         session.execute("SELECT nyala.drop_consumer('t', 'c')")
         wait_until(lambda: has_expired(position))
+
+
+@pytest.mark.parametrize("policy", ["subquery", "parsed body"])
+def test_an_uncommitted_member_reads_no_earlier_row(gateway_pair, policy):
+    with create_objects(gateway_pair) as run_ddl:
+        create_membership_policy(run_ddl, policy)
+        run_ddl("""
+            CREATE TABLE copy (id int); CREATE TABLE notes AS TABLE t;
+            CREATE VIEW joined AS SELECT notes.id FROM notes JOIN u USING (price);
+            GRANT ALL ON u, copy, joined TO {name}
+        """)
+        session = gateway_pair.open_role_session(1)
+        timestamp = take_timestamp(session)
+        run_ddl("DELETE FROM t; DELETE FROM notes")
+        for write, expected in [
+            ("UPDATE u SET price = 111", "72000"),
+            ("INSERT INTO copy VALUES (1)", []),
+        ]:
+            for query in ["TABLE t", "TABLE joined"]:
+                session.execute(f"BEGIN; {write}")
+                assert read_changes(session, 0, timestamp) == []
+                session.execute(f"SET LOCAL nyala.snapshot_timestamp = {timestamp}")
+                assert try_statement(session, query) == expected
+                session.pgconn.exec_(b"ROLLBACK")
+
+
+def test_a_table_that_no_policy_of_the_role_reads_fails_no_scan(gateway_pair):
+    with create_objects(gateway_pair) as run_ddl:
+        run_ddl(f"""
+            CREATE TABLE others (id int); CREATE TABLE result (id int);
+            {MEMBER_FUNCTION} SECURITY DEFINER LANGUAGE plpgsql AS $$ DECLARE result bool; BEGIN
+                -- Execute it once per row.
+                result := $1 IN (SELECT price FROM u); RETURN result; END $$;
+            {ENABLE_POLICIES} CREATE POLICY p ON t USING (is_member(price));
+            CREATE POLICY q ON t TO {{other}} USING (id IN (TABLE others));
+            ALTER TABLE t OWNER TO {{other}}
+        """)
+        run_ddl("UPDATE u SET price = 111")
+        session = gateway_pair.open_role_session(1)
+        since = take_timestamp(session)
+        run_ddl("TRUNCATE others, result")
+        run_ddl("UPDATE t SET cost = 12")
+        assert read_changes(session, since, take_timestamp(session)) == [("upsert", 1, 12)]

@@ -14,7 +14,7 @@ They are found through subqueries, views, other policies and the words of functi
 |---|---|
 | Reject an `until` above the statement's snapshot | Leaves [the new member](new-member-reads-deleted-rows.md) and [the unreported rows](change-scan-misses-policy-subquery.md) |
 | 72000 after any change of those tables | One new member would stop the consumers of all roles |
-| Evaluate at old snapshots without a chooser | A table's owner could backdate any `SECURITY DEFINER` function by calling it from a policy. So the owner counts as the chooser, unless the latest snapshot gives the same result |
+| Evaluate at old snapshots without a chooser | A table's owner could backdate any `SECURITY DEFINER` function by calling it from a policy. So the owner counts as the chooser, unless the table that is read has not changed since |
 
 **Cost:** The second pass, also for every scan whose policy runs dynamic SQL. A scan gives 72000 if those tables have lost the history, even if they
 have not changed: tablets do not store the time of their last write. It gives 42501 if they have changed, and are read by a `SECURITY DEFINER`

@@ -45,9 +45,11 @@ bool has_pending_changes(Relation relation, CommandId command_id) {
   const WriteBuffer& buffer = get_transaction().get_writes();
   const Oid relation_id = RelationGetRelid(relation);
   const PendingDefinition definition = get_transaction().get_ddl().get_definition(relation_id);
+  // The policies of a change scan decide by committed rows alone.
   return definition.is_truncated || definition.has_added_column ||
          !get_relation_table(relation)->table_id ||
-         buffer.has_operations(relation_id, buffer.count_operations_before(command_id));
+         (!get_statement_context().policy_read_timestamp &&
+          buffer.has_operations(relation_id, buffer.count_operations_before(command_id)));
 }
 
 PendingScan::PendingScan(Relation relation, CommandId command_id, const ScanPlan& plan,
