@@ -5,7 +5,7 @@ from typing import Self
 
 from nyala import _native
 from nyala._arrow import Names, RowData, make_arrow_table, make_name_list
-from nyala.errors import Error
+from nyala.errors import Error, raise_interrupted_write
 from nyala.table import Table
 from nyala.writer import OperationKind, RowOutcome
 
@@ -77,7 +77,16 @@ class Transaction:
 
     def commit(self) -> CommitResult:
         """Raises RejectedRowError or Error. Only code OUTCOME_UNKNOWN may have had an effect."""
-        counts, timestamp, rejection = self._take_transaction().commit_writes()
+        transaction = self._take_transaction()
+        try:
+            return self._commit_writes(transaction)
+        except Error:
+            raise
+        except BaseException as exception:
+            raise_interrupted_write(exception)
+
+    def _commit_writes(self, transaction: _native.Transaction) -> CommitResult:
+        counts, timestamp, rejection = transaction.commit_writes()
         if rejection is not None:
             outcome, table_name, key = rejection
             raise RejectedRowError(

@@ -8,7 +8,7 @@ import pyarrow as pa
 from nyala import _native
 from nyala._arrow import Names, RowData, make_arrow_table, make_name_list
 from nyala._columns import make_exact_type
-from nyala.errors import Error
+from nyala.errors import Error, raise_interrupted_write
 
 
 class RowOutcome(IntEnum):
@@ -122,11 +122,19 @@ class Writer:
         table = make_arrow_table(rows, self._column_types)
         if table.num_rows == 0:
             return WriteResult(b"", {}, 0, False)
-        outcomes, timestamp, was_delivered, error = self._table.write_rows(
-            self._session, table, kind, guard, make_name_list(increment), sequence
-        )
-        counts = {outcome: outcomes.count(outcome) for outcome in RowOutcome if outcome in outcomes}
-        result = WriteResult(outcomes, counts, timestamp, was_delivered)
+        increment_names = make_name_list(increment)
+        try:
+            outcomes, timestamp, was_delivered, error = self._table.write_rows(
+                self._session, table, kind, guard, increment_names, sequence
+            )
+            counts = {
+                outcome: outcomes.count(outcome) for outcome in RowOutcome if outcome in outcomes
+            }
+            result = WriteResult(outcomes, counts, timestamp, was_delivered)
+        except (Error, TypeError):  # The latter rejects an argument of write_rows.
+            raise
+        except BaseException as exception:
+            raise_interrupted_write(exception)
         if error is not None:
             raise WriteError(*error, result)
         for outcome in _REJECTED_OUTCOMES:

@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import os
 import signal
 import subprocess
 import sys
@@ -196,6 +197,48 @@ def test_waiting_call_releases_the_gil_and_is_interruptible(create_cluster):
     threading.Timer(0.2, signal.raise_signal, [signal.SIGINT]).start()
     with pytest.raises(KeyboardInterrupt):
         client.list_tables()
+
+
+@pytest.mark.parametrize("exception_type", [TimeoutError, KeyboardInterrupt])
+def test_an_interrupted_write_has_an_unknown_outcome(create_cluster, exception_type):
+    paused_cluster = create_cluster(tservers=1, masters=1, gateways=0)
+    client = nyala.connect(paused_cluster.directory, timeout_seconds=600)
+    table = client.create_table("accounts", pa.schema({"id": pa.int64()}), "id")
+    table.upsert({"id": [1]})
+    transaction = client.create_transaction()
+    transaction.upsert(table, {"id": [2]})
+
+    def raise_in_write(signal_number, frame):
+        """Raises only while the native call waits for the paused server."""
+        location = (frame.f_code.co_name, frame.f_lasti)
+        if location in locations and location[0] in ("_commit_writes", "_write_rows"):
+            raise exception_type
+        locations.add(location)
+
+    def send_signals():
+        while not has_ended.wait(0.3):
+            signal.raise_signal(signal.SIGUSR1)
+
+    process_id = paused_cluster.get_node("tserver-0")["pid"]
+    previous_handler = signal.signal(signal.SIGUSR1, raise_in_write)
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        for write in (transaction.commit, lambda: table.upsert({"id": [3]})):
+            locations, has_ended = set(), threading.Event()
+            sender = threading.Thread(target=send_signals)
+            sender.start()
+            with pytest.raises((nyala.Error, KeyboardInterrupt)) as raised:
+                write()
+            has_ended.set()
+            sender.join()
+            error, interrupt = raised.value, raised.value.__cause__
+            if exception_type is KeyboardInterrupt:
+                error, interrupt = interrupt, error
+            assert (error.code, type(interrupt)) == ("OUTCOME_UNKNOWN", exception_type)
+    finally:
+        has_ended.set()
+        os.kill(process_id, signal.SIGCONT)
+        signal.signal(signal.SIGUSR1, previous_handler)
 
 
 def test_keys_and_filter_operands_are_never_rounded(client, table_name):
