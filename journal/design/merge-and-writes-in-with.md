@@ -49,6 +49,6 @@ in `KeyIndex`. An insert now avoids the buffer's index unless its statement has 
   A duplicate that is newer than the scan is now a conflict. So an autocommit `MERGE` matches that row at its next attempt.
 - The random comparison crashed on a `MERGE` with `SET (a, b) = (SELECT ...)` in several clauses. The first suspect was the `LIMIT 0`
   that keeps such a subquery from running for other clauses. But the reference session had crashed, in PostgreSQL's own `MERGE` on a temporary table.
-  The probable cause is that the parser numbers those subqueries from 1 in each clause. The gateway renumbers them for Nyala tables.
+  The probable cause is that the parser numbers those subqueries from 1 in each clause. The gateway renumbers them.
   It was not tried without the extension.
 - A `MERGE` of 3 rows scanned 300,000 rows directly after their load. The planner's row count lags by seconds, and `ANALYZE` does not refresh it.

@@ -12,6 +12,7 @@
 #include "gateway/ddl/statement/dependent_rules.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/local_features.h"
+#include "gateway/postgres/query_repairs.h"
 #include "gateway/postgres/sql_function_results.h"
 #include "gateway/sequence/sequence_values.h"
 #include "gateway/transaction/snapshot.h"
@@ -56,7 +57,7 @@ bool dispatch_function_filter(Oid function_id) {
   record_function_use(function_id);
   check_snapshot_function(function_id);
   return previous_hook<needs_fmgr_hook>(function_id) || needs_function_scope(function_id) ||
-         is_suppressed_function(function_id);
+         is_suppressed_function(function_id) || may_need_query_repair(function_id);
 }
 
 void dispatch_function_event(FmgrHookEventType event, FmgrInfo* function, Datum* state) {

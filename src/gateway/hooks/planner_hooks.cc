@@ -11,6 +11,7 @@
 #include "gateway/ddl/table/rewrite_before_write.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/hooks/steps.h"
+#include "gateway/postgres/query_repairs.h"
 #include "gateway/postgres/sql_function_results.h"
 #include "gateway/read/planner/generic_plans.h"
 #include "gateway/read/planner/later_constraints.h"
@@ -35,11 +36,12 @@ namespace {
 /// The steps change different nodes, so their order does not matter.
 void dispatch_analyzed_query(ParseState* state, Query* query, JumbleState* jumble_state) {
   admit_statement();
-  resolve_before_preparing();
   assign_range_parameter_types(state, query);
   add_change_dependencies(query);
   previous_hook<post_parse_analyze_hook>(state, query, jumble_state);
   wrap_sql_function_results(state, query);
+  // For the body of a function that the planner inlines.
+  restore_generated_constants(query);
 }
 
 PlannedStmt* plan_in_nested_context(const PlannerCall& call, NextPlanner plan_next) {
@@ -60,6 +62,8 @@ PlannedStmt* dispatch_planner(Query* query, const char* query_string, int cursor
   return run_steps<
       // The earlier statements of a pipeline precede every step.
       resolve_before_planning,
+      // Before any step evaluates an expression.
+      repair_query,
       // The other planner hooks read their options from the context.
       plan_in_nested_context,
       // It changes the catalog, and the table that later steps plan for.

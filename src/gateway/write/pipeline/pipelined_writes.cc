@@ -244,11 +244,6 @@ bool can_defer_statement(const PlannedStmt* planned) {
          is_executed_by_message(planned);
 }
 
-// No rollback removes a named statement. Only the unnamed one is analyzed in its own context.
-void resolve_before_preparing() {
-  if (has_group() && CurrentMemoryContext == MessageContext) resolve_pipelined_writes();
-}
-
 PlannedStmt* resolve_before_planning(const PlannerCall& call, NextPlanner plan_next) {
   // The planner can call functions. A write without a cached plan may still join the group.
   if (has_group() && (call.query->commandType == CMD_SELECT || may_run_queries(call.query))) {

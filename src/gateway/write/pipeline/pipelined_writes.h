@@ -31,7 +31,6 @@ void commit_pipelined_writes();
 
 /// Hook steps that resolve the groups unless the statement can join them. They require PostgreSQL
 /// mode.
-void resolve_before_preparing();
 PlannedStmt* resolve_before_planning(const PlannerCall& call, NextPlanner plan_next);
 void resolve_before_start(const ExecutorStartCall& call);
 void resolve_before_run(const ExecutorRunCall& call);

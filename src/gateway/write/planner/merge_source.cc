@@ -13,9 +13,6 @@ extern "C" {
 namespace nyala {
 namespace {
 
-/// The ID of a PARAM_MULTIEXPR has its subquery's ID above this many bits of column number.
-constexpr int kSubqueryIdShift = 16;
-
 Node* make_integer(int value) {
   return reinterpret_cast<Node*>(
       makeConst(INT4OID, -1, InvalidOid, sizeof(int32), Int32GetDatum(value), false, true));
@@ -63,31 +60,12 @@ Node* choose_clause(const List* actions, MergeMatchKind kind) {
   return make_case(branches, make_skip());
 }
 
-bool offset_subquery_ids(Node* node, int* offset) {
-  if (node == nullptr) return false;
-  if (IsA(node, Param) && castNode(Param, node)->paramkind == PARAM_MULTIEXPR)
-    castNode(Param, node)->paramid += *offset << kSubqueryIdShift;
-  if (IsA(node, SubLink) && castNode(SubLink, node)->subLinkType == MULTIEXPR_SUBLINK)
-    castNode(SubLink, node)->subLinkId += *offset;
-  return expression_tree_walker(node, offset_subquery_ids, offset);
-}
-
-/// The parser numbers the subqueries of SET (a, b) = (SELECT ...) from 1 in each clause.
-void assign_distinct_subquery_ids(const List* actions) {
-  int offset = 0;
-  foreach_node(MergeAction, action, actions) {
-    offset_subquery_ids(reinterpret_cast<Node*>(action->targetList), &offset);
-    foreach_node(TargetEntry, entry, action->targetList) offset += entry->resjunk ? 1 : 0;
-  }
-}
-
 }  // namespace
 
 MergeSource::MergeSource(Query* merge, Var* key_column) : actions_(merge->mergeActionList) {
   // The second is the condition of a view.
   conditions_ = make_node_pair(merge->mergeJoinCondition, merge->jointree->quals);
   transform_MERGE_to_join(merge);
-  assign_distinct_subquery_ids(actions_);
   const JoinExpr* join = linitial_node(JoinExpr, merge->jointree->fromlist);
   join_index_ = join->rtindex;
   List* branches = NIL;
