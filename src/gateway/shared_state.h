@@ -64,6 +64,18 @@ struct SharedState {
     std::atomic<uint64_t> row_count;
   };
 
+  /// See ddl/ddl_priority.h.
+  struct DdlLockUse {
+    enum class Priority : uint8_t { kUnprivileged, kOwner, kSuperuser };
+
+    std::atomic<Priority> priority;
+    /// Of the holders that the session's wait ends.
+    std::atomic<Priority> max_ended_priority;
+    std::atomic<bool> is_waiting;
+    /// Of the wait, or else of holding the lock.
+    std::atomic<std::chrono::steady_clock::time_point> start_time;
+  };
+
   TableSlot& get_table_slot(TableId id) { return table_slots[id.value % table_slots.size()]; }
   /// Increases when another gateway locks the sequence, which discards this gateway's block of it.
   /// Sequences whose IDs are congruent share a count, which costs only a gap in their values.
@@ -99,6 +111,8 @@ struct SharedState {
   std::array<std::atomic<uint64_t>, 16384> session_role_hashes;
   std::array<std::atomic<Oid>, 16384> session_role_ids;
   std::atomic<uint64_t> session_count_sequence;
+  /// By ProcNumber.
+  std::array<DdlLockUse, 16384> ddl_lock_uses;
 };
 
 /// These three run in the postmaster, whose children inherit the memory. They require PostgreSQL

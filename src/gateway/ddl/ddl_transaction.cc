@@ -14,6 +14,7 @@
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/ddl/catalog_commit.h"
+#include "gateway/ddl/ddl_priority.h"
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/after_commit.h"
@@ -257,7 +258,7 @@ void begin_ddl() {
   get_ddl().has_started = true;
   if (has_pending_ddl()) return;
   while (true) {
-    acquire_ddl_lock();
+    wait_with_priority(acquire_ddl_lock);
     const uint64_t applied_position = read_applied_position();
     const uint64_t last_position = fetch_last_position();
     if (last_position <= applied_position) return;
@@ -277,6 +278,7 @@ void mark_setval_statement() {
 }
 
 void record_table_change(Oid relation_id, const std::string& table_name, pb::TableChange change) {
+  record_privileged_ddl();
   change.set_table_id(get_table_id(relation_id).value);
   change.set_table_name(table_name);
   if (!change.has_add_range()) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <vector>
 
+#include "gateway/ddl/ddl_priority.h"
 #include "gateway/ddl/replay/ddl_replay.h"
 #include "gateway/ddl/replay/log_follower.h"
 #include "gateway/ddl/replay/replay_conflict.h"
@@ -79,7 +80,7 @@ class ReplayWatchdog {
   std::chrono::milliseconds check_replay() {
     const Clock::time_point start_time = get_shared_state().replay_start_time;
     if (start_time == Clock::time_point()) {
-      conflicts_.clear();
+      if (!end_outranked_holders()) conflicts_.clear();
       return kIdleInterval;
     }
     const Clock::duration delay = Clock::now() - start_time;
@@ -103,6 +104,26 @@ class ReplayWatchdog {
     Clock::time_point first_time = Clock::now();
     Clock::time_point last_time;
   };
+
+  /// Returns false if there are none.
+  bool end_outranked_holders() {
+    const auto list_holders = [] {
+      return list_outranked_holders([](int waiter_pid) {
+        std::vector<int> pids;
+        run_transaction([&] { pids = list_blocking_pids(waiter_pid); });
+        return pids;
+      });
+    };
+    const std::vector<int> pids = list_holders();
+    for (const int pid : pids) {
+      const PGPROC* process = BackendPidGetProc(pid);
+      if (process == nullptr || pid == get_shared_state().committing_pid) continue;
+      const LocalTransactionId transaction_id = process->vxid.lxid;
+      // The transaction that was listed may have ended before its ID was read.
+      if (std::ranges::contains(list_holders(), pid)) end_transaction(pid, transaction_id);
+    }
+    return !pids.empty();
+  }
 
   void handle_blocker(int pid, Clock::duration delay) {
     SharedState& shared_state = get_shared_state();
