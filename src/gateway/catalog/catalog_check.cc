@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "gateway/backend_client.h"
+#include "gateway/catalog/partition_errors.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/table_cache.h"
 #include "gateway/catalog/visible_ddl.h"
@@ -228,7 +229,6 @@ Duration get_error_probe_timeout() {
                               kProbeTimeout);
 }
 
-/// Implements ErrorFilter.
 std::optional<SqlError> confirm_error(int sqlstate) {
   if (is_independent_error(sqlstate) ||
       get_history().confirmed_start_time == GetCurrentStatementStartTimestamp()) {
@@ -245,6 +245,12 @@ std::optional<SqlError> confirm_error(int sqlstate) {
     return rejection;
   }
   return std::nullopt;
+}
+
+/// Implements ErrorFilter.
+std::optional<SqlError> filter_error(int sqlstate, std::string_view message) {
+  return confirm_error(sqlstate).or_else(
+      [&] { return explain_partition_error(sqlstate, message); });
 }
 
 // All of the following require PostgreSQL mode.
@@ -414,7 +420,7 @@ bool can_confirm_catalog(Duration timeout) {
   }
 }
 
-void confirm_later_errors() { install_error_filter(confirm_error); }
+void confirm_later_errors() { install_error_filter(filter_error); }
 
 void begin_query_check(const ExecutorStartCall& call) {
   if (!serves_client() || is_independent_of_catalog(call.query)) return;

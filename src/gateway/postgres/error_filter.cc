@@ -62,7 +62,8 @@ std::optional<std::string> filter_message(std::string_view message) {
     return std::nullopt;
   }
   const int sqlstate = MAKE_SQLSTATE(code[0], code[1], code[2], code[3], code[4]);
-  const std::optional<SqlError> replacement = get_installed_filter().filter_error(sqlstate);
+  const std::optional<SqlError> replacement =
+      get_installed_filter().filter_error(sqlstate, find_field(message, PG_DIAG_MESSAGE_PRIMARY));
   // PostgreSQL sends an error before it aborts the transaction.
   record_error_code(sqlstate, find_field(message, PG_DIAG_SOURCE_FILE));
   if (replacement) record_error_code(replacement->sqlstate);

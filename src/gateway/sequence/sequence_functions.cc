@@ -18,6 +18,7 @@
 extern "C" {
 #include <catalog/namespace.h>
 #include <catalog/pg_proc.h>
+#include <catalog/pg_sequence.h>
 #include <funcapi.h>
 #include <nodes/supportnodes.h>
 #include <parser/parse_coerce.h>
@@ -105,6 +106,18 @@ void restart_sequence(Oid sequence_id, SequenceState state) {
 }
 
 // All of the following require PostgreSQL mode.
+
+/// ALTER SEQUENCE would give another SQLSTATE.
+void check_setval_bounds(Oid sequence_id, int64_t value) {
+  const HeapTuple tuple = SearchSysCacheCopy1(SEQRELID, ObjectIdGetDatum(sequence_id));
+  if (tuple == nullptr) return;
+  const auto* parameters = static_cast<Form_pg_sequence>(GETSTRUCT(tuple));
+  if (value >= parameters->seqmin && value <= parameters->seqmax) return;
+  ereport(ERROR, errcode(ERRCODE_NUMERIC_VALUE_OUT_OF_RANGE),
+          errmsg("setval: value " INT64_FORMAT
+                 " is out of bounds for sequence \"%s\" (" INT64_FORMAT ".." INT64_FORMAT ")",
+                 value, get_rel_name(sequence_id), parameters->seqmin, parameters->seqmax));
+}
 
 Node* replace_function_call(Node* request) {
   if (!IsA(request, SupportRequestSimplify)) return nullptr;
@@ -272,6 +285,7 @@ Datum nyala_setval(PG_FUNCTION_ARGS) {
     return (has_flag ? setval3_oid : setval_oid)(fcinfo);
   }
   require_any_privilege(sequence_id, ACL_UPDATE);
+  check_setval_bounds(sequence_id, value);
   const bool is_called = !has_flag || PG_GETARG_BOOL(2);
   cpp_call([&] {
     restart_sequence(sequence_id, {value, is_called});

@@ -38,6 +38,8 @@ bool collect_sequence_ids(Node* node, void* context) {
 
 void describe_sequence(Oid sequence_id, pb::SqlRules::Sequence& rule) {
   const OpenRelation sequence(sequence_id, AccessShareLock);
+  if (sequence.get_relation()->rd_rel->relpersistence == RELPERSISTENCE_TEMP)
+    throw_unsupported("the default of a permanent table cannot use a temporary sequence");
   const FormData_pg_sequence parameters = pg_call([&] {
     const HeapTuple tuple = SearchSysCacheCopy1(SEQRELID, ObjectIdGetDatum(sequence_id));
     return *static_cast<Form_pg_sequence>(GETSTRUCT(tuple));

@@ -184,6 +184,28 @@ bool add_rule_correction(Oid relation_id, const pb::TableDefinition& table,
   return true;
 }
 
+/// PostgreSQL accepts a default that fails, until a row uses it. Requires PostgreSQL mode.
+Node* fold_default(Node* expression, const ColumnSchema& column) {
+  const MemoryContext caller_memory = CurrentMemoryContext;
+  Node* result = nullptr;
+  PG_TRY();
+  {
+    result = eval_const_expressions(nullptr, expression);
+  }
+  PG_CATCH();
+  {
+    if (ERRCODE_TO_CATEGORY(geterrcode()) != ERRCODE_DATA_EXCEPTION) PG_RE_THROW();
+    MemoryContextSwitchTo(caller_memory);
+    const ErrorData* error = CopyErrorData();
+    FlushErrorState();
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("column \"%s\" cannot have a constant default that fails: %s",
+                   column.name.c_str(), error->message));
+  }
+  PG_END_TRY();
+  return result;
+}
+
 }  // namespace
 
 void run_with_rule_settings(const std::function<void()>& function) {
@@ -198,7 +220,7 @@ std::optional<Value> find_constant_default(Relation relation, const ColumnSchema
   const ValueView value = pg_call([&]() -> ValueView {
     Node* expression = build_column_default(relation, get_attribute_number(column.id));
     if (expression == nullptr) return {};
-    if (is_builtin_expression(expression)) expression = eval_const_expressions(nullptr, expression);
+    if (is_builtin_expression(expression)) expression = fold_default(expression, column);
     is_constant = IsA(expression, Const);
     if (!is_constant || castNode(Const, expression)->constisnull) return {};
     return convert_column_datum(column, exprType(expression),
