@@ -26,6 +26,7 @@ enum class Feature : uint8_t {
   kTableChangeReads,
   kTaggedFingerprints,
   kMarkEviction,
+  kRestoredLogParts,
 };
 
 struct FeatureDefinition {
@@ -50,6 +51,7 @@ inline constexpr auto kFeatures = std::to_array<FeatureDefinition>({
     {Feature::kTableChangeReads, 6, "reads of the table changes in the DDL log"},
     {Feature::kTaggedFingerprints, 6, "fingerprints with a definition tag"},
     {Feature::kMarkEviction, 6, "logged evictions of row marks"},
+    {Feature::kRestoredLogParts, 6, "restores of a DDL log above 100 MiB"},
 });
 
 using FeatureTable = std::remove_const_t<decltype(kFeatures)>;

@@ -3,7 +3,7 @@
 **Found by:** a review of the limits in the manual.
 
 **Symptom:** Every statement stays in the log, also each `setval` and those of dropped objects. Gateways start more slowly, and
-beyond 100 MiB only `--tables-only` backups work.
+beyond [1 GiB](../fixed/backup/schema-owner-ends-backups.md) only `--tables-only` backups work.
 
 **Cause:** Gateways rebuild their catalog from the statements' text, which the masters cannot interpret.
 

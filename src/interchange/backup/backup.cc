@@ -16,8 +16,8 @@ namespace {
 
 constexpr int kMaxSnapshotAttemptCount = 200;
 constexpr int kMaxBackupAttemptCount = 20;
-/// A restore sends the DDL log and the definitions of the tables in one request of at most 128 MiB.
-constexpr size_t kMaxDefinitionBytes = 100 << 20;
+/// Protobuf limits the manifest's JSON, and the masters' catalog, to 2 GiB.
+constexpr size_t kMaxDefinitionBytes = 1 << 30;
 
 using TableEntry = pb::ListTablesResponse::Entry;
 

@@ -4,6 +4,7 @@
 #include <openssl/evp.h>
 #include <openssl/sha.h>
 
+#include "client/restored_log.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/message_json.h"
 
@@ -70,15 +71,17 @@ Result<std::vector<pb::DdlEntry>> read_ddl_log(BlockingClient& client, uint64_t 
   pb::ReadDdlLogRequest request;
   if (skips_redundant_entries) request.set_max_skipped_position(last_position);
   while (request.after_position() < last_position) {
-    ASSIGN_OR_RETURN(const pb::ReadDdlLogResponse response,
+    ASSIGN_OR_RETURN(pb::ReadDdlLogResponse response,
                      call_master(client, kReadDdlLogMethod, request, kCatalogTimeout));
     if (response.entries().empty()) {
       return make_error(ErrorCode::kConflict, "the DDL log ends early: expected={} actual={}",
                         last_position, response.last_position());
     }
-    for (const pb::DdlEntry& entry : response.entries()) {
+    for (pb::DdlEntry& entry : *response.mutable_entries()) {
       request.set_after_position(entry.position());
       if (entry.position() > last_position) break;
+      if (is_restored_part(entry)) continue;
+      RETURN_IF_ERROR(load_restored_parts(client, entry));
       if (entry.restored_entries().empty() && changes_definitions(entry)) entries.push_back(entry);
       entries.append_range(entry.restored_entries());
       if (entry.position() <= recovery_position) recovered_count = entries.size();

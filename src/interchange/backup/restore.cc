@@ -5,6 +5,7 @@
 #include <random>
 #include <ranges>
 
+#include "client/restored_log.h"
 #include "common/data/hidden_key.h"
 #include "interchange/backup/backup.h"
 #include "interchange/backup/backup_manifest.h"
@@ -17,12 +18,15 @@
 #include "interchange/table_names.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/sql_rules_message.h"
+#include "protocol/version_methods.h"
 
 namespace nyala {
 namespace {
 
 /// Tables that the DDL log creates and later drops get IDs from here, which no real table reaches.
 constexpr uint64_t kFirstDroppedTableId = uint64_t{1} << 62;
+/// The masters accept a request of 128 MiB.
+constexpr size_t kMaxUndividedLogBytes = 100 << 20;
 constexpr std::string_view kStagingPrefix = "nyala_restore_";
 
 struct RestoredTable {
@@ -141,6 +145,7 @@ class Restoration {
       RETURN_IF_ERROR(check_sql_objects(response));
       return response.catalog_version();
     }
+    if (needs_log_parts()) RETURN_IF_ERROR(check_log_parts_are_enabled());
     ASSIGN_OR_RETURN(const auto entries, read_ddl_log(client_, response.catalog_version()));
     if (is_new_cluster && !has_sql_statements(entries)) return response.catalog_version();
     return make_error(ErrorCode::kAlreadyExists,
@@ -184,6 +189,18 @@ class Restoration {
   }
 
  private:
+  bool needs_log_parts() const {
+    return restores_ddl_log_ && manifest_.ByteSizeLong() > kMaxUndividedLogBytes;
+  }
+
+  Result<void> check_log_parts_are_enabled() {
+    ASSIGN_OR_RETURN(const pb::VersionStatus status,
+                     call_master(client_, kGetVersionStatusMethod, pb::VersionRequest(), kCatalogTimeout));
+    VersionGate gate;
+    gate.observe_cluster_version(status.versions().cluster_version());
+    return gate.check_feature(Feature::kRestoredLogParts);
+  }
+
   bool is_row_security_unknown() const {
     return !manifest_.includes_row_security() && manifest_.ddl_log().empty() &&
            !options_.assumes_no_row_security;
@@ -247,11 +264,10 @@ class Restoration {
     return {};
   }
 
-  Result<pb::ChangeCatalogResponse> change_catalog(pb::ChangeCatalogRequest request) {
+  Result<pb::ChangeCatalogResponse> change_catalog(pb::ChangeCatalogRequest request, Duration replay_time) {
     std::random_device random;
     request.set_request_id(std::uniform_int_distribution<uint64_t>(1)(random));
-    return call_master(client_, kChangeCatalogMethod, request,
-                       kCatalogTimeout + estimate_replay_time(request));
+    return call_master(client_, kChangeCatalogMethod, request, kCatalogTimeout + replay_time);
   }
 
   Result<void> create_staging_tables() {
@@ -273,7 +289,7 @@ class Restoration {
       creation.set_replication_factor(options_.replication_factor);
       creation.set_is_staging(true);
     }
-    ASSIGN_OR_RETURN(const auto response, change_catalog(std::move(request)));
+    ASSIGN_OR_RETURN(const auto response, change_catalog(request, estimate_replay_time(request)));
     for (auto&& [table, applied] : std::views::zip(tables_, response.entry().changes()))
       table.table_id = applied.table().table_id();
     return {};
@@ -416,8 +432,12 @@ class Restoration {
   }
 
   Result<void> publish_tables() {
-    ASSIGN_OR_RETURN(const uint64_t catalog_version, inspect_cluster());
     pb::ChangeCatalogRequest request = make_publication();
+    const Duration replay_time = estimate_replay_time(request);
+    if (needs_log_parts()) {
+      RETURN_IF_ERROR(store_restored_parts(request, [&](pb::ChangeCatalogRequest part) { return change_catalog(std::move(part), replay_time); }));
+    }
+    ASSIGN_OR_RETURN(const uint64_t catalog_version, inspect_cluster());
     // An earlier snapshot would have only a part of the rows.
     if (!loaded_tables_.empty()) {
       ASSIGN_OR_RETURN(const Snapshot snapshot, client_.get_latest_snapshot(loaded_tables_));
@@ -427,7 +447,7 @@ class Restoration {
       RETURN_IF_ERROR(restore_sequences());
       request.set_expected_position(catalog_version);
     }
-    return change_catalog(std::move(request)).transform([](const auto&) {});
+    return change_catalog(std::move(request), replay_time).transform([](const auto&) {});
   }
 
   BlockingClient& client_;

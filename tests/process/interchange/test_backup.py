@@ -261,6 +261,36 @@ def test_a_long_ddl_log_is_restored_whole(create_cluster, tmp_path):
         assert read_rows(connection, "answer") == ["(42)"]
 
 
+def test_a_ddl_log_above_the_size_of_a_request_is_restored(create_cluster, tmp_path):
+    def check_definitions(connection):
+        query = "SELECT count(*) FROM pg_proc WHERE proname LIKE 'revision%'"
+        wait_until(lambda: connection.execute(query).fetchone()[0] == 20)
+        assert read_rows(connection, "orders") == ["(1,19)"]
+
+    cluster = create_cluster(tservers=1, masters=1)
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE orders (id int PRIMARY KEY, size_0 int)")
+        connection.execute("INSERT INTO orders VALUES (1, 19)")
+        for index in range(20):
+            connection.execute(f"""
+                CREATE FUNCTION /* {"x" * (7 << 20)} */ revision_{index}() RETURNS int RETURN 1;
+                ALTER TABLE orders RENAME size_{index} TO size_{index + 1}
+            """)
+    # The second backup is that of a restored cluster.
+    for name in ("first", "second"):
+        cluster.run_command("backup", tmp_path / name)
+        cluster.destroy_cluster()
+        cluster = create_cluster(tservers=1, masters=1)
+        cluster.run_command("restore", tmp_path / name)
+        shutil.rmtree(tmp_path / name)
+        with cluster.open_connection() as connection:
+            check_definitions(connection)
+    cluster.stop_cluster()
+    cluster.start_cluster()
+    with cluster.open_connection() as connection:
+        check_definitions(connection)
+
+
 def test_backup_under_writes_is_one_snapshot(cluster, connection, tmp_path):
     columns, options = "id int PRIMARY KEY", "WITH (tablets = 4, history_window = '1s')"
     tables = sorted(create_table(connection, columns, options) for _ in range(3))

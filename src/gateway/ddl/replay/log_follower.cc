@@ -2,6 +2,7 @@
 
 #include "gateway/ddl/replay/log_follower.h"
 
+#include "client/restored_log.h"
 #include "gateway/backend_client.h"
 #include "gateway/catalog/history/change_log.h"
 #include "gateway/connection_limit.h"
@@ -80,13 +81,15 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
       call_master(get_backend_client(), kReadDdlLogMethod, request, kMasterTimeout + wait_time);
   if (!result && result.error().code == ErrorCode::kStaleCatalog)
     stop_gateway(result.error().message.c_str());
-  ASSIGN_OR_RETURN(const pb::ReadDdlLogResponse response, std::move(result));
+  ASSIGN_OR_RETURN(pb::ReadDdlLogResponse response, std::move(result));
   handle_primary_response(response);
   record_timestamps(response);
   received_generation_ = response.gateway_generation();
   if (last_outcome_ == ReplayOutcome::kApplied) {
     report_time_ = std::chrono::steady_clock::now() + kProgressInterval;
   }
+  for (pb::DdlEntry& entry : *response.mutable_entries())
+    RETURN_IF_ERROR(load_restored_parts(get_backend_client(), entry, [this] { report_progress(); }));
   LogProgress progress;
   for (const pb::DdlEntry& entry : response.entries()) {
     if (changes_definitions(entry)) {
