@@ -180,6 +180,10 @@ void ClusterView::apply_report(ServerId server_id, const pb::TabletReport& repor
       tablet.recovery_epoch = recovery_epoch;
     }
   }
+  const ReplicaView* previous = tablet.find_replica(server_id);
+  replica.split_state_time = previous != nullptr && previous->split_state == replica.split_state
+                                 ? previous->split_state_time
+                                 : get_time();
   std::erase_if(tablet.replicas,
                 [&](const ReplicaView& old) { return old.server_id == server_id; });
   tablet.replicas.push_back(std::move(replica));

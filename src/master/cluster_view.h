@@ -36,6 +36,8 @@ struct ReplicaView {
   bool has_committed_entry = false;
   pb::SplitState split_state = pb::SPLIT_STATE_IDLE;
   uint64_t unsplit_membership_index = 0;
+  /// When this master learned of `split_state`.
+  MonotonicTime split_state_time;
 };
 
 struct TabletOrigin {

@@ -153,6 +153,26 @@ void add_link_problems(Status& status) {
   }
 }
 
+/// A tablet serves nothing from its split until its successors do, which then replace it.
+void add_split_problems(const Catalog& catalog, const ClusterView& view, Status& response) {
+  constexpr Duration kMaxSplitDuration = std::chrono::seconds(20);
+  const auto is_stuck = [&](const ReplicaView& replica) {
+    return replica.split_state == pb::SPLIT_STATE_SPLIT && view.is_server_live(replica.server_id) &&
+           view.get_time() - replica.split_state_time > kMaxSplitDuration;
+  };
+  for (const pb::TableRecord& table : catalog.get_tables() | std::views::values) {
+    size_t tablet_count = 0;
+    for (const pb::RangeRecord& range : table.ranges()) {
+      tablet_count += std::ranges::count_if(list_tablet_ids(range), [&](TabletId tablet_id) {
+        return std::ranges::any_of(view.get_tablet(tablet_id).replicas, is_stuck);
+      });
+    }
+    add_count_problem(response, true, tablet_count, "tablet",
+                      fmt::format("stuck in a split of table \"{}\": see the tablet servers' logs",
+                                  table.definition().name()));
+  }
+}
+
 void add_lost_change_problems(const Catalog& catalog, const ClusterView& view, Status& response) {
   for (const pb::TableRecord& table : catalog.get_tables() | std::views::values) {
     size_t unreported_count = 0;
@@ -271,6 +291,7 @@ void describe_problems(const Catalog& catalog, const ClusterView& view, Status& 
   add_capacity_problems(response);
   add_gateway_problems(catalog, response);
   add_link_problems(response);
+  add_split_problems(catalog, view, response);
   add_lost_change_problems(catalog, view, response);
   auto& problems = *response.mutable_problems();
   std::stable_partition(problems.pointer_begin(), problems.pointer_end(),

@@ -440,6 +440,34 @@ TEST_F(SplitTest, ends_and_redirects_clients_while_the_masters_are_down) {
   EXPECT_EQ(client_->get_newest_table(table_)->tablets.size(), 2);
 }
 
+TEST_F(SplitTest, the_status_lists_a_split_that_does_not_end) {
+  cluster_options_.tserver_count = 3;
+  start_split_cluster();
+  increment_rows(0, kKeyCount);
+  const auto lists_split = [&] {
+    return std::ranges::any_of(fetch_status().problems(), [](const auto& problem) {
+      return problem.description().contains("1 tablet is stuck in a split");
+    });
+  };
+  const double flush_count = sum_metric("nyala_storage_flushes_total");
+  request_tablets(2);
+  // Each replica flushes once in preparation, so a further flush follows the split.
+  wait_until([&] { return sum_metric("nyala_storage_flushes_total") > flush_count + 3; });
+  for (const SimulatedNode& source : cluster_->get_tservers()) {
+    for (const SimulatedNode& target : cluster_->get_tservers()) {
+      if (&source != &target)
+        get_simulation().set_link_blocked(source.get_host_name(), target.get_host_name(), true);
+    }
+  }
+  get_simulation().run_for(5s);
+  EXPECT_FALSE(lists_split());
+  get_simulation().run_for(30s);
+  EXPECT_TRUE(lists_split());
+  get_simulation().unblock_links();
+  wait_for_tablets(2);
+  EXPECT_FALSE(lists_split());
+}
+
 TEST_F(SplitTest, a_first_commit_on_the_parent_has_a_known_outcome_during_its_deletion) {
   cluster_options_.master.split_tablet_retention = 2s;
   start_split_cluster();
