@@ -16,7 +16,8 @@ bool is_restored_part(const pb::DdlEntry& entry) {
 
 Result<void> store_restored_parts(
     pb::ChangeCatalogRequest& request,
-    const std::function<Result<pb::ChangeCatalogResponse>(pb::ChangeCatalogRequest)>& change_catalog) {
+    const std::function<Result<pb::ChangeCatalogResponse>(pb::ChangeCatalogRequest)>&
+        change_catalog) {
   google::protobuf::RepeatedPtrField<pb::DdlEntry> entries;
   entries.Swap(request.mutable_restored_entries());
   *request.add_restored_entries() = std::move(entries[0]);
@@ -29,7 +30,8 @@ Result<void> store_restored_parts(
       size_bytes += next->ByteSizeLong();
       *part.add_restored_entries() = std::move(*next++);
     } while (next != entries.end() && size_bytes + next->ByteSizeLong() <= kMaxPartBytes);
-    ASSIGN_OR_RETURN(const pb::ChangeCatalogResponse response, change_catalog(std::move(part_request)));
+    ASSIGN_OR_RETURN(const pb::ChangeCatalogResponse response,
+                     change_catalog(std::move(part_request)));
     pb::DdlEntry& reference = *request.add_restored_entries();
     reference.set_is_placeholder(true);
     reference.set_position(response.entry().position());
@@ -51,8 +53,8 @@ Result<void> load_restored_parts(BlockingClient& client, pb::DdlEntry& entry,
     ASSIGN_OR_RETURN(const pb::ReadDdlLogResponse response,
                      call_master(client, kReadDdlLogMethod, request, kPartTimeout));
     if (response.entries().empty() || !is_restored_part(response.entries(0))) {
-      return make_error(ErrorCode::kCorruption, "the DDL log lacks a part of a restore: position={}",
-                        restored.position());
+      return make_error(ErrorCode::kCorruption,
+                        "the DDL log lacks a part of a restore: position={}", restored.position());
     }
     entries.MergeFrom(response.entries(0).restored_entries(0).restored_entries());
     on_progress();

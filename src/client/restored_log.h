@@ -18,10 +18,11 @@ bool is_restored_part(const pb::DdlEntry& entry);
 /// Requires Feature::kRestoredLogParts.
 Result<void> store_restored_parts(
     pb::ChangeCatalogRequest& request,
-    const std::function<Result<pb::ChangeCatalogResponse>(pb::ChangeCatalogRequest)>& change_catalog);
+    const std::function<Result<pb::ChangeCatalogResponse>(pb::ChangeCatalogRequest)>&
+        change_catalog);
 
 /// Replaces the references in `entry` by their parts. `on_progress` runs after each.
-Result<void> load_restored_parts(BlockingClient& client, pb::DdlEntry& entry,
-                                 const std::function<void()>& on_progress = [] {});
+Result<void> load_restored_parts(
+    BlockingClient& client, pb::DdlEntry& entry, const std::function<void()>& on_progress = [] {});
 
 }  // namespace nyala

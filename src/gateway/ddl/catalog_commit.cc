@@ -380,6 +380,12 @@ void CatalogCommit::wait_until_in_force() const {
         fetch_table(id, get_commit_timeout(), get_remaining_time(ready_deadline));
     if (!table && table.error().code != ErrorCode::kNotFound)
       result = std::unexpected(table.error());
+    const auto removes_own_tablets = [&](const pb::DdlEntry::AppliedChange& applied) {
+      return applied.table().table_id() == id.value && removes_tablets(applied.change());
+    };
+    // Without a transaction, only the table has the time of the removal.
+    if (table && std::ranges::any_of(get_entry().changes(), removes_own_tablets))
+      record_commit_timestamp((*table)->earliest_snapshot);
   }
   if (result) return;
   QueryCancelPending = false;

@@ -194,8 +194,9 @@ class Restoration {
   }
 
   Result<void> check_log_parts_are_enabled() {
-    ASSIGN_OR_RETURN(const pb::VersionStatus status,
-                     call_master(client_, kGetVersionStatusMethod, pb::VersionRequest(), kCatalogTimeout));
+    ASSIGN_OR_RETURN(
+        const pb::VersionStatus status,
+        call_master(client_, kGetVersionStatusMethod, pb::VersionRequest(), kCatalogTimeout));
     VersionGate gate;
     gate.observe_cluster_version(status.versions().cluster_version());
     return gate.check_feature(Feature::kRestoredLogParts);
@@ -264,7 +265,8 @@ class Restoration {
     return {};
   }
 
-  Result<pb::ChangeCatalogResponse> change_catalog(pb::ChangeCatalogRequest request, Duration replay_time) {
+  Result<pb::ChangeCatalogResponse> change_catalog(pb::ChangeCatalogRequest request,
+                                                   Duration replay_time) {
     std::random_device random;
     request.set_request_id(std::uniform_int_distribution<uint64_t>(1)(random));
     return call_master(client_, kChangeCatalogMethod, request, kCatalogTimeout + replay_time);
@@ -435,7 +437,9 @@ class Restoration {
     pb::ChangeCatalogRequest request = make_publication();
     const Duration replay_time = estimate_replay_time(request);
     if (needs_log_parts()) {
-      RETURN_IF_ERROR(store_restored_parts(request, [&](pb::ChangeCatalogRequest part) { return change_catalog(std::move(part), replay_time); }));
+      RETURN_IF_ERROR(store_restored_parts(request, [&](pb::ChangeCatalogRequest part) {
+        return change_catalog(std::move(part), replay_time);
+      }));
     }
     ASSIGN_OR_RETURN(const uint64_t catalog_version, inspect_cluster());
     // An earlier snapshot would have only a part of the rows.

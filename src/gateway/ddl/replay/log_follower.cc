@@ -89,7 +89,8 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
     report_time_ = std::chrono::steady_clock::now() + kProgressInterval;
   }
   for (pb::DdlEntry& entry : *response.mutable_entries())
-    RETURN_IF_ERROR(load_restored_parts(get_backend_client(), entry, [this] { report_progress(); }));
+    RETURN_IF_ERROR(
+        load_restored_parts(get_backend_client(), entry, [this] { report_progress(); }));
   LogProgress progress;
   for (const pb::DdlEntry& entry : response.entries()) {
     if (changes_definitions(entry)) {
