@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "client/restored_log.h"
 #include "interchange/backup/backup_manifest.h"
 #include "protocol/table_change_methods.h"
 
@@ -11,14 +12,25 @@ namespace {
 /// Returns the entries of the DDL log, with each restore replaced by its nested entries.
 Result<std::vector<pb::DdlEntry>> read_table_changes(BlockingClient& client) {
   std::vector<pb::DdlEntry> entries;
+  std::map<uint64_t, pb::DdlEntry> parts_by_position;
   pb::ReadDdlLogRequest request;
   while (true) {
     ASSIGN_OR_RETURN(const pb::ReadDdlLogResponse response,
                      call_master(client, kReadTableChangesMethod, request, kCatalogTimeout));
     for (const pb::DdlEntry& entry : response.entries()) {
       request.set_after_position(entry.position());
+      if (is_restored_part(entry)) {
+        parts_by_position[entry.position()] = entry.restored_entries(0);
+        continue;
+      }
       if (entry.restored_entries().empty() && !entry.is_staging()) entries.push_back(entry);
-      entries.append_range(entry.restored_entries());
+      for (const pb::DdlEntry& restored : entry.restored_entries()) {
+        if (restored.is_placeholder()) {
+          entries.append_range(parts_by_position[restored.position()].restored_entries());
+        } else {
+          entries.push_back(restored);
+        }
+      }
     }
     if (request.after_position() >= response.last_position()) return entries;
   }

@@ -145,6 +145,12 @@ pb::DdlEntry make_next_entry(const std::deque<pb::DdlEntry>& ddl_log, uint64_t p
   return placeholder;
 }
 
+/// Restored entries nest further in the parts of a large restore.
+void remove_statements(pb::DdlEntry& entry) {
+  entry.clear_sql_payload();
+  for (pb::DdlEntry& restored : *entry.mutable_restored_entries()) remove_statements(restored);
+}
+
 /// Returns the entries for ReadDdlLogResponse::timestamps.
 auto view_stamped_entries(const Catalog& catalog, const pb::ReadDdlLogRequest& request) {
   const uint64_t last_position =
@@ -537,10 +543,7 @@ void TableService::read_ddl_log(const pb::ReadDdlLogRequest& request,
 void TableService::read_table_changes(const pb::ReadDdlLogRequest& request,
                                       Reply<pb::ReadDdlLogResponse> reply) {
   pb::ReadDdlLogResponse response = read_entries(request);
-  for (pb::DdlEntry& entry : *response.mutable_entries()) {
-    entry.clear_sql_payload();
-    for (pb::DdlEntry& restored : *entry.mutable_restored_entries()) restored.clear_sql_payload();
-  }
+  for (pb::DdlEntry& entry : *response.mutable_entries()) remove_statements(entry);
   reply(response);
 }
 
