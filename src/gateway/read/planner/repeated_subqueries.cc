@@ -12,6 +12,8 @@ extern "C" {
 #include <access/sysattr.h>
 #include <catalog/pg_collation.h>
 #include <catalog/pg_constraint.h>
+#include <catalog/pg_language_d.h>
+#include <catalog/pg_proc.h>
 #include <optimizer/optimizer.h>
 #include <optimizer/tlist.h>
 #include <parser/parsetree.h>
@@ -108,7 +110,8 @@ bool collect_subplan_ids(Node* node, Bitmapset** plan_ids) {
   return expression_tree_walker(node, collect_subplan_ids, static_cast<void*>(plan_ids));
 }
 
-/// Returns the nodes below `root`, and those of the subplans that they read.
+/// Returns the nodes below `root`, and those of the subplans that they read. An aggregation's
+/// subplans are omitted, because HAVING can compare its value with theirs.
 List* list_input_nodes(const PlannedStmt& statement, Plan* root) {
   List* nodes = NIL;
   Bitmapset* plan_ids = nullptr;
@@ -120,9 +123,30 @@ List* list_input_nodes(const PlannedStmt& statement, Plan* root) {
                         &plan_ids);
   };
   visit_nodes(root, add_node);
+  if (is_aggregation(root)) return nodes;
   // A subplan follows those that it uses.
   for (int id = -1; (id = bms_prev_member(plan_ids, id)) >= 0;)
     visit_nodes(static_cast<Plan*>(list_nth(statement.subplans, id - 1)), add_node);
+  return nodes;
+}
+
+bool calls_reading_function(Node* node, void* context) {
+  if (node == nullptr) return false;
+  const auto may_read_tables = [](Oid id, void*) {
+    return id >= FirstNormalObjectId && func_volatile(id) != PROVOLATILE_IMMUTABLE &&
+           GetSysCacheOid1(PROCOID, Anum_pg_proc_prolang, id) != ClanguageId;
+  };
+  return check_functions_in_node(node, may_read_tables, nullptr) ||
+         expression_tree_walker(node, calls_reading_function, context);
+}
+
+/// Returns the nodes that call a function whose statements may be copies of a subquery.
+List* list_calling_nodes(const PlannedStmt& statement) {
+  List* nodes = NIL;
+  visit_statement_nodes(statement, [&](Plan* node) {
+    if (calls_reading_function(reinterpret_cast<Node*>(list_expressions(node)), nullptr))
+      nodes = lappend(nodes, node);
+  });
   return nodes;
 }
 
@@ -383,6 +407,7 @@ RepeatedSubtrees find_repeated_subtrees(const PlannedStmt& statement) {
   const List* roots = list_dependent_nodes(statement);
   if (roots == NIL) return {};
   RepeatedSubtrees subtrees{.constant_parameters = find_constant_parameters(statement)};
+  const List* callers = list_calling_nodes(statement);
   List* sources = NIL;
   List* inputs = NIL;
   foreach_ptr(Plan, root, roots) {
@@ -394,6 +419,10 @@ RepeatedSubtrees find_repeated_subtrees(const PlannedStmt& statement) {
     CHECK_FOR_INTERRUPTS();
     const int index = foreach_current_index(root);
     bool is_copied = false;
+    foreach_ptr(Plan, caller, callers) {
+      is_copied |= list_nth(sources, index) != NIL &&
+                   (caller == root || !list_member_ptr(list_nth_node(List, inputs, index), caller));
+    }
     foreach_ptr(Plan, other, roots) {
       const int other_index = foreach_current_index(other);
       // No node is a copy of its own input.
