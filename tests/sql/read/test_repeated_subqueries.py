@@ -124,7 +124,8 @@ def test_an_outer_copy_has_the_rows_of_a_subquery(tables, choice):
         "SELECT id FROM orders JOIN revenue ON id = revenue.customer"
         " WHERE total = (SELECT max(total) FROM revenue)",
         "SELECT customer FROM revenue WHERE customer = 1 AND total IN (SELECT total FROM revenue)",
-        "SELECT customer FROM orders GROUP BY 1 HAVING sum(price) = (SELECT max(total) FROM revenue)",
+        "SELECT customer FROM orders GROUP BY 1"
+        " HAVING sum(price) = (SELECT max(total) FROM revenue)",
         "SELECT customer FROM revenue WHERE total = get_best_total()",
         "SELECT row_count FROM overall WHERE total = (SELECT total FROM overall)",
     ],
@@ -135,7 +136,8 @@ def test_copies_of_a_view_have_equal_sums(session, query):
         INSERT INTO orders SELECT n, n % 20, sqrt(n) FROM generate_series(0, 9999) n;
         CREATE VIEW revenue AS SELECT customer, sum(price) AS total FROM orders GROUP BY customer;
         CREATE VIEW overall AS SELECT sum(price) AS total, count(*) AS row_count FROM orders;
-        CREATE FUNCTION get_best_total() RETURNS float8 STABLE RETURN (SELECT max(total) FROM revenue)
+        CREATE FUNCTION get_best_total() RETURNS float8 STABLE
+            RETURN (SELECT max(total) FROM revenue)
     """)
     assert {session.execute(query).rowcount for _ in range(30)} == {1}
 
@@ -143,7 +145,8 @@ def test_copies_of_a_view_have_equal_sums(session, query):
 def test_a_function_has_the_rows_of_its_caller(tables):
     with tables.connection.transaction(force_rollback=True):
         tables.connection.execute("""
-            CREATE VIEW latest AS SELECT DISTINCT ON (customer) id FROM events ORDER BY customer, day;
+            CREATE VIEW latest AS
+                SELECT DISTINCT ON (customer) id FROM events ORDER BY customer, day;
             CREATE FUNCTION is_latest(int) RETURNS bool STABLE RETURN $1 IN (TABLE latest)
         """)
         query = "SELECT id FROM latest WHERE NOT is_latest(id)"
