@@ -153,7 +153,9 @@ of its time; [the manual](../docs/README.md) describes the present product.
 
 ## Open bugs
 
+- [Consumers silently diverge after a recovery](bugs/open/consumer-misses-deletion-after-master-recovery.md)
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
+- [Delayed commands let a truncation skip the drain](bugs/open/delayed-commands-drop-tablet-without-drain.md)
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
 - [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)
 - [An error at Sync breaks psycopg's pipeline (narrowed)](bugs/open/error-at-sync-breaks-psycopg-pipeline.md)
