@@ -197,7 +197,11 @@ Result<void> decommission_server(MasterConnection& masters, const AdminArguments
   if (!is_blocked) {
     RETURN_IF_ERROR(
         wait_for_status(masters, "records of removed tablets to move", [&](const auto& status) {
-          return sum_at_address(status, address, &pb::ServerStatus::uncopied_archive_count);
+          // A completed split can list further replicas.
+          return sum_at_address(status, address, [](const pb::ServerStatus& server) {
+            return server.uncopied_archive_count() +
+                   (server.is_live() ? server.replica_count() : 0);
+          });
         }));
     fmt::println("{} holds no replicas and can be stopped.", address);
     return {};

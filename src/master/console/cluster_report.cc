@@ -94,6 +94,15 @@ void describe_routes(const Catalog& catalog, const ClusterView& view, const pb::
                    });
 }
 
+/// Counts the dropped tablets and planned successors of a server, which its replica count omits. A
+/// drop needs its vote and its report.
+size_t count_unlisted_tablets(const Catalog& catalog, ServerId server_id) {
+  return std::ranges::count_if(catalog.get_tablets() | std::views::values, [&](const auto& tablet) {
+    return (tablet.is_dropped() || tablet.parent_id() != 0) &&
+           find_member(tablet.membership(), server_id) != nullptr;
+  });
+}
+
 void sort_servers(pb::GetClusterStatusResponse& response) {
   auto& servers = *response.mutable_servers();
   std::stable_sort(
@@ -300,10 +309,12 @@ void describe_servers(const Catalog& catalog, const ClusterView& view, const Mas
     if (!server.is_live) continue;
     const ServerView& server_view = view.get_server(server.server_id);
     if (record.mode() == pb::SERVER_MODE_DECOMMISSIONING) {
-      status.set_uncopied_archive_count(std::ranges::count_if(
+      const size_t archive_count = std::ranges::count_if(
           plan_archive_copies(catalog, view, options), [&](const ArchiveCopy& copy) {
             return std::ranges::contains(copy.source_addresses, record.address());
-          }));
+          });
+      status.set_uncopied_archive_count(archive_count +
+                                        count_unlisted_tablets(catalog, server.server_id));
     }
     status.set_is_memory_full(server_view.capacity.is_memory_full());
     *status.mutable_disks() = server_view.capacity.disks();
