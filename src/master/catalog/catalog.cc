@@ -975,7 +975,7 @@ bool Catalog::fence_tablet(TabletId tablet_id, uint64_t timestamp) {
 void Catalog::record_recovery(uint64_t skipped_id_count) {
   recovery_position_ = get_version();
   ++recovery_count_;
-  skip_staged_rewrites();
+  skip_staged_replacements();
   skip_ids(skipped_id_count);
   // The lost changes may have used epochs too, and may have placed the timestamp tablet.
   pb::FenceRecord skipped_epochs;

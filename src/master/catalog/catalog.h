@@ -163,8 +163,8 @@ class Catalog {
   void adopt_table(const pb::CatalogEntry::AdoptTable& adoption, uint64_t timestamp);
   /// Gives `tablet`, which has a skipped ID, a record in `table_id`.
   pb::TabletRecord& adopt_tablet(const pb::TabletRecord& tablet, TableId table_id);
-  /// Turns the tablets of staged rewrites into skipped IDs, since their commit may be lost.
-  void skip_staged_rewrites();
+  /// Turns staged rewrites and truncations into skipped IDs, since their commit may be lost.
+  void skip_staged_replacements();
   void replace_unreported_tablet(TabletId tablet_id);
 
   // In catalog_servers.cc.

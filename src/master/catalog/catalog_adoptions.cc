@@ -2,6 +2,7 @@
 // master/membership/skipped_tablets.h.
 #include <algorithm>
 
+#include "common/features.h"
 #include "master/catalog/catalog.h"
 #include "master/catalog/table_change.h"
 
@@ -63,10 +64,16 @@ void Catalog::adopt_table(const pb::CatalogEntry::AdoptTable& adoption, uint64_t
   for (const pb::TabletRecord& tablet : adoption.tablets()) adopt_tablet(tablet, table_id);
 }
 
-void Catalog::skip_staged_rewrites() {
+void Catalog::skip_staged_replacements() {
+  // The catalog's own version is part of the replicated state.
+  if (cluster_versions_.cluster_version() <
+      kFeatures[std::to_underlying(Feature::kTabletAdoption)].version) {
+    return;
+  }
   std::erase_if(staged_table_ids_, [this](TableId table_id) {
     const pb::TableRecord& table = tables_.at(table_id);
-    if (table.definition().original_table_id() == 0) return false;
+    if (table.definition().original_table_id() == 0 && table.truncated_table_id() == 0)
+      return false;
     for (const pb::RangeRecord& range : table.ranges()) {
       for (const TabletId tablet_id : list_tablet_ids(range)) {
         erase_tablet(tablet_id);

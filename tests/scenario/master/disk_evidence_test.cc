@@ -150,6 +150,7 @@ TEST_P(LaterVoterTest, an_old_copy_is_rejected_by_voters_that_joined_after_the_m
   }
   kill_masters();
   for (const size_t index : {3, 4}) get_tserver(index).get_machine().kill_process();
+  for (const size_t index : {3, 4}) get_tserver(index).get_machine().set_unwritable_path({});
   check_ok(second_machine.start_server());
   run_for(10s);
   second_machine.get_server()->prepare_shutdown([] {});

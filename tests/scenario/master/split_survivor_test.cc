@@ -20,7 +20,8 @@ class SplitSurvivorTest : public MasterTest, public testing::WithParamInterface<
     // The survivor is prepared first, and has these rows only in its log.
     followers[1]->get_machine().set_paused(true);
     client_->set_tablet_count("events", 2, [](const Result<void>&) {});
-    run_for(200ms);
+    // The timestamp tablet may need a new leader first.
+    run_for(2s);
     check_ok(insert_rows(table_, 100, 100));
     followers[0]->get_machine().kill_process();
     followers[1]->get_machine().set_paused(false);

@@ -154,6 +154,29 @@ TEST_F(UnlistedTabletTest, a_rewrite_that_was_only_staged_replaces_nothing) {
   }
 }
 
+TEST_F(UnlistedTabletTest, a_staged_table_whose_commit_was_missed_is_adopted) {
+  for (const bool is_rewrite : {false, true}) {
+    client_.reset();
+    start_with_image();
+    pb::ChangeCatalogRequest request = make_rewrite(make_create_table("events", 2));
+    if (!is_rewrite) {
+      request.clear_changes();
+      *request.add_changes() = make_truncation();
+    }
+    const int index = request.changes_size() - 1;
+    request.add_staged_change_indexes(index);
+    const pb::DdlEntry staging = check_ok(run_call(kChangeCatalogMethod, request)).entry();
+    save_master_image();
+    request.set_request_id(++last_request_id_);
+    request.clear_staged_change_indexes();
+    request.mutable_changes(index)->set_staged_table_id(staging.changes(0).table().table_id());
+    check_ok(run_call(kChangeCatalogMethod, request));
+    check_ok(insert_rows(open_table("events"), 0, 30));
+    recover_master();
+    expect_rows("events", 30, 2);
+  }
+}
+
 TEST_F(UnlistedTabletTest, the_successors_of_a_missed_split_can_be_recovered) {
   start_with_image();
   split_table(4);
