@@ -144,8 +144,13 @@ void plan_skipped_tablets(const Catalog& catalog, const ClusterView& view, Clust
   if (unlisted.other_ids.empty() && unlisted.descendant_ids.empty()) return;
   if (can_adopt_tablets)
     return SkippedTabletPlanner(catalog, view, load, plan).plan_tablets(std::move(unlisted));
-  for (const TabletId tablet_id : unlisted.other_ids)
-    plan.update.add_retired_skipped_ids(tablet_id.value);
+  // The lost changes may include the finalization of an upgrade, so the others wait for the next
+  // one.
+  for (const TabletId tablet_id : unlisted.other_ids) {
+    const TabletId origin_id = view.get_tablet(tablet_id).origin.value_or({}).tablet_id;
+    if (origin_id && origin_id.value < catalog.get_skipped_ids().get_ranges().begin()->first)
+      plan.update.add_retired_skipped_ids(tablet_id.value);
+  }
 }
 
 bool may_have_skipped_tablets(const Catalog& catalog, const ClusterView& view, TableId table_id) {
