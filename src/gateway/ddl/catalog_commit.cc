@@ -95,14 +95,11 @@ bool releases_reused_name(const pb::ChangeCatalogRequest& request, const pb::Tab
 
 /// True if a write that has waited for the lock of the removal `change` can succeed after the
 /// commit, so that PostgreSQL would keep its rows.
-bool is_replacing_removal(const pb::ChangeCatalogRequest& request, const pb::TableChange& change) {
+bool is_replacing_removal(const pb::ChangeCatalogRequest& request, const pb::TableChange& change,
+                          Oid relation_id) {
   if (change.has_truncate_table()) return true;
+  if (change.has_drop_table()) return has_remaining_write_path(relation_id);
   return std::ranges::any_of(request.changes(), [&](const pb::TableChange& other) {
-    if (change.has_drop_table()) {
-      return other.table_id() != change.table_id() &&
-             (other.has_create_table() ? other.table_name() : other.rename_table()) ==
-                 change.table_name();
-    }
     const KeyRange added = convert_from_message(other.add_range());
     const KeyRange dropped = convert_from_message(change.drop_range());
     return other.table_id() == change.table_id() && other.has_add_range() &&
@@ -272,8 +269,13 @@ Timestamp CatalogCommit::get_removal_read_time(int change_index) const {
   const Oid relation_id = relation_ids_[change_index];
   const TableReadTimes times = get_table_read_times(relation_id);
   if (keeps_rows(state_->request, relation_ids_, relation_id)) return times.locked_time;
-  const Timestamp lock_time =
-      is_replacing_removal(state_->request, change) ? lock_times_[change_index] : kMaxTimestamp;
+  Timestamp lock_time = lock_times_[change_index];
+  for (int index = 0; index < change_index; ++index) {
+    if (relation_ids_[index] == relation_id && state_->request.changes(index).has_rename_table())
+      lock_time = std::min(lock_time, lock_times_[index]);
+  }
+  if (lock_time != kMaxTimestamp && !is_replacing_removal(state_->request, change, relation_id))
+    lock_time = kMaxTimestamp;
   // A copy counts even before the lock, because LOCK TABLE cannot precede it.
   return std::min({times.locked_time, times.copy_time, lock_time});
 }

@@ -17,7 +17,7 @@ namespace nyala {
 struct PendingChange {
   Oid relation_id = InvalidOid;
   pb::TableChange change;
-  /// For a removal of rows whose statement may return before the commit: when it took its lock.
+  /// For a removal or rename whose statement may return before the commit: when it took its lock.
   Timestamp lock_time = kMaxTimestamp;
 };
 

@@ -281,15 +281,13 @@ void record_table_change(Oid relation_id, const std::string& table_name, pb::Tab
   record_privileged_ddl();
   change.set_table_id(get_table_id(relation_id).value);
   change.set_table_name(table_name);
-  if (!change.has_add_range()) {
-    record_table_lock(relation_id, removes_tablets(change) || change.has_drop_table() ||
-                                       change.has_rename_table());
-  }
+  const bool is_removal = removes_tablets(change) || change.has_drop_table();
+  const bool is_removal_or_rename = is_removal || change.has_rename_table();
+  if (!change.has_add_range()) record_table_lock(relation_id, is_removal_or_rename);
+  if (is_removal) record_row_removal(relation_id);
   Timestamp lock_time = kMaxTimestamp;
-  if (removes_tablets(change) || change.has_drop_table()) {
-    record_row_removal(relation_id);
-    if (!is_catalog_worker() && !commits_with_request()) lock_time = fetch_lock_time(relation_id);
-  }
+  if (is_removal_or_rename && !is_catalog_worker() && !commits_with_request())
+    lock_time = fetch_lock_time(relation_id);
   get_ddl().changes.append_element({relation_id, std::move(change), lock_time});
 }
 

@@ -10,12 +10,15 @@
 #include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
+#include <catalog/namespace.h>
 #include <catalog/pg_depend.h>
+#include <catalog/pg_namespace.h>
 #include <catalog/pg_rewrite.h>
 #include <parser/parsetree.h>
 #include <rewrite/rewriteHandler.h>
 #include <storage/lmgr.h>
 #include <utils/fmgroids.h>
+#include <utils/lsyscache.h>
 #include <utils/snapmgr.h>
 }
 
@@ -81,7 +84,37 @@ void add_writable_views(Oid relation_id, std::vector<Oid>& relation_ids) {
   }
 }
 
+/// True if the committed schema and name of the relation denote any relation in this transaction.
+bool is_committed_name_in_use(Oid relation_id) {
+  NameData name{};
+  Oid schema_id = InvalidOid;
+  scan_committed_rows(RelationRelationId, ClassOidIndexId, Anum_pg_class_oid, relation_id,
+                      [&](HeapTuple tuple) {
+                        const auto* row = static_cast<Form_pg_class>(GETSTRUCT(tuple));
+                        name = row->relname;
+                        schema_id = row->relnamespace;
+                      });
+  bool is_in_use = false;
+  scan_committed_rows(NamespaceRelationId, NamespaceOidIndexId, Anum_pg_namespace_oid, schema_id,
+                      [&](HeapTuple tuple) {
+                        const auto* row = static_cast<Form_pg_namespace>(GETSTRUCT(tuple));
+                        const Oid current_id =
+                            get_namespace_oid(NameStr(row->nspname), /*missing_ok=*/true);
+                        is_in_use = OidIsValid(get_relname_relid(NameStr(name), current_id));
+                      });
+  return is_in_use;
+}
+
 }  // namespace
+
+bool has_remaining_write_path(Oid table_id) {
+  std::vector<Oid> relation_ids = {table_id};
+  for (size_t index = 0; index < relation_ids.size(); ++index) {
+    if (is_committed_name_in_use(relation_ids[index])) return true;
+    add_writable_views(relation_ids[index], relation_ids);
+  }
+  return false;
+}
 
 bool is_locked_against_writes(Oid relation_id) {
   return pg_call([&] { return CheckRelationOidLockedByMe(relation_id, ShareLock, true); });

@@ -10,5 +10,8 @@ namespace nyala {
 bool is_locked_against_writes(Oid relation_id);
 /// Also true if it holds such a lock on a view that wrote to the table before its own DDL.
 bool has_locked_write_path(Oid table_id);
+/// True if a name by which other transactions write the table, its own or that of a view, still
+/// denotes a relation in this transaction.
+bool has_remaining_write_path(Oid table_id);
 
 }  // namespace nyala

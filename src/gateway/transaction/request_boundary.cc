@@ -28,8 +28,9 @@ bool commits_with_request() {
   // The portal of a simple query has the message's own text, and that of Execute a copy.
   if (ActivePortal == nullptr || ActivePortal->sourceText != debug_query_string) return false;
   if (!IsTransactionBlock()) return true;
-  // A later statement of the message could make the block explicit.
+  // A later statement of the message could make the block explicit, or wait for the client's rows.
   return !is_explicit_transaction_block() &&
+         !absl::StrContainsIgnoreCase(debug_query_string, "copy") &&
          !absl::StrContainsIgnoreCase(debug_query_string, "begin") &&
          !absl::StrContainsIgnoreCase(debug_query_string, "transaction");
 }

@@ -4,6 +4,7 @@ from contextlib import suppress
 
 import nyala
 import pytest
+from psycopg.pq import DiagnosticField, ExecStatus
 from sql.statements import execute_statements, try_statement
 
 COPY = "INSERT INTO archive SELECT id, value FROM t"
@@ -30,6 +31,11 @@ MIGRATIONS = [
     ["DROP TABLE t CASCADE", "CREATE TABLE t AS TABLE source"],
     ["DROP TABLE t CASCADE", "CREATE TABLE t (id int)"],
     ["DROP TABLE t CASCADE", "ALTER TABLE source RENAME TO t"],
+    ["DROP TABLE t CASCADE", "CREATE VIEW t AS TABLE source"],
+    ["DROP TABLE t CASCADE", "CREATE VIEW outer_view AS TABLE source"],
+    ["CREATE OR REPLACE VIEW inner_view AS TABLE source", "DROP TABLE t"],
+    ["ALTER TABLE t RENAME TO old", "ALTER TABLE source RENAME TO t", "DROP TABLE old CASCADE"],
+    ["ALTER TABLE t RENAME TO old", "CREATE TABLE t (id int)", "DROP TABLE old CASCADE"],
 ]
 RELOADS = [
     ["TRUNCATE t"],
@@ -65,6 +71,28 @@ def test_migration_fails_only_after_concurrent_write(gateway_pair, owner, statem
     execute_statements(owner, "BEGIN", *statements)
     insert_row(gateway_pair, writer)
     assert try_statement(owner, "COMMIT") == ("40001" if writer else "COMMIT")
+
+
+@pytest.mark.parametrize(("name", "expected_outcome"), [("t", "40001"), ("unrelated", "COMMIT")])
+def test_swap_excludes_writers_from_its_first_rename(gateway_pair, owner, name, expected_outcome):
+    execute_statements(owner, "BEGIN", "ALTER TABLE t RENAME TO old")
+    insert_row(gateway_pair, "gateway")
+    execute_statements(owner, f"ALTER TABLE source RENAME TO {name}", "DROP TABLE old CASCADE")
+    assert try_statement(owner, "COMMIT") == expected_outcome
+
+
+def test_truncate_and_copy_in_one_query_keeps_a_later_write(gateway_pair, owner):
+    owner.execute("DELETE FROM t")
+    connection = owner.pgconn
+    connection.send_query(b"TRUNCATE t; COPY t FROM STDIN")
+    assert connection.get_result().command_status == b"TRUNCATE TABLE"
+    assert connection.get_result().status == ExecStatus.COPY_IN
+    connection.put_copy_data(b"1\t1\n")
+    insert_row(gateway_pair, "gateway")
+    connection.put_copy_end()
+    results = list(iter(connection.get_result, None))
+    assert results[-1].error_field(DiagnosticField.SQLSTATE) == b"40001"
+    assert try_statement(owner, "TABLE t") == [(2, 2)]
 
 
 @pytest.mark.parametrize(
