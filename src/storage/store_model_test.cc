@@ -60,12 +60,12 @@ WorkloadGenerator make_generator(uint64_t seed, bool has_version_column) {
 /// Plays the tablet layer: it keeps a log, and replays it after a restart or a copy.
 class ModelRun {
  public:
-  ModelRun(uint64_t seed, bool has_version_column)
+  ModelRun(uint64_t seed, bool has_version_column, std::optional<StorageOptions> options = {})
       : random_(seed),
         generator_(make_generator(random_(), has_version_column)),
         model_(generator_.schema),
         initial_schema_(generator_.schema),
-        machine_(seed, draw_options(random_)),
+        machine_(seed, options ? *options : draw_options(random_)),
         aggregations_(~seed) {
     store_ = TabletStore::create_store(*machine_.context, directory_, initial_schema_);
     change_policy();
@@ -598,6 +598,16 @@ TEST_P(StoreModelTest, matches_model_across_maintenance_restarts_and_copies) {
 
 TEST_P(StoreModelTest, matches_model_across_power_loss_and_full_disk) {
   run_seeds(GetParam(), /*has_faults=*/true);
+}
+
+// draw_options omits this combination, whose cache sweeps are too slow for long runs.
+TEST_P(StoreModelTest, matches_model_with_a_small_cache_and_tiny_rowsets) {
+  const uint64_t seed = GetParam();
+  ModelRun run(seed, /*has_version_column=*/seed % 3 == 0,
+               StorageOptions{.block_cache_bytes = 10'000 * seed,
+                              .rows_per_block = 8,
+                              .max_rowset_row_count = 8 * (1 + seed % 4)});
+  run.run_steps(60, /*has_faults=*/seed % 2 == 0, /*has_aggregations=*/false);
 }
 
 TEST(StoreClusteringTest, gives_the_same_rows_with_clustered_copies) {

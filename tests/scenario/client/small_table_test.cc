@@ -101,7 +101,9 @@ TEST_F(SmallTableTest, is_split_after_a_second_of_fast_writes) {
 TEST_F(SmallTableTest, is_split_before_a_transaction_stages_rows) {
   client_options_.max_transaction_buffer_bytes = 1;
   start_small_table();
+  const MonotonicTime start_time = get_time();
   const auto transaction = stage_increments(1000);
+  EXPECT_LT(get_time() - start_time, 1s);
   EXPECT_EQ(client_->get_newest_table(table_)->tablets.size(), kExpandedCount);
   get_simulation().run_for(5s);
   expect_spread_table();

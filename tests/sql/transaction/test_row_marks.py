@@ -264,12 +264,13 @@ def test_alternating_retries_do_not_livelock(
     assert run_step(1, f"SELECT 1; {marking_statement}; COMMIT") == [(1,)]
 
 
-def test_a_query_by_key_shows_the_commit_that_it_waited_for(sessions, open_session):
+@pytest.mark.parametrize("write", [UPSERT.format(1), INCREMENT])
+def test_a_query_by_key_shows_the_commit_that_it_waited_for(sessions, open_session, write):
     session, other_session = sessions
     rejected_session = open_session()
     rejected_session.execute(f"BEGIN; {INCREMENT}")
     other_session.execute(f"BEGIN; {INCREMENT} RETURNING value")
-    session.execute(f"BEGIN; {UPSERT.format(1)}")
+    session.execute(f"BEGIN; {write}")
     # The rejection gives the mark of other_session priority for twice this time.
     time.sleep(3)
     assert try_statement(rejected_session, "COMMIT") == "40001"
