@@ -7,12 +7,12 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 
 import nyala
-from known_bugs.marks import assert_equal, timing_dependent_bug
+from known_bugs.marks import assert_equal, deterministic_bug
 
 LIMIT_MIB = 256
 
 
-@timing_dependent_bug
+@deterministic_bug
 def test_largest_rows_exceed_memory_limit(create_cluster):
     cluster = create_cluster(masters=1, memory_limit=f"{LIMIT_MIB}MiB")
     cluster.open_connection().execute(
@@ -25,7 +25,10 @@ def test_largest_rows_exceed_memory_limit(create_cluster):
             sides = {name: [os.urandom(15_000_000)] for name in ("front", "back")}
             table.upsert({"id": [row_id], **sides})
 
-    with ThreadPoolExecutor(8) as pool:
-        list(pool.map(write_row, range(8)))
-    peaks_mib = [cluster.read_peak_resident_bytes(f"tserver-{index}") >> 20 for index in range(3)]
-    assert_equal([], [peak_mib for peak_mib in peaks_mib if peak_mib >= LIMIT_MIB])
+    # The peak depends on which copies of the rows overlap. Usually one round suffices.
+    for _ in range(10):
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(write_row, range(8)))
+        for name in cluster.list_node_names("tserver"):
+            peak_mib = cluster.read_peak_resident_bytes(name) >> 20
+            assert_equal(0, max(peak_mib - LIMIT_MIB, 0))

@@ -12,11 +12,11 @@ from contextlib import suppress
 import nyala
 from cluster_control import poll_until, wait_until
 from faults.disks import restore_images, save_images
-from known_bugs.marks import assert_equal, timing_dependent_bug
+from known_bugs.marks import assert_equal, deterministic_bug
 from process.cluster.checked_load import get_cluster_status, wait_until_healthy
 
 
-@timing_dependent_bug
+@deterministic_bug
 def test_a_majority_serves_after_a_graceful_reboot(create_cluster, runtime_directory):
     cluster = create_cluster(masters=1)
     cluster.open_connection().execute("CREATE TABLE orders (id bigint PRIMARY KEY)")
@@ -32,7 +32,7 @@ def test_a_majority_serves_after_a_graceful_reboot(create_cluster, runtime_direc
     assert_equal(True, poll_until(is_available, timeout=8))
 
 
-@timing_dependent_bug
+@deterministic_bug
 def test_a_recent_image_of_a_single_voter_is_rejected_after_a_reboot(
     create_cluster, runtime_directory
 ):
@@ -59,13 +59,13 @@ def create_orders(cluster):
     cluster.open_connection().execute(
         "CREATE TABLE orders (id bigint PRIMARY KEY) WITH (tablets = 1)"
     )
-    orders = nyala.connect(cluster.directory, timeout_seconds=20).open_table("orders")
+    orders = nyala.connect(cluster.directory, timeout_seconds=90).open_table("orders")
     orders.insert({"id": [1]})
     wait_until_healthy(cluster)
     return orders
 
 
-@timing_dependent_bug
+@deterministic_bug
 def test_abandoned_servers_do_not_serve_without_the_masters_and_the_survivor(create_cluster):
     cluster = create_cluster("--master-flag=--repair-grace-seconds=1", masters=1)
     orders = create_orders(cluster)
@@ -84,7 +84,7 @@ def test_abandoned_servers_do_not_serve_without_the_masters_and_the_survivor(cre
         assert_equal(2, orders.scan().read_all().num_rows)
 
 
-@timing_dependent_bug
+@deterministic_bug
 def test_the_cluster_resumes_after_a_disk_was_replaced_in_a_power_loss(
     create_cluster, runtime_directory
 ):

@@ -11,7 +11,7 @@ import pytest
 from cluster_control import poll_until
 from faults.disks import fill_disk, mount_small_disks
 from faults.preload import start_with_library
-from known_bugs.marks import assert_equal, timing_dependent_bug
+from known_bugs.marks import assert_equal, deterministic_bug
 from process.python.test_full_disks import create_single_server_cluster
 
 pytestmark = pytest.mark.usefixtures("mount_namespace")
@@ -37,7 +37,7 @@ def count_rows(table):
         return error
 
 
-@timing_dependent_bug
+@deterministic_bug
 def test_restarts_on_a_full_disk_do_not_exhaust_the_wal_reserve(create_cluster):
     cluster = create_single_server_cluster(create_cluster)
     # Each start logs an election of each tablet. With few tablets, it takes hundreds of restarts.
@@ -54,7 +54,7 @@ def test_restarts_on_a_full_disk_do_not_exhaust_the_wal_reserve(create_cluster):
             assert_equal((restart_count, 1), (restart_count, count_rows(files)))
 
 
-@timing_dependent_bug
+@deterministic_bug
 def test_full_copy_on_write_disks_serve_reads(create_cluster):
     cluster = create_cluster(masters=1)
     filler_path = cluster.scratch_directory / "filler"
@@ -69,7 +69,6 @@ def test_full_copy_on_write_disks_serve_reads(create_cluster):
     with suppress(nyala.Error):
         files.upsert({"id": [1]})
     # Reads continue for some seconds.
-    poll_until(lambda: count_rows(files) != 1, timeout=20)
-    row_count = count_rows(files)
+    has_failed = poll_until(lambda: count_rows(files) != 1, timeout=60)
     filler_path.unlink()
-    assert_equal(1, row_count)
+    assert_equal(False, bool(has_failed))

@@ -1,10 +1,10 @@
 """See journal/bugs/open/moved-tablet-is-unreachable-without-masters.md."""
 
-from known_bugs.marks import assert_equal, timing_dependent_bug
+from known_bugs.marks import assert_equal, deterministic_bug
 from sql.statements import try_statement
 
 
-@timing_dependent_bug
+@deterministic_bug
 def test_a_moved_single_replica_is_found_without_masters(create_cluster):
     cluster = create_cluster("--master-flag=--replication-factor=1", masters=1, tservers=3)
     session = cluster.open_connection()

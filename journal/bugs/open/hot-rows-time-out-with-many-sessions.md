@@ -20,7 +20,7 @@ when that delay decreases. No format changes: earlier clients treat the answer a
 **Open.** The original case runs on four CPUs. With other work on them, at load averages of up to 158, it passed four runs in 19 to 24 s
 and timed out in two. Each poll was a log entry, which is the likely cause. The leader now holds its reply
 until the keys are free, so a waiting commit logs one entry in 350 ms. At a load average of 104, 300 updates of four rows then took 3.3 to 3.8 s instead of 5.2 to 5.6 in 32 sessions,
-and 5.1 to 5.3 s instead of 6.6 in 300. Each still takes four log entries in sequence. On four shared CPUs at a load average of 80, the 400 sessions then took 4.4 to 5.3 s in four runs, without a failure. By that rate, about 2,400 would reach the timeout. No test shows it, since it depends on the load of the machine.
+and 5.1 to 5.3 s instead of 6.6 in 300. Each still takes four log entries in sequence. On four shared CPUs at a load average of 80, the 400 sessions then took 4.4 to 5.3 s in four runs, without a failure. By that rate, about 2,400 would reach the timeout. The expected failure `commits_of_the_same_rows_time_out_behind_a_lossy_link` in `tests/scenario/client/known_bugs_test.cc` shows it in virtual time.
 In seed 106004938, a contended commit with a timeout of 2 s also failed behind a broken link. Its log suggests that it spent 1 s on its own rerouting, and then waited for
 a commit whose client was rerouting. `contended_commits_wait_for_at_most_one_rerouting_per_client` in `tests/scenario/client/rerouting_test.cc` bounds that sum.
 

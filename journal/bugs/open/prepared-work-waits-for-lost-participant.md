@@ -12,4 +12,4 @@ may have voted no. The others see the same messages in both cases, so either dec
 at the home first would narrow the wait to the loss of the home, for one more round trip in each commit. That was not built: it changes the recovery of
 every transaction, also of those in stored logs, and a mistake there would split one in order to shorten an outage.
 
-**Test.** `tests/known_bugs/test_prepared_work_waits_for_lost_participant.py`.
+**Test.** `prepared_work_waits_for_a_lost_participant` in `tests/scenario/client/known_bugs_test.cc`. It has three servers, since the pause of one of two also stops the timestamp tablet.

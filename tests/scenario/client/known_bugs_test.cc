@@ -1,0 +1,103 @@
+// Open bugs that need an exact schedule. Each test fails once its bug is fixed.
+#include <gtest/gtest-spi.h>
+
+#include "scenario/client/traffic_fixture.h"
+
+namespace nyala {
+namespace {
+
+using KnownBugTest = TrafficTest;
+
+// journal/bugs/open/prepared-work-waits-for-lost-participant.md
+TEST_F(KnownBugTest, prepared_work_waits_for_a_lost_participant) {
+  cluster_options_.tserver_count = 3;
+  CreateTable definition = make_count_table(1);
+  definition.replication_factor = 1;
+  start_cluster(definition);
+  definition.name = "other";
+  const TableHandle other_table = check_ok(run_operation<TableHandle>(
+      [&](auto on_result) { client_->create_table(definition, on_result); }));
+  SimulatedNode& other_node = find_node(other_table->tablets[0].replicas[0]);
+  ASSERT_NE(&other_node, &find_leader(0));
+  Client reader(cluster_->create_client_environment("reader"), client_options_);
+  const auto get_read_error = [&] {
+    return get_error_code(run_operation<ScanResult>(
+        [&](auto on_result) { reader.collect_rows(table_, make_plan(), {}, on_result); }));
+  };
+  const auto transaction = client_->create_transaction();
+  check_ok(transaction->add_writes(table_, make_increments(0, 1)));
+  check_ok(transaction->add_writes(other_table, make_increments(0, 1)));
+  other_node.get_machine().set_paused(true);
+  ASSERT_EQ(get_read_error(), std::nullopt);
+  transaction->commit_writes({}, [](const Result<CommitResult>&) {});
+  get_simulation().run_for(200ms);
+  get_simulation().get_machine("client").set_paused(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_read_error(), std::nullopt), "get_read_error");
+}
+
+// journal/bugs/open/hot-rows-time-out-with-many-sessions.md
+TEST_F(KnownBugTest, commits_of_the_same_rows_time_out_behind_a_lossy_link) {
+  constexpr size_t kCommitCount = 100;
+  start_cluster();
+  get_simulation().set_send_delay("client", 30ms, 0.3);
+  std::vector<std::unique_ptr<Transaction>> transactions;
+  std::vector<std::optional<ErrorCode>> errors;
+  while (transactions.size() < kCommitCount) {
+    Transaction& transaction = *transactions.emplace_back(client_->create_transaction());
+    check_ok(transaction.add_writes(table_, make_increments(0, 30)));
+    transaction.commit_writes({.timeout = 2s}, [&](const Result<CommitResult>& result) {
+      errors.push_back(get_error_code(result));
+    });
+  }
+  wait_until([&] { return errors.size() == kCommitCount; });
+  const auto timeout_count = std::ranges::count(errors, ErrorCode::kTimedOut);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeout_count, 0), "timeout_count");
+}
+
+// journal/bugs/open/replicas-reopen-late-after-disk-failures.md
+TEST_F(KnownBugTest, a_tablet_stays_unavailable_after_its_disks_work_again) {
+  cluster_options_.tserver_count = 3;
+  cluster_options_.replica_directories = {"/disk1"};
+  cluster_options_.tserver.maintenance.max_unflushed_age = 1s;
+  start_cluster(make_count_table(1));
+  const auto set_mount_states = [&](MountState state) {
+    for (SimulatedNode& node : cluster_->get_tservers())
+      node.get_machine().set_mount_state("/disk1", state);
+  };
+  // The delay depends on the phase of the backoff.
+  Duration delay{};
+  for (Duration outage = 20s; outage < 40s && delay < 8s; outage += 2s) {
+    increment_rows(0, 1);
+    set_mount_states(MountState::kFailed);
+    get_simulation().run_for(outage);
+    set_mount_states(MountState::kHealthy);
+    const MonotonicTime start_time = get_time();
+    ASSERT_FALSE(write_batches({make_increments(0, 1)}, {.timeout = 2min}).error);
+    delay = get_time() - start_time;
+    get_simulation().run_for(1min);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, 8s), "delay");
+}
+
+// journal/bugs/open/unexplained-stalls.md
+TEST_F(KnownBugTest, a_server_without_cpu_time_delays_writes_by_over_a_second) {
+  start_servers(5);
+  run_traffic(2s);
+  // The delay depends on the step in which a pause meets the server, so each gets several trials.
+  Duration write_p99{};
+  for (size_t trial = 0; trial < 30 && write_p99 < 1s; ++trial) {
+    SimulatedMachine& machine = cluster_->get_tservers()[trial % 5].get_machine();
+    // Each pause is below the failure timeout.
+    for (Duration delay{}; delay < 3s; delay += 630ms) {
+      get_simulation().schedule_task(delay, [&machine] { machine.set_paused(true); });
+      get_simulation().schedule_task(delay + 600ms, [&machine] { machine.set_paused(false); });
+    }
+    write_p99 = run_traffic(3s).get_p99(RequestKind::kWrite);
+    get_simulation().run_for(1min);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(write_p99, 1s), "write_p99");
+  check_counts();
+}
+
+}  // namespace
+}  // namespace nyala
